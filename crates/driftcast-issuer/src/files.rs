@@ -85,7 +85,7 @@ impl Paths {
 /// `None` if the file is missing or damaged.
 pub(crate) fn read_sealed<T: DeserializeOwned>(disk: &dyn Disk, path: &Path) -> Result<Option<T>> {
     match sealed::read(disk, path)? {
-        Sealed::Intact(body) => Ok(postcard::from_bytes(&body).ok()),
+        Sealed::Intact(body) => Ok(Some(sealed::decode(&body, path)?)),
         Sealed::Missing | Sealed::Damaged => Ok(None),
         Sealed::Unreadable(error) => Err(error).at(path),
     }

@@ -60,17 +60,22 @@ pub(crate) fn append(disk: &dyn Disk, path: &Path, records: &[Record]) -> Result
 
 /// For a change that was cut short, whose finishing may fail and be tried again for as long as a disk is full.
 pub(crate) fn append_missing(disk: &dyn Disk, path: &Path, records: &[Record]) -> Result<()> {
-    let logged = read(disk, path, Vec::new())?;
+    let logged: Vec<_> = lines(disk, path)?.into_iter().flatten().collect();
     let missing: Vec<_> = records.iter().filter(|record| !logged.contains(record)).cloned().collect();
     append(disk, path, &missing)
 }
 
 /// The log, followed by those of `latest` that it lacks.
 pub(crate) fn read(disk: &dyn Disk, path: &Path, latest: Vec<Record>) -> Result<Vec<Record>> {
-    let bytes = disk.read_if_present(path).at(path)?.unwrap_or_default();
+    let mut records = lines(disk, path)?.into_iter().chain(latest.into_iter().map(Ok)).collect::<Result<Vec<_>>>()?;
     let mut seen = BTreeSet::new();
-    let records = bytes
-        .split(|byte| *byte == b'\n')
-        .filter_map(|line| serde_json::from_slice::<Summed<Record>>(line).ok()?.intact());
-    Ok(records.chain(latest).filter(|record| seen.insert((record.class.clone(), record.version))).collect())
+    records.retain(|record| seen.insert((record.class.clone(), record.version)));
+    Ok(records)
+}
+
+/// The intact lines, with an error for each that has a newer format.
+fn lines(disk: &dyn Disk, path: &Path) -> Result<Vec<Result<Record>>> {
+    let bytes = disk.read_if_present(path).at(path)?.unwrap_or_default();
+    let parse = |line| Ok(Summed::parse(line, path)?.and_then(Summed::intact));
+    Ok(bytes.split(|byte| *byte == b'\n').map(parse).filter_map(Result::transpose).collect())
 }

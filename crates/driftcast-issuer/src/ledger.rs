@@ -242,8 +242,13 @@ pub(crate) fn longer<'a>(a: &'a [Statement], b: &'a [Statement]) -> Option<&'a [
 /// The second copy lags only after a power cut between the two writes, and then what it lacks was either never used,
 /// or is pending in it and will be finished again.
 pub(crate) fn read_floor(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
-    let intact = paths.floor_copies().into_iter().find_map(|path| files::read_sealed(disk, &path).transpose());
-    Ok(intact.transpose()?.unwrap_or_default())
+    let floor = match paths.floor_copies().map(|path| files::read_sealed(disk, &path)) {
+        // Both copies are written, so a newer format in either is refused.
+        [_, Err(newer @ IssuerError::Store(_))] => Err(newer),
+        [Ok(None), second] => second,
+        [first, _] => first,
+    };
+    Ok(floor?.unwrap_or_default())
 }
 
 pub(crate) fn write_floor(disk: &dyn Disk, paths: &Paths, floor: &Floor) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use driftcast_core::statement::{RootBody, RootDraft, SigningKey, Statement, StatementError, Trust, Unstamped};
-use driftcast_store::Disk;
+use driftcast_store::{Disk, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
@@ -30,7 +30,14 @@ impl Proposal {
 
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
         disk.read_range(path, 0..0).at(path)?;
-        files::read_sealed(disk, path)?.ok_or(IssuerError::Damaged { path: path.into(), expected: "a proposed root" })
+        match files::read_sealed(disk, path) {
+            Ok(Some(proposal)) => Ok(proposal),
+            // The operator names this file, and may have named a catalog or a floor.
+            Ok(None) | Err(IssuerError::Store(StoreError::UnknownContents { .. })) => {
+                Err(IssuerError::Damaged { path: path.into(), expected: "a proposed root" })
+            }
+            Err(error) => Err(error),
+        }
     }
 
     pub fn write(&self, disk: &dyn Disk, path: &Path) -> Result<()> {

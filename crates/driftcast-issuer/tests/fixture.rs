@@ -35,6 +35,11 @@ fn a_format_1_issuer_opens_and_goes_on_with_its_log_and_its_proposed_root() {
     let (disk, issuer) = fixture();
     let (old, bundle) = exported(&issuer, "revocations").unwrap();
     assert_eq!((old.version.epoch(), old.segments.len(), bundle), (2, 1, list(303)));
+    assert_eq!(exported(&issuer, "rules").unwrap().1.len(), 16);
+    assert!(issuer.export().unwrap().payloads.iter().all(|payload| payload.crown.is_some()));
+    let heartbeat = issuer.trust().unwrap().verify_heartbeat(&issuer.heartbeat(Timestamp(0)).unwrap()).unwrap();
+    assert_eq!(heartbeat.version_of(class("rules").id()), Some(old.version));
+    assert_eq!(Proposal::read(&disk, &issuer.paths().proposal()).unwrap().body().epoch, 3);
     assert_eq!(issuer.history().unwrap().len(), 6);
     assert!(issuer.classes().unwrap().iter().all(|report| report.standing == Standing::Current && report.vouched));
 
@@ -43,6 +48,13 @@ fn a_format_1_issuer_opens_and_goes_on_with_its_log_and_its_proposed_root() {
     let rotation = issuer.accept(&Proposal::read(&disk, Path::new("/signed-root")).unwrap(), old.issued).unwrap();
     assert_eq!((rotation.trust.epoch(), rotation.resigned.len()), (3, 2));
     assert_eq!(exported(&issuer, "revocations").unwrap().1, list(304));
+}
+
+#[test]
+fn the_second_copy_of_a_format_1_floor_is_enough() {
+    let (disk, issuer) = fixture();
+    disk.remove(Path::new("/issuer.floor/issuer-a")).unwrap();
+    assert_eq!(issuer.classes().unwrap().iter().filter(|report| report.vouched).count(), 2);
 }
 
 #[test]

@@ -17,6 +17,11 @@ pub enum StoreError {
     )]
     UnknownFormat { path: PathBuf, format: u32 },
     #[error(
+        "{path} is intact, but what it holds is in a format that this program does not read; \
+         nothing was changed. Run the newer driftcast that wrote it"
+    )]
+    UnknownContents { path: PathBuf },
+    #[error(
         "{path} belongs to fleet {found}, but the trust file is for fleet {given}; nothing was \
          changed. Use this device's own trust file, or a new data directory and floor"
     )]

@@ -45,7 +45,7 @@ impl Found {
             match sealed::read(disk, &path)? {
                 Sealed::Missing => continue,
                 Sealed::Damaged => {}
-                Sealed::Intact(body) => *copy = postcard::from_bytes(&body).ok(),
+                Sealed::Intact(body) => *copy = Some(sealed::decode(&body, &path)?),
                 Sealed::Unreadable(cause) => failure = Some(cannot("read", &path)(cause)),
             }
             found.any_file = true;

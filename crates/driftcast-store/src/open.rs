@@ -169,7 +169,7 @@ pub(crate) fn all_files(disk: &dyn Disk, paths: &Paths) -> Result<Vec<(PathBuf, 
 /// The fleet's first root, unless the marker is missing or damaged.
 pub(crate) fn read_marker(disk: &dyn Disk, paths: &Paths) -> Result<Option<Statement>, StoreError> {
     Ok(match sealed::read(disk, &paths.marker())? {
-        Sealed::Intact(body) => Statement::from_bytes(&body).ok(),
+        Sealed::Intact(body) => Some(sealed::decode(&body, &paths.marker())?),
         _ => None,
     })
 }

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use driftcast_core::sha256;
+use serde::de::DeserializeOwned;
 
 use crate::disk::Disk;
 use crate::error::StoreError;
@@ -37,6 +38,11 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Sealed, StoreError> {
         Ok(None) => Sealed::Missing,
         Err(error) => Sealed::Unreadable(error),
     })
+}
+
+/// An intact body that does not parse, as with a newer kind of statement, is not damage and must not be written over.
+pub fn decode<T: DeserializeOwned>(body: &[u8], path: &Path) -> Result<T, StoreError> {
+    postcard::from_bytes(body).map_err(|_| StoreError::UnknownContents { path: path.into() })
 }
 
 /// Retries, so that one hiccup does not condemn a sound file.

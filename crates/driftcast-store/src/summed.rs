@@ -1,7 +1,14 @@
 //! A checksum for records that are kept as JSON, where one changed byte often leaves a record that still parses.
+//!
+//! Format 1 has no `format` field, and every later format must have one. So no damage can pass for a newer format.
+
+use std::path::Path;
 
 use driftcast_core::sha256;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use crate::StoreError;
 
 /// It guards against damage, not against an editor who can work out a new one.
 const CHECKSUM_BYTES: usize = 8;
@@ -13,6 +20,20 @@ pub struct Summed<T> {
     body: T,
     /// The first release wrote none.
     checksum: Option<String>,
+}
+
+impl<T: DeserializeOwned> Summed<T> {
+    /// `None` if it is too damaged to parse. `path` is where `json` came from.
+    pub fn parse(json: &[u8], path: &Path) -> Result<Option<Self>, StoreError> {
+        #[derive(Deserialize)]
+        struct Numbered {
+            format: u32,
+        }
+        match serde_json::from_slice(json) {
+            Ok(Numbered { format: format @ 2.. }) => Err(StoreError::UnknownFormat { path: path.into(), format }),
+            _ => Ok(serde_json::from_slice(json).ok()),
+        }
+    }
 }
 
 impl<T: Serialize> Summed<T> {

@@ -60,6 +60,8 @@ fn check_store(dir: &Path) {
 
     settle(&mut node, &store, &NoMemo, Now::default());
     assert_eq!((node.counters().damaged_files, node.newest_releases().count()), (0, 2));
+    let progress = node.status(Now::default()).classes[&class("maps")].progress.unwrap();
+    assert!(progress.have_bytes > 0, "the symbol in the journal was lost");
     let relayed = node.export(&store).payloads;
     assert_eq!(patch::decompress(&relayed[0].bytes, 1 << 20).unwrap(), content("list", 1));
     assert!(store.activate(&bundle("list", 9)).is_err());

@@ -70,8 +70,8 @@ fn ask_daemon(place: &Place, request: Request, body: &[u8]) -> Result<Option<Vec
 
 /// Stands in for the daemon: takes its lock, runs the same node, and saves everything.
 fn with_stopped_node<T>(place: &Place, action: impl FnOnce(&mut Node, &Store, driftcast_core::Now) -> T) -> Result<T> {
+    let (paths, config, now) = (place.paths()?, place.last_config(), Clock::default().now());
     place.refuse_damaged_settings()?;
-    let (paths, config, now) = (place.paths(), place.last_config(), Clock::default().now());
     let trust = place.inspect()?.state.trust;
     let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes, &NoMemo)?;
     let mut node = Node::restore(config, recovered, getrandom::u64()?, now);

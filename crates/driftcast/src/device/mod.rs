@@ -112,7 +112,7 @@ impl Command {
 
 fn init(args: &InitArgs) -> Result<()> {
     let trust = files::read_trust(&args.trust)?;
-    let paths = args.place.paths();
+    let paths = args.place.paths()?;
     let enrolment = Store::enrol(&RealDisk, &paths, &trust)?;
     args.place.remember(&args.keep)?;
     let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), trust.fleet());

@@ -44,9 +44,11 @@ impl Keep {
 }
 
 impl Place {
-    pub fn paths(&self) -> Paths {
+    /// Refuses settings of a newer format, which may name another floor. All that opens the store starts here.
+    pub fn paths(&self) -> Result<Paths> {
+        self.parse_settings()?;
         let beside = Paths::beside(&self.data);
-        Paths { floor: self.chosen_floor().unwrap_or(beside.floor), data: beside.data }
+        Ok(Paths { floor: self.chosen_floor().unwrap_or(beside.floor), data: beside.data })
     }
 
     /// The configuration that the daemon last ran with, or the default if that is not known.
@@ -69,7 +71,7 @@ impl Place {
 
     /// What the disk holds, read without a lock. Every active bundle is hashed.
     pub fn inspect(&self) -> Result<Inspection> {
-        Ok(inspect(&RealDisk, &self.paths())?)
+        Ok(inspect(&RealDisk, &self.paths()?)?)
     }
 
     pub fn remember(&self, keep: &Keep) -> Result<()> {
@@ -94,7 +96,12 @@ impl Place {
     }
 
     fn read_settings(&self) -> Option<Summed<Settings>> {
-        serde_json::from_slice(&files::read(&self.settings_path(), MAX_SETTINGS_BYTES).ok()?).ok()
+        self.parse_settings().ok()?
+    }
+
+    fn parse_settings(&self) -> Result<Option<Summed<Settings>>> {
+        let path = self.settings_path();
+        Ok(Summed::parse(&files::read(&path, MAX_SETTINGS_BYTES).unwrap_or_default(), &path)?)
     }
 
     fn settings_path(&self) -> PathBuf {

@@ -1,6 +1,7 @@
 //! `device run`, and `device check`, which stops just short of it.
 
 use anyhow::Result;
+use driftcast_store::{RealDisk, StoreError, inspect};
 use tracing::info;
 
 use super::RunArgs;
@@ -20,13 +21,15 @@ pub fn run(args: RunArgs) -> Result<()> {
 /// Binds no port and takes no lock, so it can be run beside the daemon before a restart.
 pub fn check(args: &RunArgs) -> Result<()> {
     let Setup { paths, trust, links, .. } = setup(args)?;
-    if let Ok(found) = args.place.inspect() {
-        let (found, given) = (found.state.trust.fleet(), trust.fleet());
-        anyhow::ensure!(
+    match inspect(&RealDisk, &paths).map(|found| (found.state.trust.fleet(), trust.fleet())) {
+        Ok((found, given)) => anyhow::ensure!(
             found == given,
             "{} belongs to fleet {found}, but the trust file is for fleet {given}",
             paths.data.display()
-        );
+        ),
+        Err(newer @ (StoreError::UnknownFormat { .. } | StoreError::UnknownContents { .. })) => Err(newer)?,
+        // It may not be enrolled yet, or this user may not read it.
+        Err(_) => {}
     }
     println!("the settings are valid: fleet {}, {} link(s)", trust.fleet(), links.len());
     Ok(())
@@ -35,5 +38,5 @@ pub fn check(args: &RunArgs) -> Result<()> {
 fn setup(args: &RunArgs) -> Result<Setup> {
     args.hooks.check(&args.keep.class)?;
     let (trust, links) = (files::read_trust(&args.trust)?, args.links.specs()?);
-    Ok(Setup { paths: args.place.paths(), trust, config: args.keep.config(), links })
+    Ok(Setup { paths: args.place.paths()?, trust, config: args.keep.config(), links })
 }

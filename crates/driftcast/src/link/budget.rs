@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use driftcast_core::{Now, sha256};
 use driftcast_store::disk::{self, Access};
-use driftcast_store::{Disk, RealDisk};
+use driftcast_store::{Disk, RealDisk, Summed};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
@@ -16,9 +16,11 @@ const SLOT_MS: i64 = 1_800_000;
 /// Spending is saved ahead in this many parts of the budget: a crash forfeits at most one, and the
 /// flash gets about as many writes a day.
 const RESERVATIONS_PER_DAY: u64 = 100;
-const MAX_LEDGER_BYTES: u64 = 64_000;
+const MAX_LEDGER_BYTES: u64 = 128_000;
 
 /// The saved form. Uptime starts again at each boot, so times are kept as ages.
+///
+/// The file has it twice, on lines of their own: without a second copy, damage would refill the budget.
 #[derive(Serialize, Deserialize)]
 struct Ledger {
     link: String,
@@ -38,17 +40,15 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn load(data: &Path, link: &str, bytes_per_day: u64, now: Now) -> Self {
+    /// Fails only on a file of a newer format.
+    pub fn load(data: &Path, link: &str, bytes_per_day: u64, now: Now) -> Result<Self> {
         let path = data.join("budgets").join(hex::encode(&sha256(link.as_bytes())[..8]) + ".json");
-        let spent = match path.exists().then(|| read(&path, now)) {
-            None => BTreeMap::new(),
-            Some(Ok(spent)) => spent,
-            Some(Err(error)) => {
-                warn!("link {link}: its budget starts afresh, since {} is damaged: {error:#}", path.display());
-                BTreeMap::new()
-            }
-        };
-        Self { path, link: link.to_owned(), bytes_per_day, spent, reserved: (0, 0) }
+        let ledger = read(&path)?;
+        if ledger.is_none() && path.exists() {
+            warn!("link {link}: its budget starts afresh, since {} is damaged or cannot be read", path.display());
+        }
+        let spent = ledger.map(|ledger| ledger.spent_at(now)).unwrap_or_default();
+        Ok(Self { path, link: link.to_owned(), bytes_per_day, spent, reserved: (0, 0) })
     }
 
     pub fn bytes_per_day(&self) -> u64 {
@@ -94,24 +94,35 @@ fn uptime_ms(now: Now) -> i64 {
     (now.uptime.0 / 1_000) as i64
 }
 
-fn read(path: &Path, now: Now) -> Result<BTreeMap<i64, u64>> {
-    let ledger: Ledger = serde_json::from_slice(&crate::files::read(path, MAX_LEDGER_BYTES)?)?;
-    // Only the wall clock knows how long the daemon was stopped. If it went back, assume no time.
-    let stopped_ms = now.wall_ms.saturating_sub(ledger.saved_at_unix_ms).clamp(0, 2 * DAY_MS);
-    let mut spent = BTreeMap::<i64, u64>::new();
-    for (back_in_ms, bytes) in ledger.spent {
-        let back_at_ms = uptime_ms(now) + i64::from(back_in_ms) - stopped_ms;
-        let total = spent.entry(back_at_ms).or_default();
-        *total = total.saturating_add(bytes).min(u64::MAX / 2);
+impl Ledger {
+    fn spent_at(self, now: Now) -> BTreeMap<i64, u64> {
+        // Only the wall clock knows how long the daemon was stopped. If it went back, assume no time.
+        let stopped_ms = now.wall_ms.saturating_sub(self.saved_at_unix_ms).clamp(0, 2 * DAY_MS);
+        let mut spent = BTreeMap::<i64, u64>::new();
+        for (back_in_ms, bytes) in self.spent {
+            let back_at_ms = uptime_ms(now) + i64::from(back_in_ms) - stopped_ms;
+            let total = spent.entry(back_at_ms).or_default();
+            *total = total.saturating_add(bytes).min(u64::MAX / 2);
+        }
+        spent
     }
-    Ok(spent)
+}
+
+/// The first copy that is intact.
+fn read(path: &Path) -> Result<Option<Ledger>> {
+    let bytes = crate::files::read(path, MAX_LEDGER_BYTES).unwrap_or_default();
+    let mut copies =
+        bytes.split(|&byte| byte == b'\n').map(|line| Ok(Summed::parse(line, path)?.and_then(Summed::intact)));
+    copies.find_map(Result::transpose).transpose()
 }
 
 fn write(path: &Path, ledger: &Ledger) -> Result<()> {
     if !disk::parent(path).exists() {
         RealDisk.create_dir_all(disk::parent(path), Access::Public)?;
     }
-    Ok(RealDisk.replace(path, serde_json::to_vec(ledger)?.into(), Access::Public)?)
+    let line = serde_json::to_string(&Summed::new(ledger))?;
+    // Damage to a single line break would join the copies.
+    Ok(RealDisk.replace(path, format!("{line}\n\n{line}\n").into(), Access::Public)?)
 }
 
 #[cfg(test)]
@@ -129,7 +140,7 @@ mod tests {
     #[test]
     fn spent_bytes_come_back_after_a_day_of_uptime_whatever_the_wall_clock_does() {
         let data = tempfile::tempdir().unwrap();
-        let mut meter = Meter::load(data.path(), "beam", 10_000, at(1, 100));
+        let mut meter = Meter::load(data.path(), "beam", 10_000, at(1, 100)).unwrap();
         meter.spend(at(1, 100), 6_000);
         meter.spend(at(13, 112), 3_000);
         assert_eq!(meter.left_bytes(at(24, 9_000)), 1_000);
@@ -141,8 +152,8 @@ mod tests {
     fn a_crash_forfeits_a_hundredth_at_most_and_a_clean_stop_nothing() {
         let data = tempfile::tempdir().unwrap();
         let left_after_reboot =
-            |wall_h| Meter::load(data.path(), "beam", 10_000, at(0, wall_h)).left_bytes(at(0, wall_h));
-        let mut meter = Meter::load(data.path(), "beam", 10_000, at(50, 100));
+            |wall_h| Meter::load(data.path(), "beam", 10_000, at(0, wall_h)).unwrap().left_bytes(at(0, wall_h));
+        let mut meter = Meter::load(data.path(), "beam", 10_000, at(50, 100)).unwrap();
         for spent in (30..=3_000).step_by(30) {
             meter.spend(at(50, 100), 30);
             assert!((10_000 - spent - 100..=10_000 - spent).contains(&left_after_reboot(101)));
@@ -151,5 +162,30 @@ mod tests {
         assert_eq!(left_after_reboot(101), 7_000);
         assert_eq!(left_after_reboot(0), 7_000, "a clock that went back refills nothing");
         assert_eq!(left_after_reboot(125), 10_000);
+    }
+
+    #[test]
+    fn no_flipped_bit_in_the_file_changes_what_is_left() {
+        let data = tempfile::tempdir().unwrap();
+        let load = || Meter::load(data.path(), "beam", 10_000, at(0, 100)).unwrap();
+        let left = || [0, 24, 25].map(|uptime_h| load().left_bytes(at(uptime_h, 100)));
+        let mut meter = load();
+        meter.spend(at(0, 100), 3_000);
+        meter.settle(at(0, 100));
+        let intact = std::fs::read(&meter.path).unwrap();
+        for bit in 0..intact.len() * 8 {
+            let mut damaged = intact.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            std::fs::write(&meter.path, &damaged).unwrap();
+            assert_eq!(left(), [7_000, 7_000, 10_000], "{}", String::from_utf8_lossy(&damaged));
+        }
+    }
+
+    #[test]
+    fn a_file_of_the_first_release_still_counts() {
+        let data = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/data"));
+        let now = Now { wall_ms: 1_799_173_623_052 + HOUR_MS, ..at(0, 0) };
+        let meter = Meter::load(data, "udp://127.0.0.1:29411", 100_000, now).unwrap();
+        assert_eq!([23, 24].map(|uptime_h| meter.left_bytes(at(uptime_h, 0))), [76_340, 100_000]);
     }
 }

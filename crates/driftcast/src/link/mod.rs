@@ -100,7 +100,7 @@ impl Link {
             Medium::Serial { port, baud } => serial::Serial::new(port, *baud).map(|line| Box::new(line) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
-        Ok(Self { transport, accounts: Accounts::new(spec, data, now), frame: Vec::new() })
+        Ok(Self { transport, accounts: Accounts::new(spec, data, now)?, frame: Vec::new() })
     }
 
     pub fn maintain(&mut self, node: &mut Node, now: Now, network_changed: bool) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::path::Path;
 
+use anyhow::Result;
 use driftcast_core::node::{Budget, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::{Now, Uptime};
 use tracing::{debug, info, warn};
@@ -33,15 +34,15 @@ pub struct Wiring<'a> {
 }
 
 impl Accounts {
-    pub fn new(spec: LinkSpec, data: &Path, now: Now) -> Self {
+    pub fn new(spec: LinkSpec, data: &Path, now: Now) -> Result<Self> {
         let name = spec.to_string();
-        Self {
+        Ok(Self {
             outlets: VecDeque::new(),
             pacer: Pacer::new(spec.rate_bps),
-            meter: spec.budget_bytes_per_day.map(|bytes| Meter::load(data, &name, bytes, now)),
+            meter: spec.budget_bytes_per_day.map(|bytes| Meter::load(data, &name, bytes, now)).transpose()?,
             report: TransportReport { name, mtu: spec.mtu, rate_bps: spec.rate_bps, ..Default::default() },
             spec,
-        }
+        })
     }
 
     pub fn wiring<'a>(&'a mut self, node: &'a mut Node, now: Now) -> Wiring<'a> {

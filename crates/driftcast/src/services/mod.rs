@@ -53,6 +53,7 @@ impl Served {
         let listener = api.api.map(listen).transpose()?;
         // Hooks are given the path, and may change directory.
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
+        hooks::check_formats(&paths.data)?;
         let daemon = Daemon::open(setup)?;
         hooks.forget_others(&paths.data);
         let is_needed = listener.is_some() || !hooks.is_empty() || systemd::is_listening();

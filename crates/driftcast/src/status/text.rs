@@ -54,7 +54,10 @@ impl Overview {
             problems.extend(class.note.iter().map(|note| format!("{name}: {note}")));
         }
         for (name, hook) in &self.hooks {
-            let failed = |error| format!("{name}: the hook has failed {} time(s): {error}", hook.failures);
+            let failed = |error| match hook.failures {
+                0 => format!("{name}: the hook may have failed: {error}"),
+                failures => format!("{name}: the hook has failed {failures} time(s): {error}"),
+            };
             problems.extend(hook.error.iter().map(failed));
             let active = status.classes.get(name).and_then(|class| class.version);
             let is_due = |active: &_| hook.state == HookState::Started || hook.version < *active;

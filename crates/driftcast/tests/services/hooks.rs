@@ -110,6 +110,20 @@ fn a_failing_hook_shows_everywhere_and_is_retried_until_it_succeeds() {
 }
 
 #[test]
+fn a_damaged_record_neither_hides_a_failure_nor_is_believed() {
+    let rig = Rig::new();
+    let daemon = rig.start(&[script(&rig, "exit 7")]);
+    hook_when(&rig, rig.deliver("crl", b"one"), "failed");
+    daemon.stop();
+    let path = rig.device.data.join("hooks/crl");
+    let intact = fs::read_to_string(&path).unwrap();
+    for damaged in [intact.replace("failed", "faimed"), intact.replace("status: 7", "status: 3")] {
+        fs::write(&path, damaged).unwrap();
+        fails(rig.device.command("status").args(["--max-age", "1d"]), "crl: the hook may have failed: its record is");
+    }
+}
+
+#[test]
 fn a_missing_program_is_a_failure_that_goes_with_its_hook() {
     let rig = Rig::new();
     let daemon = rig.start(&["--hook=crl=./no-such-program"]);

@@ -17,7 +17,7 @@ use rustix::process::{Pid, Signal, kill_process_group};
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
-pub use self::record::{HookRecord, HookState, read_all};
+pub use self::record::{HookRecord, HookState, check_formats, read_all};
 use super::{Active, Device, systemd};
 
 const FIRST_RETRY: Duration = Duration::from_secs(1);

@@ -1,12 +1,14 @@
 //! What each hook last did, kept in `DATA/hooks/CLASS` for the next start and for `device status`.
 //!
-//! Records are not synced: one that is lost, old or torn only makes its hook run again.
+//! Records are not synced: one that is lost, old or damaged only makes its hook run again.
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
 
+use anyhow::Result;
 use driftcast_core::{ClassName, Version};
+use driftcast_store::Summed;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,6 +36,11 @@ impl HookRecord {
     pub(super) fn new(command: Vec<String>, version: Version, file: String) -> Self {
         Self { command, version, file, state: HookState::Started, failures: 0, error: None }
     }
+
+    /// Stands in for a record that cannot be believed. That may have told of a failure, so this does.
+    fn unknown(why: String) -> Self {
+        Self { state: HookState::Failed, error: Some(why), ..Self::new(Vec::new(), Version::NONE, String::new()) }
+    }
 }
 
 fn folder(data: &Path) -> PathBuf {
@@ -45,7 +52,19 @@ fn recorded_classes(data: &Path) -> impl Iterator<Item = ClassName> {
 }
 
 pub(super) fn read(data: &Path, class: &ClassName) -> Option<HookRecord> {
-    serde_json::from_slice(&fs::read(folder(data).join(class.as_str())).ok()?).ok()
+    parse(data, class).unwrap_or_else(|newer| Some(HookRecord::unknown(newer.to_string())))
+}
+
+/// Refuses records of a newer format, before any is replaced or removed.
+pub fn check_formats(data: &Path) -> Result<()> {
+    recorded_classes(data).try_for_each(|class| parse(data, &class).map(drop))
+}
+
+fn parse(data: &Path, class: &ClassName) -> Result<Option<HookRecord>> {
+    let path = folder(data).join(class.as_str());
+    let Ok(json) = fs::read(&path) else { return Ok(None) };
+    let damaged = || HookRecord::unknown("its record is damaged; the daemon's next start runs it again".into());
+    Ok(Some(Summed::parse(&json, &path)?.and_then(Summed::intact).unwrap_or_else(damaged)))
 }
 
 pub fn read_all(data: &Path) -> BTreeMap<ClassName, HookRecord> {
@@ -58,7 +77,7 @@ pub(super) fn write(data: &Path, class: &ClassName, record: &HookRecord) {
     // No class starts with a dot.
     let draft = folder.join(format!(".{class}"));
     let written = fs::create_dir_all(&folder)
-        .and_then(|()| fs::write(&draft, serde_json::to_vec(record)?))
+        .and_then(|()| fs::write(&draft, serde_json::to_vec(&Summed::new(record))?))
         .and_then(|()| fs::rename(&draft, folder.join(class.as_str())));
     if let Err(error) = written {
         tracing::warn!("cannot record the hook of {class} in {}: {error}", folder.display());
