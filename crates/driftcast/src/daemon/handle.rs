@@ -61,7 +61,7 @@ impl Handle {
         let _ = idle.recv_timeout(PARCEL_LIMIT);
     }
 
-    /// Every event from now on. The channel closes when the daemon stops.
+    /// Every event from now on. The channel closes when the daemon begins to stop.
     pub fn subscribe(&self) -> Receiver<Arc<Event>> {
         let (subscriber, events) = channel();
         self.tell(|relay, _| relay.subscribers.push(subscriber));

@@ -3,6 +3,7 @@
 
 mod clock;
 pub mod control;
+mod deadline;
 mod handle;
 mod lanes;
 mod relay;
@@ -57,6 +58,7 @@ impl Daemon {
             paths.data.display()
         );
         let waiter = wait::Waiter::new().context("cannot watch for signals and network changes")?;
+        deadline::start().context("cannot watch for signals")?;
         let waker = waiter.waker();
         let mut clock = Clock::default();
         let links = links.into_iter().map(|spec| Link::new(spec, &paths.data, &waker, clock.now()));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use driftcast_core::node::{Event, Node};
 use driftcast_core::{Now, Uptime};
 use tracing::{info, warn};
@@ -24,9 +24,6 @@ const BUSY_TURN_FRAMES: u64 = 32;
 const NETWORK_SETTLE_US: u64 = 20_000;
 /// Where the kernel may not tell us of such changes, the links look for them this often.
 const BLIND_LOOK_TICKS: u64 = 10;
-/// A disk that hangs must not keep the daemon from stopping; nothing reported depends on the flush. But one that is
-/// only slow should get to save the symbols, so this is most of the 90 s that systemd allows.
-const FLUSH_LIMIT_US: u64 = 80_000_000;
 /// Without its saved tree, a payload cannot be served after the next start until the tree has been built again,
 /// and that may be during a pass of a few seconds.
 const INDEX_GRACE_US: u64 = 5_000_000;
@@ -170,20 +167,22 @@ impl Relay {
         Report { transports, ..Report::of(&self.node, now, DaemonState::Running) }
     }
 
+    /// It takes as long as the disk does; [`super::deadline`] sets the limit.
     fn flush(mut self) -> Result<()> {
+        // Now, so that systemd hears of the stop before it misses the watchdog's messages.
+        self.subscribers.clear();
         let started = self.clock.now();
         self.links.drain(..).for_each(|link| link.close(started));
-        let limit = started.uptime + FLUSH_LIMIT_US;
         // Symbols are saved at once, in case a long job outlasts the limit, and again after it.
         for grace_us in [0, INDEX_GRACE_US] {
             self.node.flush(self.clock.now());
-            self.finish_jobs(started.uptime + grace_us, limit)?;
+            self.finish_jobs(started.uptime + grace_us)?;
         }
         info!("stopped");
         Ok(())
     }
 
-    fn finish_jobs(&mut self, index_limit: Uptime, limit: Uptime) -> Result<()> {
+    fn finish_jobs(&mut self, index_limit: Uptime) -> Result<()> {
         loop {
             let now = self.clock.now();
             self.exchange_jobs(now);
@@ -191,8 +190,7 @@ impl Relay {
             if self.lanes.foreground_jobs == 0 && !awaits_index {
                 return Ok(());
             }
-            ensure!(now.uptime < limit, "stopped before the disk had finished; no active bundle is affected");
-            self.waiter.wait(&[], if awaits_index { index_limit } else { limit }.since(now.uptime))?;
+            self.waiter.wait(&[], if awaits_index { index_limit.since(now.uptime) } else { TICK_US })?;
         }
     }
 }

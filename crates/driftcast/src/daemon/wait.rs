@@ -14,6 +14,8 @@ use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 
 use crate::link::Link;
 
+pub const STOP_SIGNALS: [i32; 2] = [SIGTERM, SIGINT];
+
 /// Wakes the node's thread from any other.
 #[derive(Clone)]
 pub struct Waker(Arc<Bell>);
@@ -62,7 +64,7 @@ impl Waiter {
         ringer.set_nonblocking(true)?;
         bell.set_nonblocking(true)?;
         let stop = Arc::new(AtomicBool::new(false));
-        for signal in [SIGTERM, SIGINT] {
+        for signal in STOP_SIGNALS {
             signal_hook::flag::register(signal, stop.clone())?;
             signal_hook::low_level::pipe::register(signal, ringer.try_clone()?)?;
         }

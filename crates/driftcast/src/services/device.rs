@@ -30,7 +30,7 @@ pub struct Active {
 
 #[derive(Clone)]
 pub struct Device {
-    /// First changes when the node first answers, and closes when the daemon stops.
+    /// First changes when the node first answers, and closes when the daemon begins to stop.
     pub active: watch::Receiver<BTreeMap<ClassName, Active>>,
     pub data: PathBuf,
     handle: Handle,

@@ -65,7 +65,7 @@ impl Served {
         self.daemon.handle()
     }
 
-    /// Runs until the daemon is stopped, and then ends any hook that is under way.
+    /// Runs until the daemon has stopped, and any hook that was under way has been ended.
     pub fn run(self) -> Result<()> {
         let outcome = self.daemon.run();
         drop(self.thread.map(JoinHandle::join));

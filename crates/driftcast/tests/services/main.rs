@@ -5,6 +5,7 @@ mod hooks;
 mod outside;
 mod rig;
 mod status;
+mod stopping;
 #[path = "../support/mod.rs"]
 mod support;
 mod systemd;

@@ -8,10 +8,10 @@ use std::process::Command;
 use crate::rig::Rig;
 use crate::support::{DEADLINE, Fleet, Process, address, udp, wait_until};
 
-struct Manager(UnixDatagram);
+pub struct Manager(UnixDatagram);
 
 impl Manager {
-    fn start(fleet: &Fleet, command: &mut Command) -> (Self, Process) {
+    pub fn start(fleet: &Fleet, command: &mut Command) -> (Self, Process) {
         let socket = UnixDatagram::bind(fleet.path("notify")).unwrap();
         socket.set_read_timeout(Some(DEADLINE)).unwrap();
         // As systemd does, name the process that the watchdog is for.
@@ -21,7 +21,7 @@ impl Manager {
         (Self(socket), Process::spawn(&mut shell, fleet.path("service.log")))
     }
 
-    fn expect(&self, wanted: &str) {
+    pub fn expect(&self, wanted: &str) {
         let mut message = [0; 256];
         wait_until(wanted, || {
             let len = self.0.recv(&mut message).unwrap();

@@ -27,8 +27,7 @@ pub fn succeeds(command: &mut Command) -> String {
 pub fn fails(command: &mut Command, cause: &str) {
     let log = tempfile::NamedTempFile::new().unwrap();
     let mut process = Process::spawn(command, log.path());
-    wait_until("the command is refused", || !process.is_alive());
-    let (code, said) = (process.child.wait().unwrap().code(), process.log());
+    let (code, said) = (process.exit_code(), process.log());
     assert!(matches!(code, Some(1 | 2)) && said.contains(cause), "{command:?} gave {code:?}, without {cause:?}");
 }
 
@@ -65,8 +64,14 @@ impl Process {
     #[track_caller]
     pub fn stop(mut self) {
         self.signal(Signal::TERM);
-        wait_until("the daemon stops", || !self.is_alive());
-        assert!(self.child.wait().unwrap().success(), "the daemon did not stop cleanly");
+        assert_eq!(self.exit_code(), Some(0), "the daemon did not stop cleanly");
+    }
+
+    /// Waits for it to end.
+    #[track_caller]
+    pub fn exit_code(&mut self) -> Option<i32> {
+        wait_until("the process ends", || !self.is_alive());
+        self.child.wait().unwrap().code()
     }
 
     /// `kill -9`.
