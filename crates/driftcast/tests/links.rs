@@ -10,6 +10,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
+use driftcast::link::kiss::{Decoded, Decoder};
+use driftcast_core::wire::{Part, parts};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use support::{Air, Device, Fleet, Tap, address, group, noise, udp, udp_at, wait_until};
 
@@ -239,4 +241,22 @@ fn a_bundle_crosses_a_noisy_serial_line_whose_modems_are_plugged_in_late_and_twi
     noisy_line(&b, &a, 2);
     truck.wait_for("maps", &bundle);
     assert!(truck.link_count("dropped_frames") > 0);
+}
+
+#[test]
+fn no_frame_is_too_short_for_a_modem_that_expects_ax25() {
+    let fleet = Fleet::new();
+    let (mut modem, truck) = (plug_in(&fleet.path("tty")), fleet.device("truck"));
+    let _daemon = truck.start(&[format!("serial://{}?baud=921600", fleet.path("tty").display())]);
+    let (mut decoder, mut frames, mut line) = (Decoder::new(256), Vec::new(), [0; 512]);
+    while frames.len() < 3 {
+        let len = modem.read(&mut line).unwrap();
+        decoder.feed(&line[..len], |decoded| match decoded {
+            Decoded::Frame(frame) => frames.push(frame.to_vec()),
+            Decoded::Dropped => panic!("a broken frame"),
+        });
+    }
+    for frame in frames {
+        assert!(frame.len() >= 15 && matches!(parts(&frame).last(), Some(Part::Offer(_))), "{frame:?}");
+    }
 }

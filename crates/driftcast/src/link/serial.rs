@@ -6,12 +6,16 @@ use std::os::fd::{AsFd, BorrowedFd};
 use std::path::{Path, PathBuf};
 
 use driftcast_core::node::{LinkId, LinkKind};
+use driftcast_core::wire;
 use rustix::fs::{Mode, OFlags};
 use rustix::termios::{self, ControlModes, InputModes, OptionalActions};
 
 use super::kiss::{self, Decoded, Decoder};
 use super::spec::MAX_MTU;
 use super::{Inbox, Transport, Wiring, at_start};
+
+/// The shortest AX.25 frame. A modem that is built for AX.25, such as Dire Wolf, drops anything shorter.
+const MIN_FRAME_BYTES: usize = 15;
 
 pub struct Serial {
     path: PathBuf,
@@ -59,6 +63,14 @@ fn open(path: &Path, baud: u32) -> io::Result<File> {
     Ok(port)
 }
 
+/// Pads with voice parts: every release reads those, and the lowest voice silences nobody who is sending.
+fn padded(frame: &[u8]) -> Vec<u8> {
+    let mut padded = Vec::new();
+    (frame.len()..MIN_FRAME_BYTES).for_each(|_| wire::write_voice(&mut padded, 0));
+    padded.extend(frame);
+    padded
+}
+
 fn is_transient(error: &io::Error) -> bool {
     matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::Interrupted)
 }
@@ -94,7 +106,7 @@ impl Transport for Serial {
     }
 
     fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8]) {
-        kiss::encode(frame, &mut self.unsent);
+        kiss::encode(&padded(frame), &mut self.unsent);
         if !wiring.charge(self.unsent.len()) {
             self.unsent.clear();
         }
