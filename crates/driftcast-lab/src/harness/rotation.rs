@@ -40,7 +40,10 @@ pub(super) fn rotate(
 /// A thief copies the issuer's files, and continues each class's log with a huge version.
 pub(super) fn steal(disk: &dyn Disk, issuer: &Issuer, now: Timestamp) -> Result<(Vec<EventKind>, Parcel)> {
     let (copy, root) = (FakeDisk::new(0), Path::new(FakeDrive::ROOT));
-    write_tree(&copy, root, &read_tree(disk, parent(&issuer.paths().dir), |_| true)?)?;
+    // The relay's files come and go while they are being copied, and a thief needs none of them.
+    let relay = issuer.paths().relay();
+    let is_the_issuers = |path: &Path| !path.starts_with(&relay.data) && !path.starts_with(&relay.floor);
+    write_tree(&copy, root, &read_tree(disk, parent(&issuer.paths().dir), is_the_issuers)?)?;
     let (thief, mut events) = (Issuer::open(Arc::new(copy), &issuer_paths(root).dir)?, Vec::new());
     let bundle = Bytes::from_static(b"let the thief in");
     for class in thief.classes()?.into_iter().map(|report| report.class) {
@@ -50,4 +53,24 @@ pub(super) fn steal(disk: &dyn Disk, issuer: &Issuer, now: Timestamp) -> Result<
         events.push(EventKind::Stolen { class: class.into(), version, sha256: Digest(sha256(&bundle)) });
     }
     Ok((events, thief.export()?))
+}
+
+#[cfg(test)]
+mod tests {
+    use driftcast_issuer::Setup;
+    use driftcast_store::RealDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_theft_happens_although_a_file_of_the_relay_is_listed_and_cannot_be_read() {
+        let (dir, now, mut rng) = (tempfile::tempdir().unwrap(), Timestamp(100), fastrand::Rng::with_seed(1));
+        let (paths, setup) = (issuer_paths(dir.path()), Setup { stamp_bits: 1, ..Setup::default() });
+        let mut entropy = || std::array::from_fn(|_| rng.u8(..));
+        let issuer = Issuer::init(Arc::new(RealDisk), &paths, &setup, now, &mut entropy).unwrap();
+        issuer.publish(&"list".parse().unwrap(), Bytes::new(), false, now).unwrap();
+        std::fs::create_dir(paths.relay().data).unwrap();
+        std::os::unix::net::UnixListener::bind(paths.relay().data.join("gone")).unwrap();
+        assert!(matches!(steal(&RealDisk, &issuer, now).unwrap().0[..], [EventKind::Stolen { .. }]));
+    }
 }
