@@ -115,8 +115,7 @@ impl Feed {
         Ok(Some(Parcel { statements: vec![heartbeat], payloads: Vec::new() }))
     }
 
-    /// Returns the releases that the issuer has no record of signing, which its operator should be told of.
-    pub fn hear(&self, heard: &Heard) -> Result<Vec<Release>> {
+    pub fn hear(&self, heard: &Heard) -> Result<()> {
         self.heard_heartbeat.fetch_max(heard.heartbeat.0, Ordering::Relaxed);
         if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.

@@ -38,6 +38,8 @@ pub struct ClassReport {
     pub class: ClassName,
     /// The newest version known, wherever it is.
     pub version: Version,
+    /// The version in this directory, if it has the class.
+    pub own_version: Option<Version>,
     pub standing: Standing,
     /// Whether heartbeats vouch for it.
     pub vouched: bool,
@@ -69,7 +71,8 @@ impl Issuer {
         let (ledger, _) = self.read()?;
         let report = |(class, version): (&ClassName, Version)| {
             let (standing, vouched) = (ledger.standing(class), vouched(&ledger, class).is_some());
-            ClassReport { class: class.clone(), version, standing, vouched }
+            let own_version = ledger.entries.get(class).map(|entry| entry.release.version);
+            ClassReport { class: class.clone(), version, own_version, standing, vouched }
         };
         Ok(ledger.classes().map(report).collect())
     }
@@ -159,10 +162,10 @@ impl Issuer {
     }
 
     /// Takes note of the roots and releases that a node of this fleet has verified, so that later versions outrank
-    /// them. Returns the releases that this issuer has no record of signing.
-    pub fn adopt(&self, trust: &Trust, releases: &[Release]) -> Result<Vec<Release>> {
+    /// them. What follows from that shows in [`Self::classes`].
+    pub fn adopt(&self, trust: &Trust, releases: &[Release]) -> Result<()> {
         let mut ledger = self.ledger()?;
-        let (before, mut strange) = (ledger.floor.clone(), Vec::new());
+        let before = ledger.floor.clone();
         ledger::longer(ledger.trust.roots(), trust.roots()).ok_or(IssuerError::OtherFleet(self.paths.relay().data))?;
         let is_newer_root = trust.epoch() > ledger.trust.epoch();
         if is_newer_root {
@@ -171,9 +174,6 @@ impl Issuer {
         for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
             let own = ledger.own_version(&release.class);
             let marks = ledger.floor.classes.entry(release.class.clone()).or_default();
-            if release.version > marks.newest(own) {
-                strange.push(release.clone());
-            }
             if release.version > own {
                 marks.heard = marks.heard.max(Some(Mark::from(&**release)));
             }
@@ -181,7 +181,7 @@ impl Issuer {
         if is_newer_root || ledger.floor != before {
             ledger.save_floor()?;
         }
-        Ok(strange)
+        Ok(())
     }
 
     pub(crate) fn ledger(&self) -> Result<Ledger<'_>> {
@@ -200,5 +200,6 @@ impl Issuer {
 }
 
 fn vouched(ledger: &Ledger<'_>, class: &ClassName) -> Option<Version> {
-    ledger.marks(class).vouched(ledger.own_version(class)).filter(|_| !ledger::is_delegated(ledger.trust.root(), class))
+    let is_in_doubt = ledger::is_delegated(ledger.trust.root(), class) || ledger.standing(class) == Standing::Retired;
+    ledger.marks(class).vouched(ledger.own_version(class)).filter(|_| !is_in_doubt)
 }

@@ -198,9 +198,11 @@ impl<'a> Ledger<'a> {
 
     pub fn standing(&self, class: &ClassName) -> Standing {
         let own = self.own_version(class);
-        match self.is_unmarked(class) || own.epoch() > self.trust.epoch() {
-            true => Standing::Unsent,
-            false => self.marks(class).standing(own),
+        match self.marks(class).standing(own) {
+            _ if self.is_unmarked(class) || own.epoch() > self.trust.epoch() => Standing::Unsent,
+            // A rotation made here would have signed it again.
+            Standing::Current if own.epoch() < self.trust.epoch() => Standing::Retired,
+            standing => standing,
         }
     }
 

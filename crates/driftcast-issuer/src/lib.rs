@@ -26,7 +26,7 @@ pub use history::Record;
 pub use issuer::{ClassReport, Cursor, Issuer};
 pub use marks::Standing;
 pub use proposal::Proposal;
-pub use publish::{Publication, Stage};
+pub use publish::{Follows, Publication, Stage};
 pub use rotate::{Change, Rotation};
 pub use setup::Setup;
 

@@ -24,6 +24,8 @@ pub enum Standing {
     Unknown,
     /// It is signed, but is not sent until the log and the floor can record it: the disk is full or failing.
     Unsent,
+    /// A root that was made elsewhere has replaced the key that signed it, so devices with that root refuse it.
+    Retired,
 }
 
 /// What outlives a release.

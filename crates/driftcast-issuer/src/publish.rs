@@ -15,6 +15,18 @@ use crate::{Issuer, IssuerError, Record, Result, Standing};
 pub struct Publication {
     pub release: Release,
     pub record: Record,
+    pub follows: Follows,
+}
+
+/// What the issuer knew of the version before a publication.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Follows {
+    /// It was this issuer's own, or there was none.
+    Own,
+    /// The relay heard it, and this issuer has no record of signing it.
+    Heard(Version),
+    /// The floor was lost or the class delegated, so it may be higher than the new one.
+    Unknown,
 }
 
 /// What a publication is busy with.
@@ -65,6 +77,7 @@ impl Issuer {
 
         progress(Stage::Signing);
         let (epoch, included) = (ledger.trust.epoch(), included_urgent(&ledger, class));
+        let follows = follows(&ledger, class);
         let marks = ledger.floor.classes.entry(class.clone()).or_default();
         let version = marks.spend(epoch, now).ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
         ledger.save_floor()?;
@@ -78,7 +91,7 @@ impl Issuer {
         let (release, record) = (self.sign(&body, &ledger.trust, &key)?, Record::new(&body, patch_bytes, false));
         let entry = Entry { release: release.clone(), checkpoint_bundle_bytes, record: record.clone() };
         ledger.commit(ledger.trust.clone(), vec![entry])?;
-        Ok(Publication { release, record })
+        Ok(Publication { release, record, follows })
     }
 
     /// The payloads, and the size of the step if there is one.
@@ -148,13 +161,22 @@ fn admit(ledger: &Ledger<'_>, class: &ClassName, now: Timestamp) -> Result<(Base
     if !is_new && marks.published.is_none() && now < ledger.trust.root().issued {
         return Err(IssuerError::ClockBehind);
     }
-    let previous = ledger.entries.get(class).filter(|_| ledger.standing(class) == Standing::Current).cloned();
+    let is_last = matches!(ledger.standing(class), Standing::Current | Standing::Retired);
+    let previous = ledger.entries.get(class).filter(|_| is_last).cloned();
     Ok((Base { previous, restart_position: if is_new { 0 } else { marks.restart_position(now) } }, key))
 }
 
 /// Whether it is certain that no release of `class` exists.
 fn is_new(ledger: &Ledger<'_>, class: &ClassName) -> bool {
     ledger.floor.complete && !ledger.classes().any(|(known, _)| known == class)
+}
+
+fn follows(ledger: &Ledger<'_>, class: &ClassName) -> Follows {
+    match ledger.standing(class) {
+        Standing::Overtaken => Follows::Heard(ledger.marks(class).newest(Version::NONE)),
+        Standing::Unknown if !is_new(ledger, class) => Follows::Unknown,
+        _ => Follows::Own,
+    }
 }
 
 /// The newest urgent version that the next release includes, or `None` if one may have been missed.

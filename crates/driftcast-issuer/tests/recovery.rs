@@ -225,6 +225,22 @@ fn a_backup_from_before_a_rotation_signs_nothing_with_the_retired_keys() {
 }
 
 #[test]
+fn a_snapshot_from_before_a_rotation_does_not_carry_its_old_policy_into_the_next_epoch() {
+    let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
+    rig.publish("list", &v1);
+    let restored = rig.stolen();
+    rig.rotate(&Change::default());
+    rig.publish_urgent("list", &v2);
+
+    restored.issuer.adopt(&rig.trust(), &[]).unwrap();
+    let rotation = restored.rotate(&Change::default());
+    assert_eq!((rotation.resigned.len(), rotation.left_behind), (0, vec![class("list")]));
+    assert_eq!((restored.standing("list"), restored.vouched("list")), (Standing::Retired, None));
+    let next = restored.publish("list", &v3);
+    assert_eq!((next.urgent, restored.vouched("list")), (next.version, Some(next.version)));
+}
+
+#[test]
 fn damage_to_any_one_file_of_state_is_repaired_by_the_next_publication() {
     let [v1, v2, v3] = versions();
     let original = Rig::new(1);

@@ -6,8 +6,12 @@ use std::fs;
 use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use driftcast_core::Timestamp;
+use driftcast_issuer::Issuer;
+use driftcast_store::RealDisk;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use serde_json::Value;
@@ -186,4 +190,63 @@ fn a_floor_kept_elsewhere_is_remembered_and_shows_up_a_restored_backup() {
     let status = succeeds(&mut fleet.issuer("status"));
     assert!(status.contains(&format!("list version {lost}: this directory is older than its floor")), "{status}");
     assert!(!fleet.path("issuer.floor").exists());
+}
+
+/// Returns standard error.
+fn complaints(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed");
+    String::from_utf8(output.stderr).unwrap()
+}
+
+/// Loses everything, and starts again from the keys and the trust file in `backup`.
+fn rebuild_from(fleet: &Fleet, backup: &Path) {
+    ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
+    let keys = fs::read_dir(backup.join("keys")).unwrap().flat_map(|key| ["--key".into(), key.unwrap().path()]);
+    succeeds(fleet.issuer("join").arg("--trust").arg(backup.join("trust.json")).args(keys));
+}
+
+#[test]
+fn a_wiped_issuer_that_signs_too_low_a_version_says_which_one_devices_refuse_and_what_to_do() {
+    let fleet = Fleet::new();
+    copy(&fleet.path("issuer"), &fleet.path("backup"));
+    let issuer = Issuer::open(Arc::new(RealDisk), &fleet.path("issuer")).unwrap();
+    let next_week = Timestamp(issuer.trust().unwrap().root().issued.0 + 60_000_000);
+    let high = issuer.publish(&"list".parse().unwrap(), "forgotten".into(), false, next_week).unwrap().release.version;
+    let (device, at) = (fleet.holder("device", "list", b"forgotten"), address());
+    rebuild_from(&fleet, &fleet.path("backup"));
+    let publish = || complaints(fleet.issuer("publish").arg("list").arg(file(&fleet, b"wanted")));
+    assert!(publish().contains("does not know the last version of list"));
+
+    let low = &log(&fleet)[0]["version"];
+    let refused = format!("list version {high}: signed elsewhere, so devices refuse version {low}");
+    let (daemon, _device) = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
+    wait_until("the issuer warns", || daemon.log().contains("signed elsewhere"));
+    let exported = complaints(fleet.issuer("export").arg(fleet.path("parcel")));
+    for said in [daemon.log(), succeeds(&mut fleet.issuer("status")), exported] {
+        assert!(said.contains(&refused) && said.contains("publish the class again"), "{said}");
+    }
+    assert!(publish().contains(&format!("this replaces version {high}")));
+    device.wait_for("list", b"wanted");
+    assert!(!publish().contains("note:"));
+}
+
+#[test]
+fn an_issuer_rebuilt_from_before_a_rotation_says_that_its_publication_is_refused() {
+    let (fleet, at) = (Fleet::new(), address());
+    copy(&fleet.path("issuer"), &fleet.path("backup"));
+    succeeds(&mut fleet.issuer("rotate"));
+    let device = fleet.device("device");
+    let _device = device.start(&[udp(address(), &[at])]);
+    rebuild_from(&fleet, &fleet.path("backup"));
+    let version = fleet.publish("list", b"wanted");
+
+    let daemon = fleet.start_issuer(&[udp(at, &[])]);
+    wait_until("the issuer hears the later root", || succeeds(&mut fleet.issuer("status")).contains("epoch 2"));
+    let refused = format!("list version {version}: signed with keys that a later root has replaced");
+    assert!(succeeds(&mut fleet.issuer("status")).contains(&refused));
+    wait_until("the issuer warns", || daemon.log().contains(&refused));
+    assert!(succeeds(&mut fleet.issuer("rotate")).contains("publish these again"));
+    fleet.publish("list", b"wanted");
+    device.wait_for("list", b"wanted");
 }

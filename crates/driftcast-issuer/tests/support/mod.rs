@@ -102,9 +102,15 @@ impl Rig {
         self.issuer.accept(&proposal, self.tick()).unwrap()
     }
 
-    /// Returns whether the issuer has no record of signing it.
+    /// Returns whether the issuer newly reports it as signed elsewhere.
     pub fn hear(&self, release: &Release) -> bool {
-        !self.issuer.adopt(&self.trust(), std::slice::from_ref(release)).unwrap().is_empty()
+        let is_reported = || {
+            let mut reports = self.issuer.classes().unwrap().into_iter();
+            reports.any(|r| (&r.class, r.version, r.standing) == (&release.class, release.version, Standing::Overtaken))
+        };
+        let was_reported = is_reported();
+        self.issuer.adopt(&self.trust(), std::slice::from_ref(release)).unwrap();
+        is_reported() && !was_reported
     }
 
     pub fn vouched(&self, name: &str) -> Option<Version> {

@@ -7,8 +7,9 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, Version};
-use driftcast_issuer::{IssuerError, Record, Stage};
+use driftcast_issuer::{Follows, IssuerError, Publication, Record, Stage};
 
+use super::report::doubts;
 use super::{Place, now};
 use crate::files;
 
@@ -51,8 +52,22 @@ impl PublishArgs {
                 eprintln!("{}...", doing(stage));
             }
         };
-        let record = issuer.publish_with_progress(&self.class, bundle.into(), self.urgent, now(), &progress)?.record;
+        let Publication { record, follows, .. } =
+            issuer.publish_with_progress(&self.class, bundle.into(), self.urgent, now(), &progress)?;
         wait_for_clock(record.version);
+        match follows {
+            Follows::Own => {}
+            Follows::Heard(version) => eprintln!(
+                "note: this replaces version {version}, which was signed elsewhere. Unless a delegate signed that, or \
+                 this issuer before it lost state, a key was stolen: run `driftcast issuer revoke`."
+            ),
+            Follows::Unknown => eprintln!(
+                "note: this issuer does not know the last version of {}. If that is higher, because the clock is \
+                 behind or a key was stolen, devices will refuse this one. `driftcast issuer status` says so once \
+                 `issuer run` has heard it.",
+                self.class
+            ),
+        }
         if is_gzip {
             eprintln!(
                 "note: {} is gzip, which hides what changed, so every version may cost each device the whole {}. \
@@ -139,6 +154,7 @@ impl ExportArgs {
             Err(IssuerError::NoKey { .. }) => {}
             heartbeat => parcel.statements.push(heartbeat?),
         }
+        doubts(&issuer)?.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
         let (bytes, path) = (parcel.to_bytes(), self.parcel.display());
         let len = bytes.len();
         files::write(&self.parcel, bytes)?;

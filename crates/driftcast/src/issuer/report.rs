@@ -90,13 +90,30 @@ fn relay_trouble(issuer: &Issuer) -> Option<String> {
     serde_json::from_slice::<Report>(&answer).ok()?.status.storage_trouble
 }
 
-pub(super) fn describe_class(report: &ClassReport) -> String {
+/// A sentence for each class whose release here may not be the one that devices take.
+pub(super) fn doubts(issuer: &Issuer) -> Result<Vec<String>> {
+    Ok(issuer.classes()?.iter().filter(|report| report.standing != Standing::Current).map(describe_class).collect())
+}
+
+fn describe_class(report: &ClassReport) -> String {
+    if let (Standing::Overtaken, Some(own)) = (report.standing, report.own_version) {
+        return format!(
+            "{} version {}: signed elsewhere, so devices refuse version {own}, the last published here. If a delegate \
+             signed it, or this issuer before it lost state, publish the class again to replace it; if not, run \
+             `driftcast issuer revoke`",
+            report.class, report.version
+        );
+    }
     let standing = match report.standing {
         Standing::Current if report.vouched => "current",
         Standing::Current => "the last published here; its delegate may have published since",
         Standing::Behind => "this directory is older than its floor and lacks that version; publish the class again",
         Standing::Overtaken => {
             "signed elsewhere; unless by a delegate or by this issuer before it lost state, run `driftcast issuer revoke`"
+        }
+        Standing::Retired => {
+            "signed with keys that a later root has replaced, so devices with that root refuse it; publish the class \
+             again, after a rotation if the new keys are not here"
         }
         Standing::Unsent => {
             "signed, but not sent until the disk can record that; make room for the issuer and its floor"

@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::Result;
 use clap::Args;
 use driftcast_core::parcel::Parcel;
-use driftcast_issuer::{Feed, HEARTBEAT_PERIOD_US, Heard, IssuerError, RETRY_US, Standing, relay_config};
+use driftcast_issuer::{Feed, HEARTBEAT_PERIOD_US, Heard, Issuer, IssuerError, RETRY_US, relay_config};
 use driftcast_store::{RealDisk, Store};
 use tracing::{info, warn};
 
 use super::Place;
-use super::report::describe_class;
+use super::report::doubts;
 use crate::daemon::{Clock, Handle, Setup};
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, Served, hooks::HookArgs};
@@ -44,9 +44,6 @@ impl RunArgs {
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let setup = Setup { paths, trust, config: relay_config(), links };
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
-        for report in issuer.classes()?.iter().filter(|report| report.standing != Standing::Current) {
-            warn!("{}", describe_class(report));
-        }
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
@@ -88,17 +85,20 @@ fn supply(
     Ok(())
 }
 
-/// Tells the issuer what its relay learns.
+/// Tells the issuer what its relay learns, and the operator each new doubt about a class.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
     let events = relay.subscribe();
-    let hear = move |feed: &Feed| -> Result<()> {
-        let strange = feed.hear(&relay.with_node(|node, _| Heard::of(node))?)?;
-        if !strange.is_empty() {
-            let reports = feed.issuer().classes()?;
-            let overtaken = reports.iter().filter(|report| strange.iter().any(|release| release.class == report.class));
-            overtaken.for_each(|report| warn!("heard {}", describe_class(report)));
-        }
+    let mut told = Vec::new();
+    let mut tell = move |issuer: &Issuer| -> Result<()> {
+        let doubts = doubts(issuer)?;
+        doubts.iter().filter(|doubt| !told.contains(*doubt)).for_each(|doubt| warn!("{doubt}"));
+        told = doubts;
         Ok(())
+    };
+    tell(feed.issuer())?;
+    let mut hear = move |feed: &Feed| -> Result<()> {
+        feed.hear(&relay.with_node(|node, _| Heard::of(node))?)?;
+        tell(feed.issuer())
     };
     thread::Builder::new().name("listen".into()).spawn(move || {
         let mut was_recorded = true;
