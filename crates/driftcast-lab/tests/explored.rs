@@ -145,3 +145,20 @@ fn small_payloads_leave_a_fast_beam_to_a_checkpoint() {
         rig
     });
 }
+
+#[test]
+fn a_small_checkpoint_crosses_a_slow_beam_that_also_carries_its_patch() {
+    for (rate_bps, len, urgent) in [(4_000, 10_000, false), (16_000, 40_000, false), (4_000, 10_000, true)] {
+        assert_delivered(|seed| {
+            let mut rig = slow_fleet(seed, 8, rate_bps, 200);
+            rig.spec.links.get_mut("v2v").unwrap().senders = Some(vec!["issuer".into()]);
+            let mut list = rig.noise(len).to_vec();
+            rig.publish_bytes("list", list.clone().into(), false);
+            list.extend(rig.noise(100));
+            rig.publish_bytes("list", list.into(), urgent);
+            rig.wait(5.0);
+            rig.meet("issuer t0..t7", 600.0);
+            rig
+        });
+    }
+}

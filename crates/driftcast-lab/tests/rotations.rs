@@ -63,8 +63,8 @@ fn signing_a_superseded_bundle_again_is_scored_as_going_backward() {
     assert_eq!(judge(&story, &events).promises[&Promise::Monotonic].violations, 1);
 }
 
-#[test]
-fn a_slow_beam_brings_devices_through_several_rotations_in_a_row() {
+/// Eight trucks tune in to a slow beam this long after five rotations, and must have the list ten minutes later.
+fn assert_beam_catches_up(after_s: f64) {
     let mut rig = Rig::seeded(1).trucks(8);
     let beam = rig.spec.links.get_mut("v2v").unwrap();
     (beam.rate_bps, beam.mtu, beam.senders) = (4_000, 200, Some(vec!["issuer".into()]));
@@ -73,11 +73,22 @@ fn a_slow_beam_brings_devices_through_several_rotations_in_a_row() {
         rig.wait(10.0);
         rotate(&mut rig, None);
     }
+    rig.wait(after_s);
     rig.meet("issuer t0..t7", 600.0);
     let story = rig.run();
     for truck in (0..8).map(|number| format!("t{number}")) {
         assert!(story.active_bytes(&truck, "list").as_ref() == Some(&list), "{truck} lacks the list");
     }
+}
+
+#[test]
+fn a_slow_beam_brings_devices_through_several_rotations_in_a_row() {
+    assert_beam_catches_up(0.0);
+}
+
+#[test]
+fn a_slow_beam_brings_devices_through_several_old_rotations() {
+    assert_beam_catches_up(7.0 * 3600.0);
 }
 
 /// Each message may be lost, and the liar stretches the silence after it to two minutes, so a few still take longer.

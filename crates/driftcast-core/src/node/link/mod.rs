@@ -11,6 +11,7 @@ mod offer;
 mod pacer;
 mod prompt;
 mod serve;
+mod shares;
 mod spool;
 mod talk;
 
