@@ -91,7 +91,7 @@ fn a_slow_beam_brings_devices_through_several_old_rotations() {
     assert_beam_catches_up(7.0 * 3600.0);
 }
 
-/// Each message may be lost, and the liar stretches the silence after it to two minutes, so a few still take longer.
+/// The liar stretches the time between regular beacons to two minutes, and poses as a neighbour that has just asked.
 #[test]
 fn a_false_crowd_on_a_slow_radio_seldom_holds_a_truck_behind_four_rotations() {
     let is_delivered = |seed: &u64| {
@@ -108,7 +108,7 @@ fn a_false_crowd_on_a_slow_radio_seldom_holds_a_truck_behind_four_rotations() {
         rig.run().active_bytes("t0", "list").is_some()
     };
     let delivered = (0..200).filter(is_delivered).count();
-    assert!(delivered >= 180, "{delivered} of 200");
+    assert!(delivered >= 198, "{delivered} of 200");
 }
 
 #[test]

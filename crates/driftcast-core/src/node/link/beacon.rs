@@ -55,6 +55,11 @@ impl Beacon {
         }
     }
 
+    /// Whether regular beacons are too far apart to make up for lost ones, of which ten minutes may see dozens.
+    pub fn is_slow(&self) -> bool {
+        self.interval_us > WIRE_GAPS_US.0
+    }
+
     pub fn is_quiet(&self, now: Uptime) -> bool {
         !self.is_wire && now >= self.quiet_at
     }

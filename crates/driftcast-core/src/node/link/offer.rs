@@ -68,16 +68,28 @@ pub fn lacked<'a>(catalog: &'a Catalog, offer: &Offer, mut answer: impl FnMut(&'
     catalog.heartbeat.iter().filter(|beat| beat.counter > offer.heartbeat).for_each(|beat| answer(beat.statement()));
 }
 
+/// Whether signed statements show that there is a release which this device has not heard of.
+pub fn is_surely_behind(catalog: &Catalog) -> bool {
+    let Some(heartbeat) = &catalog.heartbeat else {
+        // A rotation signs every class's release again.
+        let is_outdated = |class: &Class| class.active.is_some() && class.newest.is_none();
+        return catalog.trust.epoch() > 1
+            && (catalog.inventory().next().is_none() || catalog.classes.values().any(is_outdated));
+    };
+    heartbeat.versions.iter().any(is_ahead_of(catalog))
+}
+
+fn is_ahead_of(catalog: &Catalog) -> impl Fn(&(ClassId, Version)) -> bool {
+    |(id, version)| catalog.classes.get(id).is_none_or(|class| *version > class.newest_version())
+}
+
 /// Whether the offer's sender may know something that this device does not, and needs an inventory to see it.
 pub fn may_be_ahead(catalog: &Catalog, offer: &Offer) -> bool {
-    let is_newer = |(id, version): &(ClassId, Version)| {
-        catalog.classes.get(id).is_none_or(|class| *version > class.newest_version())
-    };
     match &offer.inventory {
         _ if offer.epoch != catalog.trust.epoch() => offer.epoch > catalog.trust.epoch(),
         _ if offer.heartbeat > catalog.heartbeat_counter() && catalog.awaits_vouching() => true,
         _ if offer.digest == catalog.digest => false,
-        Some(page) if page.after.is_none() && !page.more => page.newest.iter().any(is_newer),
+        Some(page) if page.after.is_none() && !page.more => page.newest.iter().any(is_ahead_of(catalog)),
         _ => true,
     }
 }

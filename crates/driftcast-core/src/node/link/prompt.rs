@@ -3,6 +3,7 @@
 use fastrand::Rng;
 
 use super::ask::Asker;
+use super::beacon::Beacon;
 use super::crowd::Crowd;
 use super::serve::PINNED_ONE_IN;
 use super::{LinkConfig, LinkKind};
@@ -16,8 +17,13 @@ const HURRY_GAP_SLOTS: u64 = 3;
 const QUICK_TRIES: u8 = 5;
 /// A pair has the channel to itself, and only seconds together.
 const QUICK_TRIES_IN_A_PAIR: u8 = 16;
+/// A slow wire's quick tries stop doubling at a quarter of an interval, so these last for about 12 intervals.
+const QUICK_TRIES_ON_A_SLOW_WIRE: u8 = 48;
 const SLOW_TRY_INTERVALS: u64 = 4;
-/// One slow try in this many is sent even if a neighbour seems to have asked: for an urgent release, and for others.
+/// Slow tries are no further apart than this, unless quick ones are.
+const LONGEST_TRY_GAP_US: u64 = 30_000_000;
+/// Once in this many times `SLOW_TRY_INTERVALS`, a try is sent even if a neighbour seems to have asked: for an urgent
+/// release, and for others.
 const FIRM_ONE_IN: (u32, u32) = (3, 24);
 /// A neighbour that seems to know more, but has taught nothing after this many inventories, may be a liar or of
 /// another fleet. It then gets at most one in each interval, or on a wire one in the second number of intervals.
@@ -49,6 +55,8 @@ pub struct Prompter {
     slot_us: u64,
     interval_us: u64,
     is_wire: bool,
+    /// A slow wire that is not metered, on which tries go on for long.
+    is_dogged: bool,
     rng: Rng,
     hurry: Option<Hurry>,
     hurried_at: Option<Uptime>,
@@ -62,11 +70,13 @@ pub struct Prompter {
 }
 
 impl Prompter {
-    pub fn new(config: &LinkConfig, interval_us: u64, seed: u64) -> Self {
+    pub fn new(config: &LinkConfig, beacon: &Beacon, seed: u64) -> Self {
+        let is_wire = config.kind == LinkKind::Wire;
         Self {
             slot_us: config.slot_us(),
-            interval_us,
-            is_wire: config.kind == LinkKind::Wire,
+            interval_us: beacon.interval_us,
+            is_wire,
+            is_dogged: is_wire && beacon.is_slow() && config.budget.is_none(),
             rng: Rng::with_seed(seed),
             hurry: None,
             hurried_at: None,
@@ -84,7 +94,17 @@ impl Prompter {
 
     /// Call when something was learned, or the neighbours are new.
     pub fn start_afresh(&mut self) {
+        // It may have been put off for minutes.
+        self.hurry.take_if(|_| self.is_dogged && self.inventories_sent >= FRUITLESS_INVENTORIES);
         self.inventories_sent = 0;
+    }
+
+    /// Call when a wire's plan has changed. A fast wire's regular beacons will do for the repeats.
+    pub fn announce(&mut self, now: Uptime, crowd: &Crowd) {
+        if self.is_dogged {
+            self.next_try = Some((now + self.try_gap_us(0, crowd), 1));
+        }
+        self.hurry(now, crowd);
     }
 
     /// Call when useful symbols come: the transfer has not stalled, but will have if no more follow.
@@ -100,7 +120,7 @@ impl Prompter {
     pub fn hurry_and_repeat(&mut self, now: Uptime, crowd: &Crowd) {
         self.schedule(now, crowd, Some(now), !self.is_wire && !self.owes_inventory);
         // A liar that keeps posing as news must not keep putting off the later, firmer tries.
-        if self.next_try.is_none_or(|(_, tries)| tries > quick_tries(crowd) + 1) {
+        if self.next_try.is_none_or(|(_, tries)| tries > self.quick_tries(crowd) + 1) {
             self.next_try = Some((now + self.try_gap_us(0, crowd), 1));
         }
     }
@@ -114,7 +134,7 @@ impl Prompter {
             self.next_try = Some((now + 2 * self.interval_us, 0));
             return;
         }
-        let is_quick = tries < quick_tries(crowd);
+        let is_quick = tries < self.quick_tries(crowd);
         // Regular beacons carry the wants too, and are rare only in a crowd.
         let is_worth_it = |need: &Need| match need {
             Need::Nothing => is_quick && self.owes_inventory,
@@ -127,14 +147,16 @@ impl Prompter {
         if tries > 1 && need != Need::Nothing {
             asker.insist();
         }
+        let gap_us = self.try_gap_us(tries, crowd);
+        let slow_one_in = |one_in: u32| (u64::from(one_in) * SLOW_TRY_INTERVALS * self.interval_us / gap_us) as u32;
         let (firm_one_in, since) = match need {
             _ if is_quick => (PINNED_ONE_IN[usize::from(tries).min(PINNED_ONE_IN.len() - 1)], now),
-            Need::Urgent => (FIRM_ONE_IN.0, lately),
-            _ => (FIRM_ONE_IN.1, lately),
+            Need::Urgent => (slow_one_in(FIRM_ONE_IN.0), lately),
+            _ => (slow_one_in(FIRM_ONE_IN.1), lately),
         };
         let is_firm = self.rng.u32(..firm_one_in) == 0;
         self.schedule(now, crowd, (!is_firm).then_some(since), !self.owes_inventory);
-        self.next_try = Some((now + self.try_gap_us(tries, crowd), tries.saturating_add(1)));
+        self.next_try = Some((now + gap_us, tries.saturating_add(1)));
     }
 
     pub fn take_due(&mut self, now: Uptime) -> Option<Hurry> {
@@ -181,14 +203,23 @@ impl Prompter {
 
     /// Long enough for a want to be sent and answered. A wire's latency is unknown, so there it doubles.
     fn try_gap_us(&self, tries: u8, crowd: &Crowd) -> u64 {
-        match tries {
-            _ if tries >= quick_tries(crowd) => SLOW_TRY_INTERVALS * self.interval_us,
-            _ if self.is_wire => (4 * self.slot_us) << tries,
-            _ => 4 * self.slot_us + crowd.longest_backoff_us(self.slot_us) * 3 / 2,
+        let round_us = 4 * self.slot_us + crowd.longest_backoff_us(self.slot_us) * 3 / 2;
+        if tries >= self.quick_tries(crowd) {
+            return (SLOW_TRY_INTERVALS * self.interval_us).min(LONGEST_TRY_GAP_US).max(round_us);
+        }
+        let doubled_us = round_us << tries.min(QUICK_TRIES);
+        match (self.is_wire, self.is_dogged) {
+            (true, true) => doubled_us.min(self.interval_us / 4),
+            (true, false) => doubled_us,
+            (false, _) => round_us,
         }
     }
-}
 
-fn quick_tries(crowd: &Crowd) -> u8 {
-    if crowd.others() == 1 { QUICK_TRIES_IN_A_PAIR } else { QUICK_TRIES }
+    fn quick_tries(&self, crowd: &Crowd) -> u8 {
+        match crowd.others() {
+            _ if self.is_dogged => QUICK_TRIES_ON_A_SLOW_WIRE,
+            1 => QUICK_TRIES_IN_A_PAIR,
+            _ => QUICK_TRIES,
+        }
+    }
 }

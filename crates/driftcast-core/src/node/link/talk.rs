@@ -61,7 +61,7 @@ impl Talk {
         Self {
             config,
             nonce: rng.u16(..).to_le_bytes(),
-            prompter: Prompter::new(&config, beacon.interval_us, rng.u64(..)),
+            prompter: Prompter::new(&config, &beacon, rng.u64(..)),
             rng,
             crowd: Crowd::new(beacon.interval_us * u64::from(MOST_SKIPPED)),
             peer: None,
@@ -78,6 +78,12 @@ impl Talk {
 
     fn is_wire(&self) -> bool {
         self.config.kind == LinkKind::Wire
+    }
+
+    /// Whether the device shows its inventory whatever its neighbours say. A liar can pose as one that has shown the
+    /// same, and on a slow link the next chance is minutes away.
+    fn must_speak_for_itself(&self, state: &State) -> bool {
+        self.beacon.is_slow() && !self.is_wire() && offer::is_surely_behind(&state.catalog)
     }
 
     fn backoff_us(&mut self) -> u64 {
@@ -142,6 +148,7 @@ impl Talk {
         let is_new = if self.is_wire() {
             self.server.forget_requests();
             self.agreed_at = agrees.then_some(now);
+            self.prompter.owes_inventory &= !agrees;
             self.peer.replace(offer.nonce) != Some(offer.nonce)
         } else {
             self.crowd.hear(now, offer.nonce)
@@ -176,7 +183,7 @@ impl Talk {
         } else if is_new && (self.is_wire() || (self.crowd.others() <= 2 && !state.wanted.is_empty())) {
             self.prompter.hurry_and_repeat(now, &self.crowd);
         } else if agrees && (offer.inventory.is_some() || self.crowd.others() == 1) && !self.is_wire() {
-            self.prompter.owes_inventory = false;
+            self.prompter.owes_inventory &= self.must_speak_for_itself(state);
         }
     }
 
@@ -242,8 +249,11 @@ impl Talk {
             if news.has_new_plan {
                 (self.nonce, self.agreed_at) = (self.rng.u16(..).to_le_bytes(), None);
                 self.beacon.quicken(now);
-                self.prompter.hurry(now, &self.crowd);
+                self.prompter.announce(now, &self.crowd);
             }
+        } else if !news.statements.is_empty() && !self.beacon.is_quiet(now) && self.must_speak_for_itself(state) {
+            self.prompter.owes_inventory = true;
+            self.prompter.hurry_and_repeat(now, &self.crowd);
         } else if news.has_new_plan && !self.beacon.is_quiet(now) {
             // Whoever gave a root has releases of its epoch too, and gives those only in answer to an inventory.
             self.prompter.owes_inventory = news.statements.iter().any(|new| new.head().kind == Kind::Root);
@@ -319,7 +329,8 @@ impl Talk {
 
         let draw = if is_quiet { self.beacon.draw(now) } else { self.rng.u64(..) };
         let is_alone = if self.is_wire() { self.agreed_at.is_none() } else { is_quiet && self.beacon.is_roomy };
-        let with_inventory = is_alone || (self.prompter.owes_inventory && !is_quiet);
+        let with_inventory =
+            is_alone || (!is_quiet && (self.prompter.owes_inventory || self.must_speak_for_itself(state)));
         offer::compose(&state.catalog, self.nonce, with_inventory, draw).write(out);
         let occasion = Occasion { now, interval_us, draw, urgent_only };
         if is_quiet {
