@@ -162,17 +162,3 @@ fn a_small_checkpoint_crosses_a_slow_beam_that_also_carries_its_patch() {
         });
     }
 }
-
-#[test]
-fn long_bursts_of_loss_do_not_stall_a_slow_wire() {
-    assert_delivered(|seed| {
-        let mut rig = slow_fleet(seed, 100, 4_000, 1400);
-        let wire = rig.spec.links.get_mut("v2v").unwrap();
-        (wire.shared, wire.loss, wire.loss_burst) = (Some(false), 0.3, Some(4.0));
-        rig.publish("list", 2_000);
-        rig.wait(10.0);
-        (0..100).for_each(|truck| rig.begin_meeting("v2v", &format!("issuer t{truck}"), 600.0));
-        rig.wait(600.0);
-        rig
-    });
-}

@@ -23,6 +23,8 @@ const RESERVED_BYTES: u64 = 128 * 1024;
 pub struct Wanted {
     pub id: PayloadId,
     pub urgent: bool,
+    /// Set if it lies on a dearer route, which is worth asking for only once no neighbour gives this other payload.
+    pub instead_of: Option<PayloadId>,
 }
 
 /// One way to a release: a bundle to start from, and the payloads that lead on from it.
@@ -66,9 +68,23 @@ impl Ledger<'_> {
         Ok(())
     }
 
-    fn want(&mut self, id: PayloadId, urgent: bool) {
+    fn want(&mut self, id: PayloadId, urgent: bool, instead_of: Option<PayloadId>) {
         if !self.state.is_whole(id) && !self.wanted.iter().any(|wanted| wanted.id == id) {
-            self.wanted.push(Wanted { id, urgent });
+            self.wanted.push(Wanted { id, urgent, instead_of });
+        }
+    }
+
+    /// Admits the other way to a chosen release, if there is room for both. A neighbour that came by the checkpoint may
+    /// lack the patch, and one that came by the patch may lack the checkpoint.
+    fn admit_detour(&mut self, id: ClassId, class: &Class, chosen: &Route) {
+        let mut routes = self.state.routes(class, &chosen.release).into_iter();
+        let Some(detour) = routes.find(|route| route.base.is_some() != chosen.base.is_some()) else { return };
+        let is_avoided = |spec: &&PayloadSpec| !self.state.is_whole(spec.id) && !detour.payloads.contains(spec);
+        if let Some(avoided) = chosen.payloads.iter().find(is_avoided)
+            && self.admit(id, &detour.payloads, (0, 0)).is_ok()
+        {
+            let urgent = class.lacks_urgent(chosen.release.urgent);
+            detour.payloads.iter().for_each(|spec| self.want(spec.id, urgent, Some(avoided.id)));
         }
     }
 
@@ -85,7 +101,7 @@ impl Ledger<'_> {
                 let is_kept = fetches || is_started || self.state.is_whole(spec.id);
                 let is_admitted = is_kept && self.admit(id, &[*spec], (0, 0)).is_ok();
                 if is_admitted && fetches {
-                    self.want(spec.id, false);
+                    self.want(spec.id, false, None);
                 }
             }
         }
@@ -121,6 +137,9 @@ impl State {
         let Choice { mut ledger, mut chosen, short, .. } = choice;
         let (classes, started_ms) =
             (&self.catalog.classes, self.clock.started_ms(now.uptime, self.catalog.signed_time()));
+        for (id, route) in &chosen {
+            ledger.admit_detour(*id, &classes[id], route);
+        }
         for (takes, checkpoints) in [(true, false), (true, true), (false, false), (false, true)] {
             for (id, class) in classes.iter().filter(|(_, class)| class.takes == takes) {
                 ledger.admit_for_others(*id, class, checkpoints, started_ms);
@@ -191,7 +210,7 @@ impl State {
                 ledger.admit(id, &route.payloads, lens).inspect_err(|by| short_bytes = short_bytes.min(*by)).is_ok()
             };
             if let Some(route) = routes.into_iter().find(fits) {
-                route.payloads.iter().for_each(|spec| ledger.want(spec.id, urgent));
+                route.payloads.iter().for_each(|spec| ledger.want(spec.id, urgent, None));
                 chosen.push((id, route));
                 continue;
             }

@@ -1,6 +1,6 @@
 //! Stalls that the explorer found, each cut down to the one rule that ends it.
 
-use driftcast_core::node::LinkConfig;
+use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_core::wire::Want;
 
 use crate::rig::*;
@@ -136,4 +136,77 @@ fn a_liar_that_asks_for_a_statement_and_sends_it_cannot_keep_the_holder_silent()
         let longest = answered_at.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
         assert!(longest <= most_s * 10 + 40, "silent for {longest} tenths of a second");
     }
+}
+
+/// Returns the frame unless a burst of loss has yet to end.
+fn unless_lost(frame: Option<Vec<u8>>, burst: &mut u32) -> Option<Vec<u8>> {
+    frame.filter(|_| std::mem::replace(burst, burst.saturating_sub(1)) == 0)
+}
+
+#[test]
+fn a_slow_wire_outlasts_a_burst_of_loss_in_each_direction() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", &noise(1, 500), false);
+    let wire = LinkConfig { kind: LinkKind::Wire, ..slow_radio() };
+    let (mut holder, mut device) = (Device::new(&signer, 1, wire).holding(&published), Device::new(&signer, 2, wire));
+    device.hear_statement(published.release.statement());
+    let (mut lost_wants, mut lost_answers) = (15, 25);
+    for _tenth in 0..6000 {
+        unless_lost(device.speak(), &mut lost_wants).inspect(|frame| holder.hear(frame));
+        // The second burst starts as the first ends.
+        let frame = holder.speak().filter(|_| lost_wants == 0);
+        unless_lost(frame, &mut lost_answers).inspect(|frame| device.hear(frame));
+        holder.pass(SECOND / 10);
+        device.pass(SECOND / 10);
+    }
+    assert!(device.has(&published), "{lost_answers} frames of the burst are left");
+}
+
+#[test]
+fn a_slow_wire_stops_hurrying_a_peer_that_has_nothing() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", &noise(1, 500), false);
+    let mut device = Device::new(&signer, 2, LinkConfig { kind: LinkKind::Wire, ..slow_radio() });
+    device.hear_statement(published.release.statement());
+    monologue(&mut device, 600);
+    let beacons = monologue(&mut device, 600).len();
+    assert!(beacons <= 18, "{beacons} beacons in 18 intervals");
+}
+
+/// An old release, and a new one to which both a short step and a checkpoint of 20 KB lead.
+fn two_routes(signer: &mut Signer) -> (Published, Published) {
+    (signer.whole("policy", &noise(1, 20_000), false), signer.step_and_checkpoint("policy", &noise(1, 20_100)))
+}
+
+#[test]
+fn a_device_takes_the_checkpoint_from_a_neighbour_that_lacks_the_patch() {
+    let wire = |link| LinkConfig { kind: LinkKind::Wire, ..link };
+    for (link, seconds) in
+        [(radio(1400), 3.0), (wire(radio(1400)), 10.0), (slow_radio(), 300.0), (wire(slow_radio()), 300.0)]
+    {
+        let mut signer = Signer::new(1400, 4);
+        let (old, mut new) = two_routes(&mut signer);
+        new.payloads.truncate(1);
+        for seed in 2..12 {
+            let mut holder = Device::new(&signer, 1, link).holding(&new);
+            assert!(holder.has(&new));
+            let mut device = Device::new(&signer, seed, link).holding(&old);
+            device.pass(seed);
+            fetch(&mut holder, &mut device, &new, 0.2, seconds);
+        }
+    }
+}
+
+#[test]
+fn a_device_does_not_ask_for_the_checkpoint_while_its_patch_is_to_be_had() {
+    let mut signer = Signer::new(1400, 4);
+    let (old, new) = two_routes(&mut signer);
+    let mut holder = Device::new(&signer, 1, radio(1400)).holding(&old).holding(&new);
+    let mut device = Device::new(&signer, 2, radio(1400)).holding(&old);
+    device.hear_statement(new.release.statement());
+    // Wants that nobody could hear do not count as fruitless.
+    monologue(&mut device, 60);
+    fetch(&mut holder, &mut device, &new, 0.0, 1.0);
+    meet(&mut [&mut holder, &mut device], 0.0, 1.0, |_| false);
+    assert!(holder.node.counters().sent_symbol_bytes < 2_000, "{:?}", holder.node.counters());
 }

@@ -18,6 +18,8 @@ const STEADY_WANTS: usize = 3;
 const MAP_BYTES: usize = 120;
 const MOST_RELAXATIONS: u8 = 5;
 const PATIENCE_INTERVALS: u64 = 16;
+/// After this many wants for a payload have brought nothing, a dearer route that avoids it is asked for as well.
+const WANTS_BEFORE_DETOUR: u8 = 4;
 
 /// How one payload's transfer is going on this link.
 #[derive(Clone, Copy, Default)]
@@ -25,6 +27,7 @@ struct Asking {
     useful_at: Option<Uptime>,
     /// When a neighbour last asked for as much, so that the answer will serve both.
     covered_at: Option<Uptime>,
+    fruitless_wants: u8,
     first_block: u32,
     /// Where the next map of held symbols starts.
     window: u32,
@@ -53,8 +56,12 @@ pub struct Occasion {
     pub urgent_only: bool,
 }
 
-/// The payloads that still need symbols, best first.
+/// The payloads that still need symbols, best first, without detours.
 pub fn needy(state: &State, urgent_only: bool) -> impl Iterator<Item = (&Wanted, &Gather)> {
+    unfinished(state, urgent_only).filter(|(wanted, _)| wanted.instead_of.is_none())
+}
+
+fn unfinished(state: &State, urgent_only: bool) -> impl Iterator<Item = (&Wanted, &Gather)> {
     state.wanted.iter().filter(move |wanted| wanted.urgent || !urgent_only).filter_map(|wanted| {
         let gather = state.gather(wanted.id).filter(|gather| gather.stage == Stage::Collecting)?;
         (0..gather.geometry.blocks).any(|block| gather.need(block) > 0).then_some((wanted, gather))
@@ -74,7 +81,8 @@ impl Asker {
                 if self.useful_bytes == 0 {
                     self.judged_at = Some(now);
                 }
-                self.payloads.entry(id).or_default().useful_at = Some(now);
+                let asking = self.payloads.entry(id).or_default();
+                (asking.useful_at, asking.fruitless_wants) = (Some(now), 0);
                 self.useful_bytes += bytes as u64;
                 self.bytes_since_want += bytes;
             }
@@ -145,7 +153,9 @@ impl Asker {
     /// Appends as many wants as fit in `mtu`.
     pub fn write(&mut self, state: &State, occasion: &Occasion, mtu: usize, out: &mut Vec<u8>) {
         self.bytes_since_want = 0;
-        let mut payloads: Vec<_> = needy(state, occasion.urgent_only).collect();
+        let is_stuck = |id| self.payloads.get(&id).is_some_and(|asking| asking.fruitless_wants >= WANTS_BEFORE_DETOUR);
+        let is_worth_asking = |(wanted, _): &(&Wanted, _)| wanted.instead_of.is_none_or(is_stuck);
+        let mut payloads: Vec<_> = unfinished(state, occasion.urgent_only).filter(is_worth_asking).collect();
         let steady = if mtu < 2 * crate::MIN_MTU { 1 } else { STEADY_WANTS };
         let flowing =
             payloads.iter().position(|(wanted, _)| self.is_flowing(wanted.id, occasion.now, occasion.interval_us));
@@ -194,7 +204,7 @@ impl Asker {
             want.runs.push(end - at);
             at = end;
         }
-        asking.window = at;
+        (asking.window, asking.fruitless_wants) = (at, asking.fruitless_wants.saturating_add(1));
         want
     }
 }
