@@ -162,3 +162,15 @@ fn a_small_checkpoint_crosses_a_slow_beam_that_also_carries_its_patch() {
         });
     }
 }
+
+#[test]
+fn junk_on_a_slow_radio_does_not_pass_for_a_holder_that_is_serving_others() {
+    assert_delivered(|seed| {
+        let mut rig = slow_fleet(seed, 6, 4_700, 200).hostile("t5", Behaviour::Junk, Some(5));
+        rig.spec.links.get_mut("v2v").unwrap().loss = 0.03;
+        rig.publish("list", 6_000);
+        rig.meet("issuer t1..t4", 200.0);
+        rig.meet("issuer t0..t5", 300.0);
+        rig
+    });
+}

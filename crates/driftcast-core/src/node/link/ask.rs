@@ -17,7 +17,9 @@ const MAX_WINDOW_BLOCKS: usize = 24;
 const STEADY_WANTS: usize = 3;
 const MAP_BYTES: usize = 120;
 const MOST_RELAXATIONS: u8 = 5;
+/// Symbols that cannot be checked are believed for the shorter of these after the last useful one.
 const PATIENCE_INTERVALS: u64 = 16;
+const LONGEST_PATIENCE_US: u64 = 10_000_000;
 /// After this many wants for a payload have brought nothing, a dearer route that avoids it is asked for as well.
 const WANTS_BEFORE_DETOUR: u8 = 4;
 
@@ -90,7 +92,8 @@ impl Asker {
             // Such symbols are not checked, so they are believed only for a while.
             Intake::Unwanted | Intake::Nodes | Intake::Refused(ProofError::Unanchored) => {
                 let since_first_us = now.since(*self.first_heard_at.get_or_insert(now));
-                if since_first_us < 3 * interval_us || self.is_flowing(id, now, PATIENCE_INTERVALS / 2 * interval_us) {
+                let patience_us = (PATIENCE_INTERVALS * interval_us).min(LONGEST_PATIENCE_US);
+                if since_first_us < patience_us.min(3 * interval_us) || self.is_flowing(id, now, patience_us / 2) {
                     self.others_served_at = Some(now);
                     self.useful_bytes += bytes as u64;
                 }

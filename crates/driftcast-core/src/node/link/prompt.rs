@@ -20,7 +20,7 @@ const QUICK_TRIES_IN_A_PAIR: u8 = 16;
 /// A slow wire's quick tries stop doubling at a quarter of an interval, so these last for about 12 intervals.
 const QUICK_TRIES_ON_A_SLOW_WIRE: u8 = 48;
 const SLOW_TRY_INTERVALS: u64 = 4;
-/// Slow tries are no further apart than this, unless quick ones are.
+/// Tries are no further apart than this, unless a want and its answer take longer.
 const LONGEST_TRY_GAP_US: u64 = 30_000_000;
 /// Once in this many times `SLOW_TRY_INTERVALS`, a try is sent even if a neighbour seems to have asked: for an urgent
 /// release, and for others.
@@ -131,7 +131,7 @@ impl Prompter {
         let lately = Uptime(now.0.saturating_sub(2 * self.interval_us));
         if asker.others_served_at.is_some_and(|at| now.since(at) < self.try_gap_us(0, crowd)) {
             self.schedule(now, crowd, Some(lately), true);
-            self.next_try = Some((now + 2 * self.interval_us, 0));
+            self.next_try = Some((now + (2 * self.interval_us).min(LONGEST_TRY_GAP_US), 0));
             return;
         }
         let is_quick = tries < self.quick_tries(crowd);
