@@ -86,7 +86,7 @@ every seed stands for, so the seeds above no longer replay.
   slow beam, can still need over ten minutes.
 - **4336** had no rotation. A wiped relay with its clock in 1971 could not activate, so it counted as behind for ever, and
   fetched only the checkpoint. Its neighbour asked it for the patch for an hour. Such a relay now fetches for others too
-  (b06db2c). The neighbour still never tries the dearer route by itself.
+  (b06db2c). The neighbour did not try the dearer route by itself until [later](#closing-them).
 
 The lab's issuer also lacked the daemon's heartbeat after a rotation. That rule is now in `Feed`, which both use.
 
@@ -105,7 +105,7 @@ The lab's issuer also lacked the daemon's heartbeat after a rotation. That rule 
 | The inventory, and every backoff held to 2 slots or 1 s (chosen) | 5.5% |
 
 What is left is the two minutes that a device may stay silent in a crowd. Halving that would double the idle airtime of
-a real crowd on every slow radio, so it stays, and the threat model states the limit.
+a real crowd on every slow radio, so it stayed. The rest was [fixed later](#closing-them), in another way.
 
 ## And two in the next 5,000
 
@@ -113,11 +113,11 @@ a real crowd on every slow radio, so it stays, and the threat model states the l
   went before beacons. The limit on answers is an eighth of the airtime for each device, and each of seven had only a
   seventh. So a truck that was behind hardly ever asked. An overdue beacon now goes first: with 40 other seeds, 16 failed before
   and none after.
-- **43710, not fixed.** A 4 kbit/s wire with bursts of loss lost about twenty frames in a row, in one direction, and then ten
+- **43710, fixed [later](#closing-them).** A 4 kbit/s wire with bursts of loss lost about twenty frames in a row, in one direction, and then ten
   in the other. The model counts a burst in frames, and a stalled slow wire sends about two a minute, so that took the whole
-  ten minutes. Faster tries would help, at a cost on every slow wire whose peer lacks the payload. The seed still fails.
+  ten minutes. Faster tries would help, at a cost on every slow wire whose peer lacks the payload.
 
-## And four in the next 10,000, not fixed
+## And four in the next 10,000
 
 Seeds 51781, 54428, 55423 and 58673 fail at `5e42641`. All are one-way beams of 4 to 17 kbit/s, on which a checkpoint of 5 to
 19 KB got only a few percent of the bytes while small patches came round again and again. I counted the bytes by payload,
@@ -125,7 +125,49 @@ and traced no further. With 30 other seeds each, the cut-down scenarios failed 8
 before the beam's schedule and symbol sizes last changed. So that change probably made a marginal case worse.
 
 Passing on the surplus does not help here, since on so slow a beam nothing comes round every 2 s. A longer period, or a larger
-share for checkpoints, would take from the patches that decide `day` and `sat-patch`. That trade has not been measured.
+share for checkpoints, would take from the patches that decide `day` and `sat-patch`. That guess was wrong:
+see [a floor by deadline](one-way-schedule.md#a-floor-by-deadline).
+
+## Closing them
+
+Each cut-down scenario was run with other seeds, before (`a0aeb75`) and after (`c105377`). A run misses if any device is
+behind after ten minutes. Times are for each run's slowest device.
+
+| Seed | Missed before | Missed after | Median / worst after |
+|---|---|---|---|
+| 51781 | 8 of 30 | 0 of 300 | 254 / 340 s |
+| 54428 | 30 of 30 | 0 of 300 | 237 / 268 s |
+| 55423 | 2 of 30 | 0 of 300 | 284 / 380 s |
+| 58673 | 6 of 30 | 0 of 300 | 260 / 373 s |
+| 43710 | 0 of 300, with a worst of 568 s | 0 of 300 | 75 / 265 s |
+| 34083, as in its test | 9 of 200 | 1 of 1,000 | 141 s / missed |
+| 61216, new | 38 of 60 | 0 of 300 | 76 / 150 s |
+
+Apart from the beams, these had one cause: timers that count intervals, which are 125 ms on a fast link and 34 s at 4 kbit/s.
+
+- **43710.** A wire whose wants changed made no quick tries at all, and relied on regular beacons. A slow wire now makes 48,
+  a quarter of an interval apart. If the peer lacks the payload, that costs about 3% of a 4 kbit/s wire for seven minutes
+  after each change of plan or of peer. Metered wires are left as they were.
+- **34083.** I had blamed the two minutes of silence. Traces showed two other things. The black hole echoed the truck's digest
+  with an inventory, which cancelled the truck's own. And after five quick tries, wants were 134 s apart. A device that has
+  signed proof of being behind now ignores such echoes, and slow tries are 30 s apart. Tries that go regardless of neighbours
+  are as rare in time as before, so a real crowd still shares them. The price: an honest yard of 30 at 4.7 kbit/s
+  fetches 20 KB in a median of 163 s, against 157.
+- **No neighbour has the patch.** A timer in the plan would also run while nobody is in range, so the link counts instead: after
+  four fruitless wants it adds the other route. The plan admits both from the start, if they fit. The timer was not built.
+- **61216** came up in the next 4,000 seeds, and was as old as the rest. Junk with a voice kept five holders quiet. The asker
+  took the same junk for symbols whose anchor was yet to come, believed that for 16 intervals, and so never insisted.
+  The limits below were tried through a variable that was never committed.
+
+| Unchecked symbols are believed for | 61216: missed; median | The honest yard's median, with 2 and 10 holders |
+|---|---|---|
+| 16 intervals, or 456 s | 27 of 60; 568 s | 164, 166 s |
+| 30 s | 0 of 100; 103 s | 164, 166 s |
+| **10 s** | 0 of 100; 71 s | 162, 164 s |
+| no time | 0 of 100; 35 s | 230, 195 s |
+
+Since the explorer seldom draws a liar on so slow a link, I also ran a grid at 4 kbit/s and 25% loss: all eight behaviours, two
+MTUs, two ratios, and one or four holders of 5 KB. None of 1,536 runs missed, and the worst took 209 s.
 
 ## Where the explorer itself was wrong
 

@@ -204,3 +204,30 @@ Ignoring that sign with only one neighbour gave 2.7 s, but made `slow-radio` 1 t
 probably because quiet trucks in a yard count few neighbours. Ignoring it only when at most 8 frames are needed gives 2.6
 to 2.8 s, and leaves `slow-radio` as it was (a mean C99 of 21.6 s against 21.1). With the first of these remedies,
 the second anchor gained nothing, so it went.
+
+## A floor by deadline
+
+The [explorer](explorer.md#closing-them) found slow beams on which a checkpoint of 5 to 19 KB got 3 to 5% of the airtime and
+missed ten minutes, while its patch came round every few seconds. A larger fixed share for checkpoints would be paid by every
+patch, even where the checkpoint is 8 MB and can never arrive. So the share now depends on whether it helps. A payload is raised
+to five times its airtime in ten minutes, out of a third of what the others in its group have above that mark. One that could not
+reach twice its airtime gets nothing. Urgent and ordinary releases keep their totals. The three numbers were reasoned, not swept,
+and the fixed share was not built.
+
+| Seeds 1, 2 and 3 | `a0aeb75` | `bf4e859` |
+|---|---|---|
+| `day`, truck C99 | 5.92, 5.36, 8.62 | 5.73, 5.36, 7.92 |
+| `satellite-region`, C99 | 6.7, 8.1, 5.6 | 8.5, 7.0, 6.6 |
+| the same, seeds 4 to 6 | 8.1, 8.1, 6.2 | 8.0, 7.7, 6.2 |
+| its worst ordinary delay, on six seeds | 165 to 212 s | 137 to 177 s |
+| its worst urgent delay | 6 to 10 s | 8 to 10 s |
+
+`sat-patch`, `sat-new`, `sat-new-small`, `far-behind`, `slow-radio`, the three passes, `yard`, `crowd`, `liars` and `churn` gave the
+same figures as before, to the last digit.
+
+There is a cliff. On `sat-patch`'s beam, eight new trucks get a checkpoint of 20, 30 and 40 KB beside its patch in about 220,
+310 and 410 s, and one of 50 KB falls back to 5%.
+
+Old roots had the same trouble: five of them shared 4%, and went newest first, although a device can take them only oldest first.
+They now go in that order, each once a minute, within 10% of the beam. At 4 kbit/s, a fleet that has rotated several times pays
+for that for good, with up to 6% more of the airtime.
