@@ -29,6 +29,23 @@ cannot be emptied. Nearly every new log segment has a new size. The growth has a
 The benchmark first compared day 2 with day 7. Single days vary by a megabyte or two, so it now compares the least of the
 first three with the least of the last three. By that measure the truck gained 2.9 MB before, and 0.5 MB after. A
 fresh run gave 0.6 MB for the truck, 0.3 MB for the sensor and 1.1 MB for the issuer, which misses the benchmark's limit
-of 1 MB. The issuer's days ranged from 10.8 to 12.7 MB. The plans that are kept vary in size, which may be the cause.
+of 1 MB. The issuer's days ranged from 10.8 to 12.7 MB.
+
+## Is the issuer's growth a leak?
+
+No. We ran the same benchmark for 28 days, 1,120 bundles, on four shared cores, with `mallinfo2` read twice a second.
+Then we ran it again with a trim that also drops every plan which has lain idle for a second.
+
+| The issuer at rest, least to most in each week, MB | Week 1 | Week 2 | Week 3 | Week 4 |
+|---|---|---|---|---|
+| Resident | 11.8-12.8 | 12.3-13.7 | 12.5-13.8 | 12.3-13.3 |
+| Heap in use | 7.8-9.3 | 8.9-9.8 | 8.2-10.6 | 8.4-9.8 |
+| Resident, without idle plans | 9.7-11.0 | 10.5-11.8 | 10.5-11.3 | 10.5-11.7 |
+| Heap in use, without idle plans | 4.0-5.0 | 4.4-5.5 | 4.4-5.0 | 4.5-5.6 |
+
+It settles in about a week, and the benchmark measures that settling. We had guessed that the kept plans were the
+cause. They do cost every daemon about 2 MB at rest, but without them three runs of one week still grew by 0.73, 1.17
+and 0.87 MB. About 0.4 MB of that is heap in use, probably as each class's log gains segments; the rest is free
+memory in pages that cannot be given back. The limit stays at 1 MB, so the benchmark can still miss it.
 
 The run takes about four minutes, so it has a week's bundles but not a week's heartbeats or half-hourly checks.

@@ -64,6 +64,11 @@ meanwhile.
 - A payload's id first covered its bytes but not its root. A key limited to one class could sign another class's id
   with a false root, and devices then refused the genuine symbols. A thief could stall a revocation in the same way.
   Fuzzing missed it; reading the node's planner found it. The id now covers all that a release says of the payload.
+- An issuer that heard a root which it had not made went on calling its old-epoch releases current, and a rotation
+  would have signed them again over newer policy. Such a class is now `retired`, and is left behind.
+- An issuer that had signed too low a version said only "signed elsewhere" once it heard the higher one. It now names
+  the version that devices refuse, and the remedy. It does not sign again by itself: the higher release may really be
+  the newer one, and two copies of an issuer would outbid each other for ever.
 
 ## What is not solved
 
