@@ -163,6 +163,22 @@ fn a_slow_wire_outlasts_a_burst_of_loss_in_each_direction() {
 }
 
 #[test]
+fn a_device_with_two_neighbours_on_a_slow_radio_asks_often_enough_for_a_burst_of_loss() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", &noise(1, 500), false);
+    let mut device = Device::new(&signer, 2, slow_radio());
+    let offers = &false_crowd(&signer, &published)[..2];
+    offers.iter().for_each(|offer| device.hear(offer));
+    device.hear_statement(published.release.statement());
+    let mut wants = 0;
+    for _minute in 0..10 {
+        offers.iter().for_each(|offer| device.hear(offer));
+        wants += monologue(&mut device, 60).len();
+    }
+    assert!((35..70).contains(&wants), "{wants} wants in ten minutes");
+}
+
+#[test]
 fn a_slow_wire_stops_hurrying_a_peer_that_has_nothing() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 500), false);

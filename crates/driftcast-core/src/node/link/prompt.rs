@@ -17,8 +17,10 @@ const HURRY_GAP_SLOTS: u64 = 3;
 const QUICK_TRIES: u8 = 5;
 /// A pair has the channel to itself, and only seconds together.
 const QUICK_TRIES_IN_A_PAIR: u8 = 16;
-/// A slow wire's quick tries stop doubling at a quarter of an interval, so these last for about 12 intervals.
-const QUICK_TRIES_ON_A_SLOW_WIRE: u8 = 48;
+/// On a slow link with few devices, they go on a quarter of an interval apart, and so for about 12 intervals.
+const DOGGED_TRIES: u8 = 48;
+/// With more neighbours than this, regular beacons are rare and tries are shared.
+const FEW_NEIGHBOURS: u32 = 2;
 const SLOW_TRY_INTERVALS: u64 = 4;
 /// Tries are no further apart than this, unless a want and its answer take longer.
 const LONGEST_TRY_GAP_US: u64 = 30_000_000;
@@ -55,7 +57,7 @@ pub struct Prompter {
     slot_us: u64,
     interval_us: u64,
     is_wire: bool,
-    /// A slow wire that is not metered, on which tries go on for long.
+    /// Whether the link is slow and not metered. A burst of loss could outlast its regular beacons.
     is_dogged: bool,
     rng: Rng,
     hurry: Option<Hurry>,
@@ -71,12 +73,11 @@ pub struct Prompter {
 
 impl Prompter {
     pub fn new(config: &LinkConfig, beacon: &Beacon, seed: u64) -> Self {
-        let is_wire = config.kind == LinkKind::Wire;
         Self {
             slot_us: config.slot_us(),
             interval_us: beacon.interval_us,
-            is_wire,
-            is_dogged: is_wire && beacon.is_slow() && config.budget.is_none(),
+            is_wire: config.kind == LinkKind::Wire,
+            is_dogged: beacon.is_slow() && config.budget.is_none(),
             rng: Rng::with_seed(seed),
             hurry: None,
             hurried_at: None,
@@ -95,7 +96,7 @@ impl Prompter {
     /// Call when something was learned, or the neighbours are new.
     pub fn start_afresh(&mut self) {
         // It may have been put off for minutes.
-        self.hurry.take_if(|_| self.is_dogged && self.inventories_sent >= FRUITLESS_INVENTORIES);
+        self.hurry.take_if(|_| self.is_wire && self.is_dogged && self.inventories_sent >= FRUITLESS_INVENTORIES);
         self.inventories_sent = 0;
     }
 
@@ -138,7 +139,7 @@ impl Prompter {
         // Regular beacons carry the wants too, and are rare only in a crowd.
         let is_worth_it = |need: &Need| match need {
             Need::Nothing => is_quick && self.owes_inventory,
-            _ => is_quick || crowd.others() > 2,
+            _ => is_quick || crowd.others() > FEW_NEIGHBOURS,
         };
         let Some(need) = need().filter(is_worth_it) else {
             self.owes_inventory &= self.hurry.is_some();
@@ -211,15 +212,17 @@ impl Prompter {
         match (self.is_wire, self.is_dogged) {
             (true, true) => doubled_us.min(self.interval_us / 4),
             (true, false) => doubled_us,
-            (false, _) => round_us,
+            (false, _) if tries < brisk_tries(crowd) => round_us,
+            (false, _) => self.interval_us / 4,
         }
     }
 
     fn quick_tries(&self, crowd: &Crowd) -> u8 {
-        match crowd.others() {
-            _ if self.is_dogged => QUICK_TRIES_ON_A_SLOW_WIRE,
-            1 => QUICK_TRIES_IN_A_PAIR,
-            _ => QUICK_TRIES,
-        }
+        if self.is_dogged && crowd.others() <= FEW_NEIGHBOURS { DOGGED_TRIES } else { brisk_tries(crowd) }
     }
+}
+
+/// The quick tries that any link makes.
+fn brisk_tries(crowd: &Crowd) -> u8 {
+    if crowd.others() == 1 { QUICK_TRIES_IN_A_PAIR } else { QUICK_TRIES }
 }
