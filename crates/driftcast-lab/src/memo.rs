@@ -26,11 +26,22 @@ const SAMPLE_BYTES: usize = 32;
 const SYMBOL_SHARDS: usize = 509;
 
 /// A channel's members take in a round of turns one after another, and it draws about a thousand forgeries.
-const STAMP_SLOTS: usize = 4096;
+const STAMPS_KEPT: usize = 1024;
 
 thread_local! {
-    /// Heads that this thread has hashed lately, each with its hash.
-    static STAMPS: RefCell<Vec<(Vec<u8>, [u8; 32])>> = RefCell::new(vec![Default::default(); STAMP_SLOTS]);
+    static STAMPS: RefCell<Stamps> = RefCell::new(Stamps {
+        index: vec![(0, 0); 4 * STAMPS_KEPT],
+        ring: vec![Default::default(); STAMPS_KEPT],
+        next: 0,
+    });
+}
+
+/// Heads that this thread has hashed lately. A new one touches only the small index and the next place in the ring.
+struct Stamps {
+    /// A fingerprint, and a place in the ring that may since have been given to another head.
+    index: Vec<(u16, u16)>,
+    ring: Vec<(Vec<u8>, [u8; 32])>,
+    next: usize,
 }
 
 /// A buffer's address and length. While a clone of it lives, this names its contents.
@@ -69,14 +80,16 @@ impl SharedMemo {
 
 impl Memo for SharedMemo {
     fn work(&self, head: &Head<'_>) -> [u8; 32] {
-        STAMPS.with_borrow_mut(|stamps| {
-            let place = FxBuildHasher.hash_one(head.bytes.first_chunk::<32>()) as usize % stamps.len();
-            let (bytes, work) = &mut stamps[place];
-            if bytes != head.bytes {
-                head.bytes.clone_into(bytes);
-                *work = head.work();
+        STAMPS.with_borrow_mut(|Stamps { index, ring, next }| {
+            let hash = FxBuildHasher.hash_one(head.bytes.first_chunk::<32>());
+            let (print, entry) = ((hash >> 48) as u16, &mut index[hash as usize % (4 * STAMPS_KEPT)]);
+            if entry.0 != print || ring[usize::from(entry.1)].0 != head.bytes {
+                *next = (*next + 1) % STAMPS_KEPT;
+                *entry = (print, *next as u16);
+                ring[*next].1 = head.work();
+                head.bytes.clone_into(&mut ring[*next].0);
             }
-            *work
+            ring[usize::from(entry.1)].1
         })
     }
 

@@ -8,7 +8,7 @@ use driftcast_core::wire::{self, Inventory, Offer};
 use fastrand::Rng;
 use rayon::prelude::*;
 
-use super::arsenal::{Catalogue, Derived, Purpose};
+use super::arsenal::{Catalogue, Derived, Purpose, apart};
 use super::frames::{Cycle, Frames, scribble, starts_with_head};
 use super::{Arsenal, Hostile};
 
@@ -91,14 +91,7 @@ fn stamped_stock(all: &Catalogue, mtu: usize) -> Arc<Frames> {
             let nonce = forgery.search(all.trust.root().stamp_bits, 0..=u32::MAX)?;
             Some(head_frame(forgery, nonce))
         };
-        // Not the global pool, whose threads may all be waiting for this very stock; nor this thread, which would
-        // take on other work of its own pool meanwhile.
-        let pool = rayon::ThreadPoolBuilder::new().build().expect("threads can be started");
-        std::thread::scope(|scope| {
-            let minting =
-                scope.spawn(|| pool.install(|| (0..all.stamped_count).into_par_iter().filter_map(stamp).collect()));
-            minting.join().expect("minting does not panic")
-        })
+        apart(|| (0..all.stamped_count).into_par_iter().filter_map(stamp).collect())
     })
 }
 

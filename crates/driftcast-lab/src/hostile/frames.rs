@@ -6,9 +6,12 @@ use driftcast_core::payload::{Crown, SHEAF_HEIGHT, Sheaf, Span};
 use driftcast_core::statement::Statement;
 use driftcast_core::wire::{self, MAX_VOICE, Part};
 use fastrand::Rng;
+use rayon::prelude::*;
 
-use super::arsenal::Target;
+use super::arsenal::{Target, apart};
 use super::choice::Choice;
+
+const READ_AHEAD: usize = 16;
 
 pub(super) type Frames = Vec<Vec<u8>>;
 
@@ -24,8 +27,8 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
         let spans = (height..=geometry.depth()).rev().map(|top| Span { height, first, count: 1, top });
         spans.into_iter().find(|span| size(span) < mtu)
     };
-    let mut frames = Frames::new();
-    for leaves in leaves.chunk_by(|a, b| a >> SHEAF_HEIGHT == b >> SHEAF_HEIGHT) {
+    let of_sheaf = |leaves: &[u32]| {
+        let mut frames = Frames::new();
         let share = geometry.bytes_of(geometry.block_of(leaves[0]));
         let block = &target.bytes[share.start as usize..share.end as usize];
         let sheaf = Sheaf::mint(spec, leaves[0] >> SHEAF_HEIGHT, block).expect("the leaves lie in the payload");
@@ -48,8 +51,9 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
                 Some(())
             }));
         }
-    }
-    frames
+        frames
+    };
+    apart(|| leaves.par_chunk_by(|a, b| a >> SHEAF_HEIGHT == b >> SHEAF_HEIGHT).flat_map_iter(of_sheaf).collect())
 }
 
 fn voiced(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
@@ -77,6 +81,11 @@ impl Cycle {
     /// No bytes, if there are no frames.
     pub fn next(&mut self) -> &[u8] {
         let Some(frame) = self.frames.get(self.next) else { return &[] };
+        if self.next.is_multiple_of(READ_AHEAD) {
+            // Read together, their cache misses overlap. A node would wait for each in turn.
+            let ahead = self.frames[self.next..].iter().take(READ_AHEAD);
+            std::hint::black_box(ahead.fold(0, |all, frame| all ^ frame.first().unwrap_or(&0)));
+        }
         self.next = if self.next + 1 == self.frames.len() { 0 } else { self.next + 1 };
         frame
     }

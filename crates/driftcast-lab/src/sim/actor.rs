@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 
+use super::crew::Home;
 use super::station::{Absent, NEVER, Station};
 use crate::link::{Link, Passage, Receiver};
 use crate::scenario::{DeviceId, Scenario, seconds};
@@ -38,6 +39,8 @@ pub struct Actor<'a> {
     stepped: (u64, u32),
     /// A frame that has gone on the air, of which the station has not been told.
     pub departure: Option<Departure>,
+    /// Where it last caught up.
+    pub home: Home,
 }
 
 pub struct Departure {
@@ -130,6 +133,7 @@ impl<'a> Actor<'a> {
             takes_shortcuts: false,
             stepped: (NEVER, 0),
             departure: None,
+            home: Home::default(),
         }
     }
 
@@ -240,6 +244,7 @@ impl<'a> Actor<'a> {
     /// Takes every step from [`Self::next_us`] to just before `until_us`. It must not move in that time, and a
     /// frame that it makes is left waiting.
     pub fn catch_up(&mut self, until_us: u64) -> Result<()> {
+        self.home = Home::here();
         while self.next_us < until_us {
             let now_us = self.next_us;
             self.act(now_us)?;

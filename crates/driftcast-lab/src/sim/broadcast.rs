@@ -30,8 +30,8 @@ pub struct Broadcast {
 }
 
 impl Broadcast {
-    /// Queues the frame for a listener, if both are in the channel from its start to its end.
-    pub fn reach(&self, stay: &Stay, listener: &mut Actor) -> Option<u64> {
+    /// What a listener gets, if both are in the channel from the frame's start to its end.
+    pub fn arrival(&self, stay: &Stay) -> Option<Arrival> {
         let contact_start_us = stay.start_us.max(self.sender.start_us);
         let heard = stay.channel == self.sender.channel
             && stay.device != self.sender.device
@@ -40,8 +40,7 @@ impl Broadcast {
         let at_us = heard.then_some(self.end_us + self.latency_us)?;
         let passage = Passage { contact_start_us, end_us: self.end_us, len: self.frame.len(), loss: stay.loss.into() };
         let (sender, from_hostile, frame) = (self.sender.device, self.from_hostile, self.frame.clone());
-        listener.expect(Arrival { at_us, port: stay.port, sender, from_hostile, passage, frame });
-        Some(at_us)
+        Some(Arrival { at_us, port: stay.port, sender, from_hostile, passage, frame })
     }
 }
 
@@ -64,7 +63,8 @@ impl Listeners {
         let channel = broadcast.sender.channel;
         let first = self.0.partition_point(|(_, stay)| stay.channel < channel);
         for (index, stay) in self.0[first..].iter().take_while(|(_, stay)| stay.channel == channel) {
-            if let Some(at_us) = broadcast.reach(stay, actors[*index]) {
+            if let Some(arrival @ Arrival { at_us, .. }) = broadcast.arrival(stay) {
+                actors[*index].expect(arrival);
                 actors[*index].next_us = actors[*index].next_us.min(at_us);
                 woken(*index, at_us);
             }

@@ -3,9 +3,11 @@
 //! A party offers some items of work and starts on them itself. It waits only for those that somebody has taken, so on
 //! a busy machine, where helpers come late or never, it loses almost nothing.
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Condvar, Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Condvar, Mutex, PoisonError, RwLock, TryLockError, TryLockResult};
+use std::thread::ThreadId;
 use std::time::{Duration, Instant};
 
 use crate::locked;
@@ -13,15 +15,38 @@ use crate::locked;
 /// How long a helper watches for the next offer before it sleeps. Waking it takes longer than most offers last.
 const WATCH: Duration = Duration::from_millis(1);
 /// More than this, waiting for one offer, would mostly get in each other's way.
-const MAX_WATCHERS: usize = 8;
+const MAX_WATCHERS: usize = 24;
+/// How long a thread with no item of its own leaves the others to come for theirs.
+const GRACE: Duration = Duration::from_micros(3);
+
+thread_local! {
+    static THIS_THREAD: ThreadId = std::thread::current().id();
+    /// When this thread last helped, or was woken to.
+    static HELPED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// The thread whose cache probably holds an item's state.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Home(Option<ThreadId>);
+
+impl Home {
+    pub fn here() -> Self {
+        Self(Some(THIS_THREAD.with(|id| *id)))
+    }
+}
+
+/// Keeps a value that threads write off the cache lines of its neighbours.
+#[derive(Default)]
+#[repr(align(128))]
+struct Apart<T>(T);
 
 #[derive(Default)]
 pub struct Crew<'a> {
-    offers: Mutex<Vec<Arc<dyn Work<'a> + 'a>>>,
+    offers: Apart<RwLock<Vec<Arc<dyn Work<'a> + 'a>>>>,
     /// Counts the offers ever made, so that watching needs no lock.
-    offered: AtomicUsize,
+    offered: Apart<AtomicUsize>,
     /// Counts the calls to [`Self::ring`].
-    rung: AtomicUsize,
+    rung: Apart<AtomicUsize>,
     sleepers: AtomicUsize,
     /// Helpers that are awake and free.
     watchers: AtomicUsize,
@@ -41,23 +66,33 @@ pub enum Haste {
 pub struct Standby<'c>(&'c AtomicUsize, usize);
 
 struct Offer<I, O, F> {
-    slots: Vec<Mutex<Slot<I, O>>>,
+    homes: Vec<Home>,
+    slots: Vec<Apart<Slot<I, O>>>,
     work: F,
-    taken: AtomicUsize,
-    finished: AtomicUsize,
+    /// All slots before this one are taken.
+    passed: Apart<AtomicUsize>,
+    finished: Apart<AtomicUsize>,
 }
 
 struct Slot<I, O> {
+    taken: AtomicBool,
+    contents: Mutex<Contents<I, O>>,
+}
+
+struct Contents<I, O> {
     item: Option<I>,
     outcome: Option<std::thread::Result<O>>,
 }
 
 /// An [`Offer`] of any type.
 trait Work<'a>: Send + Sync {
+    /// At most this many items are left.
     fn untaken(&self) -> usize;
 
-    /// Returns how many items this thread took.
-    fn work(&self, crew: &Crew<'a>) -> usize;
+    fn has_item_of(&self, home: Home) -> bool;
+
+    /// Takes this thread's own items and then, after `grace` if it had none, any. Returns how many.
+    fn work(&self, crew: &Crew<'a>, grace: Duration) -> usize;
 }
 
 impl<'a> Crew<'a> {
@@ -81,6 +116,7 @@ impl<'a> Crew<'a> {
         let join = |count| (count < asked.load(Ordering::Relaxed)).then_some(count + 1);
         if standing.fetch_update(Ordering::Relaxed, Ordering::Relaxed, join).is_ok() {
             while asked.load(Ordering::Relaxed) > 0 {
+                HELPED_AT.set(Some(Instant::now()));
                 self.watch(|| asked.load(Ordering::Relaxed) > 0);
                 std::thread::yield_now();
             }
@@ -88,43 +124,43 @@ impl<'a> Crew<'a> {
         }
     }
 
-    /// Calls `work` on each item, with whatever help comes. Items are begun in order, so the longest should be first.
-    /// This thread joins in after calling `first`.
+    /// Calls `work` on each item, with whatever help comes. Each thread begins with the items that are at
+    /// home on it. The rest are begun in order, so the longest should be first. This thread joins in after calling `first`.
     pub fn map<I: Send + 'a, O: Send + 'a>(
         &self,
         haste: Haste,
-        items: impl Iterator<Item = I>,
+        items: impl Iterator<Item = (Home, I)>,
         work: impl Fn(I, &Self) -> O + Send + Sync + 'a,
         first: impl FnOnce(),
     ) -> Vec<O> {
-        let slots: Vec<_> = items.map(|item| Mutex::new(Slot { item: Some(item), outcome: None })).collect();
-        let (count, [taken, finished]) = (slots.len(), Default::default());
-        let offer = Arc::new(Offer { slots, work, taken, finished });
-        let mut offers = locked(&self.offers);
+        let slot =
+            |item| Apart(Slot { taken: false.into(), contents: Contents { item: Some(item), outcome: None }.into() });
+        let (homes, slots): (_, Vec<_>) = items.map(|(home, item)| (home, slot(item))).unzip();
+        let (count, [passed, finished]) = (slots.len(), Default::default());
+        let offer = Arc::new(Offer { homes, slots, work, passed, finished });
+        let mut offers = spin(|| self.offers.0.try_write());
         let place = if haste == Haste::Pressing { 0 } else { offers.len() };
         offers.insert(place, offer.clone());
         drop(offers);
-        self.offered.fetch_add(1, Ordering::SeqCst);
+        self.offered.0.fetch_add(1, Ordering::SeqCst);
         if self.watchers.load(Ordering::Relaxed) < MAX_WATCHERS.min(count) {
             self.wake_one();
         }
         first();
-        offer.work(self);
-        locked(&self.offers).retain(|other| !std::ptr::addr_eq(Arc::as_ptr(other), Arc::as_ptr(&offer)));
-        while offer.finished.load(Ordering::Acquire) < count {
-            std::thread::yield_now();
-        }
-        let outcomes = offer.slots.iter().filter_map(|slot| locked(slot).outcome.take());
+        offer.work(self, Duration::ZERO);
+        spin(|| self.offers.0.try_write()).retain(|other| !std::ptr::addr_eq(Arc::as_ptr(other), Arc::as_ptr(&offer)));
+        spin_until(|| (offer.finished.0.load(Ordering::Acquire) == count).then_some(()));
+        let outcomes = offer.slots.iter().filter_map(|Apart(slot)| locked(&slot.contents).outcome.take());
         outcomes.map(|outcome| outcome.unwrap_or_else(|panic| resume_unwind(panic))).collect()
     }
 
     pub fn times_rung(&self) -> usize {
-        self.rung.load(Ordering::SeqCst)
+        self.rung.0.load(Ordering::SeqCst)
     }
 
     /// Tells an idle thread that there may be something better to do.
     pub fn ring(&self) {
-        self.rung.fetch_add(1, Ordering::SeqCst);
+        self.rung.0.fetch_add(1, Ordering::SeqCst);
         self.wake_one();
     }
 
@@ -132,11 +168,12 @@ impl<'a> Crew<'a> {
     pub fn help_until_rung(&self, rung: usize) {
         let is_free = || self.times_rung() == rung;
         while is_free() {
-            if self.help(is_free) {
-                self.watch(is_free);
-            }
-            self.sleep(rung);
+            self.help(is_free);
             self.watch(is_free);
+            if is_free() {
+                self.sleep(rung);
+                HELPED_AT.set(Some(Instant::now()));
+            }
         }
     }
 
@@ -152,12 +189,12 @@ impl<'a> Crew<'a> {
     /// Helps with each new offer, until it has had nothing to do for a while.
     fn watch(&self, is_free: impl Fn() -> bool + Copy) {
         self.watchers.fetch_add(1, Ordering::Relaxed);
-        let (mut seen, mut helped_at) = (None, Instant::now());
-        while is_free() && helped_at.elapsed() < WATCH {
-            let offered = Some(self.offered.load(Ordering::SeqCst));
+        let mut seen = None;
+        while is_free() && HELPED_AT.get().is_some_and(|at| at.elapsed() < WATCH) {
+            let offered = Some(self.offered.0.load(Ordering::SeqCst));
             if std::mem::replace(&mut seen, offered) != offered {
                 self.watchers.fetch_sub(1, Ordering::Relaxed);
-                helped_at = if self.help(is_free) { Instant::now() } else { helped_at };
+                self.help(is_free);
                 self.watchers.fetch_add(1, Ordering::Relaxed);
             }
             std::hint::spin_loop();
@@ -165,17 +202,23 @@ impl<'a> Crew<'a> {
         self.watchers.fetch_sub(1, Ordering::Relaxed);
     }
 
-    /// Says whether there was anything to do.
-    fn help(&self, is_free: impl Fn() -> bool) -> bool {
-        let next = || locked(&self.offers).iter().find(|offer| offer.untaken() > 0).cloned();
+    fn help(&self, is_free: impl Fn() -> bool) {
+        let here = Home::here();
+        let next = || {
+            let offers = spin(|| self.offers.0.try_read());
+            let open = || offers.iter().filter(|offer| offer.untaken() > 0);
+            open().find(|offer| offer.has_item_of(here)).or_else(|| open().next()).cloned()
+        };
         let join = |offer: Arc<dyn Work<'a> + 'a>| {
             // Its owner wakes only one.
             if offer.untaken() > MAX_WATCHERS && self.watchers.load(Ordering::Relaxed) == 0 {
                 self.wake_one();
             }
-            offer.work(self)
+            offer.work(self, GRACE)
         };
-        std::iter::from_fn(next).take_while(|_| is_free()).map(join).sum::<usize>() > 0
+        if std::iter::from_fn(next).take_while(|_| is_free()).map(join).sum::<usize>() > 0 {
+            HELPED_AT.set(Some(Instant::now()));
+        }
     }
 
     fn wake_one(&self) {
@@ -194,18 +237,55 @@ impl Drop for Standby<'_> {
 
 impl<'a, I: Send, O: Send, F: Fn(I, &Crew<'a>) -> O + Send + Sync> Work<'a> for Offer<I, O, F> {
     fn untaken(&self) -> usize {
-        self.slots.len().saturating_sub(self.taken.load(Ordering::Relaxed))
+        self.slots.len().saturating_sub(self.passed.0.load(Ordering::Relaxed))
     }
 
-    fn work(&self, crew: &Crew<'a>) -> usize {
-        let next = || self.slots.get(self.taken.fetch_add(1, Ordering::Relaxed));
-        let fill = |slot: &Mutex<Slot<I, O>>| {
-            let mut slot = locked(slot);
-            // Otherwise the owner would wait for this item for ever.
-            slot.outcome = slot.item.take().map(|item| catch_unwind(AssertUnwindSafe(|| (self.work)(item, crew))));
+    fn has_item_of(&self, home: Home) -> bool {
+        self.homes.contains(&home)
+    }
+
+    fn work(&self, crew: &Crew<'a>, grace: Duration) -> usize {
+        let fill = |place: &usize| {
+            let Apart(Slot { taken, contents }) = &self.slots[*place];
+            let is_mine = !taken.load(Ordering::Relaxed) && !taken.swap(true, Ordering::Relaxed);
+            if is_mine {
+                let mut slot = locked(contents);
+                // Otherwise the owner would wait for this item for ever.
+                slot.outcome = slot.item.take().map(|item| catch_unwind(AssertUnwindSafe(|| (self.work)(item, crew))));
+                drop(slot);
+                self.finished.0.fetch_add(1, Ordering::Release);
+            }
+            is_mine
         };
-        let count = std::iter::from_fn(next).map(fill).count();
-        self.finished.fetch_add(count, Ordering::Release);
-        count
+        let (here, count) = (Home::here(), self.slots.len());
+        let own = (0..count).filter(|place| self.homes[*place] == here).filter(fill).count();
+        if own == 0 && self.homes[0] != Home::default() {
+            let came = Instant::now();
+            spin_until(|| (came.elapsed() >= grace).then_some(()));
+        }
+        let next = || Some(self.passed.0.fetch_add(1, Ordering::Relaxed)).filter(|place| *place < count);
+        own + std::iter::from_fn(next).filter(fill).count()
+    }
+}
+
+/// Takes a lock that is held only for a moment. Sleeping on it would take longer than a whole offer.
+fn spin<G>(try_lock: impl Fn() -> TryLockResult<G>) -> G {
+    spin_until(|| match try_lock() {
+        Ok(guard) => Some(guard),
+        Err(TryLockError::Poisoned(poisoned)) => Some(poisoned.into_inner()),
+        Err(TryLockError::WouldBlock) => None,
+    })
+}
+
+fn spin_until<T>(attempt: impl Fn() -> Option<T>) -> T {
+    loop {
+        for _ in 0..256 {
+            match attempt() {
+                Some(result) => return result,
+                None => std::hint::spin_loop(),
+            }
+        }
+        // The thread that is awaited may have lost its core.
+        std::thread::yield_now();
     }
 }

@@ -12,7 +12,7 @@ use anyhow::Result;
 use super::actor::Actor;
 use super::agenda::Agenda;
 use super::broadcast::{Broadcast, Listeners, has_turns};
-use super::crew::{Crew, Haste};
+use super::crew::{Crew, Haste, Home};
 use super::huddle::{Huddle, Sent};
 use super::planner::Member;
 use super::station::NEVER;
@@ -118,7 +118,10 @@ impl<'a> Stage<'_, 'a> {
         let run = move |mut cell: Vec<Actor<'a>>, crew: &Crew<'a>| {
             (run_cell(scenario, cell.iter_mut().collect(), until_us, crew), cell)
         };
-        let of_heavy = self.crew.map(Haste::Pressing, lent.into_iter(), run, || of_light = run_here(actors, light));
+        let of_heavy =
+            self.crew.map(Haste::Pressing, lent.into_iter().map(|cell| (Home::default(), cell)), run, || {
+                of_light = run_here(actors, light)
+            });
         for (place, (sent, cell)) in heavy.iter().zip(of_heavy) {
             actors[place.clone()].iter_mut().zip(cell).for_each(|(place, actor)| **place = actor);
             outcomes.push(sent);

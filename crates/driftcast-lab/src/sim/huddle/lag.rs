@@ -13,7 +13,7 @@ use crate::sim::crew::Haste;
 /// With fewer in a channel, there is nothing to do side by side.
 const MIN_MEMBERS: usize = 3;
 /// Handing work to other threads costs about as much as a node's work on this many junk frames.
-const MIN_FRAMES_TO_SHARE: usize = 1000;
+const MIN_FRAMES_TO_SHARE: usize = 150;
 
 impl Huddle<'_, '_> {
     /// Called when an actor is due. Returns whether its step can wait.
@@ -50,7 +50,7 @@ impl Huddle<'_, '_> {
         let haste = if self.wired.is_some() { Haste::Pressing } else { Haste::Ordinary };
         let may_get_help = haste == Haste::Pressing || self.crew.has_spare_threads();
         if may_get_help && laggards().map(frames).sum::<usize>() >= MIN_FRAMES_TO_SHARE {
-            let lent = laggards().map(|index| (index, self.actors[index].lend()));
+            let lent = laggards().map(|index| (self.actors[index].home, (index, self.actors[index].lend())));
             let outcomes = self.crew.map(
                 haste,
                 lent,

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
 
-use super::actor::{Actor, Departure, Seat};
+use super::actor::{Actor, Arrival, Departure, Seat};
 use super::agenda::Agenda;
 use super::broadcast::{Broadcast, Listeners, has_turns};
 use super::crew::Crew;
@@ -57,6 +57,8 @@ pub struct Huddle<'h, 'a> {
     crew: &'h Crew<'a>,
     /// For each actor that lags, the port by which it can send.
     lagging: Vec<Option<usize>>,
+    /// Empty between frames.
+    arrivals: Vec<(usize, Arrival)>,
 }
 
 impl<'h, 'a> Huddle<'h, 'a> {
@@ -82,6 +84,7 @@ impl<'h, 'a> Huddle<'h, 'a> {
             until_us,
             beamed: Vec::new(),
             wired: None,
+            arrivals: Vec::new(),
             crew,
         };
         for index in 0..huddle.actors.len() {
@@ -259,12 +262,15 @@ impl<'h, 'a> Huddle<'h, 'a> {
                 self.agenda.hasten(self.actors.len() + number, now_us);
             }
             in_company |= channel.members.len() > 1;
-            for (member, stay) in &channel.members {
-                if let Some(at_us) = broadcast.reach(stay, self.actors[*member])
-                    && self.lagging[*member].is_none()
-                {
-                    self.agenda.hasten(*member, at_us);
+            // All are made first. Sharing the frame is an atomic step, which would wait for each write to an inbox
+            // that another core has just read.
+            let arrival = |(member, stay): &(usize, Stay)| Some((*member, broadcast.arrival(stay)?));
+            self.arrivals.extend(channel.members.iter().filter_map(arrival));
+            for (member, arrival) in self.arrivals.drain(..) {
+                if self.lagging[member].is_none() {
+                    self.agenda.hasten(member, arrival.at_us);
                 }
+                self.actors[member].expect(arrival);
             }
         }
         self.actors[index].departure = Some(Departure { at_us: now_us, port, frame, in_company });
