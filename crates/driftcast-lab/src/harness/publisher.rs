@@ -196,12 +196,15 @@ impl Errand {
                 published => events.push(published?),
             },
             Deed::Rotate { after_theft } => events.extend(rotate(scenario, issuer, after_theft, now)?),
-            // From a directory without usable keys, a thief gets nothing.
-            Deed::Steal => {
-                let Ok((signed, parcel)) = steal(&*self.disk, issuer, now) else { return Ok(None) };
-                events.extend(signed);
-                return Ok(Some(parcel));
-            }
+            Deed::Steal => match steal(&*self.disk, issuer, now) {
+                // From a directory without usable keys, a thief gets nothing.
+                Err(error) if matches!(error.downcast_ref(), Some(IssuerError::NoKey { .. })) => {}
+                stolen => {
+                    let (signed, parcel) = stolen?;
+                    events.extend(signed);
+                    return Ok(Some(parcel));
+                }
+            },
         }
         Ok(None)
     }
