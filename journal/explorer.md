@@ -169,6 +169,18 @@ Apart from the beams, these had one cause: timers that count intervals, which ar
 Since the explorer seldom draws a liar on so slow a link, I also ran a grid at 4 kbit/s and 25% loss: all eight behaviours, two
 MTUs, two ratios, and one or four holders of 5 KB. None of 1,536 runs missed, and the worst took 209 s.
 
+- **76654 and 77753** came up next, and also fail at `a0aeb75`. They were 43710 again, on a radio: a device that counted two
+  neighbours made five quick tries, and a burst of loss then outlasted one beacon a minute. The 48 tries now apply to any slow
+  link with at most two neighbours. With other seeds, neither case missed in 300 runs, before or after, so the evidence is the two
+  seeds and a count: about 10 wants in ten minutes before, and at least 35 now. A crowded or metered slow link is still exposed.
+
+| Product | Fresh seeds | Failures |
+|---|---|---|
+| `bf4e859` | 60000 to 73999 | 61216 |
+| `c105377` | 74000 to 89999 | 76654, 77753 |
+| a draft of `e2729bc` | 90000 to 91999 | none |
+| `e2729bc` | 92000 to 105999 | none |
+
 ## Where the explorer itself was wrong
 
 These changes were made after seeds failed, so each is listed.
