@@ -30,6 +30,8 @@ pub enum ParcelError {
     NotAParcel,
     #[error("this parcel has format {0}, and this program reads only format {FORMAT}; upgrade it")]
     UnknownFormat(u8),
+    #[error("this parcel is intact, but what it holds is in a format that this program does not read; upgrade it")]
+    UnknownContents,
     #[error("this parcel is cut short or damaged")]
     Damaged,
 }
@@ -49,9 +51,25 @@ impl Parcel {
             Some((&FORMAT, body)) => body
                 .split_last_chunk::<32>()
                 .filter(|(_, sum)| **sum == sha256(&bytes[..bytes.len() - sum.len()]))
-                .and_then(|(body, _)| encoding::decode(body))
-                .ok_or(ParcelError::Damaged),
+                .ok_or(ParcelError::Damaged)
+                .and_then(|(body, _)| encoding::decode(body).ok_or(ParcelError::UnknownContents)),
             Some((&format, _)) => Err(ParcelError::UnknownFormat(format)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_statement_of_a_newer_format_is_not_taken_for_damage() {
+        let (mut bytes, mut head) = ([MAGIC, &[FORMAT]].concat(), vec![0u8; 100]);
+        head[4] = 0x22;
+        encoding::append(&mut bytes, &(vec![vec![head]], Vec::<ParcelPayload>::new()));
+        bytes.extend(sha256(&bytes));
+        assert_eq!(Parcel::from_bytes(&bytes), Err(ParcelError::UnknownContents));
+        bytes[MAGIC.len() + 20] ^= 1;
+        assert_eq!(Parcel::from_bytes(&bytes), Err(ParcelError::Damaged));
     }
 }
