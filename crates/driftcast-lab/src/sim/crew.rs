@@ -289,3 +289,35 @@ fn spin_until<T>(attempt: impl Fn() -> Option<T>) -> T {
         std::thread::yield_now();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_item_is_done_once_wherever_its_home_is() {
+        let gone = std::thread::spawn(Home::here).join().unwrap();
+        let calls = AtomicUsize::new(0);
+        let crew = Crew::default();
+        let mut homes = vec![gone, Home::default(), Home::here(), gone, gone];
+        let in_order = std::thread::scope(|scope| {
+            for _ in 0..3 {
+                scope.spawn(|| {
+                    crew.help_until_rung(0);
+                    crew.ring();
+                });
+            }
+            let round = |_| {
+                let work = |place: usize, _: &Crew| (place, calls.fetch_add(1, Ordering::Relaxed), Home::here());
+                let done = crew.map(Haste::Ordinary, homes.iter().copied().zip(0..), work, || {});
+                homes[1..].iter_mut().zip(&done).for_each(|(home, done)| *home = done.2);
+                done.iter().map(|done| done.0).eq(0..5)
+            };
+            let in_order = (0..2000).all(round);
+            crew.ring();
+            in_order
+        });
+        assert!(in_order);
+        assert_eq!(calls.load(Ordering::Relaxed), 2000 * 5);
+    }
+}
