@@ -153,5 +153,4 @@ It ran once, at `d5704e3`, and missed its hour by 33 s. Our forecasts from slice
 bundles, and at one point I expected 90. The pace was far from even: about 28 simulated minutes a minute on an ordinary stretch,
 and under 5 while the wholly new 2 MB bundle spread. Memory was 19 GB, where it had been 66 GB before symbols were shared.
 
-The default `day` is now the larger miss, at 100 to 116 s. I think that its time is a chain of single busy yards, some with too
-little junk to be worth sharing out, and of the issuer's stamps. I profiled only its first hour, on one thread.
+The default `day` was then the larger miss, at 100 to 116 s. `one-busy-yard.md` goes on from there.
