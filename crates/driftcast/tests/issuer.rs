@@ -15,7 +15,7 @@ use driftcast_store::RealDisk;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use serde_json::Value;
-use support::{Fleet, address, driftcast, fails, noise, succeeds, udp, wait_until};
+use support::{Fleet, address, complaints, driftcast, fails, noise, shell_blocks, succeeds, udp, wait_until};
 
 fn gzip(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
@@ -39,8 +39,7 @@ fn copy(from: &Path, to: &Path) {
 #[test]
 fn the_runbooks_commands_work() {
     let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/keys.md")).unwrap();
-    let blocks: Vec<_> = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect();
-    let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", blocks.concat());
+    let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", shell_blocks(&page));
     let dir = tempfile::tempdir().unwrap();
     succeeds(Command::new("sh").args(["-ec", &script]).arg(driftcast().get_program()).current_dir(&dir));
     let status = |name| -> Value {
@@ -190,13 +189,6 @@ fn a_floor_kept_elsewhere_is_remembered_and_shows_up_a_restored_backup() {
     let status = succeeds(&mut fleet.issuer("status"));
     assert!(status.contains(&format!("list version {lost}: this directory is older than its floor")), "{status}");
     assert!(!fleet.path("issuer.floor").exists());
-}
-
-/// Returns standard error.
-fn complaints(command: &mut Command) -> String {
-    let output = command.output().unwrap();
-    assert!(output.status.success(), "{command:?} failed");
-    String::from_utf8(output.stderr).unwrap()
 }
 
 /// Loses everything, and starts again from the keys and the trust file in `backup`.

@@ -14,7 +14,7 @@ use driftcast_core::ClassName;
 use driftcast_store::{Enrolment, RealDisk, Store};
 
 pub use inspect::report;
-pub use place::Place;
+pub use place::{Place, has_marker};
 
 use crate::files;
 use crate::link::LinkArgs;
@@ -113,6 +113,7 @@ impl Command {
 fn init(args: &InitArgs) -> Result<()> {
     let trust = files::read_trust(&args.trust)?;
     let paths = args.place.paths()?;
+    args.place.refuse_other_programs_files()?;
     let enrolment = Store::enrol(&RealDisk, &paths, &trust)?;
     args.place.remember(&args.keep)?;
     let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), trust.fleet());
@@ -121,7 +122,8 @@ fn init(args: &InitArgs) -> Result<()> {
         Enrolment::AlreadyEnrolled => println!("{data} was already enrolled in fleet {fleet}, and keeps its floor"),
         Enrolment::FloorLost => println!(
             "{data} has run before, but its floor in {floor} is lost; \
-             it will activate only versions that a fresh heartbeat or release vouches for"
+             it will activate only versions that a fresh heartbeat or release vouches for. \
+             If it is a new device that was started before `init`, remove both {data} and {floor}, and run this again"
         ),
     }
     Ok(())

@@ -3,13 +3,15 @@
 //! `status`, `export` and `import` act for a stopped daemon, so they must know its floor, classes
 //! and cap without being told again. A guess would evict or activate the wrong bundles.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
 use driftcast_core::node::Config;
-use driftcast_store::{Inspection, Paths, RealDisk, Summed, inspect};
+use driftcast_issuer::Issuer;
+use driftcast_store::{Inspection, Paths, RealDisk, StoreError, Summed, inspect};
 use serde::{Deserialize, Serialize};
 
 use super::{DEFAULT_STORAGE_CAP_MB, Keep};
@@ -36,6 +38,11 @@ struct Settings {
     storage_cap_mb: u64,
 }
 
+/// Whether `dir` has the file that marks a device's data, intact or not.
+pub fn has_marker(dir: &Path) -> bool {
+    dir.join("format").is_file()
+}
+
 impl Keep {
     pub fn config(&self) -> Config {
         let classes = (!self.class.is_empty()).then(|| self.class.iter().cloned().collect());
@@ -46,9 +53,31 @@ impl Keep {
 impl Place {
     /// Refuses settings of a newer format, which may name another floor. All that opens the store starts here.
     pub fn paths(&self) -> Result<Paths> {
+        let data = self.data.display();
+        ensure!(!self.data.is_file(), "{data} is a file; give the device's data directory");
+        // Each has a `settings.json`, and the device's would replace the issuer's.
+        ensure!(
+            Issuer::open(Arc::new(RealDisk), &self.data).is_err(),
+            "{data} is an issuer's directory; use `driftcast issuer` on it, and give a device a directory of its own"
+        );
         self.parse_settings()?;
         let beside = Paths::beside(&self.data);
         Ok(Paths { floor: self.chosen_floor().unwrap_or(beside.floor), data: beside.data })
+    }
+
+    /// A device replaces `settings.json`, and deletes whatever in `active/` the issuer did not sign.
+    pub fn refuse_other_programs_files(&self) -> Result<()> {
+        let paths = self.paths()?;
+        let is_new = !has_marker(&self.data) && matches!(inspect(&RealDisk, &paths), Err(StoreError::NoDevice { .. }));
+        let has_settings = self.settings_path().exists() && self.recall().is_none();
+        let has_active = self.data.join("active").read_dir().is_ok_and(|mut entries| entries.next().is_some());
+        ensure!(
+            !is_new || !(has_settings || has_active),
+            "{} holds no device, and a device would replace its settings.json or empty its active/; \
+             give a new directory, or move those away",
+            self.data.display()
+        );
+        Ok(())
     }
 
     /// The configuration that the daemon last ran with, or the default if that is not known.

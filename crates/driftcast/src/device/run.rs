@@ -28,7 +28,8 @@ pub fn check(args: &RunArgs) -> Result<()> {
             paths.data.display()
         ),
         Err(newer @ (StoreError::UnknownFormat { .. } | StoreError::UnknownContents { .. })) => Err(newer)?,
-        // It may not be enrolled yet, or this user may not read it.
+        Err(unenrolled @ StoreError::NoDevice { .. }) => eprintln!("note: {unenrolled} before the first `run`"),
+        // This user may not be allowed to read it.
         Err(_) => {}
     }
     println!("the settings are valid: fleet {}, {} link(s)", trust.fleet(), links.len());

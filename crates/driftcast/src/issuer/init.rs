@@ -11,7 +11,7 @@ use driftcast_core::statement::PublicKey;
 use driftcast_issuer::{Issuer, IssuerError, Paths, Proposal, Setup, keys};
 use driftcast_store::RealDisk;
 
-use super::{Place, entropy, now, public_key, read_keys, roots};
+use super::{Place, can_publish, entropy, now, public_key, read_keys, roots};
 use crate::files;
 
 #[derive(Debug, Args)]
@@ -30,6 +30,7 @@ struct NewPlace {
 
 impl NewPlace {
     fn paths(&self) -> Result<Paths> {
+        self.place.refuse_device()?;
         let mut paths = Paths::beside(&self.place.issuer);
         if let Some(floor) = &self.floor {
             paths.floor = std::path::absolute(floor)?;
@@ -103,7 +104,16 @@ impl JoinArgs {
     pub fn run(self) -> Result<()> {
         let (trust, keys) = (files::read_trust(&self.trust)?, read_keys(&self.key)?);
         Issuer::join(Arc::new(RealDisk), &self.place.paths()?, self.place.mtu, &trust, &keys)?;
-        Ok(writeln!(stdout(), "joined fleet {} at epoch {}", trust.fleet(), trust.epoch())?)
+        writeln!(stdout(), "joined fleet {} at epoch {}", trust.fleet(), trust.epoch())?;
+        if !can_publish(trust.root(), &keys) {
+            eprintln!(
+                "note: nothing can be published from here until `driftcast issuer rotate`. First make sure that \
+                 devices show no later epoch than {}: two roots of one epoch split the fleet for good. \
+                 `driftcast issuer run` learns later roots from any device.",
+                trust.epoch()
+            );
+        }
+        Ok(())
     }
 }
 

@@ -15,7 +15,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use driftcast_core::Timestamp;
-use driftcast_core::statement::{PublicKey, SigningKey};
+use driftcast_core::statement::{PublicKey, RootBody, SigningKey};
 use driftcast_issuer::{Issuer, keys};
 use driftcast_store::RealDisk;
 
@@ -82,7 +82,16 @@ impl Place {
             "{} belongs to user {owner}; run this as that user, for example with `runuser -u NAME --`",
             self.issuer.display()
         );
-        Ok(Issuer::open(Arc::new(RealDisk), &self.issuer)?)
+        Issuer::open(Arc::new(RealDisk), &self.issuer).or_else(|error| self.refuse_device().and(Err(error.into())))
+    }
+
+    fn refuse_device(&self) -> Result<()> {
+        ensure!(
+            !crate::device::has_marker(&self.issuer),
+            "{} is a device's directory; use `driftcast device` on it",
+            self.issuer.display()
+        );
+        Ok(())
     }
 }
 
@@ -98,6 +107,10 @@ fn entropy() -> [u8; 32] {
 
 fn public_key(text: &str) -> Result<PublicKey, String> {
     hex::FromHex::from_hex(text).map(PublicKey).map_err(|_| "a public key is 64 hexadecimal digits".into())
+}
+
+fn can_publish(root: &RootBody, keys: &[SigningKey]) -> bool {
+    root.release_keys.iter().any(|listed| keys.iter().any(|key| PublicKey::from(key) == listed.key))
 }
 
 fn read_keys(paths: &[PathBuf]) -> Result<Vec<SigningKey>> {

@@ -1,15 +1,17 @@
 //! `issuer publish` and `export`.
 
+use std::collections::BTreeSet;
 use std::io::{IsTerminal, Read, Write, stderr, stdout};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, Version};
-use driftcast_issuer::{Follows, IssuerError, Publication, Record, Stage};
+use driftcast_issuer::{Follows, IssuerError, Publication, Record, Stage, keys};
+use driftcast_store::RealDisk;
 
-use super::report::doubts;
+use super::report::{doubts, list};
 use super::{Place, now};
 use crate::files;
 
@@ -17,13 +19,15 @@ use crate::files;
 const SLOW_LINK_BPS: u64 = 4000;
 /// A version further ahead than this comes from a clock that was set back, which waiting would not mend.
 const LONGEST_LEAD_CS: u64 = 500;
+/// Spares a large bundle a second reading.
+const MAX_KEY_FILE_BYTES: usize = 4096;
 
 #[derive(Debug, Args)]
 pub struct PublishArgs {
     #[command(flatten)]
     place: Place,
 
-    /// The class: 1 to 32 letters, digits, dots, dashes or underscores
+    /// The class: 1 to 32 letters, digits, dots, dashes or underscores; a new name makes a new class
     class: ClassName,
 
     /// The bundle, of 100 MB at most
@@ -45,6 +49,12 @@ pub struct PublishArgs {
 impl PublishArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
+        anyhow::ensure!(
+            self.file.exists() || !Path::new(self.class.as_str()).is_file(),
+            "there is no file {}, but there is a file {}; the class comes first, then the file",
+            self.file.display(),
+            self.class
+        );
         let bundle = self.read().with_context(|| format!("bundle {}", self.file.display()))?;
         let is_gzip = !self.decompress && bundle.starts_with(&files::GZIP_START);
         let progress = |stage| {
@@ -68,6 +78,18 @@ impl PublishArgs {
                 self.class
             ),
         }
+        // A patch shows that the class is not new. The release is out by now, so an unreadable log is no failure.
+        if record.patch_bytes.is_none() {
+            let earlier =
+                issuer.history().unwrap_or_default().into_iter().filter(|other| other.version < record.version);
+            let known: BTreeSet<_> = earlier.map(|other| other.class).collect();
+            if !known.is_empty() && !known.contains(&self.class) {
+                eprintln!("note: {} is a new class here; the others are {}", self.class, list(&Vec::from_iter(known)));
+            }
+        }
+        if record.bundle_bytes == 0 {
+            eprintln!("note: {} is empty, so devices will activate an empty bundle", self.file.display());
+        }
         if is_gzip {
             eprintln!(
                 "note: {} is gzip, which hides what changed, so every version may cost each device the whole {}. \
@@ -82,6 +104,9 @@ impl PublishArgs {
 
     fn read(&self) -> Result<Vec<u8>> {
         let bytes = files::read(&self.file, MAX_BUNDLE_BYTES)?;
+        let is_key =
+            bytes.len() <= MAX_KEY_FILE_BYTES && self.file.is_file() && keys::read(&RealDisk, &self.file).is_ok();
+        anyhow::ensure!(!is_key, "it is a secret key, and anyone in range can read a bundle");
         if !self.decompress {
             return Ok(bytes);
         }

@@ -7,9 +7,10 @@ use anyhow::Result;
 use clap::Args;
 use driftcast_core::ClassName;
 use driftcast_core::statement::RootBody;
-use driftcast_issuer::{ClassReport, Issuer, Standing};
+use driftcast_issuer::{ClassReport, Issuer, Proposal, Standing, keys};
+use driftcast_store::{Disk, RealDisk};
 
-use super::Place;
+use super::{Place, can_publish};
 use crate::daemon::Report;
 use crate::daemon::control::{self, Request};
 
@@ -74,6 +75,7 @@ impl StatusArgs {
         if let Some(trouble) = relay_trouble(&issuer) {
             eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
         }
+        key_warnings(&issuer, trust.root()).for_each(|warning| eprintln!("warning: {warning}"));
         if self.json {
             let json =
                 serde_json::json!({"fleet": trust.fleet().to_string(), "epoch": trust.epoch(), "classes": classes});
@@ -82,6 +84,24 @@ impl StatusArgs {
         writeln!(out, "fleet {}\n{}", trust.fleet(), describe_root(trust.root()))?;
         classes.iter().try_for_each(|class| Ok(writeln!(out, "{}", describe_class(class))?))
     }
+}
+
+fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String> {
+    let (dir, proposal) = (issuer.paths().keys(), issuer.paths().proposal());
+    let files = RealDisk.walk(&dir).unwrap_or_default();
+    let held: Vec<_> = files.iter().filter_map(|(path, _)| keys::read(&RealDisk, path).ok()).collect();
+    let keyless = (!can_publish(root, &held)).then(|| {
+        format!(
+            "{} has no release key of epoch {}, so nothing can be published; restore it, or run `driftcast issuer rotate`",
+            dir.display(),
+            root.epoch
+        )
+    });
+    let is_waiting = Proposal::read(&RealDisk, &proposal).is_ok_and(|next| next.body().epoch > root.epoch);
+    let waiting = is_waiting.then(|| {
+        format!("a rotation is unfinished: {} waits for `driftcast issuer sign` and `accept`", proposal.display())
+    });
+    keyless.into_iter().chain(waiting)
 }
 
 /// `None` also if no daemon answers.

@@ -49,6 +49,11 @@ impl RotateArgs {
 
     fn rotate(self, after_theft: bool) -> Result<()> {
         let issuer = self.place.open()?;
+        let (keys, trust) = (read_keys(&self.key)?, issuer.trust()?);
+        for (path, key) in self.key.iter().zip(keys.iter().map(PublicKey::from)) {
+            let is_root = trust.root().root_keys.contains(&key) || self.add_root_key.contains(&key);
+            ensure!(is_root, "{} is not one of the old or new root keys; `issuer status` lists them", path.display());
+        }
         let change = Change {
             after_theft,
             remove: self.remove,
@@ -57,11 +62,18 @@ impl RotateArgs {
             threshold: self.new_threshold,
             stamp_bits: self.new_stamp_bits,
         };
-        let proposal = issuer.propose(&change, &read_keys(&self.key)?, now(), &mut entropy)?;
-        match proposal.is_sealed() {
-            true => accept(&issuer, &proposal),
-            false => ask_for_signatures(&proposal, &issuer.paths().proposal()),
+        let proposal = issuer.propose(&change, &keys, now(), &mut entropy)?;
+        if proposal.is_sealed() {
+            return accept(&issuer, &proposal);
         }
+        ask_for_signatures(&proposal, &issuer.paths().proposal())?;
+        if after_theft {
+            eprintln!("warning: nothing is revoked yet, and the stolen key still works");
+        }
+        if keys.is_empty() && trust.root().threshold == 1 {
+            eprintln!("note: if the root key is at hand, run this again with --key FILE instead");
+        }
+        Ok(())
     }
 }
 

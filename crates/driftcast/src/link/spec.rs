@@ -25,6 +25,9 @@ pub struct LinkArgs {
 
 impl LinkArgs {
     pub fn specs(&self) -> Result<Vec<LinkSpec>> {
+        if self.link.is_empty() {
+            tracing::warn!("no link is given, so nothing is sent or received; add --link, or `link` in the config");
+        }
         let mut budgeted = std::collections::BTreeSet::new();
         for link in self.link.iter().filter(|link| link.budget_bytes_per_day.is_some()) {
             ensure!(budgeted.insert(&link.name), "two links with a budget are both {link}; give each its own port");
@@ -88,6 +91,7 @@ impl FromStr for LinkSpec {
 
 fn parse(text: &str) -> Result<LinkSpec> {
     let (name, query) = text.split_once('?').unwrap_or((text, ""));
+    ensure!(!name.contains('&') && !query.contains('?'), "`?` goes before the first option, and `&` between options");
     let mut name = name.to_owned();
     let mut options = Options(form_urlencoded::parse(query.as_bytes()).into_owned().collect());
     let (medium, default_rate_bps, default_mtu) = match name.split_once("://") {
@@ -128,11 +132,14 @@ fn parse(text: &str) -> Result<LinkSpec> {
 fn udp(bind: &str, options: &mut Options) -> Result<Medium> {
     let bind = bind.strip_suffix('/').unwrap_or(bind);
     port_of(bind)?;
+    let is_group = bind.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_multicast());
+    ensure!(!is_group, "{bind} is a multicast group; write multicast://{bind}");
     let mut peers = options.all("peer");
     peers.sort();
     peers.dedup();
     ensure!(peers.len() <= MAX_PEERS, "a link takes at most {MAX_PEERS} peers");
     for peer in &peers {
+        ensure!(!peer.contains(','), "give each peer its own option: peer=HOST:PORT&peer=HOST:PORT");
         ensure!(port_of(peer)? != 0, "peer {peer} needs a port other than 0");
     }
     Ok(Medium::Udp { bind: bind.to_owned(), peers })

@@ -16,7 +16,7 @@ use std::sync::atomic::{AtomicU16, Ordering};
 use std::time::{Duration, Instant};
 
 pub use air::Air;
-pub use process::{Process, driftcast, fails, succeeds};
+pub use process::{Process, complaints, driftcast, fails, succeeds};
 use serde_json::Value;
 pub use tap::{Tap, parts, symbols_in};
 use tempfile::TempDir;
@@ -53,6 +53,11 @@ pub fn udp(bind: SocketAddr, peers: &[SocketAddr]) -> String {
 
 pub fn udp_at(rate_bps: u64, bind: SocketAddr, peers: &[SocketAddr]) -> String {
     peers.iter().fold(format!("udp://{bind}?rate={rate_bps}"), |link, peer| format!("{link}&peer={peer}"))
+}
+
+/// A page's `sh` blocks, as one script.
+pub fn shell_blocks(page: &str) -> String {
+    page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0).collect()
 }
 
 /// Incompressible bytes.

@@ -22,6 +22,14 @@ pub fn succeeds(command: &mut Command) -> String {
     String::from_utf8(output.stdout).unwrap()
 }
 
+/// Expects success, and returns standard error.
+#[track_caller]
+pub fn complaints(command: &mut Command) -> String {
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{command:?} failed");
+    String::from_utf8(output.stderr).unwrap()
+}
+
 /// Expects a refusal, not a crash or a daemon, whose message contains `cause`.
 #[track_caller]
 pub fn fails(command: &mut Command, cause: &str) {

@@ -1,0 +1,130 @@
+//! Slips at the command line: each is refused before it does harm, or named with its way out.
+
+mod support;
+
+use std::fs;
+use std::path::PathBuf;
+
+use support::{Fleet, address, complaints, driftcast, fails, succeeds, udp};
+
+/// Takes the root key out of the issuer's directory.
+fn offline_root_key(fleet: &Fleet) -> PathBuf {
+    let mut keys = fs::read_dir(fleet.path("issuer/keys")).unwrap().map(|entry| entry.unwrap());
+    let key = keys.find(|key| key.file_name().to_string_lossy().starts_with("root-")).unwrap();
+    fs::rename(key.path(), fleet.path("root.key")).unwrap();
+    fleet.path("root.key")
+}
+
+#[test]
+fn a_device_command_leaves_an_issuers_directory_whole() {
+    let fleet = Fleet::new();
+    let mistaken = fleet.unenrolled("issuer");
+    for verb in ["init", "run", "check"] {
+        fails(mistaken.command(verb).arg("--trust").arg(fleet.trust()), "is an issuer's directory");
+    }
+    fails(&mut mistaken.command("status"), "is an issuer's directory");
+    assert!(!fleet.path("issuer/active").exists());
+    fleet.publish("list", b"still works");
+}
+
+#[test]
+fn an_issuer_command_names_a_devices_directory() {
+    let fleet = Fleet::new();
+    let device = fleet.device("truck");
+    for verb in ["init", "status"] {
+        fails(driftcast().args(["issuer", verb]).arg(&device.data), "is a device's directory");
+    }
+}
+
+#[test]
+fn init_spares_the_files_of_another_program() {
+    let fleet = Fleet::new();
+    for (dir, file, cause) in [
+        ("a", "a/settings.json", "give a new directory"),
+        ("b", "b/active/notes", "give a new directory"),
+        ("c", "c", "is a file"),
+    ] {
+        fs::create_dir_all(fleet.path(file).parent().unwrap()).unwrap();
+        fs::write(fleet.path(file), "{}").unwrap();
+        fails(fleet.unenrolled(dir).command("init").arg("--trust").arg(fleet.trust()), cause);
+        assert_eq!(fs::read(fleet.path(file)).unwrap(), b"{}");
+        assert!(!fleet.path(format!("{dir}.floor")).exists());
+    }
+    fs::create_dir_all(fleet.path("mounted/lost+found")).unwrap();
+    fleet.device("mounted");
+}
+
+#[test]
+fn a_device_that_ran_before_init_is_told_a_way_out_that_works() {
+    let fleet = Fleet::new();
+    let device = fleet.unenrolled("truck");
+    let said = complaints(device.command("check").arg("--trust").arg(fleet.trust()));
+    assert!(said.contains("driftcast device init") && said.contains("no link is given"), "{said}");
+    device.start(&[udp(address(), &[])]).stop();
+    let init = || succeeds(device.command("init").arg("--trust").arg(fleet.trust()));
+    assert!(init().contains("remove both"));
+    ["truck", "truck.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
+    assert!(init().contains("is enrolled"));
+}
+
+#[test]
+fn a_mistyped_link_is_told_its_right_form() {
+    let fleet = Fleet::new();
+    for (link, cause) in [
+        ("udp://127.0.0.1:7403&peer=127.0.0.1:7402", "`?` goes before the first option"),
+        ("udp://127.0.0.1:7403?peer=127.0.0.1:7402?rate=4000", "`&` between options"),
+        ("udp://127.0.0.1:7403?peer=127.0.0.1:1,127.0.0.1:2", "each peer its own option"),
+        ("udp://239.255.74.1:7400", "write multicast://239.255.74.1:7400"),
+    ] {
+        fails(
+            fleet.unenrolled("truck").command("check").arg("--trust").arg(fleet.trust()).args(["--link", link]),
+            cause,
+        );
+    }
+}
+
+#[test]
+fn publish_refuses_a_secret_key_and_points_out_likely_slips() {
+    let fleet = Fleet::new();
+    let publish = |class: &str, file: &str| {
+        let mut command = fleet.issuer("publish");
+        command.args([class, file]).current_dir(fleet.path(""));
+        command
+    };
+    offline_root_key(&fleet);
+    fs::write(fleet.path("policy.txt"), "deny 17").unwrap();
+    fs::write(fleet.path("empty"), "").unwrap();
+    fails(&mut publish("list", "root.key"), "it is a secret key");
+    fails(&mut publish("policy.txt", "list"), "the class comes first");
+    assert_eq!(succeeds(fleet.issuer("log").arg("--json")), "");
+
+    assert!(!complaints(&mut publish("list", "policy.txt")).contains("note:"));
+    assert!(complaints(&mut publish("lsit", "policy.txt")).contains("lsit is a new class here; the others are list"));
+    assert!(complaints(&mut publish("list", "empty")).contains("activate an empty bundle"));
+}
+
+#[test]
+fn a_revocation_without_the_right_key_is_not_taken_for_done() {
+    let (fleet, other) = (Fleet::new(), Fleet::new());
+    let key = offline_root_key(&fleet);
+    fails(fleet.issuer("revoke").arg("--key").arg(offline_root_key(&other)), "root.key is not one of the old or new");
+    let said = complaints(&mut fleet.issuer("revoke"));
+    assert!(said.contains("nothing is revoked yet") && said.contains("again with --key"), "{said}");
+    assert!(complaints(&mut fleet.issuer("status")).contains("a rotation is unfinished"));
+    succeeds(fleet.issuer("revoke").arg("--key").arg(key));
+    assert_eq!(complaints(&mut fleet.issuer("status")), "");
+}
+
+#[test]
+fn an_issuer_without_online_keys_says_to_check_the_epoch_and_rotate() {
+    let fleet = Fleet::new();
+    let key = offline_root_key(&fleet);
+    fs::rename(fleet.trust(), fleet.path("trust.json")).unwrap();
+    ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
+    assert!(
+        complaints(fleet.issuer("join").arg("--trust").arg(fleet.path("trust.json"))).contains("no later epoch than 1")
+    );
+    assert!(complaints(&mut fleet.issuer("status")).contains("no release key of epoch 1"));
+    succeeds(fleet.issuer("rotate").arg("--key").arg(key));
+    assert_eq!(complaints(&mut fleet.issuer("status")), "");
+}
