@@ -1,12 +1,13 @@
 //! Unmodified outside programs, using what has crossed a relay.
 
 use std::fs::{self, File};
+use std::path::PathBuf;
 use std::process::Command;
 
 use serde_json::{Value, json};
 
 use crate::rig::{Rig, client};
-use crate::support::{Process, address, succeeds, wait_until};
+use crate::support::{Process, address, driftcast, group, shell_blocks, succeeds, wait_until};
 
 /// A command in the fleet's directory, from words without spaces.
 fn command(rig: &Rig, line: &str) -> Command {
@@ -79,6 +80,24 @@ fn openssl_refuses_a_certificate_that_was_revoked_through_the_mesh() {
     publish_crl();
     crate::support::fails(&mut verify("lost.pem"), "certificate revoked");
     succeeds(&mut verify("kept.pem"));
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn the_trial_on_one_machine_works_as_written() {
+    let page = include_str!("../../../../docs/trial.md");
+    let blocks = shell_blocks(page).replace("127.0.0.1:7402", &address().to_string());
+    let script = blocks.replace("239.255.74.1:7400", &group().to_string());
+    let (dir, program) = (tempfile::tempdir().unwrap(), PathBuf::from(driftcast().get_program()));
+    let path = format!("{}:{}", program.parent().unwrap().display(), std::env::var("PATH").unwrap());
+    // `timeout` signals its whole process group, so no daemon outlives a failure.
+    let script = format!("trap '[ $? = 0 ] || kill 0' EXIT\n{script}");
+    let said =
+        succeeds(Command::new("timeout").args(["120", "sh", "-ec", &script]).env("PATH", path).current_dir(&dir));
+    assert!(
+        said.contains("door.pem: OK") && said.contains("certificate revoked") && said.contains("epoch 2"),
+        "{said}"
+    );
 }
 
 #[test]
