@@ -49,13 +49,13 @@ def judge(events: list[Event]) -> bool:
     return not missed
 
 
-def play(program: Path, folder: Path, seed: int, duration_s: float) -> None:
+def play(program: Path, earlier: Path | None, folder: Path, seed: int, duration_s: float) -> None:
     # Out of the caller's job control, which may hang up on a daemon that it finds paused.
     os.setsid()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     # Otherwise a busy thread keeps the air waiting for 5 ms at each frame.
     sys.setswitchinterval(0.0005)
-    Run(Site(program, folder, Recorder(folder / "record.jsonl")), seed).play(duration_s)
+    Run(Site(program, folder, Recorder(folder / "record.jsonl"), earlier), seed).play(duration_s)
 
 
 def main() -> int:
@@ -63,6 +63,7 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=1, help="picks the bundles and faults; timing still varies")
     parser.add_argument("--duration", type=float, default=120, metavar="SECONDS", help="how long the faults go on")
     parser.add_argument("--program", type=Path, help="the driftcast binary; by default it is built")
+    parser.add_argument("--earlier", type=Path, help="an earlier release's binary, to start from and to run beside")
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and disks of a run that passes too")
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="check an earlier run's record.jsonl")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
@@ -70,7 +71,7 @@ def main() -> int:
     if options.judge:
         return 0 if judge(load(options.judge)) else 1
     if options.inside:
-        play(options.program, options.inside, options.seed, options.duration)
+        play(options.program, options.earlier, options.inside, options.seed, options.duration)
         return 0
     if os.geteuid() != 0:
         parser.error("it needs root, to mount the disks whose power it cuts")
@@ -81,6 +82,8 @@ def main() -> int:
     print(f"seed {options.seed}, {options.duration:.0f} s of faults, in {folder}", flush=True)
     # A copy, so that a build during the run does not change the program under it.
     inside = [f"--inside={folder}", f"--program={shutil.copy(program, folder)}"]
+    if options.earlier:
+        inside.append(f"--earlier={shutil.copy(options.earlier, folder / 'driftcast-earlier')}")
     played = subprocess.run([*UNSHARE, sys.executable, __file__, *sys.argv[1:], *inside], check=False)
     passed = played.returncode == 0 and judge(load(folder / "record.jsonl"))
     if passed and not options.keep:

@@ -144,6 +144,8 @@ def converges(history: History) -> Faults:
             is_newest = read["sha"] == newest["sha"] and read.get("version", newest["version"]) == newest["version"]
             if not is_newest or read.get("state", "current") != "current":
                 yield "not the newest version at the end", (newest, read)
+    # The end comes later than the limit, by as long as the later stages take.
+    yield from (("not within ten minutes", settled) for settled in history.of["settled"] if settled["late"])
 
 
 def hooks_run(history: History) -> Faults:

@@ -47,6 +47,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
     yield claims.converges, "not the newest", [at(1, accepted | {"sha": NOBODYS})]
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
+    yield claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}]
     yield claims.hooks_run, "last hook", [at(1, accepted)]
     yield claims.hooks_run, "out of order", [at(1, hook), at(2, hook | stale)]
     yield claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}]

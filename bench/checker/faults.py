@@ -26,12 +26,19 @@ class Faults:
     def __init__(self, machine: Machine, air: Air, stop: threading.Event, rng: random.Random) -> None:
         self.machine, self.air, self.stop, self.rng = machine, air, stop, rng
         self.backups: list[Path] = []
+        # Faults that come once, each with its time.
+        self.planned: list[tuple[float, Fault]] = []
 
     def deck(self) -> list[Fault]:
         common = [self.kill, self.restart, self.pause, self.cut_off, self.flood, self.full_disk]
         return [*common, self.restore, self.lose_floor, self.corrupt, *[self.power_cut] * 4]
 
+    def plan(self, after_s: float, fault: Fault) -> None:
+        self.planned = sorted([*self.planned, (time.time() + after_s, fault)], key=lambda one: one[0])
+
     def next_fault(self, hand: list[Fault]) -> Fault:
+        if self.planned and time.time() > self.planned[0][0]:
+            return self.planned.pop(0)[1]
         if not hand:
             hand += self.rng.sample(self.deck(), len(self.deck()))
         return hand.pop()
@@ -101,6 +108,13 @@ class Faults:
         self.aim()
         with self.machine.switched_off(lose_power=True):
             self.after_power_cut()
+        self.come_back()
+
+    def upgrade(self) -> None:
+        """The new build opens what the earlier one left, perhaps in the middle of a commit."""
+        self.aim()
+        with self.machine.switched_off(lose_power=self.rng.random() < 0.5):
+            self.machine.program = self.machine.site.program
         self.come_back()
 
     def after_power_cut(self) -> None:
@@ -239,16 +253,11 @@ class OfficeFaults(Faults):
 
     def __init__(self, office: Office, air: Air, stop: threading.Event, rng: random.Random, duration_s: float) -> None:
         super().__init__(office, air, stop, rng)
-        now = time.time()
-        self.rotations: list[tuple[float, Fault]] = [(now + duration_s * 0.3, self.rotate)]
-        self.rotations.append((now + duration_s * 0.7, self.revoke))
+        self.plan(duration_s * 0.3, self.rotate)
+        self.plan(duration_s * 0.7, self.revoke)
 
     def deck(self) -> list[Fault]:
         return [*super().deck(), self.kill_publishers]
-
-    def next_fault(self, hand: list[Fault]) -> Fault:
-        is_due = self.rotations and time.time() > self.rotations[0][0]
-        return self.rotations.pop(0)[1] if is_due else super().next_fault(hand)
 
     def kill_publishers(self) -> None:
         for _ in range(3):

@@ -22,11 +22,14 @@ class Site:
     program: Path
     folder: Path
     record: Recorder
+    # An earlier release, which every machine runs until it is upgraded.
+    earlier: Path | None = None
 
 
 class Machine:
     def __init__(self, site: Site, name: str) -> None:
         self.site, self.name, self.record = site, name, site.record
+        self.program = site.earlier or site.program
         self.folder = site.folder / name
         self.disks = [Disk(self.folder / "disk", 256 if name == ISSUER else 96), Disk(self.folder / "chip", 16)]
         self.data, self.floor = self.disks[0].root / "data", self.disks[1].root / "floor"
@@ -45,7 +48,7 @@ class Machine:
         environment = os.environ | {"LIFE": str(self.life), "HOOK_LOG": str(self.folder / "hooks.log")}
         with self.log.open("ab") as log, self.log.open("rb") as tail:
             tail.seek(0, os.SEEK_END)
-            daemon = subprocess.Popen([self.site.program, *self.arguments], stdout=log, stderr=log, env=environment)
+            daemon = subprocess.Popen([self.program, *self.arguments], stdout=log, stderr=log, env=environment)
             self.daemon, said = daemon, b""
             while b" is ready" not in (said := said + tail.read()):
                 if daemon.poll() is not None or time.time() > began + PATIENCE_S:
@@ -81,7 +84,7 @@ class Machine:
     def run(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         """Runs a command. One that the checker killed ends with -9; a crash or a hang is recorded."""
         pipe = subprocess.PIPE
-        with subprocess.Popen([self.site.program, *arguments], stdout=pipe, stderr=pipe, text=True) as command:
+        with subprocess.Popen([self.program, *arguments], stdout=pipe, stderr=pipe, text=True) as command:
             self.commands.add(command)
             try:
                 out, error = command.communicate(timeout=PATIENCE_S)

@@ -10,7 +10,7 @@ from functools import partial
 
 from .air import LOOPBACK, Air
 from .device import Device
-from .faults import DeviceFaults, OfficeFaults
+from .faults import DeviceFaults, Faults, OfficeFaults
 from .machine import Site
 from .office import STREAMS, Office
 from .record import ISSUER
@@ -27,6 +27,8 @@ MESH = {
     "outpost": (SMALL, 2),
 }
 NEWCOMERS = ["new-a", "new-b", "new-c"]
+# In a run with an earlier release, these keep it to the end.
+NEVER_UPGRADED = ["gate-b", "truck-b", "outpost", *NEWCOMERS[:-1]]
 # The promise: ten minutes of contact with a holder.
 CONTACT_S = 600
 
@@ -62,6 +64,8 @@ class Run:
 
     def add_device(self, name: str, classes: list[str], cap_mb: int, links: list[str]) -> Device:
         device = Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), links)
+        if name not in [*MESH, *NEVER_UPGRADED]:
+            device.program = self.site.program
         self.devices.append(device)
         device.start()
         self.spawn(partial(device.watch_files, self.over))
@@ -78,8 +82,12 @@ class Run:
         work: list[Callable[[], None]] = [partial(self.drizzle, calm, self.own_rng())]
         for cls, stream in STREAMS.items():
             work += [partial(self.office.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
-        work += [partial(DeviceFaults(device, self.air, calm, self.own_rng()).deal, 1.5) for device in self.devices]
-        work.append(partial(OfficeFaults(self.office, self.air, calm, self.own_rng(), duration_s).deal, 2.5))
+        dealers: list[Faults] = [DeviceFaults(device, self.air, calm, self.own_rng()) for device in self.devices]
+        dealers.append(OfficeFaults(self.office, self.air, calm, self.own_rng(), duration_s))
+        for dealer in dealers:
+            if self.site.earlier and dealer.machine.name not in NEVER_UPGRADED:
+                dealer.plan(duration_s * self.rng.uniform(0.1, 0.6), dealer.upgrade)
+            work.append(partial(dealer.deal, 2.5 if dealer.machine is self.office else 1.5))
         threads = [self.spawn(one) for one in work]
         time.sleep(duration_s)
         calm.set()
@@ -97,7 +105,7 @@ class Run:
         began, waiting = time.time(), devices
         while (waiting := [device for device in waiting if not is_settled(device)]) and time.time() < began + CONTACT_S:
             time.sleep(1)
-        self.record.add("settled", began, stage=stage)
+        self.record.add("settled", began, stage=stage, late=[device.name for device in waiting])
 
     def await_quiet_issuer(self) -> None:
         """Gateways go on fetching what they only relay, and that is not the newcomers' doing."""
