@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::statement::Statement;
 use crate::{encoding, sha256};
 
-const MAGIC: &[u8] = b"driftcast parcel\n";
+/// How a parcel of any format starts.
+pub const MAGIC: &[u8] = b"driftcast parcel\n";
 const FORMAT: u8 = 1;
 
 /// Nothing in a parcel is trusted: a node checks it as it would check frames.

@@ -5,6 +5,7 @@ use std::io::Read;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use driftcast_core::parcel;
 use driftcast_core::statement::Trust;
 use driftcast_store::{Access, Disk, RealDisk};
 
@@ -48,4 +49,16 @@ pub fn write(path: &Path, bytes: Vec<u8>) -> Result<()> {
     // A rename replaces the name itself, even that of a device, or of a link such as `/dev/stdout`.
     ensure!(path.symlink_metadata().map_or(true, |found| found.is_file()), "{}: it is not a regular file", named());
     RealDisk.replace(path, bytes.into(), Access::Public).with_context(named)
+}
+
+/// [`write()`], unless a slip in the name would replace something other than an earlier export.
+pub fn write_parcel(path: &Path, bytes: Vec<u8>) -> Result<()> {
+    if path.is_file() {
+        let mut start = Vec::new();
+        let read = File::open(path).and_then(|file| file.take(parcel::MAGIC.len() as u64).read_to_end(&mut start));
+        read.with_context(|| format!("cannot tell whether {} is an earlier export", path.display()))?;
+        let is_export = parcel::MAGIC.starts_with(&start);
+        ensure!(is_export, "{} exists and is not an earlier export; give another name, or remove it", path.display());
+    }
+    write(path, bytes)
 }

@@ -37,7 +37,7 @@ fn an_issuer_command_names_a_devices_directory() {
 }
 
 #[test]
-fn init_spares_the_files_of_another_program() {
+fn a_device_spares_the_files_of_another_program() {
     let fleet = Fleet::new();
     for (dir, file, cause) in [
         ("a", "a/settings.json", "give a new directory"),
@@ -46,12 +46,41 @@ fn init_spares_the_files_of_another_program() {
     ] {
         fs::create_dir_all(fleet.path(file).parent().unwrap()).unwrap();
         fs::write(fleet.path(file), "{}").unwrap();
-        fails(fleet.unenrolled(dir).command("init").arg("--trust").arg(fleet.trust()), cause);
+        for verb in ["init", "check", "run"] {
+            fails(fleet.unenrolled(dir).command(verb).arg("--trust").arg(fleet.trust()), cause);
+        }
         assert_eq!(fs::read(fleet.path(file)).unwrap(), b"{}");
         assert!(!fleet.path(format!("{dir}.floor")).exists());
     }
     fs::create_dir_all(fleet.path("mounted/lost+found")).unwrap();
     fleet.device("mounted");
+}
+
+#[test]
+fn a_device_without_its_marker_and_floor_is_not_taken_for_another_program() {
+    let fleet = Fleet::new();
+    let device = fleet.device("truck");
+    fs::write(fleet.path("truck/active/list"), "unsigned").unwrap();
+    fs::remove_file(fleet.path("truck/format")).unwrap();
+    fs::remove_dir_all(fleet.path("truck.floor")).unwrap();
+    device.start(&[udp(address(), &[])]).stop();
+    assert!(!fleet.path("truck/active/list").exists());
+}
+
+#[test]
+fn an_export_replaces_only_an_earlier_export() {
+    let fleet = Fleet::new();
+    let (device, trust) = (fleet.device("truck"), fs::read(fleet.trust()).unwrap());
+    fails(fleet.issuer("export").arg(fleet.trust()), "is not an earlier export");
+    fails(device.command("export").arg(fleet.trust()), "is not an earlier export");
+    assert_eq!(fs::read(fleet.trust()).unwrap(), trust);
+
+    fs::write(fleet.path("stick"), "").unwrap();
+    succeeds(device.command("export").arg(fleet.path("stick")));
+    fleet.publish("list", b"deny 17");
+    succeeds(fleet.issuer("export").arg(fleet.path("stick")));
+    succeeds(device.command("import").arg(fleet.path("stick")));
+    assert_eq!(fs::read(fleet.path("truck/active/list")).unwrap(), b"deny 17");
 }
 
 #[test]

@@ -22,7 +22,7 @@ pub fn export(args: &CarryArgs) -> Result<()> {
         None => with_stopped_node(&args.place, |node, store, _| node.export(store))?.to_bytes(),
     };
     let len = bytes.len();
-    files::write(&args.file, bytes)?;
+    files::write_parcel(&args.file, bytes)?;
     println!("wrote {len} bytes to {}", args.file.display());
     Ok(())
 }

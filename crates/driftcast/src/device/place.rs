@@ -68,7 +68,11 @@ impl Place {
     /// A device replaces `settings.json`, and deletes whatever in `active/` the issuer did not sign.
     pub fn refuse_other_programs_files(&self) -> Result<()> {
         let paths = self.paths()?;
-        let is_new = !has_marker(&self.data) && matches!(inspect(&RealDisk, &paths), Err(StoreError::NoDevice { .. }));
+        // A device that has lost both its marker and its floor must still start.
+        let has_device_layout = ["staged", "cache"].iter().all(|dir| self.data.join(dir).is_dir());
+        let is_new = !has_marker(&self.data)
+            && !has_device_layout
+            && matches!(inspect(&RealDisk, &paths), Err(StoreError::NoDevice { .. }));
         let has_settings = self.settings_path().exists() && self.recall().is_none();
         let has_active = self.data.join("active").read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(

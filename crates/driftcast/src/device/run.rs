@@ -39,5 +39,6 @@ pub fn check(args: &RunArgs) -> Result<()> {
 fn setup(args: &RunArgs) -> Result<Setup> {
     args.hooks.check(&args.keep.class)?;
     let (trust, links) = (files::read_trust(&args.trust)?, args.links.specs()?);
+    args.place.refuse_other_programs_files()?;
     Ok(Setup { paths: args.place.paths()?, trust, config: args.keep.config(), links })
 }

@@ -182,7 +182,7 @@ impl ExportArgs {
         doubts(&issuer)?.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
         let (bytes, path) = (parcel.to_bytes(), self.parcel.display());
         let len = bytes.len();
-        files::write(&self.parcel, bytes)?;
+        files::write_parcel(&self.parcel, bytes)?;
         Ok(writeln!(stdout(), "wrote {len} bytes to {path}")?)
     }
 }
