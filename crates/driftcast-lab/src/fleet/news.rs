@@ -1,20 +1,22 @@
 //! Tells every host what the issuer has published, for the hostile devices that know it all.
 //!
 //! Honest devices never see any of this. Each pulse says how recent a host's news is, and a host
-//! that is behind fetches the rest over TCP from one that is ahead, so no host serves the whole
-//! fleet and a host that restarts catches up from anyone.
+//! that is behind fetches the rest over TCP from one that is ahead. Each serves only a few at
+//! once, so large news spreads as a tree does, and a host that restarts catches up from anyone.
 
 use std::collections::BTreeMap;
 use std::io::{self, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use driftcast_core::Bytes;
 
 const PATIENCE: Duration = Duration::from_secs(10);
+/// The issuer's host pulses every other before any has fetched a large parcel, so without a limit all would ask it.
+const MAX_ASKERS: usize = 4;
 
 /// Parcels from the issuer, by the scenario time at which they left it.
 pub struct News {
@@ -41,10 +43,14 @@ impl News {
     }
 
     pub fn serve(self: Arc<Self>, listener: TcpListener) {
+        let mut answering: Vec<JoinHandle<_>> = Vec::new();
         for stream in listener.incoming().flatten() {
-            let news = self.clone();
-            // A failure is the asker's to notice: it asks again at the next pulse.
-            thread::spawn(move || news.answer(stream).ok());
+            answering.retain(|answer| !answer.is_finished());
+            // A refusal or a failure is the asker's to notice: it asks again at the next pulse.
+            if answering.len() < MAX_ASKERS {
+                let news = self.clone();
+                answering.push(thread::spawn(move || news.answer(stream)));
+            }
         }
     }
 
@@ -114,5 +120,23 @@ mod tests {
         behind.fetch(address, latest_us, |parcel| learned.push(parcel)).unwrap();
         assert_eq!(learned, ["second", "third"]);
         assert!(News::new([2; 4]).fetch(address, latest_us, |_| panic!("another run's news")).is_err());
+    }
+
+    #[test]
+    fn a_busy_host_turns_askers_away_until_it_has_room() {
+        let (ahead, behind) = (Arc::new(News::new([1; 4])), News::new([1; 4]));
+        ahead.add(5, Bytes::from("first"));
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let address = listener.local_addr().unwrap();
+        thread::spawn(move || ahead.serve(listener));
+
+        let slow = [(); MAX_ASKERS].map(|()| TcpStream::connect(address).unwrap());
+        assert!(behind.fetch(address, 5, |_| panic!("one asker too many")).is_err());
+        drop(slow);
+        let fetches = |_| {
+            thread::sleep(Duration::from_millis(10));
+            behind.fetch(address, 5, drop).is_ok()
+        };
+        assert!((0..1000).any(fetches) && behind.latest_us() == 5);
     }
 }
