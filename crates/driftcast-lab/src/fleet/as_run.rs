@@ -17,7 +17,11 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
     let mut spec = scenario.spec.clone();
     let mut tables: BTreeMap<_, Vec<DeviceId>> = BTreeMap::new();
     for device in scenario.roster.ids() {
-        for fault in faults(scenario.faults(device), &outages.hosts[usize::from(placement.host(device))]) {
+        for fault in faults(
+            scenario.roster.name(device),
+            scenario.faults(device),
+            &outages.hosts[usize::from(placement.host(device))],
+        ) {
             tables
                 .entry((fault.at_us, fault.until_us, fault.action, fault.from_us, fault.by_ms))
                 .or_default()
@@ -50,15 +54,18 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
 }
 
 /// One device's faults. Stops may not overlap, so a scheduled stop that meets an outage becomes one with it.
-fn faults(scheduled: &[Fault], outages: &[Outage]) -> Vec<Fault> {
+fn faults(name: &str, scheduled: &[Fault], outages: &[Outage]) -> Vec<Fault> {
     let (mut stops, mut others): (Vec<Fault>, Vec<Fault>) = scheduled.iter().partition(|fault| fault.action.stops());
-    for Outage { recorded_until_us, span, action } in outages {
+    let mut last_end_us = 0;
+    for Outage { recorded_until_us, span, action, still_paused } in outages {
+        let joins_after_us = if still_paused.contains(name) { last_end_us - 1 } else { *recorded_until_us };
+        last_end_us = span.end;
         if *action != Action::Pause {
             // A host that was dead did not carry these out.
             stops.retain(|stop| !(span.start < stop.at_us && stop.until_us <= span.end));
         }
         let mut joined = Fault { action: *action, at_us: span.start, until_us: span.end, from_us: 0, by_ms: 0 };
-        for stop in stops.extract_if(.., |stop| stop.at_us <= span.end && stop.until_us > *recorded_until_us) {
+        for stop in stops.extract_if(.., |stop| stop.at_us <= span.end && stop.until_us > joins_after_us) {
             let worse = if harm(stop.action) > harm(joined.action) { stop } else { joined };
             joined =
                 Fault { at_us: stop.at_us.min(joined.at_us), until_us: stop.until_us.max(joined.until_us), ..worse };

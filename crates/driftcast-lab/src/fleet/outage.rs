@@ -1,12 +1,17 @@
 //! Works out from the hosts' own logs when each was down, and when the network was split.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::time::Duration;
 
 use super::log::{Life, Line, MARK_EVERY, Run};
 use super::network;
 use super::placement::HostId;
-use crate::scenario::Action;
+use crate::record::{Event, EventKind};
+use crate::scenario::{Action, seconds};
+
+/// After its host's pause, a device carries on once its tasks have ended. One that takes longer is at fault itself.
+const LONGEST_THAW: Duration = Duration::from_secs(30);
 
 /// A time in which none of a host's devices ran.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -15,6 +20,8 @@ pub struct Outage {
     pub recorded_until_us: u64,
     pub span: Range<u64>,
     pub action: Action,
+    /// The devices that had not yet carried on from a pause just before this, so that for them the two are one.
+    pub still_paused: BTreeSet<String>,
 }
 
 /// A time in which the running hosts formed several groups that could not hear each other.
@@ -51,7 +58,7 @@ impl Outages {
         }
         let mut found = Self::default();
         for (host, lives) in hosts.iter().enumerate() {
-            let outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
+            let outages = downtimes(lives, &last_heard[host], mark_us, clock.span_us(LONGEST_THAW), duration_us);
             let recorded_from_us =
                 outages.first().filter(|first| first.span.start == 0).map_or(0, |first| first.span.end);
             if first_heard[host].saturating_add(silence_us) < recorded_from_us {
@@ -64,8 +71,10 @@ impl Outages {
     }
 }
 
-fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64) -> Vec<Outage> {
-    let mut outages = Vec::new();
+fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, thaw_us: u64, duration_us: u64) -> Vec<Outage> {
+    let mut outages: Vec<Outage> = Vec::new();
+    // The devices that a pause of the host has stopped and that have not started since, and its latest pause.
+    let (mut paused, mut paused_at_s) = (BTreeSet::new(), None);
     // `None` before the first life.
     let mut alive_us = None;
     let down_until = |alive_us: Option<u64>, until_us: u64, wiped| {
@@ -73,24 +82,38 @@ fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64)
         let heard = last_heard.iter().copied().filter(|&at_us| at_us < until_us);
         let from_us = alive_us.map_or(0, |alive_us| heard.fold(alive_us + mark_us, u64::max));
         let action = if wiped { Action::Wipe } else { Action::PowerLoss };
-        Outage { recorded_until_us: alive_us.unwrap_or(0), span: from_us.min(until_us)..until_us, action }
+        (alive_us.unwrap_or(0), from_us.min(until_us)..until_us, action)
+    };
+    let mut add = |(recorded_until_us, span, action): (u64, Range<u64>, Action), paused: &BTreeSet<String>| {
+        let is_thawing = |last: &Outage| last.action == Action::Pause && span.start <= last.span.end + thaw_us;
+        let still_paused = if outages.last().is_some_and(is_thawing) { paused.clone() } else { BTreeSet::new() };
+        outages.push(Outage { recorded_until_us, span, action, still_paused });
     };
     for line in lives.iter().flat_map(|life| &life.lines) {
         match *line {
             Line::Began { at_us, wiped, .. } => {
-                outages.extend((at_us > 0).then(|| down_until(alive_us, at_us, wiped)));
+                if at_us > 0 {
+                    add(down_until(alive_us, at_us, wiped), &paused);
+                }
+                paused.clear();
                 alive_us = Some(at_us);
             }
             Line::Alive(at_us) => alive_us = Some(at_us),
             Line::Paused { from_us, until_us } => {
-                outages.push(Outage { recorded_until_us: from_us, span: from_us..until_us, action: Action::Pause });
-                alive_us = Some(until_us);
+                add((from_us, from_us..until_us, Action::Pause), &paused);
+                (alive_us, paused_at_s) = (Some(until_us), Some(seconds(from_us)));
             }
+            Line::Device(Event { t, ref device, kind: EventKind::Stopped { cause: Action::Pause } })
+                if Some(t) == paused_at_s =>
+            {
+                paused.insert(device.clone());
+            }
+            Line::Device(Event { ref device, kind: EventKind::Started { .. }, .. }) => drop(paused.remove(device)),
             Line::Ended => return outages,
             _ => {}
         }
     }
-    outages.push(down_until(alive_us, duration_us, false));
+    add(down_until(alive_us, duration_us, false), &paused);
     outages
 }
 

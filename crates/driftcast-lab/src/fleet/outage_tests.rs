@@ -5,6 +5,7 @@ use super::log::{Life, Line, Run};
 use super::outage::Outages;
 use super::placement::Placement;
 use super::tests::scenario;
+use crate::record::{Event, EventKind};
 use crate::scenario::{Action, SECOND_US as S, Scenario};
 
 const RUN: Run = Run { scenario: [0; 8], hosts: 4, start_unix_ms: 0, speed: 1.0 };
@@ -50,6 +51,28 @@ fn a_scheduled_stop_joins_an_outage_that_it_meets_and_excuses_nothing_if_it_neve
     hosts[1] = vec![life(1, 0, false, &[Line::Alive(20 * S)]), life(1, 30 * S, false, &[Line::Ended])];
     let expected = [("t2".to_owned(), Action::Corrupt, 15.0, 15.0), ("t3".to_owned(), Action::PowerLoss, 20.25, 9.75)];
     assert_eq!(faults(&scenario(8, scheduled, ""), &hosts), expected);
+}
+
+#[test]
+fn two_outages_are_one_for_a_device_that_had_not_carried_on_between_them() {
+    let event = |at_s: u64, device: &str, kind| Line::Device(Event { t: at_s as f64, device: device.into(), kind });
+    let stopped = |device| event(10, device, EventKind::Stopped { cause: Action::Pause });
+    let paused = |from_s, until_s| Line::Paused { from_us: from_s * S, until_us: until_s * S };
+    let faults_with = |afterwards: &[Line]| {
+        let started = event(19, "t2", EventKind::Started { active: Default::default() });
+        let lines = [&[paused(10, 18), stopped("t2"), stopped("t3"), started], afterwards].concat();
+        let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
+        hosts[1] = vec![life(1, 0, false, &lines)];
+        faults(&scenario(8, "", ""), &hosts)
+    };
+    let pause = |devices: &str, at_s, for_s| (devices.to_owned(), Action::Pause, at_s, for_s);
+    let soon = faults_with(&[paused(30, 33), Line::Ended]);
+    assert_eq!(soon, [pause("t2", 10.0, 8.0), pause("t3", 10.0, 23.0), pause("t2", 30.0, 3.0)]);
+    let death = faults_with(&[Line::Alive(20 * S)]);
+    assert!(death.len() == 3 && death.contains(&("t3".to_owned(), Action::PowerLoss, 10.0, 90.0)), "{death:?}");
+    // So long a silence is not excused.
+    let late = faults_with(&[paused(60, 63), Line::Ended]);
+    assert_eq!(late, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 60.0, 3.0)]);
 }
 
 #[test]
