@@ -1,15 +1,17 @@
 //! All that the issuer has published, and the frames that hostile devices prepare from it.
 
 use std::collections::BTreeMap;
+use std::num::NonZero;
 use std::panic::resume_unwind;
-use std::sync::{Arc, LazyLock, Mutex, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::available_parallelism;
 
 use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::payload::{Coder, Crown, PayloadSpec};
 use driftcast_core::statement::{Heartbeat, Kind, Release, Trust};
 use driftcast_core::{ClassName, sha256};
-use rayon::{ThreadPool, ThreadPoolBuilder};
+use rayon::ThreadPoolBuilder;
 
 use super::choice::Choice;
 use super::frames::{self, Frames};
@@ -164,10 +166,11 @@ fn remember<T>(history: &mut Vec<T>, newest: T) {
 
 /// Runs parallel work for a [`Cache`]. Not on the global pool, whose threads may all be waiting for this very value;
 /// nor from this thread, which would take on other work of its own pool meanwhile.
-pub(super) fn apart<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    static POOL: LazyLock<ThreadPool> =
-        LazyLock::new(|| ThreadPoolBuilder::new().build().expect("threads can be started"));
-    std::thread::scope(|scope| scope.spawn(|| POOL.install(work)).join().unwrap_or_else(|panic| resume_unwind(panic)))
+/// The threads are new each time, so that they have the caller's priority.
+pub(super) fn apart<T: Send>(items: usize, work: impl FnOnce() -> T + Send) -> T {
+    let threads = items.clamp(1, available_parallelism().map_or(1, NonZero::get));
+    let pool = ThreadPoolBuilder::new().num_threads(threads).build().expect("threads can be started");
+    std::thread::scope(|scope| scope.spawn(|| pool.install(work)).join().unwrap_or_else(|panic| resume_unwind(panic)))
 }
 
 /// Makes each value once. A slow one holds up only those who ask for the same key.

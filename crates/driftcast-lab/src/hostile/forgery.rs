@@ -91,7 +91,7 @@ fn stamped_stock(all: &Catalogue, mtu: usize) -> Arc<Frames> {
             let nonce = forgery.search(all.trust.root().stamp_bits, 0..=u32::MAX)?;
             Some(head_frame(forgery, nonce))
         };
-        apart(|| (0..all.stamped_count).into_par_iter().filter_map(stamp).collect())
+        apart(all.stamped_count as usize, || (0..all.stamped_count).into_par_iter().filter_map(stamp).collect())
     })
 }
 

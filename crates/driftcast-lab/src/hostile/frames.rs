@@ -53,7 +53,8 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
         }
         frames
     };
-    apart(|| leaves.par_chunk_by(|a, b| a >> SHEAF_HEIGHT == b >> SHEAF_HEIGHT).flat_map_iter(of_sheaf).collect())
+    let by_sheaf: Vec<_> = leaves.chunk_by(|a, b| a >> SHEAF_HEIGHT == b >> SHEAF_HEIGHT).collect();
+    apart(by_sheaf.len(), || by_sheaf.into_par_iter().flat_map_iter(of_sheaf).collect())
 }
 
 fn voiced(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
