@@ -299,7 +299,7 @@ mod tests {
         let gone = std::thread::spawn(Home::here).join().unwrap();
         let calls = AtomicUsize::new(0);
         let crew = Crew::default();
-        let mut homes = vec![gone, Home::default(), Home::here(), gone, gone];
+        let mut homes = [gone, Home::default(), Home::here(), gone, gone];
         let in_order = std::thread::scope(|scope| {
             for _ in 0..3 {
                 scope.spawn(|| {
