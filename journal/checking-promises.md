@@ -70,9 +70,22 @@ Healing usually takes most of a minute, and that is no stall. In the first 29 ru
 of 600 s. Every class that took over 21 s had been `waiting` on a device with a lost floor, and was active within 5 s of
 the issuer's next heartbeat.
 
+## Two builds in one mesh
+
+After the first release (a0aeb75) the checker ran 16 times on later builds, with new seeds and 60 to 600 s of faults, at
+a load of 20 to 45 on 32 cores. Seven runs mixed the two builds, with `--earlier`. No run broke a promise, and healing
+took at most 61 s.
+
+Five of the runs also gave each device a link with a budget, and checked that what is left never rises. On a0aeb75 that
+check failed three times in 120 s, each after a changed byte. With the checksums no changed byte did that, but seed 7104
+found another way. A save that a full disk refused was not tried again until another 1% of the budget had gone, so a
+crash after the disk had room forgot the spending. In a test of that alone, a kill 12 s later gave back 71 KB.
+
 ## Faults of the checker
 
 - Two runs at once reported a daemon ended by SIGHUP. Both daemons were paused at the second when the shell that had
   started the runs exited. The run now has a session of its own.
 - One run waited for ever for the issuer's temporary files to go. A killed publisher had left one, and only the next
   publication removes it. Such files are now left out of the comparison.
+- `converges` judged only the reads at the end, which come after the newcomers have settled, so a device that took a
+  little over 10 minutes would have passed. It now also fails on a device that is late at any stage.
