@@ -59,12 +59,15 @@ fn a_device_spares_the_files_of_another_program() {
 #[test]
 fn a_device_without_its_marker_and_floor_is_not_taken_for_another_program() {
     let fleet = Fleet::new();
-    let device = fleet.device("truck");
-    fs::write(fleet.path("truck/active/list"), "unsigned").unwrap();
-    fs::remove_file(fleet.path("truck/format")).unwrap();
-    fs::remove_dir_all(fleet.path("truck.floor")).unwrap();
-    device.start(&[udp(address(), &[])]).stop();
-    assert!(!fleet.path("truck/active/list").exists());
+    for (name, also_lost) in [("a", "a/cache"), ("b", "b/settings.json")] {
+        let device = fleet.device(name);
+        fs::write(device.data.join("active/list"), "unsigned").unwrap();
+        fs::remove_file(device.data.join("format")).unwrap();
+        fs::remove_dir_all(fleet.path(format!("{name}.floor"))).unwrap();
+        fs::rename(fleet.path(also_lost), fleet.path(format!("{name}.lost"))).unwrap();
+        device.start(&[udp(address(), &[])]).stop();
+        assert!(!device.data.join("active/list").exists());
+    }
 }
 
 #[test]

@@ -72,8 +72,9 @@ impl Place {
         let has_device_layout = ["staged", "cache"].iter().all(|dir| self.data.join(dir).is_dir());
         let is_new = !has_marker(&self.data)
             && !has_device_layout
+            && self.recall().is_none()
             && matches!(inspect(&RealDisk, &paths), Err(StoreError::NoDevice { .. }));
-        let has_settings = self.settings_path().exists() && self.recall().is_none();
+        let has_settings = self.settings_path().exists();
         let has_active = self.data.join("active").read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(
             !is_new || !(has_settings || has_active),
