@@ -60,7 +60,7 @@ In the last, a build read a damaged payload and failed. The job then read the fi
 sound, and blamed the release, which was not tried again. The log does not show why the file was sound by then; the
 scrub had the time to fetch it again, and a test that does so gives the same status. The job now hashes the bytes that it used.
 
-We had assumed that damaged JSON fails to parse, and often it does not. Link budgets and hook records still have no checksum.
+We had assumed that damaged JSON fails to parse, and often it does not. Link budgets and hook records got their checksums later (74a89ce).
 
 Two more were found on the way. Reading the code for other races showed that a daemon's death in the middle of an answer
 made `status` fail and `export` save a cut-off parcel (58aab0a). And a test that timed out on the saturated disk led to the
@@ -79,7 +79,9 @@ took at most 61 s.
 Five of the runs also gave each device a link with a budget, and checked that what is left never rises. On a0aeb75 that
 check failed three times in 120 s, each after a changed byte. With the checksums no changed byte did that, but seed 7104
 found another way. A save that a full disk refused was not tried again until another 1% of the budget had gone, so a
-crash after the disk had room forgot the spending. In a test of that alone, a kill 12 s later gave back 71 KB.
+crash after the disk had room forgot the spending. In a test of that alone, a kill 12 s later gave back 71 KB. The save is now
+tried again every second. While a disk stays full, each restart still forgets: eight starts sent 1.94 MB on a budget of 1 MB.
+That is the price of not letting a full disk keep a revocation off the link.
 
 ## Faults of the checker
 

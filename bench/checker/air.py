@@ -18,6 +18,7 @@ RATE_BPS, BEAM_BPS = 10_000_000, 4_000_000
 # The default of 24 would spend most of a run on the issuer's stamps.
 STAMP_BITS = 14
 KEPT_FRAMES = 4000
+BUDGET_BYTES = 10_000_000
 
 Address = tuple[str, int]
 
@@ -46,7 +47,7 @@ class Air:
     def __init__(self, seed: int) -> None:
         self.rng, self.tap = random.Random(seed), Tap()
         self.selector = selectors.DefaultSelector()
-        self.mouth = bound((LOOPBACK, 0))
+        self.mouth, self.sink = bound((LOOPBACK, 0)), bound((LOOPBACK, 0))
         self.ports = iter(range(7000, 8000))
         self.links: dict[str, list[str]] = {}
         self.ears: dict[str, list[Address]] = {}
@@ -81,6 +82,10 @@ class Air:
             ear.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
             others = [(other, self.mouth, to) for other, to in addresses.items() if other != name]
             self.selector.register(ear, selectors.EVENT_READ, Route(name, others))
+
+    def metered_link(self) -> str:
+        """It leads to a socket that nobody reads, so that the mesh's own links stay unmetered."""
+        return f"udp://{LOOPBACK}:0?peer={LOOPBACK}:{self.sink.getsockname()[1]}&budget={BUDGET_BYTES}"
 
     def carry(self, stop: threading.Event) -> None:
         own = self.mouth.getsockname()

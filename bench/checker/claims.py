@@ -12,6 +12,10 @@ from .record import ISSUER, Event, group
 TICK_S = 0.02
 # A daemon's clock follows the wall clock only in steps of a second.
 CLOCK_STEP_S = 1.0
+# A write that a full disk refused is tried again within this time.
+RETRY_S = 2.0
+# After these faults a budget's file is older than its spending, or gone.
+LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor", "full_disk")
 
 Faults = Iterator[tuple[str, Any]]
 
@@ -166,6 +170,23 @@ def storage_is_capped(history: History) -> Faults:
     return (("over the cap", stored) for stored in history.of["stored"] if stored["bytes"] > caps[stored["node"]])
 
 
+def budgets_never_refill(history: History) -> Faults:
+    """No run lasts the day after which bytes come back."""
+    losses = [fault for fault in history.of["fault"] if fault["name"] in LOSE_BUDGET]
+    losses += [fault | {"t1": fault["t1"] + RETRY_S} for fault in losses if fault["name"] == "full_disk"]
+    for node, reads in group(history.of["budget"], "node").items():
+        flips = [flip for flip in history.of["budget-damage"] if flip["node"] == node]
+        excuses = [loss for loss in losses if loss["node"] == node] + [flip for flip in flips if not flip["spared"]]
+        ends = [read["t1"] for read in reads]
+        for second in (read for read in reads if ends[0] < read["t0"]):
+            first = reads[bisect_left(ends, second["t0"]) - 1]
+            if first["left_bytes"] < second["left_bytes"]:
+                between = [one for one in excuses + flips if first["t0"] < one["t1"] and one["t0"] < second["t1"]]
+                # One changed byte leaves the other copy.
+                if len(between) < 2 and not any(one in excuses for one in between):
+                    yield "more is left than before", (first, second)
+
+
 def junk_costs_hashes(history: History) -> Faults:
     junk = history.of["junk"][0]
     # A genuine head is checked again if its pieces were lost, and junk has the luck of any nonce.
@@ -224,6 +245,7 @@ CLAIMS: list[Claim] = [
     converges,
     hooks_run,
     storage_is_capped,
+    budgets_never_refill,
     junk_costs_hashes,
     nothing_crashes,
     no_version_signed_twice,

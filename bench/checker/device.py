@@ -79,6 +79,9 @@ class Device(Machine):
                 self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)
         checks = status["counters"]["signature_checks"]
         self.record.add("counters", began, node=self.name, signature_checks=checks)
+        for link in status["transports"]:
+            if link["budget_left_bytes"] is not None:
+                self.record.add("budget", began, node=self.name, left_bytes=link["budget_left_bytes"])
         return status
 
     def read_api(self, path: str) -> None:

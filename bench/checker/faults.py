@@ -157,6 +157,8 @@ class Faults:
             os.fsync(file.fileno())
             if cls or self.machine.name == ISSUER:
                 self.damaged(began, cls, hashlib.sha256(content).hexdigest())
+            if path.parent.name == "budgets":
+                self.machine.record.add("budget-damage", began, node=self.machine.name, spared=self.machine.is_upgraded())
 
     def fragile(self) -> list[Path]:
         return [path for path in self.machine.data.rglob("*") if path.is_file()]

@@ -42,6 +42,9 @@ class Machine:
         self.booted = False
         self.is_off, self.users, self.change = False, 0, threading.Condition()
 
+    def is_upgraded(self) -> bool:
+        return self.program == self.site.program
+
     def start(self) -> None:
         self.life += 1
         began = time.time()

@@ -63,7 +63,7 @@ class Run:
         return random.Random(self.rng.random())
 
     def add_device(self, name: str, classes: list[str], cap_mb: int, links: list[str]) -> Device:
-        device = Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), links)
+        device = Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), [*links, self.air.metered_link()])
         if name not in [*MESH, *NEVER_UPGRADED]:
             device.program = self.site.program
         self.devices.append(device)

@@ -37,6 +37,8 @@ pub struct Meter {
     spent: BTreeMap<i64, u64>,
     /// Saved as spent, but not spent yet, and the slot that it was saved in.
     reserved: (i64, u64),
+    /// The last save failed.
+    is_unsaved: bool,
 }
 
 impl Meter {
@@ -48,7 +50,7 @@ impl Meter {
             warn!("link {link}: its budget starts afresh, since {} is damaged or cannot be read", path.display());
         }
         let spent = ledger.map(|ledger| ledger.spent_at(now)).unwrap_or_default();
-        Ok(Self { path, link: link.to_owned(), bytes_per_day, spent, reserved: (0, 0) })
+        Ok(Self { path, link: link.to_owned(), bytes_per_day, spent, reserved: (0, 0), is_unsaved: false })
     }
 
     pub fn bytes_per_day(&self) -> u64 {
@@ -78,13 +80,22 @@ impl Meter {
         self.save(now);
     }
 
+    /// Otherwise a slow link would stay unsaved until it had spent its reservation, long after the disk had room.
+    pub fn retry_save(&mut self, now: Now) {
+        if self.is_unsaved {
+            self.save(now);
+        }
+    }
+
     fn save(&mut self, now: Now) {
         self.spent = self.spent.split_off(&uptime_ms(now));
         let spent = self.spent.iter().map(|(&slot, &bytes)| (slot, bytes)).chain([self.reserved]);
         let spent = spent.filter_map(|(slot, bytes)| Some((u32::try_from(slot - uptime_ms(now)).ok()?, bytes)));
         let ledger = Ledger { link: self.link.clone(), saved_at_unix_ms: now.wall_ms, spent: spent.collect() };
         // A full disk must not keep a revocation off the link, so sending goes on.
-        if let Err(error) = write(&self.path, &ledger) {
+        let written = write(&self.path, &ledger);
+        let was_unsaved = std::mem::replace(&mut self.is_unsaved, written.is_err());
+        if let (Err(error), false) = (written, was_unsaved) {
             warn!("link {}: a restart would forget what it has spent: {}: {error:#}", self.link, self.path.display());
         }
     }
@@ -162,6 +173,20 @@ mod tests {
         assert_eq!(left_after_reboot(101), 7_000);
         assert_eq!(left_after_reboot(0), 7_000, "a clock that went back refills nothing");
         assert_eq!(left_after_reboot(125), 10_000);
+    }
+
+    #[test]
+    fn spending_that_could_not_be_saved_is_saved_once_the_disk_allows() {
+        let data = tempfile::tempdir().unwrap();
+        let (obstacle, now) = (data.path().join("budgets"), at(0, 100));
+        let load = || Meter::load(data.path(), "beam", 10_000, now).unwrap();
+        std::fs::write(&obstacle, "").unwrap();
+        let mut meter = load();
+        meter.spend(now, 3_000);
+        meter.retry_save(now);
+        std::fs::remove_file(&obstacle).unwrap();
+        meter.retry_save(now);
+        assert_eq!(load().left_bytes(now), 6_900);
     }
 
     #[test]

@@ -106,6 +106,7 @@ impl Link {
     pub fn maintain(&mut self, node: &mut Node, now: Now, network_changed: bool) {
         let outcome = self.transport.maintain(&mut self.accounts.wiring(node, now), network_changed);
         self.accounts.note(outcome.err().map(|error| error.to_string()));
+        self.accounts.retry_save(now);
     }
 
     /// The descriptor to wait on, and for what.

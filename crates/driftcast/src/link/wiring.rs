@@ -76,6 +76,12 @@ impl Accounts {
         }
     }
 
+    pub fn retry_save(&mut self, now: Now) {
+        if let Some(meter) = &mut self.meter {
+            meter.retry_save(now);
+        }
+    }
+
     pub fn settle(&mut self, now: Now) {
         if let Some(meter) = &mut self.meter {
             meter.settle(now);
