@@ -13,7 +13,7 @@ use bytes::Bytes;
 use socket2::SockRef;
 
 use super::Input;
-use super::air::{RemoteFrame, Sent};
+use super::air::{RemoteFrame, STALE_US, Sent};
 use super::clock::Clock;
 use super::datagram::{Body, Datagram, MAX_CHANNELS, MAX_DATAGRAM_BYTES};
 use super::health::Health;
@@ -196,6 +196,19 @@ impl Shared {
         }
     }
 
+    fn note_heard(&self, host: HostId, sent_us: u64) {
+        let now_us = self.clock.now_us().max(1);
+        // What waited in the socket through a pause says nothing of who can be reached now.
+        if now_us >= sent_us.saturating_add(self.silence_us().max(STALE_US)) {
+            return;
+        }
+        let before_us = self.heard_us[usize::from(host)].load(Relaxed);
+        if before_us == 0 || now_us >= before_us + self.silence_us() {
+            self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
+        }
+        self.heard_us[usize::from(host)].store(now_us, Relaxed);
+    }
+
     fn listen(&self, inbox: &Sender<Input>, ahead: &SyncSender<(HostId, u64)>) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         loop {
@@ -204,12 +217,7 @@ impl Shared {
             if run != self.run || usize::from(host) >= self.hosts.len() {
                 continue;
             }
-            let now_us = self.clock.now_us().max(1);
-            let before_us = self.heard_us[usize::from(host)].load(Relaxed);
-            if before_us == 0 || now_us >= before_us + self.silence_us() {
-                self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
-            }
-            self.heard_us[usize::from(host)].store(now_us, Relaxed);
+            self.note_heard(host, at_us);
             match body {
                 Body::Pulse { news_us } if news_us > self.news.latest_us() => drop(ahead.try_send((host, news_us))),
                 Body::Pulse { .. } => {}
@@ -228,5 +236,26 @@ impl Shared {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::clock::unix_now_s;
+    use super::*;
+    use crate::scenario::SECOND_US;
+
+    #[test]
+    fn a_datagram_that_waited_through_a_pause_does_not_show_its_sender_in_reach() {
+        let [own, first, second] = [(); 3].map(|()| Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap());
+        let hosts = [&own, &first, &second].map(|sockets| sockets.address().unwrap()).to_vec();
+        let (run, clock) =
+            (Run { scenario: [0; 8], hosts: 3, start_unix_ms: 0, speed: 1.0 }, Clock::new(unix_now_s() - 100.0, 1.0));
+        let mut network = Network::start(own, hosts, 0, &run, clock, mpsc::channel().0, mpsc::channel().0);
+        network.shared.note_heard(1, 40 * SECOND_US);
+        network.shared.note_heard(2, clock.now_us());
+        let mut lines = Vec::new();
+        network.watch(|line| lines.push(line));
+        assert!(matches!(lines[..], [Line::Found { host: 2, .. }]));
     }
 }
