@@ -2,16 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
-use std::time::Duration;
 
 use super::log::{Life, Line, MARK_EVERY, Run};
 use super::network;
 use super::placement::HostId;
 use crate::record::{Event, EventKind};
-use crate::scenario::{Action, seconds};
+use crate::scenario::{Action, SECOND_US, seconds};
 
 /// After its host's pause, a device carries on once its tasks have ended. One that takes longer is at fault itself.
-const LONGEST_THAW: Duration = Duration::from_secs(30);
+const LONGEST_THAW_US: u64 = 30 * SECOND_US;
 
 /// A time in which none of a host's devices ran.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,7 +57,8 @@ impl Outages {
         }
         let mut found = Self::default();
         for (host, lives) in hosts.iter().enumerate() {
-            let outages = downtimes(lives, &last_heard[host], mark_us, clock.span_us(LONGEST_THAW), duration_us);
+            let mut outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
+            note_slow_thaws(lives, &mut outages);
             let recorded_from_us =
                 outages.first().filter(|first| first.span.start == 0).map_or(0, |first| first.span.end);
             if first_heard[host].saturating_add(silence_us) < recorded_from_us {
@@ -71,50 +71,58 @@ impl Outages {
     }
 }
 
-fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, thaw_us: u64, duration_us: u64) -> Vec<Outage> {
-    let mut outages: Vec<Outage> = Vec::new();
-    // The devices that a pause of the host has stopped and that have not started since, and its latest pause.
-    let (mut paused, mut paused_at_s) = (BTreeSet::new(), None);
+fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64) -> Vec<Outage> {
+    let mut outages = Vec::new();
     // `None` before the first life.
     let mut alive_us = None;
+    let outage = |recorded_until_us, span, action| Outage { recorded_until_us, span, action, still_paused: [].into() };
     let down_until = |alive_us: Option<u64>, until_us: u64, wiped| {
         // It may have sent frames after its last mark, and what those brought about has to be explained.
         let heard = last_heard.iter().copied().filter(|&at_us| at_us < until_us);
         let from_us = alive_us.map_or(0, |alive_us| heard.fold(alive_us + mark_us, u64::max));
         let action = if wiped { Action::Wipe } else { Action::PowerLoss };
-        (alive_us.unwrap_or(0), from_us.min(until_us)..until_us, action)
-    };
-    let mut add = |(recorded_until_us, span, action): (u64, Range<u64>, Action), paused: &BTreeSet<String>| {
-        let is_thawing = |last: &Outage| last.action == Action::Pause && span.start <= last.span.end + thaw_us;
-        let still_paused = if outages.last().is_some_and(is_thawing) { paused.clone() } else { BTreeSet::new() };
-        outages.push(Outage { recorded_until_us, span, action, still_paused });
+        outage(alive_us.unwrap_or(0), from_us.min(until_us)..until_us, action)
     };
     for line in lives.iter().flat_map(|life| &life.lines) {
         match *line {
             Line::Began { at_us, wiped, .. } => {
-                if at_us > 0 {
-                    add(down_until(alive_us, at_us, wiped), &paused);
-                }
-                paused.clear();
+                outages.extend((at_us > 0).then(|| down_until(alive_us, at_us, wiped)));
                 alive_us = Some(at_us);
             }
             Line::Alive(at_us) => alive_us = Some(at_us),
             Line::Paused { from_us, until_us } => {
-                add((from_us, from_us..until_us, Action::Pause), &paused);
-                (alive_us, paused_at_s) = (Some(until_us), Some(seconds(from_us)));
+                outages.push(outage(from_us, from_us..until_us, Action::Pause));
+                alive_us = Some(until_us);
             }
-            Line::Device(Event { t, ref device, kind: EventKind::Stopped { cause: Action::Pause } })
-                if Some(t) == paused_at_s =>
-            {
-                paused.insert(device.clone());
-            }
-            Line::Device(Event { ref device, kind: EventKind::Started { .. }, .. }) => drop(paused.remove(device)),
             Line::Ended => return outages,
             _ => {}
         }
     }
-    add(down_until(alive_us, duration_us, false), &paused);
+    outages.push(down_until(alive_us, duration_us, false));
     outages
+}
+
+/// Fills in [`Outage::still_paused`], for each device that a pause of its host stopped and that did start again.
+fn note_slow_thaws(lives: &[Life], outages: &mut [Outage]) {
+    let mut paused_in = BTreeMap::new();
+    for line in lives.iter().flat_map(|life| &life.lines) {
+        let Line::Device(Event { t, device, kind }) = line else { continue };
+        match kind {
+            EventKind::Stopped { cause: Action::Pause } => {
+                let is_cause = |outage: &Outage| outage.action == Action::Pause && seconds(outage.span.start) == *t;
+                paused_in.extend(outages.iter().position(is_cause).map(|first| (device, first)));
+            }
+            EventKind::Started { .. } => {
+                let Some(first) = paused_in.remove(device) else { continue };
+                let due_us = outages[first].span.end + LONGEST_THAW_US;
+                let is_missed = |later: &&mut Outage| later.span.start <= due_us && seconds(later.span.end) <= *t;
+                for later in outages[first + 1..].iter_mut().take_while(is_missed) {
+                    later.still_paused.insert(device.clone());
+                }
+            }
+            _ => {}
+        }
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -58,21 +58,27 @@ fn two_outages_are_one_for_a_device_that_had_not_carried_on_between_them() {
     let event = |at_s: u64, device: &str, kind| Line::Device(Event { t: at_s as f64, device: device.into(), kind });
     let stopped = |device| event(10, device, EventKind::Stopped { cause: Action::Pause });
     let paused = |from_s, until_s| Line::Paused { from_us: from_s * S, until_us: until_s * S };
-    let faults_with = |afterwards: &[Line]| {
-        let started = event(19, "t2", EventKind::Started { active: Default::default() });
-        let lines = [&[paused(10, 18), stopped("t2"), stopped("t3"), started], afterwards].concat();
+    let started = |at_s, device| event(at_s, device, EventKind::Started { active: Default::default() });
+    let faults_with = |scheduled, afterwards: &[Line], next_life: Option<Life>| {
+        let lines = [&[paused(10, 18), stopped("t2"), stopped("t3"), started(19, "t2")], afterwards].concat();
         let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
-        hosts[1] = vec![life(1, 0, false, &lines)];
-        faults(&scenario(8, "", ""), &hosts)
+        hosts[1] = [life(1, 0, false, &lines)].into_iter().chain(next_life).collect();
+        faults(&scenario(8, scheduled, ""), &hosts)
     };
     let pause = |devices: &str, at_s, for_s| (devices.to_owned(), Action::Pause, at_s, for_s);
-    let soon = faults_with(&[paused(30, 33), Line::Ended]);
-    assert_eq!(soon, [pause("t2", 10.0, 8.0), pause("t3", 10.0, 23.0), pause("t2", 30.0, 3.0)]);
-    let death = faults_with(&[Line::Alive(20 * S)]);
-    assert!(death.len() == 3 && death.contains(&("t3".to_owned(), Action::PowerLoss, 10.0, 90.0)), "{death:?}");
-    // So long a silence is not excused.
-    let late = faults_with(&[paused(60, 63), Line::Ended]);
-    assert_eq!(late, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 60.0, 3.0)]);
+    let soon = [paused(30, 33), started(34, "t3"), Line::Ended];
+    assert_eq!(faults_with("", &soon, None), [pause("t2", 10.0, 8.0), pause("t3", 10.0, 23.0), pause("t2", 30.0, 3.0)]);
+    let death =
+        faults_with("", &[Line::Alive(20 * S)], Some(life(1, 40 * S, false, &[started(40, "t3"), Line::Ended])));
+    assert!(death.len() == 3 && death.contains(&("t3".to_owned(), Action::PowerLoss, 10.0, 30.0)), "{death:?}");
+
+    // Nothing excuses a device that hangs through pause after pause, or for good.
+    let chain = faults_with("", &[paused(45, 48), paused(70, 73), started(74, "t3"), Line::Ended], None);
+    assert!(chain.contains(&pause("t3", 10.0, 38.0)) && chain.contains(&pause("t2..t3", 70.0, 3.0)), "{chain:?}");
+    let never = faults_with("", &[paused(30, 100), Line::Ended], None);
+    assert_eq!(never, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 30.0, 70.0)]);
+    let wipe = faults_with(r#"faults = [{ at_s = 22, for_s = 2, devices = "t3", action = "wipe" }]"#, &soon, None);
+    assert!(wipe.contains(&pause("t2..t3", 10.0, 8.0)) && wipe.contains(&pause("t2..t3", 30.0, 3.0)), "{wipe:?}");
 }
 
 #[test]
