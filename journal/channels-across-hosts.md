@@ -49,3 +49,4 @@ not booked on the host that missed it. The merge counts such datagrams.
 They know all that has been published, and the issuer is on one host. Repeating each publication on every
 host would need no network, but a host could then hand out a release that the real issuer, being down, never
 made. So hosts pass the issuer's parcels to each other over TCP, from any host whose pulse shows newer ones.
+That swamped the issuer's host until each served only four at a time (`two-hundred-machines.md`).

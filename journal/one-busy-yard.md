@@ -51,6 +51,8 @@ These ran in turn on 32 idle cores of an older EPYC, three times each:
 
 A limit of 60 frames was no better than 150, in one pair of runs. CPU time fell too, from about 1,550 s to about 1,260.
 
+On a newer EPYC, idle, seeds 1 to 3 take 54, 49 and 59 s. So the target is still missed.
+
 Fat LTO with one codegen unit gave 66.1, 60.7 and 58.9 s against 70.3, 62.3 and 64.7. That is 5%, for a build of 134 s in place of 59,
 which everyone who installs would pay. It was not adopted.
 

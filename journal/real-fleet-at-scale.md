@@ -1,8 +1,10 @@
 # What broke when the real fleet grew
 
 The plan was 4 machines, then 32, then 70,200 devices on 200. The machines were not to be had: two requests for 32
-failed, a third try gave 28, and a request for 198 more failed. So the second run was the last, with all 70,200
-devices on 28 one-core machines. `docs/fleet.md` has its figures. It ran commit 717008f.
+failed, a third try gave 28, and a request for 198 more failed. So all 70,200 devices first ran
+on 28 one-core machines, at speed 2 and commit 717008f. That run broke reach: 79.06% of 2,288 for the 2 MB bundle, and 99.84% for the
+revocation, with a truck C99 of 78.7 s and 69% of the steps late. Sections 1 to 4 are about it, and
+`two-hundred-machines.md` is about the runs that followed.
 
 A later attempt got no machines at all. Five requests in 85 minutes, for 32, 4, 32, 28 and 4, were refused.
 `overloaded-hosts.md` has what was then learned on one machine.
@@ -22,6 +24,8 @@ The fleet passed the referee on its first run. Trucks' C99, at about commit 33cc
 | `churn` | 20 | 10.36 s | not compared |
 
 Speed is not free. `yard` gave 8.64 s at speed 20, because a solve or a sync takes 20 times the scenario time.
+
+32 hosts on one machine, with 4,680 devices, passed through kills, pauses and a split, with a truck C99 of 0.73 s.
 
 On the default `day` at speed 8, C50 was 0.76 s against the simulator's 0.20 s. I think that the fleet is the one
 that is wrong: 9% of its steps were late, with a load average over 100 on 32 cores. One hour at speed 4 had 0.2% late,

@@ -1,4 +1,5 @@
-//! The daily byte budget: no 24 hours carry more than it, whatever restarts or clock steps occur.
+//! The daily byte budget: while its file can be saved, no 24 hours carry more than it, whatever restarts or clock
+//! steps occur.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -1,0 +1,57 @@
+# The whole fleet on 200 machines
+
+## The question
+
+On 28 machines the fleet had broken reach, and we blamed overload without proof. With 351 devices on a core in place of 2,507, and in
+real time, nobody missed any release, and truck C99 fell from 78.7 s to 4.9 s. `docs/fleet.md` has the figures. The code had changed too, so
+this shows that the fleet works, and not which change mattered.
+
+I expected CPU to break first, in the wave over the wires, as it had before. The median machine was at 28%.
+
+## The referee failed the hour
+
+The verdict was `FAIL: record x170`, with "3 started events for 4 scheduled starts". All 170 were on host 0, which nobody had paused.
+It had stalled by itself at 10.5 s for 7.9 s, at 30.6 s for 2.1 s, and at 1,701 s for 4.8 s. There were three faults, all in the emulator.
+
+### 1. Everyone asked the issuer's host
+
+Its machine was at 100% for the first minute, and again after the 8 MB release, nearly all in the kernel or stolen. Hosts fetch the
+issuer's parcels, for their hostile devices, from any host whose pulse shows newer ones. A comment said that therefore no host serves the
+whole fleet. But host 0 pulses all 199 others within a second, and a large parcel takes longer than that, so they must nearly all have
+asked it. 32 machines had hinted at this with a task that waited 3.8 s, which I overlooked.
+
+| Option | |
+|---|---|
+| A fixed tree of hosts | A dead host starves its subtree, unless there is a fallback. Not built |
+| Leave out the payloads that every host has | Cures the start, but not a release. Not built |
+| **Serve four at a time, and hang up on the rest** | They ask again at the next pulse, of whoever is ahead by then |
+
+On 200 machines again, with the same bundles in 18 minutes, host 0 did not stall. Its worst step was 0.5 s late against 4.1 s, and its
+worst task waited 2.4 s against 23.5 s. A second full hour would have cost more machine time than we had.
+
+### 2. The merge expected a start that could not happen
+
+A device carries on from a pause once its tasks have ended, and those were starved. So 170 were still held when the second stall came, and
+started once for both. The merge now joins the two for such a device. The record is unchanged, as is every score.
+
+This changes what the referee is told, after a failure, so it was checked by a reader who had not written it. The run also passes with all
+of host 0's pauses left out of the scenario. But my first version (a97fe6f) was a weakening: its 30 s began again at each pause, so a device
+that hung for 1,000 s passed on a host that kept stalling, and so did one that never came back. In 885c553 the 30 s run from the first
+pause, the device must start again, and a scheduled stop in between prevents the join. The gap here was 12.2 s, and I chose 30 knowing that.
+
+That reader's own script also found all 692,755 hashes right, no version lost in 6,727 real power cuts of devices, and all ages within 1.5 ms.
+
+### 3. A waking host bridged the split
+
+The as-run split healed for 0.85 s just as the six paused hosts woke. They read datagrams that had waited in their sockets since before
+the split, and so seemed to hear both sides. That excuses no missed delivery, but lets the referee's ideal flood cross, so the limits on T50
+and T99 may be too low. Trucks' T99 is 1.153 times its limit, and I do not know how much of that is this. Old datagrams no longer count as
+hearing. That has a unit test, and has not run on many machines.
+
+## Still there
+
+86 hosts had over 1% of their steps or tasks late, though no machine averaged over 41%. I think that the load comes in bursts which one core,
+shared with the tunnels, cannot take at once. The kernels dropped 191,000 datagrams for full buffers, of 371 million.
+
+In the short run I collected the logs of the 20 machines while their power was cut, so each began a new log. I renamed those to second
+lives by hand before the merge.
