@@ -73,9 +73,18 @@ pub(crate) fn read(disk: &dyn Disk, path: &Path, latest: Vec<Record>) -> Result<
     Ok(records)
 }
 
+/// Refuses to follow a line of a newer format. So only the last line can be one, and the others need not be parsed.
+pub(crate) fn check_format(disk: &dyn Disk, path: &Path) -> Result<()> {
+    let bytes = disk.read_if_present(path).at(path)?.unwrap_or_default();
+    bytes.rsplit(|byte| *byte == b'\n').find_map(|line| parse(line, path)).transpose().map(drop)
+}
+
 /// The intact lines, with an error for each that has a newer format.
 fn lines(disk: &dyn Disk, path: &Path) -> Result<Vec<Result<Record>>> {
     let bytes = disk.read_if_present(path).at(path)?.unwrap_or_default();
-    let parse = |line| Ok(Summed::parse(line, path)?.and_then(Summed::intact));
-    Ok(bytes.split(|byte| *byte == b'\n').map(parse).filter_map(Result::transpose).collect())
+    Ok(bytes.split(|byte| *byte == b'\n').filter_map(|line| parse(line, path)).collect())
+}
+
+fn parse(line: &[u8], path: &Path) -> Option<Result<Record>> {
+    Summed::parse(line, path).map(|summed| summed?.intact()).map_err(Into::into).transpose()
 }

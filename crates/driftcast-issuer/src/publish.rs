@@ -8,7 +8,7 @@ use crate::build::{Built, Material};
 use crate::error::At;
 use crate::ledger::{Entry, Ledger};
 use crate::stamp::stamp;
-use crate::{Issuer, IssuerError, Record, Result, Standing};
+use crate::{Issuer, IssuerError, Record, Result, Standing, history};
 
 /// A release that is signed and durable.
 #[derive(Clone, Debug)]
@@ -64,6 +64,7 @@ impl Issuer {
         if len > MAX_BUNDLE_BYTES {
             return Err(IssuerError::TooLarge(len));
         }
+        history::check_format(&*self.disk, &self.paths.history())?;
         // Building takes seconds for a large bundle, and must not hold up an urgent one or the heartbeats.
         let (early_base, _) = admit(&self.ledger()?, class, now)?;
         let mut outcome = self.build(class, &early_base, &bundle, progress)?;

@@ -6,7 +6,7 @@ use driftcast_core::{ClassName, Timestamp, Version};
 use crate::error::At;
 use crate::keys::{self, Keyring};
 use crate::ledger::{self, Entry, Ledger};
-use crate::{Entropy, Issuer, IssuerError, Proposal, Record, Result, Standing};
+use crate::{Entropy, Issuer, IssuerError, Proposal, Record, Result, Standing, history};
 
 /// What a new root changes, besides replacing the issuer's own release and heartbeat keys.
 #[derive(Clone, Debug, Default)]
@@ -42,6 +42,7 @@ impl Issuer {
         now: Timestamp,
         entropy: Entropy<'_>,
     ) -> Result<Proposal> {
+        history::check_format(&*self.disk, &self.paths.history())?;
         let ledger = self.ledger()?;
         let (release, heartbeat) = (keys::generate(entropy), keys::generate(entropy));
         let body = next_root(ledger.trust.root(), change, (&release).into(), (&heartbeat).into(), now)?;
@@ -59,6 +60,7 @@ impl Issuer {
 
     /// Moves to a sealed root. The root and the releases signed under it are committed together.
     pub fn accept(&self, proposal: &Proposal, now: Timestamp) -> Result<Rotation> {
+        history::check_format(&*self.disk, &self.paths.history())?;
         let trust = proposal.trust()?;
         let is_first = proposal.roots.is_empty();
         let mut ledger = match self.ledger() {

@@ -91,11 +91,11 @@ fn a_device_of_the_first_release_opens_whole_and_takes_that_releases_parcel() {
 
 #[test]
 fn a_device_with_any_file_of_a_newer_format_is_refused_and_left_alone() {
-    let run = "device run data --trust trust.json";
+    let (run, check) = ("device run data --trust trust.json", "device check data --trust trust.json");
     let all = [
         run,
         "device init data --trust trust.json",
-        "device check data --trust trust.json",
+        check,
         "device status data",
         "device import data parcel",
         "device export data out",
@@ -107,8 +107,9 @@ fn a_device_with_any_file_of_a_newer_format_is_refused_and_left_alone() {
     is_refused(DEVICE, "data/settings.json", newer_json, &all);
     is_refused(DEVICE, "trust.json", newer_json, &all[..3]);
     is_refused(DEVICE, "parcel", |_| b"driftcast parcel\n\x02".to_vec(), &["device import data parcel"]);
-    is_refused(DEVICE, "data/hooks/list", newer_json, &[run]);
-    is_refused(DEVICE, "data/budgets/2970120aa57024fe.json", newer_json, &[&format!("{run} --link {BUDGETED}")]);
+    is_refused(DEVICE, "data/hooks/list", newer_json, &[run, check]);
+    let [run, check] = [run, check].map(|command| format!("{command} --link {BUDGETED}"));
+    is_refused(DEVICE, "data/budgets/2970120aa57024fe.json", newer_json, &[&run, &check]);
 }
 
 #[test]
@@ -129,6 +130,6 @@ fn an_issuer_with_any_file_of_a_newer_format_is_refused_and_left_alone() {
     is_refused(ISSUER, "issuer/settings.json", newer_json, &all);
     is_refused(ISSUER, "issuer/trust.json", newer_json, &all);
     is_refused(ISSUER, "issuer/keys/release-4dfd34e2afeb8b20.key", newer_json, &all[..4]);
-    is_refused(ISSUER, "issuer/log.jsonl", |log| [log, b"\n", NEWER_JSON].concat(), &["issuer log issuer"]);
+    is_refused(ISSUER, "issuer/log.jsonl", |log| [log, b"\n", NEWER_JSON].concat(), &[all[0], all[1], all[2], all[4]]);
     is_refused(ISSUER, "signed-root", newer_envelope, &["issuer accept issuer signed-root", "issuer sign signed-root"]);
 }

@@ -6,8 +6,8 @@ use tracing::info;
 
 use super::RunArgs;
 use crate::daemon::{Setup, retry};
-use crate::files;
-use crate::services::Served;
+use crate::services::{Served, hooks};
+use crate::{files, link};
 
 pub fn run(args: RunArgs) -> Result<()> {
     let daemon = Served::open(setup(&args)?, &args.api, args.hooks)?;
@@ -32,6 +32,8 @@ pub fn check(args: &RunArgs) -> Result<()> {
         // This user may not be allowed to read it.
         Err(_) => {}
     }
+    hooks::check_formats(&paths.data)?;
+    link::check_formats(&links, &paths.data)?;
     println!("the settings are valid: fleet {}, {} link(s)", trust.fleet(), links.len());
     Ok(())
 }

@@ -2,6 +2,8 @@
 //! steps occur.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
@@ -17,7 +19,9 @@ const SLOT_MS: i64 = 1_800_000;
 /// Spending is saved ahead in this many parts of the budget: a crash forfeits at most one, and the
 /// flash gets about as many writes a day.
 const RESERVATIONS_PER_DAY: u64 = 100;
-const MAX_LEDGER_BYTES: u64 = 128_000;
+const MAX_LEDGER_BYTES: u64 = 1_000_000;
+/// Each copy is padded to whole pages, so that a torn write cannot reach the other. One holds about 180 slots.
+const PAGE_BYTES: usize = 4_096;
 
 /// The saved form. Uptime starts again at each boot, so times are kept as ages.
 ///
@@ -45,7 +49,7 @@ pub struct Meter {
 impl Meter {
     /// Fails only on a file of a newer format.
     pub fn load(data: &Path, link: &str, bytes_per_day: u64, now: Now) -> Result<Self> {
-        let path = data.join("budgets").join(hex::encode(&sha256(link.as_bytes())[..8]) + ".json");
+        let path = path(data, link);
         let ledger = read(&path)?;
         if ledger.is_none() && path.exists() {
             warn!("link {link}: its budget starts afresh, since {} is damaged or cannot be read", path.display());
@@ -91,6 +95,7 @@ impl Meter {
     fn save(&mut self, now: Now) {
         self.spent = self.spent.split_off(&uptime_ms(now));
         let spent = self.spent.iter().map(|(&slot, &bytes)| (slot, bytes)).chain([self.reserved]);
+        let spent = spent.filter(|&(_, bytes)| bytes > 0);
         let spent = spent.filter_map(|(slot, bytes)| Some((u32::try_from(slot - uptime_ms(now)).ok()?, bytes)));
         let ledger = Ledger { link: self.link.clone(), saved_at_unix_ms: now.wall_ms, spent: spent.collect() };
         // A full disk must not keep a revocation off the link, so sending goes on.
@@ -100,6 +105,15 @@ impl Meter {
             warn!("link {}: a restart would forget what it has spent: {}: {error:#}", self.link, self.path.display());
         }
     }
+}
+
+/// Fails where [`Meter::load`] would.
+pub fn check_format(data: &Path, link: &str) -> Result<()> {
+    read(&path(data, link)).map(drop)
+}
+
+fn path(data: &Path, link: &str) -> PathBuf {
+    data.join("budgets").join(hex::encode(&sha256(link.as_bytes())[..8]) + ".json")
 }
 
 fn uptime_ms(now: Now) -> i64 {
@@ -128,13 +142,23 @@ fn read(path: &Path) -> Result<Option<Ledger>> {
     copies.find_map(Result::transpose).transpose()
 }
 
+/// Writes over the old copies, one at a time, because that needs no free space.
 fn write(path: &Path, ledger: &Ledger) -> Result<()> {
+    let mut copy = serde_json::to_vec(&Summed::new(ledger))?;
+    copy.resize((copy.len() + 2).next_multiple_of(PAGE_BYTES) - 2, b' ');
+    // Damage to a single line break would join the copies.
+    copy.extend(b"\n\n");
+    let len = copy.len() as u64;
+    let has_room = |file: &File| file.metadata().is_ok_and(|found| found.len() == 2 * len);
+    if let Some(file) = File::options().write(true).open(path).ok().filter(has_room) {
+        return Ok([0, len]
+            .into_iter()
+            .try_for_each(|at| file.write_all_at(&copy, at).and_then(|()| file.sync_data()))?);
+    }
     if !disk::parent(path).exists() {
         RealDisk.create_dir_all(disk::parent(path), Access::Public)?;
     }
-    let line = serde_json::to_string(&Summed::new(ledger))?;
-    // Damage to a single line break would join the copies.
-    Ok(RealDisk.replace(path, format!("{line}\n\n{line}\n").into(), Access::Public)?)
+    Ok(RealDisk.replace(path, copy.repeat(2).into(), Access::Public)?)
 }
 
 #[cfg(test)]
@@ -191,6 +215,21 @@ mod tests {
     }
 
     #[test]
+    fn a_whole_day_of_spending_is_saved_without_a_new_file_or_a_longer_one() {
+        let data = tempfile::tempdir().unwrap();
+        let load = |now| Meter::load(data.path(), "beam", 10_000_000_000, now).unwrap();
+        let mut meter = load(at(0, 100));
+        meter.spend(at(0, 100), 1);
+        std::fs::create_dir(disk::temp_path(&meter.path)).unwrap();
+        for hour in 0..24 {
+            meter.spend(at(hour, 100 + hour), 400_000_000);
+        }
+        meter.settle(at(23, 123));
+        assert_eq!(load(at(0, 123)).left_bytes(at(0, 123)), 399_999_999);
+        assert_eq!(meter.path.metadata().unwrap().len(), 2 * PAGE_BYTES as u64);
+    }
+
+    #[test]
     fn no_flipped_bit_in_the_file_changes_what_is_left() {
         let data = tempfile::tempdir().unwrap();
         let load = || Meter::load(data.path(), "beam", 10_000, at(0, 100)).unwrap();
@@ -199,7 +238,8 @@ mod tests {
         meter.spend(at(0, 100), 3_000);
         meter.settle(at(0, 100));
         let intact = std::fs::read(&meter.path).unwrap();
-        for bit in 0..intact.len() * 8 {
+        let is_deep_in_padding = |at: usize| intact.get(at.saturating_sub(2)..at + 3) == Some(b"     ");
+        for bit in (0..intact.len() * 8).filter(|bit| !is_deep_in_padding(bit / 8)) {
             let mut damaged = intact.clone();
             damaged[bit / 8] ^= 1 << (bit % 8);
             std::fs::write(&meter.path, &damaged).unwrap();

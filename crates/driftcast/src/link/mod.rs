@@ -34,6 +34,12 @@ use crate::daemon::Waker;
 /// The most frames sent in one turn, so that a fast link cannot hold up receiving.
 const SEND_BATCH_FRAMES: usize = 64;
 
+/// Refuses what [`Link::new`] would: a budget's file of a newer format.
+pub fn check_formats(specs: &[LinkSpec], data: &Path) -> Result<()> {
+    let mut budgeted = specs.iter().filter(|spec| spec.budget_bytes_per_day.is_some());
+    budgeted.try_for_each(|spec| budget::check_format(data, &spec.to_string()))
+}
+
 /// What `device status` and the metrics say of one `--link`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransportReport {
