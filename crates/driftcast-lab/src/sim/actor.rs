@@ -152,6 +152,10 @@ impl<'a> Actor<'a> {
         self.radios.iter().fold(enters_us, leaves)
     }
 
+    pub fn is_waiting(&self) -> bool {
+        self.radios.iter().any(|radio| radio.waiting.is_some())
+    }
+
     /// The one port that may send, if there is just one.
     pub fn only_voice(&self) -> Option<usize> {
         let mut voices = (0..self.radios.len()).filter(|port| self.radios[*port].may_send);
@@ -243,9 +247,15 @@ impl<'a> Actor<'a> {
 
     /// Takes every step from [`Self::next_us`] to just before `until_us`. It must not move in that time, and a
     /// frame that it makes is left waiting.
-    pub fn catch_up(&mut self, until_us: u64) -> Result<()> {
+    ///
+    /// A frame that is not yet on the air takes a link's latency to arrive. So the actor goes on for that long, but not
+    /// to `limit_us`, and not while a frame of its own could be given a turn.
+    pub fn catch_up(&mut self, until_us: u64, limit_us: u64) -> Result<()> {
         self.home = Home::here();
-        while self.next_us < until_us {
+        let in_use = self.radios.iter().filter(|radio| !radio.seats.is_empty());
+        let latency_us = in_use.map(|radio| radio.link.latency_us).min().unwrap_or(0);
+        let horizon_us = (until_us + latency_us).min(limit_us).min(self.moves_at_us());
+        while self.next_us < until_us || (self.next_us < horizon_us && !self.is_waiting()) {
             let now_us = self.next_us;
             self.act(now_us)?;
             for port in 0..self.radios.len() {

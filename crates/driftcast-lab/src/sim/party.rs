@@ -137,9 +137,8 @@ fn run_cell<'a>(scenario: &'a Scenario, cell: Vec<&mut Actor<'a>>, until_us: u64
 
 /// When a cell next has something to do. A frame that waits for its turn may get it at any moment.
 fn due_us(cell: &[&mut Actor], now_us: u64) -> u64 {
-    let is_waiting = |actor: &Actor| actor.radios.iter().any(|radio| radio.waiting.is_some());
     cell.iter()
-        .map(|actor| if is_waiting(actor) { actor.next_us.min(now_us) } else { actor.next_us })
+        .map(|actor| if actor.is_waiting() { actor.next_us.min(now_us) } else { actor.next_us })
         .min()
         .unwrap_or(NEVER)
 }

@@ -4,10 +4,12 @@
 //! wait, nobody needs to know what the device makes of those that it hears. It *lags*: arrivals gather in its inbox,
 //! and a reserved turn stands in the queue at the earliest place that a frame of its could have. When that turn
 //! comes up, the channel's members take all the steps that they owe, exactly as they would have on time.
+//! They also go a link's latency ahead, so a frame in the queue may be waiting only from a time that has yet to come.
 
 use anyhow::{Context, Result};
 
 use super::{Huddle, Turn};
+use crate::scenario::DeviceId;
 use crate::sim::crew::Haste;
 
 /// With fewer in a channel, there is nothing to do side by side.
@@ -27,7 +29,7 @@ impl Huddle<'_, '_> {
         let moves_at_us = actor.moves_at_us();
         if moves_at_us <= now_us {
             if self.lagging[index].is_some() {
-                actor.catch_up(now_us).with_context(|| self.blame(index))?;
+                actor.catch_up(now_us, now_us).with_context(|| self.blame(index))?;
                 self.rejoin(now_us, index, None);
             }
             return Ok(false);
@@ -44,6 +46,8 @@ impl Huddle<'_, '_> {
 
     /// Has the channel's members take their steps up to just before `until_us`.
     pub(super) fn catch_up_channel(&mut self, number: usize, now_us: u64, until_us: u64) -> Result<()> {
+        // Hostile devices know at once what the issuer publishes, so nobody may be ahead of it.
+        let limit_us = if self.actors[0].id == DeviceId::ISSUER { until_us } else { self.until_us };
         let members = std::mem::take(&mut self.channels[number].members);
         let laggards = || members.iter().map(|(index, _)| *index).filter(|index| self.lagging[*index].is_some());
         let frames = |index: usize| self.actors[index].frames_owed();
@@ -54,7 +58,7 @@ impl Huddle<'_, '_> {
             let outcomes = self.crew.map(
                 haste,
                 lent,
-                move |(index, mut actor), _| (index, actor.catch_up(until_us), actor),
+                move |(index, mut actor), _| (index, actor.catch_up(until_us, limit_us), actor),
                 || {},
             );
             for (index, outcome, actor) in outcomes {
@@ -63,7 +67,7 @@ impl Huddle<'_, '_> {
             }
         } else {
             for index in laggards() {
-                self.actors[index].catch_up(until_us).with_context(|| self.blame(index))?;
+                self.actors[index].catch_up(until_us, limit_us).with_context(|| self.blame(index))?;
             }
         }
         self.channels[number].queue.retain(|turn| !turn.is_reserved);

@@ -213,7 +213,7 @@ impl<'h, 'a> Huddle<'h, 'a> {
         let free_at_us = match &self.channels[number] {
             // A reservation that comes to nothing must not have kept anybody waiting.
             channel if turn.is_reserved && channel.queue.len() > 1 => Some(channel.busy_until_us),
-            _ => channels.try_fold(now_us, first_in),
+            _ => channels.try_fold(now_us.max(turn.since_us), first_in),
         };
         match free_at_us {
             None => {}
