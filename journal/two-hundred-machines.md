@@ -32,14 +32,22 @@ worst task waited 2.4 s against 23.5 s. A second full hour would have cost more 
 ### 2. The merge expected a start that could not happen
 
 A device carries on from a pause once its tasks have ended, and those were starved. So 170 were still held when the second stall came, and
-started once for both. The merge now joins the two for such a device. The record is unchanged, as is every score.
+started once for both. The merge now joins the two for such a device, which changes neither the record nor a score.
 
-This changes what the referee is told, after a failure, so it was checked by a reader who had not written it. The run also passes with all
-of host 0's pauses left out of the scenario. But my first version (a97fe6f) was a weakening: its 30 s began again at each pause, so a device
-that hung for 1,000 s passed on a host that kept stalling, and so did one that never came back. In 885c553 the 30 s run from the first
-pause, the device must start again, and a scheduled stop in between prevents the join. The gap here was 12.2 s, and I chose 30 knowing that.
+This changes what the referee is told, after a failure, so each version was checked by a reader who had not written it. My first two
+were weakenings, and I had thought both strict:
 
-That reader's own script also found all 692,755 hashes right, no version lost in 6,727 real power cuts of devices, and all ages within 1.5 ms.
+| Version | The rule | What it hid |
+|---|---|---|
+| a97fe6f | 30 s from each pause to the next outage | A hang of 1,000 s on a host that kept stalling; a device that never came back; a wipe in the gap |
+| 885c553 | 30 s from the first pause to the next outage, and the device must start again | A hang of any length that spans one early second pause, despite that commit's subject; a wipe that was scheduled in the first pause and never ran |
+| Now | The device itself starts within 30 s of the first pause's end, and no scheduled stop came meanwhile | |
+
+The gap here was 12.2 s, and I chose 30 knowing that. The hour passed under both lenient versions, and also with all of host 0's pauses left
+out of the scenario. Its logs were lost before the third, and I had not noted when the 170 started, so I cannot say that it passes now. The
+18 minutes had no stall that we did not cause, but were also judged only by a lenient version.
+
+The first reader's own script also found all 692,755 hashes right, no version lost in 6,727 real power cuts of devices, and all ages within 1.5 ms.
 
 ### 3. A waking host bridged the split
 

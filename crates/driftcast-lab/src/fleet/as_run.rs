@@ -58,8 +58,10 @@ fn faults(name: &str, scheduled: &[Fault], outages: &[Outage]) -> Vec<Fault> {
     let (mut stops, mut others): (Vec<Fault>, Vec<Fault>) = scheduled.iter().partition(|fault| fault.action.stops());
     let mut last_end_us = 0;
     for Outage { recorded_until_us, span, action, still_paused } in outages {
-        // A scheduled stop in between may never have been carried out, and must excuse nothing.
-        let is_between = |stop: &Fault| stop.at_us <= span.start && stop.until_us > last_end_us;
+        // A scheduled stop since the last pause began may never have been carried out, and must excuse nothing.
+        let is_last_pause = |stop: &Fault| stop.until_us == last_end_us && stop.action == Action::Pause;
+        let is_between =
+            |stop: &Fault| stop.at_us <= span.start && stop.until_us >= last_end_us && !is_last_pause(stop);
         let is_one_with_last = still_paused.contains(name) && !stops.iter().any(is_between);
         let joins_after_us = if is_one_with_last { last_end_us - 1 } else { *recorded_until_us };
         last_end_us = span.end;

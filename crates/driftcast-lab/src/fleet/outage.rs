@@ -9,7 +9,7 @@ use super::placement::HostId;
 use crate::record::{Event, EventKind};
 use crate::scenario::{Action, SECOND_US, seconds};
 
-/// After its host's pause, a device carries on once its tasks have ended. One that takes longer is at fault itself.
+/// After its host's pause, a device carries on once its tasks have ended. Outages are joined for none that takes longer.
 const LONGEST_THAW_US: u64 = 30 * SECOND_US;
 
 /// A time in which none of a host's devices ran.
@@ -102,7 +102,7 @@ fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64)
     outages
 }
 
-/// Fills in [`Outage::still_paused`], for each device that a pause of its host stopped and that did start again.
+/// Fills in [`Outage::still_paused`], for each device that a pause of its host stopped and that started again in time.
 fn note_slow_thaws(lives: &[Life], outages: &mut [Outage]) {
     let mut paused_in = BTreeMap::new();
     for line in lives.iter().flat_map(|life| &life.lines) {
@@ -115,7 +115,7 @@ fn note_slow_thaws(lives: &[Life], outages: &mut [Outage]) {
             EventKind::Started { .. } => {
                 let Some(first) = paused_in.remove(device) else { continue };
                 let due_us = outages[first].span.end + LONGEST_THAW_US;
-                let is_missed = |later: &&mut Outage| later.span.start <= due_us && seconds(later.span.end) <= *t;
+                let is_missed = |later: &&mut Outage| seconds(later.span.end) <= *t && *t <= seconds(due_us);
                 for later in outages[first + 1..].iter_mut().take_while(is_missed) {
                     later.still_paused.insert(device.clone());
                 }

@@ -74,11 +74,16 @@ fn two_outages_are_one_for_a_device_that_had_not_carried_on_between_them() {
 
     // Nothing excuses a device that hangs through pause after pause, or for good.
     let chain = faults_with("", &[paused(45, 48), paused(70, 73), started(74, "t3"), Line::Ended], None);
-    assert!(chain.contains(&pause("t3", 10.0, 38.0)) && chain.contains(&pause("t2..t3", 70.0, 3.0)), "{chain:?}");
+    assert_eq!(chain, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 45.0, 3.0), pause("t2..t3", 70.0, 3.0)]);
+    let starting_at = |at_s| faults_with("", &[paused(30, 33), started(at_s, "t3"), Line::Ended], None);
+    assert!(starting_at(48).contains(&pause("t3", 10.0, 23.0)));
+    assert_eq!(starting_at(49), [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 30.0, 3.0)]);
     let never = faults_with("", &[paused(30, 100), Line::Ended], None);
     assert_eq!(never, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 30.0, 70.0)]);
     let wipe = faults_with(r#"faults = [{ at_s = 22, for_s = 2, devices = "t3", action = "wipe" }]"#, &soon, None);
     assert!(wipe.contains(&pause("t2..t3", 10.0, 8.0)) && wipe.contains(&pause("t2..t3", 30.0, 3.0)), "{wipe:?}");
+    let wipe = faults_with(r#"faults = [{ at_s = 12, for_s = 2, devices = "t3", action = "wipe" }]"#, &soon, None);
+    assert!(wipe.contains(&pause("t2..t3", 30.0, 3.0)), "{wipe:?}");
 }
 
 #[test]
