@@ -11,7 +11,7 @@ I expected CPU to break first, in the wave over the wires, as it had before. The
 ## The referee failed the hour
 
 The verdict was `FAIL: record x170`, with "3 started events for 4 scheduled starts". All 170 were on host 0, which nobody had paused.
-It had stalled by itself at 10.5 s for 7.9 s, at 30.6 s for 2.1 s, and at 1,701 s for 4.8 s. There were three faults, all in the emulator.
+It had stalled by itself at 10.5 s for 7.9 s, at 30.6 s for 2.1 s, and at 1,701 s for 4.8 s. There were three things to explain, all in the emulator.
 
 ### 1. Everyone asked the issuer's host
 
@@ -29,23 +29,26 @@ asked it. 32 machines had hinted at this with a task that waited 3.8 s, which I 
 On 200 machines again, with the same bundles in 18 minutes, host 0 did not stall. Its worst step was 0.5 s late against 4.1 s, and its
 worst task waited 2.4 s against 23.5 s. A second full hour would have cost more machine time than we had.
 
-### 2. The merge expected a start that could not happen
+### 2. The merge expected a start that did not happen
 
-A device carries on from a pause once its tasks have ended, and those were starved. So 170 were still held when the second stall came, and
-started once for both. The merge now joins the two for such a device, which changes neither the record nor a score.
+A device carries on from a pause once its tasks have ended, and those were starved. So 170 were still held when the second stall came
+12.2 s later, and started once for both. I took that for a fault of the test, and had the merge join the two outages for such a device.
 
-This changes what the referee is told, after a failure, so each version was checked by a reader who had not written it. My first two
-were weakenings, and I had thought both strict:
+That changes what the referee is told, after a failure, so each version was checked by a reader who had not written it. I thought each
+as strict as the original, and none was:
 
 | Version | The rule | What it hid |
 |---|---|---|
 | a97fe6f | 30 s from each pause to the next outage | A hang of 1,000 s on a host that kept stalling; a device that never came back; a wipe in the gap |
-| 885c553 | 30 s from the first pause to the next outage, and the device must start again | A hang of any length that spans one early second pause, despite that commit's subject; a wipe that was scheduled in the first pause and never ran |
-| Now | The device itself starts within 30 s of the first pause's end, and no scheduled stop came meanwhile | |
+| 885c553 | 30 s from the first pause to the next outage, and the device must start again | A hang of any length across one early second pause, despite that commit's subject; a wipe that was scheduled in the first pause and never ran |
+| b228fc6 | The device itself starts within 30 s of the first pause's end | A wipe that was scheduled in the second outage and never ran; a missed release, since the gap no longer counts as contact |
 
-The gap here was 12.2 s, and I chose 30 knowing that. The hour passed under both lenient versions, and also with all of host 0's pauses left
-out of the scenario. Its logs were lost before the third, and I had not noted when the 170 started, so I cannot say that it passes now. The
-18 minutes had no stall that we did not cause, but were also judged only by a lenient version.
+The last fault is in the idea: any join takes contact time away. So the join is gone, and **the hour's verdict stands as failed**. A host
+that cannot resume its devices in 12 s is overloaded, and the cure for that is the one above. The readers also found an older hole, now
+closed: a wipe that fell due while a host was dead, and lasted past its return, excused a lost version although it never ran.
+
+The hour had passed under the first two versions, and also with all of host 0's pauses left out of the scenario. The 18 minutes had no
+stall that we did not cause, so I expect that nothing was joined there. The logs are lost, so I cannot show it.
 
 The first reader's own script also found all 692,755 hashes right, no version lost in 6,727 real power cuts of devices, and all ages within 1.5 ms.
 
@@ -53,8 +56,9 @@ The first reader's own script also found all 692,755 hashes right, no version lo
 
 The as-run split healed for 0.85 s just as the six paused hosts woke. They read datagrams that had waited in their sockets since before
 the split, and so seemed to hear both sides. That excuses no missed delivery, but lets the referee's ideal flood cross, so the limits on T50
-and T99 may be too low. Trucks' T99 is 1.153 times its limit, and I do not know how much of that is this. Old datagrams no longer count as
-hearing. That has a unit test, and has not run on many machines.
+and T99 may be too low. Trucks' T99 is 1.153 times its limit, and I do not know how much of that is this. In 071ef2d no old datagram counted as
+hearing, but then a network with 4 s of delay counted as split, and a run that had failed reach passed. Now only those that waited through a
+gap in the host's own reading are ignored. That has not run on many machines.
 
 ## Still there
 

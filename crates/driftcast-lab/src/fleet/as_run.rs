@@ -17,11 +17,7 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
     let mut spec = scenario.spec.clone();
     let mut tables: BTreeMap<_, Vec<DeviceId>> = BTreeMap::new();
     for device in scenario.roster.ids() {
-        for fault in faults(
-            scenario.roster.name(device),
-            scenario.faults(device),
-            &outages.hosts[usize::from(placement.host(device))],
-        ) {
+        for fault in faults(scenario.faults(device), &outages.hosts[usize::from(placement.host(device))]) {
             tables
                 .entry((fault.at_us, fault.until_us, fault.action, fault.from_us, fault.by_ms))
                 .or_default()
@@ -54,23 +50,18 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
 }
 
 /// One device's faults. Stops may not overlap, so a scheduled stop that meets an outage becomes one with it.
-fn faults(name: &str, scheduled: &[Fault], outages: &[Outage]) -> Vec<Fault> {
+fn faults(scheduled: &[Fault], outages: &[Outage]) -> Vec<Fault> {
     let (mut stops, mut others): (Vec<Fault>, Vec<Fault>) = scheduled.iter().partition(|fault| fault.action.stops());
-    let mut last_end_us = 0;
-    for Outage { recorded_until_us, span, action, still_paused } in outages {
-        // A scheduled stop since the last pause began may never have been carried out, and must excuse nothing.
-        let is_last_pause = |stop: &Fault| stop.until_us == last_end_us && stop.action == Action::Pause;
-        let is_between =
-            |stop: &Fault| stop.at_us <= span.start && stop.until_us >= last_end_us && !is_last_pause(stop);
-        let is_one_with_last = still_paused.contains(name) && !stops.iter().any(is_between);
-        let joins_after_us = if is_one_with_last { last_end_us - 1 } else { *recorded_until_us };
-        last_end_us = span.end;
+    for Outage { recorded_until_us, span, action } in outages {
         if *action != Action::Pause {
             // A host that was dead did not carry these out.
             stops.retain(|stop| !(span.start < stop.at_us && stop.until_us <= span.end));
+            // These keep the device down for longer, but did it no harm.
+            let straddling = stops.iter_mut().filter(|stop| span.start < stop.at_us && stop.at_us <= span.end);
+            straddling.for_each(|stop| stop.action = Action::Pause);
         }
         let mut joined = Fault { action: *action, at_us: span.start, until_us: span.end, from_us: 0, by_ms: 0 };
-        for stop in stops.extract_if(.., |stop| stop.at_us <= span.end && stop.until_us > joins_after_us) {
+        for stop in stops.extract_if(.., |stop| stop.at_us <= span.end && stop.until_us > *recorded_until_us) {
             let worse = if harm(stop.action) > harm(joined.action) { stop } else { joined };
             joined =
                 Fault { at_us: stop.at_us.min(joined.at_us), until_us: stop.until_us.max(joined.until_us), ..worse };

@@ -196,28 +196,23 @@ impl Shared {
         }
     }
 
-    fn note_heard(&self, host: HostId, sent_us: u64) {
-        let now_us = self.clock.now_us().max(1);
-        // What waited in the socket through a pause says nothing of who can be reached now.
-        if now_us >= sent_us.saturating_add(self.silence_us().max(STALE_US)) {
-            return;
-        }
-        let before_us = self.heard_us[usize::from(host)].load(Relaxed);
-        if before_us == 0 || now_us >= before_us + self.silence_us() {
-            self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
-        }
-        self.heard_us[usize::from(host)].store(now_us, Relaxed);
-    }
-
     fn listen(&self, inbox: &Sender<Input>, ahead: &SyncSender<(HostId, u64)>) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
+        let mut reading = Reading::new(self.silence_us().max(STALE_US));
         loop {
             let Ok(len) = self.udp.recv(&mut buffer) else { continue };
             let Some(Datagram { run, host, at_us, body }) = Datagram::parse(&buffer[..len]) else { continue };
             if run != self.run || usize::from(host) >= self.hosts.len() {
                 continue;
             }
-            self.note_heard(host, at_us);
+            let now_us = self.clock.now_us().max(1);
+            if !reading.waited_through_a_pause(at_us, now_us) {
+                let before_us = self.heard_us[usize::from(host)].load(Relaxed);
+                if before_us == 0 || now_us >= before_us + self.silence_us() {
+                    self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
+                }
+                self.heard_us[usize::from(host)].store(now_us, Relaxed);
+            }
             match body {
                 Body::Pulse { news_us } if news_us > self.news.latest_us() => drop(ahead.try_send((host, news_us))),
                 Body::Pulse { .. } => {}
@@ -239,23 +234,39 @@ impl Shared {
     }
 }
 
+/// Tells a datagram that lay in a paused host's socket, and so says nothing of who can be reached now, from one that
+/// a slow network delayed. A slow network must not count as a split, which would excuse missed deliveries.
+struct Reading {
+    long_us: u64,
+    last_us: u64,
+    /// The end of the last long time in which nothing was read.
+    resumed_us: u64,
+}
+
+impl Reading {
+    fn new(long_us: u64) -> Self {
+        Self { long_us, last_us: 0, resumed_us: 0 }
+    }
+
+    fn waited_through_a_pause(&mut self, sent_us: u64, now_us: u64) -> bool {
+        if now_us >= std::mem::replace(&mut self.last_us, now_us) + self.long_us {
+            self.resumed_us = now_us;
+        }
+        sent_us.saturating_add(self.long_us) <= self.resumed_us
+    }
+}
+
 #[cfg(test)]
 mod tests {
-    use super::super::clock::unix_now_s;
     use super::*;
-    use crate::scenario::SECOND_US;
 
     #[test]
-    fn a_datagram_that_waited_through_a_pause_does_not_show_its_sender_in_reach() {
-        let [own, first, second] = [(); 3].map(|()| Sockets::bind(([127, 0, 0, 1], 0).into()).unwrap());
-        let hosts = [&own, &first, &second].map(|sockets| sockets.address().unwrap()).to_vec();
-        let (run, clock) =
-            (Run { scenario: [0; 8], hosts: 3, start_unix_ms: 0, speed: 1.0 }, Clock::new(unix_now_s() - 100.0, 1.0));
-        let mut network = Network::start(own, hosts, 0, &run, clock, mpsc::channel().0, mpsc::channel().0);
-        network.shared.note_heard(1, 40 * SECOND_US);
-        network.shared.note_heard(2, clock.now_us());
-        let mut lines = Vec::new();
-        network.watch(|line| lines.push(line));
-        assert!(matches!(lines[..], [Line::Found { host: 2, .. }]));
+    fn what_waited_through_a_pause_is_ignored_but_a_slow_network_is_heard() {
+        let mut reading = Reading::new(35);
+        let read = [(9, 10), (20, 600), (30, 600), (590, 601), (610, 610)];
+        let waited = read.map(|(sent_us, now_us)| reading.waited_through_a_pause(sent_us, now_us));
+        assert_eq!(waited, [false, true, true, false, false]);
+        let delayed = (700..900).step_by(10).filter(|sent_us| reading.waited_through_a_pause(*sent_us, sent_us + 40));
+        assert_eq!(delayed.collect::<Vec<_>>(), [700]);
     }
 }

@@ -1,16 +1,12 @@
 //! Works out from the hosts' own logs when each was down, and when the network was split.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::log::{Life, Line, MARK_EVERY, Run};
 use super::network;
 use super::placement::HostId;
-use crate::record::{Event, EventKind};
-use crate::scenario::{Action, SECOND_US, seconds};
-
-/// After its host's pause, a device carries on once its tasks have ended. Outages are joined for none that takes longer.
-const LONGEST_THAW_US: u64 = 30 * SECOND_US;
+use crate::scenario::Action;
 
 /// A time in which none of a host's devices ran.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,8 +15,6 @@ pub struct Outage {
     pub recorded_until_us: u64,
     pub span: Range<u64>,
     pub action: Action,
-    /// The devices that had not yet carried on from a pause just before this, so that for them the two are one.
-    pub still_paused: BTreeSet<String>,
 }
 
 /// A time in which the running hosts formed several groups that could not hear each other.
@@ -57,8 +51,7 @@ impl Outages {
         }
         let mut found = Self::default();
         for (host, lives) in hosts.iter().enumerate() {
-            let mut outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
-            note_slow_thaws(lives, &mut outages);
+            let outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
             let recorded_from_us =
                 outages.first().filter(|first| first.span.start == 0).map_or(0, |first| first.span.end);
             if first_heard[host].saturating_add(silence_us) < recorded_from_us {
@@ -75,13 +68,12 @@ fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64)
     let mut outages = Vec::new();
     // `None` before the first life.
     let mut alive_us = None;
-    let outage = |recorded_until_us, span, action| Outage { recorded_until_us, span, action, still_paused: [].into() };
     let down_until = |alive_us: Option<u64>, until_us: u64, wiped| {
         // It may have sent frames after its last mark, and what those brought about has to be explained.
         let heard = last_heard.iter().copied().filter(|&at_us| at_us < until_us);
         let from_us = alive_us.map_or(0, |alive_us| heard.fold(alive_us + mark_us, u64::max));
         let action = if wiped { Action::Wipe } else { Action::PowerLoss };
-        outage(alive_us.unwrap_or(0), from_us.min(until_us)..until_us, action)
+        Outage { recorded_until_us: alive_us.unwrap_or(0), span: from_us.min(until_us)..until_us, action }
     };
     for line in lives.iter().flat_map(|life| &life.lines) {
         match *line {
@@ -91,7 +83,7 @@ fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64)
             }
             Line::Alive(at_us) => alive_us = Some(at_us),
             Line::Paused { from_us, until_us } => {
-                outages.push(outage(from_us, from_us..until_us, Action::Pause));
+                outages.push(Outage { recorded_until_us: from_us, span: from_us..until_us, action: Action::Pause });
                 alive_us = Some(until_us);
             }
             Line::Ended => return outages,
@@ -100,29 +92,6 @@ fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64)
     }
     outages.push(down_until(alive_us, duration_us, false));
     outages
-}
-
-/// Fills in [`Outage::still_paused`], for each device that a pause of its host stopped and that started again in time.
-fn note_slow_thaws(lives: &[Life], outages: &mut [Outage]) {
-    let mut paused_in = BTreeMap::new();
-    for line in lives.iter().flat_map(|life| &life.lines) {
-        let Line::Device(Event { t, device, kind }) = line else { continue };
-        match kind {
-            EventKind::Stopped { cause: Action::Pause } => {
-                let is_cause = |outage: &Outage| outage.action == Action::Pause && seconds(outage.span.start) == *t;
-                paused_in.extend(outages.iter().position(is_cause).map(|first| (device, first)));
-            }
-            EventKind::Started { .. } => {
-                let Some(first) = paused_in.remove(device) else { continue };
-                let due_us = outages[first].span.end + LONGEST_THAW_US;
-                let is_missed = |later: &&mut Outage| seconds(later.span.end) <= *t && *t <= seconds(due_us);
-                for later in outages[first + 1..].iter_mut().take_while(is_missed) {
-                    later.still_paused.insert(device.clone());
-                }
-            }
-            _ => {}
-        }
-    }
 }
 
 #[derive(Clone, Copy)]

@@ -5,7 +5,6 @@ use super::log::{Life, Line, Run};
 use super::outage::Outages;
 use super::placement::Placement;
 use super::tests::scenario;
-use crate::record::{Event, EventKind};
 use crate::scenario::{Action, SECOND_US as S, Scenario};
 
 const RUN: Run = Run { scenario: [0; 8], hosts: 4, start_unix_ms: 0, speed: 1.0 };
@@ -51,39 +50,8 @@ fn a_scheduled_stop_joins_an_outage_that_it_meets_and_excuses_nothing_if_it_neve
     hosts[1] = vec![life(1, 0, false, &[Line::Alive(20 * S)]), life(1, 30 * S, false, &[Line::Ended])];
     let expected = [("t2".to_owned(), Action::Corrupt, 15.0, 15.0), ("t3".to_owned(), Action::PowerLoss, 20.25, 9.75)];
     assert_eq!(faults(&scenario(8, scheduled, ""), &hosts), expected);
-}
-
-#[test]
-fn two_outages_are_one_for_a_device_that_had_not_carried_on_between_them() {
-    let event = |at_s: u64, device: &str, kind| Line::Device(Event { t: at_s as f64, device: device.into(), kind });
-    let stopped = |device| event(10, device, EventKind::Stopped { cause: Action::Pause });
-    let paused = |from_s, until_s| Line::Paused { from_us: from_s * S, until_us: until_s * S };
-    let started = |at_s, device| event(at_s, device, EventKind::Started { active: Default::default() });
-    let faults_with = |scheduled, afterwards: &[Line], next_life: Option<Life>| {
-        let lines = [&[paused(10, 18), stopped("t2"), stopped("t3"), started(19, "t2")], afterwards].concat();
-        let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
-        hosts[1] = [life(1, 0, false, &lines)].into_iter().chain(next_life).collect();
-        faults(&scenario(8, scheduled, ""), &hosts)
-    };
-    let pause = |devices: &str, at_s, for_s| (devices.to_owned(), Action::Pause, at_s, for_s);
-    let soon = [paused(30, 33), started(34, "t3"), Line::Ended];
-    assert_eq!(faults_with("", &soon, None), [pause("t2", 10.0, 8.0), pause("t3", 10.0, 23.0), pause("t2", 30.0, 3.0)]);
-    let death =
-        faults_with("", &[Line::Alive(20 * S)], Some(life(1, 40 * S, false, &[started(40, "t3"), Line::Ended])));
-    assert!(death.len() == 3 && death.contains(&("t3".to_owned(), Action::PowerLoss, 10.0, 30.0)), "{death:?}");
-
-    // Nothing excuses a device that hangs through pause after pause, or for good.
-    let chain = faults_with("", &[paused(45, 48), paused(70, 73), started(74, "t3"), Line::Ended], None);
-    assert_eq!(chain, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 45.0, 3.0), pause("t2..t3", 70.0, 3.0)]);
-    let starting_at = |at_s| faults_with("", &[paused(30, 33), started(at_s, "t3"), Line::Ended], None);
-    assert!(starting_at(48).contains(&pause("t3", 10.0, 23.0)));
-    assert_eq!(starting_at(49), [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 30.0, 3.0)]);
-    let never = faults_with("", &[paused(30, 100), Line::Ended], None);
-    assert_eq!(never, [pause("t2..t3", 10.0, 8.0), pause("t2..t3", 30.0, 70.0)]);
-    let wipe = faults_with(r#"faults = [{ at_s = 22, for_s = 2, devices = "t3", action = "wipe" }]"#, &soon, None);
-    assert!(wipe.contains(&pause("t2..t3", 10.0, 8.0)) && wipe.contains(&pause("t2..t3", 30.0, 3.0)), "{wipe:?}");
-    let wipe = faults_with(r#"faults = [{ at_s = 12, for_s = 2, devices = "t3", action = "wipe" }]"#, &soon, None);
-    assert!(wipe.contains(&pause("t2..t3", 30.0, 3.0)), "{wipe:?}");
+    let straddling = r#"faults = [{ at_s = 28, for_s = 7, devices = "t3", action = "wipe" }]"#;
+    assert!(faults(&scenario(8, straddling, ""), &hosts).contains(&("t3".to_owned(), Action::PowerLoss, 20.25, 14.75)));
 }
 
 #[test]
