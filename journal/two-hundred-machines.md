@@ -57,8 +57,9 @@ The first reader's own script also found all 692,755 hashes right, no version lo
 The as-run split healed for 0.85 s just as the six paused hosts woke. They read datagrams that had waited in their sockets since before
 the split, and so seemed to hear both sides. That excuses no missed delivery, but lets the referee's ideal flood cross, so the limits on T50
 and T99 may be too low. Trucks' T99 is 1.153 times its limit, and I do not know how much of that is this. In 071ef2d no old datagram counted as
-hearing, but then a network with 4 s of delay counted as split, and a run that had failed reach passed. Now only those that waited through a
-gap in the host's own reading are ignored. That has not run on many machines.
+hearing, but then a network with 4 s of delay counted as split, and a run that had failed reach passed. In fe6ffc3 only those from before a gap in
+the host's reading were ignored, but a quiet network is such a gap too: with 10 s of delay a split of 160 s was recorded as 290 s. Now the
+read times out, so a gap means that the host stood still. That has run on three hosts over loopback, and not on many machines.
 
 ## Still there
 

@@ -41,6 +41,8 @@ impl Sockets {
             let tcp = TcpListener::bind(address)?;
             let udp = UdpSocket::bind(tcp.local_addr()?)?;
             SockRef::from(&udp).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+            // So that a quiet network does not look like a pause.
+            udp.set_read_timeout(Some(Duration::from_millis(250)))?;
             Ok(Self { udp, tcp })
         };
         let retries = if address.port() == 0 { 20 } else { 0 };
@@ -198,15 +200,17 @@ impl Shared {
 
     fn listen(&self, inbox: &Sender<Input>, ahead: &SyncSender<(HostId, u64)>) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let mut reading = Reading::new(self.silence_us().max(STALE_US));
+        let mut reading = Reading::new(self.silence_us().max(STALE_US), self.clock.now_us());
         loop {
-            let Ok(len) = self.udp.recv(&mut buffer) else { continue };
+            let received = self.udp.recv(&mut buffer);
+            let now_us = self.clock.now_us().max(1);
+            reading.tick(now_us);
+            let Ok(len) = received else { continue };
             let Some(Datagram { run, host, at_us, body }) = Datagram::parse(&buffer[..len]) else { continue };
             if run != self.run || usize::from(host) >= self.hosts.len() {
                 continue;
             }
-            let now_us = self.clock.now_us().max(1);
-            if !reading.waited_through_a_pause(at_us, now_us) {
+            if !reading.waited_through_a_pause(at_us) {
                 let before_us = self.heard_us[usize::from(host)].load(Relaxed);
                 if before_us == 0 || now_us >= before_us + self.silence_us() {
                     self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
@@ -239,19 +243,22 @@ impl Shared {
 struct Reading {
     long_us: u64,
     last_us: u64,
-    /// The end of the last long time in which nothing was read.
+    /// The end of the last long time in which the reading thread stood still.
     resumed_us: u64,
 }
 
 impl Reading {
-    fn new(long_us: u64) -> Self {
-        Self { long_us, last_us: 0, resumed_us: 0 }
+    fn new(long_us: u64, now_us: u64) -> Self {
+        Self { long_us, last_us: now_us, resumed_us: 0 }
     }
 
-    fn waited_through_a_pause(&mut self, sent_us: u64, now_us: u64) -> bool {
+    fn tick(&mut self, now_us: u64) {
         if now_us >= std::mem::replace(&mut self.last_us, now_us) + self.long_us {
             self.resumed_us = now_us;
         }
+    }
+
+    fn waited_through_a_pause(&self, sent_us: u64) -> bool {
         sent_us.saturating_add(self.long_us) <= self.resumed_us
     }
 }
@@ -262,11 +269,10 @@ mod tests {
 
     #[test]
     fn what_waited_through_a_pause_is_ignored_but_a_slow_network_is_heard() {
-        let mut reading = Reading::new(35);
-        let read = [(9, 10), (20, 600), (30, 600), (590, 601), (610, 610)];
-        let waited = read.map(|(sent_us, now_us)| reading.waited_through_a_pause(sent_us, now_us));
-        assert_eq!(waited, [false, true, true, false, false]);
-        let delayed = (700..900).step_by(10).filter(|sent_us| reading.waited_through_a_pause(*sent_us, sent_us + 40));
-        assert_eq!(delayed.collect::<Vec<_>>(), [700]);
+        let mut reading = Reading::new(35, 0);
+        (0..100).for_each(|now_us| reading.tick(now_us));
+        assert!(!reading.waited_through_a_pause(20));
+        (600..700).for_each(|now_us| reading.tick(now_us));
+        assert_eq!([110, 590, 650].map(|sent_us| reading.waited_through_a_pause(sent_us)), [true, false, false]);
     }
 }
