@@ -80,8 +80,42 @@ Five of the runs also gave each device a link with a budget, and checked that wh
 check failed three times in 120 s, each after a changed byte. With the checksums no changed byte did that, but seed 7104
 found another way. A save that a full disk refused was not tried again until another 1% of the budget had gone, so a
 crash after the disk had room forgot the spending. In a test of that alone, a kill 12 s later gave back 71 KB. The save is now
-tried again every second. While a disk stays full, each restart still forgets: eight starts sent 1.94 MB on a budget of 1 MB.
-That is the price of not letting a full disk keep a revocation off the link.
+tried again every second.
+
+## Budgets on a full disk
+
+While a disk stayed full, each restart still forgot, because each save needed a new file. Stopping the link instead would
+let a full disk keep a revocation off it. Since d8459f4 the file holds two copies, each padded to whole pages, and a save
+overwrites and syncs one after the other. That needs no free space.
+
+A beam with a budget of 1 MB ran once, for a burst of 250 KB. Then its disk was filled, and it started eight times more:
+
+| Build and disk | Sent in all |
+|---|---|
+| A new file for each save (0ea02e3), ext4, kills | 2.24 MB |
+| In place, ext4: kills, power cuts, clean stops | 0.99, 1.00, 1.00 MB |
+| In place, XFS, kills | 0.98 MB |
+| In place, btrfs, which copies on write, kills | 2.24 MB |
+| In place, ext4, with no first run and so no file, kills | 1.99 MB |
+
+Of 60 power cuts just after a start, half of them on a full disk, 27 fell between the two copies. None left less saved than
+had been sent.
+
+`budgets_never_refill` no longer takes every full disk as an excuse. One restart on a full disk seldom shows anything, since
+the reservation that was saved before covers it, so the fault now has up to three. With seed 8100 and 180 s, 0ea02e3 failed
+the check once in 15 full disks, by 1,946 bytes; the earlier check passed the same record. On b228fc6, seeds 8101 to 8108 ran
+for 120 to 300 s, two of them with `--earlier`. No budget rose in 127 restarts on 107 full disks.
+
+Tests outside the checker found three ways in which b228fc6 still refills a budget:
+
+- Zeros over the first page, or only its last sector, take the line breaks with them, and the second copy no longer parses.
+- The file of an earlier build has another length, so it is replaced. Upgraded on a full disk, the beam above sent 2.24 MB.
+- Each boot adds a slot. After 275 in one day a copy outgrew its page, and a full disk refused the longer file.
+
+Seed 8102 failed `converges` and `hooks_run`. Its two large bundles had grown to 8.2 and 2.3 MB, and the issuer signed
+the larger with no patch. A device on a0aeb75 with a cap of 24 MB stayed at `no-room`, short of 355 KB, and b228fc6 does the same
+on a copy of its disk. With a cap of 25 MB it finished, and its files were seen to peak at 23.5 MB: the plan counts the
+download's journal and the staged bundle together. The other seven seeds passed.
 
 ## Faults of the checker
 

@@ -15,7 +15,7 @@ CLOCK_STEP_S = 1.0
 # A write that a full disk refused is tried again within this time.
 RETRY_S = 2.0
 # After these faults a budget's file is older than its spending, or gone.
-LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor", "full_disk")
+LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
 
 Faults = Iterator[tuple[str, Any]]
 
@@ -170,10 +170,22 @@ def storage_is_capped(history: History) -> Faults:
     return (("over the cap", stored) for stored in history.of["stored"] if stored["bytes"] > caps[stored["node"]])
 
 
+def unsaved_budgets(history: History) -> Iterator[Event]:
+    """The times in which a full disk may keep a budget from being saved."""
+    readies = group(history.of["ready"], "node")
+    for full in history.of["data-full"]:
+        if not full["upgraded"]:
+            # An earlier release needs room for each save, and may not try again before it is stopped.
+            starts = (ready["t1"] for ready in readies[full["node"]] if full["t1"] < ready["t1"])
+            yield full | {"t1": next(starts, full["t1"])}
+        elif not full["has_budget"]:
+            yield full | {"t1": full["t1"] + RETRY_S}
+
+
 def budgets_never_refill(history: History) -> Faults:
     """No run lasts the day after which bytes come back."""
     losses = [fault for fault in history.of["fault"] if fault["name"] in LOSE_BUDGET]
-    losses += [fault | {"t1": fault["t1"] + RETRY_S} for fault in losses if fault["name"] == "full_disk"]
+    losses += unsaved_budgets(history)
     for node, reads in group(history.of["budget"], "node").items():
         flips = [flip for flip in history.of["budget-damage"] if flip["node"] == node]
         excuses = [loss for loss in losses if loss["node"] == node] + [flip for flip in flips if not flip["spared"]]

@@ -94,15 +94,20 @@ class Faults:
         self.air.flood(self.machine.name, 10_000, self.rng)
 
     def full_disk(self) -> None:
-        disks = self.rng.sample(self.machine.disks, self.rng.randint(1, 2))
+        machine, began = self.machine, time.time()
+        disks = self.rng.sample(machine.disks, self.rng.randint(1, 2))
         for disk in disks:
             disk.fill(self.rng.choice([0, 0, 8192, 200_000]))
-        self.linger(5)
-        if self.rng.random() < 0.6:
+        has_file = any(machine.data.glob("budgets/*.json"))
+        self.linger(7)
+        # What was saved before the disk filled covers the first stop. Only a second shows whether saves still work.
+        for _ in range(self.rng.choice([0, 0, 1, 2, 3])):
             self.rng.choice([self.kill, self.power_cut])()
-        self.linger(2)
+            self.linger(2)
         for disk in disks:
             disk.empty()
+        if machine.disks[0] in disks:
+            machine.record.add("data-full", began, node=machine.name, has_budget=has_file, upgraded=machine.is_upgraded())
 
     def power_cut(self) -> None:
         self.aim()
@@ -151,13 +156,16 @@ class Faults:
             content = bytearray(file.read())
             if not content:
                 return
-            at = self.rng.randrange(len(content))
+            is_budget = path.parent.name == "budgets"
+            # A budget's file is mostly padding.
+            text = [at for at, byte in enumerate(content) if byte != ord(" ")] if is_budget else []
+            at = self.rng.choice(text or range(len(content)))
             content[at] ^= self.rng.randrange(1, 256)
             os.pwrite(file.fileno(), content[at : at + 1], at)
             os.fsync(file.fileno())
             if cls or self.machine.name == ISSUER:
                 self.damaged(began, cls, hashlib.sha256(content).hexdigest())
-            if path.parent.name == "budgets":
+            if is_budget:
                 self.machine.record.add("budget-damage", began, node=self.machine.name, spared=self.machine.is_upgraded())
 
     def fragile(self) -> list[Path]:
