@@ -149,7 +149,8 @@ a loaded machine, `score` took 124 s of CPU and `bench/referee.py` 145 s. Each n
 
 ## The whole day
 
-It ran once, at `d5704e3`, and missed its hour by 33 s. Our forecasts from slices were 60 to 70 minutes before the large
+It first ran at `d5704e3`, on 30 threads beside other work, and missed its hour by 33 s. With devices kept on their cores (f9e9556) and
+the whole machine it took 47 minutes, and on a newer processor 32. I did not separate the two causes of the first gain. Our forecasts from slices were 60 to 70 minutes before the large
 bundles, and at one point I expected 90. The pace was far from even: about 28 simulated minutes a minute on an ordinary stretch,
 and under 5 while the wholly new 2 MB bundle spread. Memory was 19 GB, where it had been 66 GB before symbols were shared.
 
