@@ -52,12 +52,17 @@ impl Ledger<'_> {
     /// bytes they do not fit.
     fn admit(&mut self, class: ClassId, payloads: &[PayloadSpec], (old_len, new_len): (u64, u64)) -> Result<(), u64> {
         let mut lasting = self.lasting_bytes + new_len.saturating_sub(old_len);
-        let mut passing = self.passing_bytes.max(new_len.min(old_len));
+        let (mut passing, mut staged) = (self.passing_bytes, new_len.min(old_len));
         for spec in payloads.iter().filter(|spec| !self.admitted.contains_key(&spec.id)) {
             let is_whole = self.state.is_whole(spec.id);
             lasting += Crown::stored_bytes(spec) + if is_whole { spec.len } else { Journal::room(spec) };
-            passing = passing.max(if is_whole { 0 } else { spec.len });
+            if !is_whole {
+                passing = passing.max(spec.len);
+                // The journal has made way for its payload by the time that the bundle is staged.
+                staged = staged.saturating_sub(Journal::room(spec) - spec.len);
+            }
         }
+        let passing = passing.max(staged);
         if lasting + passing > self.state.config.storage_cap_bytes {
             return Err(lasting + passing - self.state.config.storage_cap_bytes);
         }

@@ -264,6 +264,17 @@ fn a_small_sensor_keeps_its_own_classes_and_relays_what_fits() {
 }
 
 #[test]
+fn a_bundle_that_compresses_is_taken_if_it_fits_once_its_journal_is_gone() {
+    let mut signer = Signer::new(1400, 4);
+    let half_noise = |seed| [noise(seed, 1_000_000), vec![0; 1_000_000]].concat();
+    let [old, new] = [1, 2].map(|seed| signer.whole("own", &half_noise(seed), false));
+    let config = Config { classes: None, storage_cap_bytes: 5_250_000 };
+    let mut device = Device::with_config(&signer, 2, radio(1400), config).holding(&old);
+    fetch(&mut Device::new(&signer, 1, radio(1400)).holding(&new), &mut device, &new, 0.1, 10.0);
+    assert!((5_000_000..5_250_000).contains(&device.files().peak_bytes));
+}
+
+#[test]
 fn work_resumes_by_itself_after_a_full_disk() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 50_000), false);
