@@ -106,16 +106,21 @@ the reservation that was saved before covers it, so the fault now has up to thre
 the check once in 15 full disks, by 1,946 bytes; the earlier check passed the same record. On b228fc6, seeds 8101 to 8108 ran
 for 120 to 300 s, two of them with `--earlier`. No budget rose in 127 restarts on 107 full disks.
 
-Tests outside the checker found three ways in which b228fc6 still refills a budget:
+Tests outside the checker found three ways in which b228fc6 still refilled a budget:
 
 - Zeros over the first page, or only its last sector, take the line breaks with them, and the second copy no longer parses.
+  Each copy now has its own, and the one that may be the only intact copy is overwritten last.
 - The file of an earlier build has another length, so it is replaced. Upgraded on a full disk, the beam above sent 2.24 MB.
+  That stays, as a documented limit: one block has no room for two copies that cannot tear together.
 - Each boot adds a slot. After 275 in one day a copy outgrew its page, and a full disk refused the longer file.
+  Slots are now joined down to 100. My first rule could join the oldest again and again, and so delay its bytes; a test caught that.
 
 Seed 8102 failed `converges` and `hooks_run`. Its two large bundles had grown to 8.2 and 2.3 MB, and the issuer signed
 the larger with no patch. A device on a0aeb75 with a cap of 24 MB stayed at `no-room`, short of 355 KB, and b228fc6 does the same
-on a copy of its disk. With a cap of 25 MB it finished, and its files were seen to peak at 23.5 MB: the plan counts the
-download's journal and the staged bundle together. The other seven seeds passed.
+on a copy of its disk. With a cap of 25 MB it finished, and its files were seen to peak at 23.5 MB: the plan counted the
+download's journal and the staged bundle together, though the journal is gone by then. That overstated the need by a quarter of the
+compressed size, here 1 MB. With that corrected, the same disk finishes under 24 MB. The device in that run was on the released build, so a
+mixed run can still fail in this way. The other seven seeds passed.
 
 ## Faults of the checker
 

@@ -73,10 +73,12 @@ pub(crate) fn read(disk: &dyn Disk, path: &Path, latest: Vec<Record>) -> Result<
     Ok(records)
 }
 
-/// Refuses to follow a line of a newer format. So only the last line can be one, and the others need not be parsed.
+/// Refuses a log with a line of a newer format. Only those name one, so years of other lines need not be parsed.
 pub(crate) fn check_format(disk: &dyn Disk, path: &Path) -> Result<()> {
     let bytes = disk.read_if_present(path).at(path)?.unwrap_or_default();
-    bytes.rsplit(|byte| *byte == b'\n').find_map(|line| parse(line, path)).transpose().map(drop)
+    let text = String::from_utf8_lossy(&bytes);
+    let numbered = text.lines().filter(|line| line.contains("\"format\""));
+    numbered.filter_map(|line| parse(line.as_bytes(), path)).try_for_each(|record| record.map(drop))
 }
 
 /// The intact lines, with an error for each that has a newer format.

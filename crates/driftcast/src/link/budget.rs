@@ -20,8 +20,10 @@ const SLOT_MS: i64 = 1_800_000;
 /// flash gets about as many writes a day.
 const RESERVATIONS_PER_DAY: u64 = 100;
 const MAX_LEDGER_BYTES: u64 = 1_000_000;
-/// Each copy is padded to whole pages, so that a torn write cannot reach the other. One holds about 180 slots.
+/// Each copy is padded to whole pages, so that a torn write cannot reach the other.
 const PAGE_BYTES: usize = 4_096;
+/// Each boot has slots of its own. This many fit a page, and joining the rest delays no byte by more than a slot.
+const MAX_SLOTS: usize = 100;
 
 /// The saved form. Uptime starts again at each boot, so times are kept as ages.
 ///
@@ -92,8 +94,19 @@ impl Meter {
         }
     }
 
+    /// A slot's bytes were all due after the slot before it, so the narrowest pair is the one that delays them least.
+    fn join_nearest_slots(&mut self) {
+        while self.spent.len() > MAX_SLOTS {
+            let times: Vec<_> = self.spent.keys().copied().collect();
+            let Some(&[_, earlier, later]) = times.windows(3).min_by_key(|three| three[2] - three[0]) else { return };
+            let bytes = self.spent.remove(&earlier).unwrap_or(0);
+            self.spent.entry(later).and_modify(|total| *total = total.saturating_add(bytes));
+        }
+    }
+
     fn save(&mut self, now: Now) {
         self.spent = self.spent.split_off(&uptime_ms(now));
+        self.join_nearest_slots();
         let spent = self.spent.iter().map(|(&slot, &bytes)| (slot, bytes)).chain([self.reserved]);
         let spent = spent.filter(|&(_, bytes)| bytes > 0);
         let spent = spent.filter_map(|(slot, bytes)| Some((u32::try_from(slot - uptime_ms(now)).ok()?, bytes)));
@@ -134,9 +147,11 @@ impl Ledger {
     }
 }
 
-/// The first copy that is intact.
 fn read(path: &Path) -> Result<Option<Ledger>> {
-    let bytes = crate::files::read(path, MAX_LEDGER_BYTES).unwrap_or_default();
+    first_intact_copy(&crate::files::read(path, MAX_LEDGER_BYTES).unwrap_or_default(), path)
+}
+
+fn first_intact_copy(bytes: &[u8], path: &Path) -> Result<Option<Ledger>> {
     let mut copies =
         bytes.split(|&byte| byte == b'\n').map(|line| Ok(Summed::parse(line, path)?.and_then(Summed::intact)));
     copies.find_map(Result::transpose).transpose()
@@ -144,16 +159,18 @@ fn read(path: &Path) -> Result<Option<Ledger>> {
 
 /// Writes over the old copies, one at a time, because that needs no free space.
 fn write(path: &Path, ledger: &Ledger) -> Result<()> {
-    let mut copy = serde_json::to_vec(&Summed::new(ledger))?;
-    copy.resize((copy.len() + 2).next_multiple_of(PAGE_BYTES) - 2, b' ');
-    // Damage to a single line break would join the copies.
-    copy.extend(b"\n\n");
-    let len = copy.len() as u64;
-    let has_room = |file: &File| file.metadata().is_ok_and(|found| found.len() == 2 * len);
-    if let Some(file) = File::options().write(true).open(path).ok().filter(has_room) {
-        return Ok([0, len]
-            .into_iter()
-            .try_for_each(|at| file.write_all_at(&copy, at).and_then(|()| file.sync_data()))?);
+    // Each copy has its own line breaks, so that no damage to the other can join them.
+    let mut copy = [b"\n", &serde_json::to_vec(&Summed::new(ledger))?[..]].concat();
+    copy.resize((copy.len() + 1).next_multiple_of(PAGE_BYTES) - 1, b' ');
+    copy.push(b'\n');
+    let (old, len) = (crate::files::read(path, MAX_LEDGER_BYTES).unwrap_or_default(), copy.len());
+    if old.len() == 2 * len
+        && let Ok(file) = File::options().write(true).open(path)
+    {
+        // The one that may be the only intact copy goes last.
+        let order = if first_intact_copy(&old[..len], path)?.is_some() { [len, 0] } else { [0, len] };
+        let overwrite = |at: usize| file.write_all_at(&copy, at as u64).and_then(|()| file.sync_data());
+        return Ok(order.into_iter().try_for_each(overwrite)?);
     }
     if !disk::parent(path).exists() {
         RealDisk.create_dir_all(disk::parent(path), Access::Public)?;
@@ -227,6 +244,38 @@ mod tests {
         meter.settle(at(23, 123));
         assert_eq!(load(at(0, 123)).left_bytes(at(0, 123)), 399_999_999);
         assert_eq!(meter.path.metadata().unwrap().len(), 2 * PAGE_BYTES as u64);
+    }
+
+    #[test]
+    fn days_of_endless_reboots_neither_grow_the_file_nor_keep_bytes_from_coming_back() {
+        let (data, budget) = (tempfile::tempdir().unwrap(), 1 << 60);
+        let (each, boots_per_hour) = (budget / 1_000, 10);
+        for boot in 0..60 * boots_per_hour {
+            let now = Now { wall_ms: boot * HOUR_MS / boots_per_hour, ..at(0, 0) };
+            let mut meter = Meter::load(data.path(), "beam", budget, now).unwrap();
+            let unreturned = ((budget - meter.left_bytes(now)) / each) as i64;
+            assert!(
+                (boot.min(24 * boots_per_hour)..=25 * boots_per_hour).contains(&unreturned),
+                "{boot}: {unreturned}"
+            );
+            meter.spend(now, each);
+            meter.settle(now);
+            assert_eq!(meter.path.metadata().unwrap().len(), 2 * PAGE_BYTES as u64);
+        }
+    }
+
+    #[test]
+    fn garbage_over_either_page_leaves_the_other() {
+        let (data, now) = (tempfile::tempdir().unwrap(), at(0, 100));
+        let load = || Meter::load(data.path(), "beam", 10_000, now).unwrap();
+        for (page, left) in [(0, 8_000), (1, 6_000), (0, 4_000)] {
+            let mut meter = load();
+            meter.spend(now, 2_000);
+            meter.settle(now);
+            let file = File::options().write(true).open(&meter.path).unwrap();
+            file.write_all_at(&[0xff; PAGE_BYTES], page * PAGE_BYTES as u64).unwrap();
+            assert_eq!(load().left_bytes(now), left);
+        }
     }
 
     #[test]
