@@ -120,7 +120,12 @@ the larger with no patch. A device on a0aeb75 with a cap of 24 MB stayed at `no-
 on a copy of its disk. With a cap of 25 MB it finished, and its files were seen to peak at 23.5 MB: the plan counted the
 download's journal and the staged bundle together, though the journal is gone by then. That overstated the need by a quarter of the
 compressed size, here 1 MB. With that corrected, the same disk finishes under 24 MB. The device in that run was on the released build, so a
-mixed run can still fail in this way. The other seven seeds passed.
+mixed run can still fail in this way. The other seven seeds passed. A sweep of 144 caps around the new threshold, with kills,
+found no device over its cap and none that stalled or looped.
+
+Of seeds 8201 to 8206 on c09428d, 8201 failed `publications_stand`. With the floor lost, a publication compared the time at which it began
+with a root that was signed while it was building, and told the operator to set a clock that was right. The released build does so too. It now
+begins again with the time of day. An injected write error on the budget's second page stopped both copies, so such a save now makes a new file.
 
 ## Faults of the checker
 

@@ -3,7 +3,7 @@
 mod support;
 
 use std::fs;
-use std::io::Write;
+use std::io::{Read, Write};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -14,6 +14,7 @@ use driftcast_issuer::Issuer;
 use driftcast_store::RealDisk;
 use flate2::Compression;
 use flate2::write::GzEncoder;
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use support::{Fleet, address, complaints, driftcast, fails, noise, shell_blocks, succeeds, udp, wait_until};
 
@@ -154,6 +155,27 @@ fn processes_that_publish_at_once_each_get_a_version_and_the_highest_arrives() {
     let by_version: std::collections::BTreeMap<_, _> = versions.zip(&bundles).collect();
     assert_eq!((by_version.len(), log(&fleet).len()), (6, 6));
     device.wait_for("list", by_version.last_key_value().unwrap().1);
+}
+
+#[test]
+fn a_rotation_during_a_publication_is_not_taken_for_a_slow_clock() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"first");
+    fs::remove_dir_all(fleet.path("issuer.floor")).unwrap();
+    let mut command = fleet.issuer("publish");
+    command.arg("list").arg(file(&fleet, &noise(8_000_000, 1))).stdout(Stdio::null()).stderr(Stdio::piped());
+    let mut publish = command.spawn().unwrap();
+    // Its first word of progress comes while it holds no lock.
+    publish.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    let pid = Pid::from_child(&publish);
+    kill_process(pid, Signal::STOP).unwrap();
+    std::thread::sleep(Duration::from_millis(50));
+    let (mut revoke, began) = (fleet.issuer("revoke").stdout(Stdio::null()).spawn().unwrap(), Instant::now());
+    // If the stop came late, the publication has the lock and must go first.
+    wait_until("the rotation ends", || revoke.try_wait().unwrap().is_some() || began.elapsed().as_secs() > 10);
+    kill_process(pid, Signal::CONT).unwrap();
+    let output = publish.wait_with_output().unwrap();
+    assert!(output.status.success() && revoke.wait().unwrap().success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 #[test]

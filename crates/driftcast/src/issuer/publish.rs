@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, Version};
+use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Version};
 use driftcast_issuer::{Follows, IssuerError, Publication, Record, Stage, keys};
 use driftcast_store::RealDisk;
 
@@ -62,8 +62,14 @@ impl PublishArgs {
                 eprintln!("{}...", doing(stage));
             }
         };
-        let Publication { record, follows, .. } =
-            issuer.publish_with_progress(&self.class, bundle.into(), self.urgent, now(), &progress)?;
+        let bundle = Bytes::from(bundle);
+        let Publication { record, follows, .. } = loop {
+            match issuer.publish_with_progress(&self.class, bundle.clone(), self.urgent, now(), &progress) {
+                // The clock is right, but a rotation came after it was read.
+                Err(IssuerError::ClockBehind) if issuer.trust()?.root().issued <= now() => {}
+                outcome => break outcome?,
+            }
+        };
         wait_for_clock(record.version);
         match follows {
             Follows::Own => {}

@@ -170,7 +170,10 @@ fn write(path: &Path, ledger: &Ledger) -> Result<()> {
         // The one that may be the only intact copy goes last.
         let order = if first_intact_copy(&old[..len], path)?.is_some() { [len, 0] } else { [0, len] };
         let overwrite = |at: usize| file.write_all_at(&copy, at as u64).and_then(|()| file.sync_data());
-        return Ok(order.into_iter().try_for_each(overwrite)?);
+        // After a write error, a new file avoids the bad page.
+        if order.into_iter().try_for_each(overwrite).is_ok() {
+            return Ok(());
+        }
     }
     if !disk::parent(path).exists() {
         RealDisk.create_dir_all(disk::parent(path), Access::Public)?;
