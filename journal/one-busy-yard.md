@@ -51,10 +51,34 @@ These ran in turn on 32 idle cores of an older EPYC, three times each:
 
 A limit of 60 frames was no better than 150, in one pair of runs. CPU time fell too, from about 1,550 s to about 1,260.
 
-On a newer EPYC, idle, seeds 1 to 3 take 54, 49 and 59 s. So the target is still missed.
+On a newer EPYC, idle, seeds 1 to 3 took 54, 49 and 59 s.
 
 Fat LTO with one codegen unit gave 66.1, 60.7 and 58.9 s against 70.3, 62.3 and 64.7. That is 5%, for a build of 134 s in place of 59,
 which everyone who installs would pay. It was not adopted.
+
+## Lookahead after all
+
+I had written that devices in one channel have no lookahead between them. That is true of turns, but a frame takes 5 ms to arrive and
+3.7 ms to send. So when a listener catches up, all that it will hear in the next 5 ms is already in its inbox, and it can go on until it has
+a frame of its own (be14f78). A round beside one sender then covers three frames in place of one. Nobody may run ahead beside the issuer,
+since hostile devices know at once what it publishes.
+
+I expected 30 to 40%, taking most of a round for the cost of handing it out. On the oldest processor it gave 5%: 66.0, 66.4 and 65.9 s
+against 71.2, 69.3 and 69.2, in turn, with the same record. NEWEST
+
+Timers on the critical path of seed 1, on the newest processor, show what is left of 38 s:
+
+| On the path | Seconds |
+|---|---|
+| The slowest member of each shared round (the mean member takes 12) | 21 |
+| Handing rounds out and collecting them | 6 |
+| Rounds too small to share | 3 |
+| The channels' own work, and the issuer's party | 8 |
+
+So over half is now one device's own receive path, on 470,000 rounds. More threads cannot shorten that.
+
+A quarter of all CPU time was idle helpers reading the clock, and I guessed that this slowed the threads on the same cores. Reading it
+256 times less often gave 46.0, 46.5 and 51.7 s on seed 3, against 49.4, 45.8 and 46.1. It was not committed.
 
 ## Not built
 
