@@ -23,6 +23,16 @@ heartbeat agrees with the wall clock to within a minute.
 I wanted that second way out for small steps too. It is unsafe: with the clock 100 s slow, a heartbeat relayed 100 s
 late agrees with it, and in a mesh that happens all day.
 
+It was unsafe for wild steps too, which explorer seed 111379 showed: a day forward, 2 s back and a day back. A heartbeat that the beam
+had been repeating agreed with the slow clock, all steps were forgotten, and ages were 2 s short.
+
+| Option | |
+|---|---|
+| No way out by heartbeat | Never understates, but a device with no time source has no age for good, and waits for ever if it loses its floor |
+| Save the clock's offset from before the leap | Exact for one leap, but a new stored format, and wrong for two |
+| **Forget only the wild steps, and assume at least a minute's lag** | Overstates by a minute. The small steps are not saved apart, so a restart in mid-leap leaves only the minute |
+
 ## What is left
 
 A clock that is set back while the device is off, by less than the time it was off, cannot be noticed.
+Nor can one that comes back from a wild step over a minute slow, and then hears a heartbeat that is just as late.

@@ -35,6 +35,8 @@ pub struct Clock {
     /// The most that the corrected clock has been ahead of the uptime, so that ages never shrink.
     offset_ms: i64,
     behind_ms: i64,
+    /// What `behind_ms` would be without the wild steps, as far as this run knows.
+    mildly_behind_ms: i64,
     /// Set if the clock went back while the node was not running: the time that it had reached before.
     lost_ms: Option<i64>,
 }
@@ -50,7 +52,8 @@ impl Clock {
         let went_back = !now.wall_trusted && now.wall_ms + behind_ms + STEP_MS < saved.reached_ms;
         let seen_offset_ms = now.wall_ms - millis(now.uptime);
         let (offset_ms, lost_ms) = (seen_offset_ms + behind_ms, went_back.then_some(saved.reached_ms));
-        Self { started: now.uptime, seen_offset_ms, offset_ms, behind_ms, lost_ms }
+        let mildly_behind_ms = if behind_ms > WILD_MS { 0 } else { behind_ms };
+        Self { started: now.uptime, seen_offset_ms, offset_ms, behind_ms, mildly_behind_ms, lost_ms }
     }
 
     /// Returns whether anything changed that is worth saving.
@@ -65,7 +68,9 @@ impl Clock {
             *self = Self { started: self.started, ..Self::new(SavedClock::default(), now) };
         }
         self.seen_offset_ms = offset_ms;
-        self.behind_ms = if now.wall_trusted { 0 } else { (self.behind_ms - step_ms).max(0) };
+        let after = |behind_ms: i64, step_ms: i64| if now.wall_trusted { 0 } else { (behind_ms - step_ms).max(0) };
+        self.behind_ms = after(self.behind_ms, step_ms);
+        self.mildly_behind_ms = after(self.mildly_behind_ms, if step_ms.abs() < WILD_MS { step_ms } else { 0 });
         self.offset_ms = self.offset_ms.max(offset_ms + self.behind_ms);
         self.lost_ms.take_if(|reached_ms| now.wall_trusted || (step_ms > 0 && now.wall_ms >= *reached_ms));
         true
@@ -77,7 +82,9 @@ impl Clock {
         let wild = self.behind_ms > WILD_MS || self.lost_ms.is_some_and(|reached| reached - now.wall_ms > WILD_MS);
         let settled = wild && (0..SKEW_MS).contains(&(now.wall_ms - signed.unix_ms()));
         if settled {
-            *self = Self { started: self.started, ..Self::new(SavedClock::default(), now) };
+            // A clock that is a little slow agrees with a heartbeat that is a little late.
+            let behind_ms = self.mildly_behind_ms.clamp(SKEW_MS, WILD_MS);
+            *self = Self { started: self.started, ..Self::new(SavedClock { behind_ms, reached_ms: 0 }, now) };
         }
         settled
     }

@@ -46,7 +46,24 @@ fn ages_come_back_once_a_wild_clock_is_set_right() {
     assert_eq!(device.status("policy").age_s, None);
     device.hear_statement(&signer.heartbeat(START_MS - 1000));
     let status = device.status("policy");
-    assert_eq!((status.age_s.map(f64::round), status.confirmed_age_s), (Some(100.0), Some(1.0)));
+    assert_eq!((status.age_s.map(f64::round), status.confirmed_age_s), (Some(160.0), Some(61.0)));
+}
+
+#[test]
+fn a_late_heartbeat_does_not_excuse_a_clock_that_came_back_slow() {
+    let far_ms = 73 * YEAR_MS;
+    for steps in [&[far_ms, -far_ms - 2000][..], &[far_ms, -300_000, -far_ms], &[-300_000, far_ms, -far_ms]] {
+        let mut signer = Signer::new(1400, 4);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
+        device.pass(900 * SECOND);
+        steps.iter().for_each(|by_ms| step(&mut device, *by_ms));
+        device.hear_statement(&signer.heartbeat(device.now.wall_ms - 1000));
+        for _ in 0..2 {
+            assert!(device.status("policy").age_s.unwrap() >= 999.9, "{steps:?}");
+            device.work();
+            device.restart();
+        }
+    }
 }
 
 #[test]
