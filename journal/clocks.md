@@ -29,8 +29,12 @@ had been repeating agreed with the slow clock, all steps were forgotten, and age
 | Option | |
 |---|---|
 | No way out by heartbeat | Never understates, but a device with no time source has no age for good, and waits for ever if it loses its floor |
-| Save the clock's offset from before the leap | Exact for one leap, but a new stored format, and wrong for two |
-| **Forget only the wild steps, and assume at least a minute's lag** | Overstates by a minute. The small steps are not saved apart, so a restart in mid-leap leaves only the minute |
+| Save the clock's offset from before the leap | Exact for one leap, but wrong for two |
+| Keep the small steps, and at least a minute, as ordinary lag (5427440) | That lag also moves the start time and the time reached. A reader found a device without its floor that never activated, and a step that became wild by it and was forgotten |
+| **The same amount, as a margin on ages alone** | It is saved after the other notes, only while it is not zero. It overstates by a minute, or by up to a day if the clock was put right in several steps. A restart in mid-leap leaves only the minute |
+
+There had been a third way out: a restart that found the clock past the time reached took it for set right. But so it is when the
+device was merely off for longer than the step, and ages were then days short. That way is gone.
 
 ## What is left
 

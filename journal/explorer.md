@@ -180,6 +180,8 @@ MTUs, two ratios, and one or four holders of 5 KB. None of 1,536 runs missed, an
 | `c105377` | 74000 to 89999 | 76654, 77753 |
 | a draft of `e2729bc` | 90000 to 91999 | none |
 | `e2729bc` | 92000 to 105999 | none |
+| `c09428d` | 110000 to 113999 | 111379, an [age that was 2 s short](clocks.md) |
+| `5427440` | 114000 to 136999 | none |
 
 ## Where the explorer itself was wrong
 

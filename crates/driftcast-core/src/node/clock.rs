@@ -18,6 +18,9 @@ const WILD_MS: i64 = 86_400_000;
 pub struct SavedClock {
     behind_ms: i64,
     reached_ms: i64,
+    /// Stored apart, and only if it is not zero, because the first release had no such field.
+    #[serde(skip)]
+    pub doubt_ms: u32,
 }
 
 impl SavedClock {
@@ -37,6 +40,8 @@ pub struct Clock {
     behind_ms: i64,
     /// What `behind_ms` would be without the wild steps, as far as this run knows.
     mildly_behind_ms: i64,
+    /// How slow the clock may be, since only a heartbeat vouches for it. It is added to ages and to nothing else.
+    doubt_ms: u32,
     /// Set if the clock went back while the node was not running: the time that it had reached before.
     lost_ms: Option<i64>,
 }
@@ -47,20 +52,20 @@ fn millis(uptime: Uptime) -> i64 {
 
 impl Clock {
     pub fn new(saved: SavedClock, now: Now) -> Self {
-        let was_set_right = now.wall_trusted || (saved.behind_ms > WILD_MS && now.wall_ms >= saved.reached_ms);
-        let behind_ms = if was_set_right { 0 } else { saved.behind_ms };
+        let behind_ms = if now.wall_trusted { 0 } else { saved.behind_ms };
         let went_back = !now.wall_trusted && now.wall_ms + behind_ms + STEP_MS < saved.reached_ms;
         let seen_offset_ms = now.wall_ms - millis(now.uptime);
         let (offset_ms, lost_ms) = (seen_offset_ms + behind_ms, went_back.then_some(saved.reached_ms));
         let mildly_behind_ms = if behind_ms > WILD_MS { 0 } else { behind_ms };
-        Self { started: now.uptime, seen_offset_ms, offset_ms, behind_ms, mildly_behind_ms, lost_ms }
+        let doubt_ms = if now.wall_trusted { 0 } else { saved.doubt_ms };
+        Self { started: now.uptime, seen_offset_ms, offset_ms, behind_ms, mildly_behind_ms, doubt_ms, lost_ms }
     }
 
     /// Returns whether anything changed that is worth saving.
     pub fn observe(&mut self, now: Now) -> bool {
         let offset_ms = now.wall_ms - millis(now.uptime);
         let step_ms = offset_ms - self.seen_offset_ms;
-        let corrected = now.wall_trusted && (self.behind_ms > 0 || self.lost_ms.is_some());
+        let corrected = now.wall_trusted && (self.behind_ms > 0 || self.doubt_ms > 0 || self.lost_ms.is_some());
         if step_ms.abs() < STEP_MS && !corrected {
             return false;
         }
@@ -71,6 +76,7 @@ impl Clock {
         let after = |behind_ms: i64, step_ms: i64| if now.wall_trusted { 0 } else { (behind_ms - step_ms).max(0) };
         self.behind_ms = after(self.behind_ms, step_ms);
         self.mildly_behind_ms = after(self.mildly_behind_ms, if step_ms.abs() < WILD_MS { step_ms } else { 0 });
+        self.doubt_ms = if now.wall_trusted { 0 } else { self.doubt_ms };
         self.offset_ms = self.offset_ms.max(offset_ms + self.behind_ms);
         self.lost_ms.take_if(|reached_ms| now.wall_trusted || (step_ms > 0 && now.wall_ms >= *reached_ms));
         true
@@ -83,19 +89,25 @@ impl Clock {
         let settled = wild && (0..SKEW_MS).contains(&(now.wall_ms - signed.unix_ms()));
         if settled {
             // A clock that is a little slow agrees with a heartbeat that is a little late.
-            let behind_ms = self.mildly_behind_ms.clamp(SKEW_MS, WILD_MS);
-            *self = Self { started: self.started, ..Self::new(SavedClock { behind_ms, reached_ms: 0 }, now) };
+            let doubt_ms = (i64::from(self.doubt_ms) + self.mildly_behind_ms).clamp(SKEW_MS, WILD_MS) as u32;
+            *self = Self { started: self.started, ..Self::new(SavedClock { doubt_ms, ..SavedClock::default() }, now) };
         }
         settled
     }
 
     pub fn saved(&self, now: Uptime) -> SavedClock {
         let corrected_ms = self.seen_offset_ms + self.behind_ms + millis(now);
-        SavedClock { behind_ms: self.behind_ms, reached_ms: self.lost_ms.unwrap_or(0).max(corrected_ms) }
+        let reached_ms = self.lost_ms.unwrap_or(0).max(corrected_ms);
+        SavedClock { behind_ms: self.behind_ms, reached_ms, doubt_ms: self.doubt_ms }
     }
 
-    /// The time, or `None` if the clock is known to be wrong. `signed` is the latest time that the issuer signed.
-    pub fn time_ms(&self, now: Uptime, signed: Timestamp) -> Option<i64> {
+    /// The latest that it may be, which ages count up to. `signed` is the latest time that the issuer signed.
+    pub fn latest_ms(&self, now: Uptime, signed: Timestamp) -> Option<i64> {
+        Some((self.time_ms(now, signed)? + i64::from(self.doubt_ms)).max(signed.unix_ms()))
+    }
+
+    /// The time, or `None` if the clock is known to be wrong.
+    fn time_ms(&self, now: Uptime, signed: Timestamp) -> Option<i64> {
         let time_ms = self.offset_ms + millis(now);
         (self.lost_ms.is_none() && self.behind_ms <= WILD_MS && time_ms + SKEW_MS >= signed.unix_ms())
             .then_some(time_ms)

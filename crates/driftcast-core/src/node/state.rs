@@ -91,13 +91,20 @@ struct Notes {
 
 impl Notes {
     fn to_bytes(&self) -> Bytes {
-        let body = encoding::encode(&(NOTES_FORMAT, self));
+        let mut body = encoding::encode(&(NOTES_FORMAT, self));
+        if self.clock.doubt_ms > 0 {
+            encoding::append(&mut body, &self.clock.doubt_ms);
+        }
         [&sha256(&body)[..8], &body].concat().into()
     }
 
     fn from_bytes(bytes: &[u8]) -> Option<Self> {
         let (sum, body) = bytes.split_at_checked(8)?;
-        let (format, notes): (u8, Self) = encoding::decode(body)?;
+        let mut rest = body;
+        let (format, mut notes): (u8, Self) = encoding::take(&mut rest)?;
+        if !rest.is_empty() {
+            notes.clock.doubt_ms = encoding::decode(rest)?;
+        }
         (format == NOTES_FORMAT && sha256(body).starts_with(sum) && notes.clock.is_sane()).then_some(notes)
     }
 }

@@ -90,7 +90,7 @@ impl State {
     pub fn status(&self, now: Now, links: Vec<LinkStatus>) -> Status {
         let (mut clock, signed) = (self.clock, self.catalog.signed_time());
         clock.observe(now);
-        let time_ms = clock.time_ms(now.uptime, signed).map(|time_ms| time_ms.max(signed.unix_ms()));
+        let time_ms = clock.latest_ms(now.uptime, signed);
         let age_s = |time: Timestamp| {
             time_ms.filter(|time_ms| *time_ms >= time.unix_ms()).map(|ms| (ms - time.unix_ms()) as f64 / 1000.0)
         };

@@ -47,6 +47,10 @@ fn ages_come_back_once_a_wild_clock_is_set_right() {
     device.hear_statement(&signer.heartbeat(START_MS - 1000));
     let status = device.status("policy");
     assert_eq!((status.age_s.map(f64::round), status.confirmed_age_s), (Some(160.0), Some(61.0)));
+    device.now.wall_trusted = true;
+    step(&mut device, 0);
+    let status = device.status("policy");
+    assert_eq!((status.age_s.map(f64::round), status.confirmed_age_s), (Some(100.0), Some(1.0)));
 }
 
 #[test]
@@ -59,11 +63,25 @@ fn a_late_heartbeat_does_not_excuse_a_clock_that_came_back_slow() {
         steps.iter().for_each(|by_ms| step(&mut device, *by_ms));
         device.hear_statement(&signer.heartbeat(device.now.wall_ms - 1000));
         for _ in 0..2 {
-            assert!(device.status("policy").age_s.unwrap() >= 999.9, "{steps:?}");
+            assert!((999.9..1060.0).contains(&device.status("policy").age_s.unwrap()), "{steps:?}");
             device.work();
             device.restart();
         }
     }
+}
+
+#[test]
+fn doubt_about_a_settled_clock_does_not_keep_a_device_without_its_floor_waiting() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", b"x", false);
+    let mut device = Device::new(&signer, 1, radio(1400));
+    device.is_enrolled = false;
+    device.restart();
+    [72, -12, -60].iter().for_each(|hours| step(&mut device, hours * 3_600_000));
+    device = device.holding(&published);
+    device.pass(5 * SECOND);
+    device.hear_statement(&signer.heartbeat(device.now.wall_ms - 1000));
+    assert!(device.has(&published));
 }
 
 #[test]
@@ -109,4 +127,19 @@ fn a_clock_set_back_while_the_device_was_off_does_not_make_policy_look_fresh() {
     device.now.wall_ms -= 500_000;
     device.restart();
     assert_eq!(device.status("policy").age_s, None);
+}
+
+#[test]
+fn a_clock_that_lost_days_is_not_believed_because_the_device_was_off_for_longer() {
+    for (gained_days, age_s) in [(3, None), (2, Some(160.0))] {
+        let mut signer = Signer::new(1400, 4);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
+        step(&mut device, -2 * 86_400_000);
+        device.now.wall_ms += gained_days * 86_400_000;
+        device.restart();
+        assert_eq!(device.status("policy").age_s, None);
+        // It agrees only with the clock that has come back to where it began.
+        device.hear_statement(&signer.heartbeat(START_MS - 1000));
+        assert_eq!(device.status("policy").age_s.map(f64::round), age_s);
+    }
 }
