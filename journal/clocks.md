@@ -34,7 +34,8 @@ had been repeating agreed with the slow clock, all steps were forgotten, and age
 | **The same amount, as a margin on ages alone** | It is saved after the other notes, only while it is not zero. It overstates by a minute, or by up to a day if the clock was put right in several steps. A restart in mid-leap leaves only the minute |
 
 There had been a third way out: a restart that found the clock past the time reached took it for set right. But so it is when the
-device was merely off for longer than the step, and ages were then days short. That way is gone.
+device was merely off for longer than the step, and ages were then days short. Removing that way (b526893) kept a device without its
+floor waiting where it had not, and forgot a later small step. So it is back for all but ages, which stay null until a heartbeat agrees.
 
 ## What is left
 

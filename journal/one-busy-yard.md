@@ -64,7 +64,8 @@ a frame of its own (be14f78). A round beside one sender then covers three frames
 since hostile devices know at once what it publishes.
 
 I expected 30 to 40%, taking most of a round for the cost of handing it out. On the oldest processor it gave 5%: 66.0, 66.4 and 65.9 s
-against 71.2, 69.3 and 69.2, in turn, with the same record. NEWEST
+against 71.2, 69.3 and 69.2, in turn, with the same record. On the newest, one pair of runs gave 39.0 s against 45.8, but three pairs two
+hours later gave 56.4, 56.3 and 57.2 against 66.4, 54.2 and 55.5, with 3 to 17% less CPU time. So the gain there is not shown, and the target is still missed.
 
 Timers on the critical path of seed 1, on the newest processor, show what is left of 38 s:
 

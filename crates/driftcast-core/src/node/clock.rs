@@ -13,6 +13,8 @@ const STEP_MS: i64 = 1000;
 const SKEW_MS: i64 = 60_000;
 /// A correction this large means that the clock was set wildly wrong, before or after, and nobody knows which.
 const WILD_MS: i64 = 86_400_000;
+/// A doubt that no margin covers.
+const BOUNDLESS_MS: u32 = u32::MAX;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedClock {
@@ -52,12 +54,15 @@ fn millis(uptime: Uptime) -> i64 {
 
 impl Clock {
     pub fn new(saved: SavedClock, now: Now) -> Self {
-        let behind_ms = if now.wall_trusted { 0 } else { saved.behind_ms };
+        // It was set right, or else the device was off for longer than the step.
+        let has_caught_up = saved.behind_ms > WILD_MS && now.wall_ms >= saved.reached_ms;
+        let behind_ms = if now.wall_trusted || has_caught_up { 0 } else { saved.behind_ms };
         let went_back = !now.wall_trusted && now.wall_ms + behind_ms + STEP_MS < saved.reached_ms;
         let seen_offset_ms = now.wall_ms - millis(now.uptime);
         let (offset_ms, lost_ms) = (seen_offset_ms + behind_ms, went_back.then_some(saved.reached_ms));
         let mildly_behind_ms = if behind_ms > WILD_MS { 0 } else { behind_ms };
-        let doubt_ms = if now.wall_trusted { 0 } else { saved.doubt_ms };
+        let doubt_ms = if has_caught_up { BOUNDLESS_MS } else { saved.doubt_ms };
+        let doubt_ms = if now.wall_trusted { 0 } else { doubt_ms };
         Self { started: now.uptime, seen_offset_ms, offset_ms, behind_ms, mildly_behind_ms, doubt_ms, lost_ms }
     }
 
@@ -86,13 +91,17 @@ impl Clock {
     /// Returns whether anything changed.
     pub fn hear(&mut self, now: Now, signed: Timestamp) -> bool {
         let wild = self.behind_ms > WILD_MS || self.lost_ms.is_some_and(|reached| reached - now.wall_ms > WILD_MS);
-        let settled = wild && (0..SKEW_MS).contains(&(now.wall_ms - signed.unix_ms()));
+        let agrees = (0..SKEW_MS).contains(&(now.wall_ms - signed.unix_ms()));
+        let (settled, bounded) = (agrees && wild, agrees && self.doubt_ms == BOUNDLESS_MS);
+        if bounded {
+            self.doubt_ms = SKEW_MS as u32;
+        }
         if settled {
             // A clock that is a little slow agrees with a heartbeat that is a little late.
             let doubt_ms = (i64::from(self.doubt_ms) + self.mildly_behind_ms).clamp(SKEW_MS, WILD_MS) as u32;
             *self = Self { started: self.started, ..Self::new(SavedClock { doubt_ms, ..SavedClock::default() }, now) };
         }
-        settled
+        settled || bounded
     }
 
     pub fn saved(&self, now: Uptime) -> SavedClock {
@@ -103,7 +112,8 @@ impl Clock {
 
     /// The latest that it may be, which ages count up to. `signed` is the latest time that the issuer signed.
     pub fn latest_ms(&self, now: Uptime, signed: Timestamp) -> Option<i64> {
-        Some((self.time_ms(now, signed)? + i64::from(self.doubt_ms)).max(signed.unix_ms()))
+        let time_ms = self.time_ms(now, signed).filter(|_| self.doubt_ms != BOUNDLESS_MS)?;
+        Some((time_ms + i64::from(self.doubt_ms)).max(signed.unix_ms()))
     }
 
     /// The time, or `None` if the clock is known to be wrong.
