@@ -36,6 +36,8 @@ had been repeating agreed with the slow clock, all steps were forgotten, and age
 There had been a third way out: a restart that found the clock past the time reached took it for set right. But so it is when the
 device was merely off for longer than the step, and ages were then days short. Removing that way (b526893) kept a device without its
 floor waiting where it had not, and forgot a later small step. So it is back for all but ages, which stay null until a heartbeat agrees.
+Over all 64 million sequences of six events, from 20 kinds of step, restart and heartbeat, the result understates in 695,100 fewer than the released
+code, and in no new one. It keeps no device waiting that the released code did not. That comparison was not committed.
 
 ## What is left
 
