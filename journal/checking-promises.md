@@ -127,7 +127,7 @@ Of seeds 8201 to 8206 on c09428d, 8201 failed `publications_stand`. With the flo
 with a root that was signed while it was building, and told the operator to set a clock that was right. The released build does so too. It now
 begins again with the time of day. An injected write error on the budget's second page stopped both copies, so such a save now makes a new file.
 On 3a7a931, seeds 8201 and 8301 to 8305 passed, one of them with `--earlier`. So did four seeds on each of 5427440 and b526893, which change
-only the handling of clock steps; the checker makes none.
+only the handling of clock steps; the checker makes none. Seeds 8601 to 8603 passed on d538591.
 
 ## Faults of the checker
 

@@ -183,6 +183,7 @@ MTUs, two ratios, and one or four holders of 5 KB. None of 1,536 runs missed, an
 | `c09428d` | 110000 to 113999 | 111379, an [age that was 2 s short](clocks.md) |
 | `5427440` | 114000 to 136999 | none |
 | `b526893` | 137000 to 148999 | none |
+| `d538591` | 149000 to 152999 | none |
 
 ## Where the explorer itself was wrong
 
