@@ -198,6 +198,14 @@ impl Shared {
         }
     }
 
+    fn note_heard(&self, host: HostId, now_us: u64) {
+        let before_us = self.heard_us[usize::from(host)].load(Relaxed);
+        if before_us == 0 || now_us >= before_us + self.silence_us() {
+            self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
+        }
+        self.heard_us[usize::from(host)].store(now_us, Relaxed);
+    }
+
     fn listen(&self, inbox: &Sender<Input>, ahead: &SyncSender<(HostId, u64)>) {
         let mut buffer = [0; MAX_DATAGRAM_BYTES];
         let mut reading = Reading::new(self.silence_us().max(STALE_US), self.clock.now_us());
@@ -211,11 +219,7 @@ impl Shared {
                 continue;
             }
             if !reading.waited_through_a_pause(at_us) {
-                let before_us = self.heard_us[usize::from(host)].load(Relaxed);
-                if before_us == 0 || now_us >= before_us + self.silence_us() {
-                    self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
-                }
-                self.heard_us[usize::from(host)].store(now_us, Relaxed);
+                self.note_heard(host, now_us);
             }
             match body {
                 Body::Pulse { news_us } if news_us > self.news.latest_us() => drop(ahead.try_send((host, news_us))),

@@ -19,7 +19,7 @@ const SLOT_MS: i64 = 1_800_000;
 /// Spending is saved ahead in this many parts of the budget: a crash forfeits at most one, and the
 /// flash gets about as many writes a day.
 const RESERVATIONS_PER_DAY: u64 = 100;
-const MAX_LEDGER_BYTES: u64 = 1_000_000;
+const MAX_LEDGER_BYTES: u64 = 128_000;
 /// Each copy is padded to whole pages, so that a torn write cannot reach the other.
 const PAGE_BYTES: usize = 4_096;
 /// Each boot has slots of its own. This many fit a page, and joining the rest delays no byte by more than a slot.
