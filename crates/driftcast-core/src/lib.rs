@@ -7,7 +7,7 @@ mod encoding;
 mod hash;
 mod ids;
 pub mod log;
-pub mod memo;
+mod memo;
 pub mod node;
 pub mod parcel;
 pub mod patch;
@@ -19,6 +19,8 @@ pub mod wire;
 pub use bytes::Bytes;
 pub use hash::sha256;
 pub use ids::{BadClassName, ClassId, ClassName, Now, Timestamp, Uptime, Version};
+#[cfg(feature = "lab")]
+pub use memo::lab;
 
 pub const MAX_BUNDLE_BYTES: u64 = 100_000_000;
 /// The smallest frame size that a link may have.

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 
-use crate::memo::{self, Memo};
+use crate::memo;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Trust};
 use crate::{ClassName, Version};
@@ -72,9 +72,8 @@ pub struct VerifiedBundle {
 }
 
 impl VerifiedBundle {
-    pub fn check(release: Release, bytes: Bytes, memo: &dyn Memo) -> Option<Self> {
-        (bytes.len() as u64 == release.len && memo::sha256(memo, &bytes) == release.sha256)
-            .then_some(Self { release, bytes })
+    pub fn check(release: Release, bytes: Bytes) -> Option<Self> {
+        (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256).then_some(Self { release, bytes })
     }
 
     pub fn release(&self) -> &Release {

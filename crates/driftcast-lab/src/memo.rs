@@ -9,8 +9,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
-use driftcast_core::memo::{Memo, Remembered};
-use driftcast_core::node::share_journal;
+use driftcast_core::lab::{Memo, Remembered, share_journal};
 use driftcast_core::statement::Head;
 use driftcast_store::Paths;
 use driftcast_store::disk::Splitter;
@@ -150,9 +149,12 @@ impl Memo for SharedMemo {
     }
 }
 
-impl Splitter for SharedMemo {
+/// Lets fake disks keep the symbols of a journal in a memo's buffers.
+pub struct JournalSplitter(pub Arc<dyn Memo>);
+
+impl Splitter for JournalSplitter {
     fn split(&self, path: &Path, bytes: Bytes) -> Vec<Bytes> {
-        if Paths::is_journal(path) { share_journal(&bytes, self) } else { vec![bytes] }
+        if Paths::is_journal(path) { share_journal(&self.0, &bytes) } else { vec![bytes] }
     }
 }
 
@@ -192,7 +194,7 @@ fn sample(bytes: &[u8]) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use driftcast_core::memo::recall;
+    use driftcast_core::lab::recall;
 
     use super::*;
 

@@ -4,7 +4,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{Config, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
@@ -43,7 +42,7 @@ struct Device {
 impl Device {
     fn start(disk: &FakeDisk, trust: &Trust) -> Self {
         let (config, now) = (Config { classes: None, storage_cap_bytes: 1_000_000 }, Now::default());
-        let (store, recovered) = Store::open(Arc::new(disk.clone()), &paths(), trust, 1_000_000, &NoMemo).unwrap();
+        let (store, recovered) = Store::open(Arc::new(disk.clone()), &paths(), trust, 1_000_000).unwrap();
         Self { node: Node::restore(config, recovered, 1, now), store, now }
     }
 
@@ -52,7 +51,7 @@ impl Device {
         self.now.uptime = self.now.uptime + 5_000_000;
         self.now.wall_ms = self.now.uptime.since(Uptime(0)) as i64 / 1000;
         self.node.import(self.now, parcel.clone());
-        settle(&mut self.node, &self.store, &NoMemo, self.now);
+        settle(&mut self.node, &self.store, self.now);
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use driftcast_core::memo::NoMemo;
 use driftcast_core::statement::Trust;
 use driftcast_core::storage::Recovered;
 
@@ -44,7 +43,7 @@ pub fn inspect_with(disk: &dyn Disk, paths: &Paths, pause: &mut dyn FnMut()) -> 
         let trust = floor.trust().or_else(|| Trust::genesis(marker.clone()?).ok());
         let trust = trust.ok_or_else(|| StoreError::NoDevice { dir: paths.data.clone() })?;
         let (active, absent): (Vec<_>, Vec<_>) =
-            (floor.releases(&trust)).partition(|release| holds(disk, &paths.active(&release.class), release, &NoMemo));
+            (floor.releases(&trust)).partition(|release| holds(disk, &paths.active(&release.class), release));
         let staged = |path| files.iter().any(|(listed, _)| *listed == path);
         let in_flight = absent.iter().any(|release| staged(paths.staged(&release.class)))
             || !absent.is_empty() && read_floor()? != floor;

@@ -13,7 +13,9 @@ mod settle;
 mod store;
 mod summed;
 
-pub use disk::{Access, CuttableDisk, Disk, Entry, FakeDisk, Lock, RealDisk, Snapshot, Wait};
+pub use disk::{Access, Disk, Entry, Lock, RealDisk, Wait};
+#[cfg(feature = "fake-disks")]
+pub use disk::{CuttableDisk, FakeDisk, Snapshot};
 pub use error::StoreError;
 pub use inspect::{Inspection, inspect, inspect_with};
 pub use meter::Usage;

@@ -4,7 +4,6 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use driftcast_core::memo::Memo;
 use driftcast_core::statement::{Statement, Trust};
 use driftcast_core::storage::Recovered;
 
@@ -60,7 +59,6 @@ impl Store {
         paths: &Paths,
         trust: &Trust,
         cap_bytes: u64,
-        memo: &dyn Memo,
     ) -> Result<(Self, Recovered), StoreError> {
         let claim = Claim::take(&*disk, paths, trust)?;
         let [data_lock, floor_lock] = claim.locks.map(Result::ok);
@@ -81,7 +79,7 @@ impl Store {
             }),
             repairs: Vec::new(),
         };
-        let recovered = store.recover(claim.trust, &claim.found, &files, memo)?;
+        let recovered = store.recover(claim.trust, &claim.found, &files)?;
         Ok((store, recovered))
     }
 }

@@ -5,9 +5,8 @@
 use std::path::{Path, PathBuf};
 
 use driftcast_core::ClassName;
-use driftcast_core::memo::{self, Memo};
 use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Key, Recovered};
+use driftcast_core::storage::{Key, Recovered, VerifiedBundle};
 
 use crate::disk::{Disk, Entry, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
@@ -23,7 +22,6 @@ impl Store {
         trust: Trust,
         found: &Found,
         files: &[(PathBuf, Entry)],
-        memo: &dyn Memo,
     ) -> Result<Recovered, StoreError> {
         let floor = locked(&self.state).floor.clone();
         let mut recovered = read_cache(&self.disk, &self.paths, trust, &floor, files);
@@ -34,7 +32,7 @@ impl Store {
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();
         for release in releases {
-            if self.recover_class(&release, memo)? {
+            if self.recover_class(&release)? {
                 recovered.active.push(release);
             } else {
                 self.repairs.push(format!(
@@ -96,12 +94,12 @@ impl Store {
     }
 
     /// Whether the class's highest version is active, once its activation has been finished.
-    fn recover_class(&self, release: &Release, memo: &dyn Memo) -> Result<bool, StoreError> {
+    fn recover_class(&self, release: &Release) -> Result<bool, StoreError> {
         let (staged, active) = (self.paths.staged(&release.class), self.paths.active(&release.class));
-        if holds(&self.disk, &active, release, memo) {
+        if holds(&self.disk, &active, release) {
             return Ok(true);
         }
-        if !holds(&self.disk, &staged, release, memo) {
+        if !holds(&self.disk, &staged, release) {
             return Ok(false);
         }
         match self.disk.rename(&staged, &active) {
@@ -128,8 +126,8 @@ impl Store {
 }
 
 /// Whether the file holds exactly the bundle of `release`.
-pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release, memo: &dyn Memo) -> bool {
-    matches!(read_patiently(disk, path), Ok(Some(bytes)) if memo::sha256(memo, &bytes) == release.sha256)
+pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
+    matches!(read_patiently(disk, path), Ok(Some(bytes)) if VerifiedBundle::check(release.clone(), bytes.clone()).is_some())
 }
 
 /// Adds a release that the floor knows, so that the node need not wait to hear of it.

@@ -74,7 +74,7 @@ impl State {
     fn screen(&mut self, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
         self.is_news(now, head)?;
         let refused = &mut self.counters.refused;
-        let stamp = self.memo.work(head);
+        let stamp = crate::memo::work(head);
         if !meets(&stamp, self.catalog.trust.root().stamp_bits) {
             refused.bad_stamp += 1;
             return Err(StatementError::BadStamp.into());

@@ -40,7 +40,7 @@ impl State {
             }
             Outcome::Solved { id, block, ticket, result } => {
                 let needs_more = !matches!(result, Solved::Bytes(_));
-                self.holdings.get_mut(&id)?.gather_mut()?.end_solve(block, ticket, result, &*self.memo);
+                self.holdings.get_mut(&id)?.gather_mut()?.end_solve(block, ticket, result);
                 self.advance(uptime, id);
                 if needs_more {
                     self.counters.failed_solves += 1;

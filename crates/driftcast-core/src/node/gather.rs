@@ -8,7 +8,7 @@ use bytes::{Bytes, BytesMut};
 use super::job::{Prefix, Solve, Solved};
 use super::journal::Journal;
 use crate::Uptime;
-use crate::memo::Memo;
+use crate::memo;
 use crate::parcel::ParcelPayload;
 use crate::payload::rank::Sieve;
 use crate::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
@@ -104,14 +104,14 @@ impl Block {
         &self.symbols[usize::from(slot)]
     }
 
-    fn keep(&mut self, leaf: u32, symbol: &[u8], geometry: &Geometry, memo: &dyn Memo) {
+    fn keep(&mut self, leaf: u32, symbol: &[u8], geometry: &Geometry) {
         if self.symbols.len() == self.symbols.capacity() {
             // Doubling would overshoot the block by up to its whole size.
             let rest = (self.need(geometry) + SPARE_SYMBOLS) as usize;
             self.symbols.reserve_exact(self.symbols.len().max(16).min(rest));
         }
         self.slots.insert(leaf, self.symbols.len() as u16);
-        let kept = memo.share_symbol(symbol).unwrap_or_else(|| self.copy(symbol));
+        let kept = memo::share_symbol(symbol).unwrap_or_else(|| self.copy(symbol));
         self.symbols.push(kept);
         self.is_stuck = false;
     }
@@ -148,7 +148,7 @@ impl Gather {
 
     /// Checks a branch, cheapest test first, and keeps what is new. `from_journal` allows for the useless symbols
     /// that a journal may have from before a sieve was there.
-    pub fn take_in(&mut self, branch: &Branch<'_>, from_journal: bool, memo: &dyn Memo) -> Intake {
+    pub fn take_in(&mut self, branch: &Branch<'_>, from_journal: bool) -> Intake {
         let (geometry, leaves) = (self.geometry, branch.span.first..branch.span.first + branch.span.count);
         if !branch.has_symbols {
             return self.tree.verify(branch).map_or_else(Intake::Refused, |()| Intake::Nodes);
@@ -182,7 +182,7 @@ impl Gather {
             }
             block.mark_seen(offset(leaf), &geometry);
             if block.sieve.as_mut().is_none_or(|sieve| sieve.keep(geometry.esi(leaf))) {
-                block.keep(leaf, symbol, &geometry, memo);
+                block.keep(leaf, symbol, &geometry);
                 self.journal.note(leaf);
                 self.touched |= 1 << (offset(leaf) >> (geometry.block_height - 6));
             }
@@ -255,7 +255,7 @@ impl Gather {
         })
     }
 
-    pub fn end_solve(&mut self, number: u32, ticket: u64, result: Solved, memo: &dyn Memo) {
+    pub fn end_solve(&mut self, number: u32, ticket: u64, result: Solved) {
         let Some(block) = self.blocks.get_mut(number as usize).filter(|block| block.ticket == Some(ticket)) else {
             return;
         };
@@ -273,7 +273,7 @@ impl Gather {
                 for (leaf, slot) in &old.slots {
                     // Those that came while the job ran have not been through this sieve.
                     if useful.binary_search(leaf).is_ok() || sieve.keep(self.geometry.esi(*leaf)) {
-                        block.keep(*leaf, old.symbol(*slot), &self.geometry, memo);
+                        block.keep(*leaf, old.symbol(*slot), &self.geometry);
                     }
                 }
                 (block.is_stuck, block.sieve) = (block.slots.len() == useful.len(), Some(sieve));

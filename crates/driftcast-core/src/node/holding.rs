@@ -82,7 +82,7 @@ impl State {
             };
             let mut gather = Gather::new(&spec);
             gather.last_useful_at = now;
-            self.counters.damaged_files += u64::from(!gather.replay_journal(&bytes, &*self.memo));
+            self.counters.damaged_files += u64::from(!gather.replay_journal(&bytes));
             self.holdings.insert(id, Holding { spec, stock: Stock::Partial(gather.into()), received: 0 });
         }
     }
@@ -115,7 +115,7 @@ impl State {
         let mut best = None;
         for (id, holding) in self.holdings.range_mut(tagged(&tag)) {
             if let Some(gather) = holding.gather_mut().filter(|gather| gather.stage == Stage::Collecting) {
-                let intake = gather.take_in(branch, false, &*self.memo);
+                let intake = gather.take_in(branch, false);
                 best = Some((*id, intake));
                 if let Intake::Symbols(1..) | Intake::Nodes = intake {
                     break;

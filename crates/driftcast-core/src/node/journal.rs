@@ -8,7 +8,6 @@ use bytes::Bytes;
 use super::gather::{Gather, Intake};
 use super::job::Task;
 use super::state::State;
-use crate::memo::Memo;
 use crate::payload::{PayloadId, PayloadSpec, Span};
 use crate::wire::{self, Part};
 use crate::{Uptime, encoding};
@@ -54,8 +53,9 @@ pub fn runs(leaves: &[u32], block_leaves: u32) -> impl Iterator<Item = std::ops:
 }
 
 /// Any `bytes`, in pieces. Wherever they are a journal's records, the symbols are in the memo's buffers.
-pub fn share_journal(bytes: &[u8], memo: &dyn Memo) -> Vec<Bytes> {
-    let share = |symbol| memo.share_symbol(symbol).unwrap_or_else(|| Bytes::copy_from_slice(symbol));
+#[cfg(any(test, feature = "lab"))]
+pub fn share_journal(bytes: &[u8]) -> Vec<Bytes> {
+    let share = |symbol| crate::memo::share_symbol(symbol).unwrap_or_else(|| Bytes::copy_from_slice(symbol));
     let (mut pieces, mut rest, mut done) = (Vec::new(), bytes, 0);
     while let Some(mut record) = encoding::take::<&[u8]>(&mut rest) {
         if let Some(Part::Branch { branch, .. }) = Part::take(&mut record)
@@ -74,14 +74,14 @@ pub fn share_journal(bytes: &[u8], memo: &dyn Memo) -> Vec<Bytes> {
 
 impl Gather {
     /// Returns whether every record was sound.
-    pub fn replay_journal(&mut self, mut bytes: &[u8], memo: &dyn Memo) -> bool {
+    pub fn replay_journal(&mut self, mut bytes: &[u8]) -> bool {
         self.journal.bytes = bytes.len() as u64;
         while let Some(mut record) = encoding::take::<&[u8]>(&mut bytes) {
             let Some(Part::Branch { branch, .. }) = Part::take(&mut record) else {
                 self.journal.tear();
                 continue;
             };
-            self.journal.is_torn |= matches!(self.take_in(&branch, true, memo), Intake::Refused(_));
+            self.journal.is_torn |= matches!(self.take_in(&branch, true), Intake::Refused(_));
         }
         self.journal.unwritten.clear();
         self.journal.is_torn |= !bytes.is_empty();
@@ -154,7 +154,6 @@ impl State {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::memo::NoMemo;
     use crate::payload::{Coder, Sheaf};
 
     #[test]
@@ -169,13 +168,13 @@ mod tests {
             record.extend_from_slice(sheaf.symbols(leaves));
             encoding::append(&mut journal, &record);
         }
-        let pieces = share_journal(&journal, &NoMemo);
+        let pieces = share_journal(&journal);
         assert!([3, 9, 13].iter().all(|leaf| pieces.iter().any(|piece| piece == sheaf.symbols(*leaf..leaf + 1))));
         for at in 0..journal.len() {
-            assert_eq!(share_journal(&journal[..at], &NoMemo).concat(), journal[..at]);
+            assert_eq!(share_journal(&journal[..at]).concat(), journal[..at]);
             let mut damaged = journal.clone();
             damaged[at] ^= 1 << (at % 8);
-            assert_eq!(share_journal(&damaged, &NoMemo).concat(), damaged);
+            assert_eq!(share_journal(&damaged).concat(), damaged);
         }
     }
 }

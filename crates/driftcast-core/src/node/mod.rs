@@ -22,18 +22,17 @@ mod status;
 mod turns;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 pub use admit::ImportReport;
 pub use counters::{Counters, Refusals};
 pub use job::{Done, Job, JobKind, Lane};
-pub use journal::share_journal;
+#[cfg(feature = "lab")]
+pub(crate) use journal::share_journal;
 pub use link::{Budget, LinkConfig, LinkId, LinkKind};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 
 use self::link::Link;
 use self::state::State;
-use crate::memo::{Memo, NoMemo};
 use crate::parcel::Parcel;
 use crate::statement::{Heartbeat, Release, Trust};
 use crate::storage::{Recovered, Storage};
@@ -77,12 +76,7 @@ pub struct Node {
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        Self::restore_sharing(config, recovered, seed, now, Arc::new(NoMemo))
-    }
-
-    /// [`Self::restore`], for one of many nodes in a process. It keeps the symbols that it has verified in `memo`.
-    pub fn restore_sharing(config: Config, recovered: Recovered, seed: u64, now: Now, memo: Arc<dyn Memo>) -> Self {
-        Self { state: State::restore(config, recovered, seed, now, memo), links: Vec::new() }
+        Self { state: State::restore(config, recovered, seed, now), links: Vec::new() }
     }
 
     /// The id of a removed link may be given out again.

@@ -1,7 +1,6 @@
 //! Everything that a node knows apart from its links, and its housekeeping.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
 use fastrand::Rng;
@@ -16,7 +15,6 @@ use super::holding::Holding;
 use super::job::{Job, Task};
 use super::plan::Wanted;
 use super::{Config, Counters, Event};
-use crate::memo::Memo;
 use crate::parcel::ParcelPayload;
 use crate::payload::PayloadId;
 use crate::statement::Statement;
@@ -30,7 +28,6 @@ const NOTES_FORMAT: u8 = 1;
 
 pub struct State {
     pub config: Config,
-    pub memo: Arc<dyn Memo>,
     pub catalog: Catalog,
     pub clock: Clock,
     pub gate: Gate,
@@ -110,7 +107,7 @@ impl Notes {
 }
 
 impl State {
-    pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now, memo: Arc<dyn Memo>) -> Self {
+    pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
         let Recovered { trust, floor, active, releases, payloads, journals, notes } = recovered;
         let notes = notes.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default();
         let files = Files {
@@ -128,7 +125,6 @@ impl State {
         let scrub_at = now.uptime + SCRUB_US;
         let mut state = Self {
             config,
-            memo,
             catalog,
             clock: Clock::new(notes.clock, now),
             gate: Gate::default(),

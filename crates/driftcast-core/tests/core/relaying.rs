@@ -1,4 +1,3 @@
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{ClassState, Config, LinkConfig, LinkKind};
 use driftcast_core::storage::Key;
 use driftcast_core::wire;
@@ -316,7 +315,7 @@ fn a_payload_that_is_repaired_while_a_bundle_is_built_from_it_does_not_condemn_t
     device.files().active.clear();
     device.node.scrub(device.now);
     let checks: Vec<_> = std::iter::from_fn(|| device.node.poll_job()).collect();
-    let checked: Vec<_> = checks.into_iter().map(|job| job.run(&device.disk, &NoMemo)).collect();
+    let checked: Vec<_> = checks.into_iter().map(|job| job.run(&device.disk)).collect();
     device.files().briefly_damaged = Some(Key::Payload(published.payloads[0].0.id));
     checked.into_iter().for_each(|done| device.node.finish(device.now, done));
     device.work();

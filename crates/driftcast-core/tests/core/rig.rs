@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::payload::{Coder, Crown, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
@@ -333,7 +332,7 @@ impl Device {
         }
         while let Some(job) = self.node.poll_job() {
             if !(self.is_overloaded && job.lane() == Lane::Background) {
-                self.node.finish(self.now, job.run(&self.disk, &NoMemo));
+                self.node.finish(self.now, job.run(&self.disk));
             }
         }
     }

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{Config, ImportReport, LinkConfig, LinkKind, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
@@ -68,7 +67,7 @@ impl Station {
         config: Config,
         time: Timestamp,
     ) -> Result<Self, StoreError> {
-        let (store, recovered) = Store::open(Arc::new(disk.clone()), &paths, trust, config.storage_cap_bytes, &NoMemo)?;
+        let (store, recovered) = Store::open(Arc::new(disk.clone()), &paths, trust, config.storage_cap_bytes)?;
         let now = Now { uptime: Uptime(0), wall_ms: time.unix_ms(), wall_trusted: false };
         let node = Node::restore(config, recovered, disk.operations(), now);
         let mut station = Self { disk, paths, node, now, store };
@@ -99,12 +98,12 @@ impl Station {
     }
 
     pub fn run_jobs(&mut self) {
-        settle(&mut self.node, &self.store, &NoMemo, self.now);
+        settle(&mut self.node, &self.store, self.now);
     }
 
     /// Returns whether there was one.
     pub fn run_job(&mut self) -> bool {
-        self.node.poll_job().map(|job| self.node.finish(self.now, job.run(&self.store, &NoMemo))).is_some()
+        self.node.poll_job().map(|job| self.node.finish(self.now, job.run(&self.store))).is_some()
     }
 
     pub fn pass(&mut self, micros: u64) {

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
-use driftcast_core::memo::{self, Memo};
+use driftcast_core::lab::{self, Memo};
 use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, Entry, Lock, RealDisk, Wait};
 
@@ -79,7 +79,7 @@ impl Disk for LinkedDisk {
             return RealDisk.write(path, bytes, access);
         }
         let bytes = self.memo.share(bytes);
-        let pooled = self.pool_dir.join(hex::encode(memo::sha256(&*self.memo, &bytes)));
+        let pooled = self.pool_dir.join(hex::encode(lab::sha256(&*self.memo, &bytes)));
         if_present(fs::remove_file(path))?;
         let mut contents = self.contents();
         if !pooled.exists() {
@@ -143,7 +143,7 @@ fn is_sealed(file: &fs::Metadata) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use driftcast_core::memo::NoMemo;
+    use driftcast_core::lab::NoMemo;
 
     use super::*;
 

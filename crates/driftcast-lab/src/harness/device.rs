@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::node::{self, LinkId, Node};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::{ClassName, memo};
+use driftcast_core::{ClassName, lab};
 use driftcast_issuer::Heard;
 use driftcast_store::Store;
 
@@ -123,7 +123,7 @@ impl Device {
     /// A frame that got through. `from_hostile` is only for the record: the node is not told.
     pub fn receive(&mut self, now_us: u64, port: usize, frame: &[u8], from_hostile: bool) {
         let Some(program) = &mut self.program else { return };
-        program.node.receive(self.clocks.now(now_us), program.links[port], frame);
+        lab::with(&self.setup.memo, || program.node.receive(self.clocks.now(now_us), program.links[port], frame));
         self.tally.received(port, frame);
         self.trace(now_us, || format!("{} <- {}", self.port_name(port), describe(frame)));
         if from_hostile {
@@ -188,7 +188,7 @@ impl Device {
         let now = self.clocks.now(now_us);
         let program = self.program.as_mut().or(self.frozen.as_mut()).filter(|_| finished.life == self.life);
         match (finished.product, program) {
-            (Product::Job(done), Some(program)) => program.node.finish(now, done),
+            (Product::Job(done), Some(program)) => lab::with(&self.setup.memo, || program.node.finish(now, done)),
             (Product::Job(_), None) => {}
             (Product::Errand(outcome), program) => {
                 if let (Some(program), Ok(Some(parcel))) = (program, &outcome.parcel) {
@@ -230,7 +230,7 @@ impl Device {
     fn pour_floods(&mut self, now_us: u64, provoked: bool) {
         let (Some(program), now) = (&mut self.program, self.clocks.now(now_us)) else { return };
         self.floods.volley(&self.setup, now_us, provoked, |port, frame| {
-            program.node.receive(now, program.links[port], frame);
+            lab::with(&self.setup.memo, || program.node.receive(now, program.links[port], frame));
             self.tally.hostile_frames += 1;
         });
     }
@@ -263,7 +263,7 @@ impl Device {
     /// The hash of what a program on the device would read.
     pub(super) fn active_digest(&self, class: &ClassName) -> Option<Digest> {
         let bytes = self.home.drive.peek(&self.home.paths.active(class))?;
-        Some(Digest(memo::sha256(&*self.setup.memo, &bytes)))
+        Some(Digest(lab::sha256(&*self.setup.memo, &bytes)))
     }
 
     pub(super) fn record(&mut self, at_us: u64, kind: EventKind) {

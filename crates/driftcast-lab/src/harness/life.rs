@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use driftcast_core::lab;
 use driftcast_core::node::Node;
 use driftcast_issuer::Issuer;
 use driftcast_store::{Store, settle};
@@ -27,9 +28,9 @@ impl Device {
         Store::enrol(&*self.home.drive.disk(), &self.home.paths, &setup.trust)?;
         let (mut program, now) = (self.open(0)?, self.clocks.now(0));
         program.node.import(now, setup.preinstall.clone());
-        settle(&mut program.node, &*program.store, &*setup.memo, now);
+        lab::with(&setup.memo, || settle(&mut program.node, &*program.store, now));
         program.node.flush(now);
-        settle(&mut program.node, &*program.store, &*setup.memo, now);
+        lab::with(&setup.memo, || settle(&mut program.node, &*program.store, now));
         Ok(())
     }
 
@@ -144,17 +145,13 @@ impl Device {
 
     fn open(&mut self, now_us: u64) -> Result<Box<Program>> {
         let (setup, config) = (&self.setup, self.setup.node_config(self.id));
-        let (store, recovered) = Store::open(
-            self.home.drive.disk(),
-            &self.home.paths,
-            &setup.trust,
-            config.storage_cap_bytes,
-            &*setup.memo,
-        )?;
+        let (store, recovered) = lab::with(&setup.memo, || {
+            Store::open(self.home.drive.disk(), &self.home.paths, &setup.trust, config.storage_cap_bytes)
+        })?;
         let mut rng =
             fastrand::Rng::with_seed(setup.scenario.seed_for(self.id, "start", now_us) ^ u64::from(self.life));
         self.clocks.uptime_lead_us = rng.u64(..MAX_UPTIME_LEAD_US);
-        let node = Node::restore_sharing(config, recovered, rng.u64(..), self.clocks.now(now_us), setup.memo.clone());
+        let node = lab::with(&setup.memo, || Node::restore(config, recovered, rng.u64(..), self.clocks.now(now_us)));
         Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new() }))
     }
 

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use driftcast_core::memo::Memo;
+use driftcast_core::lab::Memo;
 use driftcast_core::node::{Config, LinkConfig, LinkKind};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use driftcast_core::lab;
 use driftcast_core::node::{Done, Job, JobKind, Lane};
 use driftcast_store::Store;
 
@@ -76,7 +77,7 @@ impl Task {
     pub fn run(self) -> Finished {
         let (kind, bytes, began) = (self.kind(), self.bytes(), Instant::now());
         let product = match self.work {
-            Work::Job(job, store) => Product::Job(job.run(&*store, &*self.setup.memo)),
+            Work::Job(job, store) => Product::Job(lab::with(&self.setup.memo, || job.run(&*store))),
             Work::Errand(errand) => Product::Errand(errand.run(&self.setup.scenario)),
         };
         Finished { life: self.life, kind, bytes, took: began.elapsed(), product }

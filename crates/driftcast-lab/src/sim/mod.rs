@@ -24,7 +24,7 @@ mod station;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use driftcast_core::memo::{Memo, NoMemo};
+use driftcast_core::lab::{Memo, NoMemo};
 use driftcast_store::FakeDisk;
 use rayon::prelude::*;
 
@@ -33,7 +33,7 @@ use self::honest::Honest;
 pub use self::rig::{Rig, Story};
 use self::station::Station;
 use crate::harness::{Attacker, Device, FakeDrive, Setup};
-use crate::memo::SharedMemo;
+use crate::memo::{JournalSplitter, SharedMemo};
 use crate::record::Event;
 use crate::scenario::{DeviceId, SECOND_US, Scenario};
 use crate::schedule::Schedule;
@@ -96,7 +96,8 @@ fn run_despite_crashes(
     let ids: Vec<_> = scenario.roster.ids().collect();
     let disks: Vec<_> = ids.iter().map(|&id| FakeDisk::new(scenario.seed_for(id, "disk", 0))).collect();
     if let Some(shared) = shared {
-        disks.iter().for_each(|disk| disk.split_with(shared.clone()));
+        let splitter = Arc::new(JournalSplitter(shared));
+        disks.iter().for_each(|disk| disk.split_with(splitter.clone()));
     }
     let station = |(&id, disk): (&DeviceId, &FakeDisk)| -> Result<Box<dyn Station>> {
         let name = scenario.roster.name(id);

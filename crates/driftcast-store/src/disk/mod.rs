@@ -4,10 +4,14 @@
 //! [`Disk::sync_dir`] of the directory that holds it. Until then, any subset of the changes may
 //! survive, in any order, except that a rename is never half done.
 
+#[cfg(feature = "fake-disks")]
 mod cuttable;
+#[cfg(feature = "fake-disks")]
 mod fake;
+#[cfg(feature = "fake-disks")]
 mod fake_file;
 mod real;
+#[cfg(feature = "fake-disks")]
 mod unsynced;
 
 use std::any::Any;
@@ -17,7 +21,9 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 
+#[cfg(feature = "fake-disks")]
 pub use cuttable::CuttableDisk;
+#[cfg(feature = "fake-disks")]
 pub use fake::{FakeDisk, Splitter};
 pub use real::RealDisk;
 
@@ -143,6 +149,7 @@ pub struct Entry {
 }
 
 /// A directory tree as it once was, which a test disk can put back.
+#[cfg(feature = "fake-disks")]
 #[derive(Clone, Debug)]
 pub struct Snapshot {
     dir: PathBuf,

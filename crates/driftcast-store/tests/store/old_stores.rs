@@ -7,7 +7,6 @@ use std::path::Path;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{Config, LinkConfig, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::payload::{Coder, Sheaf, Span};
@@ -19,7 +18,7 @@ use crate::rig::*;
 
 fn start(dir: &Path) -> (Store, Recovered, Node) {
     let paths = Paths::beside(dir.join("data"));
-    let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP, &NoMemo).unwrap();
+    let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP).unwrap();
     let node = Node::restore(Config { classes: None, storage_cap_bytes: NO_CAP }, recovered.clone(), 1, Now::default());
     (store, recovered, node)
 }
@@ -38,7 +37,7 @@ fn write_store(dir: &Path) {
     let statements = [&ROTATED.roots()[1], list.release().statement(), maps.release().statement()];
     let payloads = vec![ParcelPayload { bytes: list_payload, crown: None }];
     node.import(now, Parcel { statements: statements.map(Clone::clone).into(), payloads });
-    settle(&mut node, &store, &NoMemo, now);
+    settle(&mut node, &store, now);
 
     let ((spec, crown), mut frame) = (coder.run(), Vec::new());
     let sheaf = Sheaf::mint(&spec, 0, &maps_payload).unwrap();
@@ -48,7 +47,7 @@ fn write_store(dir: &Path) {
     let link = node.add_link(now, beam);
     node.receive(now, link, &frame);
     node.flush(now);
-    settle(&mut node, &store, &NoMemo, now);
+    settle(&mut node, &store, now);
 }
 
 fn check_store(dir: &Path) {
@@ -58,7 +57,7 @@ fn check_store(dir: &Path) {
     assert_eq!((active_counter(&recovered, "list"), recovered.journals.len()), (Some(1), 1));
     assert_eq!(std::fs::read(dir.join("data/active/list")).unwrap(), content("list", 1));
 
-    settle(&mut node, &store, &NoMemo, Now::default());
+    settle(&mut node, &store, Now::default());
     assert_eq!((node.counters().damaged_files, node.newest_releases().count()), (0, 2));
     let progress = node.status(Now::default()).classes[&class("maps")].progress.unwrap();
     assert!(progress.have_bytes > 0, "the symbol in the journal was lost");

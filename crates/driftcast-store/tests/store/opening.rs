@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use driftcast_core::memo::NoMemo;
 use driftcast_core::payload::PayloadId;
 use driftcast_core::statement::SigningKey;
 use driftcast_core::storage::{Key, Storage, StorageError};
@@ -20,7 +19,7 @@ fn a_real_directory_keeps_everything_and_admits_one_daemon() {
     let dir = tempfile::tempdir().unwrap();
     let paths = Paths::beside(dir.path().join("new/data/"));
     assert_eq!(paths.floor, dir.path().join("new/data.floor"));
-    let open = || Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP, &NoMemo);
+    let open = || Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP);
     assert_eq!(Store::enrol(&RealDisk, &paths, &TRUST).unwrap(), Enrolment::Fresh);
 
     let (store, _) = open().unwrap();

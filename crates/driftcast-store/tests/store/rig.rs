@@ -3,7 +3,6 @@
 use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
-use driftcast_core::memo::NoMemo;
 use driftcast_core::payload::{Coder, PayloadId, PayloadSpec};
 use driftcast_core::statement::{
     Checkpoint, ReleaseBody, ReleaseKey, RootBody, RootDraft, SigningKey, Trust, Unstamped,
@@ -56,7 +55,7 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         segments: vec![],
     };
     let statement = Unstamped::release(&body, trust, &key(), MTU).unwrap().stamp(0);
-    VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes, &NoMemo).unwrap()
+    VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes).unwrap()
 }
 
 /// Several sectors long, and different for each class and counter.
@@ -101,7 +100,7 @@ impl Device {
     }
 
     pub fn open(&self, trust: &Trust, cap_bytes: u64) -> Result<(Store, Recovered), StoreError> {
-        Store::open(Arc::new(self.disk.clone()), &self.paths, trust, cap_bytes, &NoMemo)
+        Store::open(Arc::new(self.disk.clone()), &self.paths, trust, cap_bytes)
     }
 
     /// Opens the store, and checks that programs can read what it reports and nothing else.

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use driftcast_core::memo::NoMemo;
 use driftcast_core::storage::Storage;
 use driftcast_store::{Paths, RealDisk, Store, inspect, inspect_with};
 
@@ -13,7 +12,7 @@ fn inspect_and_readers_see_whole_rising_versions_while_a_daemon_activates() {
     let dir = tempfile::tempdir().unwrap();
     let paths = Paths::beside(dir.path().join("data"));
     Store::enrol(&RealDisk, &paths, &TRUST).unwrap();
-    let (store, _) = Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP, &NoMemo).unwrap();
+    let (store, _) = Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP).unwrap();
     store.activate(&bundle("list", 1)).unwrap();
     std::thread::scope(|scope| {
         let daemon = scope.spawn(|| (2..=60).for_each(|counter| store.activate(&bundle("list", counter)).unwrap()));

@@ -8,7 +8,6 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{Done, Job, JobKind, Lane};
 use driftcast_core::storage::Storage;
 use tracing::debug;
@@ -119,7 +118,7 @@ fn work(lane: Lane, queue: &Mutex<Receiver<Job>>, storage: &dyn Storage, done: &
     let next = || queue.lock().ok()?.recv().ok();
     while let Some(job) = next() {
         let (kind, bytes, started) = (job.kind(), weight_bytes(&job), Instant::now());
-        let outcome = catch_unwind(AssertUnwindSafe(|| job.run(storage, &NoMemo)));
+        let outcome = catch_unwind(AssertUnwindSafe(|| job.run(storage)));
         debug!("{kind:?} took {:.1?}", started.elapsed());
         if done.send((lane, kind, bytes, outcome)).is_err() {
             break;

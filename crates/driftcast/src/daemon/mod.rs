@@ -18,7 +18,6 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use anyhow::{Context, Result, ensure};
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{Config, Node};
 use driftcast_core::statement::Trust;
 use driftcast_store::{Paths, RealDisk, Store};
@@ -64,7 +63,7 @@ impl Daemon {
         let links = links.into_iter().map(|spec| Link::new(spec, &paths.data, &waker, clock.now()));
         let links = links.collect::<Result<Vec<_>>>()?;
 
-        let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes, &NoMemo)?;
+        let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
         let node = Node::restore(config, recovered, getrandom::u64()?, clock.now());

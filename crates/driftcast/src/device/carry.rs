@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use driftcast_core::memo::NoMemo;
 use driftcast_core::node::{ClassState, ClassStatus, ImportReport, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_store::{RealDisk, Store, settle};
@@ -73,12 +72,12 @@ fn with_stopped_node<T>(place: &Place, action: impl FnOnce(&mut Node, &Store, dr
     let (paths, config, now) = (place.paths()?, place.last_config(), Clock::default().now());
     place.refuse_damaged_settings()?;
     let trust = place.inspect()?.state.trust;
-    let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes, &NoMemo)?;
+    let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
     let mut node = Node::restore(config, recovered, getrandom::u64()?, now);
-    settle(&mut node, &store, &NoMemo, now);
+    settle(&mut node, &store, now);
     let result = action(&mut node, &store, now);
-    settle(&mut node, &store, &NoMemo, now);
+    settle(&mut node, &store, now);
     node.flush(now);
-    settle(&mut node, &store, &NoMemo, now);
+    settle(&mut node, &store, now);
     Ok(result)
 }

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use super::payload::is_payload;
-use crate::memo::{self, Memo};
+use crate::memo;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 use crate::storage::{Key, Storage, VerifiedBundle};
@@ -37,7 +37,7 @@ impl Assemble {
         Some(base.position()).filter(|position| (release.log_start..release.position()).contains(position))
     }
 
-    pub fn run(&self, storage: &dyn Storage, memo: &dyn Memo) -> Assembled {
+    pub fn run(&self, storage: &dyn Storage) -> Assembled {
         let release = &self.release;
         let from =
             self.base.as_ref().and_then(|base| Self::start(base, release)).unwrap_or(release.checkpoint.position);
@@ -53,14 +53,14 @@ impl Assemble {
         };
         let (log, whole) = inputs.split_at(specs.len());
         let start = whole.first().cloned().or_else(|| storage.read_active(&release.class).ok());
-        if let Some((bundle, at_checkpoint)) = start.and_then(|start| self.build(from, skipped, start, log, memo)) {
+        if let Some((bundle, at_checkpoint)) = start.and_then(|start| self.build(from, skipped, start, log)) {
             return Assembled::Bundle { bundle, at_checkpoint };
         }
         // Only now is it worth hashing the inputs. Not their files: a damaged one may have been repaired meanwhile.
         let mut used = specs.into_iter().chain(checkpoint).zip(&inputs);
-        if let Some((damaged, _)) = used.find(|(spec, bytes)| !is_payload(spec, bytes, memo)) {
+        if let Some((damaged, _)) = used.find(|(spec, bytes)| !is_payload(spec, bytes)) {
             Assembled::PayloadDamaged(damaged.id)
-        } else if self.base.as_ref().is_some_and(|base| super::active_is_damaged(base, storage, memo)) {
+        } else if self.base.as_ref().is_some_and(|base| super::active_is_damaged(base, storage)) {
             Assembled::BaseDamaged
         } else {
             Assembled::WrongBytes
@@ -73,7 +73,6 @@ impl Assemble {
         skipped: u64,
         start: Bytes,
         segments: &[Bytes],
-        memo: &dyn Memo,
     ) -> Option<(VerifiedBundle, Option<Bytes>)> {
         let release = &self.release;
         let (len, is_compressed) = (release.len, self.base.is_none());
@@ -87,13 +86,13 @@ impl Assemble {
                 bundle = patch::decompress_shared(&start, limit(after) as usize).ok()?;
             }
             let paused = log::replay(bundle, before, limit(after)).ok()?;
-            let at_checkpoint = pause.map(|_| memo.share(paused.clone()));
-            Some((memo.share(log::replay(paused, after, len).ok()?), at_checkpoint))
+            let at_checkpoint = pause.map(|_| memo::share(paused.clone()));
+            Some((memo::share(log::replay(paused, after, len).ok()?), at_checkpoint))
         };
         let name = encoding::encode(&("assemble", len, is_compressed, skipped, pause));
         let inputs: Vec<&Bytes> = segments.iter().chain([&start]).collect();
-        let (bytes, at_checkpoint) = Option::clone(&memo::recall(memo, &name, &inputs, replay))?;
-        Some((VerifiedBundle::check(release.clone(), bytes, memo)?, at_checkpoint))
+        let (bytes, at_checkpoint) = Option::clone(&memo::recall(&name, &inputs, replay))?;
+        Some((VerifiedBundle::check(release.clone(), bytes)?, at_checkpoint))
     }
 }
 
@@ -104,11 +103,11 @@ pub enum Source {
 }
 
 impl Source {
-    pub fn compress(self, storage: &dyn Storage, memo: &dyn Memo) -> Option<Bytes> {
+    pub fn compress(self, storage: &dyn Storage) -> Option<Bytes> {
         let bundle = match self {
             Self::Active(class) => storage.read_active(&class).ok()?,
             Self::Passed(bytes) => bytes,
         };
-        Some(Bytes::clone(&memo::recall(memo, b"compress", &[&bundle], || memo.share(patch::compress(&bundle).into()))))
+        Some(Bytes::clone(&memo::recall(b"compress", &[&bundle], || memo::share(patch::compress(&bundle).into()))))
     }
 }

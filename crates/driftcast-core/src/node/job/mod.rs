@@ -10,7 +10,6 @@ use bytes::Bytes;
 pub use self::assemble::{Assemble, Assembled, Source};
 pub use self::payload::{Prefix, Sealed, Solve, Solved};
 use super::LinkId;
-use crate::memo::Memo;
 use crate::parcel::ParcelPayload;
 use crate::payload::{Crown, Node, PayloadId, PayloadSpec, SHEAF_LEAVES, Sheaf, Span};
 use crate::statement::{Release, Trust};
@@ -131,11 +130,11 @@ impl Job {
         }
     }
 
-    pub fn run(self, storage: &dyn Storage, memo: &dyn Memo) -> Done {
+    pub fn run(self, storage: &dyn Storage) -> Done {
         Done(match self.0 {
             // No two devices have the same notes.
             Task::Write(Key::Notes, bytes) => Outcome::Written(Key::Notes, storage.write(&Key::Notes, bytes)),
-            Task::Write(key, bytes) => Outcome::Written(key.clone(), storage.write(&key, memo.share(bytes))),
+            Task::Write(key, bytes) => Outcome::Written(key.clone(), storage.write(&key, memo::share(bytes))),
             Task::Journal { id, bytes, afresh } => {
                 let key = Key::Journal(id);
                 let cleared = if afresh { storage.remove(&key) } else { Ok(()) };
@@ -144,34 +143,32 @@ impl Job {
             Task::Remove(key) => Outcome::Removed(key.clone(), storage.remove(&key)),
             Task::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
             Task::Solve(solve) => {
-                let result = solve.run(storage, memo);
+                let result = solve.run(storage);
                 Outcome::Solved { id: solve.spec.id, block: solve.block, ticket: solve.ticket, result }
             }
-            Task::Seal { spec, prefix, blocks } => Outcome::Sealed {
-                spec,
-                was_adopted: false,
-                result: payload::seal(&spec, &prefix, blocks, storage, memo),
-            },
-            Task::Adopt { spec, candidates } => {
-                Outcome::Sealed { spec, was_adopted: true, result: payload::adopt(&spec, candidates, storage, memo) }
+            Task::Seal { spec, prefix, blocks } => {
+                Outcome::Sealed { spec, was_adopted: false, result: payload::seal(&spec, &prefix, blocks, storage) }
             }
-            Task::Index(spec) => payload::index(spec, storage, memo),
-            Task::Mint { spec, sheaf, kin, link } => match payload::mint(&spec, sheaf, kin, storage, memo) {
+            Task::Adopt { spec, candidates } => {
+                Outcome::Sealed { spec, was_adopted: true, result: payload::adopt(&spec, candidates, storage) }
+            }
+            Task::Index(spec) => payload::index(spec, storage),
+            Task::Mint { spec, sheaf, kin, link } => match payload::mint(&spec, sheaf, kin, storage) {
                 Some((sheaf, roots)) => Outcome::Minted { id: spec.id, sheaf, kin, roots, link },
                 None => Outcome::PayloadDamaged(spec.id),
             },
             Task::Assemble(assemble) => {
-                let result = assemble.run(storage, memo);
+                let result = assemble.run(storage);
                 Outcome::Assembled(assemble, result)
             }
-            Task::Recompress { spec, source } => Outcome::Recompressed(spec.id, source.compress(storage, memo)),
+            Task::Recompress { spec, source } => Outcome::Recompressed(spec.id, source.compress(storage)),
             Task::Activate { bundle, at_checkpoint } => {
                 let result = storage.activate(&bundle);
                 Outcome::Activated { release: bundle.release().clone(), at_checkpoint, result }
             }
             Task::Withdraw(class) => Outcome::Withdrawn(class.clone(), storage.withdraw(&class)),
-            Task::CheckActive(release) if active_is_damaged(&release, storage, memo) => Outcome::ActiveDamaged(release),
-            Task::CheckPayload(spec) if payload::read_checked(&spec, storage, memo).is_none() => {
+            Task::CheckActive(release) if active_is_damaged(&release, storage) => Outcome::ActiveDamaged(release),
+            Task::CheckPayload(spec) if payload::read_checked(&spec, storage).is_none() => {
                 Outcome::PayloadDamaged(spec.id)
             }
             Task::CheckActive(_) | Task::CheckPayload(_) => Outcome::Nothing,
@@ -180,9 +177,9 @@ impl Job {
 }
 
 /// A read that fails for another reason than a missing file proves nothing, and must not take policy away.
-fn active_is_damaged(release: &Release, storage: &dyn Storage, memo: &dyn Memo) -> bool {
+fn active_is_damaged(release: &Release, storage: &dyn Storage) -> bool {
     match storage.read_active(&release.class) {
-        Ok(bytes) => memo::sha256(memo, &bytes) != release.sha256,
+        Ok(bytes) => memo::sha256(&bytes) != release.sha256,
         Err(error) => error == StorageError::Missing,
     }
 }

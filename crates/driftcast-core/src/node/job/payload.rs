@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use super::Outcome;
 use crate::encoding;
-use crate::memo::{self, Memo};
+use crate::memo;
 use crate::parcel::ParcelPayload;
 use crate::payload::rank::{Rows, Sieve};
 use crate::payload::{self, Coder, Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
@@ -65,7 +65,7 @@ pub enum Solved {
 }
 
 impl Solve {
-    pub fn run(&self, storage: &dyn Storage, memo: &dyn Memo) -> Solved {
+    pub fn run(&self, storage: &dyn Storage) -> Solved {
         let geometry = self.spec.geometry();
         let (size, share) = (geometry.symbol_size, geometry.bytes_of(self.block));
         let known_symbols = geometry.known_symbols(self.block, self.prefix.len());
@@ -77,10 +77,10 @@ impl Solve {
         }
         let symbols = self.leaves.iter().copied().zip(self.symbols.chunks_exact(size));
         if let Some(bytes) = payload::solve(&geometry, self.block, &known, symbols) {
-            return Solved::Bytes(memo.share(bytes));
+            return Solved::Bytes(memo::share(bytes));
         }
         let name = encoding::encode(&("rows", geometry.block_symbols));
-        let rows = self.rows.clone().unwrap_or_else(|| memo::recall(memo, &name, &[], || Rows::new(&geometry)));
+        let rows = self.rows.clone().unwrap_or_else(|| memo::recall(&name, &[], || Rows::new(&geometry)));
         let mut sieve = Box::new(Sieve::new(rows));
         for esi in 0..known_symbols {
             sieve.keep(esi);
@@ -97,13 +97,7 @@ pub enum Sealed {
     Refused(StorageError),
 }
 
-pub fn seal(
-    spec: &PayloadSpec,
-    prefix: &Prefix,
-    blocks: Vec<Option<Bytes>>,
-    storage: &dyn Storage,
-    memo: &dyn Memo,
-) -> Sealed {
+pub fn seal(spec: &PayloadSpec, prefix: &Prefix, blocks: Vec<Option<Bytes>>, storage: &dyn Storage) -> Sealed {
     let mut bytes = Vec::with_capacity(spec.len as usize);
     for (number, block) in (0..).zip(blocks) {
         match block {
@@ -112,11 +106,11 @@ pub fn seal(
             None => return Sealed::WrongBytes,
         }
     }
-    adopt(spec, vec![ParcelPayload { bytes: memo.share(bytes.into()), crown: None }], storage, memo)
+    adopt(spec, vec![ParcelPayload { bytes: memo::share(bytes.into()), crown: None }], storage)
 }
 
-pub fn adopt(spec: &PayloadSpec, candidates: Vec<ParcelPayload>, storage: &dyn Storage, memo: &dyn Memo) -> Sealed {
-    let Some(found) = candidates.into_iter().find(|found| is_payload(spec, &found.bytes, memo)) else {
+pub fn adopt(spec: &PayloadSpec, candidates: Vec<ParcelPayload>, storage: &dyn Storage) -> Sealed {
+    let Some(found) = candidates.into_iter().find(|found| is_payload(spec, &found.bytes)) else {
         return Sealed::WrongBytes;
     };
     if let Err(error) = storage.write(&Key::Payload(spec.id), found.bytes) {
@@ -125,59 +119,48 @@ pub fn adopt(spec: &PayloadSpec, candidates: Vec<ParcelPayload>, storage: &dyn S
     // Either of these failing costs only space or time, and the next start puts it right.
     let _ = storage.remove(&Key::Journal(spec.id));
     Sealed::Stored(found.crown.and_then(|bytes| {
-        let crown = open_crown(spec, &bytes, memo)?;
+        let crown = open_crown(spec, &bytes)?;
         let _ = storage.write(&Key::Crown(spec.id), bytes);
         Some(crown)
     }))
 }
 
-pub fn is_payload(spec: &PayloadSpec, bytes: &Bytes, memo: &dyn Memo) -> bool {
-    bytes.len() as u64 == spec.len && spec.matches(&memo::sha256(memo, bytes))
+pub fn is_payload(spec: &PayloadSpec, bytes: &Bytes) -> bool {
+    bytes.len() as u64 == spec.len && spec.matches(&memo::sha256(bytes))
 }
 
-pub fn read_checked(spec: &PayloadSpec, storage: &dyn Storage, memo: &dyn Memo) -> Option<Bytes> {
-    storage.read(&Key::Payload(spec.id), None).ok().filter(|bytes| is_payload(spec, bytes, memo))
+pub fn read_checked(spec: &PayloadSpec, storage: &dyn Storage) -> Option<Bytes> {
+    storage.read(&Key::Payload(spec.id), None).ok().filter(|bytes| is_payload(spec, bytes))
 }
 
-fn open_crown(spec: &PayloadSpec, bytes: &Bytes, memo: &dyn Memo) -> Option<Arc<Crown>> {
+fn open_crown(spec: &PayloadSpec, bytes: &Bytes) -> Option<Arc<Crown>> {
     let name = encoding::encode(&("crown", spec));
-    Option::clone(&memo::recall(memo, &name, &[bytes], || Crown::from_bytes(spec, bytes).map(Arc::new)))
+    Option::clone(&memo::recall(&name, &[bytes], || Crown::from_bytes(spec, bytes).map(Arc::new)))
 }
 
-pub fn index(spec: PayloadSpec, storage: &dyn Storage, memo: &dyn Memo) -> Outcome {
-    let Some(bytes) = read_checked(&spec, storage, memo) else { return Outcome::PayloadDamaged(spec.id) };
+pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Outcome {
+    let Some(bytes) = read_checked(&spec, storage) else { return Outcome::PayloadDamaged(spec.id) };
     let stored = storage.read(&Key::Crown(spec.id), None).ok();
-    if let Some(crown) = stored.and_then(|stored| open_crown(&spec, &stored, memo)) {
+    if let Some(crown) = stored.and_then(|stored| open_crown(&spec, &stored)) {
         return Outcome::Indexed { spec, crown, unsaved: None };
     }
-    let build = || memo.share(Coder::with_symbol_size(bytes.clone(), spec.symbol_size).run().1.to_bytes().into());
-    let built = Bytes::clone(&memo::recall(memo, &encoding::encode(&("index", spec)), &[&bytes], build));
+    let build = || memo::share(Coder::with_symbol_size(bytes.clone(), spec.symbol_size).run().1.to_bytes().into());
+    let built = Bytes::clone(&memo::recall(&encoding::encode(&("index", spec)), &[&bytes], build));
     // If the signed root is not these bytes' root, the payload can still be used but never served.
-    open_crown(&spec, &built, memo).map_or(Outcome::Nothing, |crown| Outcome::Indexed {
-        spec,
-        crown,
-        unsaved: Some(built),
-    })
+    open_crown(&spec, &built).map_or(Outcome::Nothing, |crown| Outcome::Indexed { spec, crown, unsaved: Some(built) })
 }
 
 /// A sheaf, with the roots of all the sheaves in `kin` if it is not alone there.
-pub fn mint(
-    spec: &PayloadSpec,
-    sheaf: u32,
-    kin: Span,
-    storage: &dyn Storage,
-    memo: &dyn Memo,
-) -> Option<(Arc<Sheaf>, Vec<Node>)> {
+pub fn mint(spec: &PayloadSpec, sheaf: u32, kin: Span, storage: &dyn Storage) -> Option<(Arc<Sheaf>, Vec<Node>)> {
     let geometry = spec.geometry();
     let share = geometry.bytes_of(geometry.block_of(sheaf << SHEAF_HEIGHT));
     let bytes = storage.read(&Key::Payload(spec.id), Some(share)).ok()?;
     let name = encoding::encode(&("mint", spec, sheaf));
-    let minted =
-        Option::clone(&memo::recall(memo, &name, &[&bytes], || Sheaf::mint(spec, sheaf, &bytes).map(Arc::new)))?;
+    let minted = Option::clone(&memo::recall(&name, &[&bytes], || Sheaf::mint(spec, sheaf, &bytes).map(Arc::new)))?;
     if kin.count == 1 {
         return Some((minted, Vec::new()));
     }
     let name = encoding::encode(&("roots", spec, kin.first, kin.count));
-    let roots = memo::recall(memo, &name, &[&bytes], || Sheaf::roots(spec, kin.at(SHEAF_HEIGHT), &bytes));
+    let roots = memo::recall(&name, &[&bytes], || Sheaf::roots(spec, kin.at(SHEAF_HEIGHT), &bytes));
     Some((minted, Vec::clone(&roots)))
 }

@@ -1,4 +1,6 @@
-//! The door through which a simulator shares pure work and immutable bytes between devices.
+//! The door through which a simulator shares pure work and immutable bytes between the devices of one process.
+//!
+//! It exists only with the `lab` feature.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -7,8 +9,27 @@ use bytes::Bytes;
 
 use crate::statement::Head;
 
+scoped_tls::scoped_thread_local!(static CURRENT: Arc<dyn Memo>);
+
+/// Runs `work`, in which this thread's nodes, jobs and stores consult `memo`. Outside it they do their own work.
+pub fn with<T>(memo: &Arc<dyn Memo>, work: impl FnOnce() -> T) -> T {
+    CURRENT.set(memo, work)
+}
+
+/// Any `bytes`, in pieces. Wherever they are a journal's records, the symbols are in the buffers of `memo`.
+pub fn share_journal(memo: &Arc<dyn Memo>, bytes: &[u8]) -> Vec<Bytes> {
+    with(memo, || crate::node::share_journal(bytes))
+}
+
+/// Asks this thread's memo, if it has one.
+pub(super) fn ask<T>(question: impl FnOnce(&dyn Memo) -> T) -> Option<T> {
+    CURRENT.is_set().then(|| CURRENT.with(|memo| question(&**memo)))
+}
+
+/// A result whose type is hidden.
 pub type Remembered = Arc<dyn Any + Send + Sync>;
 
+/// Memoisation of pure functions, and interning of immutable bytes. No answer may depend on what it remembers.
 pub trait Memo: Send + Sync {
     /// The result of `compute`, which depends only on `name` and the contents of `inputs`.
     /// `compute` may itself use the memo.
@@ -27,7 +48,7 @@ pub trait Memo: Send + Sync {
     }
 }
 
-/// What a real device uses: it does all of its own work.
+/// Remembers nothing, so that each device does all of its own work as in a shipped build.
 pub struct NoMemo;
 
 impl Memo for NoMemo {
@@ -54,6 +75,7 @@ pub fn recall<T: Any + Send + Sync>(
     memo.recall(name, inputs, &mut || Arc::new(compute())).downcast().expect("each name has one result type")
 }
 
+/// The SHA-256 of `bytes`, by way of `memo`.
 pub fn sha256(memo: &dyn Memo, bytes: &Bytes) -> [u8; 32] {
     *recall(memo, b"sha256", &[bytes], || crate::sha256(bytes))
 }

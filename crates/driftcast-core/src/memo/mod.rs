@@ -1,0 +1,55 @@
+//! Marks the pure work and the immutable bytes that a simulator may share between devices.
+//!
+//! Without the `lab` feature each function here just does the work.
+
+#[cfg(feature = "lab")]
+pub mod lab;
+
+use std::any::Any;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use crate::statement::Head;
+
+/// The result of `compute`, which must depend only on `name` and the contents of `inputs`.
+#[cfg_attr(not(feature = "lab"), expect(unused_variables))]
+pub(crate) fn recall<T: Any + Send + Sync>(name: &[u8], inputs: &[&Bytes], mut compute: impl FnMut() -> T) -> Arc<T> {
+    #[cfg(feature = "lab")]
+    if let Some(result) = lab::ask(|memo| lab::recall(memo, name, inputs, &mut compute)) {
+        return result;
+    }
+    Arc::new(compute())
+}
+
+pub(crate) fn sha256(bytes: &Bytes) -> [u8; 32] {
+    *recall(b"sha256", &[bytes], || crate::sha256(bytes))
+}
+
+/// Equal bytes, perhaps in a buffer that other devices hold too.
+pub(crate) fn share(bytes: Bytes) -> Bytes {
+    #[cfg(feature = "lab")]
+    if let Some(shared) = lab::ask(|memo| memo.share(bytes.clone())) {
+        return shared;
+    }
+    bytes
+}
+
+/// A copy of a verified symbol that other devices may hold too, or `None` if the caller should make its own.
+#[cfg_attr(not(feature = "lab"), expect(unused_variables))]
+pub(crate) fn share_symbol(symbol: &[u8]) -> Option<Bytes> {
+    #[cfg(feature = "lab")]
+    if let Some(shared) = lab::ask(|memo| memo.share_symbol(symbol)) {
+        return shared;
+    }
+    None
+}
+
+/// [`Head::work`].
+pub(crate) fn work(head: &Head<'_>) -> [u8; 32] {
+    #[cfg(feature = "lab")]
+    if let Some(work) = lab::ask(|memo| memo.work(head)) {
+        return work;
+    }
+    head.work()
+}
