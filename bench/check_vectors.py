@@ -78,7 +78,7 @@ class Statement:
         self.head = pieces[0]
         head = Reader(self.head[4:])
         tag, self.signer, self.signature = head.u8(), head.u8(), head.take(64)
-        require(tag & ~8 == 16 + kind, "tag")
+        require(tag & ~8 == 32 + kind, "tag")
         link, body = head.take(16 if tag & 8 else 0), head.rest()
         self.signed = bytes([tag, self.signer]) + link + body
         for piece in map(Reader, pieces[1:]):
@@ -174,8 +174,10 @@ class Release:
 def check_heartbeat(statement: Statement, root: Root, release: Release) -> None:
     statement.verify(root.fleet, [root.heartbeat_key], root.stamp_bits)
     body = statement.body
-    require(body.uint() >> 40 == root.epoch and body.uint() > root.issued, "heartbeat")
-    require(body.versions() == [(release.class_id, release.version)], "versions")
+    counter, time = body.uint(), body.uint()
+    require(counter >> 40 == root.epoch and time > root.issued, "heartbeat")
+    listings = body.items(lambda: (body.take(4), counter - body.signed(), body.take(8)))
+    require(listings == [(release.class_id, release.version, h(BUNDLE, 8))], "listings")
     body.end()
 
 

@@ -66,7 +66,7 @@ mod tests {
     #[test]
     fn a_statement_of_a_newer_format_is_not_taken_for_damage() {
         let (mut bytes, mut head) = ([MAGIC, &[FORMAT]].concat(), vec![0u8; 100]);
-        head[4] = 0x22;
+        head[4] = 0x32;
         encoding::append(&mut bytes, &(vec![vec![head]], Vec::<ParcelPayload>::new()));
         bytes.extend(sha256(&bytes));
         assert_eq!(Parcel::from_bytes(&bytes), Err(ParcelError::UnknownContents));

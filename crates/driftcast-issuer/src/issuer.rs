@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::payload::{PayloadId, PayloadSpec};
-use driftcast_core::statement::{HeartbeatBody, Release, Statement, Trust, Unstamped};
+use driftcast_core::statement::{HeartbeatBody, Listing, Release, Statement, Trust, Unstamped};
 use driftcast_core::{Bytes, ClassName, MAX_CLASSES, Timestamp, Version, sha256};
 use driftcast_store::Disk;
 use serde::Serialize;
@@ -89,14 +89,18 @@ impl Issuer {
         let epoch = trust.epoch();
         let no_key = || IssuerError::NoKey { dir: self.paths.keys(), what: "heartbeats".into(), epoch };
         let key = keyring.get(trust.root().heartbeat_key).ok_or_else(no_key)?;
-        let versions = ledger.classes().filter_map(|(class, _)| Some((class.id(), vouched(&ledger, class)?)));
-        let versions = versions.take(MAX_CLASSES).collect();
+        let listing = |class: &ClassName| {
+            let version = vouched(&ledger, class)?;
+            let own = ledger.entries.get(class).filter(|entry| entry.release.version == version);
+            Some(own.map_or(Listing::announcing(class.id(), version), |entry| Listing::of(&entry.release)))
+        };
+        let newest = ledger.classes().filter_map(|(class, _)| listing(class)).take(MAX_CLASSES).collect();
         let last = [ledger.floor.heartbeat, heard].into_iter().filter(|last| last.epoch() == epoch);
         let counter = Version::new(epoch, last.map(|last| last.counter() + 1).fold(now.0, u64::max));
         ledger.floor.heartbeat = counter;
         ledger.save_floor()?;
         drop(ledger);
-        let body = HeartbeatBody { counter, time: now, versions };
+        let body = HeartbeatBody { counter, time: now, newest };
         stamp(Unstamped::heartbeat(&body, &trust, key, self.mtu)?, trust.root().stamp_bits)
     }
 

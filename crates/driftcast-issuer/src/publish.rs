@@ -1,6 +1,6 @@
 //! Publishing a bundle: build its payloads, check them, sign, and commit.
 
-use driftcast_core::statement::{Release, ReleaseBody, SigningKey, Trust, Unstamped};
+use driftcast_core::statement::{Delivery, Release, ReleaseBody, SigningKey, Trust, Unstamped};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 use driftcast_store::Access;
 
@@ -88,7 +88,9 @@ impl Issuer {
         let Built { checkpoint, checkpoint_bundle_bytes, log_start, segments, .. } = built;
         let urgent = included.filter(|_| !urgent).unwrap_or(version);
         let class = class.clone();
-        let body = ReleaseBody { class, version, urgent, issued: now, len, sha256, checkpoint, log_start, segments };
+        let delivery = Delivery { checkpoint, log_start, segments };
+        let body =
+            ReleaseBody { class, version, urgent, issued: now, len, sha256, repeats: None, retires: false, delivery };
         let (release, record) = (self.sign(&body, &ledger.trust, &key)?, Record::new(&body, patch_bytes, false));
         let entry = Entry { release: release.clone(), checkpoint_bundle_bytes, record: record.clone() };
         ledger.commit(ledger.trust.clone(), vec![entry])?;

@@ -231,7 +231,7 @@ fn a_delegate_cannot_hold_up_another_class_by_naming_its_payload_with_a_false_ro
     });
     let genuine = rig.publish("list", &bundle);
     let mut body = ReleaseBody { class: class("maps"), urgent: genuine.version, ..(*genuine).clone() };
-    body.checkpoint.payload.root[0] ^= 1;
+    body.delivery.checkpoint.payload.root[0] ^= 1;
     let mut device = Station::device(&rig.trust());
     device.import(Parcel { statements: vec![signed(&rig, &body, &key, 1)], payloads: Vec::new() });
     Station::relay(&rig).0.meet(&mut device, RADIO);
@@ -245,7 +245,7 @@ fn a_revocation_arrives_although_the_thief_named_its_payload_with_a_false_root()
         let genuine = rig.publish("list", &bundle);
         let mut body =
             ReleaseBody { version: Version::new(1, Version::MAX_COUNTER), sha256: [0; 32], ..(*genuine).clone() };
-        body.checkpoint.payload.root[0] ^= 1;
+        body.delivery.checkpoint.payload.root[0] ^= 1;
         let mut keys =
             rig.disk.files().into_iter().filter_map(|(path, _)| driftcast_issuer::keys::read(&rig.disk, &path).ok());
         let key = keys.find(|key| rig.trust().root().release_keys[0].key == key.into()).unwrap();

@@ -151,6 +151,7 @@ impl State {
         match statement.head().kind {
             Kind::Root => self.accept_root(now, statement.clone()),
             Kind::Release => self.accept_release(now, &statement),
+            Kind::Unknown => Err(StatementError::Unknown("a kind")),
             Kind::Heartbeat => Heartbeat::open(&statement).map(|heartbeat| {
                 self.catalog.heartbeat = Some(heartbeat);
                 self.has_new_heartbeat = true;

@@ -218,6 +218,7 @@ impl Catalog {
             _ if head.version.epoch() < self.trust.epoch() => true,
             Kind::Heartbeat => head.version <= self.heartbeat_counter(),
             Kind::Release => ReleaseLead::peek(head).is_none_or(is_old_release),
+            Kind::Unknown => false,
         }
     }
 

@@ -1,13 +1,14 @@
 //! What every statement shares: a stamped, signed head, and further pieces chained to it by hash.
 
 use bytes::Bytes;
-use ed25519_dalek::{Signature, Signer as _, SigningKey};
+use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{FleetId, PublicKey, StatementError, require};
+use super::{FleetId, PublicKey, SecretKey, StatementError, key, require};
 use crate::{MIN_MTU, Version, encoding, hash};
 
-const FORMAT: u8 = 1;
+/// The format that is signed. Earlier ones verify for good, since floors and trust files hold them.
+const FORMAT: u8 = 2;
 const NONCE_BYTES: usize = 4;
 const LINK_BYTES: usize = 16;
 /// Nonce, tag, signer and signature.
@@ -25,12 +26,15 @@ pub enum Kind {
     Root = 1,
     Release = 2,
     Heartbeat = 3,
+    /// Any kind from 4 to 7. Its head can be checked, so that a forgery cannot raise the call for an upgrade.
+    Unknown = 4,
 }
 
 /// The first piece of a statement, taken apart but not checked.
 #[derive(Clone, Copy, Debug)]
 pub struct Head<'a> {
     pub bytes: &'a [u8],
+    pub format: u8,
     pub kind: Kind,
     /// The key's place in the root's list for this kind of statement.
     pub signer: u8,
@@ -45,8 +49,9 @@ impl<'a> Head<'a> {
     pub fn parse(bytes: &'a [u8]) -> Result<Self, StatementError> {
         let (fixed, rest) = bytes.split_at_checked(HEAD_FIXED_BYTES).ok_or(StatementError::Malformed)?;
         let (tag, signer) = (fixed[NONCE_BYTES], fixed[NONCE_BYTES + 1]);
-        if tag >> 4 != FORMAT {
-            return Err(StatementError::UnknownFormat(tag >> 4));
+        let format = tag >> 4;
+        if !(1..=FORMAT).contains(&format) {
+            return Err(StatementError::UnknownFormat(format));
         }
         let (next, chunk) = split_link(tag & HAS_MORE != 0, rest).ok_or(StatementError::Malformed)?;
         let number: u64 = encoding::take(&mut &*chunk).ok_or(StatementError::Malformed)?;
@@ -54,9 +59,10 @@ impl<'a> Head<'a> {
             1 if number < 1 << 24 => (Kind::Root, Version::new(number as u32, 0)),
             2 => (Kind::Release, Version(number)),
             3 => (Kind::Heartbeat, Version(number)),
+            4.. if format > 1 => (Kind::Unknown, Version(number)),
             _ => return Err(StatementError::Malformed),
         };
-        Ok(Self { bytes, kind, signer, version, chunk, next })
+        Ok(Self { bytes, format, kind, signer, version, chunk, next })
     }
 
     /// Whether other pieces follow.
@@ -201,7 +207,7 @@ impl From<Statement> for Vec<Bytes> {
 #[derive(Clone, Copy)]
 pub struct Signer<'a> {
     pub fleet: FleetId,
-    pub key: &'a SigningKey,
+    pub key: &'a dyn SecretKey,
     pub index: u8,
 }
 
@@ -237,7 +243,7 @@ impl Unstamped {
 
         let tag_and_signer = [FORMAT << 4 | if link.is_empty() { 0 } else { HAS_MORE } | kind as u8, signer.index];
         let signed = [&link, chunks[0]].concat();
-        let signature = signer.key.sign(&signed_message(signer.fleet, &tag_and_signer, &signed));
+        let signature = key::sign(signer.key, &signed_message(signer.fleet, &tag_and_signer, &signed))?;
         let head = [&tag_and_signer[..], &signature.to_bytes(), &signed].concat();
         Head::parse(&[&[0; NONCE_BYTES], &head[..]].concat())?;
         Ok(Self { digest: hash::sha256(&head), head, rest })

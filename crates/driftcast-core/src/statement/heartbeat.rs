@@ -3,28 +3,79 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use ed25519_dalek::SigningKey;
-use serde::{Deserialize, Serialize};
-
-use super::{Kind, Statement, StatementError, Trust, Unstamped, require};
+use super::fields::Fields;
+use super::{Kind, ReleaseBody, SecretKey, Statement, StatementError, Trust, Unstamped, require};
 use crate::{ClassId, MAX_CLASSES, Timestamp, Version, encoding};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeartbeatBody {
     /// Rises with every heartbeat, and has the epoch in it as a version does.
     pub counter: Version,
     pub time: Timestamp,
     /// Only the classes that the issuer knows to be current.
-    pub versions: Vec<(ClassId, Version)>,
+    pub newest: Vec<Listing>,
+}
+
+/// What a heartbeat says of one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listing {
+    pub class: ClassId,
+    pub version: Version,
+    /// The start of the bundle's SHA-256. Only format 1 has none.
+    content: Option<[u8; 8]>,
+}
+
+/// The class, the heartbeat's counter less the version, and the content.
+type Signed = (ClassId, i64, [u8; 8]);
+
+impl Listing {
+    pub fn of(release: &ReleaseBody) -> Self {
+        Self { class: release.class.id(), version: release.version, content: release.sha256.first_chunk().copied() }
+    }
+
+    /// Says that a version exists, when the issuer no longer has its release. It confirms no bundle.
+    pub fn announcing(class: ClassId, version: Version) -> Self {
+        Self { class, version, content: Some([0; 8]) }
+    }
+
+    /// Whether it names this release's version and its bundle.
+    pub fn names(&self, release: &ReleaseBody) -> bool {
+        self.version == release.version && self.content.is_none_or(|start| release.sha256.starts_with(&start))
+    }
 }
 
 impl HeartbeatBody {
+    pub fn listing(&self, class: ClassId) -> Option<&Listing> {
+        self.newest.iter().find(|listing| listing.class == class)
+    }
+
     pub fn version_of(&self, class: ClassId) -> Option<Version> {
-        self.versions.iter().find(|(id, _)| *id == class).map(|(_, version)| *version)
+        self.listing(class).map(|listing| listing.version)
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let signed = |listing: &Listing| -> Signed {
+            (listing.class, self.counter.0.wrapping_sub(listing.version.0) as i64, listing.content.unwrap_or_default())
+        };
+        encoding::encode(&(self.counter, self.time, self.newest.iter().map(signed).collect::<Vec<_>>()))
+    }
+
+    fn take(format: u8, bytes: &mut &[u8]) -> Option<Self> {
+        let (counter, time): (Version, Timestamp) = encoding::take(bytes)?;
+        let newest = if format == 1 {
+            let listing = |(class, version)| Listing { class, version, content: None };
+            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+        } else {
+            let version = |back: i64| Version(counter.0.wrapping_sub(back as u64));
+            let listing =
+                |(class, back, content): Signed| Listing { class, version: version(back), content: Some(content) };
+            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+        };
+        Some(Self { counter, time, newest })
     }
 
     fn validate(&self) -> Result<(), StatementError> {
-        require(self.versions.len() <= MAX_CLASSES, "the heartbeat lists too many classes")
+        require(self.newest.len() <= MAX_CLASSES, "the heartbeat lists too many classes")
     }
 }
 
@@ -33,12 +84,12 @@ impl Unstamped {
     pub fn heartbeat(
         body: &HeartbeatBody,
         trust: &Trust,
-        key: &SigningKey,
+        key: &dyn SecretKey,
         mtu: usize,
     ) -> Result<Self, StatementError> {
         body.validate()?;
-        let index = (trust.root().heartbeat_key == key.into()).then_some(0);
-        Self::sign(Kind::Heartbeat, &encoding::encode(body), trust.signer(key, index, body.counter)?, mtu)
+        let index = (trust.root().heartbeat_key == key.public()).then_some(0);
+        Self::sign(Kind::Heartbeat, &body.to_bytes(), trust.signer(key, index, body.counter)?, mtu)
     }
 }
 
@@ -49,7 +100,10 @@ pub struct Heartbeat(Arc<(HeartbeatBody, Statement)>);
 impl Heartbeat {
     /// `statement`'s head must have passed [`Trust::check_head`].
     pub(crate) fn open(statement: &Statement) -> Result<Self, StatementError> {
-        let body: HeartbeatBody = encoding::decode(&statement.body()).ok_or(StatementError::Malformed)?;
+        let (format, bytes) = (statement.head().format, statement.body());
+        let mut rest = &bytes[..];
+        let body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
+        Fields::read(format, rest)?.refuse_critical()?;
         body.validate()?;
         Ok(Self(Arc::new((body, statement.clone()))))
     }

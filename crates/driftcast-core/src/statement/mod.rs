@@ -3,19 +3,26 @@
 //! A [`Statement`] is bytes that anyone could have made. Only a [`Trust`] turns one into a [`Release`] or a
 //! [`Heartbeat`].
 
+mod delivery;
 mod envelope;
+mod fields;
 mod heartbeat;
+mod key;
 mod release;
 mod root;
 mod trust;
+mod trust_file;
 
+pub use delivery::{Checkpoint, Delivery, MAX_SEGMENTS};
 pub use ed25519_dalek::SigningKey;
 pub(crate) use envelope::meets;
 pub use envelope::{Assembly, Head, Kind, Signer, Statement, Unstamped};
-pub use heartbeat::{Heartbeat, HeartbeatBody};
-pub use release::{Checkpoint, MAX_SEGMENTS, Release, ReleaseBody, ReleaseLead};
-pub use root::{MAX_STAMP_BITS, PublicKey, ReleaseKey, RootBody, RootDraft};
-pub use trust::{FleetId, Trust, TrustFileError};
+pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
+pub use key::{PublicKey, SecretKey};
+pub use release::{Release, ReleaseBody, ReleaseLead};
+pub use root::{MAX_STAMP_BITS, ReleaseKey, RootBody, RootDraft};
+pub use trust::{FleetId, Trust};
+pub use trust_file::{TrustFile, TrustFileError};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StatementError {
@@ -23,6 +30,11 @@ pub enum StatementError {
     Malformed,
     #[error("the statement has format {0}, which this program does not read; upgrade it")]
     UnknownFormat(u8),
+    #[error("the statement has the critical field {0}, which this program does not know; upgrade it")]
+    UnknownField(u32),
+    /// A kind of statement, a codec or the like.
+    #[error("the statement has {0} that this program does not know; upgrade it")]
+    Unknown(&'static str),
     #[error("the statement belongs to key epoch {0}, whose root is unknown here or not next in line")]
     UnknownEpoch(u32),
     #[error("the statement's proof of work is wrong")]
@@ -33,8 +45,17 @@ pub enum StatementError {
     KeyNotAllowed,
     #[error("the root has {have} of the {need} signatures that it needs from the {whose} root keys")]
     TooFewSignatures { have: usize, need: usize, whose: &'static str },
+    #[error("the key could not sign: {0}")]
+    CannotSign(String),
     #[error("{0}")]
     Invalid(&'static str),
+}
+
+impl StatementError {
+    /// Whether a newer program might accept the statement.
+    pub fn needs_upgrade(&self) -> bool {
+        matches!(self, Self::UnknownFormat(_) | Self::UnknownField(_) | Self::Unknown(_))
+    }
 }
 
 fn require(holds: bool, otherwise: &'static str) -> Result<(), StatementError> {

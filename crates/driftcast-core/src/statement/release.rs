@@ -1,18 +1,18 @@
 //! A release: one version of one class, and the payloads from which it can be rebuilt.
 
-use std::ops::{Deref, Range};
+use std::ops::Deref;
 use std::sync::Arc;
 
-use ed25519_dalek::SigningKey;
-use serde::{Deserialize, Serialize};
-
-use super::{Head, Kind, Statement, StatementError, Trust, Unstamped, require};
-use crate::payload::PayloadSpec;
+use super::fields::Fields;
+use super::{Delivery, Head, Kind, SecretKey, Statement, StatementError, Trust, Unstamped, require};
 use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
 
-pub const MAX_SEGMENTS: usize = 12;
+/// The ids of a release's fields. Both are critical.
+const REPEATS: u32 = 1;
+const RETIRES: u32 = 3;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What was decided for a class. It dereferences to how the bundle is delivered.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReleaseBody {
     pub class: ClassName,
     pub version: Version,
@@ -21,18 +21,19 @@ pub struct ReleaseBody {
     pub issued: Timestamp,
     pub len: u64,
     pub sha256: [u8; 32],
-    pub checkpoint: Checkpoint,
-    /// Where in the patch log the first segment starts. With no segments it is the checkpoint's position.
-    pub log_start: u64,
-    /// Consecutive stretches of the patch log, which end at this version's position.
-    pub segments: Vec<PayloadSpec>,
+    /// Set if the release decides nothing, and only signs an earlier [`Self::decision`] again, as a rotation does.
+    pub repeats: Option<Version>,
+    /// The class ends: devices remove its bundle and fetch none of this release's payloads.
+    pub retires: bool,
+    pub delivery: Delivery,
 }
 
-/// Some recent version, whole and compressed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Checkpoint {
-    pub position: u64,
-    pub payload: PayloadSpec,
+impl Deref for ReleaseBody {
+    type Target = Delivery;
+
+    fn deref(&self) -> &Delivery {
+        &self.delivery
+    }
 }
 
 /// What a node reads from a head to decide whether a signature check is worth making. It is not verified.
@@ -45,8 +46,8 @@ pub struct ReleaseLead<'a> {
 
 /// Version, how far back the urgent version is, and class.
 type Lead<'a> = (Version, Option<u64>, &'a str);
-/// The version's counter less the issue time, then the other fields in order.
-type Rest = (i64, u64, [u8; 32], Checkpoint, u64, Vec<PayloadSpec>);
+/// The version's counter less the issue time, the bundle's length and its hash.
+type Bundle = (i64, u64, [u8; 32]);
 
 fn urgent_of(version: Version, back: Option<u64>) -> Option<Version> {
     back.map_or(Some(0), |back| version.0.checked_sub(back)).map(Version)
@@ -60,57 +61,57 @@ impl<'a> ReleaseLead<'a> {
 }
 
 impl ReleaseBody {
-    /// The length of the patch log at this version.
-    pub fn position(&self) -> u64 {
-        self.log_start + self.segments.iter().map(|segment| segment.len).sum::<u64>()
+    /// The version with which the operator chose this content. Signing it again does not change that.
+    pub fn decision(&self) -> Version {
+        self.repeats.unwrap_or(self.version)
     }
 
-    /// Each segment, with its place in the patch log.
-    pub fn log(&self) -> impl Iterator<Item = (Range<u64>, &PayloadSpec)> {
-        self.segments.iter().scan(self.log_start, |end, segment| {
-            *end += segment.len;
-            Some((*end - segment.len..*end, segment))
-        })
-    }
-
-    /// The segments, newest first, and then the checkpoint: the order in which they are worth keeping.
-    pub fn payloads(&self) -> impl Iterator<Item = &PayloadSpec> {
-        self.segments.iter().rev().chain([&self.checkpoint.payload])
+    /// Whether a device that has had `floor` may move to this release. Neither the version nor the decision may go
+    /// back, and one decision has one outcome.
+    pub fn may_follow(&self, floor: &Self) -> bool {
+        let is_later = self.version > floor.version && self.decision() > floor.decision();
+        let is_same =
+            self.decision() == floor.decision() && (self.sha256, self.retires) == (floor.sha256, floor.retires);
+        is_later || (is_same && self.version >= floor.version)
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
         let back = (self.urgent != Version::NONE).then(|| self.version.0.wrapping_sub(self.urgent.0));
         let lead: Lead<'_> = (self.version, back, self.class.as_str());
         let early = self.version.counter().wrapping_sub(self.issued.0) as i64;
-        let rest: Rest = (early, self.len, self.sha256, self.checkpoint, self.log_start, self.segments.clone());
-        encoding::encode(&(lead, rest))
+        let (mut out, mut fields) = (encoding::encode(&(lead, (early, self.len, self.sha256))), Fields::default());
+        self.delivery.write(&mut out, &mut fields);
+        fields.put(REPEATS, self.repeats);
+        fields.put(RETIRES, self.retires.then_some(()));
+        fields.write(&mut out);
+        out
     }
 
-    fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let ((version, back, class), rest): (Lead<'_>, Rest) = encoding::decode(bytes)?;
-        let (early, len, sha256, checkpoint, log_start, segments) = rest;
+    fn from_bytes(format: u8, mut bytes: &[u8]) -> Result<Self, StatementError> {
+        let ((version, back, class), (early, len, sha256)): (Lead<'_>, Bundle) =
+            encoding::take(&mut bytes).ok_or(StatementError::Malformed)?;
+        let (delivery, mut fields) = Delivery::read(format, bytes)?;
+        let (repeats, retires) = (fields.take(REPEATS)?, fields.take::<()>(RETIRES)?.is_some());
+        fields.refuse_critical()?;
         let issued = Timestamp(version.counter().wrapping_sub(early as u64));
-        let (class, urgent) = (class.parse().ok()?, urgent_of(version, back)?);
-        Some(Self { class, version, urgent, issued, len, sha256, checkpoint, log_start, segments })
+        let (class, urgent) = class.parse().ok().zip(urgent_of(version, back)).ok_or(StatementError::Malformed)?;
+        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, delivery })
     }
 
     fn validate(&self) -> Result<(), StatementError> {
-        require(self.urgent <= self.version, "the urgent version is newer than the release")?;
+        require(self.repeats.is_none_or(|repeated| repeated < self.version), "the release repeats a later version")?;
+        require(self.urgent <= self.decision(), "the urgent version is newer than the release's decision")?;
         require(self.len <= MAX_BUNDLE_BYTES, "the bundle is over the limit of 100 MB")?;
-        require(self.segments.len() <= MAX_SEGMENTS, "the release has too many segments")?;
-        require(self.log_start < 1 << 62, "the patch log is too long")?;
-        require(self.payloads().all(PayloadSpec::is_valid), "a payload has an unknown codec or impossible sizes")?;
-        let in_log = (self.log_start..=self.position()).contains(&self.checkpoint.position);
-        require(in_log, "the checkpoint lies outside the patch log")
+        self.delivery.validate()
     }
 }
 
 impl Unstamped {
     /// Signs a release under the newest root of `trust`, in pieces that fit frames of `mtu` bytes.
-    pub fn release(body: &ReleaseBody, trust: &Trust, key: &SigningKey, mtu: usize) -> Result<Self, StatementError> {
+    pub fn release(body: &ReleaseBody, trust: &Trust, key: &dyn SecretKey, mtu: usize) -> Result<Self, StatementError> {
         body.validate()?;
         let mut keys = trust.root().release_keys.iter();
-        let index = keys.position(|listed| listed.key == key.into() && listed.allows(&body.class));
+        let index = keys.position(|listed| listed.key == key.public() && listed.allows(&body.class));
         Self::sign(Kind::Release, &body.to_bytes(), trust.signer(key, index, body.version)?, mtu)
     }
 }
@@ -122,7 +123,7 @@ pub struct Release(Arc<(ReleaseBody, Statement)>);
 impl Release {
     /// `statement`'s head must have passed [`Trust::check_head`].
     pub(crate) fn open(trust: &Trust, statement: &Statement) -> Result<Self, StatementError> {
-        let body = ReleaseBody::from_bytes(&statement.body()).ok_or(StatementError::Malformed)?;
+        let body = ReleaseBody::from_bytes(statement.head().format, &statement.body())?;
         body.validate()?;
         let key = trust.root_at(body.version.epoch())?.release_keys.get(usize::from(statement.head().signer));
         if !key.is_some_and(|key| key.allows(&body.class)) {

@@ -2,33 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use ed25519_dalek::{Signature, Signer as _, SigningKey, VerifyingKey};
+use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{FleetId, Kind, Signer, Statement, StatementError, Trust, Unstamped, require};
+use super::fields::Fields;
+use super::{FleetId, Kind, PublicKey, SecretKey, Signer, Statement, StatementError, Trust, Unstamped, key, require};
 use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
 
 /// Above this, a 32-bit nonce may not be found.
 pub const MAX_STAMP_BITS: u8 = 27;
 const MAX_KEYS: usize = 16;
-
-/// An Ed25519 public key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct PublicKey(pub [u8; 32]);
-
-impl From<&SigningKey> for PublicKey {
-    fn from(key: &SigningKey) -> Self {
-        Self(key.verifying_key().to_bytes())
-    }
-}
-
-impl PublicKey {
-    pub(super) fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), StatementError> {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(message, signature))
-            .map_err(|_| StatementError::BadSignature)
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseKey {
@@ -39,7 +22,11 @@ pub struct ReleaseKey {
 
 impl ReleaseKey {
     pub fn allows(&self, class: &ClassName) -> bool {
-        self.classes.is_empty() || self.classes.contains(class)
+        self.allows_name(class.as_str())
+    }
+
+    pub(super) fn allows_name(&self, class: &str) -> bool {
+        self.classes.is_empty() || self.classes.iter().any(|listed| listed.as_str() == class)
     }
 }
 
@@ -75,21 +62,24 @@ pub struct RootDraft {
     pub body: RootBody,
     /// Each key's signature, in two halves.
     endorsements: Vec<(PublicKey, [[u8; 32]; 2])>,
+    /// The tail of a root that was read, which its endorsements cover. This program writes none.
+    #[serde(skip)]
+    fields: Vec<u8>,
 }
 
 impl RootDraft {
     pub fn new(body: RootBody) -> Self {
-        Self { body, endorsements: Vec::new() }
+        Self { body, endorsements: Vec::new(), fields: Vec::new() }
     }
 
     /// Adds `key`'s signature. `old` is the chain so far, or `None` for a fleet's first root.
-    pub fn endorse(&mut self, old: Option<&Trust>, key: &SigningKey) -> Result<(), StatementError> {
+    pub fn endorse(&mut self, old: Option<&Trust>, key: &dyn SecretKey) -> Result<(), StatementError> {
         self.body.validate()?;
-        let public = PublicKey::from(key);
+        let public = key.public();
         if !self.body.root_keys.contains(&public) && !self.outgoing(old).root_keys.contains(&public) {
             return Err(StatementError::KeyNotAllowed);
         }
-        let signature = key.sign(&self.message(old));
+        let signature = key::sign(key, &self.message(old))?;
         self.endorsements.retain(|(signer, _)| *signer != public);
         self.endorsements.push((public, [*signature.r_bytes(), *signature.s_bytes()]));
         Ok(())
@@ -122,25 +112,38 @@ impl RootDraft {
     }
 
     pub(super) fn open(statement: &Statement) -> Result<Self, StatementError> {
-        let is_root = statement.head().kind == Kind::Root;
-        encoding::decode(&statement.body()).filter(|_| is_root).ok_or(StatementError::Malformed)
+        let (head, body) = (statement.head(), statement.body());
+        let mut tail = &body[..];
+        let draft: Self =
+            encoding::take(&mut tail).filter(|_| head.kind == Kind::Root).ok_or(StatementError::Malformed)?;
+        Fields::read(head.format, tail)?.refuse_critical()?;
+        Ok(Self { fields: tail.to_vec(), ..draft })
     }
 
     pub(super) fn fleet(&self, old: Option<&Trust>) -> FleetId {
-        old.map_or_else(|| FleetId(hash::cut(&[b"driftcast fleet\0", &encoding::encode(&self.body)])), Trust::fleet)
+        old.map_or_else(|| FleetId(hash::cut(&[b"driftcast fleet\0", &self.terms()])), Trust::fleet)
+    }
+
+    fn terms(&self) -> Vec<u8> {
+        [&encoding::encode(&self.body)[..], &self.fields].concat()
     }
 
     fn message(&self, old: Option<&Trust>) -> Vec<u8> {
-        [b"driftcast root 1\0", &self.fleet(old).0[..], &encoding::encode(&self.body)].concat()
+        [b"driftcast root 1\0", &self.fleet(old).0[..], &self.terms()].concat()
     }
 }
 
 impl Unstamped {
     /// Seals a fully endorsed root. `key` must be one of the old root keys, so that devices can check the
     /// head before they have the rest.
-    pub fn root(draft: &RootDraft, old: Option<&Trust>, key: &SigningKey, mtu: usize) -> Result<Self, StatementError> {
+    pub fn root(
+        draft: &RootDraft,
+        old: Option<&Trust>,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
         draft.check(old)?;
-        let index = draft.outgoing(old).root_keys.iter().position(|listed| *listed == key.into());
+        let index = draft.outgoing(old).root_keys.iter().position(|listed| *listed == key.public());
         let signer = Signer { fleet: draft.fleet(old), key, index: index.ok_or(StatementError::KeyNotAllowed)? as u8 };
         Self::sign(Kind::Root, &encoding::encode(draft), signer, mtu)
     }

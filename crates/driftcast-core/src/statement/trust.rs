@@ -2,13 +2,10 @@
 
 use std::fmt;
 
-use ed25519_dalek::SigningKey;
 use serde::{Deserialize, Serialize};
 
-use super::{Head, Heartbeat, Kind, Release, RootBody, RootDraft, Signer, Statement, StatementError};
+use super::{Head, Heartbeat, Kind, Release, RootBody, RootDraft, SecretKey, Signer, Statement, StatementError};
 use crate::Version;
-
-const FILE_FORMAT: u32 = 1;
 
 /// A hash of the fleet's first root. Every signature covers it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,25 +23,6 @@ pub struct Trust {
     fleet: FleetId,
     bodies: Vec<RootBody>,
     statements: Vec<Statement>,
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum TrustFileError {
-    #[error("not a trust file: {0}")]
-    Json(#[from] serde_json::Error),
-    #[error("the trust file has format {0}, and this program reads only format {FILE_FORMAT}; upgrade it")]
-    UnknownFormat(u32),
-    #[error("a root in the trust file is damaged: {0}")]
-    Root(#[from] StatementError),
-    #[error("the trust file's fleet id does not belong to its roots")]
-    WrongFleet,
-}
-
-#[derive(Serialize, Deserialize)]
-struct TrustFile {
-    format: u32,
-    fleet: String,
-    roots: Vec<String>,
 }
 
 impl Trust {
@@ -109,6 +87,22 @@ impl Trust {
         Heartbeat::open(statement)
     }
 
+    /// Whether a release still counts under the newest root. One of an older epoch does if every later root lists its
+    /// key for its class and asks for no harder stamp. So a rotation does not silence a delegate that it keeps.
+    pub fn upholds(&self, release: &Release) -> bool {
+        self.upholds_signer(release.version.epoch(), release.statement().head().signer, release.class.as_str())
+    }
+
+    /// [`Self::upholds`], from what a head shows.
+    pub(crate) fn upholds_signer(&self, epoch: u32, signer: u8, class: &str) -> bool {
+        let Some([own, later @ ..]) = self.bodies.get((epoch as usize).wrapping_sub(1)..) else { return false };
+        let key = own.release_keys.get(usize::from(signer)).map(|listed| listed.key);
+        later.iter().rev().all(|root| {
+            let mut keys = root.release_keys.iter();
+            root.stamp_bits <= own.stamp_bits && keys.any(|listed| Some(listed.key) == key && listed.allows_name(class))
+        })
+    }
+
     fn check_kind(&self, statement: &Statement, kind: Kind) -> Result<(), StatementError> {
         let head = statement.head();
         if head.kind == kind { self.check_head(&head) } else { Err(StatementError::Malformed) }
@@ -122,7 +116,7 @@ impl Trust {
         let signer = usize::from(head.signer);
         let key = match head.kind {
             Kind::Root => root.root_keys.get(signer),
-            Kind::Release => root.release_keys.get(signer).map(|listed| &listed.key),
+            Kind::Release | Kind::Unknown => root.release_keys.get(signer).map(|listed| &listed.key),
             Kind::Heartbeat => (signer == 0).then_some(&root.heartbeat_key),
         };
         head.check_signature(self.fleet, key.ok_or(StatementError::KeyNotAllowed)?)
@@ -130,7 +124,7 @@ impl Trust {
 
     pub(super) fn signer<'a>(
         &self,
-        key: &'a SigningKey,
+        key: &'a dyn SecretKey,
         index: Option<usize>,
         version: Version,
     ) -> Result<Signer<'a>, StatementError> {
@@ -138,27 +132,5 @@ impl Trust {
             return Err(StatementError::UnknownEpoch(version.epoch()));
         }
         Ok(Signer { fleet: self.fleet, key, index: index.ok_or(StatementError::KeyNotAllowed)? as u8 })
-    }
-
-    pub fn to_json(&self) -> String {
-        let roots = self.statements.iter().map(|root| hex::encode(root.to_bytes())).collect();
-        let file = TrustFile { format: FILE_FORMAT, fleet: self.fleet.to_string(), roots };
-        serde_json::to_string_pretty(&file).expect("strings always serialise") + "\n"
-    }
-
-    pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
-        #[derive(Deserialize)]
-        struct Format {
-            format: u32,
-        }
-        let text = text.trim_start_matches('\u{feff}');
-        let Format { format } = serde_json::from_str(text)?;
-        if format != FILE_FORMAT {
-            return Err(TrustFileError::UnknownFormat(format));
-        }
-        let file: TrustFile = serde_json::from_str(text)?;
-        let parse = |root: &String| Statement::from_bytes(&hex::decode(root).map_err(|_| StatementError::Malformed)?);
-        let trust = Self::from_roots(file.roots.iter().map(parse).collect::<Result<Vec<_>, _>>()?)?;
-        if trust.fleet.to_string() == file.fleet { Ok(trust) } else { Err(TrustFileError::WrongFleet) }
     }
 }

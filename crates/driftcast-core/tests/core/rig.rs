@@ -118,9 +118,13 @@ impl Signer {
             issued: self.time,
             len: bundle.len() as u64,
             sha256: sha256(bundle),
-            checkpoint: Checkpoint { position, payload: payloads[0].0 },
-            log_start,
-            segments: payloads[1..].iter().map(|payload| payload.0).collect(),
+            repeats: None,
+            retires: false,
+            delivery: Delivery {
+                checkpoint: Checkpoint { position, payload: payloads[0].0 },
+                log_start,
+                segments: payloads[1..].iter().map(|payload| payload.0).collect(),
+            },
         };
         let statement =
             stamped(Unstamped::release(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits);
@@ -132,8 +136,8 @@ impl Signer {
 
     pub fn heartbeat(&mut self, at_ms: i64) -> Statement {
         self.time = Timestamp::from_unix_ms(at_ms);
-        let versions = self.last.values().map(|last| (last.release.class.id(), last.release.version)).collect();
-        let body = HeartbeatBody { counter: Version::new(1, self.time.0), time: self.time, versions };
+        let newest = self.last.values().map(|last| Listing::of(&last.release)).collect();
+        let body = HeartbeatBody { counter: Version::new(1, self.time.0), time: self.time, newest };
         stamped(Unstamped::heartbeat(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits)
     }
 }

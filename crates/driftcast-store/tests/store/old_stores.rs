@@ -53,7 +53,7 @@ fn write_store(dir: &Path) {
 fn check_store(dir: &Path) {
     let (store, recovered, mut node) = start(dir);
     assert_eq!(store.repairs(), [""; 0]);
-    assert!(recovered.floor.enrolled && recovered.trust == *ROTATED && recovered.notes.is_some());
+    assert!(recovered.floor.enrolled && recovered.trust.root() == ROTATED.root() && recovered.notes.is_some());
     assert_eq!((active_counter(&recovered, "list"), recovered.journals.len()), (Some(1), 1));
     assert_eq!(std::fs::read(dir.join("data/active/list")).unwrap(), content("list", 1));
 

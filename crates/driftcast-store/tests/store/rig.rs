@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use driftcast_core::payload::{Coder, PayloadId, PayloadSpec};
 use driftcast_core::statement::{
-    Checkpoint, ReleaseBody, ReleaseKey, RootBody, RootDraft, SigningKey, Trust, Unstamped,
+    Checkpoint, Delivery, ReleaseBody, ReleaseKey, RootBody, RootDraft, SigningKey, Trust, Unstamped,
 };
 use driftcast_core::storage::{Key, Recovered, Storage, VerifiedBundle};
 use driftcast_core::{ClassName, Timestamp, Version, sha256};
@@ -50,9 +50,9 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         issued: Timestamp(counter),
         len: bytes.len() as u64,
         sha256: sha256(&bytes),
-        checkpoint: Checkpoint { position: 0, payload },
-        log_start: 0,
-        segments: vec![],
+        repeats: None,
+        retires: false,
+        delivery: Delivery { checkpoint: Checkpoint { position: 0, payload }, log_start: 0, segments: vec![] },
     };
     let statement = Unstamped::release(&body, trust, &key(), MTU).unwrap().stamp(0);
     VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes).unwrap()

@@ -130,6 +130,6 @@ fn is_pressing(statement: &Statement) -> bool {
     match head.kind {
         Kind::Root => true,
         Kind::Release => ReleaseLead::peek(&head).is_some_and(|lead| lead.urgent != Version::NONE),
-        Kind::Heartbeat => false,
+        Kind::Heartbeat | Kind::Unknown => false,
     }
 }

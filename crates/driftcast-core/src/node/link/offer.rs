@@ -76,7 +76,7 @@ pub fn is_surely_behind(catalog: &Catalog) -> bool {
         return catalog.trust.epoch() > 1
             && (catalog.inventory().next().is_none() || catalog.classes.values().any(is_outdated));
     };
-    heartbeat.versions.iter().any(is_ahead_of(catalog))
+    heartbeat.newest.iter().any(|listing| is_ahead_of(catalog)(&(listing.class, listing.version)))
 }
 
 fn is_ahead_of(catalog: &Catalog) -> impl Fn(&(ClassId, Version)) -> bool {

@@ -1,0 +1,42 @@
+//! Public keys, and whatever can sign for one.
+
+use ed25519_dalek::ed25519::signature::{self, Keypair};
+use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use super::StatementError;
+
+/// An Ed25519 public key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PublicKey(pub [u8; 32]);
+
+/// An Ed25519 key that can sign, in memory or in a hardware module.
+///
+/// Any type that implements the `signature` crate's `Signer` and `Keypair` is one, as [`SigningKey`] is.
+pub trait SecretKey: signature::Signer<Signature> + Keypair<VerifyingKey = VerifyingKey> + Send + Sync {
+    /// The key by which a root lists it.
+    fn public(&self) -> PublicKey {
+        PublicKey(self.verifying_key().to_bytes())
+    }
+}
+
+impl<T: signature::Signer<Signature> + Keypair<VerifyingKey = VerifyingKey> + Send + Sync> SecretKey for T {}
+
+impl From<&SigningKey> for PublicKey {
+    fn from(key: &SigningKey) -> Self {
+        key.public()
+    }
+}
+
+impl PublicKey {
+    pub(super) fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), StatementError> {
+        VerifyingKey::from_bytes(&self.0)
+            .and_then(|key| key.verify_strict(message, signature))
+            .map_err(|_| StatementError::BadSignature)
+    }
+}
+
+pub(super) fn sign(key: &dyn SecretKey, message: &[u8]) -> Result<Signature, StatementError> {
+    key.try_sign(message)
+        .map_err(|error| StatementError::CannotSign(std::error::Error::source(&error).unwrap_or(&error).to_string()))
+}

@@ -1,0 +1,90 @@
+//! The file that enrols a device: the fleet's roots, and the newest releases when it was written.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Release, Statement, StatementError, Trust};
+
+const FORMAT: u32 = 1;
+
+/// What a trust file holds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct TrustFile {
+    pub trust: Trust,
+    /// A device that is enrolled from this file never activates anything older than these.
+    pub newest: Vec<Release>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TrustFileError {
+    #[error("not a trust file: {0}")]
+    Json(#[from] serde_json::Error),
+    #[error("the trust file has format {0}, and this program reads only format {FORMAT}; upgrade it")]
+    UnknownFormat(u32),
+    #[error("a root in the trust file cannot be used: {0}")]
+    Root(StatementError),
+    #[error("a release in the trust file cannot be used: {0}")]
+    Release(StatementError),
+    #[error("the trust file's fleet id does not belong to its roots")]
+    WrongFleet,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Json {
+    format: u32,
+    fleet: String,
+    roots: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    newest: Vec<String>,
+}
+
+impl TrustFile {
+    pub fn to_json(&self) -> String {
+        let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
+        let json = Json {
+            format: FORMAT,
+            fleet: self.trust.fleet().to_string(),
+            roots: self.trust.roots().iter().map(in_hex).collect(),
+            newest: self.newest.iter().map(Release::statement).map(in_hex).collect(),
+        };
+        serde_json::to_string_pretty(&json).expect("strings always serialise") + "\n"
+    }
+
+    pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
+        #[derive(Deserialize)]
+        struct Format {
+            format: u32,
+        }
+        let text = text.trim_start_matches('\u{feff}');
+        let Format { format } = serde_json::from_str(text)?;
+        if format != FORMAT {
+            return Err(TrustFileError::UnknownFormat(format));
+        }
+        let json: Json = serde_json::from_str(text)?;
+        let parse = |text: &String| Statement::from_bytes(&hex::decode(text).map_err(|_| StatementError::Malformed)?);
+        let roots = json.roots.iter().map(parse).collect::<Result<Vec<_>, _>>();
+        let trust = roots.and_then(Trust::from_roots).map_err(TrustFileError::Root)?;
+        if trust.fleet().to_string() != json.fleet {
+            return Err(TrustFileError::WrongFleet);
+        }
+        let newest = json.newest.iter().map(|text| trust.verify_release(&parse(text)?)).collect::<Result<_, _>>();
+        Ok(Self { newest: newest.map_err(TrustFileError::Release)?, trust })
+    }
+}
+
+impl From<Trust> for TrustFile {
+    fn from(trust: Trust) -> Self {
+        Self { trust, newest: Vec::new() }
+    }
+}
+
+impl Trust {
+    /// A trust file that lists no release.
+    pub fn to_json(&self) -> String {
+        TrustFile::from(self.clone()).to_json()
+    }
+
+    /// The roots of a trust file.
+    pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
+        TrustFile::from_json(text).map(|file| file.trust)
+    }
+}
