@@ -25,6 +25,13 @@ impl Default for Inbox {
     }
 }
 
+impl Inbox {
+    /// Room for one message that holds a frame of the largest size.
+    pub fn one_message(&mut self) -> &mut [u8] {
+        &mut self.0[..MAX_DATAGRAM_BYTES]
+    }
+}
+
 /// How the kernel would send to a destination just now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Route {

@@ -8,7 +8,9 @@ pub mod cookie;
 mod datagram;
 pub mod kiss;
 mod multicast;
+mod options;
 mod pace;
+pub mod program;
 mod resolve;
 mod serial;
 mod spec;
@@ -74,6 +76,15 @@ trait Transport: Send {
     /// What to wait on; `None` while the medium is absent.
     fn descriptor(&self) -> Option<BorrowedFd<'_>>;
 
+    fn is_up(&self) -> bool {
+        self.descriptor().is_some()
+    }
+
+    /// Whether this one of its core links could send a frame now.
+    fn can_take(&self, _to: LinkId) -> bool {
+        true
+    }
+
     /// Hands a batch of waiting frames to the node.
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox);
 
@@ -104,6 +115,7 @@ impl Link {
                 multicast::Multicast::new(*group, interface.clone()).map(|group| Box::new(group) as _)
             }
             Medium::Serial { port, baud } => serial::Serial::new(port, *baud).map(|line| Box::new(line) as _),
+            Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
         Ok(Self { transport, accounts: Accounts::new(spec, data, now)?, frame: Vec::new() })
@@ -133,7 +145,13 @@ impl Link {
         if self.transport.is_blocked() {
             return None;
         }
-        let wanted = self.accounts.outlets.iter().filter_map(|&id| node.send_at(id)).min()?;
+        let wanted = self
+            .accounts
+            .outlets
+            .iter()
+            .filter(|&&id| self.transport.can_take(id))
+            .filter_map(|&id| node.send_at(id))
+            .min()?;
         Some(wanted.max(self.accounts.free_at(now)?))
     }
 
@@ -145,7 +163,7 @@ impl Link {
             if self.transport.is_blocked() {
                 break;
             }
-            let Some(to) = wiring.next_frame(&mut self.frame) else { break };
+            let Some(to) = wiring.next_frame(&mut self.frame, |id| self.transport.can_take(id)) else { break };
             self.transport.send(&mut wiring, to, &self.frame);
         }
         self.transport.flush(&mut wiring);
@@ -153,7 +171,7 @@ impl Link {
     }
 
     pub fn report(&self, now: Now) -> TransportReport {
-        TransportReport { up: self.transport.descriptor().is_some(), ..self.accounts.report(now) }
+        TransportReport { up: self.transport.is_up(), ..self.accounts.report(now) }
     }
 
     /// Records exactly what was spent, before a clean stop.

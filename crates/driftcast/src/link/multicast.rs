@@ -9,7 +9,7 @@ use rustix::net::{netdevice, sockopt};
 use socket2::{InterfaceIndexOrAddress, Socket};
 
 use super::datagram::{self, DatagramSocket, Route};
-use super::spec::MAX_MTU;
+use super::options::MAX_MTU;
 use super::{Direction, Inbox, Transport, Wiring, at_start};
 
 /// Lets the routing table choose.

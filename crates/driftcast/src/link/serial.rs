@@ -11,7 +11,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::termios::{self, ControlModes, InputModes, OptionalActions};
 
 use super::kiss::{self, Decoded, Decoder};
-use super::spec::MAX_MTU;
+use super::options::MAX_MTU;
 use super::{Inbox, Transport, Wiring, at_start};
 
 /// The shortest AX.25 frame. A modem that is built for AX.25, such as Dire Wolf, drops anything shorter.

@@ -8,17 +8,16 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::MIN_MTU;
 
-/// The largest UDP payload over IPv4.
-pub const MAX_MTU: usize = 65_507;
-const MIN_RATE_BPS: u64 = 100;
-const MAX_RATE_BPS: u64 = 100_000_000_000;
+use super::options::{MAX_MTU, MAX_RATE_BPS, Options};
+
 const MAX_PEERS: usize = 1_024;
 
 /// The `--link` flag of every command that runs a node.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LinkArgs {
-    /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME or serial://PATH?baud=N; repeat for
-    /// more links. Any link takes &rate=BITS_PER_S, &mtu=BYTES, &direction=send|receive and &budget=BYTES_PER_DAY
+    /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N or
+    /// unix://PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
+    /// &budget=20MB (a day)
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
 }
@@ -66,6 +65,10 @@ pub enum Medium {
         port: PathBuf,
         baud: u32,
     },
+    /// Outside programs connect to the socket, and each describes its own medium.
+    Program {
+        socket: PathBuf,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,16 +96,17 @@ fn parse(text: &str) -> Result<LinkSpec> {
     let (name, query) = text.split_once('?').unwrap_or((text, ""));
     ensure!(!name.contains('&') && !query.contains('?'), "`?` goes before the first option, and `&` between options");
     let mut name = name.to_owned();
-    let mut options = Options(form_urlencoded::parse(query.as_bytes()).into_owned().collect());
+    let mut options = Options::parse(query.as_bytes());
     let (medium, default_rate_bps, default_mtu) = match name.split_once("://") {
         Some(("udp", bind)) => (udp(bind, &mut options)?, 10_000_000, 1_400),
         Some(("multicast", group)) => (multicast(group, &mut options)?, 3_000_000, 1_400),
         Some(("serial", port)) if !port.is_empty() => {
-            let baud = options.number("baud", 300, 12_000_000)?.unwrap_or(9_600);
+            let baud = options.number("baud", 300..=12_000_000)?.unwrap_or(9_600);
             // Each byte takes a start bit and a stop bit too.
             (Medium::Serial { port: port.into(), baud: baud as u32 }, baud * 8 / 10, 256)
         }
-        _ => bail!("a link is udp://ADDRESS:PORT, multicast://GROUP:PORT or serial://PATH"),
+        Some(("unix", path)) if !path.is_empty() => (Medium::Program { socket: path.into() }, MAX_RATE_BPS, MAX_MTU),
+        _ => bail!("a link is udp://ADDRESS:PORT, multicast://GROUP:PORT, serial://PATH or unix://PATH"),
     };
     let direction = match options.one("direction")?.as_deref() {
         None | Some("both") => Direction::Both,
@@ -110,15 +114,13 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Some("receive") => Direction::Receive,
         Some(other) => bail!("direction is send, receive or both, not {other:?}"),
     };
-    let rate_bps = options.number("rate", MIN_RATE_BPS, MAX_RATE_BPS)?.unwrap_or(default_rate_bps);
-    let mtu = options.number("mtu", MIN_MTU as u64, MAX_MTU as u64)?.unwrap_or(default_mtu);
-    let budget_bytes_per_day = options.number("budget", 2 * mtu, 1 << 50)?;
-    if let Some((key, _)) = options.0.first() {
-        bail!(
-            "unknown option {key:?}; every link takes rate, mtu, direction and budget, \
-             udp takes peer, multicast takes interface, and serial takes baud"
-        );
-    }
+    let rate_bps = options.rate_bps()?.unwrap_or(default_rate_bps);
+    let mtu = options.mtu()?.unwrap_or(default_mtu);
+    let budget_bytes_per_day = options.size("budget", 2 * MIN_MTU as u64..=1 << 50)?;
+    options.finish(
+        "every link takes rate, mtu, direction and budget, udp takes peer, multicast takes interface, \
+         and serial takes baud",
+    )?;
     match &medium {
         Medium::Udp { peers, .. } if direction == Direction::Send => {
             ensure!(!peers.is_empty(), "direction=send needs at least one peer=ADDRESS:PORT");
@@ -126,7 +128,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Medium::Multicast { interface: Some(interface), .. } => name += &format!("?interface={interface}"),
         _ => {}
     }
-    Ok(LinkSpec { medium, direction, rate_bps, mtu: mtu as usize, budget_bytes_per_day, name })
+    Ok(LinkSpec { medium, direction, rate_bps, mtu, budget_bytes_per_day, name })
 }
 
 fn udp(bind: &str, options: &mut Options) -> Result<Medium> {
@@ -168,26 +170,4 @@ fn multicast(group: &str, options: &mut Options) -> Result<Medium> {
     }
     ensure!(group.is_ipv4() || interface.is_some(), "an IPv6 group needs interface=NAME");
     Ok(Medium::Multicast { group, interface })
-}
-
-/// The options that have not been claimed yet.
-struct Options(Vec<(String, String)>);
-
-impl Options {
-    fn all(&mut self, key: &str) -> Vec<String> {
-        self.0.extract_if(.., |(name, _)| name == key).map(|(_, value)| value).collect()
-    }
-
-    fn one(&mut self, key: &str) -> Result<Option<String>> {
-        let mut values = self.all(key);
-        ensure!(values.len() <= 1, "{key} is given twice");
-        Ok(values.pop())
-    }
-
-    fn number(&mut self, key: &str, min: u64, max: u64) -> Result<Option<u64>> {
-        let Some(text) = self.one(key)? else { return Ok(None) };
-        let number = text.parse().ok().filter(|number| (min..=max).contains(number));
-        ensure!(number.is_some(), "{key} is a whole number from {min} to {max}, not {text:?}");
-        Ok(number)
-    }
 }

@@ -33,6 +33,15 @@ pub struct Wiring<'a> {
     pub now: Now,
 }
 
+/// What a transport knows of a place that frames can go. The link's own limits apply on top.
+pub struct Opening {
+    pub kind: LinkKind,
+    pub mtu: usize,
+    pub rate_bps: u64,
+    pub overhead_bytes: usize,
+    pub shares: usize,
+}
+
 impl Accounts {
     pub fn new(spec: LinkSpec, data: &Path, now: Now) -> Result<Self> {
         let name = spec.to_string();
@@ -51,7 +60,7 @@ impl Accounts {
 
     /// When the rate allows another frame; `None` while the budget does not.
     pub fn free_at(&self, now: Now) -> Option<Uptime> {
-        let frame_bytes = (self.spec.mtu + MAX_OVERHEAD_BYTES) as u64;
+        let frame_bytes = (self.spec.mtu.min(1_400) + MAX_OVERHEAD_BYTES) as u64;
         self.meter.as_ref().is_none_or(|meter| meter.left_bytes(now) >= frame_bytes).then(|| self.pacer.free_at())
     }
 
@@ -101,6 +110,11 @@ impl Wiring<'_> {
     /// Adds a core link: of the kind `two_way`, unless the link's direction says otherwise. It
     /// gets one part in `shares` of the budget to plan with.
     pub fn open(&mut self, two_way: LinkKind, path_mtu: usize, overhead_bytes: usize, shares: usize) -> LinkId {
+        self.open_with(Opening { kind: two_way, mtu: path_mtu, rate_bps: u64::MAX, overhead_bytes, shares })
+    }
+
+    pub fn open_with(&mut self, opening: Opening) -> LinkId {
+        let Opening { kind: two_way, mtu: path_mtu, rate_bps, overhead_bytes, shares } = opening;
         let spec = &self.accounts.spec;
         let kind = match spec.direction {
             Direction::Receive => LinkKind::ReceiveOnly,
@@ -112,7 +126,8 @@ impl Wiring<'_> {
             left_bytes: meter.left_bytes(self.now) / shares as u64,
         });
         let mtu = spec.mtu.min(path_mtu);
-        let config = LinkConfig { kind, rate_bps: spec.rate_bps, mtu, frame_overhead: overhead_bytes, budget };
+        let config =
+            LinkConfig { kind, rate_bps: spec.rate_bps.min(rate_bps), mtu, frame_overhead: overhead_bytes, budget };
         let id = self.node.add_link(self.now, config);
         if kind != LinkKind::ReceiveOnly {
             self.accounts.outlets.push_back(id);
@@ -132,13 +147,14 @@ impl Wiring<'_> {
     }
 
     /// Asks the outlets in turn for a frame, if the rate and the budget allow one.
-    pub fn next_frame(&mut self, frame: &mut Vec<u8>) -> Option<LinkId> {
+    pub fn next_frame(&mut self, frame: &mut Vec<u8>, can_take: impl Fn(LinkId) -> bool) -> Option<LinkId> {
         self.accounts.free_at(self.now).filter(|&at| at <= self.now.uptime)?;
         for _ in 0..self.accounts.outlets.len() {
             let id = self.accounts.outlets[0];
             self.accounts.outlets.rotate_left(1);
             frame.clear();
-            if self.node.send_at(id).is_some_and(|at| at <= self.now.uptime)
+            if can_take(id)
+                && self.node.send_at(id).is_some_and(|at| at <= self.now.uptime)
                 && self.node.poll_frame(self.now, id, frame)
             {
                 return Some(id);

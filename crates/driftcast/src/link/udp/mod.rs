@@ -14,9 +14,9 @@ use quinn_udp::RecvMeta;
 use self::peer::{Peer, Role};
 use super::cookie::{self, Control, Cookies};
 use super::datagram::{self, DatagramSocket};
+use super::options::MAX_MTU;
 use super::pace::Pacer;
 use super::resolve::{Name, look_up};
-use super::spec::MAX_MTU;
 use super::{Direction, Inbox, LinkSpec, Transport, Wiring, at_start};
 use crate::daemon::Waker;
 

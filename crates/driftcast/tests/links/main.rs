@@ -1,5 +1,7 @@
 //! Each kind of link, on real sockets and terminals.
 
+mod program;
+#[path = "../support/mod.rs"]
 mod support;
 
 use std::fs::File;

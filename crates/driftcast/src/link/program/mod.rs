@@ -1,0 +1,233 @@
+//! A Unix socket at which outside programs offer a medium, such as a modem that takes AT commands.
+//!
+//! Each connection is one core link. A frame is made only against credit, so nothing queues on the way to the modem.
+
+mod message;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::io::{self, ErrorKind, Read};
+use std::mem::MaybeUninit;
+use std::net::Shutdown;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, bail, ensure};
+use driftcast_core::node::LinkId;
+use rustix::event::Timespec;
+use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use socket2::{Domain, SockAddr, Socket, Type};
+
+pub use self::message::{Description, Message};
+use super::wiring::Opening;
+use super::{Inbox, Transport, Wiring, at_start};
+
+const MAX_CONNECTIONS: usize = 1_024;
+/// This many connections are read in one turn, and this many messages from each.
+const BATCH: usize = 32;
+/// Status shows this much of a program's reason for being down.
+const MAX_REASON_CHARS: usize = 200;
+
+pub struct Programs {
+    path: PathBuf,
+    /// `None` until the socket's directory exists.
+    listener: Option<Socket>,
+    /// Watches the listener and every connection, each by its descriptor's number.
+    epoll: OwnedFd,
+    connections: BTreeMap<u64, Connection>,
+    by_link: BTreeMap<LinkId, u64>,
+    /// Why the last medium to go down did so.
+    last_reason: Option<String>,
+}
+
+struct Connection {
+    socket: Socket,
+    medium: Option<(LinkId, Description)>,
+    credit_frames: u32,
+    /// The program has given more credit than it reads, and the socket holds no more.
+    is_full: bool,
+}
+
+impl Programs {
+    pub fn new(path: &Path) -> Result<Self> {
+        let epoll = epoll::create(CreateFlags::CLOEXEC)?;
+        let listener = at_start(listen(path, &epoll))?;
+        let (connections, by_link) = Default::default();
+        Ok(Self { path: path.into(), listener, epoll, connections, by_link, last_reason: None })
+    }
+
+    fn accept(&mut self) {
+        while let Some(Ok((socket, _))) = self.listener.as_ref().map(Socket::accept) {
+            if self.connections.len() == MAX_CONNECTIONS {
+                refuse(&socket, &format!("a link takes {MAX_CONNECTIONS} connections"));
+            } else if let Ok(key) = watch(&self.epoll, &socket) {
+                self.connections.insert(key, Connection { socket, medium: None, credit_frames: 0, is_full: false });
+            }
+        }
+    }
+
+    fn read(&mut self, wiring: &mut Wiring, key: u64, buffer: &mut [u8]) {
+        let Some(mut connection) = self.connections.remove(&key) else { return };
+        if std::mem::take(&mut connection.is_full) {
+            let _ = epoll::modify(&self.epoll, &connection.socket, EventData::new_u64(key), EventFlags::IN);
+        }
+        for _ in 0..BATCH {
+            let obeyed = match connection.socket.read(buffer) {
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Ok(0) | Err(_) => return self.go_down(wiring, &mut connection, None),
+                Ok(len) => self.obey(wiring, key, &mut connection, &buffer[..len], len < buffer.len()),
+            };
+            if let Err(error) = obeyed {
+                refuse(&connection.socket, &error.to_string());
+                return self.go_down(wiring, &mut connection, Some(format!("a program was refused: {error}")));
+            }
+        }
+        self.connections.insert(key, connection);
+    }
+
+    fn obey(
+        &mut self,
+        wiring: &mut Wiring,
+        key: u64,
+        from: &mut Connection,
+        message: &[u8],
+        is_whole: bool,
+    ) -> Result<()> {
+        ensure!(is_whole, "a message has fewer than {} bytes", message.len());
+        match (Message::parse(message)?, from.medium) {
+            (Message::Frame(frame), Some((link, description))) => {
+                wiring.count_received(frame.len() + description.overhead_bytes);
+                wiring.deliver(link, frame);
+            }
+            (Message::Frame(_), None) => wiring.counts().dropped_frames += 1,
+            (Message::Credit(frames), _) => from.credit_frames = from.credit_frames.saturating_add(frames),
+            (Message::Up(description), Some((_, old))) if description == old => {}
+            (Message::Up(description), _) => {
+                self.close(wiring, from);
+                let Description { kind, mtu, rate_bps, overhead_bytes, .. } = description;
+                let link = wiring.open_with(Opening { kind, mtu, rate_bps, overhead_bytes, shares: 1 });
+                from.medium = Some((link, description));
+                self.by_link.insert(link, key);
+            }
+            (Message::Down(reason), _) => {
+                let reason: String = reason.chars().take(MAX_REASON_CHARS).collect();
+                self.go_down(wiring, from, Some(format!("its program says that it is down: {reason:?}")));
+            }
+            (Message::Error(_), _) => bail!("only the daemon sends error; send down with the reason"),
+        }
+        Ok(())
+    }
+
+    fn go_down(&mut self, wiring: &mut Wiring, connection: &mut Connection, reason: Option<String>) {
+        self.close(wiring, connection);
+        connection.credit_frames = 0;
+        self.last_reason = reason;
+    }
+
+    fn close(&mut self, wiring: &mut Wiring, connection: &mut Connection) {
+        if let Some((link, _)) = connection.medium.take() {
+            self.by_link.remove(&link);
+            wiring.close(link);
+        }
+    }
+}
+
+/// Replaces a socket that nobody listens at, which a crash leaves behind, but no other file.
+fn listen(path: &Path, epoll: &OwnedFd) -> io::Result<Socket> {
+    let (address, socket) = (SockAddr::unix(path)?, || Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None));
+    if path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket())
+        && socket()?.connect(&address).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
+    {
+        fs::remove_file(path)?;
+    }
+    let listener = socket()?;
+    listener.bind(&address)?;
+    // A program can spend the link's rate and budget, so only the daemon's user and group may connect.
+    fs::set_permissions(path, fs::Permissions::from_mode(0o660))?;
+    listener.listen(MAX_CONNECTIONS as i32)?;
+    watch(epoll, &listener)?;
+    Ok(listener)
+}
+
+fn watch(epoll: &OwnedFd, socket: &Socket) -> io::Result<u64> {
+    let key = socket.as_raw_fd() as u64;
+    socket.set_nonblocking(true)?;
+    epoll::add(epoll, socket, EventData::new_u64(key), EventFlags::IN)?;
+    Ok(key)
+}
+
+fn tell(socket: &Socket, message: Message) -> io::Result<usize> {
+    socket.send_with_flags(&message.to_bytes(), libc::MSG_NOSIGNAL | libc::MSG_DONTWAIT)
+}
+
+/// Unread messages would make the close a reset, which the program would see in place of the cause.
+fn refuse(mut socket: &Socket, cause: &str) {
+    let _ = tell(socket, Message::Error(cause));
+    if socket.shutdown(Shutdown::Read).is_ok() {
+        while let Ok(1..) = socket.read(&mut [0]) {}
+    }
+}
+
+impl Transport for Programs {
+    fn maintain(&mut self, _wiring: &mut Wiring, _network_changed: bool) -> io::Result<()> {
+        if self.listener.is_none() {
+            self.listener = Some(listen(&self.path, &self.epoll)?);
+        }
+        if self.is_up() {
+            return Ok(());
+        }
+        Err(io::Error::other(self.last_reason.as_deref().unwrap_or("no program has brought it up")))
+    }
+
+    fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.epoll.as_fd())
+    }
+
+    fn is_up(&self) -> bool {
+        !self.by_link.is_empty()
+    }
+
+    fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {
+        let mut events = [MaybeUninit::uninit(); BATCH];
+        let Ok((events, _)) = epoll::wait(&self.epoll, &mut events, Some(&Timespec::default())) else { return };
+        for key in events.iter().map(|event| event.data.u64()) {
+            if self.connections.contains_key(&key) {
+                self.read(wiring, key, inbox.one_message());
+            } else {
+                self.accept();
+            }
+        }
+    }
+
+    fn can_take(&self, to: LinkId) -> bool {
+        let connection = self.by_link.get(&to).and_then(|key| self.connections.get(key));
+        connection.is_some_and(|connection| connection.credit_frames > 0 && !connection.is_full)
+    }
+
+    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8]) {
+        let Some(&key) = self.by_link.get(&to) else { return };
+        let Some(connection) = self.connections.get_mut(&key) else { return };
+        let overhead_bytes = connection.medium.map_or(0, |(_, description)| description.overhead_bytes);
+        if !wiring.charge(frame.len() + overhead_bytes) {
+            return;
+        }
+        match tell(&connection.socket, Message::Frame(frame)) {
+            Ok(_) => connection.credit_frames -= 1,
+            Err(error) => {
+                wiring.count_send_error(&error);
+                connection.is_full = true;
+                let flags = EventFlags::IN | EventFlags::OUT;
+                let _ = epoll::modify(&self.epoll, &connection.socket, EventData::new_u64(key), flags);
+            }
+        }
+    }
+}
+
+impl Drop for Programs {
+    fn drop(&mut self) {
+        if self.listener.is_some() {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
