@@ -5,8 +5,9 @@ use std::process::ExitCode;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-use crate::{config, device, issuer, manual};
+use crate::{config, device, issuer, manual, process};
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
 #[derive(Debug, Parser)]
@@ -49,10 +50,15 @@ pub fn main() -> anyhow::Result<ExitCode> {
     let args: Vec<_> = std::env::args_os().collect();
     let matches = config::apply(Cli::command(), &args)?.get_matches_from(args);
     let cli = Cli::from_arg_matches(&matches)?;
+    let is_daemon = matches.subcommand().and_then(|(_, group)| group.subcommand_name()) == Some("run");
+    if is_daemon && std::process::id() == 1 {
+        return process::act_as_init();
+    }
+    let (queue, _flushes_when_dropped) = is_daemon.then(process::log_queue).unzip();
     tracing_subscriber::fmt()
         .with_max_level(cli.log)
         .with_target(false)
-        .with_writer(std::io::stderr)
+        .with_writer(queue.map_or_else(|| BoxMakeWriter::new(std::io::stderr), BoxMakeWriter::new))
         .log_internal_errors(false)
         .init();
     match cli.command {

@@ -8,5 +8,6 @@ pub mod files;
 pub mod issuer;
 pub mod link;
 mod manual;
+mod process;
 mod services;
 mod status;

@@ -355,16 +355,18 @@ fn an_answer_that_the_daemons_death_cut_short_is_not_taken_for_a_whole_one() {
     let fleet = Fleet::new();
     let (device, real) = (fleet.device("device"), fleet.device("real"));
     let _daemon = real.start(&[udp(address(), &[])]);
-    let dying = UnixListener::bind(device.data.join("control.sock")).unwrap();
-    // Passes each request on to the real daemon, and its answer back without the last byte.
-    thread::spawn(move || {
-        for mut client in dying.incoming().flatten() {
-            let (mut daemon, mut answer) = (UnixStream::connect(real.data.join("control.sock")).unwrap(), Vec::new());
-            std::io::copy(&mut client, &mut daemon).unwrap();
-            daemon.read_to_end(&mut answer).unwrap();
-            client.write_all(&answer[..answer.len() - 1]).unwrap();
-        }
-    });
+    for socket in ["control.sock", "owner.sock"] {
+        let (dying, real) = (UnixListener::bind(device.data.join(socket)).unwrap(), real.data.join(socket));
+        // Passes each request on to the real daemon, and its answer back without the last byte.
+        thread::spawn(move || {
+            for mut client in dying.incoming().flatten() {
+                let (mut daemon, mut answer) = (UnixStream::connect(&real).unwrap(), Vec::new());
+                std::io::copy(&mut client, &mut daemon).unwrap();
+                daemon.read_to_end(&mut answer).unwrap();
+                client.write_all(&answer[..answer.len() - 1]).unwrap();
+            }
+        });
+    }
     assert_eq!(device.status()["daemon"], "unresponsive");
     fails(device.command("export").arg(fleet.path("parcel")), "in the middle of its answer");
     assert!(!fleet.path("parcel").exists());

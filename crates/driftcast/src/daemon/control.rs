@@ -1,4 +1,4 @@
-//! The socket in the data directory by which `device status`, `import` and `export` reach a daemon.
+//! The sockets in the data directory by which `device status`, `import` and `export` reach a daemon.
 //!
 //! A client sends one byte for the request, then its body, and closes its half. The answer is one
 //! byte for success or failure, a length of 8 bytes, and then the result or a message. Without the length, the
@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::Shutdown;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::PermissionsExt;
-use std::os::unix::net::{UnixListener, UnixStream};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
@@ -24,7 +24,12 @@ use super::Handle;
 
 /// Four times the default storage cap. A parcel is held in memory while it is checked.
 pub const MAX_PARCEL_BYTES: u64 = 1_000_000_000;
-const SOCKET_NAME: &str = "control.sock";
+/// Whoever may enter the directory may ask for status, as they may read the files in it.
+const PUBLIC_SOCKET: &str = "control.sock";
+/// For everything else. The file's mode decides who may ask, since the ids of a client outside the daemon's
+/// container mean nothing inside it.
+const OWNERS_SOCKET: &str = "owner.sock";
+const BACKLOG: i32 = 128;
 const MAX_CLIENTS: usize = 32;
 const CLIENT_SILENCE_LIMIT: Duration = Duration::from_secs(10);
 const SUCCESS: u8 = b'+';
@@ -43,7 +48,13 @@ pub enum Request {
     Export = b'e',
 }
 
-/// The socket's file, by way of an open directory: a socket's path may have only 107 bytes, and
+impl Request {
+    fn socket(self) -> &'static str {
+        if self == Self::Status { PUBLIC_SOCKET } else { OWNERS_SOCKET }
+    }
+}
+
+/// A socket's file, by way of an open directory: a socket's path may have only 107 bytes, and
 /// the data directory's can be far longer.
 struct Address {
     _directory: File,
@@ -51,51 +62,63 @@ struct Address {
 }
 
 impl Address {
-    fn of(data: &Path) -> io::Result<Self> {
+    fn of(data: &Path, name: &str) -> io::Result<Self> {
         let directory = File::open(data)?;
-        let path = format!("/proc/self/fd/{}/{SOCKET_NAME}", directory.as_raw_fd()).into();
+        let path = format!("/proc/self/fd/{}/{name}", directory.as_raw_fd()).into();
         Ok(Self { _directory: directory, path })
     }
 }
 
-/// Removes the socket's file when dropped.
-pub struct Served(Address);
+/// Closes a socket and removes its file when dropped.
+pub(super) struct Served {
+    address: Address,
+    listener: Arc<Socket>,
+}
 
 impl Drop for Served {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.0.path);
+        let _ = fs::remove_file(&self.address.path);
+        // This ends the thread that accepts, which holds the store and so its lock.
+        let _ = self.listener.shutdown(Shutdown::Both);
     }
 }
 
-pub(super) fn serve(data: &Path, handle: Handle) -> Result<Served> {
+pub(super) fn serve(data: &Path, handle: &Handle) -> Result<[Served; 2]> {
     // Under the lock, a socket that is already there is a dead daemon's.
     handle.lock_data()?;
-    let address = Address::of(data)?;
+    let listen = |name, mode| listen(data, name, mode, handle.clone()).with_context(|| format!("cannot make {name}"));
+    Ok([listen(OWNERS_SOCKET, 0o600)?, listen(PUBLIC_SOCKET, 0o666)?])
+}
+
+fn listen(data: &Path, name: &'static str, mode: u32, handle: Handle) -> io::Result<Served> {
+    let (address, listener) = (Address::of(data, name)?, Arc::new(Socket::new(Domain::UNIX, Type::STREAM, None)?));
     if_present(fs::remove_file(&address.path))?;
-    let listener = UnixListener::bind(&address.path).with_context(|| format!("cannot make {SOCKET_NAME}"))?;
-    // Whoever may enter the directory may ask for status, as they may read the files in it.
-    fs::set_permissions(&address.path, Permissions::from_mode(0o666))?;
-    let handle = Arc::new(handle);
+    listener.bind(&SockAddr::unix(&address.path)?)?;
+    // Nobody can connect until it listens, and by then it has its mode.
+    fs::set_permissions(&address.path, Permissions::from_mode(mode))?;
+    listener.listen(BACKLOG)?;
+    let (served, handle) = (Served { address, listener: listener.clone() }, Arc::new(handle));
     thread::Builder::new().name("control".into()).spawn(move || {
-        for client in listener.incoming() {
-            match client {
+        loop {
+            match listener.accept() {
                 // Each client's thread holds one reference. One that is turned away reads the disk.
-                Ok(client) if Arc::strong_count(&handle) <= MAX_CLIENTS => {
-                    let handle = handle.clone();
-                    let _ = thread::Builder::new().name("client".into()).spawn(move || reply(&client, &handle));
+                Ok((client, _)) if Arc::strong_count(&handle) <= MAX_CLIENTS => {
+                    let (client, handle) = (UnixStream::from(client), handle.clone());
+                    let _ = thread::Builder::new().name("client".into()).spawn(move || reply(&client, name, &handle));
                 }
                 Ok(_) => {}
+                Err(error) if error.kind() == ErrorKind::InvalidInput => return,
                 Err(_) => thread::sleep(Duration::from_millis(100)),
             }
         }
     })?;
-    Ok(Served(address))
+    Ok(served)
 }
 
-fn reply(mut client: &UnixStream, handle: &Handle) -> io::Result<()> {
+fn reply(mut client: &UnixStream, socket: &str, handle: &Handle) -> io::Result<()> {
     client.set_read_timeout(Some(CLIENT_SILENCE_LIMIT))?;
     client.set_write_timeout(Some(CLIENT_SILENCE_LIMIT))?;
-    let (verdict, body) = match answer(client, handle) {
+    let (verdict, body) = match answer(client, socket, handle) {
         Ok(body) => (SUCCESS, body),
         Err(error) => (FAILURE, format!("{error:#}").into_bytes()),
     };
@@ -103,16 +126,12 @@ fn reply(mut client: &UnixStream, handle: &Handle) -> io::Result<()> {
     client.write_all(&body)
 }
 
-fn answer(mut client: &UnixStream, handle: &Handle) -> Result<Vec<u8>> {
+fn answer(mut client: &UnixStream, socket: &str, handle: &Handle) -> Result<Vec<u8>> {
     let mut code = [0];
     client.read_exact(&mut code)?;
     let requests = [Request::Status, Request::Scrub, Request::Import, Request::Export];
     let request = requests.into_iter().find(|&request| [request as u8] == code).context("unknown request")?;
-    let user = rustix::net::sockopt::socket_peercred(client)?.uid;
-    ensure!(
-        request == Request::Status || user.is_root() || user == rustix::process::geteuid(),
-        "only root and the daemon's own user may do this"
-    );
+    ensure!(request.socket() == socket, "only root and the daemon's own user may do this");
     Ok(match request {
         Request::Status => serde_json::to_vec(&handle.report()?)?,
         Request::Scrub => {
@@ -135,11 +154,11 @@ fn answer(mut client: &UnixStream, handle: &Handle) -> Result<Vec<u8>> {
 
 /// `None` if no daemon has the socket open. A paused daemon's queue fills up, and then even
 /// connecting would wait for ever without the time limit.
-fn connect(data: &Path, patience: Duration) -> io::Result<Option<UnixStream>> {
+fn connect(data: &Path, request: Request, patience: Duration) -> io::Result<Option<UnixStream>> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
     socket.set_read_timeout(Some(patience))?;
     socket.set_write_timeout(Some(patience))?;
-    match Address::of(data).and_then(|address| socket.connect(&SockAddr::unix(&address.path)?)) {
+    match Address::of(data, request.socket()).and_then(|address| socket.connect(&SockAddr::unix(&address.path)?)) {
         Err(error)
             if matches!(
                 error.kind(),
@@ -153,7 +172,7 @@ fn connect(data: &Path, patience: Duration) -> io::Result<Option<UnixStream>> {
 }
 
 pub(super) fn is_listening(data: &Path) -> bool {
-    matches!(connect(data, Duration::from_millis(100)), Ok(Some(_)))
+    matches!(connect(data, Request::Status, Duration::from_millis(100)), Ok(Some(_)))
 }
 
 /// Asks the daemon on `data`, and gives up if it is silent for `patience`. `None` if none runs.
@@ -161,9 +180,10 @@ pub fn call(data: &Path, request: Request, body: &[u8], patience: Duration) -> R
     let explain = |error: io::Error| match error.kind() {
         ErrorKind::WouldBlock => anyhow!("the daemon has not answered for {} s; is it paused?", patience.as_secs()),
         ErrorKind::UnexpectedEof => anyhow!("the daemon stopped in the middle of its answer, or is of another release"),
+        ErrorKind::PermissionDenied => anyhow!("only root and the daemon's own user may do this"),
         _ => anyhow!("cannot reach the daemon: {error}"),
     };
-    let Some(mut daemon) = connect(data, patience).map_err(explain)? else { return Ok(None) };
+    let Some(mut daemon) = connect(data, request, patience).map_err(explain)? else { return Ok(None) };
     let sent = daemon.write_all(&[request as u8]).and_then(|()| daemon.write_all(body));
     // A daemon that refuses a request closes the socket without reading its body.
     match sent.and_then(|()| daemon.shutdown(Shutdown::Write)) {

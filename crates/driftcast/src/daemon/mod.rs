@@ -3,7 +3,6 @@
 
 mod clock;
 pub mod control;
-mod deadline;
 mod handle;
 mod lanes;
 mod relay;
@@ -26,7 +25,7 @@ use tracing::warn;
 pub use clock::Clock;
 pub use handle::Handle;
 pub use report::{DaemonState, Report};
-pub use sys::release_free_memory;
+pub(crate) use sys::{release_free_memory, tune_allocator};
 pub use wait::Waker;
 
 use crate::link::{Link, LinkSpec};
@@ -49,15 +48,13 @@ impl Daemon {
     /// Opens the links and recovers the store. A link that is refused leaves the disk untouched.
     pub fn open(setup: Setup) -> Result<Self> {
         let Setup { paths, trust, config, links } = setup;
-        sys::return_large_blocks_promptly();
         // The store's lock decides, but a second daemon would first trip over the first one's port.
         ensure!(
             !control::is_listening(&paths.data),
             "{} is in use by another driftcast daemon; stop that one first",
             paths.data.display()
         );
-        let waiter = wait::Waiter::new().context("cannot watch for signals and network changes")?;
-        deadline::start().context("cannot watch for signals")?;
+        let waiter = wait::Waiter::new().context("cannot watch for network changes")?;
         let waker = waiter.waker();
         let mut clock = Clock::default();
         let links = links.into_iter().map(|spec| Link::new(spec, &paths.data, &waker, clock.now()));
@@ -79,11 +76,11 @@ impl Daemon {
         self.handle.clone()
     }
 
-    /// Relays until SIGTERM, SIGINT or [`Handle::stop`], and then saves what has been fetched.
+    /// Relays until [`Handle::stop`], and then saves what has been fetched.
     pub fn run(self) -> Result<()> {
         // On a full disk there may be no room for the socket, and relaying matters more.
         let (data, handle) = (self.paths.data.clone(), self.handle());
-        let serve = move || control::serve(&data, handle.clone());
+        let serve = move || control::serve(&data, &handle);
         let _socket = retry::until_done("for now, `device status` will show only what is on disk", serve)?;
         sentry::start(self.paths.active_dir(), self.handle())?;
         self.relay.run()

@@ -167,7 +167,7 @@ impl Relay {
         Report { transports, ..Report::of(&self.node, now, DaemonState::Running) }
     }
 
-    /// It takes as long as the disk does; [`super::deadline`] sets the limit.
+    /// It takes as long as the disk does.
     fn flush(mut self) -> Result<()> {
         // Now, so that systemd hears of the stop before it misses the watchdog's messages.
         self.subscribers.clear();

@@ -2,6 +2,11 @@
 
 #![allow(unsafe_code)]
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
+/// Whether the allocator is ours to steer. It is not in a program that embeds the daemon.
+static OWNS_ALLOCATOR: AtomicBool = AtomicBool::new(false);
+
 /// Blocks from this size up get pages of their own, which go back to the kernel when freed.
 const MAPPED_BYTES: usize = 256 * 1_024;
 /// Each is half of [`MAPPED_BYTES`]: 4 MB in all, of which only what is used becomes resident.
@@ -20,7 +25,8 @@ pub fn wall_clock_is_synchronised() -> bool {
 
 /// Left alone, glibc raises its threshold for mapping blocks to the size of the largest one freed,
 /// and from then on keeps bundle-sized holes resident in the heap of each thread.
-pub fn return_large_blocks_promptly() {
+pub fn tune_allocator() {
+    OWNS_ALLOCATOR.store(true, Ordering::Relaxed);
     #[cfg(target_env = "gnu")]
     // SAFETY: it only sets a parameter of the allocator, under the allocator's own lock.
     unsafe {
@@ -40,6 +46,9 @@ pub fn keep_scratch_space() -> Vec<u8> {
 
 /// Gives the heap's free pages back to the kernel.
 pub fn release_free_memory() {
+    if !OWNS_ALLOCATOR.load(Ordering::Relaxed) {
+        return;
+    }
     #[cfg(target_env = "gnu")]
     // SAFETY: it touches only free memory, under the allocator's own locks.
     unsafe {

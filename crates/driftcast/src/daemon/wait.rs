@@ -1,4 +1,4 @@
-//! Sleeping until a frame, a message from another thread, a signal, a network change or a deadline.
+//! Sleeping until a frame, a message from another thread, a network change or a deadline.
 
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
@@ -10,11 +10,8 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::netlink::SocketAddrNetlink;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
-use signal_hook::consts::{SIGINT, SIGTERM, SIGXFSZ};
 
 use crate::link::Link;
-
-pub const STOP_SIGNALS: [i32; 2] = [SIGTERM, SIGINT];
 
 /// Wakes the node's thread from any other.
 #[derive(Clone)]
@@ -23,7 +20,7 @@ pub struct Waker(Arc<Bell>);
 struct Bell {
     ringer: UnixStream,
     maintenance: AtomicBool,
-    stop: Arc<AtomicBool>,
+    stop: AtomicBool,
 }
 
 impl Waker {
@@ -63,14 +60,7 @@ impl Waiter {
         let (ringer, bell) = UnixStream::pair()?;
         ringer.set_nonblocking(true)?;
         bell.set_nonblocking(true)?;
-        let stop = Arc::new(AtomicBool::new(false));
-        for signal in STOP_SIGNALS {
-            signal_hook::flag::register(signal, stop.clone())?;
-            signal_hook::low_level::pipe::register(signal, ringer.try_clone()?)?;
-        }
-        // Past a limit on file size, a write must fail as on a full disk, and not kill the daemon.
-        signal_hook::flag::register(SIGXFSZ, Arc::default())?;
-        let waker = Waker(Arc::new(Bell { ringer, maintenance: AtomicBool::new(false), stop }));
+        let waker = Waker(Arc::new(Bell { ringer, maintenance: AtomicBool::new(false), stop: AtomicBool::new(false) }));
         Ok(Self { waker, bell, network: watch_network().ok() })
     }
 

@@ -4,10 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use driftcast_core::Now;
 use driftcast_core::node::{ClassState, ClassStatus, ImportReport, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_store::{RealDisk, Store, settle};
 
+use super::owner::as_owner;
 use super::{CarryArgs, Place};
 use crate::daemon::Clock;
 use crate::daemon::control::{self, MAX_PARCEL_BYTES, Request};
@@ -68,7 +70,11 @@ fn ask_daemon(place: &Place, request: Request, body: &[u8]) -> Result<Option<Vec
 }
 
 /// Stands in for the daemon: takes its lock, runs the same node, and saves everything.
-fn with_stopped_node<T>(place: &Place, action: impl FnOnce(&mut Node, &Store, driftcast_core::Now) -> T) -> Result<T> {
+fn with_stopped_node<T: Send>(place: &Place, action: impl FnOnce(&mut Node, &Store, Now) -> T + Send) -> Result<T> {
+    as_owner(&place.data, || stand_in(place, action))
+}
+
+fn stand_in<T>(place: &Place, action: impl FnOnce(&mut Node, &Store, Now) -> T) -> Result<T> {
     let (paths, config, now) = (place.paths()?, place.last_config(), Clock::default().now());
     place.refuse_damaged_settings()?;
     let trust = place.inspect()?.state.trust;

@@ -2,6 +2,7 @@
 
 mod carry;
 mod inspect;
+mod owner;
 mod place;
 mod run;
 
@@ -99,7 +100,7 @@ pub struct CarryArgs {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Self::Init(args) => init(&args)?,
+            Self::Init(args) => owner::as_owner(&args.place.data, || init(&args))?,
             Self::Run(args) => run::run(args)?,
             Self::Check(args) => run::check(&args)?,
             Self::Status(args) => return status::run(&args),

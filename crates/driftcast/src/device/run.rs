@@ -32,6 +32,7 @@ pub fn check(args: &RunArgs) -> Result<()> {
         // This user may not be allowed to read it.
         Err(_) => {}
     }
+    args.hooks.find_programs()?;
     hooks::check_formats(&paths.data)?;
     link::check_formats(&links, &paths.data)?;
     println!("the settings are valid: fleet {}, {} link(s)", trust.fleet(), links.len());

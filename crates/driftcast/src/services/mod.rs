@@ -4,6 +4,7 @@
 mod api;
 mod device;
 pub mod hooks;
+mod program;
 mod systemd;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
@@ -18,6 +19,7 @@ use sd_notify::NotifyState;
 use self::device::{Active, Device};
 use self::hooks::HookArgs;
 use crate::daemon::{Daemon, Handle, Setup};
+use crate::process::StopSignals;
 
 #[derive(Debug, Args)]
 pub struct ApiArgs {
@@ -54,7 +56,9 @@ impl Served {
         // Hooks are given the path, and may change directory.
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
         hooks::check_formats(&paths.data)?;
+        let signals = StopSignals::claim_process().context("cannot watch for signals")?;
         let daemon = Daemon::open(setup)?;
+        signals.forward_to(daemon.handle())?;
         hooks.forget_others(&paths.data);
         let is_needed = listener.is_some() || !hooks.is_empty() || systemd::is_listening();
         let thread = is_needed.then(|| start(listener, hooks, daemon.handle(), paths)).transpose()?;

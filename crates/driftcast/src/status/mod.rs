@@ -72,15 +72,18 @@ impl Overview {
             return vec!["no bundle is active".into()];
         }
         let fault = |(name, class): (&ClassName, &ClassStatus)| {
-            let hook_failed = self.hooks.get(name).is_some_and(|hook| hook.state == HookState::Failed);
             Some(match (class.version, class.confirmed_age_s) {
                 (None, _) => format!("{name}: no bundle is active"),
                 (_, None) => format!("{name}: its age is unknown, since the clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
                     format!("{name}: last known to be the newest {} ago", text::span(age_s))
                 }
-                _ if hook_failed => format!("{name}: its hook has failed"),
-                _ => return None,
+                (Some(active), _) => match self.hooks.get(name)? {
+                    hook if hook.state == HookState::Failed => format!("{name}: its hook has failed"),
+                    hook if hook.is_failing() => format!("{name}: its hook is not known to work"),
+                    hook if hook.version < active => format!("{name}: its hook has not run for the active version"),
+                    _ => return None,
+                },
             })
         };
         self.taken_classes().filter_map(fault).collect()

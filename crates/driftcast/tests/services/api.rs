@@ -1,7 +1,7 @@
 //! The local API, as an HTTP client sees it.
 
 use std::fs;
-use std::io::Read;
+use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream, UdpSocket};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -176,6 +176,22 @@ fn connections_over_the_limit_are_closed_and_delay_no_activation() {
     rig.deliver("policy", b"one");
     drop(idle);
     wait_until("the API answers again", || client().get(format!("http://{}/health", rig.api)).call().is_ok());
+}
+
+#[test]
+fn clients_that_stop_reading_lose_their_connections() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&[]);
+    // It looks gzipped, so the daemon does not compress it 128 times.
+    rig.deliver("maps", &[&[0x1f, 0x8b, 8][..], &noise(8_000_000, 1)].concat());
+    let stall = |_| {
+        let mut client = TcpStream::connect(rig.api).unwrap();
+        rustix::net::sockopt::set_socket_recv_buffer_size(&client, 4096).unwrap();
+        client.write_all(b"GET /bundles/maps HTTP/1.1\r\nHost: truck\r\n\r\n").unwrap();
+        client
+    };
+    let _stalled: Vec<_> = (0..128).map(stall).collect();
+    wait_until("the API has room again", || client().get(format!("http://{}/health", rig.api)).call().is_ok());
 }
 
 #[test]

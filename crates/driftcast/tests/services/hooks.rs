@@ -30,11 +30,13 @@ fn hook_when(rig: &Rig, version: u64, state: &str) -> Value {
     hook
 }
 
+fn is_running(pid: &str) -> bool {
+    fs::read_to_string(format!("/proc/{}/stat", pid.trim())).is_ok_and(|stat| !stat.contains(") Z "))
+}
+
 /// Waits for the process whose id the hook wrote into `pid` to end.
 fn wait_until_gone(pid: &str) {
-    let is_running =
-        || fs::read_to_string(format!("/proc/{}/stat", pid.trim())).is_ok_and(|stat| !stat.contains(") Z "));
-    wait_until("the hook's child is gone", || !is_running());
+    wait_until("the hook's child is gone", || !is_running(pid));
 }
 
 #[test]
@@ -126,6 +128,8 @@ fn a_damaged_record_neither_hides_a_failure_nor_is_believed() {
 #[test]
 fn a_missing_program_is_a_failure_that_goes_with_its_hook() {
     let rig = Rig::new();
+    let mut check = rig.device.command("check");
+    fails(check.arg("--trust").arg(&rig.device.trust).arg("--hook=crl=./no-such-program"), "missing or not executable");
     let daemon = rig.start(&["--hook=crl=./no-such-program"]);
     let error = hook_when(&rig, rig.deliver("crl", b"one"), "failed")["error"].to_string();
     assert!(error.contains("cannot start ./no-such-program"), "{error}");
@@ -142,6 +146,49 @@ fn a_hook_that_hangs_is_killed_with_its_children() {
     wait_until("the hook has started a child", || read(&rig, "pids").ends_with('\n'));
     wait_until_gone(read(&rig, "pids").lines().next().unwrap());
     daemon.stop();
+}
+
+#[test]
+fn a_hook_that_has_not_worked_looks_healthy_neither_at_first_nor_after_a_new_version() {
+    let rig = Rig::new();
+    let flags = [script(&rig, "[ -e fail ] && exit 1; sleep 300"), "--hook-timeout=1h"];
+    let is_unhealthy = |cause| fails(rig.device.command("status").args(["--max-age", "1d"]), cause);
+    let daemon = rig.start(&flags);
+    hook_when(&rig, rig.deliver("crl", b"one"), "started");
+    is_unhealthy("crl: its hook is not known to work");
+    daemon.stop();
+
+    touch(&rig, "fail");
+    let _daemon = rig.start(&flags);
+    hook_when(&rig, rig.deliver("crl", b"two"), "failed");
+    fs::remove_file(rig.fleet.path("fail")).unwrap();
+    rig.deliver("crl", b"three");
+    is_unhealthy("crl: its hook has failed");
+    assert_eq!(rig.metric("driftcast_hook_failing{class=\"crl\"}"), Some(1.0));
+}
+
+#[test]
+fn a_run_that_outlives_its_daemon_is_ended_before_the_next_but_a_service_that_a_hook_started_is_not() {
+    let rig = Rig::new();
+    let hook = script(
+        &rig,
+        r#"exec 3<&0
+        case $(cat "$DRIFTCAST_FILE") in
+            first) timeout 120 sleep 120 <&3 & echo $! >service ;;
+            slow) [ -e orphan ] || { echo $$ >orphan; sleep 120; } ;;
+        esac"#,
+    );
+    let daemon = rig.start(&[hook, "--hook-timeout=1h"]);
+    hook_when(&rig, rig.deliver("crl", b"first"), "succeeded");
+    rig.deliver("crl", b"slow");
+    wait_until("the slow run has begun", || read(&rig, "orphan").ends_with('\n'));
+    daemon.kill();
+    assert!(is_running(&read(&rig, "orphan")));
+
+    let _daemon = rig.start(&[hook]);
+    hook_when(&rig, rig.deliver("crl", b"last"), "succeeded");
+    assert!(!is_running(&read(&rig, "orphan")) && is_running(&read(&rig, "service")));
+    succeeds(std::process::Command::new("kill").arg(read(&rig, "service").trim()));
 }
 
 #[test]

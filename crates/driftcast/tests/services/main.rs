@@ -2,6 +2,7 @@
 
 mod api;
 mod hooks;
+mod host;
 mod outside;
 mod rig;
 mod status;

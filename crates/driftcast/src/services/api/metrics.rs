@@ -4,7 +4,6 @@ use driftcast_core::node::{ClassState, ClassStatus};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
 use crate::link::TransportReport;
-use crate::services::hooks::HookState;
 use crate::status::Overview;
 
 /// A name, its help, and its value if that is known. An unknown value is left out rather than shown as zero.
@@ -59,8 +58,8 @@ pub fn render(overview: &Overview) -> Result<String> {
             report.transports.iter().filter_map(|link| Some(([&*link.name], value(link)?))),
         )?;
     }
-    let hooks = overview.hooks.iter().map(|(class, hook)| ([class.as_str()], (hook.state == HookState::Failed).into()));
-    page.add("hook_failing", "1 if the hook's last run failed", ["class"], hooks)?;
+    let hooks = overview.hooks.iter().map(|(class, hook)| ([class.as_str()], hook.is_failing().into()));
+    page.add("hook_failing", "1 if the hook's last run failed, or none has succeeded", ["class"], hooks)?;
     for (name, help, count) in report.counters.iter() {
         page.add(&format!("{name}_total"), help, [], [([], count as f64)])?;
     }

@@ -15,6 +15,7 @@ use hyper::{Method, Request, Response, StatusCode, http::request::Parts};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
+use tokio_io_timeout::TimeoutStream;
 
 use self::body::Body;
 use super::Device;
@@ -25,6 +26,9 @@ const MAX_CONNECTIONS: usize = 128;
 const MAX_HEADER_BYTES: usize = 16_384;
 /// Also how long an idle connection is kept.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A client that takes no byte of its reply for this long loses its connection, and so frees its slot.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Reply = Response<Body>;
 
@@ -41,11 +45,13 @@ pub async fn serve(listener: TcpListener, device: Device) {
         tokio::spawn(async move {
             let answer =
                 |request: Request<_>| async { Ok::<_, Infallible>(route(request.into_parts().0, &device).await) };
+            let mut stream = TimeoutStream::new(stream);
+            stream.set_write_timeout(Some(STALL_TIMEOUT));
             let served = http1::Builder::new()
                 .timer(TokioTimer::new())
                 .header_read_timeout(HEADER_TIMEOUT)
                 .max_buf_size(MAX_HEADER_BYTES)
-                .serve_connection(TokioIo::new(stream), hyper::service::service_fn(answer))
+                .serve_connection(TokioIo::new(Box::pin(stream)), hyper::service::service_fn(answer))
                 .await;
             if let Err(error) = served {
                 tracing::debug!("an API connection ended: {error}");

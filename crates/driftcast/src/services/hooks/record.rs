@@ -21,6 +21,7 @@ pub struct HookRecord {
     pub state: HookState,
     /// How often it has failed for this version.
     pub failures: u32,
+    /// Why the hook is in doubt: its last failure, or that it has never been seen to succeed.
     pub error: Option<String>,
 }
 
@@ -33,8 +34,27 @@ pub enum HookState {
 }
 
 impl HookRecord {
-    pub(super) fn new(command: Vec<String>, version: Version, file: String) -> Self {
+    fn new(command: Vec<String>, version: Version, file: String) -> Self {
         Self { command, version, file, state: HookState::Started, failures: 0, error: None }
+    }
+
+    /// The record for a run on `file`, given the same command's `last` one. Only a success ends a failure, so a hook
+    /// that always hangs is seen to fail however often new versions or restarts cut it short.
+    pub(super) fn following(last: Option<Self>, command: &[String], version: Version, file: &str) -> Self {
+        let fresh = Self::new(command.to_vec(), version, file.into());
+        let doubted = |why: &str| Self { error: Some(why.into()), ..fresh.clone() };
+        match last {
+            None => doubted("it has not succeeded yet"),
+            Some(last) if last.state == HookState::Started => doubted("its last run was cut short"),
+            Some(last) if (last.version, &*last.file) == (version, file) => last,
+            Some(last) if last.state == HookState::Failed => Self { state: last.state, error: last.error, ..fresh },
+            Some(_) => fresh,
+        }
+    }
+
+    /// Whether there is reason to think that the hook does not work.
+    pub fn is_failing(&self) -> bool {
+        self.error.is_some()
     }
 
     /// Stands in for a record that cannot be believed. That may have told of a failure, so this does.
@@ -45,6 +65,11 @@ impl HookRecord {
 
 fn folder(data: &Path) -> PathBuf {
     data.join("hooks")
+}
+
+/// The file behind a hook's [`super::Turn`].
+pub(super) fn lock_path(data: &Path, class: &ClassName) -> PathBuf {
+    folder(data).join(format!("{class}@lock"))
 }
 
 fn recorded_classes(data: &Path) -> impl Iterator<Item = ClassName> {

@@ -1,0 +1,82 @@
+//! What only the `driftcast` program may do to its process: take signals, tune the allocator, act as PID 1 and exit.
+//!
+//! [`crate::daemon`] does none of this, so that another program can embed it.
+
+use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, ExitCode};
+use std::sync::Arc;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
+use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
+use signal_hook::iterator::Signals;
+use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
+
+use crate::daemon::{Handle, tune_allocator};
+
+/// Nothing that was reported depends on a stop being finished. But a disk that is only slow should get to save the
+/// symbols, so this is most of the 90 s that systemd allows.
+const STOP_LIMIT: Duration = Duration::from_secs(80);
+/// How many lines wait for a log's reader before further ones are dropped.
+const LOG_QUEUE_LINES: usize = 1_024;
+/// How long the last line gets to reach the log before the process is ended by force.
+const LAST_WORDS: Duration = Duration::from_secs(1);
+
+/// The signals that stop a daemon. One that comes while the daemon is still starting is kept.
+pub struct StopSignals(Signals);
+
+impl StopSignals {
+    /// Also sets the rest of the process up for a daemon.
+    pub fn claim_process() -> io::Result<Self> {
+        tune_allocator();
+        // Past a limit on file size, a write must fail as on a full disk, and not kill the daemon.
+        signal_hook::flag::register(SIGXFSZ, Arc::default())?;
+        Signals::new([SIGTERM, SIGINT]).map(Self)
+    }
+
+    /// Stops the daemon at the first signal, and ends the process if the disk holds that up for too long.
+    pub fn forward_to(mut self, daemon: Handle) -> io::Result<()> {
+        let watch = move || {
+            self.0.forever().next();
+            daemon.stop();
+            drop(daemon);
+            thread::sleep(STOP_LIMIT);
+            tracing::error!("stopped before the disk had finished; no active bundle is affected");
+            thread::sleep(LAST_WORDS);
+            std::process::exit(1);
+        };
+        thread::Builder::new().name("signals".into()).spawn(watch).map(drop)
+    }
+}
+
+/// Standard error behind a queue, so that a reader who stalls costs log lines and holds up no thread.
+pub fn log_queue() -> (NonBlocking, WorkerGuard) {
+    NonBlockingBuilder::default().buffered_lines_limit(LOG_QUEUE_LINES).thread_name("log").finish(io::stderr())
+}
+
+/// Runs this same command as a child, passes signals on to it, and reaps every orphan until it ends.
+///
+/// PID 1 inherits whatever a hook leaves running. The daemon cannot reap those itself, since waiting for any child
+/// would also take the exit status of its hooks.
+pub fn act_as_init() -> Result<ExitCode> {
+    let mut signals = Signals::new([SIGCHLD, SIGTERM, SIGINT, SIGHUP])?;
+    let mut args = std::env::args_os();
+    let mut command = Command::new(std::env::current_exe()?);
+    command.arg0(args.next().unwrap_or_default()).args(args).env_remove("WATCHDOG_PID");
+    let daemon = Pid::from_child(&command.spawn().context("cannot start the daemon under PID 1")?);
+    loop {
+        for signal in signals.wait().filter(|signal| *signal != SIGCHLD).filter_map(Signal::from_named_raw) {
+            kill_process(daemon, signal)?;
+        }
+        while let Some((pid, status)) = wait(WaitOptions::NOHANG)? {
+            if pid == daemon {
+                // A shell reports death by a signal in the same way.
+                let code = status.exit_status().or(status.terminating_signal().map(|signal| 128 + signal));
+                return Ok(ExitCode::from(code.unwrap_or(1) as u8));
+            }
+        }
+    }
+}
