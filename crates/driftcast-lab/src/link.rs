@@ -2,10 +2,32 @@
 
 use std::collections::BTreeSet;
 
+use serde::{Deserialize, Serialize};
+
 use crate::scenario::{DeviceId, SECOND_US};
 
+/// Under carrier sense a sender waits for this much silence, and then for fewer than so many slots of this length.
+/// They are 802.11p's values for best-effort traffic.
+pub const AIFS_US: u64 = 110;
+pub const CONTENTION_SLOTS: u64 = 16;
+pub const SLOT_US: u64 = 13;
+/// The least and the most that a duty cycle puts between the starts of two frames, as in ETSI TS 102 687.
+const MIN_GATE_US: u64 = 25_000;
+const MAX_GATE_US: u64 = SECOND_US;
+
+/// How the senders in a channel share it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Access {
+    /// They take equal turns, and nothing collides.
+    #[default]
+    Turns,
+    /// They listen before they send, and frames that overlap at a receiver are lost there.
+    Csma,
+}
+
 /// One `[links.NAME]` table, checked.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Link {
     pub name: String,
     pub rate_bps: u64,
@@ -18,12 +40,26 @@ pub struct Link {
     pub senders: Option<BTreeSet<DeviceId>>,
     /// `false` makes point-to-point wires.
     pub shared: bool,
+    pub access: Access,
+    /// How many frames can wait in a sender's queue.
+    pub queue_frames: usize,
+    /// The share of the time for which a station may send.
+    pub duty_cycle: Option<f64>,
+    /// The rate that devices are configured with.
+    pub told_rate_bps: u64,
 }
 
 impl Link {
     /// How long a frame occupies its channels. Rounded up, so that no channel carries more than its rate.
     pub fn airtime_us(&self, frame_len: usize) -> u64 {
         ((frame_len + self.frame_overhead) as u64 * 8 * SECOND_US).div_ceil(self.rate_bps).max(1)
+    }
+
+    /// The least time from the start of a frame to the start of its sender's next.
+    pub fn spacing_us(&self, frame_len: usize) -> u64 {
+        let airtime_us = self.airtime_us(frame_len);
+        let gate_us = |share: f64| ((airtime_us as f64 / share).ceil() as u64).clamp(MIN_GATE_US, MAX_GATE_US);
+        self.duty_cycle.map_or(0, gate_us).max(airtime_us)
     }
 
     pub fn may_send(&self, device: DeviceId) -> bool {
@@ -93,9 +129,7 @@ mod tests {
     use super::*;
 
     fn link(loss_burst: f64) -> Link {
-        let (name, senders) = ("v2v".to_owned(), None);
-        let (rate_bps, mtu, frame_overhead) = (8_000_000, 940, 60);
-        Link { name, rate_bps, mtu, frame_overhead, latency_us: 0, loss: 0.0, loss_burst, senders, shared: true }
+        Link { rate_bps: 8_000_000, mtu: 940, frame_overhead: 60, loss_burst, ..Link::default() }
     }
 
     #[test]

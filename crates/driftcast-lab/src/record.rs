@@ -48,6 +48,11 @@ pub enum EventKind {
     Started {
         active: BTreeMap<String, Held>,
     },
+    /// The device verified a release's statement.
+    Learned {
+        class: String,
+        version: u64,
+    },
     Activated {
         class: String,
         version: u64,
@@ -89,7 +94,7 @@ pub struct Digest(#[serde(with = "hex")] pub [u8; 32]);
 /// Sums over all of a device's starts.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Totals {
-    /// By link: frames sent while someone shared a channel, and all of the issuer's frames.
+    /// By link: every frame sent, heard or not, with the link's overhead.
     pub sent_bytes: BTreeMap<String, u64>,
     /// By link: frames that got through, but not those of hostile tables that have a ratio.
     pub received_bytes: BTreeMap<String, u64>,

@@ -1,6 +1,7 @@
 //! What the simulator itself promises: a record that depends on the scenario alone, and faults that really happen.
 
 use bytes::Bytes;
+use driftcast_lab::link::Access;
 use driftcast_lab::record::{Event, EventKind};
 use driftcast_lab::scenario::{Action, Behaviour, LinkSpec, SECOND_US};
 use driftcast_lab::score;
@@ -22,7 +23,8 @@ fn eventful() -> Rig {
     };
     rig.spec.links.insert("sat".into(), LinkSpec { senders: Some(vec!["issuer".into()]), ..link(16_000, 340) });
     rig.spec.links.insert("wire".into(), LinkSpec { shared: Some(false), ..link(10_000_000, 1400) });
-    rig.spec.links.get_mut("v2v").unwrap().loss_burst = Some(4.0);
+    let v2v = rig.spec.links.get_mut("v2v").unwrap();
+    (v2v.loss_burst, v2v.access, v2v.queue_frames) = (Some(4.0), Some(Access::Csma), Some(100));
 
     let mut list = rig.preinstall("revocations", 60_000).to_vec();
     rig.begin_meeting("wire", "issuer t0", 600.0);
@@ -68,28 +70,6 @@ fn the_record_is_the_same_for_any_threads_and_windows() {
 fn turning_the_shortcuts_off_changes_nothing() {
     let rig = eventful();
     assert_same(rig.run().events(), rig.run_with(&Options { shortcuts: false, ..Options::default() }).events());
-}
-
-#[test]
-fn a_flooded_yard_that_catches_up_on_many_threads_has_the_record_of_one_that_never_lags() {
-    let hostile = [("t20", Behaviour::Greedy, 1), ("t21", Behaviour::ForgeRelease, 50), ("t22", Behaviour::Junk, 50)];
-    let mut rig = Rig::seeded(5).trucks(30);
-    for (truck, behaviour, ratio) in hostile {
-        rig = rig.hostile(truck, behaviour, Some(ratio));
-    }
-    for class in ["a", "b", "c"] {
-        rig.publish(class, 100_000);
-    }
-    rig.begin_meeting("v2v", "issuer t0..t22", 12.0);
-    // Members of the yard are also in other channels: with outsiders, and with each other.
-    for others in ["t0 t23", "t1 t2", "t3 t24..t29", "t4 t5 t23"] {
-        rig.wait(0.7);
-        rig.begin_meeting("v2v", others, 5.0);
-    }
-    rig.power_loss("t6");
-    rig.wait(10.0);
-    let on_time = rig.run_with(&Options { shortcuts: false, ..Options::default() });
-    assert_same(rig.run_with(&Options { threads: 8, ..Options::default() }).events(), on_time.events());
 }
 
 #[test]

@@ -113,7 +113,14 @@ impl Draw {
             };
             let (kind, count) = (self.pick([Kind::Truck, Kind::Sensor, Kind::Roadside]), self.rng.u32(1..=3));
             let buffer_mb = Some(cap_bytes / 1e6);
-            self.plan.spec.devices.push(GroupSpec { kind, prefix: prefix.into(), count, buffer_mb, classes });
+            self.plan.spec.devices.push(GroupSpec {
+                kind,
+                prefix: prefix.into(),
+                count,
+                buffer_mb,
+                classes,
+                ..GroupSpec::default()
+            });
             for name in (0..count).map(|number| format!("{prefix}{number}")) {
                 self.plan.must_converge.extend((cap_bytes >= enough_bytes).then(|| name.clone()));
                 self.honest.push(name);
@@ -123,7 +130,8 @@ impl Draw {
 
     fn hostiles(&mut self) {
         let count = self.pick([0, 0, 1, 1, 2, 3]);
-        let group = GroupSpec { kind: Kind::Truck, prefix: "h".into(), count, buffer_mb: Some(256.0), classes: None };
+        let group =
+            GroupSpec { kind: Kind::Truck, prefix: "h".into(), count, buffer_mb: Some(256.0), ..GroupSpec::default() };
         self.plan.spec.devices.extend((count > 0).then_some(group));
         for name in (0..count).map(|number| format!("h{number}")) {
             let (behaviour, ratio) = (self.pick(Behaviour::ALL), self.pick([None, Some(1), Some(5), Some(50)]));

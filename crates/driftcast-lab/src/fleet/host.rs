@@ -222,7 +222,7 @@ impl Host {
         let sent = air.send(now_us, radio, state.radios[index].link, frame.len());
         state.radios[index].free_us = sent.booking.end_us;
         if let Some(honest) = state.honest() {
-            honest.device.sent(now_us, index, &frame, air.has_company(now_us, radio));
+            honest.device.sent(now_us, index, &frame);
         }
         network.send(now_us, radio.device, &sent, &frame);
         self.plan_delivery(radio.device, sent.booking, frame);

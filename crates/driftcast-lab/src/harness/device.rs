@@ -135,21 +135,10 @@ impl Device {
         self.take_node_events(now_us);
     }
 
-    /// How many hostile frames follow each genuine one at present.
-    pub fn flood_ratio(&self) -> usize {
-        self.floods.ratio()
-    }
-
     /// When [`Self::poll_frame`] is next worth calling.
     pub fn send_at_us(&self, port: usize) -> u64 {
         let uptime = self.program.as_ref().and_then(|program| program.node.send_at(program.links[port]));
         uptime.map_or(NEVER, |uptime| self.clocks.scenario_us(uptime))
-    }
-
-    /// See [`Node::quiet_lead_us`].
-    pub fn quiet_lead_us(&self, now_us: u64, port: usize) -> Option<u64> {
-        let program = self.program.as_ref()?;
-        program.node.quiet_lead_us(self.clocks.now(now_us), program.links[port])
     }
 
     /// Puts a frame into `out`, and says whether there was one.
@@ -159,13 +148,11 @@ impl Device {
         program.node.poll_frame(self.clocks.now(now_us), program.links[port], out)
     }
 
-    /// Notes that a frame went on the air. It counts if somebody shared a channel with it, or it is the issuer's.
-    pub fn sent(&mut self, now_us: u64, port: usize, frame: &[u8], in_company: bool) {
+    /// Notes that a frame went on the air, whether or not anybody could hear it.
+    pub fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
         self.floods.overhear(now_us, port, frame);
-        if in_company || self.id == DeviceId::ISSUER {
-            self.tally.sent(port, frame);
-            self.trace(now_us, || format!("{} -> {}", self.port_name(port), describe(frame)));
-        }
+        self.tally.sent(port, frame);
+        self.trace(now_us, || format!("{} -> {}", self.port_name(port), describe(frame)));
     }
 
     pub fn poll_task(&mut self, now_us: u64) -> Option<Task> {
@@ -253,7 +240,8 @@ impl Device {
                 node::Event::Withdrawn { class } => self.record(now_us, EventKind::Withdrawn { class: class.into() }),
                 node::Event::Trouble { message } => self.record(now_us, EventKind::Trouble { message }),
                 node::Event::Learned { release } => {
-                    self.trace(now_us, || format!("learned {} {}", release.class, release.version));
+                    let (class, version) = (release.class.to_string(), release.version.0);
+                    self.record(now_us, EventKind::Learned { class, version });
                 }
                 node::Event::Rotated { epoch } => self.trace(now_us, || format!("learned epoch {epoch}")),
             }

@@ -35,10 +35,6 @@ impl Floods {
         self.due_us
     }
 
-    pub fn ratio(&self) -> usize {
-        self.attackers.iter().map(|attacker| attacker.ratio as usize).sum()
-    }
-
     /// Sends away the attackers whose time is up, and brings in those whose time has come.
     pub fn come_and_go(&mut self, setup: &Setup, victim: DeviceId, ports: &[Port], now_us: u64) {
         let scenario = &setup.scenario;

@@ -172,12 +172,7 @@ impl Device {
     fn node_totals(&self) -> Totals {
         let mut totals = self.earlier.clone();
         if let Some(program) = self.program.as_ref().or(self.frozen.as_ref()) {
-            // The node's counts of bytes sent include beacons that nobody could hear, which a driver may skip.
-            let mut counters = serde_json::json!(program.node.counters());
-            counters
-                .as_object_mut()
-                .into_iter()
-                .for_each(|counters| counters.retain(|name, _| !name.starts_with("sent_")));
+            let counters = serde_json::json!(program.node.counters());
             totals.add(&Totals {
                 signature_checks: program.node.counters().signature_checks,
                 peak_stored_bytes: program.store.usage().peak_bytes,

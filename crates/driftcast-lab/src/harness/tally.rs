@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use driftcast_core::wire::Part;
 
+use crate::link::Link;
 use crate::record::Totals;
 use crate::scenario::Scenario;
 use crate::schedule::Port;
@@ -67,10 +68,11 @@ impl Tally {
     pub fn totals(&self, scenario: &Scenario, ports: &[Port]) -> Totals {
         let mut totals = Totals { hostile_frames: self.hostile_frames, ..Totals::default() };
         for (port, traffic) in ports.iter().zip(&self.traffic) {
-            let link = &scenario.links[port.link].name;
-            let by_use: BTreeMap<_, _> = USE_NAMES.into_iter().zip(traffic.sent_bytes).collect();
+            let Link { name: link, frame_overhead, .. } = &scenario.links[port.link];
+            let mut by_use: BTreeMap<_, _> = USE_NAMES.into_iter().zip(traffic.sent_bytes).collect();
+            by_use.insert("overhead", traffic.sent_frames * *frame_overhead as u64);
             totals.add(&Totals {
-                sent_bytes: [(link.clone(), traffic.sent_bytes.iter().sum())].into(),
+                sent_bytes: [(link.clone(), by_use.values().sum())].into(),
                 received_bytes: [(link.clone(), traffic.received_bytes)].into(),
                 extra: [
                     ("sent_frames".to_owned(), serde_json::json!({ link: traffic.sent_frames })),

@@ -18,16 +18,13 @@ pub(super) fn airtime(scenario: &Scenario, judgement: &Judgement) -> Markup {
         table { @for link in &scenario.links {
             @let sent = |totals: &Totals| totals.sent_bytes.get(&link.name).map_or(0.0, |&bytes| bytes as f64);
             @let bytes: f64 = judgement.totals.values().map(sent).sum();
-            @let frames = |totals: &Totals| totals.extra.get("sent_frames")?[&link.name].as_f64();
-            @let framing_of = |totals: &Totals| frames(totals).unwrap_or(0.0) * link.frame_overhead as f64;
-            @let framing: f64 = judgement.totals.values().map(framing_of).sum();
             @let uses = summed(judgement, |totals| totals.extra.get("sent_bytes_by_use")?.get(&link.name));
             tr { td.text colspan="4" {
-                strong { (link.name) } " " (size(bytes + framing)) ", "
-                (duration((bytes + framing) * 8.0 / link.rate_bps as f64)) " of sending"
-                span.muted { "; the issuer sent " (size(issuer.map_or(0.0, sent) + issuer.map_or(0.0, framing_of))) }
+                strong { (link.name) } " " (size(bytes)) ", "
+                (duration(bytes * 8.0 / link.rate_bps as f64)) " of sending"
+                span.muted { "; the issuer sent " (size(issuer.map_or(0.0, sent))) }
             } }
-            (bars(uses.into_iter().chain([("link framing", framing)]), bytes + framing, size))
+            (bars(uses.into_iter(), bytes, size))
         } }
     } }
 }

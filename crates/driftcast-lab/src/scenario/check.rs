@@ -7,14 +7,16 @@ use driftcast_core::ClassName;
 use toml::de::{DeTable, DeValue};
 
 use super::{
-    Action, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DeviceId, Fault, FaultSpec, Files, Group, GroupSpec, HostileSpec,
-    LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
+    Action, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files, Group,
+    GroupSpec, HostileSpec, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
 };
-use crate::link::Link;
+use crate::link::{Access, Link};
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
 /// Each further bit doubles the time that the run spends on minting stamps.
 const MAX_STAMP_BITS: u8 = 28;
+const MAX_SLOWDOWN: f64 = 1e6;
+const MAX_SYNC_MS: u64 = 3_600_000;
 
 /// The place in the file that is being checked.
 #[derive(Debug)]
@@ -115,7 +117,13 @@ fn add_group(scenario: &mut Scenario, spec: &GroupSpec) -> Result<()> {
     ensure!(scenario.roster.count() + spec.count as usize <= MAX_DEVICES, "at most {MAX_DEVICES} devices are allowed");
     scenario.roster.add_group(&spec.prefix, spec.count)?;
     ensure!(spec.buffer_mb.is_none_or(|mb| mb > 0.0), "buffer_mb must be more than 0");
+    let slowdown = spec.slowdown.unwrap_or(1.0);
+    ensure!(slowdown > 0.0 && slowdown <= MAX_SLOWDOWN, "slowdown must be more than 0, and at most {MAX_SLOWDOWN}");
+    let sync_us = spec.sync_ms.map_or(Ok(DEFAULT_SYNC_US), |ms| micros(ms / 1000.0)).context("sync_ms")?;
+    ensure!(sync_us <= MAX_SYNC_MS * 1000, "sync_ms must be at most {MAX_SYNC_MS}");
     scenario.groups.push(Group {
+        slowdown,
+        sync_us,
         kind: spec.kind,
         cap_bytes: spec.buffer_mb.map(|mb| (mb * 1e6) as u64),
         classes: spec.classes.as_ref().map(|classes| classes.iter().cloned().collect()),
@@ -130,6 +138,11 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
     let loss_burst = spec.loss_burst.unwrap_or(1.0);
     ensure!(loss_burst >= 1.0, "loss_burst must be at least 1");
     let senders = spec.senders.as_ref().map(|senders| roster.select(&senders.join(" "))).transpose()?;
+    let (shared, access) = (spec.shared.unwrap_or(true), spec.access.unwrap_or_default());
+    ensure!(shared || access == Access::Turns, "wires have no medium to sense, so access cannot be \"csma\"");
+    ensure!(spec.queue_frames != Some(0), "queue_frames must be at least 1");
+    ensure!(spec.duty_cycle.is_none_or(|it| it > 0.0 && it <= 1.0), "duty_cycle must be more than 0, and at most 1");
+    ensure!(spec.told_rate_bps != Some(0), "told_rate_bps must be more than 0");
     Ok(Link {
         name: name.to_owned(),
         rate_bps: spec.rate_bps,
@@ -139,7 +152,11 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
         loss: share(spec.loss)?,
         loss_burst,
         senders: senders.map(BTreeSet::from_iter),
-        shared: spec.shared.unwrap_or(true),
+        shared,
+        access,
+        queue_frames: spec.queue_frames.unwrap_or(1),
+        duty_cycle: spec.duty_cycle,
+        told_rate_bps: spec.told_rate_bps.unwrap_or(spec.rate_bps),
     })
 }
 

@@ -31,6 +31,8 @@ pub const SECOND_US: u64 = 1_000_000;
 pub const MAX_DEVICES: usize = 10_000_000;
 /// Fewer than the product's 23, so stamps are cheap to mint and more forgeries get past them.
 pub const DEFAULT_STAMP_BITS: u8 = 20;
+/// One sync of a file or directory, as on eMMC flash. It is assumed, not measured.
+pub const DEFAULT_SYNC_US: u64 = 5_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -55,6 +57,8 @@ pub struct Group {
     pub cap_bytes: Option<u64>,
     /// `None` takes every class.
     pub classes: Option<BTreeSet<String>>,
+    pub slowdown: f64,
+    pub sync_us: u64,
 }
 
 #[derive(Clone, Debug)]

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::link::Access;
+
 /// The whole file. Times are seconds from the start of the run, and paths are relative to the file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Spec {
@@ -28,7 +30,7 @@ pub struct Spec {
     pub rotations: Vec<RotationSpec>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct GroupSpec {
     pub kind: Kind,
     pub prefix: String,
@@ -37,11 +39,16 @@ pub struct GroupSpec {
     pub buffer_mb: Option<f64>,
     /// What the devices activate and are scored on. The default is every class.
     pub classes: Option<Vec<String>>,
+    /// How many times as long as the simulator's stated rates their processors take. The default is 1.
+    pub slowdown: Option<f64>,
+    /// The time for each sync of their disks. The default is [`super::DEFAULT_SYNC_US`].
+    pub sync_ms: Option<f64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Kind {
+    #[default]
     Truck,
     Sensor,
     Roadside,
@@ -73,6 +80,13 @@ pub struct LinkSpec {
     pub senders: Option<Vec<String>>,
     /// `false` makes point-to-point wires.
     pub shared: Option<bool>,
+    pub access: Option<Access>,
+    /// How many frames can wait in a sender's queue. The default is 1.
+    pub queue_frames: Option<usize>,
+    /// The share of the time for which a station may send. Devices are not told.
+    pub duty_cycle: Option<f64>,
+    /// The rate that devices are configured with. The default is the true one.
+    pub told_rate_bps: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,18 +12,32 @@ use crate::record::Digest;
 use crate::scenario::{Action, DeviceId, Fault};
 
 const AGE_SLACK: Time = 2 * SECOND;
+/// An activation that had begun may finish this long after a later release is learned.
+const UNDER_WAY: Time = 10 * SECOND;
 
-/// A time at which a device was seen to have a genuine bundle active.
+/// A genuine bundle, and a time at which something happened to it on a device.
 #[derive(Clone, Copy)]
 pub(super) struct Sighting {
     pub time: Time,
     pub bundle: usize,
 }
 
-/// Audits every scored device, and returns the sightings on each device.
-pub(super) fn check_devices(world: &World, ledger: &Ledger, findings: &mut Findings) -> Vec<Vec<Sighting>> {
-    let audit =
-        |device| if world.is_scored(device) { Audit::new(world, ledger, device).run(findings) } else { Vec::new() };
+/// What one device did with genuine bundles.
+#[derive(Default)]
+pub(super) struct Conduct {
+    pub activations: Vec<Sighting>,
+    pub learnings: Vec<Sighting>,
+    /// When it had to refuse a bundle, because it knew a later release.
+    pub refusals: Vec<Sighting>,
+    /// The bundles that it still had to refuse at the end.
+    pub refused_at_end: Vec<usize>,
+}
+
+/// Audits every scored device, and returns each device's conduct.
+pub(super) fn check_devices(world: &World, ledger: &Ledger, findings: &mut Findings) -> Vec<Conduct> {
+    let audit = |device| {
+        if world.is_scored(device) { Audit::new(world, ledger, device).run(findings) } else { Conduct::default() }
+    };
     world.scenario.roster.ids().map(audit).collect()
 }
 
@@ -36,6 +50,9 @@ struct Audit<'a> {
     floor: BTreeMap<Class, u64>,
     /// The stops that it has not yet restarted from.
     stops: Vec<Fault>,
+    /// Each release that it has learned of: its class, from when that knowledge binds it, and its version.
+    learned: Vec<(Class, Time, u64)>,
+    conduct: Conduct,
     findings: Findings,
 }
 
@@ -49,12 +66,13 @@ impl<'a> Audit<'a> {
         });
         let active: BTreeMap<_, _> = preinstalled.collect();
         let stops = scenario.faults(device).iter().filter(|fault| fault.action.stops()).copied().collect();
-        Self { world, ledger, device, floor: active.clone(), active, stops, findings: Findings::default() }
+        let (learned, conduct, findings) = Default::default();
+        Self { world, ledger, device, floor: active.clone(), active, stops, learned, conduct, findings }
     }
 
-    fn run(mut self, findings: &mut Findings) -> Vec<Sighting> {
+    fn run(mut self, findings: &mut Findings) -> Conduct {
         let (world, ledger, device) = (self.world, self.ledger, self.device);
-        let (mut sightings, mut starts) = (Vec::new(), 0usize);
+        let mut starts = 0usize;
         let mut unreported = world.scenario.classes();
         unreported.retain(|class| world.scenario.takes(device, class));
         for &(time, ref claim) in &ledger.claims[device.index()] {
@@ -64,8 +82,13 @@ impl<'a> Audit<'a> {
                     self.start(time, found);
                 }
                 Claim::Active { class, version, sha256, .. } => {
-                    sightings.extend(self.activation(time, class, version, sha256))
+                    if let Some(sighting) = self.activation(time, class, version, sha256) {
+                        self.conduct.activations.push(sighting);
+                        // It may have gained the urgent version that it lacked.
+                        self.refuse(time, class);
+                    }
                 }
+                Claim::Learned { class, version } => self.learn(time, class, version),
                 Claim::Status { class, version, age } => {
                     if time >= world.duration - LATE_SLACK {
                         unreported.remove(ledger.classes[class].as_str());
@@ -91,13 +114,51 @@ impl<'a> Audit<'a> {
                 format!("no final status for {}", Vec::from_iter(unreported).join(", ")),
             );
         }
+        let taken = (0..ledger.classes.len()).filter(|class| world.scenario.takes(device, self.name(*class)));
+        self.conduct.refused_at_end = taken.flat_map(|class| self.superseded(class)).collect();
         findings.absorb(self.findings);
-        sightings
+        self.conduct
+    }
+
+    /// The releases above the active one, up to the first urgent one. A later release supersedes these.
+    fn ordinary_steps(&self, class: Class) -> impl Iterator<Item = (u64, usize)> + use<'a> {
+        let (active, bundles) = (self.active.get(&class).copied(), &self.world.scenario.bundles);
+        let history = self.ledger.history.get(&class).into_iter().flatten().copied();
+        history.filter(move |(version, _)| Some(*version) > active).take_while(|(_, bundle)| !bundles[*bundle].urgent)
+    }
+
+    fn superseded(&self, class: Class) -> Vec<usize> {
+        let newest = self.learned.iter().filter(|known| known.0 == class).map(|known| known.2).max();
+        self.ordinary_steps(class).filter(|(version, _)| Some(*version) < newest).map(|(_, bundle)| bundle).collect()
+    }
+
+    fn refuse(&mut self, time: Time, class: Class) {
+        let refused = self.superseded(class);
+        self.conduct.refusals.extend(refused.into_iter().map(|bundle| Sighting { time, bundle }));
+    }
+
+    fn learn(&mut self, time: Time, class: Class, version: u64) {
+        let bundle = self.ledger.releases.get(&(class, version));
+        if let Some(&bundle) = bundle.filter(|&&bundle| time + EARLY_SLACK >= self.world.bundles[bundle].due) {
+            self.learned.push((class, time, version));
+            self.conduct.learnings.push(Sighting { time, bundle });
+            self.refuse(time, class);
+        } else if !self.ledger.stolen.contains_key(&(class, version)) {
+            let text = format!("learned of {} {version}, which had not been published", self.name(class));
+            self.fail(Promise::Integrity, time, text);
+        }
     }
 
     fn start(&mut self, time: Time, found: &[(Class, u64)]) {
         let causes: Vec<_> = self.stops.extract_if(.., |stop| stop.until_us as Time <= time + EARLY_SLACK).collect();
         let before = std::mem::take(&mut self.active);
+        let was = |actions: [Action; 2]| causes.iter().any(|cause| actions.contains(&cause.action));
+        if was([Action::Wipe, Action::OldDisk]) {
+            self.learned.clear();
+        }
+        // These may or may not make it forget.
+        let binding = if was([Action::PowerLoss, Action::Corrupt]) { NEVER } else { time };
+        self.learned.iter_mut().for_each(|(_, from, _)| *from = binding.max(*from));
         if causes.iter().any(loses_data) {
             return;
         }
@@ -110,6 +171,15 @@ impl<'a> Audit<'a> {
     }
 
     fn activation(&mut self, time: Time, class: Class, version: u64, sha256: Digest) -> Option<Sighting> {
+        let overtakes =
+            |&(of, from, later): &(Class, Time, u64)| of == class && later > version && from + UNDER_WAY < time;
+        if self.learned.iter().any(overtakes)
+            && Some(&version) > self.floor.get(&class)
+            && self.ordinary_steps(class).any(|(step, _)| step == version)
+        {
+            let text = format!("activated {} {version} though it knew a later release", self.name(class));
+            self.fail(Promise::Superseded, time, text);
+        }
         self.active.insert(class, version);
         let floor = *self.floor.entry(class).and_modify(|floor| *floor = version.max(*floor)).or_insert(version);
         if version < floor {

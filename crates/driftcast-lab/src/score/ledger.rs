@@ -27,6 +27,10 @@ pub(super) enum Claim {
         version: Option<u64>,
         age: Option<Time>,
     },
+    Learned {
+        class: Class,
+        version: u64,
+    },
 }
 
 impl Claim {
@@ -35,6 +39,7 @@ impl Claim {
             Self::Started(_) => (0, 0),
             Self::Active { version, at_start, .. } => (if at_start { 1 } else { 2 }, version),
             Self::Status { version, .. } => (3, version.unwrap_or(0)),
+            Self::Learned { version, .. } => (4, version),
         }
     }
 }
@@ -50,6 +55,8 @@ pub(super) struct Ledger {
     pub published: BTreeMap<usize, (Time, u64)>,
     /// The bundle that each version stands for.
     pub releases: HashMap<(Class, u64), usize>,
+    /// By class: the version and bundle of each publication, in the scenario's order.
+    pub history: BTreeMap<Class, Vec<(u64, usize)>>,
     /// What rotations signed again.
     resigned: BTreeMap<(Class, u64), Digest>,
     /// What thieves signed. A device cannot tell it from the issuer's own.
@@ -79,6 +86,10 @@ impl Ledger {
         }
         for claims in &mut ledger.claims {
             claims.sort_by_key(|(time, claim)| (*time, claim.order()));
+        }
+        for (bundle, (_, version)) in ledger.published.clone() {
+            let class = ledger.class(&world.scenario.bundles[bundle].class);
+            ledger.history.entry(class).or_default().push((version, bundle));
         }
         ledger.match_resigned(world, findings);
         Ok(ledger)
@@ -155,6 +166,10 @@ impl Ledger {
             _ if !world.is_scored(device) => {}
             EventKind::Activated { class, version, sha256 } => {
                 let claim = Claim::Active { class: self.class(&class), version, sha256, at_start: false };
+                self.claims[device.index()].push((time, claim));
+            }
+            EventKind::Learned { class, version } => {
+                let claim = Claim::Learned { class: self.class(&class), version };
                 self.claims[device.index()].push((time, claim));
             }
             EventKind::Started { active } => {

@@ -99,13 +99,13 @@ pub fn judge(scenario: &Scenario, events: impl IntoIterator<Item = Result<Event>
     let mut findings = Findings::default();
     let ledger = Ledger::read(&world, events, &mut findings)?;
     ledger.check_publications(&world, &mut findings);
-    let sightings = audit::check_devices(&world, &ledger, &mut findings);
+    let conducts = audit::check_devices(&world, &ledger, &mut findings);
     audit::check_totals(&world, &ledger, &mut findings);
 
     let judged: Vec<_> = (0..world.bundles.len())
         .into_par_iter()
         .filter(|&bundle| scenario.bundles[bundle].at_us.is_some())
-        .map(|bundle| Ok((bundle, outcome::judge_release(&world, bundle, &sightings)?)))
+        .map(|bundle| Ok((bundle, outcome::judge_release(&world, bundle, &conducts)?)))
         .collect::<Result<_>>()?;
     let (mut releases, mut outcomes) = (Vec::new(), Vec::new());
     for (bundle, (outcome, found)) in judged {

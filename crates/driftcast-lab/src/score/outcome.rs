@@ -1,12 +1,14 @@
 //! What happened to one release on each device: when it could have come, when it did, and after how much contact.
 
 use std::ops::Range;
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use anyhow::Result;
 use driftcast_core::patch;
 use rayon::prelude::*;
 
-use super::audit::Sighting;
+use super::audit::Conduct;
 use super::hearing::{Sources, length};
 use super::world::World;
 use super::{ALLOWANCE, EARLY_SLACK, Findings, NEVER, Promise, Time, flood, seconds};
@@ -15,8 +17,9 @@ use crate::scenario::{Behaviour, DeviceId, Kind};
 /// One release on one honest device that takes its class. A time that never came is [`NEVER`].
 #[derive(Clone, Copy, Debug)]
 pub struct Outcome {
+    pub device: DeviceId,
     pub kind: Kind,
-    /// Its holder contact reached the allowance.
+    /// Its holder contact reached the allowance, and it did not have to refuse the release first.
     pub eligible: bool,
     /// It lacked the release by then, or lost it and did not get it back.
     pub missed: bool,
@@ -33,41 +36,53 @@ pub struct Outcome {
 }
 
 /// Gives no outcomes for a bundle that does not fall due within the run.
-pub(super) fn judge_release(
-    world: &World,
+pub(super) fn judge_release<'a>(
+    world: &'a World,
     bundle: usize,
-    sightings: &[Vec<Sighting>],
+    conducts: &[Conduct],
 ) -> Result<(Option<Vec<Outcome>>, Findings)> {
     let (scenario, due) = (world.scenario, world.bundles[bundle].due);
     let arrivals = flood::arrivals(world, &[DeviceId::ISSUER], due);
-    let findings = check_timing(world, bundle, sightings, &arrivals);
+    let mut findings = check_timing(world, bundle, conducts, &arrivals);
     if due >= world.duration {
         return Ok((None, findings));
     }
 
+    check_learning(world, bundle, conducts, &arrivals, &mut findings);
+
     let class = &scenario.bundles[bundle].class;
-    let suffices: Vec<_> =
-        scenario.bundles.iter().enumerate().map(|(i, other)| i >= bundle && other.class == *class).collect();
-    let mut activated = vec![NEVER; scenario.roster.count()];
-    let mut since = vec![NEVER; world.lives.spans.len()];
-    since[world.lives.of(DeviceId::ISSUER)].fill(due);
-    for (device, sightings) in scenario.roster.ids().zip(sightings) {
-        for time in sightings.iter().filter(|seen| suffices[seen.bundle]).map(|seen| seen.time.max(due)) {
-            for earliest in [&mut activated[device.index()], &mut since[world.lives.at(device, time)]] {
-                *earliest = time.min(*earliest);
-            }
-        }
-    }
-    let holders = Sources::new(world, since);
+    let (activated, holders) = holders_of(world, bundle, conducts);
+    let is_later =
+        |other: &usize| scenario.bundles[*other].class == *class && world.bundles[*other].due < world.duration;
+    let later: Vec<_> = (bundle..world.bundles.len()).filter(is_later).map(|it| (it, OnceLock::new())).collect();
+    // From this release on, the contact before `until` with holders of whichever release was then the latest.
+    let contact_with_latest = |device: DeviceId, until: Time| -> Time {
+        let ends = later.iter().skip(1).map(|(next, _)| world.bundles[*next].due).chain([world.duration]);
+        let contact = |((latest, holders), end): (&(usize, OnceLock<Sources<'a>>), Time)| {
+            let holders = holders.get_or_init(|| holders_of(world, *latest, conducts).1);
+            length(&holders.contact(device, |_| true), until.min(end))
+        };
+        later.iter().zip(ends).map(contact).sum()
+    };
+    let excused = AtomicUsize::new(0);
 
     let after_due = |time: Time| if time == NEVER { NEVER } else { time - due };
     let judge_device = |device: DeviceId| {
         let kind = scenario.group(device).filter(|_| scenario.takes(device, class))?.kind;
         let (activated, arrival) = (activated[device.index()], arrivals[device.index()]);
         let contact = holders.contact(device, |_| true);
-        let deadline = deadline(&contact);
-        let missed = activated > deadline || (activated < NEVER && never_regained(world, &holders, device));
+        let (deadline, conduct) = (deadline(&contact), &conducts[device.index()]);
+        let is_excused = activated > deadline
+            && conduct.refusals.iter().any(|refusal| refusal.bundle == bundle && refusal.time < deadline)
+            && contact_with_latest(device, activated) < ALLOWANCE;
+        let is_lost = (activated < NEVER || is_excused)
+            && !conduct.refused_at_end.contains(&bundle)
+            && never_regained(world, &holders, device);
+        excused.fetch_add(usize::from(is_excused && !is_lost), Ordering::Relaxed);
+        let deadline = if is_excused && !is_lost { NEVER } else { deadline };
+        let missed = activated > deadline || is_lost;
         let outcome = Outcome {
+            device,
             kind,
             eligible: deadline < NEVER,
             missed,
@@ -80,6 +95,7 @@ pub(super) fn judge_release(
         Some((outcome, if missed { capacity_bytes(world, &holders, device, deadline) } else { f64::INFINITY }))
     };
     let (mut outcomes, capacities): (Vec<_>, Vec<_>) = world.scored().into_par_iter().filter_map(judge_device).unzip();
+    findings.note("not scored on a release that was superseded first", excused.into_inner());
     let len = world.bundles[bundle].len;
     if capacities.iter().any(|&capacity| capacity < len as f64) {
         let needed = len.min(patch::compress(&scenario.read_bundle(bundle)?).len());
@@ -88,6 +104,41 @@ pub(super) fn judge_release(
         }
     }
     Ok((Some(outcomes), findings))
+}
+
+/// By device, when it first had this release or a later one of its class; and those devices as sources.
+fn holders_of<'a>(world: &'a World, bundle: usize, conducts: &[Conduct]) -> (Vec<Time>, Sources<'a>) {
+    let (scenario, due) = (world.scenario, world.bundles[bundle].due);
+    let suffices = |other: usize| other >= bundle && scenario.bundles[other].class == scenario.bundles[bundle].class;
+    let mut activated = vec![NEVER; scenario.roster.count()];
+    let mut since = vec![NEVER; world.lives.spans.len()];
+    since[world.lives.of(DeviceId::ISSUER)].fill(due);
+    for (device, conduct) in scenario.roster.ids().zip(conducts) {
+        for time in conduct.activations.iter().filter(|seen| suffices(seen.bundle)).map(|seen| seen.time.max(due)) {
+            for earliest in [&mut activated[device.index()], &mut since[world.lives.at(device, time)]] {
+                *earliest = time.min(*earliest);
+            }
+        }
+    }
+    (activated, Sources::new(world, since))
+}
+
+/// No device may know of a release before the news could have come. Any hostile device may announce it.
+fn check_learning(world: &World, bundle: usize, conducts: &[Conduct], arrivals: &[Time], findings: &mut Findings) {
+    let mut with_liars = None;
+    for (device, conduct) in world.scenario.roster.ids().zip(conducts) {
+        for seen in conduct.learnings.iter().filter(|seen| seen.bundle == bundle) {
+            let is_early = |arrivals: &[Time]| seen.time + EARLY_SLACK < arrivals[device.index()];
+            let flood = || {
+                let sources = [world.hostile(|_| true), vec![DeviceId::ISSUER]].concat();
+                flood::arrivals(world, &sources, world.bundles[bundle].due)
+            };
+            if is_early(arrivals) && is_early(with_liars.get_or_insert_with(flood)) {
+                let name = world.scenario.roster.name(device);
+                findings.fail(Promise::Plausible, format!("{name} learned of bundle {bundle} too early"));
+            }
+        }
+    }
 }
 
 /// When the contact adds up to the allowance.
@@ -117,12 +168,14 @@ fn capacity_bytes(world: &World, holders: &Sources, device: DeviceId, until: Tim
 }
 
 /// No device may have a release before any frame of it could have come.
-fn check_timing(world: &World, bundle: usize, sightings: &[Vec<Sighting>], arrivals: &[Time]) -> Findings {
+fn check_timing(world: &World, bundle: usize, conducts: &[Conduct], arrivals: &[Time]) -> Findings {
     let mut findings = Findings::default();
     let mut with_leaks = None;
-    for (device, sightings) in world.scenario.roster.ids().zip(sightings) {
-        for seen in
-            sightings.iter().filter(|seen| seen.bundle == bundle && seen.time + EARLY_SLACK < arrivals[device.index()])
+    for (device, conduct) in world.scenario.roster.ids().zip(conducts) {
+        for seen in conduct
+            .activations
+            .iter()
+            .filter(|seen| seen.bundle == bundle && seen.time + EARLY_SLACK < arrivals[device.index()])
         {
             // These pass on genuine frames that they heard anywhere.
             let arrival = with_leaks.get_or_insert_with(|| {

@@ -17,6 +17,7 @@ pub enum Promise {
     Record,
     Integrity,
     Monotonic,
+    Superseded,
     Durable,
     Status,
     Storage,
@@ -25,10 +26,11 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Record,
         Self::Integrity,
         Self::Monotonic,
+        Self::Superseded,
         Self::Durable,
         Self::Status,
         Self::Storage,
@@ -45,6 +47,7 @@ impl Promise {
             Self::Record => "The record is complete and well formed",
             Self::Integrity => "Only published bytes became active",
             Self::Monotonic => "No version went backward",
+            Self::Superseded => "No device activated an ordinary release after it knew of a later one",
             Self::Durable => "Activations survived crashes and power cuts",
             Self::Status => "Devices reported version and age honestly",
             Self::Storage => "No device stored more than its cap",

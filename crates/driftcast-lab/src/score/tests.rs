@@ -219,6 +219,9 @@ fn random_record<'a>(scenario: &'a Scenario, rng: &mut Rng) -> Writer<'a> {
                     record.status(t + rng.f64() * 2.0 - 1.0, name, held[bundle % 2], Some(0.0));
                     held[bundle % 2] = bundle;
                 }
+                if rng.bool() {
+                    record.lines.push(record.about(t + 1.0, name, "learned", rng.usize(2..6)));
+                }
                 t += f64::from(rng.u32(..9000)) / 10.0;
             }
             for bundle in held {
@@ -287,5 +290,6 @@ fn scores_and_verdicts_agree_with_the_referee() {
         assert_agree(ours, theirs, format!("seed {seed}"));
     }
     assert_eq!(runs.iter().flat_map(|(scores, _)| broken(scores)).collect::<BTreeSet<_>>(), Promise::ALL.into());
+    assert!(runs.iter().any(|(scores, _)| scores.notes.keys().any(|note| note.contains("superseded"))));
     assert!(runs.iter().any(|(scores, _)| scores.urgent["all"].link_limited > 0));
 }

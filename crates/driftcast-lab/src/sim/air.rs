@@ -7,9 +7,7 @@ use rayon::prelude::*;
 
 use super::Options;
 use super::actor::Actor;
-use super::crew::Crew;
 use super::executor::execute;
-use super::huddle::Huddle;
 use super::planner::Planner;
 use super::station::Station;
 use crate::locked;
@@ -26,22 +24,13 @@ pub fn carry<'a>(
     progress: &mut dyn FnMut(u64),
 ) -> Result<Vec<Event>> {
     let actors: Vec<_> = (scenario.roster.ids().zip(stations))
-        .map(|(id, station)| Mutex::new(Actor::new(scenario, id, schedule.of(id), station, options.shortcuts)))
+        .map(|(id, station)| Mutex::new(Actor::new(scenario, id, schedule.of(id), station)))
         .collect();
     let windows = Planner::new(scenario, schedule, options.window_us.max(1));
-    execute(scenario, &actors, windows, (options.threads.max(1), options.lookahead.max(1)), progress)?;
+    execute(scenario, &actors, windows, options.threads.max(1), progress)?;
 
-    // Those who ended the run alone have some catching up to do.
-    let finish = |actor: Mutex<Actor<'a>>| {
-        let mut actor = locked(&actor);
-        Huddle::new(scenario, vec![&mut actor], scenario.duration_us, &Crew::default()).run()?;
-        Ok(actor.station.end(scenario.duration_us))
-    };
-    let records: Vec<Result<Vec<Event>>> = actors.into_par_iter().map(finish).collect();
-    let mut events = Vec::new();
-    for record in records {
-        events.extend(record?);
-    }
+    let end = |actor: Mutex<Actor<'a>>| locked(&actor).station.end(scenario.duration_us);
+    let mut events: Vec<_> = actors.into_par_iter().flat_map_iter(end).collect();
     events.par_sort_by(|a, b| a.t.total_cmp(&b.t));
     Ok(events)
 }

@@ -14,6 +14,9 @@ const FRAME_LEN: usize = 940;
 const LINKS: &str = r#"
 radio = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, latency_ms = 5 }
 lossy = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, loss = 0.2, loss_burst = 4 }
+csma = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, access = "csma", queue_frames = 100 }
+duty = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, duty_cycle = 0.02, queue_frames = 100 }
+gate = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, duty_cycle = 0.5 }
 wire = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, latency_ms = 60.5, shared = false }
 beam = { rate_bps = 8e6, mtu = 940, frame_overhead = 60, latency_ms = 600, senders = ["issuer"] }
 "#;
@@ -132,14 +135,46 @@ fn a_device_that_is_down_is_in_no_channel() {
 }
 
 #[test]
-fn a_busy_mesh_of_wires_is_heard_the_same_when_it_is_run_in_slices() {
-    let mut rows =
-        "0,0.4,beam,b,issuer,\n0.1,0.3,beam,b,t7,\n0,0.4,wire,,issuer t0,\n0.2,0.3,lossy,,t3 t20,\n".to_owned();
-    for (a, step) in (0..30).flat_map(|a| [(a, 1), (a, 7)]) {
-        rows += &format!("0,0.{},wire,,t{a} t{},0.1\n", 2 + a % 3, (a + step) % 30);
+fn a_lone_sender_pays_for_its_wait_and_its_backoff() {
+    // Each frame takes 1,000 us, 110 us of silence and a mean of 7.5 slots of 13 us.
+    let count = heard(&flat_out("0,6,csma,,t0 t1,", "t0"), "t1", "t0").len();
+    assert!(count.abs_diff(60_000_000 / 12_075) < 20, "{count}");
+}
+
+#[test]
+fn senders_that_hear_each_other_collide_only_when_they_draw_one_slot() {
+    let events = flat_out("0,10,csma,,t0..t2,", "t0 t1");
+    let [first, second] = ["t0", "t1"].map(|talker| heard(&events, "t2", talker).len());
+    // One round in 16 is a collision, and a round takes about 1,160 us.
+    assert!((7950..8200).contains(&(first + second)) && first.abs_diff(second) < 200, "{first}, {second}");
+    assert_eq!(heard(&events, "t1", "t0").len(), first, "a radio hears nothing while it sends");
+}
+
+#[test]
+fn a_crowd_of_senders_loses_most_frames() {
+    let events = flat_out("0,2,csma,,t0..t29,", "t0..t28");
+    let count = events.iter().filter(|event| event.device == "t29").count();
+    assert!((200..800).contains(&count), "{count}");
+}
+
+#[test]
+fn hidden_senders_destroy_each_others_frames_only_between_them() {
+    let events = flat_out("0,2,csma,,t0 t1 t3,\n0,2,csma,,t1 t2,", "t0 t2");
+    assert!(heard(&events, "t1", "t0").is_empty() && heard(&events, "t1", "t2").is_empty());
+    assert!(heard(&events, "t3", "t0").len() > 1600);
+}
+
+#[test]
+fn a_frame_that_comes_by_two_channels_does_not_collide_with_itself() {
+    let events = run("0,1,csma,a,t0 t1,\n0,1,csma,b,t0 t1,", "", "t0", 100_000, &Options::default());
+    assert_eq!(heard(&events, "t1", "t0").len(), 10);
+}
+
+#[test]
+fn a_duty_cycle_spaces_frames_by_their_airtime_and_by_25_ms_at_least() {
+    for (link, frames) in [("duty", 20), ("gate", 40)] {
+        assert_eq!(heard(&flat_out(&format!("0,1,{link},,t0 t1,"), "t0"), "t1", "t0").len(), frames);
     }
-    let record = |threads| run(&rows, "", "issuer t0..t29", 0, &Options { threads, ..Options::default() });
-    assert!(record(1).len() > 30_000 && record(1) == record(6));
 }
 
 /// Contacts of every kind, drawn at random.
@@ -150,12 +185,15 @@ fn hubbub(contacts: usize) -> String {
         // Round times, so that contacts often begin and end together, and on the edges of windows.
         let (start, length) = (f64::from(rng.u32(..200)) / 20.0, f64::from(rng.u32(1..12)) / 20.0);
         let (a, b) = (rng.u32(..15), rng.u32(15..30));
-        let row = match rng.u32(..6) {
+        let row = match rng.u32(..10) {
             0 => format!("beam,b,t{a}"),
             1 => format!("wire,,t{a} t{b}"),
             2 => format!("radio,yard-{},t{a}", b % 3),
             3 => format!("radio,,issuer t{a}"),
             4 => format!("radio,,t{a} t{b}"),
+            5 | 6 => format!("csma,yard-{},t{a}", b % 3),
+            7 => format!("csma,,t{a} t{b}"),
+            8 => format!("duty,,t{a} t{b}"),
             _ => format!("lossy,,t{a} t{b}"),
         };
         rows += &format!("{start},{},{row},\n", start + length);
@@ -164,25 +202,14 @@ fn hubbub(contacts: usize) -> String {
 }
 
 #[test]
-fn a_wired_party_with_channels_that_come_and_go_is_heard_the_same_in_slices() {
-    let wires: String = (0..19).map(|a| format!("0,10,wire,,t{a} t{},\n", a + 1)).collect();
-    let rows = format!("0,10,wire,,issuer t0,\n{wires}{}", hubbub(150));
+fn neither_threads_nor_windows_change_what_anyone_hears() {
+    let rows = hubbub(400);
     let record = |threads, window_us| {
         run(&rows, "", "issuer t0..t29", 2_700, &Options { threads, window_us, ..Options::default() })
     };
     let whole = record(1, 10 * SECOND_US);
-    assert!(whole.len() > 20_000 && record(4, 50_000) == whole && record(4, 333_333) == whole);
-}
-
-#[test]
-fn neither_threads_nor_windows_change_what_anyone_hears() {
-    let rows = hubbub(400);
-    let record = |threads, window_us, lookahead| {
-        run(&rows, "", "issuer t0..t29", 2_700, &Options { threads, window_us, lookahead, ..Options::default() })
-    };
-    let whole = record(1, 10 * SECOND_US, 1);
     assert!(whole.len() > 20_000);
-    for (threads, window_us, lookahead) in [(1, 50_000, 1), (4, 50_000, 8), (7, 333_333, 64), (3, 1_700, 4)] {
-        assert!(record(threads, window_us, lookahead) == whole, "{threads} threads, windows of {window_us} us");
+    for (threads, window_us) in [(1, 50_000), (4, 50_000), (7, 333_333), (3, 1_700)] {
+        assert!(record(threads, window_us) == whole, "{threads} threads, windows of {window_us} us");
     }
 }

@@ -8,13 +8,13 @@ use crate::scenario::DeviceId;
 use crate::schedule::Stay;
 
 /// Whether only the issuer sends on a shared link. Its listeners cannot affect it or each other, so they need not
-/// be in its huddle: they hear its [`Broadcast`]s afterwards.
+/// be in its party: they hear its [`Broadcast`]s afterwards.
 pub fn is_beam(link: &Link) -> bool {
     link.shared && link.senders.as_ref().is_some_and(|senders| senders.iter().all(|&id| id == DeviceId::ISSUER))
 }
 
 /// Whether senders share a channel's airtime. On a beam or a wire each has the whole rate.
-pub fn has_turns(link: &Link) -> bool {
+pub fn is_contended(link: &Link) -> bool {
     link.shared && !is_beam(link)
 }
 
@@ -51,7 +51,7 @@ impl Listeners {
     pub fn among(actors: &[&mut Actor], until_us: u64) -> Self {
         let mut stays = Vec::new();
         for (index, actor) in actors.iter().enumerate() {
-            let is_direct = |stay: &&Stay| !has_turns(actor.link(stay));
+            let is_direct = |stay: &&Stay| !is_contended(actor.link(stay));
             stays.extend(actor.stays_until(until_us).filter(is_direct).map(|stay| (index, *stay)));
         }
         stays.sort_unstable_by_key(|(_, stay)| stay.channel);

@@ -31,15 +31,12 @@ pub struct Args {
     /// Only write the record.
     #[arg(long)]
     no_score: bool,
-    /// Share and skip nothing. This is far slower, and gives the same record.
+    /// Share nothing between devices. This is far slower, and gives the same record.
     #[arg(long)]
     no_shortcuts: bool,
     /// Group the devices afresh for each window of this many seconds. Only speed depends on it.
     #[arg(long, default_value_t = seconds(Options::default().window_us), hide_short_help = true)]
     window_s: f64,
-    /// How many windows may be under way at once. Only speed depends on it.
-    #[arg(long, default_value_t = Options::default().lookahead, hide_short_help = true)]
-    lookahead: usize,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -51,7 +48,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
         threads,
         shortcuts: !args.no_shortcuts,
         window_us: micros(args.window_s).context("--window-s")?,
-        lookahead: args.lookahead,
         trace: args.trace.map(|name| scenario.roster.id(&name)).transpose().context("--trace")?,
     };
     std::fs::create_dir_all(&args.out).with_context(|| format!("cannot create {}", args.out.display()))?;

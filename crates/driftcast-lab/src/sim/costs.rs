@@ -3,14 +3,37 @@
 use driftcast_core::node::JobKind;
 
 use crate::harness::TaskKind;
+use crate::scenario::{DEFAULT_SYNC_US, DeviceId, Scenario};
 
-/// One sync of a file or directory, as on eMMC flash. This one is assumed, not measured.
-pub const SYNC_US: u64 = 5_000;
 /// Signing, and the typical search for a stamp of 24 bits (one more than the default) on 8 cores, whatever the scenario's bits.
 const STAMP_US: u64 = 250_000;
 
-/// The time that a task takes, apart from its syncs.
-pub fn work_us(kind: TaskKind, bytes: u64) -> u64 {
+/// How fast one device's processor and disk are.
+#[derive(Clone, Copy)]
+pub struct Costs {
+    slowdown: f64,
+    /// One sync of a file or directory.
+    pub sync_us: u64,
+}
+
+impl Costs {
+    pub fn of(scenario: &Scenario, device: DeviceId) -> Self {
+        let of_issuer = Self { slowdown: 1.0, sync_us: DEFAULT_SYNC_US };
+        scenario.group(device).map_or(of_issuer, |group| Self { slowdown: group.slowdown, sync_us: group.sync_us })
+    }
+
+    /// The time that a task takes, apart from its syncs.
+    pub fn work_us(self, kind: TaskKind, bytes: u64) -> u64 {
+        (stated_us(kind, bytes) as f64 * self.slowdown) as u64
+    }
+
+    /// How many disk operations fit into a time. About every second one is a sync, and the others take no time.
+    pub fn disk_operations_in(self, time_us: u64) -> u64 {
+        time_us / (self.sync_us / 2).max(1)
+    }
+}
+
+fn stated_us(kind: TaskKind, bytes: u64) -> u64 {
     let (fixed_us, bytes_per_us) = match kind {
         TaskKind::Job(JobKind::Remove) | TaskKind::Confer => (100, 1),
         TaskKind::Job(JobKind::Write | JobKind::Activate) => (100, 100),
@@ -24,9 +47,4 @@ pub fn work_us(kind: TaskKind, bytes: u64) -> u64 {
         TaskKind::Publish | TaskKind::Heartbeat => (STAMP_US, 50),
     };
     fixed_us + bytes / bytes_per_us
-}
-
-/// How many disk operations fit into a time. About every second one is a sync, and the others take no time.
-pub fn disk_operations_in(time_us: u64) -> u64 {
-    time_us / (SYNC_US / 2)
 }

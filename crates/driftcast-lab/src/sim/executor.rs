@@ -4,23 +4,25 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Condvar, Mutex};
+use std::sync::{Arc, Condvar, Mutex, PoisonError};
 
 use anyhow::{Error, Result, anyhow};
 
 use super::actor::Actor;
 use super::broadcast::Broadcast;
-use super::crew::Crew;
-use super::party::Stage;
-use super::planner::{Member, Party, Window};
+use super::party::Party;
+use super::planner::{Group, Window};
 use crate::locked;
-use crate::scenario::Scenario;
+use crate::scenario::{DeviceId, Scenario};
+
+/// How many windows may be under way at once. It bounds the memory that plans take.
+const MAX_OPEN_WINDOWS: usize = 256;
 
 /// A party's window, counted from the start of the run, and its place in that window.
 type TaskId = (usize, usize);
 
 struct Task {
-    party: Party,
+    party: Group,
     /// Unfinished tasks that it waits for.
     blockers: usize,
     followers: Vec<TaskId>,
@@ -54,36 +56,35 @@ struct Board {
 struct Executor<'e, 'a> {
     scenario: &'a Scenario,
     actors: &'e [Mutex<Actor<'a>>],
-    threads: usize,
     board: Mutex<Board>,
-    crew: Crew<'a>,
+    work_ready: Condvar,
     window_closed: Condvar,
 }
 
-/// Runs every window, planning at most `lookahead` of them at once. `progress` is told how far all devices have come.
+/// Runs every window. `progress` is told how far all devices have come.
 pub fn execute<'a>(
     scenario: &'a Scenario,
     actors: &[Mutex<Actor<'a>>],
     windows: impl Iterator<Item = Window>,
-    (threads, lookahead): (usize, usize),
+    threads: usize,
     progress: &mut dyn FnMut(u64),
 ) -> Result<()> {
     let board = Mutex::new(Board { latest: vec![None; actors.len()], ..Board::default() });
-    let executor = Executor { scenario, actors, threads, board, crew: Crew::default(), window_closed: Condvar::new() };
+    let executor = Executor { scenario, actors, board, work_ready: Condvar::new(), window_closed: Condvar::new() };
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| executor.work());
         }
         for window in windows {
-            if !executor.wait_until_open(lookahead - 1, progress) {
+            if !executor.wait_until_open(MAX_OPEN_WINDOWS - 1, progress) {
                 break;
             }
             locked(&executor.board).add(window);
-            executor.crew.ring();
+            executor.work_ready.notify_all();
         }
         executor.wait_until_open(0, progress);
         locked(&executor.board).all_planned = true;
-        executor.crew.ring();
+        executor.work_ready.notify_all();
     });
     locked(&executor.board).failure.take().map_or(Ok(()), |(_, error)| Err(error))
 }
@@ -96,7 +97,7 @@ impl Executor<'_, '_> {
             if board.open.len() <= most {
                 return board.failure.is_none();
             }
-            board = self.window_closed.wait(board).unwrap_or_else(|poisoned| poisoned.into_inner());
+            board = self.window_closed.wait(board).unwrap_or_else(PoisonError::into_inner);
             let reached_us = board.closed_until_us;
             drop(board);
             progress(reached_us);
@@ -107,46 +108,34 @@ impl Executor<'_, '_> {
         let mut board = locked(&self.board);
         while !board.all_planned {
             let Some((_, Reverse(number), _, place)) = board.ready.pop() else {
-                let rung = self.crew.times_rung();
-                drop(board);
-                self.crew.help_until_rung(rung);
-                board = locked(&self.board);
+                board = self.work_ready.wait(board).unwrap_or_else(PoisonError::into_inner);
                 continue;
             };
             let id = (number, place);
             let abandoned = board.failure.as_ref().is_some_and(|(failed, _)| *failed < id);
             let window = board.window(number);
-            let (span_us, beamed) = ((window.from_us, window.until_us), window.beamed.clone());
-            let members = std::mem::take(&mut window.tasks[place].party.members);
-            let has_more = !board.ready.is_empty();
-            drop(board);
-            if has_more {
-                self.crew.ring();
+            let (party, beamed) = (&mut window.tasks[place].party, window.beamed.clone());
+            let (span_us, members) = ((window.from_us, party.until_us), std::mem::take(&mut party.members));
+            if !board.ready.is_empty() {
+                self.work_ready.notify_one();
             }
+            drop(board);
             let outcome = if abandoned { Ok(Vec::new()) } else { self.run(&members, span_us, &beamed) };
             board = locked(&self.board);
             if board.finish(id, outcome) {
                 self.window_closed.notify_one();
             }
-            if self.crew.lacks_standby() {
-                drop(board);
-                self.crew.ring();
-                self.crew.stand_by();
-                board = locked(&self.board);
-            }
         }
-        // Each thread that leaves wakes the next.
-        self.crew.ring();
     }
 
-    fn run(&self, members: &[Member], (from_us, until_us): (u64, u64), beamed: &[Broadcast]) -> Result<Vec<Broadcast>> {
-        let mut guards: Vec<_> = members.iter().map(|member| locked(&self.actors[member.device.index()])).collect();
+    fn run(&self, members: &[DeviceId], span_us: (u64, u64), beamed: &[Broadcast]) -> Result<Vec<Broadcast>> {
+        let mut guards: Vec<_> = members.iter().map(|member| locked(&self.actors[member.index()])).collect();
         let actors = guards.iter_mut().map(|guard| &mut **guard).collect();
-        let stage = Stage { scenario: self.scenario, from_us, until_us, crew: &self.crew, threads: self.threads };
         // Otherwise the other threads would wait for this task for ever.
-        catch_unwind(AssertUnwindSafe(|| stage.run(members, actors, beamed))).unwrap_or_else(|_| {
-            let name = self.scenario.roster.name(members[0].device);
-            Err(anyhow!("{name} or a device near it panicked, before {} s", crate::scenario::seconds(until_us)))
+        let run = AssertUnwindSafe(|| Party::new(self.scenario, actors, span_us, beamed).run());
+        catch_unwind(run).unwrap_or_else(|_| {
+            let name = self.scenario.roster.name(members[0]);
+            Err(anyhow!("{name} or a device near it panicked, before {} s", crate::scenario::seconds(span_us.1)))
         })
     }
 }
@@ -168,7 +157,7 @@ impl Board {
         for (place, party) in parties.into_iter().enumerate() {
             let id = (number, place);
             let mut blockers = usize::from(place > 0 && party.follows_issuer && self.follow((number, 0), id));
-            for Member { device, .. } in &party.members {
+            for device in &party.members {
                 let previous = self.latest[device.index()].replace(id);
                 blockers += usize::from(previous.is_some_and(|previous| self.follow(previous, id)));
             }

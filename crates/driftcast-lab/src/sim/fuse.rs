@@ -77,16 +77,8 @@ impl<S: Station> Station for Fused<'_, S> {
         self.perform(now_us, |station| station.receive(now_us, port, frame, from_hostile));
     }
 
-    fn frames_per_arrival(&self) -> usize {
-        self.live().map_or(1, S::frames_per_arrival)
-    }
-
     fn send_at_us(&self, port: usize) -> u64 {
         self.live().map_or(NEVER, |station| station.send_at_us(port))
-    }
-
-    fn quiet_lead_us(&self, now_us: u64, port: usize) -> Option<u64> {
-        self.live()?.quiet_lead_us(now_us, port)
     }
 
     fn poll_frame(&mut self, now_us: u64, port: usize, out: &mut Vec<u8>) {
@@ -96,8 +88,8 @@ impl<S: Station> Station for Fused<'_, S> {
         }
     }
 
-    fn sent(&mut self, now_us: u64, port: usize, frame: &[u8], in_company: bool) {
-        self.perform(now_us, |station| station.sent(now_us, port, frame, in_company));
+    fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
+        self.perform(now_us, |station| station.sent(now_us, port, frame));
     }
 
     /// A crashed device's part is only its crash, so no referee can pass the record.

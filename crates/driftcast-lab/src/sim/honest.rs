@@ -6,7 +6,7 @@ use anyhow::Result;
 use driftcast_core::node::Lane;
 use driftcast_store::FakeDisk;
 
-use super::costs;
+use super::costs::Costs;
 use super::station::{NEVER, Station};
 use crate::harness::{Device, Finished, Task, TaskKind, WORKERS};
 use crate::record::Event;
@@ -15,6 +15,7 @@ use crate::scenario::Action;
 pub struct Honest {
     device: Device,
     disk: FakeDisk,
+    costs: Costs,
     queued: VecDeque<Task>,
     /// In order of end.
     running: VecDeque<Running>,
@@ -28,8 +29,8 @@ struct Running {
 
 impl Honest {
     /// `disk` is the one in the device's drive.
-    pub fn new(device: Device, disk: FakeDisk) -> Self {
-        Self { device, disk, queued: VecDeque::new(), running: VecDeque::new() }
+    pub fn new(device: Device, disk: FakeDisk, costs: Costs) -> Self {
+        Self { device, disk, costs, queued: VecDeque::new(), running: VecDeque::new() }
     }
 
     fn start_tasks(&mut self, now_us: u64) {
@@ -50,15 +51,15 @@ impl Honest {
 
     /// A disk task gets only as far as it could before the device next dies.
     fn run(&self, now_us: u64, task: Task) -> Running {
-        let (lane, work_us) = (task.lane(), costs::work_us(task.kind(), task.bytes()));
+        let (lane, work_us) = (task.lane(), self.costs.work_us(task.kind(), task.bytes()));
         let death_us = self.device.next_stop().filter(|(_, cause)| lane == Lane::Disk && *cause != Action::Pause);
         let (operations, syncs) = (self.disk.operations(), self.disk.syncs());
-        let allowed = death_us.map(|(at_us, _)| costs::disk_operations_in(at_us.saturating_sub(now_us + work_us)));
+        let allowed = death_us.map(|(at_us, _)| self.costs.disk_operations_in(at_us.saturating_sub(now_us + work_us)));
         allowed.into_iter().for_each(|allowed| self.disk.stop_after(allowed));
         let finished = task.run();
         self.disk.heal();
         let was_cut = allowed.is_some_and(|allowed| self.disk.operations() - operations > allowed);
-        let end_us = if was_cut { NEVER } else { now_us + work_us + (self.disk.syncs() - syncs) * costs::SYNC_US };
+        let end_us = if was_cut { NEVER } else { now_us + work_us + (self.disk.syncs() - syncs) * self.costs.sync_us };
         Running { lane, end_us, finished }
     }
 }
@@ -98,16 +99,8 @@ impl Station for Honest {
         self.start_tasks(now_us);
     }
 
-    fn frames_per_arrival(&self) -> usize {
-        1 + self.device.flood_ratio()
-    }
-
     fn send_at_us(&self, port: usize) -> u64 {
         self.device.send_at_us(port)
-    }
-
-    fn quiet_lead_us(&self, now_us: u64, port: usize) -> Option<u64> {
-        self.device.quiet_lead_us(now_us, port)
     }
 
     fn poll_frame(&mut self, now_us: u64, port: usize, out: &mut Vec<u8>) {
@@ -117,8 +110,8 @@ impl Station for Honest {
         self.start_tasks(now_us);
     }
 
-    fn sent(&mut self, now_us: u64, port: usize, frame: &[u8], in_company: bool) {
-        self.device.sent(now_us, port, frame, in_company);
+    fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
+        self.device.sent(now_us, port, frame);
     }
 
     fn end(&mut self, now_us: u64) -> Vec<Event> {

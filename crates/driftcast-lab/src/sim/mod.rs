@@ -1,7 +1,7 @@
 //! The simulator: a whole scenario in virtual time, in one process, with the same record for any number of threads.
 //!
 //! The [`planner`] cuts time into windows and each window's devices into parties that cannot affect each other. The
-//! [`executor`] runs parties on many threads, each as a [`huddle`], which carries frames between [`station`]s.
+//! [`executor`] runs parties on many threads, and each [`party`] carries frames between [`station`]s.
 
 mod actor;
 mod agenda;
@@ -11,13 +11,13 @@ mod air_tests;
 mod broadcast;
 pub mod command;
 mod costs;
-mod crew;
+mod csma;
 mod executor;
 mod fuse;
 mod honest;
-mod huddle;
 mod party;
 mod planner;
+mod radio;
 mod rig;
 mod station;
 
@@ -28,6 +28,7 @@ use driftcast_core::lab::{Memo, NoMemo};
 use driftcast_store::FakeDisk;
 use rayon::prelude::*;
 
+pub use self::costs::Costs;
 use self::fuse::{Crashes, Fused};
 use self::honest::Honest;
 pub use self::rig::{Rig, Story};
@@ -44,19 +45,17 @@ const MEMO_BUDGET_BYTES: usize = 2_000_000_000;
 #[derive(Clone, Debug)]
 pub struct Options {
     pub threads: usize,
-    /// Whether to share equal bytes, cache pure functions and skip the beacons that nobody can hear.
+    /// Whether to share equal bytes and cache pure functions.
     pub shortcuts: bool,
     /// Devices are grouped afresh for each window of this length.
     pub window_us: u64,
-    /// How many windows may be under way at once.
-    pub lookahead: usize,
     /// The device whose frames and tasks are printed to standard error.
     pub trace: Option<DeviceId>,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, shortcuts: true, window_us: 5 * SECOND_US, lookahead: 256, trace: None }
+        Self { threads: 1, shortcuts: true, window_us: 5 * SECOND_US, trace: None }
     }
 }
 
@@ -106,7 +105,7 @@ fn run_despite_crashes(
         }
         let mut device = Device::new(setup.clone(), id, schedule.of(id), Box::new(FakeDrive(disk.clone())));
         device.install().with_context(|| format!("cannot install {name}"))?;
-        Ok(Box::new(Fused::new(Honest::new(device, disk.clone()), name, crashes)))
+        Ok(Box::new(Fused::new(Honest::new(device, disk.clone(), Costs::of(&scenario, id)), name, crashes)))
     };
     let stations = ids.par_iter().zip(&disks).map(station).collect::<Result<_>>()?;
     progress(0);

@@ -1,144 +1,272 @@
-//! Runs one party through its window: as one huddle, or cell by cell in slices of time.
+//! Runs a group of devices through one window of time in which nobody else can affect them.
 //!
-//! Wires join a thousand roadside units, the trucks that pass them and those trucks' yards into one party, which much
-//! of the fleet waits for. But a frame on a wire takes the link's latency to arrive, so for that long each cell (the
-//! devices that share airtime) can run apart from the others.
+//! At one instant the devices act in order of number, and then frames go on the air. What a frame causes in other
+//! devices comes later than that. So what a device sees does not depend on who else is in the party, or on where
+//! windows end.
 
-use std::cmp::Reverse;
-use std::ops::Range;
+use std::collections::VecDeque;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 
 use super::actor::Actor;
 use super::agenda::Agenda;
-use super::broadcast::{Broadcast, Listeners, has_turns};
-use super::crew::{Crew, Haste, Home};
-use super::huddle::{Huddle, Sent};
-use super::planner::Member;
+use super::broadcast::{Broadcast, Listeners, is_beam, is_contended};
+use super::radio::Seat;
 use super::station::NEVER;
-use crate::scenario::Scenario;
+use crate::scenario::{ChannelId, Scenario};
+use crate::schedule::Stay;
 
-/// A party with fewer cells is one huddle.
-const MIN_CELLS_TO_SLICE: usize = 16;
-/// Moving a smaller cell to another core costs more than its beacons do, unless so many are due that the wires are busy.
-const MIN_ACTORS_TO_SHARE: usize = 4;
-const BUSY_CELLS: usize = 100;
-/// One thread in this many stands by to help a party that runs in slices.
-const STANDBY_ONE_IN: usize = 8;
-
-/// What a party runs with.
-pub struct Stage<'s, 'a> {
-    pub scenario: &'a Scenario,
-    pub from_us: u64,
-    pub until_us: u64,
-    pub crew: &'s Crew<'a>,
-    pub threads: usize,
+struct Channel {
+    id: ChannelId,
+    /// Each actor that is in the channel, with its stay.
+    members: Vec<(usize, Stay)>,
+    /// Where radios take turns: those that hold a frame, longest wait first.
+    queue: VecDeque<Turn>,
+    busy_until_us: u64,
 }
 
-impl<'a> Stage<'_, 'a> {
-    /// Takes an actor for each member. `heard` is what the issuer sends on its beams in this window, unless it is
-    /// among the actors. In that case this returns it.
-    pub fn run(&self, members: &[Member], actors: Vec<&mut Actor<'a>>, heard: &[Broadcast]) -> Result<Vec<Broadcast>> {
-        let mut actors = actors;
-        let listeners = Listeners::among(&actors, self.until_us);
-        heard.iter().for_each(|broadcast| listeners.reach(broadcast, &mut actors, |_, _| {}));
-        if self.threads == 1
-            || members.iter().filter(|member| member.cell == member.device).count() < MIN_CELLS_TO_SLICE
-        {
-            return Ok(Huddle::new(self.scenario, actors, self.until_us, self.crew).run()?.beamed);
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Turn {
+    since_us: u64,
+    actor: usize,
+    port: usize,
+}
+
+pub struct Party<'p, 'a> {
+    scenario: &'a Scenario,
+    /// In order of number.
+    actors: Vec<&'p mut Actor<'a>>,
+    /// In order of id.
+    channels: Vec<Channel>,
+    listeners: Listeners,
+    /// A slot for each actor's next step, then one for each actor's backoff, then one for each channel's next turn.
+    agenda: Agenda,
+    until_us: u64,
+    beamed: Vec<Broadcast>,
+    frame: Vec<u8>,
+}
+
+impl<'p, 'a> Party<'p, 'a> {
+    /// `beamed` is what the issuer sends on its beams in this window, unless it is among the actors.
+    pub fn new(
+        scenario: &'a Scenario,
+        mut actors: Vec<&'p mut Actor<'a>>,
+        (from_us, until_us): (u64, u64),
+        beamed: &[Broadcast],
+    ) -> Self {
+        let listeners = Listeners::among(&actors, until_us);
+        beamed.iter().for_each(|broadcast| listeners.reach(broadcast, &mut actors, |_, _| {}));
+        let mut ids = Vec::new();
+        for actor in &actors {
+            let contended = actor.stays_until(until_us).filter(|stay| is_contended(actor.link(stay)));
+            ids.extend(contended.map(|stay| stay.channel));
         }
-        let mut by_cell: Vec<_> = members.iter().map(|member| member.cell).zip(actors).collect();
-        by_cell.sort_by_key(|(cell, _)| *cell);
-        let sizes: Vec<_> = by_cell.chunk_by(|a, b| a.0 == b.0).map(<[_]>::len).collect();
-        let actors = by_cell.into_iter().map(|(_, actor)| actor).collect();
-        self.run_in_slices(actors, &sizes)
-    }
-
-    /// The actors are in order of cell, and `sizes` says how many each cell has.
-    fn run_in_slices(&self, mut actors: Vec<&mut Actor<'a>>, sizes: &[usize]) -> Result<Vec<Broadcast>> {
-        let direct_links = self.scenario.links.iter().filter(|link| !has_turns(link));
-        let slice_us = 1 + direct_links.map(|link| link.latency_us).min().unwrap_or(0);
-        let listeners = Listeners::among(&actors, self.until_us);
-        let (mut agenda, mut cell_of, mut places) = (Agenda::new(sizes.len()), Vec::new(), Vec::new());
-        for (cell, size) in sizes.iter().enumerate() {
-            places.push(cell_of.len()..cell_of.len() + size);
-            cell_of.resize(cell_of.len() + size, cell);
-            agenda.set(cell, due_us(&actors[places[cell].clone()], self.from_us));
-        }
-
-        let (mut beamed, _standby) = (Vec::new(), self.crew.call_standby(self.threads / STANDBY_ONE_IN));
-        while agenda.first().0 < self.until_us {
-            // An actor that has been alone may be due before the window, but nobody can hear it until then.
-            let (end_us, mut due) = (self.until_us.min(agenda.first().0.max(self.from_us) + slice_us), Vec::new());
-            while let (at_us, cell) = agenda.first()
-                && at_us < end_us
-            {
-                agenda.set(cell, NEVER);
-                due.push(cell);
-            }
-            // The issuer's cell, if it is here, goes first, because hostile devices know at once what it publishes.
-            due.sort_unstable_by_key(|&cell| (cell > 0, Reverse(sizes[cell])));
-            let due_places: Vec<_> = due.iter().map(|&cell| places[cell].clone()).collect();
-            let outcomes = self.run_slice(&mut actors, &due_places, end_us);
-
-            for (cell, sent) in due.into_iter().zip(outcomes) {
-                let sent = sent?;
-                agenda.hasten(cell, due_us(&actors[places[cell].clone()], end_us));
-                // A listener in the sender's own cell has the frame queued already, and does not queue it twice.
-                for broadcast in sent.wired.iter().chain(&sent.beamed) {
-                    listeners.reach(broadcast, &mut actors, |index, at_us| agenda.hasten(cell_of[index], at_us));
+        ids.sort_unstable();
+        ids.dedup();
+        let channel = |id| Channel { id, members: Vec::new(), queue: VecDeque::new(), busy_until_us: 0 };
+        let channels: Vec<_> = ids.into_iter().map(channel).collect();
+        let agenda = Agenda::new(2 * actors.len() + channels.len());
+        let (beamed, frame) = Default::default();
+        let mut party = Self { scenario, actors, channels, listeners, agenda, until_us, beamed, frame };
+        for index in 0..party.actors.len() {
+            for port in 0..party.actors[index].radios.len() {
+                for seat in 0..party.actors[index].radios[port].seats.len() {
+                    party.seat(from_us, index, port, seat);
                 }
-                beamed.extend(sent.beamed);
+            }
+            party.agenda.set(index, party.actors[index].next_us);
+            party.time_backoff(index);
+        }
+        party
+    }
+
+    /// Runs all that happens before the end of the window, and returns what the issuer sent on its beams.
+    pub fn run(mut self) -> Result<Vec<Broadcast>> {
+        let count = self.actors.len();
+        while let (now_us, slot) = self.agenda.first()
+            && now_us < self.until_us
+        {
+            if slot < count {
+                let (roster, id) = (&self.scenario.roster, self.actors[slot].id);
+                self.step(now_us, slot).with_context(|| format!("{} failed", roster.name(id)))?;
+            } else if slot < 2 * count {
+                self.end_backoff(now_us, slot - count);
+            } else {
+                self.give_turn(now_us, slot - 2 * count);
             }
         }
-        Ok(beamed)
+        for (slot, actor) in self.actors.iter_mut().enumerate() {
+            actor.next_us = self.agenda.get(slot);
+        }
+        Ok(self.beamed)
     }
 
-    /// Runs the cells at these places: the party's first cell by itself, and then the others side by side.
-    fn run_slice(&self, actors: &mut [&mut Actor<'a>], places: &[Range<usize>], until_us: u64) -> Vec<Result<Sent>> {
-        let scenario = self.scenario;
-        let run_here = |actors: &mut [&mut Actor<'a>], places: &[Range<usize>]| -> Vec<_> {
-            let run = |place: &Range<usize>| {
-                let cell = actors[place.clone()].iter_mut().map(|actor| &mut **actor);
-                run_cell(scenario, cell.collect(), until_us, self.crew)
+    fn step(&mut self, now_us: u64, index: usize) -> Result<()> {
+        self.move_about(now_us, index);
+        self.actors[index].act(now_us)?;
+        for port in 0..self.actors[index].radios.len() {
+            self.actors[index].poll(now_us, port, &mut self.frame)?;
+            if self.actors[index].radios[port].contends_at_us() <= now_us {
+                self.contend(now_us, index, port);
+            }
+            let radio = &self.actors[index].radios[port];
+            let is_unopposed = || radio.csma.is_none() && radio.seats.iter().all(|seat| seat.channel.is_none());
+            if radio.contending_since_us.is_some() && is_unopposed() {
+                self.transmit(now_us, index, port);
+            }
+        }
+        self.agenda.set(index, self.actors[index].due_us(now_us));
+        Ok(())
+    }
+
+    /// Leaves the channels whose stays are over, and enters those whose stays begin.
+    fn move_about(&mut self, now_us: u64, index: usize) {
+        for port in 0..self.actors[index].radios.len() {
+            let over = |seat: &Seat| seat.stay.end_us <= now_us;
+            while let Some(seat) = self.actors[index].radios[port].seats.iter().position(over) {
+                // Whoever waited behind this radio, and the radio itself in its other channels, may now go.
+                self.call_turns(now_us, index, port);
+                if let Some(channel) = self.actors[index].radios[port].seats.remove(seat).channel {
+                    self.channels[channel].members.retain(|(member, _)| *member != index);
+                    self.channels[channel].queue.retain(|turn| turn.actor != index);
+                }
+            }
+        }
+        while let Some(stay) = self.actors[index].begin_stay(now_us) {
+            let seats = &mut self.actors[index].radios[usize::from(stay.port)].seats;
+            seats.push(Seat { stay, channel: None });
+            let seat = seats.len() - 1;
+            if let Some(channel) = self.seat(now_us, index, stay.port.into(), seat) {
+                self.sense_on_entry(now_us, (index, stay), channel);
+            }
+        }
+    }
+
+    /// Makes a channel aware of a radio that is in it, and of what that radio is doing. Returns the channel's place.
+    fn seat(&mut self, now_us: u64, index: usize, port: usize, seat: usize) -> Option<usize> {
+        let first_channel_slot = 2 * self.actors.len();
+        let radio = &mut self.actors[index].radios[port];
+        let stay = radio.seats[seat].stay;
+        let number = self.channels.binary_search_by_key(&stay.channel, |channel| channel.id).ok()?;
+        radio.seats[seat].channel = Some(number);
+        let channel = &mut self.channels[number];
+        channel.members.push((index, stay));
+        if stay.start_us <= radio.sending_us.0 {
+            channel.busy_until_us = channel.busy_until_us.max(radio.sending_us.1.min(stay.end_us));
+        }
+        if let Some(since_us) = radio.contending_since_us.filter(|_| radio.csma.is_none()) {
+            channel.enqueue(Turn { since_us, actor: index, port });
+            self.agenda.hasten(first_channel_slot + number, now_us);
+        }
+        Some(number)
+    }
+
+    /// A newcomer and a channel's members sense what is left of each other's frames, though they cannot receive them.
+    fn sense_on_entry(&mut self, now_us: u64, newcomer: (usize, Stay), channel: usize) {
+        let others = self.channels[channel].members.iter().filter(|(member, _)| *member != newcomer.0);
+        for ((sender, from), (listener, to)) in others.flat_map(|&other| [(other, newcomer), (newcomer, other)]) {
+            let (start_us, end_us) = self.actors[sender].radios[usize::from(from.port)].sending_us;
+            let end_us = end_us.min(from.end_us).min(to.end_us);
+            if end_us > now_us {
+                self.actors[listener].sense(now_us, to.port, (from.device, start_us), end_us);
+            }
+        }
+    }
+
+    /// Lets a radio's oldest frame compete for the medium.
+    fn contend(&mut self, now_us: u64, index: usize, port: usize) {
+        let radio = &mut self.actors[index].radios[port];
+        radio.contending_since_us = Some(now_us);
+        if let Some(csma) = &mut radio.csma {
+            csma.contend(now_us);
+            return self.time_backoff(index);
+        }
+        for channel in radio.seats.iter().filter_map(|seat| seat.channel) {
+            self.channels[channel].enqueue(Turn { since_us: now_us, actor: index, port });
+        }
+        self.call_turns(now_us, index, port);
+    }
+
+    fn time_backoff(&mut self, index: usize) {
+        self.agenda.set(self.actors.len() + index, self.actors[index].goes_at_us());
+    }
+
+    /// Frames that a radio senses only ever put its own off, so its alarm is left alone until it rings.
+    fn end_backoff(&mut self, now_us: u64, index: usize) {
+        for port in 0..self.actors[index].radios.len() {
+            if self.actors[index].radios[port].goes_at_us() <= now_us {
+                self.transmit(now_us, index, port);
+                self.agenda.set(index, self.actors[index].due_us(now_us));
+            }
+        }
+        self.time_backoff(index);
+    }
+
+    /// Has each of a radio's channels look for its next sender, as soon as it can.
+    fn call_turns(&mut self, now_us: u64, index: usize, port: usize) {
+        for number in self.actors[index].radios[port].seats.iter().filter_map(|seat| seat.channel) {
+            self.agenda.hasten(2 * self.actors.len() + number, now_us);
+        }
+    }
+
+    /// A radio goes when it is first in all of its channels and all are free. Holding one channel while it waits for
+    /// another costs a little airtime, but otherwise a radio between two busy channels would never send.
+    fn give_turn(&mut self, now_us: u64, number: usize) {
+        let slot = 2 * self.actors.len() + number;
+        self.agenda.set(slot, NEVER);
+        let Some(&turn) = self.channels[number].queue.front() else { return };
+        let seats = &self.actors[turn.actor].radios[turn.port].seats;
+        let mut channels = seats.iter().map(|seat| &self.channels[seat.channel.unwrap_or(number)]);
+        let first_in = |at_us: u64, channel: &Channel| {
+            (channel.queue.front() == Some(&turn)).then_some(at_us.max(channel.busy_until_us))
+        };
+        match channels.try_fold(now_us, first_in) {
+            None => {}
+            Some(at_us) if at_us > now_us => self.agenda.set(slot, at_us),
+            Some(_) => {
+                self.transmit(now_us, turn.actor, turn.port);
+                self.agenda.set(turn.actor, self.actors[turn.actor].due_us(now_us));
+            }
+        }
+    }
+
+    fn transmit(&mut self, now_us: u64, index: usize, port: usize) {
+        let actor = &mut *self.actors[index];
+        let Some(frame) = actor.radios[port].start_sending(now_us) else { return };
+        let (link, (_, end_us)) = (actor.radios[port].link, actor.radios[port].sending_us);
+        let (from_hostile, frame_id) = (actor.hostile, (actor.id, now_us));
+        actor.sense(now_us, port as u16, frame_id, end_us);
+        actor.station.sent(now_us, port, &frame);
+        for seat in 0..actor.radios[port].seats.len() {
+            let Seat { stay: sender, channel } = self.actors[index].radios[port].seats[seat];
+            let (latency_us, frame) = (link.latency_us, frame.clone());
+            let broadcast = Broadcast { sender, from_hostile, start_us: now_us, end_us, latency_us, frame };
+            let Some(number) = channel else {
+                self.listeners.reach(&broadcast, &mut self.actors, |index, at_us| self.agenda.hasten(index, at_us));
+                self.beamed.extend(is_beam(link).then_some(broadcast));
+                continue;
             };
-            places.iter().map(run).collect()
-        };
-        let (first, others) = places.split_at(usize::from(places[0].start == 0));
-        let is_heavy = |place: &Range<usize>| place.len() >= MIN_ACTORS_TO_SHARE || others.len() >= BUSY_CELLS;
-        let (heavy, light) = others.split_at(others.partition_point(is_heavy));
-        let mut outcomes = run_here(actors, first);
-        if heavy.is_empty() || others.len() == 1 {
-            outcomes.extend(run_here(actors, others));
-            return outcomes;
+            let channel = &mut self.channels[number];
+            channel.queue.retain(|turn| turn.actor != index);
+            channel.busy_until_us = end_us.min(sender.end_us);
+            if !channel.queue.is_empty() {
+                self.agenda.hasten(2 * self.actors.len() + number, now_us);
+            }
+            for (member, stay) in channel.members.iter().filter(|(member, _)| *member != index) {
+                let listener = &mut *self.actors[*member];
+                if listener.sense(now_us, stay.port, frame_id, channel.busy_until_us.min(stay.end_us))
+                    && let Some(arrival) = broadcast.arrival(stay)
+                {
+                    self.agenda.hasten(*member, arrival.at_us);
+                    listener.expect(arrival);
+                }
+            }
         }
-
-        let lend = |place: &Range<usize>| actors[place.clone()].iter_mut().map(|actor| actor.lend()).collect();
-        let (lent, mut of_light): (Vec<Vec<_>>, _) = (heavy.iter().map(lend).collect(), Vec::new());
-        let run = move |mut cell: Vec<Actor<'a>>, crew: &Crew<'a>| {
-            (run_cell(scenario, cell.iter_mut().collect(), until_us, crew), cell)
-        };
-        let of_heavy =
-            self.crew.map(Haste::Pressing, lent.into_iter().map(|cell| (Home::default(), cell)), run, || {
-                of_light = run_here(actors, light)
-            });
-        for (place, (sent, cell)) in heavy.iter().zip(of_heavy) {
-            actors[place.clone()].iter_mut().zip(cell).for_each(|(place, actor)| **place = actor);
-            outcomes.push(sent);
-        }
-        outcomes.extend(of_light);
-        outcomes
     }
 }
 
-fn run_cell<'a>(scenario: &'a Scenario, cell: Vec<&mut Actor<'a>>, until_us: u64, crew: &Crew<'a>) -> Result<Sent> {
-    Huddle::new(scenario, cell, until_us, crew).with_loose_wires().run()
-}
-
-/// When a cell next has something to do. A frame that waits for its turn may get it at any moment.
-fn due_us(cell: &[&mut Actor], now_us: u64) -> u64 {
-    cell.iter()
-        .map(|actor| if actor.is_waiting() { actor.next_us.min(now_us) } else { actor.next_us })
-        .min()
-        .unwrap_or(NEVER)
+impl Channel {
+    fn enqueue(&mut self, turn: Turn) {
+        self.queue.insert(self.queue.partition_point(|other| *other < turn), turn);
+    }
 }

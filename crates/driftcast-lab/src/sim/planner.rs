@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BinaryHeap, HashMap};
 
-use super::broadcast::{has_turns, is_beam};
+use super::broadcast::is_beam;
 use crate::link::Link;
 use crate::scenario::{ChannelId, DeviceId, Scenario};
 use crate::schedule::{Schedule, Stay};
@@ -12,24 +12,18 @@ use crate::schedule::{Schedule, Stay};
 pub struct Window {
     pub from_us: u64,
     pub until_us: u64,
-    /// The first holds the issuer. A device that is alone throughout is in none.
-    pub parties: Vec<Party>,
+    /// The first holds the issuer.
+    pub parties: Vec<Group>,
 }
 
-/// Devices that are joined by channels at some time in a window.
-#[derive(Default)]
-pub struct Party {
+/// Devices that are joined by channels at some time in a window, or one device that is in no channel.
+pub struct Group {
     /// In order of number.
-    pub members: Vec<Member>,
+    pub members: Vec<DeviceId>,
     /// Whether it must wait for the issuer: to hear its beams, or because hostile devices know what it publishes.
     pub follows_issuer: bool,
-}
-
-#[derive(Clone, Copy, PartialEq)]
-pub struct Member {
-    pub device: DeviceId,
-    /// The lowest device that it is joined to without counting wires.
-    pub cell: DeviceId,
+    /// The end of the window. A device that is alone runs on to the window of its next stay, so nobody waits for that.
+    pub until_us: u64,
 }
 
 pub struct Planner<'a> {
@@ -43,14 +37,25 @@ pub struct Planner<'a> {
     present: Vec<(Stay, &'a Link)>,
     /// A disjoint-set forest in which the lowest number is the root. Between windows everyone is a root.
     parents: Vec<DeviceId>,
+    /// The devices that have run as far as this window and no further.
+    waiting: Vec<DeviceId>,
 }
 
 impl<'a> Planner<'a> {
     pub fn new(scenario: &'a Scenario, schedule: &'a Schedule, window_us: u64) -> Self {
         let first_stays = schedule.itineraries.iter().filter_map(|itinerary| itinerary.stays.first());
         let upcoming = first_stays.map(|stay| Reverse((stay.start_us, stay.device, 0))).collect();
-        let parents = scenario.roster.ids().collect();
-        Self { scenario, schedule, window_us, now_us: 0, upcoming, present: Vec::new(), parents }
+        let parents: Vec<_> = scenario.roster.ids().collect();
+        Self {
+            scenario,
+            schedule,
+            window_us,
+            now_us: 0,
+            upcoming,
+            present: Vec::new(),
+            waiting: parents.clone(),
+            parents,
+        }
     }
 
     fn gather_stays(&mut self, from_us: u64, until_us: u64) {
@@ -68,9 +73,9 @@ impl<'a> Planner<'a> {
         }
     }
 
-    fn join_channels(&mut self, joins: impl Fn(&Link) -> bool) {
+    fn join_channels(&mut self) {
         let mut first_in: HashMap<ChannelId, DeviceId> = HashMap::with_capacity(self.present.len());
-        for (stay, _) in self.present.iter().filter(|(_, link)| joins(link)) {
+        for (stay, _) in self.present.iter().filter(|(_, link)| !is_beam(link)) {
             match first_in.entry(stay.channel) {
                 Entry::Vacant(entry) => drop(entry.insert(stay.device)),
                 Entry::Occupied(entry) => {
@@ -79,6 +84,14 @@ impl<'a> Planner<'a> {
                 }
             }
         }
+    }
+
+    /// A group for a device that is in no channel before `until_us`.
+    fn alone(&self, device: DeviceId, until_us: u64) -> Group {
+        let stays = &self.schedule.of(device).stays;
+        let next = stays.get(stays.partition_point(|stay| stay.start_us < until_us));
+        let until_us = next.map_or(self.scenario.duration_us, |stay| stay.start_us - stay.start_us % self.window_us);
+        Group { members: vec![device], follows_issuer: false, until_us }
     }
 
     fn meets_hostile(&self, device: DeviceId, from_us: u64, until_us: u64) -> bool {
@@ -99,26 +112,28 @@ impl Iterator for Planner<'_> {
         self.now_us = until_us;
         self.gather_stays(from_us, until_us);
 
-        self.join_channels(has_turns);
+        self.join_channels();
         let stays = self.present.iter().map(|(stay, link)| (stay.device, is_beam(link)));
-        let member = |(device, on_beam)| (Member { device, cell: root(&mut self.parents, device) }, on_beam);
-        let members: Vec<_> = stays.chain([(DeviceId::ISSUER, false)]).map(member).collect();
-
-        self.join_channels(|link| !link.shared);
-        let in_party = |(member, on_beam): (Member, bool)| (root(&mut self.parents, member.device), member, on_beam);
-        let mut members: Vec<_> = members.into_iter().map(in_party).collect();
-        members.sort_unstable_by_key(|(party, member, _)| (*party, member.device));
+        let rooted = |(device, on_beam)| (root(&mut self.parents, device), device, on_beam);
+        let mut members: Vec<_> = stays.chain([(DeviceId::ISSUER, false)]).map(rooted).collect();
+        members.sort_unstable();
         let mut parties = Vec::new();
         for members in members.chunk_by(|a, b| a.0 == b.0) {
-            let mut party = Party::default();
-            for &(_, member @ Member { device, .. }, on_beam) in members {
+            let mut party = Group { members: Vec::new(), follows_issuer: false, until_us };
+            for &(_, device, on_beam) in members {
                 party.follows_issuer = party.follows_issuer || on_beam || self.meets_hostile(device, from_us, until_us);
-                party.members.push(member);
+                party.members.push(device);
                 self.parents[device.index()] = device;
             }
             party.members.dedup();
             parties.push(party);
         }
+
+        let mut present: Vec<_> = parties.iter().flat_map(|party| party.members.iter().copied()).collect();
+        present.sort_unstable();
+        let gone = self.waiting.iter().filter(|device| present.binary_search(device).is_err());
+        parties.extend(gone.map(|&device| self.alone(device, until_us)));
+        self.waiting = present;
         Some(Window { from_us, until_us, parties })
     }
 }

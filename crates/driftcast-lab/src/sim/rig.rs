@@ -48,7 +48,13 @@ impl Rig {
     /// Adds `t0`, `t1` and so on.
     pub fn trucks(mut self, count: u32) -> Self {
         let prefix = "t".to_owned();
-        self.spec.devices.push(GroupSpec { kind: Kind::Truck, prefix, count, buffer_mb: Some(256.0), classes: None });
+        self.spec.devices.push(GroupSpec {
+            kind: Kind::Truck,
+            prefix,
+            count,
+            buffer_mb: Some(256.0),
+            ..GroupSpec::default()
+        });
         self
     }
 

@@ -19,42 +19,19 @@ pub trait Station: Send {
 
     fn receive(&mut self, now_us: u64, port: usize, frame: &[u8], from_hostile: bool);
 
-    /// About how many frames' work the next [`Self::receive`] will be. Only speed depends on it.
-    fn frames_per_arrival(&self) -> usize {
-        1
-    }
-
     /// When [`Self::poll_frame`] is next worth calling.
     fn send_at_us(&self, port: usize) -> u64;
-
-    /// `Some` if the port need not be polled until this long before somebody can hear it.
-    fn quiet_lead_us(&self, _now_us: u64, _port: usize) -> Option<u64> {
-        None
-    }
 
     /// Puts a frame into `out`, which is empty, or leaves it so.
     fn poll_frame(&mut self, now_us: u64, port: usize, out: &mut Vec<u8>);
 
-    /// Notes that a frame went on the air, and whether anybody shared a channel with it.
-    fn sent(&mut self, _now_us: u64, _port: usize, _frame: &[u8], _in_company: bool) {}
+    /// Notes that a frame went on the air.
+    fn sent(&mut self, _now_us: u64, _port: usize, _frame: &[u8]) {}
 
     /// The station's part of the record.
     fn end(&mut self, _now_us: u64) -> Vec<Event> {
         Vec::new()
     }
-}
-
-/// Does nothing.
-pub struct Absent;
-
-impl Station for Absent {
-    fn receive(&mut self, _: u64, _: usize, _: &[u8], _: bool) {}
-
-    fn send_at_us(&self, _: usize) -> u64 {
-        NEVER
-    }
-
-    fn poll_frame(&mut self, _: u64, _: usize, _: &mut Vec<u8>) {}
 }
 
 impl Station for Attacker {

@@ -116,7 +116,7 @@ impl Draft {
     fn devices(&mut self, kind: Kind, count: u32) {
         if count > 0 {
             let prefix = kind.name()[..1].to_owned();
-            self.spec.devices.push(GroupSpec { kind, prefix, count, buffer_mb: Some(256.0), classes: None });
+            self.spec.devices.push(GroupSpec { kind, prefix, count, buffer_mb: Some(256.0), ..GroupSpec::default() });
         }
     }
 
