@@ -3,6 +3,7 @@
 //! This crate has no socket, file, clock, thread or random source of its own, so the daemon, the simulator and the
 //! fleet emulator all drive the same code.
 
+pub mod budget;
 mod encoding;
 mod hash;
 mod ids;

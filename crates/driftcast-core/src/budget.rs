@@ -1,0 +1,354 @@
+//! A link's daily budget: token buckets that share one refill, with a reserve that only verified urgent data can use.
+//!
+//! The buckets' depths and a day's refill add up to the budget, so no 24 hours carry more. Each kind of traffic has a
+//! bucket of its own to fall back on, so no amount of one kind can stop another.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Now, Uptime, Version};
+
+const DAY_US: f64 = 86_400e6;
+/// A wall clock that reads earlier than 2024 has never been set.
+const EARLIEST_WALL_MS: i64 = 1_704_067_200_000;
+/// Ordinary data waits until this much has come in, since a request for less would cost too much beside its answer.
+const RESUME_BYTES: f64 = 8_000.0;
+/// Spending is saved this share of the budget ahead, which is the most that a crash forfeits.
+const SAVED_AHEAD: f64 = 0.01;
+
+/// Pays for everything while it lasts. Only this bucket is ever deep in debt.
+const GENERAL: usize = 0;
+/// Then pays for the beacons and handshakes by which urgent releases are found.
+const UPKEEP: usize = 1;
+/// Then pays for urgent data.
+const RESERVE: usize = 2;
+/// Half of it joins the reserve at each new urgent release. Otherwise a beam that repeats the last revocation, or a
+/// stranger who keeps asking for it, would leave nothing for the next.
+const SEALED: usize = 3;
+/// Each bucket's depth, as a share of the budget.
+const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
+/// The most that each of the small buckets takes of the refill. The general one gets the rest.
+const REFILL_SHARE: f64 = 0.1;
+
+/// What a link may still spend.
+#[derive(Clone, Debug)]
+pub struct Meter {
+    bytes_per_day: f64,
+    refill_bytes_per_day: f64,
+    levels: [f64; 4],
+    /// Whether ordinary data is held back until the general bucket has [`RESUME_BYTES`].
+    is_holding_back: bool,
+    refilled_to: Uptime,
+    /// The wall-clock time that matches `refilled_to`, if the clock has ever been set.
+    wall_ms: Option<i64>,
+    /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
+    stop_credit_us: f64,
+    urgent_versions: u64,
+    /// Spent since the last [`Meter::take_save`], or infinite if a save is due for another reason.
+    unsaved_bytes: f64,
+}
+
+/// A meter as it is kept across restarts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub wall_ms: Option<i64>,
+    /// How far each bucket is below its depth, so that a new budget takes over the old one's spending.
+    pub deficits: [i64; 4],
+    /// The wrapping sum of the urgent versions that have already opened the sealed bucket.
+    pub urgent_versions: u64,
+}
+
+impl Saved {
+    /// The state after ordinary spending of so many bytes, so many milliseconds before `wall_ms`, oldest first.
+    pub fn after_spending(bytes_per_day: u64, wall_ms: i64, spending: impl IntoIterator<Item = (u64, u64)>) -> Self {
+        let mut meter = Meter::new(bytes_per_day, 0, Self::default(), Now::default());
+        let mut last_age_ms = u64::MAX;
+        for (age_ms, bytes) in spending.into_iter().chain([(0, 0)]) {
+            meter.refill(last_age_ms.saturating_sub(age_ms) as f64 * 1e3);
+            meter.take(GENERAL, bytes as f64);
+            last_age_ms = age_ms;
+        }
+        Self { wall_ms: (wall_ms >= EARLIEST_WALL_MS).then_some(wall_ms), ..meter.save() }
+    }
+}
+
+impl Meter {
+    /// `frame_bytes` is the cost of the link's largest frame. A link that has never been used starts from
+    /// `Saved::default()`.
+    pub fn new(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
+        let day = bytes_per_day as f64;
+        // A frame's size is known only once it is made, so each of three buckets can be overdrawn by one.
+        let refill = day * (1.0 - DEPTHS.iter().sum::<f64>()) - 3.0 * frame_bytes as f64;
+        let mut meter = Self {
+            bytes_per_day: day,
+            refill_bytes_per_day: refill.max(day / 4.0),
+            levels: std::array::from_fn(|bucket| {
+                (DEPTHS[bucket] * day - saved.deficits[bucket] as f64).clamp(-day, day)
+            }),
+            is_holding_back: true,
+            refilled_to: now.uptime,
+            wall_ms: saved.wall_ms,
+            stop_credit_us: 2.0 * DAY_US,
+            urgent_versions: saved.urgent_versions,
+            unsaved_bytes: f64::INFINITY,
+        };
+        meter.advance(now);
+        meter
+    }
+
+    /// Refills up to `now`. Call it before anything else, and every second or so while [`Self::is_holding_back`].
+    ///
+    /// Uptime drives the refill. Only the wall clock knows how long the driver was stopped, and it may be set long
+    /// after the start, so its forward steps count too: until it is trusted, and for two days in all.
+    pub fn advance(&mut self, now: Now) {
+        let elapsed_ms = now.uptime.since(self.refilled_to) / 1_000;
+        self.refilled_to = self.refilled_to + elapsed_ms * 1_000;
+        self.wall_ms = self.wall_ms.map(|wall_ms| wall_ms.saturating_add(elapsed_ms as i64));
+        let mut stopped_us = 0.0;
+        if now.wall_ms >= EARLIEST_WALL_MS {
+            let expected_ms = self.wall_ms.unwrap_or(now.wall_ms);
+            stopped_us = (now.wall_ms.saturating_sub(expected_ms) as f64 * 1e3).clamp(0.0, self.stop_credit_us);
+            self.stop_credit_us = if now.wall_trusted { 0.0 } else { self.stop_credit_us - stopped_us };
+            // A clock that is behind must not earn the same time again when it is put right.
+            self.wall_ms = Some(if now.wall_trusted { now.wall_ms } else { expected_ms.max(now.wall_ms) });
+        }
+        self.refill(elapsed_ms as f64 * 1e3 + stopped_us);
+    }
+
+    /// Takes each class's newest verified urgent version, and opens part of the sealed bucket if they have changed.
+    pub fn note_urgent(&mut self, versions: impl IntoIterator<Item = Version>) {
+        let sum = versions.into_iter().fold(0, |sum: u64, version| sum.wrapping_add(version.0));
+        if std::mem::replace(&mut self.urgent_versions, sum) != sum {
+            let opened = (self.levels[SEALED] / 2.0).min(self.room(RESERVE)).max(0.0);
+            self.levels[SEALED] -= opened;
+            self.levels[RESERVE] += opened;
+            self.unsaved_bytes = f64::INFINITY;
+        }
+    }
+
+    /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
+    #[must_use]
+    pub fn send(&mut self, bytes: usize, is_urgent: bool) -> bool {
+        let fallback = if is_urgent { RESERVE } else { UPKEEP };
+        let bucket = if self.is_holding_back { fallback } else { GENERAL };
+        let is_covered = self.levels[bucket] > 0.0;
+        if is_covered {
+            self.take(bucket, bytes as f64);
+        }
+        is_covered
+    }
+
+    /// Charges a frame that has arrived, on a link that is billed both ways. Nobody can be stopped from sending, so
+    /// whatever is not urgent data delays only ordinary data.
+    pub fn receive(&mut self, bytes: usize, is_urgent: bool) {
+        let reserved =
+            if is_urgent && self.is_holding_back { self.levels[RESERVE].clamp(0.0, bytes as f64) } else { 0.0 };
+        self.take(RESERVE, reserved);
+        self.take(GENERAL, bytes as f64 - reserved);
+    }
+
+    /// Whether ordinary data must wait.
+    pub fn is_holding_back(&self) -> bool {
+        self.is_holding_back
+    }
+
+    /// How much ordinary data may cross at once.
+    pub fn ordinary_bytes(&self) -> u64 {
+        if self.is_holding_back { 0 } else { self.levels[GENERAL].ceil() as u64 }
+    }
+
+    /// How much urgent data may cross at once.
+    pub fn urgent_bytes(&self) -> u64 {
+        self.ordinary_bytes() + self.levels[RESERVE].ceil() as u64
+    }
+
+    /// The most that the next 24 hours could carry.
+    pub fn left_bytes(&self) -> u64 {
+        (self.bytes_per_day - (0..DEPTHS.len()).map(|bucket| self.room(bucket)).sum::<f64>()).round() as u64
+    }
+
+    /// The shortest time between messages of `bytes` each that the upkeep bucket could pay for without end.
+    pub fn upkeep_interval_us(&self, bytes: usize) -> u64 {
+        (bytes as f64 / (self.refill_bytes_per_day * REFILL_SHARE) * DAY_US) as u64
+    }
+
+    /// What to write down now, if anything. It is ahead of the spending, and the next one comes when half of that
+    /// lead is used, so the driver can write in the background.
+    pub fn take_save(&mut self) -> Option<Saved> {
+        let ahead = self.bytes_per_day * SAVED_AHEAD;
+        if self.unsaved_bytes < ahead / 2.0 {
+            return None;
+        }
+        self.unsaved_bytes = 0.0;
+        let mut saved = self.save();
+        saved.deficits[GENERAL] += ahead as i64;
+        Some(saved)
+    }
+
+    /// The exact state, for a clean stop.
+    pub fn save(&self) -> Saved {
+        let deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
+        Saved { wall_ms: self.wall_ms, deficits, urgent_versions: self.urgent_versions }
+    }
+
+    fn room(&self, bucket: usize) -> f64 {
+        DEPTHS[bucket] * self.bytes_per_day - self.levels[bucket]
+    }
+
+    /// A debt stops growing at a day's refill, so that a flood's effect ends, and a flood does not wear the flash.
+    fn take(&mut self, bucket: usize, bytes: f64) {
+        let taken = bytes.min(self.levels[bucket] + self.refill_bytes_per_day).max(0.0);
+        self.levels[bucket] -= taken;
+        self.unsaved_bytes += taken;
+        self.is_holding_back |= self.levels[GENERAL] <= 0.0;
+    }
+
+    fn refill(&mut self, elapsed_us: f64) {
+        let income = self.refill_bytes_per_day * elapsed_us / DAY_US;
+        let mut left = income;
+        let shares = [SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income * REFILL_SHARE));
+        let overflow = [GENERAL, SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income));
+        for (bucket, most) in shares.into_iter().chain(overflow) {
+            let added = self.room(bucket).min(most).min(left).max(0.0);
+            self.levels[bucket] += added;
+            left -= added;
+        }
+        self.is_holding_back &= self.levels[GENERAL] < RESUME_BYTES.min(DEPTHS[GENERAL] * self.bytes_per_day / 4.0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const BUDGET: u64 = 1_000_000;
+    const FRAME: usize = 500;
+    const TODAY_MS: i64 = 1_800_000_000_000;
+    const DAY_S: u64 = 86_400;
+
+    fn at(uptime_s: u64, wall_ms: i64) -> Now {
+        Now { uptime: Uptime(uptime_s * 1_000_000), wall_ms, wall_trusted: false }
+    }
+
+    fn after(seconds: u64) -> Now {
+        at(seconds, TODAY_MS + seconds as i64 * 1_000)
+    }
+
+    fn fresh() -> Meter {
+        Meter::new(BUDGET, FRAME, Saved::default(), after(0))
+    }
+
+    /// Sends for as long as the meter allows, and returns the bytes.
+    fn drain(meter: &mut Meter, is_urgent: bool) -> u64 {
+        std::iter::repeat_n(FRAME as u64, 1_000_000).take_while(|_| meter.send(FRAME, is_urgent)).sum()
+    }
+
+    #[test]
+    fn nothing_but_urgent_data_can_spend_the_reserve() {
+        let mut meter = fresh();
+        assert_eq!(drain(&mut meter, false), 160_000);
+        meter.receive(50_000_000, false);
+        for _ in 0..200 {
+            let saved = meter.take_save().unwrap();
+            meter = Meter::new(BUDGET, FRAME, saved, after(0));
+        }
+        assert_eq!((meter.ordinary_bytes(), meter.left_bytes()), (0, 0));
+        assert!((69_500..=70_500).contains(&drain(&mut meter, true)));
+    }
+
+    #[test]
+    fn repeating_the_last_revocation_leaves_something_for_each_next_one() {
+        let mut meter = fresh();
+        for hour in 1..100 {
+            for minute in 0..60 {
+                meter.advance(after(hour * 3_600 + minute * 60));
+                drain(&mut meter, true);
+            }
+            meter.note_urgent([Version(hour)]);
+            assert!(meter.urgent_bytes() > 2_000, "{hour}: {meter:?}");
+            drain(&mut meter, true);
+            meter = Meter::new(BUDGET, FRAME, meter.save(), after(hour * 3_600 + 3_540));
+            meter.note_urgent([Version(hour)]);
+            assert_eq!(meter.levels[RESERVE].max(0.0), 0.0, "a restart opens nothing");
+        }
+    }
+
+    #[test]
+    fn ordinary_data_flows_every_hour_beside_endless_urgent_data() {
+        let mut meter = fresh();
+        for hour in 0..72 {
+            let mut ordinary_bytes = 0;
+            for minute in 0..60 {
+                meter.advance(after(hour * 3_600 + minute * 60));
+                while meter.ordinary_bytes() > 0 && meter.send(FRAME, false) {
+                    ordinary_bytes += FRAME;
+                }
+                drain(&mut meter, true);
+            }
+            assert!(ordinary_bytes >= 16_000, "{hour}: {ordinary_bytes}");
+        }
+    }
+
+    #[test]
+    fn the_time_stopped_is_credited_when_a_clock_that_booted_at_1970_is_set() {
+        let mut meter = fresh();
+        drain(&mut meter, false);
+        // A boot that never learns the time must not forget when the spending happened.
+        let saved = Meter::new(BUDGET, FRAME, meter.save(), at(0, 5_000)).save();
+        let mut meter = Meter::new(BUDGET, FRAME, saved, at(0, 5_000));
+        assert_eq!(meter.left_bytes(), 840_000);
+        meter.advance(at(1, TODAY_MS + 3 * 86_400_000));
+        assert_eq!(meter.left_bytes(), BUDGET);
+    }
+
+    #[test]
+    fn a_clock_that_is_set_again_at_each_boot_refills_nothing() {
+        for boot_ms in [5_000, TODAY_MS - 365 * 86_400_000] {
+            let mut meter = fresh();
+            drain(&mut meter, false);
+            for _ in 0..5 {
+                meter = Meter::new(BUDGET, FRAME, meter.save(), at(0, boot_ms));
+                meter.advance(after(0));
+            }
+            assert_eq!(meter.left_bytes(), 840_000);
+        }
+    }
+
+    #[test]
+    fn a_trusted_clock_ends_the_credit_for_steps_and_corrects_a_date_in_the_future() {
+        let trusted = |now| Now { wall_trusted: true, ..now };
+        let mut meter = Meter::new(BUDGET, FRAME, Saved::default(), at(0, 2 * TODAY_MS));
+        meter.advance(trusted(after(0)));
+        drain(&mut meter, false);
+        let saved = meter.save();
+        meter.advance(at(0, 2 * TODAY_MS));
+        assert_eq!(meter.left_bytes(), 840_000);
+        assert_eq!(Meter::new(BUDGET, FRAME, saved, after(DAY_S)).left_bytes(), BUDGET);
+    }
+
+    proptest! {
+        #[test]
+        fn no_24_hours_carry_more_than_the_budget_whatever_crashes(
+            steps in proptest::collection::vec((0..20_000u64, any::<bool>(), 0..8u8), 1..60),
+        ) {
+            let (mut meter, mut clock_s, mut on_disk) = (fresh(), 0, Saved::default());
+            let mut sent: Vec<(u64, u64)> = Vec::new();
+            for (pause_s, is_urgent, event) in steps {
+                clock_s += pause_s;
+                match event {
+                    0 => meter = Meter::new(BUDGET, FRAME, on_disk, after(clock_s)),
+                    1 => meter.note_urgent([Version(clock_s)]),
+                    _ => {}
+                }
+                meter.advance(after(clock_s));
+                while meter.send(FRAME, is_urgent) {
+                    on_disk = meter.take_save().unwrap_or(on_disk);
+                    sent.push((clock_s, FRAME as u64));
+                }
+                let last_day: u64 = sent.iter().filter(|(at, _)| at + DAY_S >= clock_s).map(|(_, bytes)| bytes).sum();
+                prop_assert!(last_day <= BUDGET, "{last_day}");
+            }
+        }
+    }
+}
