@@ -25,7 +25,12 @@ pub enum Sealed {
 }
 
 pub fn seal(body: &[u8]) -> Bytes {
-    [header(FORMAT, body).as_bytes(), body].concat().into()
+    seal_as(FORMAT, body)
+}
+
+/// Seals a file whose format is numbered apart from the store's.
+pub fn seal_as(format: u32, body: &[u8]) -> Bytes {
+    [header(format, body).as_bytes(), body].concat().into()
 }
 
 pub fn read(disk: &dyn Disk, path: &Path) -> Result<Sealed, StoreError> {
@@ -55,7 +60,8 @@ fn header(format: u32, body: &[u8]) -> String {
     format!("driftcast-store {format} {}\n", hex::encode(checksum))
 }
 
-fn unseal(bytes: &Bytes) -> Option<(u32, Bytes)> {
+/// The format and the body, or `None` if the bytes are damaged.
+pub fn unseal(bytes: &Bytes) -> Option<(u32, Bytes)> {
     let line = bytes.split_inclusive(|byte| *byte == b'\n').next()?;
     let format = str::from_utf8(line).ok()?.split(' ').nth(1)?.parse().ok()?;
     let body = bytes.slice(line.len()..);

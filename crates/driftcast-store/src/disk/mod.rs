@@ -64,6 +64,11 @@ pub trait Disk: Send + Sync {
     /// when the guard is dropped or the process dies.
     fn lock(&self, path: &Path, wait: Wait) -> io::Result<Lock>;
 
+    /// What tells a file from a copy of it, if the disk can say. It outlives renames, appends and changes of owner.
+    fn identity(&self, _path: &Path) -> io::Result<Option<String>> {
+        Ok(None)
+    }
+
     /// The whole file.
     fn read(&self, path: &Path) -> io::Result<Bytes> {
         self.read_range(path, 0..u64::MAX)

@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use bytes::Bytes;
@@ -38,6 +38,13 @@ impl Disk for RealDisk {
 
     fn append(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
         OpenOptions::new().append(true).open(path)?.write_all(&bytes)
+    }
+
+    /// Inode numbers are used again, so the time of birth is added where the file system keeps one.
+    fn identity(&self, path: &Path) -> io::Result<Option<String>> {
+        let found = fs::metadata(path)?;
+        let born = found.created().ok().and_then(|born| born.duration_since(std::time::UNIX_EPOCH).ok());
+        Ok(Some(format!("{}-{}", found.ino(), born.unwrap_or_default().as_nanos())))
     }
 
     fn sync_file(&self, path: &Path) -> io::Result<()> {
