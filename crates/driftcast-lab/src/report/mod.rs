@@ -12,7 +12,7 @@ use maud::{DOCTYPE, Markup, PreEscaped, html};
 
 use self::chart::{Chart, Curve};
 use crate::scenario::Scenario;
-use crate::score::{self, ALLOWANCE, Judgement, Outcome, Percentile, Scores, Summary};
+use crate::score::{self, ALLOWANCE, Judgement, NEVER, Outcome, Percentile, Promise, Scores, Summary, Time};
 
 /// Write a run's scores, charts and verdicts as one HTML page.
 #[derive(clap::Args)]
@@ -55,21 +55,28 @@ fn page(scenario: &Scenario, judgement: &Judgement) -> Markup {
             body {
                 header {
                     h1 { (scores.scenario) }
-                    @if scores.ok { span.badge.holds { "All promises hold" } }
-                    @else { span.badge.broken { "A promise is broken" } }
+                    @if !scores.ok { span.badge.broken { "A promise is broken" } }
+                    @else if scores.tests(Promise::Reach) { span.badge.holds { "All promises hold" } }
+                    @else { span.badge.muted { "Delivery is untested: no device had 10 min of contact" } }
                 }
                 p.muted {
                     "Devices: " (count(scenario.roster.count() as f64 - 1.0))
                     ", of which " (count(hostile as f64)) " hostile. "
                     "Releases: " (scores.releases.len()) " in " (duration(scenario.spec.duration_s)) ". "
                     "The headline figures and charts pool "
-                    (if any_urgent { "the urgent ones" } else { "them all" }) "."
+                    (if any_urgent { "the urgent ones" } else { "them all" })
+                    ", and count each honest device once for each."
                 }
                 div.tiles {
-                    (tile(&pooled.reach_text(), "had it after 10 min of contact"))
-                    (tile(&percentile(pooled.c99), "of contact sufficed for 99%"))
-                    (tile(&percentile(pooled.t50), &format!("to reach half; limit {}", percentile(pooled.t50_limit))))
-                    (tile(&percentile(pooled.t99), &format!("to reach 99%; limit {}", percentile(pooled.t99_limit))))
+                    (tile(&pooled.coverage_text(), "of the whole fleet was reached"))
+                    (tile(&count(pooled.never_reached as f64), &never_reached(&outcomes)))
+                    (time_to_reach(&outcomes, 50))
+                    (time_to_reach(&outcomes, 99))
+                }
+                @let eligible = format!("of the {} with 10 min of contact", count(pooled.eligible as f64));
+                div.tiles {
+                    (tile(&pooled.reach_text(), &format!("{eligible} had it by then")))
+                    (tile(&percentile(pooled.c99), &format!("of contact sufficed for 99% {eligible}")))
                 }
                 div.grid {
                     (coverage(&outcomes))
@@ -88,15 +95,25 @@ fn tile(figure: &str, meaning: &str) -> Markup {
     html! { div { strong { (figure) } span.muted { (meaning) } } }
 }
 
+/// Tells a gap in the contacts, which no relay could cross, from a relay that was too slow.
+fn never_reached(outcomes: &[&Outcome]) -> String {
+    let cut_off = outcomes.iter().filter(|o| o.delay >= NEVER && o.limit >= NEVER).count();
+    format!("never reached; no chain of contacts led to {}", count(cut_off as f64))
+}
+
+fn time_to_reach(outcomes: &[&Outcome], percent: usize) -> Markup {
+    let time = |of: fn(&Outcome) -> Time| percentile(Percentile::of(percent, outcomes.iter().map(|o| of(o))));
+    tile(&time(|o| o.delay), &format!("to reach {percent}% of the whole fleet; limit {}", time(|o| o.limit)))
+}
+
 fn coverage(outcomes: &[&Outcome]) -> Markup {
-    let timed = outcomes.iter().filter(|outcome| outcome.timed);
     let curves = vec![
-        Curve::new("Activated", timed.clone().map(|o| o.delay)),
-        Curve::new("Limit", timed.map(|o| o.limit)).limit(),
+        Curve::new("Activated", outcomes.iter().map(|o| o.delay)),
+        Curve::new("Limit", outcomes.iter().map(|o| o.limit)).limit(),
     ];
     html! { section {
         h2 { "Coverage over time" }
-        p.muted { "Share of devices, by time since publication. The limit is an instant flood over the same contacts." }
+        p.muted { "Share of the whole fleet, by time since publication. The limit is an instant flood." }
         (Chart::linear(curves))
     } }
 }
@@ -120,7 +137,8 @@ fn promises(scores: &Scores) -> Markup {
         h2 { "Promises" }
         table { @for (promise, verdict) in &scores.promises { tr {
             td.text { (promise.meaning()) @for example in &verdict.examples { div.muted { (example) } } }
-            @if verdict.violations == 0 { td.holds { "holds" } }
+            @if !scores.tests(*promise) { td.muted { "untested" } }
+            @else if verdict.violations == 0 { td.holds { "holds" } }
             @else { td.broken { "broken ×" (verdict.violations) } }
         } } }
         @for (note, count) in &scores.notes { p.muted { "Note: " (note) ": " (count) } }
@@ -128,9 +146,14 @@ fn promises(scores: &Scores) -> Markup {
 }
 
 fn releases(scores: &Scores) -> Markup {
-    let columns = ["Size", "Published at", "Eligible", "Reach", "C50", "C99", "T50", "Limit", "T99", "Limit"];
+    let columns =
+        ["Size", "Published at", "Reached", "Never", "Eligible", "Reach", "C50", "C99", "T50", "Limit", "T99", "Limit"];
     html! { section {
         h2 { "Releases" }
+        p.muted {
+            "Reach, C50 and C99 are of the eligible devices, which had 10 min of contact with a holder. T50 and T99 "
+            "are of those that an instant flood would reach in the first half of the remaining run."
+        }
         table {
             tr { th.text { "Class" } @for name in columns { th { (name) } } }
             @for release in &scores.releases {
@@ -139,6 +162,8 @@ fn releases(scores: &Scores) -> Markup {
                     td.text { (release.class) @if release.urgent { span.muted { " urgent" } } }
                     td { (size(release.bytes as f64)) }
                     td { (duration(release.published_s)) }
+                    td { (all.coverage_text()) }
+                    td { (count(all.never_reached as f64)) }
                     td { (count(all.eligible as f64)) }
                     td { (all.reach_text()) }
                     @for time in [all.c50, all.c99, all.t50, all.t50_limit, all.t99, all.t99_limit] {

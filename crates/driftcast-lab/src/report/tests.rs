@@ -3,7 +3,7 @@
 use serde_json::json;
 
 use super::*;
-use crate::score::tests::{relay, relay_record};
+use crate::score::tests::{few_reached, relay, relay_record};
 
 #[test]
 fn the_page_shows_scores_traffic_and_verdicts() {
@@ -24,6 +24,27 @@ fn the_page_shows_scores_traffic_and_verdicts() {
     }
     assert_eq!(page.matches("<polyline").count(), 3);
     assert!(!page.contains("NaN") && !page.contains("http"));
+}
+
+#[test]
+fn the_page_and_the_text_open_with_the_whole_fleet_when_few_are_reached() {
+    let (scenario, judgement) = few_reached(700);
+    let page = page(&scenario, &judgement).into_string();
+    let figures: Vec<_> = page.split("<strong>").skip(1).filter_map(|rest| rest.split('<').next()).collect();
+    assert_eq!(figures[..6], ["5.00%", "95", "never", "never", "100.00%", "0.6 s"]);
+    assert!(page.contains("no chain of contacts led to 95") && page.contains("of the 5 with 10 min of contact"));
+    // The coverage curve ends at 5% of a chart that is 200 high.
+    assert!(page.split("<polyline").nth(2).unwrap().contains(" 440,190.0 "));
+    assert!(judgement.scores.to_string().starts_with("bundle 1 reached 5.00% of 100 devices, and never 95\n"));
+    assert!(judgement.scores.summary.starts_with("PASS"));
+}
+
+#[test]
+fn a_run_in_which_nobody_was_eligible_does_not_pass() {
+    let (scenario, judgement) = few_reached(30);
+    let (page, text) = (page(&scenario, &judgement).into_string(), judgement.scores.to_string());
+    assert!(page.contains("Delivery is untested") && !page.contains("All promises hold"));
+    assert!(text.contains("\nUNTESTED") && text.contains("reach      untested") && !text.contains("PASS"), "{text}");
 }
 
 #[test]

@@ -47,13 +47,18 @@ impl<'a> Contacts<'a> {
         let mut reader = csv::ReaderBuilder::new().flexible(true).from_reader(source);
         let file = &scenario.spec.contacts;
         let header = reader.byte_headers().with_context(|| format!("cannot read {file}"))?;
+        for (separator, name) in [(b';', "semicolons"), (b'\t', "tabs")] {
+            ensure!(
+                header.len() > 1 || !header.as_slice().contains(&separator),
+                "{file}, line 1: its columns are separated by {name}; save it with commas between the columns"
+            );
+        }
         let mut columns = [0; 6];
         for (column, name) in columns.iter_mut().zip(CONTACTS_HEADER) {
             let mut found = (0..header.len()).filter(|&i| header[i].trim_ascii().eq_ignore_ascii_case(name.as_bytes()));
             *column = found.next().with_context(|| {
                 format!(
-                    "{file}, line 1: no column is named {name}. The first line must name the columns {}, \
-                     separated by commas, not by semicolons or tabs",
+                    "{file}, line 1: no column is named {name}. The first line must name the columns {}",
                     CONTACTS_HEADER.join(",")
                 )
             })?;

@@ -88,7 +88,9 @@ fn files_saved_by_windows_or_a_spreadsheet_read_the_same() {
 fn an_ambiguous_contact_file_is_refused_at_the_right_line() {
     let header = CONTACTS_HEADER.join(",");
     for (file, expected) in [
-        (header.replace(',', ";"), "line 1: no column is named start_s"),
+        (header.replace(',', ";"), "line 1: its columns are separated by semicolons"),
+        (header.replace(',', "\t"), "line 1: its columns are separated by tabs"),
+        (header.replace("start_s", "from"), "line 1: no column is named start_s"),
         (format!("{header},loss"), "line 1: two columns are named loss"),
         (format!("{header}\r\n0,5,v2v,,t0 t1,\r\n\r\n0,5,v2v,,t0 t1,0,3\r\n"), "line 4: it has more cells"),
         (format!("{header}\n\n0,5,v2v,,t0 t"), "line 3: the row ends before its loss cell"),

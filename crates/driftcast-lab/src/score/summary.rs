@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use serde::{Serialize, Serializer};
 
-use super::{Outcome, Time, seconds};
+use super::{NEVER, Outcome, Time, seconds};
 use crate::record::Totals;
 
 const MAX_EXAMPLES: usize = 5;
@@ -100,12 +100,14 @@ impl Findings {
 pub struct Percentile(pub Option<f64>);
 
 impl Percentile {
-    fn median_and_99th(times: impl Iterator<Item = Time>) -> [Self; 2] {
+    pub fn of(percent: usize, times: impl Iterator<Item = Time>) -> Self {
         let mut times: Vec<_> = times.collect();
-        [50, 99].map(|percent| {
-            let rank = (times.len() * percent).div_ceil(100).checked_sub(1);
-            Self(rank.map(|rank| seconds(*times.select_nth_unstable(rank).1)))
-        })
+        let rank = (times.len() * percent).div_ceil(100).checked_sub(1);
+        Self(rank.map(|rank| seconds(*times.select_nth_unstable(rank).1)))
+    }
+
+    fn median_and_99th(times: impl Iterator<Item = Time> + Clone) -> [Self; 2] {
+        [50, 99].map(|percent| Self::of(percent, times.clone()))
     }
 }
 
@@ -128,6 +130,12 @@ impl fmt::Display for Percentile {
 /// The scores of some devices, for one release or several pooled.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Summary {
+    /// Every honest device that takes the class, whatever its contacts.
+    #[serde(skip)]
+    pub devices: usize,
+    /// Those of them that had not activated the release, or a later one, by the end of the run.
+    #[serde(skip)]
+    pub never_reached: usize,
     pub eligible: usize,
     pub missed: usize,
     pub link_limited: usize,
@@ -153,7 +161,28 @@ impl Summary {
         let [c50, c99] = Percentile::median_and_99th(those(|o| o.eligible).map(|o| o.contact));
         let [t50, t99] = Percentile::median_and_99th(those(|o| o.timed).map(|o| o.delay));
         let [t50_limit, t99_limit] = Percentile::median_and_99th(those(|o| o.timed).map(|o| o.limit));
-        Self { eligible, missed, link_limited, reach, timed, c50, c99, t50, t99, t50_limit, t99_limit }
+        let (devices, never_reached) = (those(|_| true).count(), those(|o| o.delay >= NEVER).count());
+        Self {
+            devices,
+            never_reached,
+            eligible,
+            missed,
+            link_limited,
+            reach,
+            timed,
+            c50,
+            c99,
+            t50,
+            t99,
+            t50_limit,
+            t99_limit,
+        }
+    }
+
+    /// The share of all devices that were reached. It is rounded down, so that 100% means every one.
+    pub fn coverage_text(&self) -> String {
+        let hundredths = ((self.devices - self.never_reached) * 10_000).checked_div(self.devices);
+        hundredths.map_or_else(|| "-".to_owned(), |share| format!("{}.{:02}%", share / 100, share % 100))
     }
 
     pub fn reach_text(&self) -> String {
@@ -193,7 +222,7 @@ pub struct Scores {
     pub urgent: Groups,
     pub issuer_stored_bytes: Option<u64>,
     pub issuer_sent_bytes: BTreeMap<String, u64>,
-    /// One line, starting with PASS or FAIL.
+    /// One line, starting with PASS, FAIL, or UNTESTED if no promise is broken but no device was eligible.
     pub summary: String,
 }
 
@@ -209,8 +238,11 @@ impl Scores {
         let ok = broken.is_empty();
         let counts: Vec<_> =
             broken.iter().map(|(promise, verdict)| format!("{} x{}", promise.name(), verdict.violations)).collect();
-        let verdict =
-            if ok { format!("PASS {name}: all promises hold") } else { format!("FAIL {name}: {}", counts.join(", ")) };
+        let verdict = match (ok, tests_reach(&releases)) {
+            (false, _) => format!("FAIL {name}: {}", counts.join(", ")),
+            (true, false) => format!("UNTESTED {name}: no device had 600 s of contact with a holder"),
+            (true, true) => format!("PASS {name}: all promises hold"),
+        };
         let issuer_sent_bytes = issuer.map(|totals| totals.sent_bytes.clone()).unwrap_or_default();
         let all @ Summary { c99, t99, t99_limit, .. } = urgent["all"];
         let trucks = urgent.get("truck").map_or_else(String::new, |trucks| format!(" (trucks {} s)", trucks.c99));
@@ -234,13 +266,30 @@ impl Scores {
         }
     }
 
+    /// Whether the run could have broken the promise. Reach is untested if no device was eligible for any release.
+    pub fn tests(&self, promise: Promise) -> bool {
+        promise != Promise::Reach || tests_reach(&self.releases)
+    }
+
     pub fn exit_code(&self) -> ExitCode {
         ExitCode::from(u8::from(!self.ok))
     }
 }
 
+fn tests_reach(releases: &[ReleaseScores]) -> bool {
+    releases.iter().any(|release| release.scores["all"].eligible > 0)
+}
+
 impl fmt::Display for Scores {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for ReleaseScores { bundle, scores, .. } in &self.releases {
+            let all @ Summary { devices, never_reached, .. } = scores["all"];
+            writeln!(
+                f,
+                "bundle {bundle} reached {} of {devices} devices, and never {never_reached}",
+                all.coverage_text()
+            )?;
+        }
         write_row(f, "", Summary::COLUMNS)?;
         for ReleaseScores { bundle, class, bytes, urgent, published_s, scores } in &self.releases {
             writeln!(
@@ -261,6 +310,7 @@ impl fmt::Display for Scores {
         }
         for (promise, verdict) in &self.promises {
             match verdict.violations {
+                0 if !self.tests(*promise) => writeln!(f, "{:10} untested", promise.name())?,
                 0 => writeln!(f, "{:10} holds", promise.name())?,
                 count => writeln!(f, "{:10} BROKEN x{count}", promise.name())?,
             }

@@ -95,6 +95,31 @@ pub(crate) fn relay() -> Scenario {
     scenario(toml, "100,800,v2v,,issuer t0,\n300,1000,v2v,,t0 t1,\n", 100)
 }
 
+/// Five of 100 trucks meet the issuer for `contact_s`, and activate after 0.6 s. The others meet nobody.
+pub(crate) fn few_reached(contact_s: u32) -> (Scenario, Judgement) {
+    let toml = r#"
+        duration_s = 2000
+        contacts = "contacts.csv"
+        devices = [{ kind = "truck", prefix = "t", count = 100 }]
+        links.v2v = { rate_bps = 8000, mtu = 1000 }
+        bundles = [{ class = "c", file = "0" }, { class = "c", file = "1", at_s = 50, urgent = true }]
+    "#;
+    let scenario = scenario(toml, &format!("50,{},v2v,,issuer t0..t4,\n", 50 + contact_s), 100);
+    let mut record = Writer::new(&scenario);
+    record.totals("issuer", json!({}), 0);
+    for truck in 0..100 {
+        let device = &format!("t{truck}");
+        record.started(0.0, device, &[0]);
+        if truck < 5 {
+            record.activated(50.6, device, 1);
+        }
+        record.status(2000.0, device, usize::from(truck < 5), Some(0.0));
+        record.totals(device, json!({}), 1000);
+    }
+    let judgement = record.judgement();
+    (scenario, judgement)
+}
+
 pub(crate) fn relay_record(scenario: &Scenario, t1_activates_s: f64) -> Writer<'_> {
     let mut record = Writer::new(scenario);
     record.totals("issuer", json!({}), 0);
@@ -261,7 +286,8 @@ fn both_reports(seed: u64) -> (Scores, [Value; 2]) {
     let reports = [serde_json::to_vec(&scores).unwrap(), output.stdout].map(|text| {
         let mut report: Value = serde_json::from_slice(&text).unwrap();
         // Examples are worded for people, and the summary's figures are the others, rounded again.
-        report["summary"] = report["summary"].as_str().and_then(|line| line.split(';').next()).into();
+        report["summary"] =
+            report["summary"].as_str().and_then(|line| line.split(';').next()?.strip_prefix("FAIL")).into();
         Promise::ALL.iter().for_each(|promise| report["promises"][promise.name()]["examples"] = Value::Null);
         report
     });
