@@ -7,6 +7,7 @@ mod build;
 mod error;
 mod feed;
 mod files;
+pub mod guard;
 mod history;
 mod issuer;
 pub mod keys;

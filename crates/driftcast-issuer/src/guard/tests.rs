@@ -1,0 +1,167 @@
+//! The guards refuse real keys as real tools write them, and pass what only looks like one.
+
+use std::io::Write;
+use std::process::Command;
+
+use super::*;
+
+fn name(text: &str) -> ClassName {
+    text.parse().unwrap()
+}
+
+fn verdict(class: &str, bundle: &[u8], previous_len: Option<u64>, allow: Allow) -> Result<(), Refusal> {
+    let classes = ["revocations", "road-map", "road_map", "access"].map(name);
+    check(&Candidate { class: &name(class), bundle, previous_len, classes: &classes }, allow)
+}
+
+fn search(bundle: &[u8]) -> Result<(), Refusal> {
+    verdict("access", bundle, None, Allow::default())
+}
+
+/// Runs `script` in an empty directory, and returns the files that it leaves in `out`.
+fn files_made_by(script: &str) -> Vec<(String, Vec<u8>)> {
+    let dir = tempfile::tempdir().unwrap();
+    let prelude = "mkdir -m 700 out gpg; export GNUPGHOME=$PWD/gpg; trap 'gpgconf --kill gpg-agent' EXIT
+        openssl req -x509 -newkey rsa:2048 -nodes -keyout rsa -out cert -subj /CN=ca
+        openssl ecparam -name prime256v1 -genkey -noout -out ec; openssl genpkey -algorithm ed25519 -out ed
+        ssh-keygen -q -t ed25519 -N '' -f ssh
+        gpg -q --batch --passphrase '' --quick-generate-key one@example.org ed25519
+        gpg -q --batch --passphrase '' --quick-generate-key two@example.org rsa2048\n";
+    let run = Command::new("bash").args(["-ec", &[prelude, script].concat()]).current_dir(&dir).output().unwrap();
+    assert!(run.status.success(), "{}", String::from_utf8_lossy(&run.stderr));
+    let paths = std::fs::read_dir(dir.path().join("out")).unwrap().map(|entry| entry.unwrap().path());
+    paths.map(|path| (path.display().to_string(), std::fs::read(path).unwrap())).collect()
+}
+
+#[test]
+#[ignore = "needs openssl, ssh-keygen, gpg and the archivers"]
+fn a_private_key_is_refused_in_every_form_and_container() {
+    let files = files_made_by(
+        r#"cp rsa ec ed ssh out
+        for key in rsa ec ed; do
+            openssl pkey -in $key -outform der -out out/$key.der
+            openssl pkcs8 -topk8 -nocrypt -in $key -outform der -out out/$key.p8
+            openssl pkcs8 -topk8 -passout pass:x -in $key -outform der -out out/$key.locked.p8
+            base64 out/$key.p8 >out/$key.b64
+        done
+        openssl rsa -in rsa -traditional -aes128 -passout pass:x -out out/locked.pem
+        openssl rsa -in rsa -traditional -outform der -out out/pkcs1.der
+        openssl pkcs12 -export -in cert -inkey rsa -passout pass:x -out out/pair.p12
+        gpg --export-secret-keys one@ >out/one.gpg; gpg --export-secret-keys two@ >out/two.gpg
+        gpg -a --export-secret-keys >out/keys.asc
+        cat cert rsa >out/chain.pem; sed 's/$/\r/' ed >out/crlf; sed 's/^/    /' ec >out/yaml
+        jq -Rs '{private_key: .}' rsa >out/account.json; iconv -t utf-16 ed >out/utf16
+        echo "tls.key: $(base64 -w0 ec)" >out/secret.yaml; sed '1d;$d' ssh >out/unlabelled
+        seq 20000 >list; tar cf out/plain.tar list out/two.gpg; tar cf keys.tar list ed
+        for tool in gzip zstd xz bzip2 lz4; do $tool -c keys.tar >out/keys.tar.$tool; done
+        (gzip -c list; gzip -c rsa) >out/members.gz
+        zip -q out/keys.zip list rsa; zip -q0 out/stored.zip list out/rsa.der; zip -q - list ssh | cat >out/piped.zip
+        tar czf out/nested.tgz list out/keys.zip; base64 out/keys.tar.xz >out/xz.b64"#,
+    );
+    assert_eq!(files.len(), 41);
+    for (path, bytes) in files {
+        assert!(matches!(search(&bytes), Err(Refusal::PrivateKey { .. })), "{path}");
+        assert_eq!(verdict("access", &bytes, None, Allow { private_key: true, ..Allow::default() }), Ok(()));
+    }
+}
+
+#[test]
+#[ignore = "needs openssl, ssh-keygen, gpg and the archivers"]
+fn certificates_revocation_lists_and_public_keys_pass() {
+    let files = files_made_by(
+        r#"cp cert ssh.pub out; openssl x509 -in cert -outform der -out out/cert.der
+        for key in rsa ec ed; do
+            openssl pkey -in $key -pubout -out out/$key.pub; openssl pkey -in $key -pubout -outform der -out out/$key.der
+            openssl req -new -key $key -subj / -outform der -out out/$key.csr
+        done
+        printf '[ca]\ndefault_ca=c\n[c]\ndatabase=index\ndefault_md=sha256\ndefault_crl_days=1\ncrlnumber=number\n' >ca.cnf; touch index; echo 01 >number
+        openssl ca -config ca.cnf -keyfile rsa -cert cert -revoke cert
+        openssl ca -config ca.cnf -keyfile rsa -cert cert -gencrl -out out/crl.pem
+        openssl ca -config ca.cnf -keyfile rsa -cert cert -gencrl -sigopt rsa_padding_mode:pss -out out/pss.crl
+        openssl crl2pkcs7 -in out/crl.pem -certfile cert -outform der -out out/bundle.p7b
+        openssl pkcs12 -export -nokeys -in cert -passout pass:x -out out/truststore.p12
+        ssh-keygen -qk -f out/krl ssh.pub; gpg --export >out/public.gpg; gpg -a --export >out/public.asc
+        cp /etc/ssl/certs/ca-certificates.crt out; tar czf all.tgz out; mv all.tgz out"#,
+    );
+    assert_eq!(files.len(), 21);
+    for (path, bytes) in files {
+        assert_eq!(search(&bytes), Ok(()), "{path}");
+    }
+}
+
+#[test]
+fn keys_in_text_formats_are_refused_and_text_about_keys_passes() {
+    let secret = "q3Zr8LmW0xYb5TnC7uVd2KpG9sHf4JeA6iOo1RtXwEk";
+    let digits = "0123456789abcdef".repeat(4);
+    let keys = [
+        format!(r#"{{"keys":[{{"kty":"OKP","crv":"Ed25519","d":"{secret}"}}]}}"#),
+        format!("{{\n  \"d\": \"{secret}\",\n  \"kty\": \"EC\"\n}}"),
+        format!("PuTTY-User-Key-File-3: ssh-ed25519\r\nPrivate-Lines: 1\r\n{secret}\r\n"),
+        format!("[Interface]\nPrivateKey = {secret}=\n"),
+        format!("AGE-SECRET-KEY-1{}", digits[..58].to_uppercase()),
+        format!("untrusted comment: signify secret key\n{secret}\n"),
+        format!("<InverseQ>{secret}</InverseQ><D>{secret}</D>"),
+        format!("{{\n  \"format\": 1,\n  \"public\": \"{digits}\",\n  \"secret\": \"{digits}\"\n}}"),
+    ];
+    for text in keys {
+        assert!(matches!(search(text.as_bytes()), Err(Refusal::PrivateKey { .. })), "{text}");
+    }
+    let harmless = [
+        r#"deny if contains(input.body, "-----BEGIN RSA PRIVATE KEY-----")"#.into(),
+        "-----BEGIN PRIVATE KEY-----\n...\n-----END PRIVATE KEY-----\nAGE-SECRET-KEY-1 openssh-key-v1".into(),
+        format!("-----BEGIN PRIVATE KEY-----\n{}\n-----END PRIVATE KEY-----", "X".repeat(64)),
+        format!("block:\n-----BEGIN OPENSSH PRIVATE KEY-----\n{digits}\n").replace("\n0", "\nsha256:0"),
+        format!(r#"{{"keys":[{{"kty":"OKP","x":"{secret}"}}],"other":{{"d":"{secret}"}}}}"#),
+        format!("[Peer]\nPublicKey = {secret}=\nPrivateKey = (hidden)"),
+    ];
+    for text in harmless {
+        assert_eq!(search(text.as_bytes()), Ok(()), "{text}");
+    }
+}
+
+fn gzip(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::default());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn a_refusal_says_where_the_key_is() {
+    let key = [&b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20"[..], &[7; 32], &[0; 999]].concat();
+    let message = search(&zstd::encode_all(&gzip(&key)[..], 3).unwrap()).unwrap_err().to_string();
+    assert!(message.contains("private key (PKCS#8, inside gzip"), "{message}");
+}
+
+#[test]
+fn noise_passes_and_bombs_are_refused() {
+    let mut noise = vec![0; 20_000_000];
+    fastrand::Rng::with_seed(1).fill(&mut noise);
+    assert_eq!(search(&noise), Ok(()));
+    let nested =
+        |layers| (0..layers).fold(vec![b'.'; 1000], |bytes, _| zstd::encode_all(&gzip(&bytes)[..], 1).unwrap());
+    assert_eq!(search(&nested(MAX_DEPTH / 2)), Ok(()));
+    assert_eq!(search(&nested(MAX_DEPTH)), Err(Refusal::Unsearchable));
+    assert_eq!(search(&b"PK\x03\x04".repeat(300_000)), Err(Refusal::Unsearchable));
+}
+
+#[test]
+fn an_empty_or_much_smaller_bundle_needs_a_flag() {
+    let strict = |bundle: &[u8], previous_len| verdict("access", bundle, previous_len, Allow::default());
+    for blank in ["", "\n", "\u{feff}\r\n"] {
+        assert_eq!(strict(blank.as_bytes(), None), Err(Refusal::Empty(name("access"))));
+    }
+    assert_eq!(strict(&[b'a'; 100], Some(1000)), Ok(()));
+    assert_eq!(strict(&[b'a'; 99], Some(1000)), Err(Refusal::Shrink { class: name("access"), from: 1000, to: 99 }));
+    assert_eq!(verdict("access", b"", Some(1000), Allow { shrink: true, ..Allow::default() }), Ok(()));
+}
+
+#[test]
+fn a_new_class_that_looks_like_an_old_one_needs_a_flag() {
+    for class in ["Revocations", "revocation", "re-vocation", "roadmap", "ROAD.MAPS", "acces"] {
+        assert!(matches!(verdict(class, b"x", None, Allow::default()), Err(Refusal::SimilarClass { .. })), "{class}");
+        assert_eq!(verdict(class, b"x", None, Allow { similar_class: true, ..Allow::default() }), Ok(()));
+    }
+    for class in ["revocations", "road_map", "revocations2", "road-map-eu", "s"] {
+        assert_eq!(verdict(class, b"x", None, Allow::default()), Ok(()), "{class}");
+    }
+}
