@@ -6,8 +6,9 @@ use std::sync::LazyLock;
 
 use driftcast_core::node::LinkKind;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Release, SigningKey, Trust};
+use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName, Version, sha256};
+use driftcast_issuer::keys::Key;
 use driftcast_issuer::{Change, Setup, keys};
 use driftcast_store::{FakeDisk, Paths, Snapshot, StoreError};
 
@@ -20,7 +21,7 @@ pub struct Scene {
     /// The first root.
     pub trust: Trust,
     /// The first epoch's root, release and heartbeat keys.
-    pub keys: [SigningKey; 3],
+    pub keys: [Key; 3],
     pub releases: Vec<Release>,
     /// The issuer's exports, oldest first; the last is from after a rotation.
     pub parcels: Vec<Parcel>,

@@ -56,6 +56,8 @@ pub enum IssuerError {
     #[error(transparent)]
     Statement(#[from] StatementError),
     #[error(transparent)]
+    Key(#[from] crate::keys::KeyError),
+    #[error(transparent)]
     Store(#[from] StoreError),
 }
 

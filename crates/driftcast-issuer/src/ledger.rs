@@ -8,14 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use driftcast_core::statement::{Release, RootBody, SigningKey, Statement, Trust, TrustFileError};
+use driftcast_core::statement::{Release, RootBody, Statement, Trust, TrustFileError};
 use driftcast_core::{ClassName, Version};
 use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, Lock, Wait};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::keys::Keyring;
+use crate::keys::{Key, Keyring};
 use crate::marks::{Mark, Marks};
 use crate::{IssuerError, Paths, Record, Result, Standing, files, history};
 
@@ -216,7 +216,7 @@ impl<'a> Ledger<'a> {
         Keyring::load(self.disk, &self.paths.keys())
     }
 
-    pub fn release_key(&self, root: &RootBody, class: &ClassName) -> Result<SigningKey> {
+    pub fn release_key(&self, root: &RootBody, class: &ClassName) -> Result<Key> {
         let keyring = self.keyring()?;
         let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
         allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
-use driftcast_core::statement::{RootBody, RootDraft, SigningKey, Statement, StatementError, Trust, Unstamped};
+use driftcast_core::statement::{RootBody, RootDraft, Statement, StatementError, Trust, Unstamped};
 use driftcast_store::{Disk, StoreError};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+use crate::keys::Key;
 use crate::stamp::stamp;
 use crate::{IssuerError, Result, files};
 
@@ -55,13 +56,13 @@ impl Proposal {
     }
 
     /// Whether `key` is among the old root keys or the new.
-    pub fn wants(&self, key: &SigningKey) -> Result<bool> {
+    pub fn wants(&self, key: &Key) -> Result<bool> {
         let old = self.old()?;
         Ok([self.draft.outgoing(old.as_ref()), self.body()].iter().any(|root| root.root_keys.contains(&key.into())))
     }
 
     /// Adds signatures. If they are the last needed, and one of `keys` is an old root key, it seals the root.
-    pub fn sign(&mut self, keys: &[SigningKey]) -> Result<()> {
+    pub fn sign(&mut self, keys: &[Key]) -> Result<()> {
         let old = self.old()?;
         let old = old.as_ref();
         // Two different seals would be two different roots for one epoch.

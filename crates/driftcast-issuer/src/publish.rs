@@ -1,11 +1,12 @@
 //! Publishing a bundle: build its payloads, check them, sign, and commit.
 
-use driftcast_core::statement::{Delivery, Release, ReleaseBody, SigningKey, Trust, Unstamped};
+use driftcast_core::statement::{Delivery, Release, ReleaseBody, Trust, Unstamped};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 use driftcast_store::Access;
 
 use crate::build::{Built, Material};
 use crate::error::At;
+use crate::keys::Key;
 use crate::ledger::{Entry, Ledger};
 use crate::stamp::stamp;
 use crate::{Issuer, IssuerError, Record, Result, Standing, history};
@@ -139,14 +140,14 @@ impl Issuer {
         Ok(())
     }
 
-    pub(crate) fn sign(&self, body: &ReleaseBody, trust: &Trust, key: &SigningKey) -> Result<Release> {
+    pub(crate) fn sign(&self, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
         let statement = stamp(Unstamped::release(body, trust, key, self.mtu)?, trust.root().stamp_bits)?;
         Ok(trust.verify_release(&statement)?)
     }
 }
 
 /// Checks that `class` can be published, and finds what to build on and to sign with.
-fn admit(ledger: &Ledger<'_>, class: &ClassName, now: Timestamp) -> Result<(Base, SigningKey)> {
+fn admit(ledger: &Ledger<'_>, class: &ClassName, now: Timestamp) -> Result<(Base, Key)> {
     let key = ledger.release_key(ledger.trust.root(), class)?;
     if !ledger.classes().any(|(known, _)| known == class) {
         // What a revoked key made up does not use up the fleet's classes.

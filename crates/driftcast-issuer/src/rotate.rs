@@ -1,10 +1,10 @@
 //! Moving to a new root: new online keys, and each class's newest release signed again with them.
 
-use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, RootBody, SigningKey, Trust};
+use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, RootBody, Trust};
 use driftcast_core::{ClassName, Timestamp, Version};
 
 use crate::error::At;
-use crate::keys::{self, Keyring};
+use crate::keys::{self, Key, Keyring};
 use crate::ledger::{self, Entry, Ledger};
 use crate::{Entropy, Issuer, IssuerError, Proposal, Record, Result, Standing, history};
 
@@ -38,7 +38,7 @@ impl Issuer {
     pub fn propose(
         &self,
         change: &Change,
-        root_keys: &[SigningKey],
+        root_keys: &[Key],
         now: Timestamp,
         entropy: Entropy<'_>,
     ) -> Result<Proposal> {
@@ -128,7 +128,7 @@ impl Issuer {
         let roots =
             (1..=trust.epoch()).map(|epoch| trust.root_at(epoch)).collect::<std::result::Result<Vec<_>, _>>()?;
         for (path, key) in Keyring::load(&*self.disk, &self.paths.keys())?.0 {
-            let key = PublicKey::from(&key);
+            let key = key.public();
             let was_root = roots.iter().any(|root| root.root_keys.contains(&key));
             if !was_root && !is_online(trust.root(), key) && roots.iter().any(|root| is_online(root, key)) {
                 self.disk.remove(&path).at(path)?;

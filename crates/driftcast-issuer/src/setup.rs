@@ -3,13 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody, SigningKey, Statement, Trust};
+use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody, Statement, Trust};
 use driftcast_core::{MIN_MTU, Timestamp};
 use driftcast_store::{Access, Disk, Lock};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::keys::{self, Keyring};
+use crate::keys::{self, Key, Keyring};
 use crate::ledger::{self, Floor};
 use crate::{Entropy, Issuer, IssuerError, Paths, Proposal, Result, files};
 
@@ -56,7 +56,7 @@ impl Issuer {
             epoch: 1,
             issued: now,
             threshold: setup.threshold,
-            root_keys: roots.iter().map(PublicKey::from).chain(setup.root_keys.iter().copied()).collect(),
+            root_keys: roots.iter().map(Key::public).chain(setup.root_keys.iter().copied()).collect(),
             release_keys: vec![ReleaseKey { key: (&release).into(), classes: Vec::new() }],
             heartbeat_key: (&heartbeat).into(),
             stamp_bits: setup.stamp_bits,
@@ -80,9 +80,9 @@ impl Issuer {
     }
 
     /// Makes a directory for an existing fleet: for the holder of a delegated key, or after losing all but the keys.
-    pub fn join(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, trust: &Trust, keys: &[SigningKey]) -> Result<Self> {
+    pub fn join(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, trust: &Trust, keys: &[Key]) -> Result<Self> {
         let root = trust.root();
-        let role = |key| match PublicKey::from(key) {
+        let role = |key| match Key::public(key) {
             public if root.root_keys.contains(&public) => Ok(("root", key)),
             public if root.release_keys.iter().any(|listed| listed.key == public) => Ok(("release", key)),
             public if root.heartbeat_key == public => Ok(("heartbeat", key)),

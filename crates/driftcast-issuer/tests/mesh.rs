@@ -3,8 +3,9 @@
 mod support;
 
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Kind, ReleaseBody, ReleaseKey, Signer, SigningKey, Statement, Unstamped};
+use driftcast_core::statement::{Kind, ReleaseBody, ReleaseKey, Signer, Statement, Unstamped};
 use driftcast_core::{Bytes, Timestamp, Version};
+use driftcast_issuer::keys::Key;
 use driftcast_issuer::{Change, Standing};
 use support::station::{BEAM, Contact, RADIO, Station};
 use support::{Rig, START, class, noise, versions};
@@ -19,7 +20,7 @@ fn holder(rig: &Rig) -> Station {
 }
 
 /// Signs whatever it is given, with the release key at `index` in the root.
-fn signed(rig: &Rig, body: &ReleaseBody, key: &SigningKey, index: u8) -> Statement {
+fn signed(rig: &Rig, body: &ReleaseBody, key: &Key, index: u8) -> Statement {
     let signer = Signer { fleet: rig.trust().fleet(), key, index };
     let unstamped = Unstamped::sign(Kind::Release, &body.to_bytes(), signer, 200).unwrap();
     let nonce = unstamped.search(rig.trust().root().stamp_bits, 0..).unwrap();
@@ -52,7 +53,7 @@ fn catches_up_from_one_neighbour(contact: Contact) {
 }
 
 /// Puts a new root key among the issuer's, so that it signs too.
-fn new_root_key(rig: &Rig) -> SigningKey {
+fn new_root_key(rig: &Rig) -> Key {
     let key = rig.key();
     driftcast_issuer::keys::write(&rig.disk, &rig.paths.keys().join(rig.tick().0.to_string()), &key).unwrap();
     key

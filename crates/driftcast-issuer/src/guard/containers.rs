@@ -126,7 +126,8 @@ fn decode_base64_runs(bytes: &[u8]) -> Vec<u8> {
         let mut digits: Vec<u8> = first.as_bytes().iter().filter(is_digit).copied().collect();
         rest = &rest[first.end()..];
         let mut line_len = digits.len();
-        while line_len >= MIN_BASE64_CHARS && line_len % 4 == 0 && matches!(rest.first(), Some(b'\r' | b'\n')) {
+        while line_len >= MIN_BASE64_CHARS && line_len.is_multiple_of(4) && matches!(rest.first(), Some(b'\r' | b'\n'))
+        {
             rest = rest.trim_ascii_start();
             line_len = rest.iter().take_while(is_digit).count();
             digits.extend_from_slice(&rest[..line_len]);

@@ -8,8 +8,9 @@ use std::sync::Arc;
 
 use driftcast_core::parcel::Parcel;
 use driftcast_core::payload::PayloadSpec;
-use driftcast_core::statement::{Release, SigningKey, Trust};
+use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version, log, patch, sha256};
+use driftcast_issuer::keys::Key;
 use driftcast_issuer::{Change, Issuer, Paths, Rotation, Setup, Standing};
 use driftcast_store::FakeDisk;
 
@@ -50,7 +51,7 @@ impl Rig {
     }
 
     /// Another machine, with only the trust file and `key`.
-    pub fn delegate(&self, key: &SigningKey) -> Self {
+    pub fn delegate(&self, key: &Key) -> Self {
         let disk = FakeDisk::new(0);
         let issuer = Issuer::join(Arc::new(disk.clone()), &self.paths, 200, &self.trust(), std::slice::from_ref(key));
         self.beside(disk, issuer.unwrap())
@@ -81,8 +82,8 @@ impl Rig {
         secret(&mut self.rng.borrow_mut())
     }
 
-    pub fn key(&self) -> SigningKey {
-        SigningKey::from_bytes(&self.secret())
+    pub fn key(&self) -> Key {
+        driftcast_issuer::keys::generate(&mut || self.secret())
     }
 
     pub fn trust(&self) -> Trust {

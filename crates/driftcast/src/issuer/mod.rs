@@ -15,7 +15,8 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use anyhow::{Result, ensure};
 use clap::{Args, Subcommand};
 use driftcast_core::Timestamp;
-use driftcast_core::statement::{PublicKey, RootBody, SigningKey};
+use driftcast_core::statement::{PublicKey, RootBody};
+use driftcast_issuer::keys::Key;
 use driftcast_issuer::{Issuer, keys};
 use driftcast_store::RealDisk;
 
@@ -109,10 +110,10 @@ fn public_key(text: &str) -> Result<PublicKey, String> {
     hex::FromHex::from_hex(text).map(PublicKey).map_err(|_| "a public key is 64 hexadecimal digits".into())
 }
 
-fn can_publish(root: &RootBody, keys: &[SigningKey]) -> bool {
-    root.release_keys.iter().any(|listed| keys.iter().any(|key| PublicKey::from(key) == listed.key))
+fn can_publish(root: &RootBody, keys: &[Key]) -> bool {
+    root.release_keys.iter().any(|listed| keys.iter().any(|key| key.public() == listed.key))
 }
 
-fn read_keys(paths: &[PathBuf]) -> Result<Vec<SigningKey>> {
+fn read_keys(paths: &[PathBuf]) -> Result<Vec<Key>> {
     paths.iter().map(|path| Ok(keys::read(&RealDisk, path)?)).collect()
 }

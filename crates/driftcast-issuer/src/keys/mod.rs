@@ -1,0 +1,227 @@
+//! Secret keys: in a plain file, in a file with a passphrase, or in a hardware module.
+//!
+//! Each key in an issuer's directory has a file that only its owner can read. The file always shows the public key,
+//! so keys can be listed without any secret, and a key is unlocked only when it first signs.
+
+mod encrypted;
+mod prompt;
+mod token;
+
+use std::path::{Path, PathBuf};
+
+use driftcast_core::statement::{PublicKey, SigningKey};
+use driftcast_store::{Access, Disk};
+use ed25519_dalek::ed25519::signature;
+use ed25519_dalek::{Signature, VerifyingKey};
+use serde::{Deserialize, Serialize};
+
+use crate::error::At;
+use crate::{Entropy, IssuerError, Result, files};
+use encrypted::Encrypted;
+use token::Uri;
+
+const EXPECTED: &str = "a Driftcast secret key";
+
+/// Why a key could not be made, opened or used.
+#[derive(Debug, thiserror::Error)]
+pub enum KeyError {
+    #[error("a {what} is needed, and there is no terminal to ask at; set {variable}_FILE or {variable}")]
+    NoSecret { what: String, variable: &'static str },
+    #[error("{}: {cause}", path.display())]
+    SecretFile { path: PathBuf, cause: std::io::Error },
+    #[error("the passphrase is wrong, or the key is not the Ed25519 key that its file names")]
+    WrongPassphrase,
+    #[error("the passphrase is empty, or was not typed the same twice")]
+    BadNewPassphrase,
+    #[error("the PKCS#11 URI is malformed: {0}")]
+    BadUri(String),
+    #[error("{uri}: {cause}")]
+    Token { uri: String, cause: token::TokenError },
+}
+
+/// Where the secret half of a key is kept.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum Custody {
+    #[default]
+    Plain,
+    /// In encrypted PKCS#8.
+    Passphrase,
+    /// In the token that this PKCS#11 URI names, which makes the key and never gives it out.
+    Token(String),
+}
+
+impl Custody {
+    /// Makes a key. In a token, its label starts with `driftcast-` and `role`.
+    pub fn generate(&self, role: &str, entropy: Entropy<'_>) -> Result<Key> {
+        let (public, secret) = match self {
+            Self::Plain => return Ok(generate(entropy)),
+            Self::Passphrase => {
+                let key = SigningKey::from_bytes(&entropy());
+                (key.verifying_key(), Secret::Encrypted(Encrypted::new(&key, entropy())?))
+            }
+            Self::Token(uri) => {
+                let (public, uri) = Uri::parse(uri)?.generate(role, &entropy()[..8])?;
+                (public, Secret::Token(uri))
+            }
+        };
+        Ok(Key { public, secret })
+    }
+}
+
+/// A key that can sign statements, wherever it is kept.
+#[derive(Clone)]
+pub struct Key {
+    public: VerifyingKey,
+    secret: Secret,
+}
+
+#[derive(Clone)]
+enum Secret {
+    Plain(Box<SigningKey>),
+    Encrypted(Encrypted),
+    Token(Uri),
+}
+
+impl Key {
+    pub fn public(&self) -> PublicKey {
+        PublicKey(self.public.to_bytes())
+    }
+
+    /// Where a key that replaces this one belongs.
+    pub fn custody(&self) -> Custody {
+        match &self.secret {
+            Secret::Plain(_) => Custody::Plain,
+            Secret::Encrypted(_) => Custody::Passphrase,
+            Secret::Token(uri) => Custody::Token(uri.of_token()),
+        }
+    }
+}
+
+impl std::fmt::Debug for Key {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "Key({})", hex::encode(self.public))
+    }
+}
+
+impl From<SigningKey> for Key {
+    fn from(key: SigningKey) -> Self {
+        Self { public: key.verifying_key(), secret: Secret::Plain(Box::new(key)) }
+    }
+}
+
+impl From<&Key> for PublicKey {
+    fn from(key: &Key) -> Self {
+        key.public()
+    }
+}
+
+impl signature::Keypair for Key {
+    type VerifyingKey = VerifyingKey;
+
+    fn verifying_key(&self) -> VerifyingKey {
+        self.public
+    }
+}
+
+impl signature::Signer<Signature> for Key {
+    fn try_sign(&self, message: &[u8]) -> signature::Result<Signature> {
+        let signed = match &self.secret {
+            Secret::Plain(key) => Ok(key.sign(message)),
+            Secret::Encrypted(key) => key.unlock(Some(&self.public)).map(|key| key.sign(message)),
+            Secret::Token(uri) => uri.sign(&self.public, message),
+        };
+        signed.map_err(signature::Error::from_source)
+    }
+}
+
+/// The JSON file of a plain key, or of one that is in a token.
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    /// Shows whose key it is, and whether the rest is intact.
+    #[serde(with = "hex")]
+    public: [u8; 32],
+    #[serde(flatten)]
+    place: Place,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Place {
+    Secret(#[serde(with = "hex")] [u8; 32]),
+    Uri(String),
+}
+
+/// Makes a plain key.
+pub fn generate(entropy: Entropy<'_>) -> Key {
+    SigningKey::from_bytes(&entropy()).into()
+}
+
+/// Writes a key's file, but never over another file. The key stays as well protected as it was.
+pub fn write(disk: &dyn Disk, path: &Path, key: &Key) -> Result<()> {
+    if files::exists(disk, path)? {
+        return Err(std::io::ErrorKind::AlreadyExists.into()).at(path);
+    }
+    let place = match &key.secret {
+        Secret::Plain(secret) => Place::Secret(secret.to_bytes()),
+        Secret::Token(uri) => Place::Uri(uri.to_string()),
+        Secret::Encrypted(secret) => {
+            return disk.replace(path, secret.to_pem(&key.public).into(), Access::Private).at(path);
+        }
+    };
+    files::write_json(disk, path, &KeyFile { public: key.public().0, place }, Access::Private)
+}
+
+/// Opens a key's file, or the key that `path` names if it is a PKCS#11 URI.
+pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
+    if let Some(uri) = path.to_str().filter(|text| text.starts_with(token::SCHEME)) {
+        let uri = Uri::parse(uri)?;
+        return Ok(Key { public: uri.public_key()?, secret: Secret::Token(uri) });
+    }
+    let damaged = || IssuerError::Damaged { path: path.into(), expected: EXPECTED };
+    if let Ok(blocks) = pem::parse_many(disk.read(path).at(path)?)
+        && !blocks.is_empty()
+    {
+        return encrypted::from_pem(&blocks)?.ok_or_else(damaged);
+    }
+    let file: KeyFile = files::read_json(disk, path, EXPECTED)?;
+    let key = match file.place {
+        Place::Secret(secret) => Some(SigningKey::from_bytes(&secret).into()),
+        Place::Uri(uri) => {
+            let (public, uri) = (VerifyingKey::from_bytes(&file.public).ok(), Uri::parse(&uri).ok());
+            public.zip(uri).map(|(public, uri)| Key { public, secret: Secret::Token(uri) })
+        }
+    };
+    key.filter(|key| key.public().0 == file.public).ok_or_else(damaged)
+}
+
+/// The keys in an issuer's directory. Their roles are whatever the root says; file names are for people.
+pub(crate) struct Keyring(pub Vec<(PathBuf, Key)>);
+
+impl Keyring {
+    /// Passes over files that are not intact keys, so that one of them cannot stop the use of the others.
+    pub fn load(disk: &dyn Disk, dir: &Path) -> Result<Self> {
+        let mut keys = Vec::new();
+        for (path, _) in disk.walk(dir).at(dir)?.into_iter().filter(|(_, entry)| !entry.is_dir) {
+            match read(disk, &path) {
+                Ok(key) => keys.push((path, key)),
+                Err(IssuerError::Damaged { .. } | IssuerError::Key(_)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(Self(keys))
+    }
+
+    pub fn add(disk: &dyn Disk, dir: &Path, role: &str, key: &Key) -> Result<PublicKey> {
+        let public = key.public();
+        let path = dir.join(format!("{role}-{}.key", hex::encode(&public.0[..8])));
+        disk.create_dir_all(dir, Access::Private).at(dir)?;
+        if !files::exists(disk, &path)? {
+            write(disk, &path, key)?;
+        }
+        Ok(public)
+    }
+
+    pub fn get(&self, public: PublicKey) -> Option<&Key> {
+        self.0.iter().map(|(_, key)| key).find(|key| key.public() == public)
+    }
+}
