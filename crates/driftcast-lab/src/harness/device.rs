@@ -150,7 +150,7 @@ impl Device {
 
     /// Notes that a frame went on the air, whether or not anybody could hear it.
     pub fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
-        self.floods.overhear(now_us, port, frame);
+        self.floods.overhear_victim(now_us, port, frame);
         self.tally.sent(port, frame);
         self.trace(now_us, || format!("{} -> {}", self.port_name(port), describe(frame)));
     }

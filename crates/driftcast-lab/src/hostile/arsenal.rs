@@ -35,8 +35,8 @@ pub(super) struct Catalogue {
     /// The payloads that those releases name.
     pub targets: Vec<Arc<Target>>,
     pub stamped_count: u32,
-    /// By epoch, number of classes and MTU, so that a stock outlives the releases that it outranks.
-    pub stamped: Arc<Cache<(u32, usize, usize), Frames>>,
+    /// By epoch, number of classes, MTU and size, so that a stock outlives the releases that it outranks.
+    pub stamped: Arc<Cache<(u32, usize, usize, u32), Frames>>,
     pub prepared: Cache<(Purpose, usize), Frames>,
 }
 
@@ -131,6 +131,11 @@ impl Catalogue {
         self.classes.values().filter_map(|history| history.last())
     }
 
+    /// The last urgent release to be published, or else the last of any kind.
+    pub fn last(&self) -> Option<&Release> {
+        self.current().max_by_key(|release| (release.urgent == release.version, release.version))
+    }
+
     pub fn is_current(&self, target: &Target) -> bool {
         self.current().any(|release| target.is_in(release))
     }
@@ -142,7 +147,12 @@ impl Catalogue {
 }
 
 impl Target {
-    fn is_in(&self, release: &Release) -> bool {
+    /// How much of it a device that is one version behind lacks.
+    pub fn lacked_bytes(&self) -> u64 {
+        self.spec.len - self.known_bytes
+    }
+
+    pub fn is_in(&self, release: &Release) -> bool {
         release.payloads().any(|spec| *spec == self.spec)
     }
 

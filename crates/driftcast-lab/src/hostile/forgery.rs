@@ -1,4 +1,4 @@
-//! `forge-release`: ever-different statements of higher versions, with false signatures.
+//! `forge-release` and `forge-stamped`: ever-different statements of higher versions, with false signatures.
 
 use std::sync::Arc;
 
@@ -16,6 +16,8 @@ use super::{Arsenal, Hostile};
 const SIGNATURE_AT: usize = 12;
 
 pub(super) struct Forger {
+    /// The least number of forgeries with valid stamps, whatever the scenario's stock.
+    least_stock: u32,
     mtu: usize,
     rng: Rng,
     /// Forgeries that reuse a genuine stamp, and those that have a valid one of their own.
@@ -23,8 +25,8 @@ pub(super) struct Forger {
 }
 
 impl Forger {
-    pub fn new(mtu: usize, rng: Rng) -> Self {
-        Self { mtu, rng, stocks: Derived::NONE }
+    pub fn new(least_stock: u32, mtu: usize, rng: Rng) -> Self {
+        Self { least_stock, mtu, rng, stocks: Derived::NONE }
     }
 }
 
@@ -35,10 +37,15 @@ impl Hostile for Forger {
 
     fn overhear(&mut self, _: u64, _: &[u8]) {}
 
+    /// A node rations its signature checks over time, so each of them must find a forgery waiting.
+    fn picks_its_moments(&self) -> bool {
+        self.least_stock > 0
+    }
+
     fn frame<'a>(&'a mut self, _: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
         let (cheap, stamped) = self.stocks.get(arsenal, |all| {
             let cheap = all.prepared.get((Purpose::Forgeries, self.mtu), || templates(all, self.mtu));
-            (cheap, Cycle::new(stamped_stock(all, self.mtu), &mut self.rng))
+            (cheap, Cycle::new(stamped_stock(all, all.stamped_count.max(self.least_stock), self.mtu), &mut self.rng))
         });
         if self.rng.u8(..8) > 0 && !stamped.is_empty() {
             return stamped.next();
@@ -78,20 +85,23 @@ fn templates(all: &Catalogue, mtu: usize) -> Frames {
     frames
 }
 
-/// Their versions are so high that no genuine release makes them stale.
-fn stamped_stock(all: &Catalogue, mtu: usize) -> Arc<Frames> {
-    let (releases, epoch): (Vec<&Release>, _) = (all.current().collect(), all.trust.epoch());
-    if releases.is_empty() || all.stamped_count == 0 {
+/// Their versions are so high that no genuine release makes them stale. A frame holds as many as fit.
+fn stamped_stock(all: &Catalogue, count: u32, mtu: usize) -> Arc<Frames> {
+    // Each class's first release, so that the stock does not depend on which catalogue asks for it first.
+    let (releases, epoch): (Vec<_>, _) = (all.classes.values().map(|history| &history[0]).collect(), all.trust.epoch());
+    if releases.is_empty() || count == 0 {
         return Arc::default();
     }
-    all.stamped.get((epoch, releases.len(), mtu), || {
+    all.stamped.get((epoch, releases.len(), mtu, count), || {
         let stamp = |n: u32| {
             let version = Version::new(epoch, Version::MAX_COUNTER - u64::from(n));
             let forgery = forged_release(all, releases[n as usize % releases.len()], version, mtu);
             let nonce = forgery.search(all.trust.root().stamp_bits, 0..=u32::MAX)?;
             Some(head_frame(forgery, nonce))
         };
-        apart(all.stamped_count as usize, || (0..all.stamped_count).into_par_iter().filter_map(stamp).collect())
+        let heads: Frames = apart(count as usize, || (0..count).into_par_iter().filter_map(stamp).collect());
+        let longest = heads.iter().map(Vec::len).max().unwrap_or(mtu);
+        heads.chunks((mtu / longest).max(1)).map(<[_]>::concat).collect()
     })
 }
 

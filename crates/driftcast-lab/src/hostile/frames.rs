@@ -12,6 +12,8 @@ use super::arsenal::{Target, apart};
 use super::choice::Choice;
 
 const READ_AHEAD: usize = 16;
+/// So many classes' versions fit the smallest frame beside the rest of their part.
+pub(super) const PAGE_CLASSES: usize = 8;
 
 pub(super) type Frames = Vec<Vec<u8>>;
 

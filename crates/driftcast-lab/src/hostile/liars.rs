@@ -7,11 +7,10 @@ use driftcast_core::wire::{self, Inventory, Lacking, MAX_INSISTENCE, MAX_VOICE, 
 use fastrand::Rng;
 
 use super::arsenal::{Catalogue, Derived, Purpose};
-use super::frames::{self, Cycle, starts_with_head};
+use super::frames::{self, Cycle, PAGE_CLASSES, starts_with_head};
 use super::{Arsenal, Hostile};
 
-/// So many classes' versions, or blocks' needs, fit the smallest frame beside the rest of their part.
-const PAGE_CLASSES: usize = 8;
+/// So many blocks' needs fit the smallest frame beside the rest of their part.
 const WANT_BLOCKS: u32 = 64;
 
 /// The last offer overheard and the last frame's best want, to copy from.

@@ -9,6 +9,7 @@ mod floods;
 mod forgery;
 mod frames;
 mod liars;
+mod muzzles;
 #[cfg(test)]
 mod tests;
 
@@ -17,6 +18,9 @@ use fastrand::Rng;
 
 use crate::scenario::Behaviour;
 
+/// The least that `forge-stamped` has in stock, which is far more than a node can remember having refused.
+pub const STAMPED_STOCK: u32 = 20_000;
+
 pub trait Hostile: Send {
     /// A genuine frame that the device could hear.
     fn overhear(&mut self, now_us: u64, frame: &[u8]);
@@ -24,6 +28,11 @@ pub trait Hostile: Send {
     /// Begins a volley. A behaviour that does not aim at its victim may take its choices from `seed`. Then all
     /// who hear one genuine frame get the same broadcast after it, and a simulator can hash that once.
     fn begin_volley(&mut self, _seed: u64) {}
+
+    /// Whether its frames do more harm spread over time than all at once. One that has a ratio then saves some up.
+    fn picks_its_moments(&self) -> bool {
+        false
+    }
 
     /// The next frame, of at most the link's MTU: a prepared one as it is, or one written into the empty `out`.
     fn frame<'a>(&'a mut self, now_us: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8];
@@ -34,12 +43,15 @@ pub fn spawn(behaviour: Behaviour, mtu: usize, seed: u64) -> Box<dyn Hostile> {
     let rng = Rng::with_seed(seed);
     match behaviour {
         Behaviour::Junk => Box::new(floods::Junk::new(mtu, rng)),
-        Behaviour::ForgeRelease => Box::new(forgery::Forger::new(mtu, rng)),
+        Behaviour::ForgeRelease => Box::new(forgery::Forger::new(0, mtu, rng)),
+        Behaviour::ForgeStamped => Box::new(forgery::Forger::new(STAMPED_STOCK, mtu, rng)),
         Behaviour::Replay => Box::new(floods::Replayer::new(mtu, rng)),
         Behaviour::Repeat => Box::new(floods::Stuffer::new(choice::Choice::Few, mtu, rng)),
         Behaviour::Dependent => Box::new(floods::Stuffer::new(choice::Choice::Dependent, mtu, rng)),
         Behaviour::BlackHole => Box::new(liars::BlackHole::new(mtu, rng)),
         Behaviour::Impersonate => Box::new(liars::Impersonator::new(mtu, rng)),
+        Behaviour::Echo => Box::new(muzzles::Echo::new(mtu, rng)),
+        Behaviour::Silencer => Box::new(muzzles::Silencer::new(mtu, rng)),
         Behaviour::Greedy => Box::new(liars::Glutton::new(rng)),
     }
 }

@@ -7,14 +7,17 @@ use driftcast_core::ClassName;
 use toml::de::{DeTable, DeValue};
 
 use super::{
-    Action, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files, Group,
-    GroupSpec, HostileSpec, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
+    Action, Behaviour, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files,
+    Group, GroupSpec, HostileSpec, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
 };
+use crate::hostile::STAMPED_STOCK;
 use crate::link::{Access, Link};
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
 /// Each further bit doubles the time that the run spends on minting stamps.
 const MAX_STAMP_BITS: u8 = 28;
+/// The default beside `forge-stamped`, whose stock then takes seconds to mint.
+const STOCK_STAMP_BITS: u8 = 12;
 const MAX_SLOWDOWN: f64 = 1e6;
 const MAX_SYNC_MS: u64 = 3_600_000;
 
@@ -55,10 +58,11 @@ pub(super) fn check(spec: Spec, files: Files, place: &mut Place) -> Result<Scena
     let duration_us = micros(spec.duration_s)?;
     ensure!(duration_us > 0, "the run must last longer than 0 s");
     *place = Place::Key("stamp_bits");
-    let stamp_bits = spec.stamp_bits.unwrap_or(DEFAULT_STAMP_BITS);
+    let has_stock = spec.hostile.iter().any(|table| table.behaviour == Behaviour::ForgeStamped);
+    let stamp_bits = spec.stamp_bits.unwrap_or(if has_stock { STOCK_STAMP_BITS } else { DEFAULT_STAMP_BITS });
     ensure!(stamp_bits <= MAX_STAMP_BITS, "at most {MAX_STAMP_BITS} bits are allowed");
     *place = Place::Key("stamped_forgeries");
-    let stock = u64::from(spec.stamped_forgeries.unwrap_or(0));
+    let stock = u64::from(spec.stamped_forgeries.unwrap_or(0).max(if has_stock { STAMPED_STOCK } else { 0 }));
     ensure!(stock <= 1_000_000, "at most a million are allowed");
     ensure!(stock << stamp_bits <= 1 << 32, "minting them would take over 2^32 hashes; lower stamp_bits");
 

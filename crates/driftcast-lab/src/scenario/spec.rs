@@ -15,7 +15,7 @@ pub struct Spec {
     pub seed: u64,
     pub duration_s: f64,
     pub contacts: String,
-    /// The fleet's stamp difficulty. The default is [`super::DEFAULT_STAMP_BITS`].
+    /// The fleet's stamp difficulty. The default is [`super::DEFAULT_STAMP_BITS`], or less beside `forge-stamped`.
     pub stamp_bits: Option<u8>,
     /// How many forgeries with valid stamps `forge-release` has in stock. The default is none.
     pub stamped_forgeries: Option<u32>,
@@ -125,10 +125,13 @@ pub enum Behaviour {
     BlackHole,
     Impersonate,
     Greedy,
+    Echo,
+    Silencer,
+    ForgeStamped,
 }
 
 impl Behaviour {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 11] = [
         Self::Junk,
         Self::ForgeRelease,
         Self::Replay,
@@ -137,6 +140,9 @@ impl Behaviour {
         Self::BlackHole,
         Self::Impersonate,
         Self::Greedy,
+        Self::Echo,
+        Self::Silencer,
+        Self::ForgeStamped,
     ];
 }
 
