@@ -27,6 +27,3 @@ pub const MAX_BUNDLE_BYTES: u64 = 100_000_000;
 /// The smallest frame size that a link may have.
 pub const MIN_MTU: usize = 200;
 pub const MAX_CLASSES: usize = 64;
-/// The most frames that a driver keeps below a link, waiting or on the air. One more than is on the air keeps the link
-/// busy, and any beyond that would delay an urgent frame.
-pub const MAX_QUEUED_FRAMES: usize = 2;

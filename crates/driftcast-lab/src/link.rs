@@ -41,8 +41,6 @@ pub struct Link {
     /// `false` makes point-to-point wires.
     pub shared: bool,
     pub access: Access,
-    /// How many frames can wait in a sender's queue.
-    pub queue_frames: usize,
     /// The share of the time for which a station may send.
     pub duty_cycle: Option<f64>,
     /// The rate that devices are configured with.

@@ -158,7 +158,6 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
         senders: senders.map(BTreeSet::from_iter),
         shared,
         access,
-        queue_frames: spec.queue_frames.unwrap_or(1),
         duty_cycle: spec.duty_cycle,
         told_rate_bps: spec.told_rate_bps.unwrap_or(spec.rate_bps),
     })

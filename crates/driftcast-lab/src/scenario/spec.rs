@@ -81,7 +81,7 @@ pub struct LinkSpec {
     /// `false` makes point-to-point wires.
     pub shared: Option<bool>,
     pub access: Option<Access>,
-    /// How many frames can wait in a sender's queue. The default is 1.
+    /// How many frames can wait in a sender's queue. Devices hand down one at a time, so no queue ever fills.
     pub queue_frames: Option<usize>,
     /// The share of the time for which a station may send. Devices are not told.
     pub duty_cycle: Option<f64>,

@@ -105,13 +105,12 @@ impl<'p, 'a> Party<'p, 'a> {
         self.move_about(now_us, index);
         self.actors[index].act(now_us)?;
         for port in 0..self.actors[index].radios.len() {
-            self.actors[index].poll(now_us, port, &mut self.frame)?;
-            if self.actors[index].radios[port].contends_at_us() <= now_us {
+            if self.actors[index].poll(now_us, port, &mut self.frame)? {
                 self.contend(now_us, index, port);
             }
             let radio = &self.actors[index].radios[port];
             let is_unopposed = || radio.csma.is_none() && radio.seats.iter().all(|seat| seat.channel.is_none());
-            if radio.contending_since_us.is_some() && is_unopposed() {
+            if radio.waiting.is_some() && is_unopposed() {
                 self.transmit(now_us, index, port);
             }
         }
@@ -154,7 +153,7 @@ impl<'p, 'a> Party<'p, 'a> {
         if stay.start_us <= radio.sending_us.0 {
             channel.busy_until_us = channel.busy_until_us.max(radio.sending_us.1.min(stay.end_us));
         }
-        if let Some(since_us) = radio.contending_since_us.filter(|_| radio.csma.is_none()) {
+        if let (&Some((since_us, _)), None) = (&radio.waiting, &radio.csma) {
             channel.enqueue(Turn { since_us, actor: index, port });
             self.agenda.hasten(first_channel_slot + number, now_us);
         }
@@ -173,10 +172,9 @@ impl<'p, 'a> Party<'p, 'a> {
         }
     }
 
-    /// Lets a radio's oldest frame compete for the medium.
+    /// Lets a radio's new frame compete for the medium.
     fn contend(&mut self, now_us: u64, index: usize, port: usize) {
         let radio = &mut self.actors[index].radios[port];
-        radio.contending_since_us = Some(now_us);
         if let Some(csma) = &mut radio.csma {
             csma.contend(now_us);
             return self.time_backoff(index);

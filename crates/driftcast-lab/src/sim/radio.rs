@@ -1,9 +1,6 @@
-//! One port of a simulated device, which is a radio or one end of a wire, with the frames that wait in it.
+//! One port of a simulated device, which is a radio or one end of a wire, with the frame that waits in it.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
-
-use driftcast_core::MAX_QUEUED_FRAMES;
 
 use super::broadcast::is_contended;
 use super::csma::Csma;
@@ -17,13 +14,11 @@ pub struct Radio<'a> {
     may_send: bool,
     pub receiver: Receiver,
     pub seats: Vec<Seat>,
-    /// Frames that are not yet on the air, oldest first.
-    pub queue: VecDeque<Arc<[u8]>>,
-    /// Since when the first of them has been competing for the medium.
-    pub contending_since_us: Option<u64>,
+    /// The frame that competes for the medium, and since when.
+    pub waiting: Option<(u64, Arc<[u8]>)>,
     /// When the latest frame began and ended.
     pub sending_us: (u64, u64),
-    /// When the duty cycle lets the next frame compete.
+    /// When that frame, and the pause that a duty cycle puts after it, are over.
     gate_us: u64,
     /// `None` if the radio takes turns, or has the medium to itself.
     pub csma: Option<Csma>,
@@ -45,26 +40,16 @@ impl<'a> Radio<'a> {
             may_send: link.may_send(device),
             receiver: Receiver::new(scenario.seed_for(device, "loss", port)),
             seats: Vec::new(),
-            queue: VecDeque::new(),
-            contending_since_us: None,
+            waiting: None,
             sending_us: (0, 0),
             gate_us: 0,
             csma: senses.then(|| Csma::new(scenario.seed_for(device, "backoff", port))),
         }
     }
 
-    /// When the driver would next hand down a frame. Like the daemon, it counts those that wait or are on the air.
-    pub fn has_room_at_us(&self) -> u64 {
-        match self.queue.len() {
-            waiting if !self.may_send || waiting >= self.link.queue_frames.min(MAX_QUEUED_FRAMES) => NEVER,
-            waiting if waiting + 1 == MAX_QUEUED_FRAMES => self.sending_us.1,
-            _ => 0,
-        }
-    }
-
-    /// When a frame will next begin to compete for the medium.
-    pub fn contends_at_us(&self) -> u64 {
-        if self.queue.is_empty() || self.contending_since_us.is_some() { NEVER } else { self.gate_us }
+    /// When the driver may next hand down a frame. Like the daemon, it waits until the last one is out of the way.
+    pub fn free_at_us(&self) -> u64 {
+        if self.may_send && self.waiting.is_none() { self.gate_us } else { NEVER }
     }
 
     /// When carrier sense would let the next frame go.
@@ -72,10 +57,9 @@ impl<'a> Radio<'a> {
         self.csma.as_ref().map_or(NEVER, Csma::goes_at_us)
     }
 
-    /// Puts the oldest frame on the air.
+    /// Puts the waiting frame on the air.
     pub fn start_sending(&mut self, now_us: u64) -> Option<Arc<[u8]>> {
-        let frame = self.queue.pop_front()?;
-        self.contending_since_us = None;
+        let (_, frame) = self.waiting.take()?;
         self.sending_us = (now_us, now_us + self.link.airtime_us(frame.len()));
         self.gate_us = now_us + self.link.spacing_us(frame.len());
         self.csma.iter_mut().for_each(Csma::go);
