@@ -7,6 +7,7 @@
 mod audit;
 mod flood;
 mod hearing;
+mod ideal;
 mod ledger;
 mod outcome;
 mod stays;
@@ -23,6 +24,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use rayon::prelude::*;
 
+use self::audit::Conduct;
 use self::ledger::Ledger;
 pub use self::outcome::Outcome;
 use self::summary::Findings;
@@ -86,7 +88,7 @@ pub struct Judgement {
 
 /// Judges a record, or the one in a run's folder.
 pub fn judge_file(scenario: &Scenario, record: &Path) -> Result<Judgement> {
-    judge(scenario, record::read(&record_file(record))?)
+    judge_with_limit(scenario, record::read(&record_file(record))?)
 }
 
 pub fn record_file(record: &Path) -> PathBuf {
@@ -95,17 +97,39 @@ pub fn record_file(record: &Path) -> PathBuf {
 
 /// Judges events in any order. One that could not be parsed breaks the `record` promise.
 pub fn judge(scenario: &Scenario, events: impl IntoIterator<Item = Result<Event>>) -> Result<Judgement> {
+    judge_beside(&World::new(scenario)?, events, None)
+}
+
+/// As [`judge`], and works out the ideal relay's contact too. That takes as long as making the scenario's patches.
+pub fn judge_with_limit(scenario: &Scenario, events: impl IntoIterator<Item = Result<Event>>) -> Result<Judgement> {
     let world = World::new(scenario)?;
-    let mut findings = Findings::default();
-    let ledger = Ledger::read(&world, events, &mut findings)?;
-    ledger.check_publications(&world, &mut findings);
-    let conducts = audit::check_devices(&world, &ledger, &mut findings);
-    audit::check_totals(&world, &ledger, &mut findings);
+    judge_beside(&world, events, Some(&ideal::conducts(&world)?))
+}
+
+fn judge_beside(
+    world: &World,
+    events: impl IntoIterator<Item = Result<Event>>,
+    ideal: Option<&[Conduct]>,
+) -> Result<Judgement> {
+    let (scenario, mut findings) = (world.scenario, Findings::default());
+    let ledger = Ledger::read(world, events, &mut findings)?;
+    ledger.check_publications(world, &mut findings);
+    let conducts = audit::check_devices(world, &ledger, &mut findings);
+    audit::check_totals(world, &ledger, &mut findings);
 
     let judged: Vec<_> = (0..world.bundles.len())
         .into_par_iter()
         .filter(|&bundle| scenario.bundles[bundle].at_us.is_some())
-        .map(|bundle| Ok((bundle, outcome::judge_release(&world, bundle, &conducts)?)))
+        .map(|bundle| {
+            let (mut outcomes, found) = outcome::judge_release(world, bundle, &conducts)?;
+            if let Some(ideal) = ideal {
+                let limits = outcome::judge_release(world, bundle, ideal)?.0.unwrap_or_default();
+                for (outcome, limit) in outcomes.iter_mut().flatten().zip(limits) {
+                    outcome.contact_limit = limit.eligible.then_some(limit.contact);
+                }
+            }
+            Ok((bundle, (outcomes, found)))
+        })
         .collect::<Result<_>>()?;
     let (mut releases, mut outcomes) = (Vec::new(), Vec::new());
     for (bundle, (outcome, found)) in judged {

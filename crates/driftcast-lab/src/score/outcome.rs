@@ -29,6 +29,8 @@ pub struct Outcome {
     pub timed: bool,
     /// Holder contact at activation.
     pub contact: Time,
+    /// The same under the ideal relay. `None` if it is not eligible there, or that was not worked out.
+    pub contact_limit: Option<Time>,
     /// From publication to activation.
     pub delay: Time,
     /// From publication to the flood's arrival.
@@ -89,6 +91,7 @@ pub(super) fn judge_release<'a>(
             link_limited: false,
             timed: arrival <= due.midpoint(world.duration),
             contact: if activated < NEVER { length(&contact, activated) } else { NEVER },
+            contact_limit: None,
             delay: after_due(activated),
             limit: after_due(arrival),
         };

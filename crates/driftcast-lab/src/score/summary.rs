@@ -145,13 +145,29 @@ pub struct Summary {
     pub c99: Percentile,
     pub t50: Percentile,
     pub t99: Percentile,
+    /// The ideal relay's C50 and C99.
+    pub c50_limit: Percentile,
+    pub c99_limit: Percentile,
     pub t50_limit: Percentile,
     pub t99_limit: Percentile,
 }
 
 impl Summary {
-    const COLUMNS: [&str; 11] =
-        ["eligible", "missed", "link_limited", "reach", "c50", "c99", "timed", "t50", "t50_limit", "t99", "t99_limit"];
+    const COLUMNS: [&str; 13] = [
+        "eligible",
+        "missed",
+        "link_limited",
+        "reach",
+        "c50",
+        "c50_limit",
+        "c99",
+        "c99_limit",
+        "timed",
+        "t50",
+        "t50_limit",
+        "t99",
+        "t99_limit",
+    ];
 
     pub fn of<'a>(outcomes: impl Iterator<Item = &'a Outcome> + Clone) -> Self {
         let those = |test: fn(&Outcome) -> bool| outcomes.clone().filter(move |outcome| test(outcome));
@@ -159,6 +175,7 @@ impl Summary {
         let (link_limited, timed) = (those(|o| o.link_limited).count(), those(|o| o.timed).count());
         let reach = (eligible > 0).then(|| 1.0 - missed as f64 / eligible as f64);
         let [c50, c99] = Percentile::median_and_99th(those(|o| o.eligible).map(|o| o.contact));
+        let [c50_limit, c99_limit] = Percentile::median_and_99th(outcomes.clone().filter_map(|o| o.contact_limit));
         let [t50, t99] = Percentile::median_and_99th(those(|o| o.timed).map(|o| o.delay));
         let [t50_limit, t99_limit] = Percentile::median_and_99th(those(|o| o.timed).map(|o| o.limit));
         let (devices, never_reached) = (those(|_| true).count(), those(|o| o.delay >= NEVER).count());
@@ -174,6 +191,8 @@ impl Summary {
             c99,
             t50,
             t99,
+            c50_limit,
+            c99_limit,
             t50_limit,
             t99_limit,
         }
@@ -189,10 +208,23 @@ impl Summary {
         self.reach.map_or_else(|| "-".to_owned(), |reach| format!("{:.2}%", 100.0 * reach))
     }
 
-    fn cells(&self) -> [String; 11] {
+    fn cells(&self) -> [String; 13] {
         let Self { eligible, missed, link_limited, timed, c50, c99, t50, t99, t50_limit, t99_limit, .. } = self;
-        let cells: [&dyn ToString; 11] =
-            [eligible, missed, link_limited, &self.reach_text(), c50, c99, timed, t50, t50_limit, t99, t99_limit];
+        let cells: [&dyn ToString; 13] = [
+            eligible,
+            missed,
+            link_limited,
+            &self.reach_text(),
+            c50,
+            &self.c50_limit,
+            c99,
+            &self.c99_limit,
+            timed,
+            t50,
+            t50_limit,
+            t99,
+            t99_limit,
+        ];
         cells.map(ToString::to_string)
     }
 }
@@ -244,10 +276,10 @@ impl Scores {
             (true, true) => format!("PASS {name}: all promises hold"),
         };
         let issuer_sent_bytes = issuer.map(|totals| totals.sent_bytes.clone()).unwrap_or_default();
-        let all @ Summary { c99, t99, t99_limit, .. } = urgent["all"];
+        let all @ Summary { c99, c99_limit, t99, t99_limit, .. } = urgent["all"];
         let trucks = urgent.get("truck").map_or_else(String::new, |trucks| format!(" (trucks {} s)", trucks.c99));
         let summary = format!(
-            "{verdict}; urgent reach {}, C99 {c99} s{trucks}, T99 {t99} s (limit {t99_limit} s); issuer sent {} bytes",
+            "{verdict}; urgent reach {}, C99 {c99} s{trucks}, ideally {c99_limit} s, T99 {t99} s (limit {t99_limit} s); issuer sent {} bytes",
             all.reach_text(),
             issuer_sent_bytes.values().map(|&bytes| u128::from(bytes)).sum::<u128>(),
         );
@@ -325,7 +357,7 @@ fn write_groups(f: &mut fmt::Formatter<'_>, groups: &Groups) -> fmt::Result {
     shown.try_for_each(|(name, scores)| write_row(f, name, scores.cells()))
 }
 
-fn write_row(f: &mut fmt::Formatter<'_>, name: &str, cells: [impl fmt::Display; 11]) -> fmt::Result {
+fn write_row(f: &mut fmt::Formatter<'_>, name: &str, cells: [impl fmt::Display; 13]) -> fmt::Result {
     write!(f, "  {name:8}")?;
     for (cell, column) in cells.iter().zip(Summary::COLUMNS) {
         write!(f, "  {cell:>0$}", column.len().max(8))?;

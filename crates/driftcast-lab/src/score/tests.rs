@@ -145,6 +145,7 @@ fn a_relay_scores_as_worked_out_by_hand() {
     let expected = json!({
         "eligible": 2, "missed": 0, "link_limited": 0, "reach": 1.0, "timed": 2,
         "c50": 4.0, "c99": 9.0, "t50": 54.0, "t99": 259.0, "t50_limit": 50.0, "t99_limit": 250.0,
+        "c50_limit": null, "c99_limit": null,
     });
     assert_eq!(json!(scores.urgent["truck"]), expected);
 }
@@ -295,9 +296,11 @@ fn both_reports(seed: u64) -> (Scores, [Value; 2]) {
 }
 
 fn assert_agree(ours: &Value, theirs: &Value, place: String) {
+    // The referee has no ideal relay.
+    let is_shared = |key: &&String| !["c50_limit", "c99_limit"].contains(&key.as_str());
     match (ours, theirs) {
-        (Value::Object(ours), Value::Object(theirs)) if ours.keys().eq(theirs.keys()) => {
-            ours.iter().for_each(|(key, value)| assert_agree(value, &theirs[key], format!("{place}.{key}")));
+        (Value::Object(ours), Value::Object(theirs)) if ours.keys().filter(is_shared).eq(theirs.keys()) => {
+            theirs.iter().for_each(|(key, value)| assert_agree(&ours[key], value, format!("{place}.{key}")));
         }
         (Value::Array(ours), Value::Array(theirs)) if ours.len() == theirs.len() => {
             ours.iter().enumerate().for_each(|(i, value)| assert_agree(value, &theirs[i], format!("{place}.{i}")));
