@@ -112,7 +112,7 @@ impl Material {
                 return (*spec, None);
             }
             let coder = Coder::new(bytes.clone(), mtu, need_bytes);
-            let (spec, crown) = coder.finish(coder.blocks().into_par_iter().map(|b| coder.index_block(b)).collect());
+            let (spec, crown) = coder.finish(coder.batches().into_par_iter().map(|b| coder.index(b)).collect());
             (spec, Some((spec, [bytes, crown.to_bytes().into()])))
         };
         let (mut specs, added): (Vec<_>, Vec<_>) = payloads.into_par_iter().map(code).unzip();

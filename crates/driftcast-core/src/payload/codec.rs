@@ -7,7 +7,9 @@ use raptorq::{EncodingPacket, ObjectTransmissionInformation, SourceBlockDecoder,
 
 use super::plans::plan;
 use super::tree::Salt;
-use super::{CODEC_RAPTORQ, Crown, Geometry, Node, Nodes, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, digest};
+use super::{
+    CODEC_LINEAR, CODEC_RAPTORQ, Crown, Geometry, Node, Nodes, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, digest, linear,
+};
 use crate::sha256;
 
 /// Each block is a RaptorQ object of its own, since RaptorQ numbers at most 256 blocks.
@@ -15,13 +17,34 @@ fn parameters(geometry: &Geometry) -> ObjectTransmissionInformation {
     ObjectTransmissionInformation::new(geometry.block_bytes() as u64, geometry.symbol_size as u16, 1, 1, 1)
 }
 
-/// `bytes` is the block's share of the payload.
-fn encoder(geometry: &Geometry, bytes: &[u8]) -> SourceBlockEncoder {
-    let plan = plan(geometry.block_symbols as u16);
-    let encoder = |block: &[u8]| SourceBlockEncoder::with_encoding_plan(0, &parameters(geometry), block, &plan);
-    match geometry.block_bytes() - bytes.len() {
-        0 => encoder(bytes),
-        padding => encoder(&[&vec![0; padding], bytes].concat()),
+/// Makes the leaves of one block.
+enum Encoder {
+    RaptorQ(SourceBlockEncoder),
+    Linear(linear::Encoder),
+}
+
+impl Encoder {
+    /// `bytes` is the block's share of the payload.
+    fn new(codec: u8, geometry: &Geometry, salt: Salt, bytes: &[u8]) -> Self {
+        if codec == CODEC_LINEAR {
+            return Self::Linear(linear::Encoder::new(geometry, salt.digest, bytes));
+        }
+        let plan = plan(geometry.block_symbols as u16);
+        let encoder = |block: &[u8]| SourceBlockEncoder::with_encoding_plan(0, &parameters(geometry), block, &plan);
+        Self::RaptorQ(match geometry.block_bytes() - bytes.len() {
+            0 => encoder(bytes),
+            padding => encoder(&[&vec![0; padding], bytes].concat()),
+        })
+    }
+
+    /// A sheaf's symbols, from the block's leaf `first` on.
+    fn sheaf(&self, first: u32) -> Vec<Vec<u8>> {
+        match self {
+            Self::RaptorQ(encoder) => {
+                encoder.repair_packets(first, SHEAF_LEAVES).into_iter().map(|packet| packet.split().1).collect()
+            }
+            Self::Linear(encoder) => (first..first + SHEAF_LEAVES).map(|leaf| encoder.leaf(leaf)).collect(),
+        }
     }
 }
 
@@ -37,30 +60,30 @@ impl Sheaf {
     /// Mints sheaf `index` from its block's share of the payload ([`Geometry::bytes_of`]). The result is only as
     /// good as those bytes: compare its root with the crown.
     pub fn mint(spec: &PayloadSpec, index: u32, block_bytes: &[u8]) -> Option<Self> {
-        let geometry = spec.geometry();
+        let (geometry, salt) = (spec.geometry(), Salt::of(spec));
         let share =
             (index < geometry.sheaves()).then(|| geometry.bytes_of(geometry.block_of(index << SHEAF_HEIGHT)))?;
         (block_bytes.len() as u64 == share.end - share.start)
-            .then(|| Self::mint_with(&encoder(&geometry, block_bytes), &geometry, Salt::of(spec), index))
+            .then(|| Self::mint_with(&Encoder::new(spec.codec, &geometry, salt, block_bytes), &geometry, salt, index))
     }
 
     /// The roots of `sheaves`, which must lie in the block that `block_bytes` is the share of.
     pub(crate) fn roots(spec: &PayloadSpec, sheaves: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
-        Self::roots_with(&spec.geometry(), Salt::of(spec), sheaves, block_bytes)
+        Self::roots_with(spec.codec, &spec.geometry(), Salt::of(spec), sheaves, block_bytes)
     }
 
-    fn roots_with(geometry: &Geometry, salt: Salt, sheaves: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
-        let encoder = encoder(geometry, block_bytes);
+    fn roots_with(codec: u8, geometry: &Geometry, salt: Salt, sheaves: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
+        let encoder = Encoder::new(codec, geometry, salt, block_bytes);
         sheaves.map(|index| Self::mint_with(&encoder, geometry, salt, index).root()).collect()
     }
 
-    fn mint_with(encoder: &SourceBlockEncoder, geometry: &Geometry, salt: Salt, index: u32) -> Self {
+    fn mint_with(encoder: &Encoder, geometry: &Geometry, salt: Salt, index: u32) -> Self {
         let first = index << SHEAF_HEIGHT;
         let mut symbols = Vec::with_capacity(SHEAF_LEAVES as usize * geometry.symbol_size);
         let mut leaves = Vec::with_capacity(SHEAF_LEAVES as usize);
-        for (leaf, packet) in (first..).zip(encoder.repair_packets(first % geometry.block_leaves(), SHEAF_LEAVES)) {
-            leaves.push(salt.hash(0, leaf, packet.data()));
-            symbols.extend_from_slice(packet.data());
+        for (leaf, symbol) in (first..).zip(encoder.sheaf(first % geometry.block_leaves())) {
+            leaves.push(salt.hash(0, leaf, &symbol));
+            symbols.extend_from_slice(&symbol);
         }
         Self { index, symbols, heap: salt.build(0, first, &leaves) }
     }
@@ -87,8 +110,9 @@ impl Nodes for Sheaf {
     }
 }
 
-/// Builds a payload's whole tree, one block at a time so that the caller can spread blocks over threads.
+/// Builds a payload's whole tree, in batches that the caller can spread over threads.
 pub struct Coder {
+    codec: u8,
     bytes: Bytes,
     geometry: Geometry,
     salt: Salt,
@@ -103,37 +127,50 @@ impl Coder {
         Self::with_symbol_size(bytes, symbol_size as u16)
     }
 
+    /// Codes with RaptorQ.
     pub fn with_symbol_size(bytes: Bytes, symbol_size: u16) -> Self {
-        let geometry = Geometry::new(bytes.len() as u64, symbol_size);
+        Self::with_codec(CODEC_RAPTORQ, bytes, symbol_size)
+    }
+
+    /// Codes `bytes` as `spec` says. They are its payload only if the result has its root.
+    pub fn of(spec: &PayloadSpec, bytes: Bytes) -> Self {
+        Self::with_codec(spec.codec, bytes, spec.symbol_size)
+    }
+
+    /// The result is a valid payload only if the sizes suit the codec: see [`PayloadSpec::is_valid`].
+    pub fn with_codec(codec: u8, bytes: Bytes, symbol_size: u16) -> Self {
+        let geometry = Geometry::of(codec, bytes.len() as u64, symbol_size);
         let salt = Salt { digest: digest(&sha256(&bytes), symbol_size), depth: geometry.depth() };
-        Self { bytes, geometry, salt }
+        Self { codec, bytes, geometry, salt }
     }
 
-    pub fn blocks(&self) -> Range<u32> {
-        0..self.geometry.blocks
+    /// The sheaves, in batches that are worth a thread each. A RaptorQ block takes long to prepare, and is one batch.
+    pub fn batches(&self) -> Vec<Range<u32>> {
+        let size = if self.codec == CODEC_LINEAR { 1 } else { self.geometry.block_leaves() >> SHEAF_HEIGHT };
+        (0..self.geometry.sheaves()).step_by(size as usize).map(|first| first..first + size).collect()
     }
 
-    /// The roots of a block's sheaves.
-    pub fn index_block(&self, block: u32) -> Vec<Node> {
-        let (share, leaves) = (self.geometry.bytes_of(block), self.geometry.leaves_of(block));
-        let sheaves = leaves.start >> SHEAF_HEIGHT..leaves.end >> SHEAF_HEIGHT;
-        Sheaf::roots_with(&self.geometry, self.salt, sheaves, &self.bytes[share.start as usize..share.end as usize])
+    /// The roots of a batch's sheaves.
+    pub fn index(&self, batch: Range<u32>) -> Vec<Node> {
+        let share = self.geometry.bytes_of(self.geometry.block_of(batch.start << SHEAF_HEIGHT));
+        let bytes = &self.bytes[share.start as usize..share.end as usize];
+        Sheaf::roots_with(self.codec, &self.geometry, self.salt, batch, bytes)
     }
 
-    /// `indexed` is the result of [`Self::index_block`] for every block, in order.
+    /// `indexed` is the result of [`Self::index`] for every batch, in order.
     pub fn finish(&self, indexed: Vec<Vec<Node>>) -> (PayloadSpec, Crown) {
         let crown = Crown::build(self.salt, indexed.concat());
         let (len, symbol_size) = (self.geometry.len, self.geometry.symbol_size as u16);
-        (PayloadSpec::from((CODEC_RAPTORQ, len, symbol_size, self.salt.digest, crown.root())), crown)
+        (PayloadSpec::from((self.codec, len, symbol_size, self.salt.digest, crown.root())), crown)
     }
 
     /// Does it all on this thread.
     pub fn run(&self) -> (PayloadSpec, Crown) {
-        self.finish(self.blocks().map(|block| self.index_block(block)).collect())
+        self.finish(self.batches().into_iter().map(|batch| self.index(batch)).collect())
     }
 }
 
-/// Solves one block from its first source symbols, end to end in `known`, and from symbols by leaf.
+/// Solves one RaptorQ block from its first source symbols, end to end in `known`, and from symbols by leaf.
 /// Returns the block's share of the payload.
 pub(crate) fn solve<'a>(
     geometry: &Geometry,

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::NODE_BYTES;
+use super::{CODEC_LINEAR, NODE_BYTES};
 use crate::{MIN_MTU, encoding};
 
 pub const SHEAF_HEIGHT: u8 = 8;
@@ -13,6 +13,8 @@ pub(super) const MAX_SYMBOL_BYTES: usize = 1400;
 const MAX_BLOCK_SYMBOLS: u64 = 1024;
 /// Committed symbols for each source symbol. Blind senders then repeat each other about 3% of the time.
 const EXPANSION: u32 = 16;
+/// Every device builds a linear payload's whole tree at each release, at a cost of its length for each leaf.
+const MAX_LINEAR_HEIGHT: u8 = 12;
 
 /// Zeros are put in *front* of the payload to fill the blocks, so that its last `n` bytes, which are what a
 /// device lacks of a patch log, lie in as few symbols as can be.
@@ -28,7 +30,13 @@ pub struct Geometry {
 }
 
 impl Geometry {
-    pub(super) fn new(len: u64, symbol_size: u16) -> Self {
+    pub(super) fn of(codec: u8, len: u64, symbol_size: u16) -> Self {
+        let shape = Self::new(len, symbol_size);
+        let most = if codec == CODEC_LINEAR { MAX_LINEAR_HEIGHT } else { MAX_DEPTH };
+        Self { block_height: shape.block_height.min(most), ..shape }
+    }
+
+    fn new(len: u64, symbol_size: u16) -> Self {
         let symbols = len.div_ceil(symbol_size.max(1).into()).max(1);
         let blocks = symbols.div_ceil(MAX_BLOCK_SYMBOLS);
         let block_symbols = symbols.div_ceil(blocks) as u32;

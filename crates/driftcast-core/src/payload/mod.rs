@@ -1,4 +1,4 @@
-//! Payloads: RaptorQ symbols under a Merkle root.
+//! Payloads: fountain-coded symbols under a Merkle root.
 //!
 //! A payload is cut into blocks. Each block commits to a power of two of repair symbols, which are the leaves of
 //! one tree. A [`Sheaf`] is a subtree of 256 leaves, minted in one go; the [`Crown`] is the tree above the sheaves.
@@ -6,6 +6,7 @@
 mod codec;
 mod crown;
 mod geometry;
+pub mod linear;
 mod plans;
 pub mod rank;
 mod tree;
@@ -26,6 +27,10 @@ use crate::{MAX_BUNDLE_BYTES, encoding, hash};
 
 /// RaptorQ as RFC 6330 gives it, with one sub-block and an alignment of 1.
 pub const CODEC_RAPTORQ: u8 = 1;
+/// The random linear fountain of [`linear`].
+pub const CODEC_LINEAR: u8 = 2;
+/// Minting a leaf of the linear codec reads the whole payload, so its payloads are small.
+pub const MAX_LINEAR_BYTES: u64 = 256 * 1024;
 /// Compression can add a little to the largest bundle.
 const MAX_PAYLOAD_BYTES: u64 = MAX_BUNDLE_BYTES + MAX_BUNDLE_BYTES / 64;
 
@@ -95,14 +100,22 @@ impl From<PayloadSpec> for Signed {
 impl PayloadSpec {
     /// Whether the codec is known and the sizes are within the limits. A verified release has only such payloads.
     pub fn is_valid(&self) -> bool {
-        self.codec == CODEC_RAPTORQ
-            && self.len <= MAX_PAYLOAD_BYTES
+        let fits_codec = match self.codec {
+            CODEC_RAPTORQ => self.len <= MAX_PAYLOAD_BYTES,
+            CODEC_LINEAR => self.len <= MAX_LINEAR_BYTES && self.geometry().blocks == 1,
+            _ => false,
+        };
+        fits_codec
             && (1..=geometry::MAX_SYMBOL_BYTES).contains(&self.symbol_size.into())
             && self.geometry().depth() <= geometry::MAX_DEPTH
     }
 
+    pub fn has_known_codec(&self) -> bool {
+        matches!(self.codec, CODEC_RAPTORQ | CODEC_LINEAR)
+    }
+
     pub fn geometry(&self) -> Geometry {
-        Geometry::new(self.len, self.symbol_size)
+        Geometry::of(self.codec, self.len, self.symbol_size)
     }
 
     /// Whether bytes with this SHA-256 are the payload.

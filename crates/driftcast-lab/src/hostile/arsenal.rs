@@ -160,8 +160,7 @@ impl Target {
     pub fn frames(&self, choice: Choice, mtu: usize) -> Arc<Frames> {
         self.prepared.get((choice, mtu), || {
             let given = self.crown.as_ref().and_then(|bytes| Crown::from_bytes(&self.spec, bytes));
-            let crown =
-                given.unwrap_or_else(|| Coder::with_symbol_size(self.bytes.clone(), self.spec.symbol_size).run().1);
+            let crown = given.unwrap_or_else(|| Coder::of(&self.spec, self.bytes.clone()).run().1);
             frames::prove(self, &crown, &choice.leaves(self), mtu, choice != Choice::Sample)
         })
     }

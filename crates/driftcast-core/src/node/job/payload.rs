@@ -144,7 +144,7 @@ pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Outcome {
     if let Some(crown) = stored.and_then(|stored| open_crown(&spec, &stored)) {
         return Outcome::Indexed { spec, crown, unsaved: None };
     }
-    let build = || memo::share(Coder::with_symbol_size(bytes.clone(), spec.symbol_size).run().1.to_bytes().into());
+    let build = || memo::share(Coder::of(&spec, bytes.clone()).run().1.to_bytes().into());
     let built = Bytes::clone(&memo::recall(&encoding::encode(&("index", spec)), &[&bytes], build));
     // If the signed root is not these bytes' root, the payload can still be used but never served.
     open_crown(&spec, &built).map_or(Outcome::Nothing, |crown| Outcome::Indexed { spec, crown, unsaved: Some(built) })
