@@ -59,7 +59,7 @@ pub fn frames(data: &[u8]) {
     referee.check(&device);
     let mut links = add_links(&mut device);
     for step in input::<Vec<Step>>(data) {
-        let mut receive = |link: u8, frame: &[u8]| device.node.receive(device.now, *pick(&links, link), frame);
+        let mut receive = |link: u8, frame: &[u8]| _ = device.node.receive(device.now, *pick(&links, link), frame);
         match step {
             Step::Raw { link, frame } => receive(link, &frame),
             Step::Genuine { link, first, count } => {

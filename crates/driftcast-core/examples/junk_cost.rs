@@ -58,7 +58,8 @@ fn main() {
         println!("{len} bytes for MTU {mtu}; a signature check takes {check_ns:.0} ns");
         let checks = device.node.counters().signature_checks;
         for (kind, frames) in kinds {
-            let ns = time(20_000, |call| device.node.receive(device.now, device.link, &frames[call % frames.len()]));
+            let ns =
+                time(20_000, |call| _ = device.node.receive(device.now, device.link, &frames[call % frames.len()]));
             println!("  {kind:42} {ns:6.0} ns   1/{:.0}", check_ns / ns);
         }
         let counters = device.node.counters();

@@ -4,12 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use super::Event;
 use super::catalog::Class;
 use super::gather::Stage;
 use super::holding::Stock;
 use super::job::{Assemble, Assembled, Done, Outcome, Sealed, Solved, Source, Task};
 use super::state::State;
-use super::{Event, LinkId};
 use crate::parcel::ParcelPayload;
 use crate::payload::{Nodes, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Tree};
 use crate::statement::Release;
@@ -17,14 +17,14 @@ use crate::storage::{Key, StorageError};
 use crate::{Now, Uptime};
 
 /// How long work that the store refused waits before it is tried again.
-const RETRY_US: u64 = 2_000_000;
+pub const RETRY_US: u64 = 2_000_000;
 
 impl State {
     /// Returns a sheaf if the job minted a sound one.
-    pub fn finish(&mut self, now: Now, done: Done) -> Option<(LinkId, PayloadId, Arc<Sheaf>)> {
+    pub fn finish(&mut self, now: Now, done: Done) -> Option<Arc<Sheaf>> {
         self.unfinished_jobs = self.unfinished_jobs.saturating_sub(1);
         let uptime = now.uptime;
-        match done.0 {
+        match done.outcome {
             Outcome::Nothing => {}
             Outcome::Written(key, result) => self.written(uptime, key, result),
             Outcome::Removed(key, result) => {
@@ -55,10 +55,10 @@ impl State {
                 self.news.get_or_insert_default().has_new_plan = true;
                 self.queue(Task::Write(Key::Crown(spec.id), unsaved?));
             }
-            Outcome::Minted { id, sheaf, kin, roots, link } => {
+            Outcome::Minted { id, sheaf, kin, roots } => {
                 let holding = self.holdings.get_mut(&id)?;
                 if holding.learn_roots(kin, &roots) && holding.node(SHEAF_HEIGHT, sheaf.index())? == sheaf.root() {
-                    return Some((link, id, sheaf));
+                    return Some(sheaf);
                 }
                 self.payload_damaged(id);
             }

@@ -16,7 +16,9 @@ mod holding;
 mod job;
 mod journal;
 mod link;
+mod mints;
 mod plan;
+mod receive;
 mod state;
 mod status;
 mod turns;
@@ -28,7 +30,7 @@ pub use counters::{Counters, Refusals};
 pub use job::{Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
-pub use link::{Budget, LinkConfig, LinkId, LinkKind};
+pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 
 use self::link::Link;
@@ -71,12 +73,13 @@ pub enum Event {
 pub struct Node {
     state: State,
     links: Vec<Option<Link>>,
+    stirred: BTreeSet<LinkId>,
 }
 
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        Self { state: State::restore(config, recovered, seed, now), links: Vec::new() }
+        Self { state: State::restore(config, recovered, seed, now), links: Vec::new(), stirred: BTreeSet::new() }
     }
 
     /// The id of a removed link may be given out again.
@@ -96,12 +99,38 @@ impl Node {
         }
     }
 
-    /// Takes in one frame, whatever its bytes.
-    pub fn receive(&mut self, now: Now, link: LinkId, frame: &[u8]) {
+    /// Takes in one frame, whatever its bytes, and says what it turned out to be.
+    pub fn receive(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
+        let Some(Some(link)) = self.links.get_mut(link.0 as usize) else { return Traffic::Ordinary };
+        link.count_received(now.uptime, frame);
+        let traffic = receive::take_in(&mut self.state, link, now, frame);
+        self.settle(now);
+        traffic
+    }
+
+    /// Says what is left of a link's budget. It is cheap enough to call before each frame.
+    pub fn allow(&mut self, link: LinkId, allowance: Allowance) {
         if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
-            link.receive(&mut self.state, now, frame);
-            self.settle(now);
+            link.allow(allowance);
         }
+    }
+
+    /// Says what the driver has measured of a link. A figure that is left out stays as it was.
+    pub fn measure(&mut self, link: LinkId, path: Path) {
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
+            link.measure(path);
+        }
+    }
+
+    /// A link whose [`Self::send_at`] may have changed through a call that did not name it. A driver with many links
+    /// takes these until there are none, and need not look at the others.
+    pub fn poll_stirred(&mut self) -> Option<LinkId> {
+        self.stirred.pop_first()
+    }
+
+    /// Whether the link has something urgent to send now, for a driver whose links share one medium.
+    pub fn is_urgent_due(&self, now: Now, link: LinkId) -> bool {
+        self.link(link).is_some_and(|link| link.is_urgent_only() && link.send_at().is_some_and(|at| at <= now.uptime))
     }
 
     /// When [`Self::poll_frame`] is next worth calling. Any other call may change it.
@@ -112,9 +141,16 @@ impl Node {
     /// Replaces `out` with the next frame, if one is due. Call it when the link can take a frame, since a frame
     /// goes stale while it waits. It may also queue jobs.
     pub fn poll_frame(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> bool {
+        self.poll_traffic(now, link, out).is_some()
+    }
+
+    /// [`Self::poll_frame`], for a driver that keeps a budget: it also says what the frame is for.
+    pub fn poll_traffic(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> Option<Traffic> {
         out.clear();
-        let link = self.links.get_mut(link.0 as usize).and_then(Option::as_mut);
-        link.is_some_and(|link| link.poll(&mut self.state, now.uptime, out))
+        let link = self.links.get_mut(link.0 as usize)?.as_mut()?;
+        let traffic = link.poll(&mut self.state, now.uptime, out);
+        self.queue_mints();
+        traffic
     }
 
     /// `Some(lead)` while the link only sends beacons that depend on nothing but the time. A driver that knows
@@ -138,10 +174,18 @@ impl Node {
     }
 
     pub fn finish(&mut self, now: Now, done: Done) {
-        if let Some((link, id, sheaf)) = self.state.finish(now, done)
-            && let Some(Some(link)) = self.links.get_mut(link.0 as usize)
-        {
-            link.minted(id, &sheaf);
+        let mint = done.mint;
+        let sheaf = self.state.finish(now, done);
+        if let Some((id, index)) = mint {
+            for link in self.state.mints.finish(id, index, sheaf.as_ref()) {
+                if let (Some(Some(waiting)), Some(sheaf)) = (self.links.get_mut(link.0 as usize), &sheaf) {
+                    waiting.minted(id, sheaf);
+                    self.stirred.insert(link);
+                }
+            }
+            if sheaf.is_none() {
+                self.state.retry_by(now.uptime + finish::RETRY_US);
+            }
         }
         self.settle(now);
     }
@@ -209,7 +253,13 @@ impl Node {
         if let Some(news) = self.state.news.take() {
             for link in self.links.iter_mut().flatten() {
                 link.stir(&mut self.state, now.uptime, &news);
+                self.stirred.insert(link.id());
             }
         }
+        self.queue_mints();
+    }
+
+    fn queue_mints(&mut self) {
+        self.state.mints.take_orders().into_iter().for_each(|task| self.state.queue(task));
     }
 }

@@ -13,6 +13,8 @@ use super::gate::Gate;
 use super::gather::Gather;
 use super::holding::Holding;
 use super::job::{Job, Task};
+use super::link::{Effects, View};
+use super::mints::Mints;
 use super::plan::Wanted;
 use super::{Config, Counters, Event};
 use crate::parcel::ParcelPayload;
@@ -39,6 +41,7 @@ pub struct State {
     pub wanted: Vec<Wanted>,
     /// Payloads from a parcel, for the next plan to take what it needs from.
     pub offered: Vec<ParcelPayload>,
+    pub mints: Mints,
     pub files: Files,
     pub plan_is_stale: bool,
     pub has_new_heartbeat: bool,
@@ -133,6 +136,7 @@ impl State {
             partial_tags: Vec::new(),
             wanted: Vec::new(),
             offered: Vec::new(),
+            mints: Mints::default(),
             files,
             plan_is_stale: true,
             has_new_heartbeat: false,
@@ -155,6 +159,11 @@ impl State {
     pub fn queue(&mut self, task: Task) {
         self.unfinished_jobs += 1;
         self.jobs.push_back(Job(task));
+    }
+
+    pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
+        let view = View { catalog: &self.catalog, holdings: &self.holdings, wanted: &self.wanted };
+        (view, Effects { mints: &mut self.mints, counters: &mut self.counters })
     }
 
     pub fn set_alarm(&mut self, at: Option<Uptime>) {
@@ -216,6 +225,7 @@ impl State {
     }
 
     fn retry(&mut self, now: Uptime) {
+        self.mints.retry(&self.holdings);
         for key in std::mem::take(&mut self.files.failed_removals) {
             let is_in_use = match &key {
                 Key::Payload(id) | Key::Crown(id) | Key::Journal(id) => self.holdings.contains_key(id),

@@ -361,3 +361,26 @@ fn idle_links_stay_nearly_silent() {
     assert!(share(1000, radio(1400), 20.0) <= 0.03);
     assert!(share(2, LinkConfig { kind: LinkKind::Wire, rate_bps: 10_000_000, ..radio(1400) }, 600.0) <= 0.00002);
 }
+
+#[test]
+fn a_beam_goes_on_after_a_bad_read_whenever_it_comes() {
+    let beam = LinkConfig { kind: LinkKind::SendOnly, rate_bps: 4000, ..radio(200) };
+    for seed in 0..8 {
+        let mut signer = Signer::new(200, 0);
+        let published = signer.whole("list", &noise(seed, 20_000), true);
+        let mut gateway = Device::new(&signer, seed, beam).holding(&published);
+        let send_for = |gateway: &mut Device, seconds: u64| {
+            let before = gateway.node.counters().sent_symbol_bytes;
+            for _ in 0..seconds * 2 {
+                gateway.pass(SECOND / 2);
+                gateway.speak();
+            }
+            gateway.node.counters().sent_symbol_bytes - before
+        };
+        send_for(&mut gateway, seed * 20);
+        gateway.files().briefly_damaged = Some(driftcast_core::storage::Key::Payload(published.payloads[0].0.id));
+        send_for(&mut gateway, 600);
+        assert_eq!(gateway.node.counters().damaged_files, 1);
+        assert!(send_for(&mut gateway, 600) > 60_000, "seed {seed}");
+    }
+}

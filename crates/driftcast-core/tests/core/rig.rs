@@ -262,7 +262,7 @@ impl Storage for Memory {
 }
 
 pub fn radio(mtu: usize) -> LinkConfig {
-    LinkConfig { kind: LinkKind::Shared, rate_bps: 3_000_000, mtu, frame_overhead: 60, budget: None }
+    LinkConfig { kind: LinkKind::Shared, rate_bps: 3_000_000, mtu, frame_overhead: 60 }
 }
 
 pub struct Device {

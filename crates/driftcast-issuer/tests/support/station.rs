@@ -36,7 +36,7 @@ pub const BEAM: Contact =
 
 impl Contact {
     pub fn link(&self, side: usize) -> LinkConfig {
-        LinkConfig { kind: self.kinds[side], rate_bps: self.rate_bps, mtu: self.mtu, frame_overhead: 20, budget: None }
+        LinkConfig { kind: self.kinds[side], rate_bps: self.rate_bps, mtu: self.mtu, frame_overhead: 20 }
     }
 }
 

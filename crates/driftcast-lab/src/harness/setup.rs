@@ -104,12 +104,6 @@ impl Setup {
             (true, true) if link.shared => LinkKind::Shared,
             (true, true) => LinkKind::Wire,
         };
-        LinkConfig {
-            kind,
-            rate_bps: link.told_rate_bps,
-            mtu: link.mtu,
-            frame_overhead: link.frame_overhead,
-            budget: None,
-        }
+        LinkConfig { kind, rate_bps: link.told_rate_bps, mtu: link.mtu, frame_overhead: link.frame_overhead }
     }
 }

@@ -43,7 +43,7 @@ fn write_store(dir: &Path) {
     let sheaf = Sheaf::mint(&spec, 0, &maps_payload).unwrap();
     wire::write_symbols(&mut frame, spec.id, &Span::leaves(0..1, spec.geometry().depth()), &(&sheaf, &crown)).unwrap();
     frame.extend_from_slice(sheaf.symbols(0..1));
-    let beam = LinkConfig { kind: LinkKind::ReceiveOnly, rate_bps: 4000, mtu: 200, frame_overhead: 0, budget: None };
+    let beam = LinkConfig { kind: LinkKind::ReceiveOnly, rate_bps: 4000, mtu: 200, frame_overhead: 0 };
     let link = node.add_link(now, beam);
     node.receive(now, link, &frame);
     node.flush(now);

@@ -60,6 +60,7 @@ impl Meter {
         Ok(Self { path, link: link.to_owned(), bytes_per_day, spent, reserved: (0, 0), is_unsaved: false })
     }
 
+    #[allow(dead_code)]
     pub fn bytes_per_day(&self) -> u64 {
         self.bytes_per_day
     }

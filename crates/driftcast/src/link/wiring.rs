@@ -5,7 +5,7 @@ use std::io;
 use std::path::Path;
 
 use anyhow::Result;
-use driftcast_core::node::{Budget, LinkConfig, LinkId, LinkKind, Node};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::{Now, Uptime};
 use tracing::{debug, info, warn};
 
@@ -114,20 +114,15 @@ impl Wiring<'_> {
     }
 
     pub fn open_with(&mut self, opening: Opening) -> LinkId {
-        let Opening { kind: two_way, mtu: path_mtu, rate_bps, overhead_bytes, shares } = opening;
+        let Opening { kind: two_way, mtu: path_mtu, rate_bps, overhead_bytes, shares: _shares } = opening;
         let spec = &self.accounts.spec;
         let kind = match spec.direction {
             Direction::Receive => LinkKind::ReceiveOnly,
             Direction::Send if two_way != LinkKind::ReceiveOnly => LinkKind::SendOnly,
             _ => two_way,
         };
-        let budget = self.accounts.meter.as_ref().map(|meter| Budget {
-            bytes_per_day: meter.bytes_per_day() / shares as u64,
-            left_bytes: meter.left_bytes(self.now) / shares as u64,
-        });
         let mtu = spec.mtu.min(path_mtu);
-        let config =
-            LinkConfig { kind, rate_bps: spec.rate_bps.min(rate_bps), mtu, frame_overhead: overhead_bytes, budget };
+        let config = LinkConfig { kind, rate_bps: spec.rate_bps.min(rate_bps), mtu, frame_overhead: overhead_bytes };
         let id = self.node.add_link(self.now, config);
         if kind != LinkKind::ReceiveOnly {
             self.accounts.outlets.push_back(id);

@@ -9,7 +9,6 @@ use bytes::Bytes;
 
 pub use self::assemble::{Assemble, Assembled, Source};
 pub use self::payload::{Prefix, Sealed, Solve, Solved};
-use super::LinkId;
 use crate::parcel::ParcelPayload;
 use crate::payload::{Crown, Node, PayloadId, PayloadSpec, SHEAF_LEAVES, Sheaf, Span};
 use crate::statement::{Release, Trust};
@@ -54,7 +53,11 @@ pub enum JobKind {
 pub struct Job(pub(super) Task);
 
 /// The result of a job, for [`super::Node::finish`].
-pub struct Done(pub(super) Outcome);
+pub struct Done {
+    pub(super) outcome: Outcome,
+    /// The subtree that links are waiting for, whatever became of it.
+    pub(super) mint: Option<(PayloadId, u32)>,
+}
 
 pub enum Task {
     Write(Key, Bytes),
@@ -65,7 +68,7 @@ pub enum Task {
     Seal { spec: PayloadSpec, prefix: Prefix, blocks: Vec<Option<Bytes>> },
     Adopt { spec: PayloadSpec, candidates: Vec<ParcelPayload> },
     Index(PayloadSpec),
-    Mint { spec: PayloadSpec, sheaf: u32, kin: Span, link: LinkId },
+    Mint { spec: PayloadSpec, sheaf: u32, kin: Span },
     Assemble(Assemble),
     Recompress { spec: PayloadSpec, source: Source },
     Activate { bundle: VerifiedBundle, at_checkpoint: Option<Bytes> },
@@ -82,7 +85,7 @@ pub enum Outcome {
     Solved { id: PayloadId, block: u32, ticket: u64, result: Solved },
     Sealed { spec: PayloadSpec, was_adopted: bool, result: Sealed },
     Indexed { spec: PayloadSpec, crown: Arc<Crown>, unsaved: Option<Bytes> },
-    Minted { id: PayloadId, sheaf: Arc<Sheaf>, kin: Span, roots: Vec<Node>, link: LinkId },
+    Minted { id: PayloadId, sheaf: Arc<Sheaf>, kin: Span, roots: Vec<Node> },
     Assembled(Assemble, Assembled),
     Recompressed(PayloadId, Option<Bytes>),
     Activated { release: Release, at_checkpoint: Option<Bytes>, result: Result<(), StorageError> },
@@ -131,7 +134,8 @@ impl Job {
     }
 
     pub fn run(self, storage: &dyn Storage) -> Done {
-        Done(match self.0 {
+        let mint = if let Task::Mint { spec, sheaf, .. } = &self.0 { Some((spec.id, *sheaf)) } else { None };
+        let outcome = match self.0 {
             // No two devices have the same notes.
             Task::Write(Key::Notes, bytes) => Outcome::Written(Key::Notes, storage.write(&Key::Notes, bytes)),
             Task::Write(key, bytes) => Outcome::Written(key.clone(), storage.write(&key, memo::share(bytes))),
@@ -153,8 +157,8 @@ impl Job {
                 Outcome::Sealed { spec, was_adopted: true, result: payload::adopt(&spec, candidates, storage) }
             }
             Task::Index(spec) => payload::index(spec, storage),
-            Task::Mint { spec, sheaf, kin, link } => match payload::mint(&spec, sheaf, kin, storage) {
-                Some((sheaf, roots)) => Outcome::Minted { id: spec.id, sheaf, kin, roots, link },
+            Task::Mint { spec, sheaf, kin } => match payload::mint(&spec, sheaf, kin, storage) {
+                Some((sheaf, roots)) => Outcome::Minted { id: spec.id, sheaf, kin, roots },
                 None => Outcome::PayloadDamaged(spec.id),
             },
             Task::Assemble(assemble) => {
@@ -172,7 +176,8 @@ impl Job {
                 Outcome::PayloadDamaged(spec.id)
             }
             Task::CheckActive(_) | Task::CheckPayload(_) => Outcome::Nothing,
-        })
+        };
+        Done { outcome, mint }
     }
 }
 

@@ -39,13 +39,11 @@ pub struct Beacon {
 impl Beacon {
     pub fn new(config: &LinkConfig, seed: u64, now: Uptime) -> Self {
         let by_rate = (config.airtime_us(OFFER_BYTES) * AIRTIMES_PER_INTERVAL).max(8 * config.slot_us());
-        let by_budget =
-            |bytes_per_day: u64| 86_400_000_000 * 10 * (config.frame_overhead as u64 + 60) / bytes_per_day.max(1);
         Self {
             interval_us: by_rate.max(SHORTEST_INTERVAL_US),
             is_roomy: config.airtime_us(OFFER_BYTES + 100) * AIRTIMES_PER_INTERVAL <= SHORTEST_INTERVAL_US,
             is_wire: config.kind == LinkKind::Wire,
-            least_gap_us: config.budget.map_or(0, |budget| by_budget(budget.bytes_per_day)),
+            least_gap_us: 0,
             seed,
             next_at: now,
             sent_at: now,

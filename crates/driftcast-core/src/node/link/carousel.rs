@@ -5,11 +5,12 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use super::fair::{FairQueue, Flow};
 use super::feed::Feed;
 use super::shares::{Item, schedule};
 use super::spool::Spool;
-use super::{LinkConfig, LinkId};
-use crate::node::state::State;
+use super::{Effects, LinkConfig, LinkId, View};
+use crate::node::Counters;
 use crate::payload::{PayloadId, Sheaf};
 use crate::statement::Statement;
 use crate::{Uptime, wire};
@@ -22,8 +23,7 @@ struct Programme {
     statement: Statement,
     feed: Option<Feed>,
     share: f64,
-    /// Airtime had so far, over the share.
-    pass: f64,
+    flow: Flow,
     frames_between_statements: u32,
 }
 
@@ -32,6 +32,7 @@ pub struct Carousel {
     config: LinkConfig,
     rng: Rng,
     programmes: Vec<Programme>,
+    queue: FairQueue,
     is_stale: bool,
     /// The rest of the statement being sent.
     frames: VecDeque<Vec<u8>>,
@@ -46,8 +47,8 @@ impl Programme {
 
 impl Carousel {
     pub fn new(link: LinkId, config: LinkConfig, seed: u64) -> Self {
-        let (programmes, frames) = Default::default();
-        Self { link, config, rng: Rng::with_seed(seed), programmes, is_stale: true, frames, heartbeat_at: None }
+        let (programmes, queue, frames) = Default::default();
+        Self { link, config, rng: Rng::with_seed(seed), programmes, queue, is_stale: true, frames, heartbeat_at: None }
     }
 
     pub fn stir(&mut self) {
@@ -64,45 +65,48 @@ impl Carousel {
         if is_ready { Some(Uptime(0)) } else { self.heartbeat_at }
     }
 
-    pub fn poll(&mut self, state: &mut State, now: Uptime, out: &mut Vec<u8>) {
+    pub fn poll(&mut self, view: View<'_>, effects: &mut Effects<'_>, now: Uptime, out: &mut Vec<u8>) {
         if std::mem::take(&mut self.is_stale) {
-            self.reschedule(state);
-            self.heartbeat_at = state.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
+            self.reschedule(view, effects);
+            self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
         }
         if self.frames.is_empty() && self.heartbeat_at.is_some_and(|at| at <= now) {
-            let heartbeat = state.catalog.heartbeat.clone();
+            let heartbeat = view.catalog.heartbeat.clone();
             let airtime_us = heartbeat.map(|heartbeat| {
-                self.frames = frames_of(state, heartbeat.statement(), self.config.mtu);
+                self.frames = frames_of(effects.counters, heartbeat.statement(), self.config.mtu);
                 self.queued_airtime_us()
             });
             self.heartbeat_at = airtime_us.map(|airtime_us| now + (HEARTBEAT_AIRTIMES * airtime_us).max(1_000_000));
         }
         if self.frames.is_empty() {
-            self.next_programme(state, out);
+            self.next_programme(view, effects, out);
         }
         if let Some(frame) = self.frames.pop_front() {
             *out = frame;
         }
     }
 
-    fn next_programme(&mut self, state: &mut State, out: &mut Vec<u8>) {
+    fn next_programme(&mut self, view: View<'_>, effects: &mut Effects<'_>, out: &mut Vec<u8>) {
         let ready = self.programmes.iter().enumerate().filter(|(_, programme)| programme.is_ready());
-        let Some((place, _)) = ready.min_by(|(_, a), (_, b)| a.pass.total_cmp(&b.pass)) else { return };
+        let Some(place) = self.queue.next(ready.map(|(place, programme)| (place, programme.flow, programme.share)))
+        else {
+            return;
+        };
         let programme = &mut self.programmes[place];
         let airtime_us = match &mut programme.feed {
             Some(feed) if !feed.spool.is_cycle_over() => {
-                if !feed.write(state, self.config.mtu, out) {
+                if !feed.write(view, effects, self.config.mtu, out) {
                     self.programmes.remove(place);
                     return;
                 }
                 self.config.airtime_us(out.len())
             }
             feed => {
-                self.frames = frames_of(state, &programme.statement, self.config.mtu);
+                self.frames = frames_of(effects.counters, &programme.statement, self.config.mtu);
                 if let (Some(feed), Some(last)) = (feed, self.frames.back_mut()) {
                     // Whoever has just learned of the release knows none of its tree.
                     feed.spool.start_cycle(programme.frames_between_statements);
-                    feed.add_anchor(state, self.config.mtu, last);
+                    feed.add_anchor(view, effects, self.config.mtu, last);
                 }
                 self.queued_airtime_us()
             }
@@ -111,20 +115,17 @@ impl Carousel {
             self.programmes.remove(place);
             return;
         }
-        // A programme that had nothing ready saves up no claim.
-        let pass = self.programmes[place].pass;
-        self.programmes[place].pass += airtime_us as f64 / self.programmes[place].share;
-        self.programmes.iter_mut().for_each(|programme| programme.pass = programme.pass.max(pass));
+        let programme = &mut self.programmes[place];
+        self.queue.charge(&mut programme.flow, programme.share, airtime_us as f64);
     }
 
     fn queued_airtime_us(&self) -> u64 {
         self.frames.iter().map(|frame| self.config.airtime_us(frame.len())).sum()
     }
 
-    fn reschedule(&mut self, state: &mut State) {
+    fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
         let mut old = std::mem::take(&mut self.programmes);
-        let first_pass = old.iter().map(|programme| programme.pass).min_by(f64::total_cmp).unwrap_or(0.0);
-        for Item { statement, payload, need_bytes, share } in schedule(state, &self.config) {
+        for Item { statement, payload, need_bytes, share } in schedule(view, &self.config) {
             let is_same = |programme: &Programme| match &programme.feed {
                 Some(feed) => Some(feed.spec) == payload,
                 None => payload.is_none() && programme.statement == statement,
@@ -135,34 +136,32 @@ impl Carousel {
             let statement_frames = statement.to_bytes().len() as f64 / self.config.mtu as f64 + 0.1;
             let need_frames = need_bytes as f64 / (0.8 * self.config.mtu as f64);
             let gap = (need_frames * statement_frames).sqrt().clamp(2.0, 24.0).round() as u32;
-            let turn_us = self.config.airtime_us(self.config.mtu) as f64 / share;
             let mut programme = match kept {
-                Some(Programme { statement: old_statement, mut feed, pass, .. }) => {
+                Some(Programme { statement: old_statement, mut feed, flow, .. }) => {
                     if let Some(feed) = feed.as_mut().filter(|_| old_statement != statement) {
                         // So that the new statement goes first.
                         feed.spool = Spool::default();
                     }
-                    let pass = pass.min(first_pass + turn_us);
-                    Programme { statement, feed, share, pass, frames_between_statements: gap }
+                    Programme { statement, feed, share, flow, frames_between_statements: gap }
                 }
                 None => Programme {
                     statement,
                     feed: payload.map(|spec| Feed::new(&spec, self.link, &self.config, [0; 2], &mut self.rng)),
                     share,
-                    pass: first_pass + turn_us / 2.0,
+                    flow: Flow::default(),
                     frames_between_statements: gap,
                 },
             };
-            programme.feed.iter_mut().for_each(|feed| feed.refill(state));
+            programme.feed.iter_mut().for_each(|feed| feed.refill(view, effects));
             self.programmes.push(programme);
         }
     }
 }
 
 /// Counts the statement as sent. There are no frames if it is too large for the link.
-fn frames_of(state: &mut State, statement: &Statement, mtu: usize) -> VecDeque<Vec<u8>> {
+fn frames_of(counters: &mut Counters, statement: &Statement, mtu: usize) -> VecDeque<Vec<u8>> {
     let frames = wire::statement_frames(statement, mtu).unwrap_or_default();
-    state.counters.refused.too_large_for_link += u64::from(frames.is_empty());
-    state.counters.sent_statement_bytes += frames.iter().map(|frame| frame.len() as u64).sum::<u64>();
+    counters.refused.too_large_for_link += u64::from(frames.is_empty());
+    counters.sent_statement_bytes += frames.iter().map(|frame| frame.len() as u64).sum::<u64>();
     frames.into()
 }

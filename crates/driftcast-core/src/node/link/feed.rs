@@ -7,11 +7,9 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use super::spool::{Run, Spool, Written};
-use super::{LinkConfig, LinkId, LinkKind};
+use super::{Effects, LinkConfig, LinkId, LinkKind, View};
 use crate::node::Counters;
-use crate::node::job::Task;
-use crate::node::state::State;
-use crate::payload::{Branch, Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf, Span};
+use crate::payload::{Branch, Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf};
 
 /// Minting keeps this far ahead of the link.
 const AHEAD_US: u64 = 20_000;
@@ -111,7 +109,15 @@ impl Feed {
     }
 
     /// Orders whatever sheaves are needed to stay ahead.
-    pub fn refill(&mut self, state: &mut State) {
+    pub fn refill(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
+        self.plan_batches(view);
+        let Some(holding) = view.holdings.get(&self.spec.id) else { return };
+        for batch in self.batches.iter_mut().filter(|batch| batch.sheaf.is_none()) {
+            batch.sheaf = effects.mints.get(holding, batch.leaves.start >> SHEAF_HEIGHT, self.link);
+        }
+    }
+
+    fn plan_batches(&mut self, view: View<'_>) {
         let mut tries = self.geometry.blocks as usize + MAX_BATCHES;
         while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < self.ahead_leaves {
             tries -= 1;
@@ -126,17 +132,12 @@ impl Feed {
             if self.batches.len() >= MAX_BATCHES {
                 return;
             }
-            let Some((leaves, kin)) = self.next_leaves(state, block) else {
+            let Some(leaves) = self.next_leaves(view, block) else {
                 self.owed.remove(&block);
                 continue;
             };
-            let index = leaves.start >> SHEAF_HEIGHT;
-            let twin = self.batches.iter().find(|batch| batch.leaves.start >> SHEAF_HEIGHT == index);
-            if twin.is_none() {
-                self.mints += 1;
-                state.queue(Task::Mint { spec: self.spec, sheaf: index, kin, link: self.link });
-            }
-            self.batches.push_back(Batch { leaves, sheaf: twin.and_then(|twin| twin.sheaf.clone()) });
+            self.mints += 1;
+            self.batches.push_back(Batch { leaves, sheaf: None });
         }
     }
 
@@ -153,15 +154,15 @@ impl Feed {
         in_turn.find(|(block, owed)| **owed as usize > ordered(**block)).map(|(block, _)| *block)
     }
 
-    /// With the sheaves that prove them. `None` while nothing of the block's tree is known.
-    fn next_leaves(&mut self, state: &State, block: u32) -> Option<(Range<u32>, Span)> {
-        let (holding, base) = (state.holdings.get(&self.spec.id)?, self.geometry.leaves_of(block).start);
+    /// `None` while nothing of the block's tree is known.
+    fn next_leaves(&mut self, view: View<'_>, block: u32) -> Option<Range<u32>> {
+        let (holding, base) = (view.holdings.get(&self.spec.id)?, self.geometry.leaves_of(block).start);
         let cursor = self.cursors.entry(block).or_insert(self.origin);
         let visit = if self.is_blind && self.geometry.blocks > 1 { BLIND_VISIT_LEAVES } else { SHEAF_LEAVES };
         let leaves = base + *cursor..base + (*cursor / visit + 1) * visit;
-        let kin = holding.kin(leaves.start >> SHEAF_HEIGHT)?;
+        holding.kin(leaves.start >> SHEAF_HEIGHT)?;
         *cursor = (leaves.end - base) % self.geometry.block_leaves();
-        Some((leaves, kin))
+        Some(leaves)
     }
 
     fn run_of(&self, batch: &Batch) -> Run {
@@ -170,21 +171,21 @@ impl Feed {
     }
 
     /// See [`Spool::add_anchor`].
-    pub fn add_anchor(&mut self, state: &mut State, mtu: usize, frame: &mut Vec<u8>) {
-        let (Some(place), Some(holding)) = (self.ready(), state.holdings.get(&self.spec.id)) else { return };
+    pub fn add_anchor(&mut self, view: View<'_>, effects: &mut Effects<'_>, mtu: usize, frame: &mut Vec<u8>) {
+        let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return };
         let Some(sheaf) = self.batches[place].sheaf.as_deref() else { return };
         let before = frame.len();
         self.spool.add_anchor(&self.run_of(&self.batches[place]), &(sheaf, holding), mtu, frame);
-        state.counters.sent_proof_bytes += (frame.len() - before) as u64;
+        effects.counters.sent_proof_bytes += (frame.len() - before) as u64;
     }
 
     /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the feed can go on.
-    pub fn write(&mut self, state: &mut State, mtu: usize, out: &mut Vec<u8>) -> bool {
-        let (Some(place), Some(holding)) = (self.ready(), state.holdings.get(&self.spec.id)) else { return false };
+    pub fn write(&mut self, view: View<'_>, effects: &mut Effects<'_>, mtu: usize, out: &mut Vec<u8>) -> bool {
+        let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return false };
         let Some(sheaf) = self.batches[place].sheaf.as_deref() else { return false };
         let run = self.run_of(&self.batches[place]);
         let written = self.spool.write(&run, &(sheaf, holding), mtu - out.len(), out);
-        let Some(sent) = finish_frame(written, &mut state.counters, out, |leaves, out| {
+        let Some(sent) = finish_frame(written, effects.counters, out, |leaves, out| {
             out.extend_from_slice(sheaf.symbols(leaves));
         }) else {
             return false;
@@ -194,7 +195,7 @@ impl Feed {
             self.batches.remove(place);
         }
         self.pay(run.leaves.start, sent);
-        self.refill(state);
+        self.refill(view, effects);
         true
     }
 }

@@ -77,7 +77,7 @@ impl Prompter {
             slot_us: config.slot_us(),
             interval_us: beacon.interval_us,
             is_wire: config.kind == LinkKind::Wire,
-            is_dogged: beacon.is_slow() && config.budget.is_none(),
+            is_dogged: beacon.is_slow(),
             rng: Rng::with_seed(seed),
             hurry: None,
             hurried_at: None,

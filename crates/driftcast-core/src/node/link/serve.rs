@@ -188,7 +188,7 @@ impl Server {
         });
 
         let is_worn = self.streams[place].sent_bytes > WORN_REPEATS * spec.len.max(self.config.mtu as u64);
-        let is_urgent = want.urgent && is_of_urgent_class(state, id);
+        let is_urgent = want.urgent && state.for_links().0.may_be_urgent(id);
         let rank = if request.is_later {
             Rank::Later
         } else if is_urgent && is_worn {
@@ -290,7 +290,10 @@ impl Server {
         }
         for stream in self.streams.iter_mut().filter(|stream| stream.free_at() <= now) {
             match &mut stream.supply {
-                Supply::Mint(feed) if !stream.has_started || stream.is_asked_anew => feed.refill(state),
+                Supply::Mint(feed) if !stream.has_started || stream.is_asked_anew => {
+                    let (view, mut effects) = state.for_links();
+                    feed.refill(view, &mut effects)
+                }
                 Supply::Mint(_) => {}
                 Supply::Forward { want, leaves, .. } => {
                     if let (Some(want), Some(gather)) = (want.take(), state.gather(stream.id)) {
@@ -310,7 +313,10 @@ impl Server {
             wire::write_voice(out, stream.voice);
         }
         let goes_on = match &mut stream.supply {
-            Supply::Mint(feed) => feed.write(state, self.config.mtu, out),
+            Supply::Mint(feed) => {
+                let (view, mut effects) = state.for_links();
+                feed.write(view, &mut effects, self.config.mtu, out)
+            }
             Supply::Forward { leaves, spool, .. } => {
                 forward(state, stream.id, leaves, spool, self.config.mtu, out).is_some()
             }
@@ -325,11 +331,6 @@ impl Server {
         stream.pass += stream.rank.0.cost(out.len());
         self.streams.iter_mut().for_each(|stream| stream.pass = stream.pass.max(pass));
     }
-}
-
-fn is_of_urgent_class(state: &State, id: PayloadId) -> bool {
-    let mut releases = state.catalog.classes.values().flat_map(|class| class.releases());
-    releases.any(|release| release.urgent != crate::Version::NONE && release.payloads().any(|spec| spec.id == id))
 }
 
 /// How many symbols to send of each block. A short request gets more than it asks for, because a loss would

@@ -1,7 +1,6 @@
 //! With no wants to go by, a one-way link shares its airtime by who is likely to be waiting for what.
 
-use super::LinkConfig;
-use crate::node::state::State;
+use super::{LinkConfig, View};
 use crate::payload::PayloadSpec;
 use crate::statement::{Release, Statement};
 use crate::{Timestamp, Version};
@@ -41,15 +40,15 @@ pub struct Item {
 }
 
 /// Ages are counted up to the latest signed time, so the schedule does not depend on this device's clock.
-pub fn schedule(state: &State, config: &LinkConfig) -> Vec<Item> {
-    let now = state.catalog.signed_time();
+pub fn schedule(view: View<'_>, config: &LinkConfig) -> Vec<Item> {
+    let now = view.catalog.signed_time();
     let age_hours = |time: Timestamp| (now.unix_ms() - time.unix_ms()).max(0) as f64 / HOUR_MS;
     let (mut urgent, mut ordinary) = (Vec::<Item>::new(), Vec::<Item>::new());
-    for class in state.catalog.classes.values() {
+    for class in view.catalog.classes.values() {
         let Some(newest) = &class.newest else { continue };
         let older = class.active.iter().filter(|active| active.version.epoch() == newest.version.epoch());
         for release in [newest].into_iter().chain(older.filter(|active| active.version < newest.version)) {
-            let mut items = items_of(state, release);
+            let mut items = items_of(view, release);
             let freshness = (1.0 + age_hours(release.issued) / 6.0).recip().max(0.1);
             items.iter_mut().for_each(|item| item.share *= freshness);
             // A re-signed release keeps its issue time, but not its counter.
@@ -70,7 +69,7 @@ pub fn schedule(state: &State, config: &LinkConfig) -> Vec<Item> {
     pass_on_surplus(&mut ordinary, config);
     meet_deadlines(&mut urgent, config);
     meet_deadlines(&mut ordinary, config);
-    let trust = &state.catalog.trust;
+    let trust = &view.catalog.trust;
     let is_young = |epoch: &u32| trust.root_at(*epoch).is_ok_and(|root| age_hours(root.issued) < 6.0);
     let young = (2..=trust.epoch()).rev().take_while(is_young).count();
     urgent.into_iter().chain(ordinary).chain(root_items(&trust.roots()[1..], young, config)).collect()
@@ -93,13 +92,13 @@ fn root_items(roots: &[Statement], young: usize, config: &LinkConfig) -> impl It
 
 /// Small payloads get most, since only they can be finished in a short listen, and each older segment is needed by
 /// fewer devices.
-fn items_of(state: &State, release: &Release) -> Vec<Item> {
+fn items_of(view: View<'_>, release: &Release) -> Vec<Item> {
     let item = |payload, need_bytes: u64, audience: f64| {
         let share = audience / (need_bytes.max(RECENT_STEPS_BYTES) as f64).sqrt();
         Item { statement: release.statement().clone(), payload, need_bytes, share }
     };
     let mut items = Vec::new();
-    for (back, spec) in release.payloads().enumerate().filter(|(_, spec)| state.is_whole(spec.id)) {
+    for (back, spec) in release.payloads().enumerate().filter(|(_, spec)| view.is_whole(spec.id)) {
         let is_checkpoint = back == release.segments.len();
         let is_mostly_known = back == 0 && !is_checkpoint && spec.len <= SHORT_SEGMENT_BYTES;
         let need_bytes = if is_mostly_known { spec.len.min(RECENT_STEPS_BYTES) } else { spec.len };

@@ -1,0 +1,113 @@
+//! What a driver tells the node about a link, and what the node tells it about a frame.
+
+use serde::{Deserialize, Serialize};
+
+use crate::MIN_MTU;
+
+/// Timers scale with the longest frame, so a frame over the usual size may take no longer than this.
+const JUMBO_US: u64 = 5000;
+const ETHERNET_UDP_BYTES: u64 = 1472;
+
+/// Names one of a node's links.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkId(pub u32);
+
+/// Who can hear a link's frames, and who can send them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum LinkKind {
+    /// A broadcast medium, on which anyone may come and go and anyone may claim to be anyone.
+    Shared,
+    /// One peer, in both directions.
+    Wire,
+    /// A beam, seen from its sender.
+    SendOnly,
+    /// A beam, seen from a listener.
+    ReceiveOnly,
+}
+
+/// A link's ceilings. What it really does is measured.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LinkConfig {
+    /// Who is at the other end.
+    pub kind: LinkKind,
+    /// The most to send, in bits a second.
+    pub rate_bps: u64,
+    /// The largest frame to send. Anything below [`MIN_MTU`] is raised to it.
+    pub mtu: usize,
+    /// Bytes of airtime that each frame costs on top of its length.
+    pub frame_overhead: usize,
+}
+
+/// What a driver has measured of a link. The rate and the round trip set timers only: the driver does the pacing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Path {
+    /// The rate at which frames arrive, in bits a second.
+    pub rate_bps: Option<u64>,
+    /// From sending a frame to hearing an answer.
+    pub round_trip_us: Option<u64>,
+    /// The largest frame that gets through. It replaces [`LinkConfig::mtu`].
+    pub mtu: Option<usize>,
+}
+
+/// The bytes that a link's budget has left, to send and to ask for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Allowance {
+    /// For any traffic.
+    pub ordinary_bytes: u64,
+    /// For [`Traffic::Urgent`]. It includes the other.
+    pub urgent_bytes: u64,
+}
+
+/// What a frame is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Traffic {
+    /// Anything else.
+    Ordinary,
+    /// A root, a release with an urgent version, that release's symbols, or this node's own request for them.
+    /// A frame that was received counts only if it was new and passed its check.
+    Urgent,
+}
+
+impl Allowance {
+    /// A link with no budget.
+    pub const UNLIMITED: Self = Self { ordinary_bytes: u64::MAX, urgent_bytes: u64::MAX };
+
+    pub(super) fn bytes(&self, traffic: Traffic) -> u64 {
+        match traffic {
+            Traffic::Ordinary => self.ordinary_bytes,
+            Traffic::Urgent => self.urgent_bytes.max(self.ordinary_bytes),
+        }
+    }
+}
+
+impl Traffic {
+    pub(crate) fn of(is_urgent: bool) -> Self {
+        if is_urgent { Self::Urgent } else { Self::Ordinary }
+    }
+}
+
+impl LinkConfig {
+    pub(super) fn within_limits(self) -> Self {
+        let mtu = self.mtu.min(self.bytes_in(JUMBO_US).max(ETHERNET_UDP_BYTES) as usize).max(MIN_MTU);
+        Self { rate_bps: self.rate_bps.max(1), mtu, ..self }
+    }
+
+    pub(super) fn airtime_us(&self, len: usize) -> u64 {
+        ((len + self.frame_overhead) as u64 * 8_000_000).div_ceil(self.rate_bps)
+    }
+
+    /// About how long it takes for a full frame to be heard. Every short timer is a multiple of this.
+    pub(super) fn slot_us(&self) -> u64 {
+        self.airtime_us(self.mtu) + 5000
+    }
+
+    pub(super) fn bytes_in(&self, micros: u64) -> u64 {
+        (u128::from(self.rate_bps) * u128::from(micros) / 8_000_000) as u64
+    }
+
+    /// Whether the allowance has room for a full frame of this traffic.
+    pub(super) fn permits(&self, allowance: Allowance, traffic: Traffic) -> bool {
+        allowance.bytes(traffic) >= (self.mtu + self.frame_overhead) as u64
+    }
+}
