@@ -17,7 +17,7 @@ fn publish_ordinary(rig: &mut Rig, class: &str, len: usize) {
     rig.publish_bytes(class, bytes, false);
 }
 
-/// For each of several seeds, every honest truck must end the story with a bundle of every class.
+/// For each of several seeds, every honest truck must end the story with the latest bundle of every class.
 fn assert_delivered(story: impl Fn(u64) -> Rig) {
     for seed in 0..4 {
         let story = story(seed).run();
@@ -25,7 +25,11 @@ fn assert_delivered(story: impl Fn(u64) -> Rig) {
         for id in scenario.roster.ids().filter(|id| scenario.is_honest(*id)) {
             let truck = scenario.roster.name(id);
             for class in scenario.classes().into_iter().filter(|class| scenario.takes(id, class)) {
-                assert!(story.active_bytes(truck, class).is_some(), "seed {seed}: {truck} lacks {class}");
+                let latest = scenario.bundles.iter().rposition(|bundle| bundle.class == class).unwrap();
+                assert!(
+                    story.active_bytes(truck, class) == scenario.read_bundle(latest).ok(),
+                    "seed {seed}: {truck} lacks {class}"
+                );
             }
         }
     }

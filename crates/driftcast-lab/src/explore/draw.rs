@@ -6,7 +6,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use fastrand::Rng;
 
+use super::pairs;
 use super::plan::{Meeting, Plan};
+use crate::link::Access;
 use crate::scenario::{
     Action, Behaviour, BundleSpec, FaultSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
 };
@@ -16,7 +18,6 @@ const CALM_LINK: &str = "calm";
 /// The calm's link could carry everything once in this time.
 const CALM_TRANSFER_S: f64 = 20.0;
 const SLOW_BPS: u64 = 30_000;
-const BEAM_SPEEDUP: u64 = 16;
 /// The contact after which a device must be up to date.
 const CALM_S: f64 = 600.0;
 /// The store's own files, on top of bundles and payloads.
@@ -25,7 +26,8 @@ const STORE_BYTES: f64 = 160_000.0;
 const FAULT_GAP_S: f64 = 0.6;
 const YEAR_S: f64 = 365.25 * 86_400.0;
 
-pub(super) fn draw(seed: u64) -> Plan {
+/// The whole story, and its first part with the two-device check at its end.
+pub(super) fn draw(seed: u64) -> [Plan; 2] {
     let mut rng = Rng::with_seed(seed);
     let spec = Spec { name: format!("explore-{seed}"), seed, contacts: "contacts.csv".into(), ..Spec::default() };
     let plan = Plan { spec, storm_s: rng.u32(30..=400).into(), ..Plan::default() };
@@ -37,7 +39,9 @@ pub(super) fn draw(seed: u64) -> Plan {
     draw.rotations();
     draw.faults();
     draw.calm();
-    draw.plan
+    let at_s = draw.fault_time().max(FAULT_GAP_S);
+    let paired = pairs::paired(&draw.plan, at_s, draw.honest, &mut draw.rng);
+    [draw.plan, paired]
 }
 
 struct Draw {
@@ -153,6 +157,7 @@ impl Draw {
                 0 => link.senders = Some(vec![ISSUER.into()]),
                 1 => link.senders = Some(vec![self.pick(&self.honest.clone()).clone(), ISSUER.into()]),
                 2 => link.shared = Some(false),
+                3 => (link.access, link.duty_cycle) = (Some(Access::Csma), self.one_in(3).then_some(0.03)),
                 _ => {}
             }
             for _ in 0..self.rng.usize(1..=12) {
@@ -271,14 +276,10 @@ impl Draw {
                 self.honest.iter().map(|device| vec![ISSUER.to_owned(), device.clone()]).collect()
             }
             3 => {
-                // A beam rightly gives most of its time to an urgent release, and the rest must still get through.
-                let has_urgent = self.plan.spec.bundles.iter().any(|bundle| bundle.urgent);
-                link.rate_bps *= if has_urgent { BEAM_SPEEDUP } else { 1 };
                 link.senders = Some(vec![ISSUER.into()]);
                 vec![line]
             }
-            // Hostile devices may stay, except on links so fast that the run would spend its time on them.
-            4 | 5 if link.rate_bps < SLOW_BPS => vec![[line, self.hostile.clone()].concat()],
+            4 | 5 => vec![[line, self.hostile.clone()].concat()],
             _ => vec![line],
         };
         let end_s = start_s + calm_s;

@@ -2,6 +2,7 @@
 
 mod draw;
 mod everything;
+mod pairs;
 mod plan;
 
 use std::io::Write;
@@ -39,7 +40,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let failures = explore(args.seed..end, threads, &|seed, failure| {
         say(describe(seed, failure));
         let Some(out) = &args.out else { return };
-        let (plan, failure) = plan_of(seed).shrink(failure.clone());
+        let Some((plan, failure)) = first_failure(seed) else { return };
+        let (plan, failure) = plan.shrink(failure);
         match plan.scenario().and_then(|scenario| scenario.save(&out.join(seed.to_string()))) {
             Ok(path) => say(format!("seed {seed}, cut down in {}: {failure}", path.display())),
             Err(error) => eprintln!("seed {seed}: {error:#}"),
@@ -54,9 +56,9 @@ fn say(line: String) {
     let _ = writeln!(std::io::stdout(), "{line}");
 }
 
-/// The scenario that a seed stands for.
-pub fn plan_of(seed: u64) -> Plan {
-    draw::draw(seed)
+/// Runs the scenarios that a seed stands for, until one fails.
+fn first_failure(seed: u64) -> Option<(Plan, Failure)> {
+    draw::draw(seed).into_iter().find_map(|plan| plan.check().map(|failure| (plan, failure)))
 }
 
 /// A failure, with the command that replays it.
@@ -73,7 +75,7 @@ pub fn explore(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure)
         for _ in 0..threads.max(1) {
             scope.spawn(|| {
                 for seed in std::iter::from_fn(next_seed) {
-                    let Some(failure) = plan_of(seed).check() else { continue };
+                    let Some((_, failure)) = first_failure(seed) else { continue };
                     found(seed, &failure);
                     locked(&failures).push((seed, failure));
                 }

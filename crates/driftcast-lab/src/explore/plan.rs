@@ -8,6 +8,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 
+use super::pairs;
 use crate::record::{Event, EventKind};
 use crate::scenario::{Action, Scenario, Spec};
 use crate::score::{self, Promise};
@@ -19,6 +20,8 @@ pub struct Plan {
     pub(super) meetings: Vec<Meeting>,
     /// The bundles.
     pub(super) files: BTreeMap<String, Bytes>,
+    /// Whether it ends with pairs that must be quick, and not with a calm that must bring everyone up to date.
+    pub(super) ends_in_pairs: bool,
     /// When the last fault is over.
     pub(super) storm_s: f64,
     /// The honest devices that have room for their classes.
@@ -36,7 +39,7 @@ pub(super) struct Meeting {
 /// The first thing that went wrong in a run.
 #[derive(Clone, Debug)]
 pub struct Failure {
-    /// A promise's name, `convergence`, `error` or `panic`.
+    /// A promise's name, `convergence`, `pair`, `error` or `panic`.
     pub kind: String,
     pub detail: String,
 }
@@ -79,6 +82,9 @@ impl Plan {
             scores.promises.iter().find(|(promise, verdict)| **promise != Promise::Reach && verdict.violations > 0);
         Ok(match broken {
             Some((promise, verdict)) => Some(Failure { kind: promise.name(), detail: verdict.examples.join("; ") }),
+            None if self.ends_in_pairs => {
+                pairs::straggler(self, &scenario, &events)?.map(|detail| Failure { kind: "pair".into(), detail })
+            }
             None => self.straggler(&events).map(|detail| Failure { kind: "convergence".into(), detail }),
         })
     }
