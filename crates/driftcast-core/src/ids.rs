@@ -141,3 +141,12 @@ pub struct Now {
     /// Whether the system says that the wall clock is synchronised to a time source.
     pub wall_trusted: bool,
 }
+
+/// What the system says about how its wall clock came through the last boot.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Boot {
+    /// Differs from one boot to the next. Without it, the wall clock is taken to have run while the node did not.
+    pub id: Option<u64>,
+    /// Whether a hardware clock keeps the time while the power is off.
+    pub has_hardware_clock: bool,
+}

@@ -19,7 +19,7 @@ pub mod wire;
 
 pub use bytes::Bytes;
 pub use hash::sha256;
-pub use ids::{BadClassName, ClassId, ClassName, Now, Timestamp, Uptime, Version};
+pub use ids::{BadClassName, Boot, ClassId, ClassName, Now, Timestamp, Uptime, Version};
 #[cfg(feature = "lab")]
 pub use memo::lab;
 

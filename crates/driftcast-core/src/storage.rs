@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::memo;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Trust};
-use crate::{ClassName, Version};
+use crate::{Boot, ClassName, Version};
 
 /// Names an object that the node keeps. All of them can be fetched or rebuilt, and are checked when read.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,6 +53,7 @@ pub trait Storage: Send + Sync {
     fn read_active(&self, class: &ClassName) -> Result<Bytes, StorageError>;
 
     /// Raises the floor and makes the bundle active, keeping its own copy of the release statement.
+    /// A release that retires its class removes the bundle instead, and then reads as an empty one.
     /// A version below the floor is refused; the floor's own version is a repair.
     /// After an error, readers still see the old bundle.
     fn activate(&self, bundle: &VerifiedBundle) -> Result<(), StorageError>;
@@ -91,6 +92,9 @@ pub struct Floor {
     /// False if the floor was lost: a class that is not listed may then have had any version.
     pub enrolled: bool,
     pub versions: BTreeMap<ClassName, Version>,
+    /// Releases that the device may not go below, although they are not known to be the highest that it had: those of
+    /// its trust file, and those that its data showed when the floor was lost.
+    pub minimums: Vec<Release>,
 }
 
 /// What a store holds once it has recovered.
@@ -106,12 +110,15 @@ pub struct Recovered {
     pub payloads: Vec<PayloadId>,
     pub journals: Vec<(PayloadId, Bytes)>,
     pub notes: Option<Bytes>,
+    /// The driver fills this in, since a store does not know it.
+    pub boot: Boot,
 }
 
 impl Recovered {
     /// The state of a device that has just been enrolled.
     pub fn enrolled(trust: Trust) -> Self {
-        let floor = Floor { enrolled: true, versions: BTreeMap::new() };
-        Self { trust, floor, active: vec![], releases: vec![], payloads: vec![], journals: vec![], notes: None }
+        let floor = Floor { enrolled: true, ..Floor::default() };
+        let boot = Boot::default();
+        Self { trust, floor, active: vec![], releases: vec![], payloads: vec![], journals: vec![], notes: None, boot }
     }
 }

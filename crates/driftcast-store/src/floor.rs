@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::statement::{Release, ReleaseBody, Statement, Trust};
 use driftcast_core::storage::Floor;
 use driftcast_core::{ClassName, Version};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ pub(crate) struct FloorRecord {
     pub enrolled: bool,
     roots: Vec<Statement>,
     marks: BTreeMap<ClassName, Mark>,
+    /// For classes with no mark: [`Floor::minimums`]. They follow the rest, and format 1 has none.
+    #[serde(skip)]
+    minimums: BTreeMap<ClassName, Mark>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +31,31 @@ pub(crate) struct Mark {
     pub version: Version,
     pub sha256: [u8; 32],
     statement: Statement,
+}
+
+impl Mark {
+    fn of(release: &Release) -> Self {
+        Self { version: release.version, sha256: release.sha256, statement: release.statement().clone() }
+    }
+
+    fn body(&self) -> Option<ReleaseBody> {
+        ReleaseBody::unverified(&self.statement).ok()
+    }
+
+    /// Whether activating `release` would go back on nothing.
+    pub fn admits(&self, release: &ReleaseBody) -> bool {
+        self.body().map_or(release.version > self.version, |body| release.may_follow(&body))
+    }
+
+    pub fn retires(&self) -> bool {
+        self.body().is_some_and(|body| body.retires)
+    }
+}
+
+fn keep_higher(marks: &mut BTreeMap<ClassName, Mark>, class: ClassName, mark: Mark) {
+    if marks.get(&class).is_none_or(|kept| kept.version < mark.version) {
+        marks.insert(class, mark);
+    }
 }
 
 /// What the two copies hold.
@@ -45,7 +73,9 @@ impl Found {
             match sealed::read(disk, &path)? {
                 Sealed::Missing => continue,
                 Sealed::Damaged => {}
-                Sealed::Intact(body) => *copy = Some(sealed::decode(&body, &path)?),
+                Sealed::Intact(body) => {
+                    *copy = Some(FloorRecord::decode(&body).ok_or(StoreError::UnknownContents { path })?)
+                }
                 Sealed::Unreadable(cause) => failure = Some(cannot("read", &path)(cause)),
             }
             found.any_file = true;
@@ -64,25 +94,50 @@ impl Found {
             if other.roots.len() > merged.roots.len() {
                 merged.roots = other.roots;
             }
-            for (class, mark) in other.marks {
-                if merged.marks.get(&class).is_none_or(|kept| kept.version < mark.version) {
-                    merged.marks.insert(class, mark);
-                }
-            }
+            other.marks.into_iter().for_each(|(class, mark)| keep_higher(&mut merged.marks, class, mark));
+            other.minimums.into_iter().for_each(|(class, mark)| keep_higher(&mut merged.minimums, class, mark));
+            merged.minimums.retain(|class, _| !merged.marks.contains_key(class));
             merged
         })
     }
 }
 
 impl FloorRecord {
+    fn decode(body: &[u8]) -> Option<Self> {
+        let (record, rest) = postcard::take_from_bytes(body).ok()?;
+        let minimums = if rest.is_empty() { BTreeMap::new() } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { minimums, ..record })
+    }
+
     pub fn mark(&self, class: &ClassName) -> Option<&Mark> {
         self.marks.get(class)
     }
 
+    /// The mark or minimum that a release of `class` must follow.
+    pub fn bound(&self, class: &ClassName) -> Option<&Mark> {
+        self.marks.get(class).or(self.minimums.get(class))
+    }
+
     pub fn raise(&mut self, release: &Release) {
-        let statement = release.statement().clone();
-        let mark = Mark { version: release.version, sha256: release.sha256, statement };
-        self.marks.insert(release.class.clone(), mark);
+        self.marks.insert(release.class.clone(), Mark::of(release));
+        self.minimums.remove(&release.class);
+    }
+
+    /// Has no effect on a class that has a mark.
+    pub fn require(&mut self, release: &Release) {
+        if !self.marks.contains_key(&release.class) {
+            keep_higher(&mut self.minimums, release.class.clone(), Mark::of(release));
+        }
+    }
+
+    /// Treats the floor as lost: the device has had these versions, and may have had later ones.
+    pub fn distrust(&mut self) {
+        self.enrolled = false;
+        self.minimums.append(&mut self.marks);
+    }
+
+    pub fn has_minimums(&self) -> bool {
+        !self.minimums.is_empty()
     }
 
     /// The saved root chain, if there is one.
@@ -97,7 +152,9 @@ impl FloorRecord {
 
     /// Takes the chain of `trust` if it continues the saved one. A root is never forgotten.
     pub fn learn(&mut self, trust: &Trust) {
-        if self.is_within(trust) {
+        if self.is_within(trust)
+            || self.trust().is_some_and(|saved| trust.epoch() > saved.epoch() && trust.continues(&saved))
+        {
             self.roots = trust.roots().to_vec();
         }
     }
@@ -111,14 +168,20 @@ impl FloorRecord {
         self.marks.values().filter_map(|mark| trust.verify_release(&mark.statement).ok())
     }
 
-    pub fn to_floor(&self) -> Floor {
+    pub fn to_floor(&self, trust: &Trust) -> Floor {
         let versions = self.marks.iter().map(|(class, mark)| (class.clone(), mark.version));
-        Floor { enrolled: self.enrolled, versions: versions.collect() }
+        let minimums = self.minimums.values().filter_map(|mark| trust.verify_release(&mark.statement).ok());
+        Floor { enrolled: self.enrolled, versions: versions.collect(), minimums: minimums.collect() }
+    }
+
+    /// Whether the two admit the same releases, whatever roots they have.
+    pub fn is_as_high_as(&self, other: &Self) -> bool {
+        (self.enrolled, &self.marks, &self.minimums) == (other.enrolled, &other.marks, &other.minimums)
     }
 
     /// Replaces both copies durably. After a failure each is whole, and either old or new.
     pub fn save(&self, disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
-        let bytes = sealed::seal(&postcard::to_stdvec(self).map_err(io::Error::other)?);
+        let bytes = sealed::seal(&postcard::to_stdvec(&(self, &self.minimums)).map_err(io::Error::other)?);
         let copies = paths.floor_copies();
         // Both are written before either is moved, so a full disk fails before anything changes.
         let written = copies.iter().map(|path| temp_path(path)).try_for_each(|temp| {

@@ -4,7 +4,8 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
-use driftcast_core::statement::{Statement, Trust};
+use bytes::Bytes;
+use driftcast_core::statement::{Statement, Trust, TrustFile};
 use driftcast_core::storage::Recovered;
 
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
@@ -25,11 +26,19 @@ pub enum Enrolment {
     /// The device has run before but its floor is gone, so it stays unenrolled: it activates only
     /// versions that a fresh statement vouches for.
     FloorLost,
+    /// Each boot brings an older floor back, so the device starts each as one that has lost its floor.
+    Volatile,
 }
 
 impl Store {
     /// Enrols a new device. On one that has run before, it lowers and forgets nothing.
     pub fn enrol(disk: &dyn Disk, paths: &Paths, trust: &Trust) -> Result<Enrolment, StoreError> {
+        Self::enrol_from(disk, paths, &trust.clone().into())
+    }
+
+    /// As [`Self::enrol`], and the device never activates anything older than the releases in `file`.
+    pub fn enrol_from(disk: &dyn Disk, paths: &Paths, file: &TrustFile) -> Result<Enrolment, StoreError> {
+        let trust = &file.trust;
         let claim = Claim::take(disk, paths, trust)?;
         let [data_lock, _floor_lock] = claim.locks;
         let _data_lock = data_lock?;
@@ -39,11 +48,14 @@ impl Store {
                 .any(|path| path == paths.marker() || paths.subdirs().contains(&path));
         let mut floor = claim.floor;
         let enrolment = match (floor.enrolled, has_run) {
+            _ if claim.unmarked_boot.is_some() => Enrolment::Volatile,
             (true, _) => Enrolment::AlreadyEnrolled,
             (false, true) => Enrolment::FloorLost,
             (false, false) => Enrolment::Fresh,
         };
-        floor.enrolled = enrolment != Enrolment::FloorLost;
+        floor.enrolled |= enrolment == Enrolment::Fresh;
+        let is_in_chain = trust.continues(&claim.trust) || claim.trust.continues(trust);
+        file.newest.iter().filter(|_| is_in_chain).for_each(|release| floor.require(release));
         // The floor goes first: data without a floor would look like a floor that was lost.
         disk.create_dir_all(&paths.floor, Access::Public)
             .and_then(|()| floor.save(disk, paths))
@@ -80,6 +92,15 @@ impl Store {
             repairs: Vec::new(),
         };
         let recovered = store.recover(claim.trust, &claim.found, &files)?;
+        if let Some(boot) = claim.unmarked_boot {
+            store.repairs.push(format!(
+                "{} is on an overlay in RAM, where each boot brings back an older floor, so this device activates \
+                 only what a fresh statement vouches for; give --floor a directory on lasting storage",
+                paths.floor.display()
+            ));
+            // Without it, the next start only distrusts the floor again.
+            let _ = store.disk.write(&paths.floor_boot(), boot, Access::Public);
+        }
         Ok((store, recovered))
     }
 }
@@ -92,8 +113,10 @@ struct Claim {
     found: Found,
     /// The merged copies, with the roots of `trust`.
     floor: FloorRecord,
-    /// The longer of the saved and the given root chains.
+    /// The longest of the floor's, the data's and the given root chains.
     trust: Trust,
+    /// This boot's name, if the floor reverts at each boot and has not been opened in this one.
+    unmarked_boot: Option<Bytes>,
 }
 
 impl Claim {
@@ -114,10 +137,16 @@ impl Claim {
         let locks = [lock_if_room(&paths.data)?, lock_if_room(&paths.floor)?];
         let (marker_intact, found) = Self::read(disk, paths, given)?;
         let mut floor = found.merged().unwrap_or_default();
+        read_roots(disk, paths).iter().filter(|kept| kept.fleet() == given.fleet()).for_each(|kept| floor.learn(kept));
         floor.learn(given);
+        let is_unmarked = |boot: &Bytes| disk.read(&paths.floor_boot()).ok().as_ref() != Some(boot);
+        let unmarked_boot = disk.reverts_at_boot(&paths.floor).filter(is_unmarked);
+        if unmarked_boot.is_some() {
+            floor.distrust();
+        }
         let saved = if floor.is_within(given) { None } else { floor.trust() };
         let trust = saved.unwrap_or_else(|| given.clone());
-        Ok(Self { locks, marker_intact, found, floor, trust })
+        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot })
     }
 
     fn read(disk: &dyn Disk, paths: &Paths, given: &Trust) -> Result<(bool, Found), StoreError> {
@@ -170,6 +199,21 @@ pub(crate) fn read_marker(disk: &dyn Disk, paths: &Paths) -> Result<Option<State
         Sealed::Intact(body) => Some(sealed::decode(&body, &paths.marker())?),
         _ => None,
     })
+}
+
+/// The data directory's copy of the roots, unless it is missing or damaged.
+pub(crate) fn read_roots(disk: &dyn Disk, paths: &Paths) -> Option<Trust> {
+    let Ok(Sealed::Intact(body)) = sealed::read(disk, &paths.roots()) else { return None };
+    Trust::from_roots(postcard::from_bytes::<Vec<Statement>>(&body).ok()?).ok()
+}
+
+/// Brings that copy up to date. A failure loses nothing while the floor stands, and each start tries again.
+pub(crate) fn copy_roots(disk: &dyn Disk, paths: &Paths, trust: &Trust) {
+    if trust.epoch() > read_roots(disk, paths).map_or(1, |kept| kept.epoch())
+        && let Ok(body) = postcard::to_stdvec(trust.roots())
+    {
+        let _ = disk.replace(&paths.roots(), sealed::seal(&body), Access::Public);
+    }
 }
 
 /// Makes and locks a directory that had no room when the store was opened. If one of the store's own `files` is in

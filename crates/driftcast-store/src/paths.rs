@@ -60,6 +60,16 @@ impl Paths {
         self.data.join("format")
     }
 
+    /// A copy of the floor's roots, so that losing the floor does not bring a revoked key back.
+    pub(crate) fn roots(&self) -> PathBuf {
+        self.data.join("roots")
+    }
+
+    /// On storage that reverts at each boot, it names the boot in which the floor was written.
+    pub(crate) fn floor_boot(&self) -> PathBuf {
+        self.floor.join("boot")
+    }
+
     pub(crate) fn floor_copies(&self) -> [PathBuf; 2] {
         ["floor-a", "floor-b"].map(|name| self.floor.join(name))
     }

@@ -12,6 +12,7 @@ use crate::disk::{Disk, Entry, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Found};
 use crate::locked;
+use crate::open::copy_roots;
 use crate::paths::{Paths, key_of};
 use crate::sealed::read_patiently;
 use crate::store::{Store, is_out_of_room};
@@ -23,12 +24,18 @@ impl Store {
         found: &Found,
         files: &[(PathBuf, Entry)],
     ) -> Result<Recovered, StoreError> {
-        let floor = locked(&self.state).floor.clone();
+        let mut floor = locked(&self.state).floor.clone();
         let mut recovered = read_cache(&self.disk, &self.paths, trust, &floor, files);
+        self.learn_from_data(&mut floor, &recovered.releases, files);
+        recovered.floor = floor.to_floor(&recovered.trust);
+        locked(&self.state).floor = floor.clone();
         self.remove_leftovers(files, &recovered);
         // If this fails, the first write tries again and reports why.
-        drop(self.begin());
-        self.heal_floor(found, &floor)?;
+        let is_writable = self.begin().is_ok();
+        self.heal_floor(found, &floor, is_writable)?;
+        if is_writable {
+            copy_roots(&self.disk, &self.paths, &recovered.trust);
+        }
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();
         for release in releases {
@@ -48,10 +55,34 @@ impl Store {
         Ok(recovered)
     }
 
+    /// A signed bundle in `active/` that the floor has not reached shows that the floor is old or lost.
+    fn learn_from_data(&mut self, floor: &mut FloorRecord, releases: &[Release], files: &[(PathBuf, Entry)]) {
+        let mut releases = releases.to_vec();
+        releases.sort_by_key(|release| release.version);
+        for release in &releases {
+            let (class, path) = (&release.class, self.paths.active(&release.class));
+            let is_ahead =
+                floor.bound(class).is_none_or(|bound| bound.sha256 != release.sha256 && bound.admits(release));
+            let has_its_length =
+                || files.iter().any(|(listed, entry)| *listed == path && entry.len_bytes == release.len);
+            if release.retires || !is_ahead || !has_its_length() || !holds(&self.disk, &path, release) {
+                continue;
+            }
+            if floor.enrolled || floor.mark(class).is_some() {
+                floor.raise(release);
+                let version = release.version;
+                self.repairs
+                    .push(format!("the floor was older than version {version} of {class}, and has been raised"));
+            } else {
+                floor.require(release);
+            }
+        }
+    }
+
     /// Frees the space of temporary files and of cached releases that do not verify.
     fn remove_leftovers(&self, files: &[(PathBuf, Entry)], recovered: &Recovered) {
         let [floor_a, floor_b] = self.paths.floor_copies();
-        let temps = [floor_a, floor_b, self.paths.marker()].map(|path| temp_path(&path));
+        let temps = [floor_a, floor_b, self.paths.marker(), self.paths.roots()].map(|path| temp_path(&path));
         let (cache_dir, staged_dir) = (self.paths.cache_dir(), self.paths.staged_dir());
         for (path, entry) in files {
             let ours = parent(path) == cache_dir || parent(path) == staged_dir;
@@ -64,17 +95,21 @@ impl Store {
     }
 
     /// Leaves no durable copy that is lower than `floor`, since bundles are about to be shown.
-    fn heal_floor(&mut self, found: &Found, floor: &FloorRecord) -> Result<(), StoreError> {
+    fn heal_floor(&mut self, found: &Found, floor: &FloorRecord, is_writable: bool) -> Result<(), StoreError> {
         let (disk, paths) = (&self.disk, &self.paths);
-        let Some(merged) = found.merged() else {
+        if found.copies == [None, None] {
             self.repairs.push(format!(
-                "there is no floor in {}, so this device activates only what a fresh statement \
-                 vouches for. If the device is new, stop it, remove {} and run `driftcast device init`",
-                paths.floor.display(),
-                paths.data.display()
+                "there is no floor in {}, so this device activates only what a fresh heartbeat or release vouches \
+                 for. It needs no command to recover",
+                paths.floor.display()
             ));
+            if is_writable && floor.has_minimums() {
+                // The bundles that show them are about to be withdrawn.
+                let _ = floor.save(disk, paths);
+            }
             return Ok(());
-        };
+        }
+        let merged = found.merged().unwrap_or_default();
         if found.copies.contains(&None) {
             let dir = paths.floor.display();
             self.repairs.push(format!("one copy of the floor in {dir} was lost; the other stands"));
@@ -85,7 +120,7 @@ impl Store {
         }
         // A stale copy would take over if the other were damaged; a missing one cannot.
         for (copy, path) in found.copies.iter().zip(paths.floor_copies()) {
-            if copy.as_ref().is_some_and(|copy| copy.to_floor() != merged.to_floor()) {
+            if copy.as_ref().is_some_and(|copy| !copy.is_as_high_as(&merged)) {
                 disk.remove(&path).map_err(cannot("remove", &path))?;
             }
         }
@@ -113,7 +148,7 @@ impl Store {
         let (active_dir, staged_dir) = (self.paths.active_dir(), self.paths.staged_dir());
         for (path, entry) in files.iter().filter(|(path, _)| parent(path) == active_dir) {
             let class = entry.name.parse::<ClassName>();
-            if !entry.is_dir && class.is_ok_and(|class| active.iter().all(|r| r.class != class)) {
+            if !entry.is_dir && class.is_ok_and(|class| active.iter().all(|r| r.class != class || r.retires)) {
                 if_present(self.disk.remove(path)).map_err(cannot("withdraw", path))?;
             }
         }
@@ -125,9 +160,10 @@ impl Store {
     }
 }
 
-/// Whether the file holds exactly the bundle of `release`.
+/// Whether the file holds exactly the bundle of `release`. A retirement needs no file.
 pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
-    matches!(read_patiently(disk, path), Ok(Some(bytes)) if VerifiedBundle::check(release.clone(), bytes.clone()).is_some())
+    release.retires
+        || matches!(read_patiently(disk, path), Ok(Some(bytes)) if VerifiedBundle::check(release.clone(), bytes.clone()).is_some())
 }
 
 /// Adds a release that the floor knows, so that the node need not wait to hear of it.
@@ -145,7 +181,7 @@ pub(crate) fn read_cache(
     floor: &FloorRecord,
     files: &[(PathBuf, Entry)],
 ) -> Recovered {
-    let mut found = Recovered { floor: floor.to_floor(), ..Recovered::enrolled(trust) };
+    let mut found = Recovered { floor: floor.to_floor(&trust), ..Recovered::enrolled(trust) };
     let cache_dir = paths.cache_dir();
     for (path, entry) in files.iter().filter(|(path, _)| parent(path) == cache_dir) {
         let read = || read_patiently(disk, path).ok().flatten();

@@ -11,10 +11,10 @@ use driftcast_core::statement::{Statement, Trust};
 use driftcast_core::storage::{Key, Storage, StorageError, VerifiedBundle};
 
 use crate::disk::{Access, Disk, Lock, if_present};
-use crate::floor::FloorRecord;
+use crate::floor::{FloorRecord, Mark};
 use crate::locked;
 use crate::meter::{Meter, Usage};
-use crate::open::{lay_out, lock_late};
+use crate::open::{copy_roots, lay_out, lock_late};
 use crate::paths::Paths;
 
 /// A device's files, locked against a second daemon. See [`Store::enrol`] and [`Store::open`].
@@ -89,8 +89,9 @@ impl Store {
         let mut raised = state.floor.clone();
         raised.raise(release);
         // A key rotation gives the same bytes a new version, which needs no second copy.
-        let in_place = state.floor.mark(&release.class).is_some_and(|m| m.sha256 == release.sha256)
-            && disk.read(&active).is_ok_and(|bytes| bytes == *bundle.bytes());
+        let in_place = release.retires
+            || state.floor.mark(&release.class).is_some_and(|m| m.sha256 == release.sha256)
+                && disk.read(&active).is_ok_and(|bytes| bytes == *bundle.bytes());
         if !in_place && let Err(error) = disk.replace(&staged, bundle.bytes().clone(), Access::Public) {
             let _ = disk.remove(&staged);
             return Err(error);
@@ -100,6 +101,8 @@ impl Store {
         raised.save(disk, paths)?;
         if !in_place {
             disk.rename(&staged, &active)?;
+        } else if release.retires {
+            if_present(disk.remove(&active))?;
         }
         (state.floor, state.doubt) = (raised, None);
         // Readers see the bundle now, and recovery would redo the rename, so this is success even
@@ -143,18 +146,20 @@ impl Storage for Store {
 
     fn read_active(&self, class: &ClassName) -> Result<Bytes, StorageError> {
         let path = self.paths.active(class);
-        self.disk.read(&path).map_err(reading(&path))
+        let is_retired = || locked(&self.state).floor.mark(class).is_some_and(Mark::retires);
+        match self.disk.read(&path).map_err(reading(&path)) {
+            Err(StorageError::Missing) if is_retired() => Ok(Bytes::new()),
+            read => read,
+        }
     }
 
     fn activate(&self, bundle: &VerifiedBundle) -> Result<(), StorageError> {
         let release = bundle.release();
         let path = self.paths.active(&release.class);
         let mut state = self.begin().map_err(changing(&path))?;
-        if let Some(mark) = state.floor.mark(&release.class)
-            && (release.version < mark.version || release.version == mark.version && release.sha256 != mark.sha256)
-        {
+        if let Some(mark) = state.floor.bound(&release.class).filter(|bound| !bound.admits(release)) {
             return Err(StorageError::Refused(format!(
-                "version {} of {} does not follow version {}, which has been active here",
+                "version {} of {} does not follow version {}, which is the floor here",
                 release.version.0,
                 release.class.as_str(),
                 mark.version.0
@@ -185,6 +190,7 @@ impl Storage for Store {
         // Kept in memory even if the write fails: every later floor must carry these roots, or
         // its releases could not be verified.
         state.floor.learn(trust);
+        copy_roots(&self.disk, &self.paths, trust);
         state.floor.save(&self.disk, &self.paths).map_err(failed())
     }
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use driftcast_core::parcel;
-use driftcast_core::statement::Trust;
+use driftcast_core::statement::{Trust, TrustFile};
 use driftcast_store::{Access, Disk, RealDisk};
 
 /// Room for thousands of rotations.
@@ -38,9 +38,12 @@ pub fn read_text(path: &Path, max_bytes: u64) -> Result<String> {
 
 /// Reads and verifies a fleet's `trust.json`.
 pub fn read_trust(path: &Path) -> Result<Trust> {
-    let trust =
-        read_text(path, MAX_TRUST_BYTES).and_then(|text| Trust::from_json(&text).map_err(|error| anyhow!("{error}")));
-    trust.with_context(|| format!("trust file {}", path.display()))
+    Ok(read_trust_file(path)?.trust)
+}
+
+pub fn read_trust_file(path: &Path) -> Result<TrustFile> {
+    let parse = |text: String| TrustFile::from_json(&text).map_err(|error| anyhow!("{error}"));
+    read_text(path, MAX_TRUST_BYTES).and_then(parse).with_context(|| format!("trust file {}", path.display()))
 }
 
 /// Writes a whole file and syncs it, since a stick may be pulled out as soon as this returns.

@@ -41,12 +41,12 @@ fn newer_envelope(_: &[u8]) -> Vec<u8> {
     format!("driftcast-store 2 {}\nunheard of", hex::encode(sha256(b"2\nunheard of"))).into()
 }
 
-/// An intact file of format 1 in which the fleet's first root, the first statement, claims format 2.
+/// An intact file of format 1 in which the fleet's first root, the first statement, claims format 3.
 fn newer_statement(file: &[u8]) -> Vec<u8> {
     let mut body = file.splitn(2, |&byte| byte == b'\n').nth(1).unwrap().to_vec();
     // The tag of a root with further pieces, and its signer.
     let tag = body.windows(2).position(|pair| pair == [0x19, 0]).unwrap();
-    body[tag] = 0x29;
+    body[tag] = 0x39;
     sealed::seal(&body).to_vec()
 }
 

@@ -87,16 +87,14 @@ fn an_export_replaces_only_an_earlier_export() {
 }
 
 #[test]
-fn a_device_that_ran_before_init_is_told_a_way_out_that_works() {
+fn a_device_that_ran_before_init_is_not_told_to_forget_its_past() {
     let fleet = Fleet::new();
     let device = fleet.unenrolled("truck");
     let said = complaints(device.command("check").arg("--trust").arg(fleet.trust()));
     assert!(said.contains("driftcast device init") && said.contains("no link is given"), "{said}");
     device.start(&[udp(address(), &[])]).stop();
-    let init = || succeeds(device.command("init").arg("--trust").arg(fleet.trust()));
-    assert!(init().contains("remove both"));
-    ["truck", "truck.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
-    assert!(init().contains("is enrolled"));
+    let said = succeeds(device.command("init").arg("--trust").arg(fleet.trust()));
+    assert!(said.contains("fresh heartbeat") && !said.contains("remove"), "{said}");
 }
 
 #[test]

@@ -22,6 +22,9 @@ pub struct ImportReport {
     pub refused: Vec<String>,
 }
 
+/// The one refusal that a later statement can lift.
+const NO_ROOM: StatementError = StatementError::Invalid("the device already knows 64 classes");
+
 enum Dropped {
     NotNewer,
     Refused(StatementError),
@@ -96,7 +99,7 @@ impl State {
             return Err(StatementError::UnknownEpoch(epoch).into());
         }
         let is_news = match head.kind {
-            Kind::Release if epoch == expected => {
+            Kind::Release => {
                 let Some(lead) = ReleaseLead::peek(head) else {
                     self.counters.refused.malformed += 1;
                     return Err(StatementError::Malformed.into());
@@ -104,16 +107,18 @@ impl State {
                 // Finding a known name costs less than the hash that gives its id.
                 let named = catalog.classes.values().find(|class| class.name.as_str() == lead.class);
                 let class = named.or_else(|| catalog.classes.get(&ClassId::of(lead.class)));
-                if class.is_none_or(|class| class.newest.is_none()) && !catalog.has_room() {
+                let is_upheld = catalog.upholds(head, lead);
+                if is_upheld && class.is_none_or(|class| class.newest.is_none()) && !catalog.has_room_for_name() {
                     self.counters.refused.too_many_classes += 1;
-                    return Err(StatementError::Invalid("the device already knows 64 classes").into());
+                    return Err(StatementError::Invalid("the device already knows 256 live and retired classes").into());
                 }
-                class.is_none_or(|class| {
-                    let is_stuck = |(release, since): &(Release, Uptime)| {
-                        !class.work.busy && self.last_progress(release, *since) + STUCK_US < now
-                    };
-                    class.would_take(head.version, lead.urgent, now, || class.fallback.iter().all(is_stuck))
-                })
+                is_upheld
+                    && class.is_none_or(|class| {
+                        let is_stuck = |(release, since): &(Release, Uptime)| {
+                            !class.work.busy && self.last_progress(release, *since) + STUCK_US < now
+                        };
+                        class.would_take(head.version, lead.urgent, now, || class.fallback.iter().all(is_stuck))
+                    })
             }
             _ => !catalog.has_passed(head),
         };
@@ -153,17 +158,25 @@ impl State {
             Kind::Release => self.accept_release(now, &statement),
             Kind::Unknown => Err(StatementError::Unknown("a kind")),
             Kind::Heartbeat => Heartbeat::open(&statement).map(|heartbeat| {
-                self.catalog.heartbeat = Some(heartbeat);
+                self.plan_is_stale |= self.catalog.take_heartbeat(heartbeat);
                 self.has_new_heartbeat = true;
                 self.set_alarm(Some(now));
             }),
         }
-        .inspect_err(|_| self.counters.refused.bad_statement += 1)?;
+        .inspect_err(|error| self.refused(error))?;
         self.catalog.refresh();
         self.assemblies.retain(|head| !self.catalog.has_passed(head));
         self.counters.statements_accepted += 1;
         self.news.get_or_insert_default().statements.push(statement);
         Ok(())
+    }
+
+    fn refused(&mut self, error: &StatementError) {
+        let refused = &mut self.counters.refused;
+        *if *error == NO_ROOM { &mut refused.too_many_classes } else { &mut refused.bad_statement } += 1;
+        if error.needs_upgrade() && self.catalog.unreadable.replace(error.clone()).is_none() {
+            self.events.push_back(Event::Trouble { message: error.to_string() });
+        }
     }
 
     fn accept_root(&mut self, now: Uptime, statement: Statement) -> Result<(), StatementError> {
@@ -172,7 +185,7 @@ impl State {
         self.counters.signature_checks += checks;
         self.catalog.trust.extend(statement)?;
         self.catalog.rotated();
-        self.catalog.heartbeat = None;
+        self.gate.forget_bad();
         self.queue(Task::SaveTrust(self.catalog.trust.clone()));
         self.events.push_back(Event::Rotated { epoch: self.catalog.trust.epoch() });
         self.plan_is_stale = true;
@@ -181,6 +194,17 @@ impl State {
 
     fn accept_release(&mut self, now: Uptime, statement: &Statement) -> Result<(), StatementError> {
         let release = Release::open(&self.catalog.trust, statement)?;
+        let is_live = self.catalog.classes.get(&release.class.id()).is_some_and(|class| class.is_live());
+        if !is_live && !release.retires && !self.catalog.has_room() {
+            return Err(NO_ROOM);
+        }
+        if is_live && release.retires {
+            // A release that was refused for want of room may fit now.
+            self.gate.forget_bad();
+        }
+        if self.catalog.disputes(&release) {
+            return Err(StatementError::Invalid("the issuer's heartbeat gives this version to another bundle"));
+        }
         let class = self.catalog.entry(&release.class, &self.config);
         if class.name != release.class {
             return Err(StatementError::Invalid("another class has the same id"));
@@ -188,6 +212,13 @@ impl State {
         self.counters.refused.fallback_evicted +=
             u64::from(class.fallback.is_some() && release.version < class.newest_version());
         class.take(release.clone(), now);
+        if class.dates.issued_ms(release.issued, &self.clock) != Some(release.issued.unix_ms()) {
+            // Once its date has passed, nothing else would show that it came early.
+            self.save_notes(now);
+        }
+        if !self.catalog.enrolled {
+            self.catalog.vouch(&self.clock);
+        }
         self.events.push_back(Event::Learned { release });
         self.plan_is_stale = true;
         Ok(())
@@ -210,9 +241,31 @@ impl State {
 
     fn import_statement(&mut self, now: Uptime, statement: Statement) -> Result<(), Dropped> {
         let head = statement.head();
-        self.screen(now, &head)?;
+        match self.screen(now, &head) {
+            Err(Dropped::NotNewer) => {
+                return Err(self.why_lost(&statement).map_or(Dropped::NotNewer, Dropped::Refused));
+            }
+            screened => screened?,
+        };
         self.check_signature(&head)?;
         Ok(self.accept(now, statement)?)
+    }
+
+    /// Why a release is not news, if it is dated after what the device holds. Whoever carried it here expects it to
+    /// take effect, and must be told that it will not.
+    fn why_lost(&self, statement: &Statement) -> Option<StatementError> {
+        let release = self.catalog.trust.verify_release(statement).ok()?;
+        let class = self.catalog.classes.get(&release.class.id());
+        let top = class.and_then(|class| class.releases().chain(&class.bounds).max_by_key(|held| held.version));
+        let is_upheld = self.catalog.trust.upholds(&release);
+        let is_later = |top: &Release| {
+            top.sha256 != release.sha256 && (top.issued < release.issued || top.version == release.version)
+        };
+        top.map_or(!is_upheld, is_later).then_some(StatementError::Invalid(match top {
+            _ if !is_upheld => "a later root has replaced the key that signed the release",
+            Some(top) if top.version == release.version => "the device has another bundle with the release's version",
+            _ => "the release is dated after the device's own, but has a lower version; publish it again",
+        }))
     }
 
     pub fn export(&self, storage: &dyn Storage) -> Parcel {

@@ -185,7 +185,12 @@ impl State {
         self.catalog.refresh();
         self.counters.activations += 1;
         self.files.trouble.take_if(|_| self.retry_at.is_none());
-        self.events.push_back(Event::Activated { class: release.class.clone(), version: release.version });
+        let (class, version) = (release.class.clone(), release.version);
+        self.events.push_back(if release.retires {
+            Event::Retired { class }
+        } else {
+            Event::Activated { class, version }
+        });
         self.replan(now);
         if let Some(bytes) = at_checkpoint {
             self.recompress(&release.checkpoint.payload, Source::Passed(bytes));

@@ -45,6 +45,11 @@ impl Gate {
         }
     }
 
+    pub fn forget_bad(&mut self) {
+        self.bad.clear();
+        self.bad_in_order.clear();
+    }
+
     /// Whether a head that has just come may be checked at once.
     pub fn is_open(&self, now: Uptime) -> bool {
         self.waiting.is_empty() && self.opens_at() <= now

@@ -7,8 +7,10 @@
 mod admit;
 mod assemblies;
 mod catalog;
+mod class;
 mod clock;
 mod counters;
+mod dates;
 mod finish;
 mod gate;
 mod gather;
@@ -17,6 +19,7 @@ mod job;
 mod journal;
 mod link;
 mod mints;
+mod notes;
 mod plan;
 mod receive;
 mod state;
@@ -26,6 +29,7 @@ mod turns;
 use std::collections::BTreeSet;
 
 pub use admit::ImportReport;
+pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
 pub use job::{Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
@@ -56,6 +60,10 @@ pub enum Event {
     },
     /// The active bundle was damaged, and is out of sight until it has been rebuilt.
     Withdrawn {
+        class: ClassName,
+    },
+    /// The issuer has ended the class, and its bundle is gone.
+    Retired {
         class: ClassName,
     },
     Learned {

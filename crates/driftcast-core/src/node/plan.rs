@@ -94,9 +94,9 @@ impl Ledger<'_> {
     }
 
     /// Admits what the device holds or fetches for its neighbours' sake: one class's segments, or its checkpoints.
-    fn admit_for_others(&mut self, id: ClassId, class: &Class, checkpoints: bool, started_ms: Option<i64>) {
+    fn admit_for_others(&mut self, id: ClassId, class: &Class, checkpoints: bool) {
         // A device that may not activate would stay behind for ever, and never carry the patch that a neighbour needs.
-        let is_behind = class.targets().any(|target| self.state.catalog.vouches_for(class, target, started_ms));
+        let is_behind = class.targets().any(|target| self.state.catalog.vouches_for(class, target));
         for release in class.releases() {
             let is_newest = class.newest.as_ref() == Some(release);
             for spec in release.payloads().filter(|spec| (**spec == release.checkpoint.payload) == checkpoints) {
@@ -140,14 +140,13 @@ impl State {
             choice = self.choose(&contested);
         }
         let Choice { mut ledger, mut chosen, short, .. } = choice;
-        let (classes, started_ms) =
-            (&self.catalog.classes, self.clock.started_ms(now.uptime, self.catalog.signed_time()));
+        let classes = &self.catalog.classes;
         for (id, route) in &chosen {
             ledger.admit_detour(*id, &classes[id], route);
         }
         for (takes, checkpoints) in [(true, false), (true, true), (false, false), (false, true)] {
             for (id, class) in classes.iter().filter(|(_, class)| class.takes == takes) {
-                ledger.admit_for_others(*id, class, checkpoints, started_ms);
+                ledger.admit_for_others(*id, class, checkpoints);
             }
         }
 
@@ -331,10 +330,9 @@ impl State {
 
     fn assemble_if_ready(&mut self, now: Now, id: ClassId, route: Route) {
         let class = &self.catalog.classes[&id];
-        let started_ms = self.clock.started_ms(now.uptime, self.catalog.signed_time());
         if class.work.busy
             || !route.payloads.iter().all(|spec| self.is_whole(spec.id))
-            || !self.catalog.vouches_for(class, &route.release, started_ms)
+            || !self.catalog.vouches_for(class, &route.release)
             || route.release.version.epoch() > self.files.saved_epoch
         {
             return;

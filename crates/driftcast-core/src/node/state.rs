@@ -2,31 +2,29 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use bytes::Bytes;
 use fastrand::Rng;
-use serde::{Deserialize, Serialize};
 
 use super::assemblies::Assemblies;
 use super::catalog::Catalog;
-use super::clock::{Clock, SavedClock};
+use super::clock::Clock;
 use super::gate::Gate;
 use super::gather::Gather;
 use super::holding::Holding;
 use super::job::{Job, Task};
 use super::link::{Effects, View};
 use super::mints::Mints;
+use super::notes::Notes;
 use super::plan::Wanted;
 use super::{Config, Counters, Event};
 use crate::parcel::ParcelPayload;
 use crate::payload::PayloadId;
 use crate::statement::Statement;
 use crate::storage::{Key, Recovered};
-use crate::{ClassId, Now, Timestamp, Uptime, Version, encoding, sha256};
+use crate::{Now, Uptime};
 
 const SCRUB_US: u64 = 1800 * 1_000_000;
 /// Heartbeats are saved no more often than this, to spare flash.
 const NOTES_US: u64 = 600 * 1_000_000;
-const NOTES_FORMAT: u8 = 1;
 
 pub struct State {
     pub config: Config,
@@ -82,36 +80,9 @@ pub struct News {
     pub has_new_plan: bool,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-struct Notes {
-    clock: SavedClock,
-    heartbeat: Option<Statement>,
-    confirmed: Vec<(ClassId, (Version, Timestamp))>,
-}
-
-impl Notes {
-    fn to_bytes(&self) -> Bytes {
-        let mut body = encoding::encode(&(NOTES_FORMAT, self));
-        if self.clock.doubt_ms > 0 {
-            encoding::append(&mut body, &self.clock.doubt_ms);
-        }
-        [&sha256(&body)[..8], &body].concat().into()
-    }
-
-    fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (sum, body) = bytes.split_at_checked(8)?;
-        let mut rest = body;
-        let (format, mut notes): (u8, Self) = encoding::take(&mut rest)?;
-        if !rest.is_empty() {
-            notes.clock.doubt_ms = encoding::decode(rest)?;
-        }
-        (format == NOTES_FORMAT && sha256(body).starts_with(sum) && notes.clock.is_sane()).then_some(notes)
-    }
-}
-
 impl State {
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let Recovered { trust, floor, active, releases, payloads, journals, notes } = recovered;
+        let Recovered { trust, floor, active, releases, payloads, journals, notes, boot } = recovered;
         let notes = notes.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default();
         let files = Files {
             releases: releases.iter().map(|release| Key::Release(release.class.clone(), release.version)).collect(),
@@ -119,17 +90,14 @@ impl State {
             ..Files::default()
         };
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
-        for (id, confirmed) in notes.confirmed {
-            catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
-        }
-        let heartbeat = notes.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
-        catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == catalog.trust.epoch());
-        catalog.refresh();
+        let clock = Clock::new(notes.clock, boot, now);
+        let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
+        notes.remind(&mut catalog);
         let scrub_at = now.uptime + SCRUB_US;
         let mut state = Self {
             config,
             catalog,
-            clock: Clock::new(notes.clock, now),
+            clock,
             gate: Gate::default(),
             assemblies: Assemblies::default(),
             holdings: BTreeMap::new(),
@@ -152,6 +120,9 @@ impl State {
             scrub_at,
         };
         state.restore_holdings(now.uptime, payloads, journals);
+        if is_first_run {
+            state.save_notes(now.uptime);
+        }
         state.replan(now);
         state
     }
@@ -187,6 +158,8 @@ impl State {
         if self.alarm <= now.uptime {
             if self.scrub_at <= now.uptime {
                 self.scrub(now.uptime);
+                // The next boot is judged against the last time that was saved.
+                clock_changed |= self.clock.is_lost_at_boot();
             }
             self.alarm = self.scrub_at;
             self.check_waiting_heads(now.uptime);
@@ -199,14 +172,17 @@ impl State {
             self.set_alarm(self.turn_ends_at);
         }
         let has_new_heartbeat = std::mem::take(&mut self.has_new_heartbeat);
-        if has_new_heartbeat && let Some(heartbeat) = &self.catalog.heartbeat {
-            clock_changed |= self.clock.hear(now, heartbeat.time);
+        if has_new_heartbeat {
+            clock_changed |= self.catalog.tell_time(&mut self.clock, now.uptime);
         }
         if clock_changed || (has_new_heartbeat && self.files.notes_due_at <= now.uptime) {
             self.save_notes(now.uptime);
         }
         // Either may be what a device without its floor was waiting for.
-        self.plan_is_stale |= (clock_changed || has_new_heartbeat) && !self.catalog.enrolled;
+        if (clock_changed || has_new_heartbeat) && !self.catalog.enrolled {
+            self.catalog.vouch(&self.clock);
+            self.plan_is_stale = true;
+        }
     }
 
     pub fn flush(&mut self, now: Now) {
@@ -244,12 +220,8 @@ impl State {
         self.plan_is_stale = true;
     }
 
-    fn save_notes(&mut self, now: Uptime) {
-        let notes = Notes {
-            clock: self.clock.saved(now),
-            heartbeat: self.catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
-            confirmed: self.catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
-        };
+    pub fn save_notes(&mut self, now: Uptime) {
+        let notes = Notes::of(&self.catalog, &self.clock, now);
         self.files.notes_due_at = now + NOTES_US;
         self.queue(Task::Write(Key::Notes, notes.to_bytes()));
     }

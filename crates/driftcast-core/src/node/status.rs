@@ -5,16 +5,19 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::catalog::Class;
+use super::clock::{Clock, ClockTrust};
 use super::state::State;
 use super::{LinkId, LinkKind};
-use crate::{ClassName, Now, Timestamp, Version};
+use crate::statement::Release;
+use crate::{ClassName, Now, Version};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub fleet: String,
     pub epoch: u32,
-    /// False if the clock is known to be wrong. Ages are then unknown.
+    /// False if the time is unknown, and ages with it.
     pub clock_ok: bool,
+    pub clock: ClockTrust,
     /// False if the floor was lost, so that each class needs a fresh statement before its first activation.
     pub has_floor: bool,
     pub heartbeat_age_s: Option<f64>,
@@ -25,6 +28,8 @@ pub struct Status {
     pub storage_planned_bytes: u64,
     /// Why the store is refusing changes, if it is.
     pub storage_trouble: Option<String>,
+    /// Why a statement that the fleet's keys signed was refused, if a newer program would read it.
+    pub needs_upgrade: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +47,10 @@ pub enum ClassState {
     NoRoom,
     /// The device does not take the class, and holds it for others.
     Relaying,
+    /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version.
+    Disputed,
+    /// The issuer has ended the class.
+    Retired,
     /// Nothing of the class has been heard of.
     Empty,
 }
@@ -54,7 +63,7 @@ pub struct ClassStatus {
     pub sha256: Option<String>,
     pub bytes: Option<u64>,
     pub issued_unix_s: Option<f64>,
-    /// Since the active version was issued. It may be overstated, but never understated.
+    /// Since the active version was issued. It is unknown if the time is, or if the version was misdated.
     pub age_s: Option<f64>,
     /// Since the issuer last said that the active version was the newest.
     pub confirmed_age_s: Option<f64>,
@@ -86,54 +95,80 @@ pub struct LinkStatus {
     pub budget_left_bytes: Option<u64>,
 }
 
+struct Ages {
+    clock: Clock,
+    time_ms: Option<i64>,
+}
+
+impl Ages {
+    fn since(&self, then_ms: i64) -> Option<f64> {
+        self.time_ms.filter(|time_ms| *time_ms >= then_ms).map(|time_ms| (time_ms - then_ms) as f64 / 1000.0)
+    }
+
+    fn of(&self, class: &Class, release: &Release) -> Option<f64> {
+        self.since(class.dates.issued_ms(release.issued, &self.clock)?)
+    }
+}
+
 impl State {
     pub fn status(&self, now: Now, links: Vec<LinkStatus>) -> Status {
-        let (mut clock, signed) = (self.clock, self.catalog.signed_time());
+        let mut clock = self.clock;
         clock.observe(now);
-        let time_ms = clock.latest_ms(now.uptime, signed);
-        let age_s = |time: Timestamp| {
-            time_ms.filter(|time_ms| *time_ms >= time.unix_ms()).map(|ms| (ms - time.unix_ms()) as f64 / 1000.0)
-        };
-        let started_ms = clock.started_ms(now.uptime, signed);
+        let ages = Ages { clock, time_ms: clock.time_ms(now.uptime) };
         let classes = self.catalog.classes.values().filter(|class| class.takes || class.releases().next().is_some());
         Status {
             fleet: self.catalog.trust.fleet().to_string(),
             epoch: self.catalog.trust.epoch(),
-            clock_ok: time_ms.is_some(),
+            clock_ok: ages.time_ms.is_some(),
+            clock: clock.trust(),
             has_floor: self.catalog.enrolled,
-            heartbeat_age_s: self.catalog.heartbeat.as_ref().and_then(|heartbeat| age_s(heartbeat.time)),
-            classes: classes.map(|class| (class.name.clone(), self.class_status(class, started_ms, &age_s))).collect(),
+            heartbeat_age_s: self.catalog.heartbeat.as_ref().and_then(|heartbeat| ages.since(heartbeat.time.unix_ms())),
+            classes: classes.map(|class| (class.name.clone(), self.class_status(class, &ages))).collect(),
             links,
             storage_cap_bytes: self.config.storage_cap_bytes,
             storage_planned_bytes: self.files.planned_bytes,
             storage_trouble: self.files.trouble.clone(),
+            needs_upgrade: self.catalog.unreadable.as_ref().map(ToString::to_string),
         }
     }
 
-    fn class_status(
-        &self,
-        class: &Class,
-        started_ms: Option<i64>,
-        age_s: &dyn Fn(Timestamp) -> Option<f64>,
-    ) -> ClassStatus {
-        let (active, target) = (class.active.as_ref(), class.targets().next());
+    /// Why the device keeps its bundle, although the issuer has signed another as the newest.
+    fn dispute(&self, class: &Class) -> Option<String> {
+        if let Some(newest) = class.newest.as_ref().filter(|newest| !class.admits(newest)) {
+            let (version, decision) = (newest.version, newest.decision());
+            return Some(format!(
+                "version {version} only repeats version {decision}, and this device has had a later decision, which it \
+                 keeps; publish the class again"
+            ));
+        }
+        let twin = class.active.as_ref().filter(|active| self.catalog.disputes(active))?;
+        Some(format!("the issuer gives version {} to another bundle; publish the class again", twin.version))
+    }
+
+    fn class_status(&self, class: &Class, ages: &Ages) -> ClassStatus {
+        let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
+        let dispute = self.dispute(class).filter(|_| class.takes && target.is_none());
         let announced = self.catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(class.name.id()));
         let newest = class.newest_version().max(class.active_version()).max(announced.unwrap_or_default());
         let newest = newest.max(class.floor.unwrap_or_default());
-        let is_unvouched = target.is_some_and(|target| !self.catalog.vouches_for(class, target, started_ms));
+        let is_unvouched = target.is_some_and(|target| !self.catalog.vouches_for(class, target));
         let state = match active {
             _ if !class.takes => ClassState::Relaying,
-            None if class.floor.is_some() => ClassState::Recovering,
+            None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
+            _ if dispute.is_some() => ClassState::Disputed,
             _ if class.work.short_bytes > 0 => ClassState::NoRoom,
             _ if is_unvouched => ClassState::Waiting,
             _ if newest > class.active_version() => ClassState::Fetching,
             Some(_) => ClassState::Current,
+            None if class.active.is_some() => ClassState::Retired,
             None => ClassState::Empty,
         };
         let note = if class.work.short_bytes > 0 {
             Some(format!("the newest version needs {} bytes more than the storage cap leaves", class.work.short_bytes))
-        } else if is_unvouched && started_ms.is_none() {
-            Some("the floor was lost, and the clock is behind a signed time; set the clock".into())
+        } else if dispute.is_some() {
+            dispute
+        } else if is_unvouched && target.is_some_and(|target| ages.of(class, target).is_none()) {
+            Some("the floor was lost, and the clock is unknown or behind the issuer's dates; set the clock".into())
         } else if is_unvouched {
             Some("the floor was lost; waiting for a heartbeat or release signed after this start".into())
         } else if target.is_some_and(|target| target.version == class.work.broken) {
@@ -141,18 +176,17 @@ impl State {
         } else {
             target.and(self.files.trouble.clone())
         };
-        let confirmed = |active: &crate::statement::Release| {
-            let by_heartbeat = class.confirmed.filter(|(version, _)| *version == active.version);
-            by_heartbeat.map_or(active.issued, |(_, time)| time.max(active.issued))
-        };
+        let age_s = active.and_then(|active| ages.of(class, active));
+        let confirmed = class.confirmed.filter(|(version, _)| active.is_some_and(|active| active.version == *version));
+        let confirmed_s = confirmed.and_then(|(_, time)| ages.since(time.unix_ms()));
         ClassStatus {
             state,
             version: active.map(|active| active.version),
             sha256: active.map(|active| hex::encode(active.sha256)),
             bytes: active.map(|active| active.len),
             issued_unix_s: active.map(|active| active.issued.unix_ms() as f64 / 1000.0),
-            age_s: active.and_then(|active| age_s(active.issued)),
-            confirmed_age_s: active.map(confirmed).and_then(age_s),
+            age_s,
+            confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
             progress: target.map(|target| {
                 let payloads = self.routes(class, target).swap_remove(0).payloads;

@@ -25,6 +25,8 @@ pub struct Listing {
     content: Option<[u8; 8]>,
 }
 
+const NO_CONTENT: [u8; 8] = [0; 8];
+
 /// The class, the heartbeat's counter less the version, and the content.
 type Signed = (ClassId, i64, [u8; 8]);
 
@@ -35,12 +37,17 @@ impl Listing {
 
     /// Says that a version exists, when the issuer no longer has its release. It confirms no bundle.
     pub fn announcing(class: ClassId, version: Version) -> Self {
-        Self { class, version, content: Some([0; 8]) }
+        Self { class, version, content: Some(NO_CONTENT) }
     }
 
     /// Whether it names this release's version and its bundle.
     pub fn names(&self, release: &ReleaseBody) -> bool {
         self.version == release.version && self.content.is_none_or(|start| release.sha256.starts_with(&start))
+    }
+
+    /// Whether it gives this release's version to another bundle.
+    pub fn disputes(&self, release: &ReleaseBody) -> bool {
+        self.version == release.version && self.content != Some(NO_CONTENT) && !self.names(release)
     }
 }
 

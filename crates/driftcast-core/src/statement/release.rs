@@ -23,7 +23,7 @@ pub struct ReleaseBody {
     pub sha256: [u8; 32],
     /// Set if the release decides nothing, and only signs an earlier [`Self::decision`] again, as a rotation does.
     pub repeats: Option<Version>,
-    /// The class ends: devices remove its bundle and fetch none of this release's payloads.
+    /// The class ends: devices remove its bundle. The release's own bundle is empty.
     pub retires: bool,
     pub delivery: Delivery,
 }
@@ -87,6 +87,11 @@ impl ReleaseBody {
         out
     }
 
+    /// Reads a statement without checking who signed it, as for one that was verified before it was stored.
+    pub fn unverified(statement: &Statement) -> Result<Self, StatementError> {
+        Self::from_bytes(statement.head().format, &statement.body())
+    }
+
     fn from_bytes(format: u8, mut bytes: &[u8]) -> Result<Self, StatementError> {
         let ((version, back, class), (early, len, sha256)): (Lead<'_>, Bundle) =
             encoding::take(&mut bytes).ok_or(StatementError::Malformed)?;
@@ -102,6 +107,7 @@ impl ReleaseBody {
         require(self.repeats.is_none_or(|repeated| repeated < self.version), "the release repeats a later version")?;
         require(self.urgent <= self.decision(), "the urgent version is newer than the release's decision")?;
         require(self.len <= MAX_BUNDLE_BYTES, "the bundle is over the limit of 100 MB")?;
+        require(!self.retires || self.len == 0, "a release that retires its class has a bundle")?;
         self.delivery.validate()
     }
 }
@@ -123,7 +129,7 @@ pub struct Release(Arc<(ReleaseBody, Statement)>);
 impl Release {
     /// `statement`'s head must have passed [`Trust::check_head`].
     pub(crate) fn open(trust: &Trust, statement: &Statement) -> Result<Self, StatementError> {
-        let body = ReleaseBody::from_bytes(statement.head().format, &statement.body())?;
+        let body = ReleaseBody::unverified(statement)?;
         body.validate()?;
         let key = trust.root_at(body.version.epoch())?.release_keys.get(usize::from(statement.head().signer));
         if !key.is_some_and(|key| key.allows(&body.class)) {

@@ -75,6 +75,11 @@ impl Trust {
         self.bodies.get((epoch as usize).wrapping_sub(1)).ok_or(StatementError::UnknownEpoch(epoch))
     }
 
+    /// Whether this chain is `start` or goes on from it. A root may have been stamped or sealed more than once.
+    pub fn continues(&self, start: &Self) -> bool {
+        self.fleet == start.fleet && self.bodies.starts_with(&start.bodies)
+    }
+
     /// Checks a release under the root of its own epoch, which may be an old one.
     pub fn verify_release(&self, statement: &Statement) -> Result<Release, StatementError> {
         self.check_kind(statement, Kind::Release)?;

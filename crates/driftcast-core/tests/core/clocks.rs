@@ -1,8 +1,16 @@
+use driftcast_core::Timestamp;
 use driftcast_core::node::ClassState;
 
 use crate::rig::*;
 
 const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn floorless(signer: &Signer) -> Device {
+    let mut device = Device::new(signer, 1, radio(1400));
+    device.is_enrolled = false;
+    device.restart();
+    device
+}
 
 fn step(device: &mut Device, by_ms: i64) {
     device.now.wall_ms += by_ms;
@@ -38,45 +46,78 @@ fn no_clock_blocks_an_update_or_makes_policy_look_fresh() {
 }
 
 #[test]
-fn ages_come_back_once_a_wild_clock_is_set_right() {
-    let mut signer = Signer::new(1400, 4);
-    let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
-    step(&mut device, 73 * YEAR_MS);
-    step(&mut device, -73 * YEAR_MS);
-    assert_eq!(device.status("policy").age_s, None);
-    device.hear_statement(&signer.heartbeat(START_MS - 1000));
-    let status = device.status("policy");
-    assert_eq!((status.age_s.map(f64::round), status.confirmed_age_s), (Some(160.0), Some(61.0)));
-    device.now.wall_trusted = true;
-    step(&mut device, 0);
-    let status = device.status("policy");
-    assert_eq!((status.age_s.map(f64::round), status.confirmed_age_s), (Some(100.0), Some(1.0)));
-}
-
-#[test]
-fn a_late_heartbeat_does_not_excuse_a_clock_that_came_back_slow() {
-    let far_ms = 73 * YEAR_MS;
-    for steps in [&[far_ms, -far_ms - 2000][..], &[far_ms, -300_000, -far_ms], &[-300_000, far_ms, -far_ms]] {
+fn ages_are_exact_again_once_a_step_forward_is_undone() {
+    for by_ms in [12 * 3_600_000, 73 * YEAR_MS] {
         let mut signer = Signer::new(1400, 4);
         let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
-        device.pass(900 * SECOND);
-        steps.iter().for_each(|by_ms| step(&mut device, *by_ms));
-        device.hear_statement(&signer.heartbeat(device.now.wall_ms - 1000));
-        for _ in 0..2 {
-            assert!((999.9..1060.0).contains(&device.status("policy").age_s.unwrap()), "{steps:?}");
-            device.work();
-            device.restart();
-        }
+        step(&mut device, by_ms);
+        device.restart();
+        step(&mut device, -by_ms);
+        device.restart();
+        assert_eq!(device.status("policy").age_s.map(f64::round), Some(100.0));
     }
 }
 
 #[test]
-fn doubt_about_a_settled_clock_does_not_keep_a_device_without_its_floor_waiting() {
+fn a_release_dated_in_the_future_has_no_age_even_after_its_date_and_harms_no_other_class() {
+    for lead_ms in [3_600_000, 63 * YEAR_MS] {
+        let mut signer = Signer::new(1400, 4);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
+        signer.time = Timestamp::from_unix_ms(START_MS + lead_ms);
+        let maps = signer.whole("maps", b"m", false);
+        device = device.holding(&maps);
+        device.pass(7200 * SECOND);
+        device.restart();
+        assert!(device.has(&maps) && device.node.status(device.now).clock_ok);
+        assert_eq!((device.status("policy").age_s.map(f64::round), device.status("maps").age_s), (Some(7300.0), None));
+        device.hear_statement(&signer.heartbeat(device.now.wall_ms - 1000));
+        assert_eq!(device.status("maps").confirmed_age_s, Some(1.0));
+    }
+}
+
+#[test]
+fn a_release_from_a_slightly_fast_issuer_is_at_least_as_old_as_the_time_since_it_came() {
+    let mut signer = Signer::new(1400, 4);
+    signer.time = Timestamp::from_unix_ms(START_MS + 30_000);
+    let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
+    device.pass(45 * SECOND);
+    device.restart();
+    assert_eq!(device.status("policy").age_s, Some(45.0));
+}
+
+#[test]
+fn a_device_without_its_floor_refuses_a_replay_that_is_dated_in_the_future_even_once_that_date_has_come() {
+    for lead_ms in [10_000, 3_600_000] {
+        let mut signer = Signer::new(1400, 4);
+        signer.time = Timestamp::from_unix_ms(START_MS + lead_ms);
+        let (old, heartbeat) = (signer.whole("policy", b"old", true), signer.heartbeat(START_MS + lead_ms + 10));
+        let mut device = floorless(&signer).holding(&old);
+        device.hear_statement(&heartbeat);
+        device.pass(7200 * SECOND);
+        step(&mut device, 2000);
+        assert_eq!(device.status("policy").state, ClassState::Waiting);
+    }
+}
+
+#[test]
+fn a_device_without_its_floor_recovers_with_a_slow_clock() {
+    for lag_ms in [5000, 300_000] {
+        let mut signer = Signer::new(1400, 4);
+        let published = signer.whole("policy", b"x", false);
+        let mut device = floorless(&signer).holding(&published);
+        for _ in 0..2 {
+            device.pass(60 * SECOND);
+            device.hear_statement(&signer.heartbeat(device.now.wall_ms + lag_ms));
+        }
+        assert!(device.has(&published));
+    }
+}
+
+#[test]
+fn steps_that_cancel_do_not_keep_a_device_without_its_floor_waiting() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", b"x", false);
-    let mut device = Device::new(&signer, 1, radio(1400));
-    device.is_enrolled = false;
-    device.restart();
+    let mut device = floorless(&signer);
     [72, -12, -60].iter().for_each(|hours| step(&mut device, hours * 3_600_000));
     device = device.holding(&published);
     device.pass(5 * SECOND);
@@ -90,9 +131,7 @@ fn a_device_without_its_floor_waits_for_a_statement_signed_after_it_started() {
     let old = signer.whole("policy", b"old", false);
     let old_heartbeat = signer.heartbeat(START_MS - 5000);
     let new = signer.whole("policy", b"new", false);
-    let mut device = Device::new(&signer, 1, radio(1400));
-    device.is_enrolled = false;
-    device.restart();
+    let mut device = floorless(&signer);
     device.hear_statement(&old_heartbeat);
     device = device.holding(&old);
     device.pass(10 * SECOND);
@@ -127,19 +166,4 @@ fn a_clock_set_back_while_the_device_was_off_does_not_make_policy_look_fresh() {
     device.now.wall_ms -= 500_000;
     device.restart();
     assert_eq!(device.status("policy").age_s, None);
-}
-
-#[test]
-fn a_clock_that_lost_days_is_not_believed_because_the_device_was_off_for_longer() {
-    for (gained_days, age_s) in [(3, None), (2, Some(160.0))] {
-        let mut signer = Signer::new(1400, 4);
-        let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
-        step(&mut device, -2 * 86_400_000);
-        device.now.wall_ms += gained_days * 86_400_000;
-        device.restart();
-        assert_eq!(device.status("policy").age_s, None);
-        // It agrees only with the clock that has come back to where it began.
-        device.hear_statement(&signer.heartbeat(START_MS - 1000));
-        assert_eq!(device.status("policy").age_s.map(f64::round), age_s);
-    }
 }

@@ -4,6 +4,7 @@ mod clocks;
 mod coding;
 mod floods;
 mod golden;
+mod history;
 mod liars;
 mod relaying;
 mod rig;

@@ -30,6 +30,8 @@ pub struct Signer {
     pub trust: Trust,
     pub mtu: usize,
     pub time: Timestamp,
+    /// The highest counter of a heartbeat, which rises whatever the time does.
+    beats: u64,
     last: BTreeMap<String, Published>,
 }
 
@@ -61,7 +63,7 @@ impl Signer {
         });
         draft.endorse(None, &key).unwrap();
         let trust = Trust::genesis(stamped(Unstamped::root(&draft, None, &key, mtu).unwrap(), stamp_bits)).unwrap();
-        Self { key, trust, mtu, time, last: BTreeMap::new() }
+        Self { key, trust, mtu, time, beats: 0, last: BTreeMap::new() }
     }
 
     /// A release that is a checkpoint alone.
@@ -109,7 +111,7 @@ impl Signer {
         payloads: Vec<(PayloadSpec, Bytes, Crown)>,
     ) -> Published {
         self.time.0 += 1;
-        let version = Version::new(1, self.time.0);
+        let version = Version::new(self.trust.epoch(), self.time.0);
         let inherited = self.last.get(class).map_or(Version::NONE, |last| last.release.urgent);
         let body = ReleaseBody {
             class: name(class),
@@ -126,18 +128,51 @@ impl Signer {
                 segments: payloads[1..].iter().map(|payload| payload.0).collect(),
             },
         };
+        self.sign_body(body, bundle, payloads)
+    }
+
+    /// Signs an earlier release again, as a rotation does.
+    pub fn repeat(&mut self, old: &Published) -> Published {
+        self.time.0 += 1;
+        let (version, repeats) = (Version::new(self.trust.epoch(), self.time.0), Some(old.release.decision()));
+        self.sign_body(ReleaseBody { version, repeats, ..(*old.release).clone() }, &old.bundle, old.payloads.clone())
+    }
+
+    pub fn retire(&mut self, class: &str) -> Published {
+        let empty = self.whole(class, b"", false);
+        self.sign_body(ReleaseBody { retires: true, ..(*empty.release).clone() }, b"", empty.payloads)
+    }
+
+    /// Replaces the key, lists `delegates` beside it, and returns the new root.
+    pub fn rotate(&mut self, delegates: &[ReleaseKey]) -> Statement {
+        let (epoch, old) = (self.trust.epoch() + 1, Some(&self.trust));
+        let key = SigningKey::from_bytes(&[100 + epoch as u8; 32]);
+        let own = ReleaseKey { key: key.public(), classes: vec![] };
+        let (root_keys, release_keys) = (vec![key.public()], [&[own], delegates].concat());
+        let body =
+            RootBody { epoch, root_keys, release_keys, heartbeat_key: key.public(), ..self.trust.root().clone() };
+        let mut draft = RootDraft::new(body);
+        [&self.key, &key].into_iter().for_each(|key| draft.endorse(old, key).unwrap());
+        let root = stamped(Unstamped::root(&draft, old, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits);
+        self.trust.extend(root.clone()).unwrap();
+        self.key = key;
+        root
+    }
+
+    fn sign_body(&mut self, body: ReleaseBody, bundle: &[u8], payloads: Vec<(PayloadSpec, Bytes, Crown)>) -> Published {
         let statement =
             stamped(Unstamped::release(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits);
         let published =
             Published { release: self.trust.verify_release(&statement).unwrap(), bundle: bundle.to_vec(), payloads };
-        self.last.insert(class.into(), published.clone());
+        self.last.insert(body.class.into(), published.clone());
         published
     }
 
     pub fn heartbeat(&mut self, at_ms: i64) -> Statement {
         self.time = Timestamp::from_unix_ms(at_ms);
         let newest = self.last.values().map(|last| Listing::of(&last.release)).collect();
-        let body = HeartbeatBody { counter: Version::new(1, self.time.0), time: self.time, newest };
+        self.beats = self.time.0.max(self.beats + 1);
+        let body = HeartbeatBody { counter: Version::new(self.trust.epoch(), self.beats), time: self.time, newest };
         stamped(Unstamped::heartbeat(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits)
     }
 }

@@ -237,7 +237,9 @@ impl Device {
                     let sha256 = self.active_digest(&class).unwrap_or(Digest([0; 32]));
                     self.record(now_us, EventKind::Activated { class: class.into(), version: version.0, sha256 });
                 }
-                node::Event::Withdrawn { class } => self.record(now_us, EventKind::Withdrawn { class: class.into() }),
+                node::Event::Withdrawn { class } | node::Event::Retired { class } => {
+                    self.record(now_us, EventKind::Withdrawn { class: class.into() })
+                }
                 node::Event::Trouble { message } => self.record(now_us, EventKind::Trouble { message }),
                 node::Event::Learned { release } => {
                     let (class, version) = (release.class.to_string(), release.version.0);

@@ -10,6 +10,7 @@ mod cuttable;
 mod fake;
 #[cfg(feature = "fake-disks")]
 mod fake_file;
+mod overlay;
 mod real;
 #[cfg(feature = "fake-disks")]
 mod unsynced;
@@ -67,6 +68,11 @@ pub trait Disk: Send + Sync {
     /// What tells a file from a copy of it, if the disk can say. It outlives renames, appends and changes of owner.
     fn identity(&self, _path: &Path) -> io::Result<Option<String>> {
         Ok(None)
+    }
+
+    /// If the next boot will undo every change to `dir` and bring older files back: what tells this boot from others.
+    fn reverts_at_boot(&self, _dir: &Path) -> Option<Bytes> {
+        None
     }
 
     /// The whole file.

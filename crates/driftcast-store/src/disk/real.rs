@@ -15,6 +15,10 @@ use super::{Access, Disk, Entry, Lock, Wait, if_present};
 pub struct RealDisk;
 
 impl Disk for RealDisk {
+    fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
+        super::overlay::is_in_ram(dir).then(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default().into())
+    }
+
     fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let mut file = File::open(path)?;
         let end = range.end.min(file.metadata()?.len());

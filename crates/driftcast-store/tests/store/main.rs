@@ -2,6 +2,7 @@
 
 mod crashes;
 mod disks;
+mod old_floors;
 mod old_stores;
 mod opening;
 mod rig;

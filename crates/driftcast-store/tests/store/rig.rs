@@ -58,6 +58,12 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
     VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes).unwrap()
 }
 
+pub fn retirement(class: &str, counter: u64) -> VerifiedBundle {
+    let body = ReleaseBody { retires: true, ..(**signed(&TRUST, class, counter, Bytes::new()).release()).clone() };
+    let statement = Unstamped::release(&body, &TRUST, &key(), MTU).unwrap().stamp(0);
+    VerifiedBundle::check(TRUST.verify_release(&statement).unwrap(), Bytes::new()).unwrap()
+}
+
 /// Several sectors long, and different for each class and counter.
 pub fn content(class: &str, counter: u64) -> Bytes {
     format!("{class} {counter};").repeat(300).into()

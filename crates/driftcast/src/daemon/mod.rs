@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::sync::mpsc::channel;
 
 use anyhow::{Context, Result, ensure};
-use driftcast_core::node::{Config, Node};
+use driftcast_core::node::Config;
 use driftcast_core::statement::Trust;
 use driftcast_store::{Paths, RealDisk, Store};
 use tracing::warn;
@@ -63,7 +63,7 @@ impl Daemon {
         let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
-        let node = Node::restore(config, recovered, getrandom::u64()?, clock.now());
+        let node = clock.start_node(config, recovered, getrandom::u64()?);
 
         let (requests, inbox) = channel();
         let lanes = lanes::Lanes::start(store.clone(), &waker).context("cannot start threads")?;

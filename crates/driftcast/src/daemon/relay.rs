@@ -198,6 +198,7 @@ impl Relay {
 fn log(event: &Event) {
     match event {
         Event::Activated { class, version } => info!("{class}: version {version} is active"),
+        Event::Retired { class } => info!("{class}: the issuer has retired the class, and its bundle is removed"),
         Event::Withdrawn { class } => {
             warn!("{class}: the active bundle was damaged; it is withdrawn and will be fetched again")
         }

@@ -48,7 +48,7 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
 /// Whether a file has changed in a way that `event` does not explain. `known` becomes `seen`.
 fn is_suspect(known: &mut Marks, seen: Marks, event: Option<&Event>) -> bool {
     let mut before = std::mem::replace(known, seen);
-    if let Some(Event::Activated { class, .. } | Event::Withdrawn { class }) = event {
+    if let Some(Event::Activated { class, .. } | Event::Withdrawn { class } | Event::Retired { class }) = event {
         before.remove(OsStr::new(class.as_str()));
     }
     // An activation is reported a sync after its rename, which on a slow disk is seconds. The rename is the last

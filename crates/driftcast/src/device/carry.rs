@@ -57,6 +57,7 @@ fn outcome(class: &ClassStatus) -> String {
     match (class.state, &class.note) {
         (ClassState::Current, _) => format!("version {newest} is active"),
         (ClassState::Relaying, _) => "not one of this device's classes, so only relayed".to_owned(),
+        (ClassState::Retired, _) => "retired by the issuer".to_owned(),
         (ClassState::Empty, _) => "no version is known".to_owned(),
         (_, Some(note)) => format!("version {newest} is not active: {note}"),
         (_, None) => format!("version {newest} is not active: the file does not hold its bundle"),
@@ -75,11 +76,11 @@ fn with_stopped_node<T: Send>(place: &Place, action: impl FnOnce(&mut Node, &Sto
 }
 
 fn stand_in<T>(place: &Place, action: impl FnOnce(&mut Node, &Store, Now) -> T) -> Result<T> {
-    let (paths, config, now) = (place.paths()?, place.last_config(), Clock::default().now());
+    let (paths, config, mut clock) = (place.paths()?, place.last_config(), Clock::default());
     place.refuse_damaged_settings()?;
     let trust = place.inspect()?.state.trust;
     let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
-    let mut node = Node::restore(config, recovered, getrandom::u64()?, now);
+    let (mut node, now) = (clock.start_node(config, recovered, getrandom::u64()?), clock.now());
     settle(&mut node, &store, now);
     let result = action(&mut node, &store, now);
     settle(&mut node, &store, now);

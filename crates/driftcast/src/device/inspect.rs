@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use driftcast_core::node::{ClassState, ClassStatus, Node};
+use driftcast_core::node::{ClassState, ClassStatus};
 
 use super::Place;
 use crate::daemon::control::{self, Request};
@@ -42,7 +42,7 @@ pub fn report(place: &Place) -> Result<Report> {
 /// What a daemon would say if it were started now.
 fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let found = place.inspect()?;
-    let now = Clock::default().now();
-    let node = Node::restore(place.last_config(), found.state, 0, now);
+    let mut clock = Clock::default();
+    let (node, now) = (clock.start_node(place.last_config(), found.state, 0), clock.now());
     Ok(Report { storage_used_bytes: found.used_bytes, ..Report::of(&node, now, daemon) })
 }

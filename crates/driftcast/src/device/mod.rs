@@ -112,19 +112,22 @@ impl Command {
 }
 
 fn init(args: &InitArgs) -> Result<()> {
-    let trust = files::read_trust(&args.trust)?;
+    let file = files::read_trust_file(&args.trust)?;
     let paths = args.place.paths()?;
     args.place.refuse_other_programs_files()?;
-    let enrolment = Store::enrol(&RealDisk, &paths, &trust)?;
+    let enrolment = Store::enrol_from(&RealDisk, &paths, &file)?;
     args.place.remember(&args.keep)?;
-    let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), trust.fleet());
+    let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());
     match enrolment {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),
         Enrolment::AlreadyEnrolled => println!("{data} was already enrolled in fleet {fleet}, and keeps its floor"),
         Enrolment::FloorLost => println!(
             "{data} has run before, but its floor in {floor} is lost; \
-             it will activate only versions that a fresh heartbeat or release vouches for. \
-             If it is a new device that was started before `init`, remove both {data} and {floor}, and run this again"
+             it will activate only versions that a fresh heartbeat or release vouches for, and needs no other command"
+        ),
+        Enrolment::Volatile => eprintln!(
+            "warning: {floor} is on an overlay in RAM, so after each boot {data} will activate only versions that a \
+             fresh heartbeat or release vouches for; give --floor a directory on lasting storage"
         ),
     }
     Ok(())

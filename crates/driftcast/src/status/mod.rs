@@ -59,7 +59,11 @@ impl Overview {
 
     /// The classes that programs on this device rely on, unlike those that it only carries.
     pub fn taken_classes(&self) -> impl Iterator<Item = (&ClassName, &ClassStatus)> {
-        self.report.status.classes.iter().filter(|(_, class)| class.state != ClassState::Relaying)
+        self.report
+            .status
+            .classes
+            .iter()
+            .filter(|(_, class)| !matches!(class.state, ClassState::Relaying | ClassState::Retired))
     }
 
     pub fn neighbours(&self) -> u32 {
@@ -74,7 +78,7 @@ impl Overview {
         let fault = |(name, class): (&ClassName, &ClassStatus)| {
             Some(match (class.version, class.confirmed_age_s) {
                 (None, _) => format!("{name}: no bundle is active"),
-                (_, None) => format!("{name}: its age is unknown, since the clock is wrong"),
+                (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
                     format!("{name}: last known to be the newest {} ago", text::span(age_s))
                 }

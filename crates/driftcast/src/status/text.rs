@@ -3,7 +3,7 @@
 use std::fmt::{self, Display, Formatter};
 
 use bytesize::ByteSize;
-use driftcast_core::node::{ClassState, ClassStatus};
+use driftcast_core::node::{ClassState, ClassStatus, ClockTrust};
 
 use super::Overview;
 use crate::daemon::DaemonState;
@@ -48,7 +48,14 @@ impl Overview {
     fn problems(&self) -> Vec<String> {
         let status = &self.report.status;
         let mut problems = Vec::new();
-        problems.extend((!status.clock_ok).then(|| "the clock is wrong, so ages are unknown".into()));
+        problems.extend(match status.clock {
+            ClockTrust::Unknown => {
+                Some("the clock has not been set since it stopped or went back, so ages are unknown".into())
+            }
+            ClockTrust::Slow => Some("the clock is behind the issuer's, so ages are unknown".into()),
+            ClockTrust::Synchronised | ClockTrust::Kept => None,
+        });
+        problems.extend(status.needs_upgrade.clone());
         problems.extend(status.storage_trouble.iter().map(|trouble| format!("storage: {trouble}")));
         for (name, class) in &status.classes {
             problems.extend(class.note.iter().map(|note| format!("{name}: {note}")));
@@ -79,6 +86,8 @@ fn class_row(name: &str, class: &ClassStatus) -> [String; 7] {
         ClassState::Waiting => "waiting",
         ClassState::NoRoom => "no-room",
         ClassState::Relaying => "relaying",
+        ClassState::Disputed => "disputed",
+        ClassState::Retired => "retired",
         ClassState::Empty => "empty",
     };
     let age = |age_s: Option<f64>, show: fn(f64) -> String| class.version.map(|_| age_s.map_or("unknown".into(), show));

@@ -57,7 +57,7 @@ pub fn lacked<'a>(catalog: &'a Catalog, offer: &Offer, mut answer: impl FnMut(&'
     for lacking in offer.lacking.iter().take(MAX_LACKING) {
         if let Some(class) = catalog.classes.get(&lacking.class)
             && let Some(held) = class.active.as_ref().or(class.spare.as_ref())
-            && held.version.epoch() == epoch
+            && catalog.trust.upholds(held)
             && held.version < class.newest_version()
             && held.urgent > lacking.active
             && held.version != lacking.fallback

@@ -1,0 +1,151 @@
+//! One class as a node knows it, and the rules for which of its releases the node would take next.
+
+use super::Config;
+use super::dates::Dates;
+use super::turns::Turn;
+use crate::statement::Release;
+use crate::{ClassName, Timestamp, Uptime, Version};
+
+/// How long an in-between release that made no progress is refused, so that others get a turn. The second number is
+/// added for each such release, and is longer than a turn, so a relay that has many cannot go round them for ever.
+const SPURN_US: (u64, u64) = (60_000_000, 6_000_000);
+const MAX_SPURNED: usize = 512;
+
+pub struct Class {
+    pub name: ClassName,
+    pub takes: bool,
+    /// The highest version that was ever active.
+    pub floor: Option<Version>,
+    /// What every release must follow to be activated: the floor's own, and any minimum.
+    pub bounds: Vec<Release>,
+    /// On a device without its floor: the lowest version that a fresh statement has shown to be the newest.
+    pub vouched: Option<Version>,
+    pub active: Option<Release>,
+    /// The highest release that the newest root upholds.
+    pub newest: Option<Release>,
+    /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
+    pub fallback: Option<(Release, Uptime)>,
+    /// An outdated release that is not active, kept because its payloads save fetching the next one's.
+    pub spare: Option<Release>,
+    /// The last version that a heartbeat gave for this class while it was active here, and that heartbeat's time.
+    pub confirmed: Option<(Version, Timestamp)>,
+    pub dates: Dates,
+    pub work: Work,
+    spurned: Vec<(Version, Uptime)>,
+}
+
+/// How bringing the class up to date is going.
+#[derive(Default)]
+pub struct Work {
+    /// Whether a bundle is being assembled or activated.
+    pub busy: bool,
+    pub retry_at: Uptime,
+    /// Patching this active version gave the wrong bytes, so its log is not the issuer's.
+    pub unpatchable: Version,
+    /// This release's own payloads do not give the bundle that it describes.
+    pub broken: Version,
+    /// How many bytes over the cap fetching the newest release would take.
+    pub short_bytes: u64,
+    pub turn: Turn,
+}
+
+impl Class {
+    pub fn new(name: ClassName, config: &Config) -> Self {
+        Self {
+            takes: config.classes.as_ref().is_none_or(|taken| taken.contains(&name)),
+            name,
+            floor: None,
+            bounds: Vec::new(),
+            vouched: None,
+            active: None,
+            newest: None,
+            fallback: None,
+            spare: None,
+            confirmed: None,
+            dates: Dates::default(),
+            work: Work::default(),
+            spurned: Vec::new(),
+        }
+    }
+
+    pub fn active_version(&self) -> Version {
+        self.active.as_ref().map_or(Version::NONE, |release| release.version)
+    }
+
+    pub fn newest_version(&self) -> Version {
+        self.newest.as_ref().map_or(Version::NONE, |release| release.version)
+    }
+
+    pub fn fallback(&self) -> Option<&Release> {
+        self.fallback.as_ref().map(|(release, _)| release)
+    }
+
+    /// The releases that the device would activate, best first.
+    pub fn targets(&self) -> impl Iterator<Item = &Release> {
+        let ahead = |release: &&Release| self.takes && release.version > self.active_version() && self.admits(release);
+        self.newest.iter().chain(self.fallback()).filter(ahead)
+    }
+
+    /// Whether activating `release` would undo no decision that the device knows of.
+    pub fn admits(&self, release: &Release) -> bool {
+        self.bounds.iter().all(|bound| release.may_follow(bound))
+    }
+
+    /// Whether the class counts against the limit of 64.
+    pub fn is_live(&self) -> bool {
+        self.newest.as_ref().is_some_and(|newest| !newest.retires)
+    }
+
+    pub fn releases(&self) -> impl Iterator<Item = &Release> {
+        self.newest.iter().chain(self.fallback()).chain(&self.active).chain(&self.spare)
+    }
+
+    pub fn lacks_urgent(&self, urgent: Version) -> bool {
+        self.takes && urgent > self.active.as_ref().map_or(Version::NONE, |active| active.decision())
+    }
+
+    /// Whether a release would be taken. `fallback_is_stuck` is asked only if it would replace the fallback.
+    pub fn would_take(&self, version: Version, urgent: Version, now: Uptime, stuck: impl FnOnce() -> bool) -> bool {
+        let is_too_low =
+            version < self.floor.unwrap_or_default() || self.bounds.iter().any(|bound| version < bound.version);
+        if is_too_low || version <= self.active_version() {
+            return false;
+        }
+        let spurn_us = SPURN_US.0 + SPURN_US.1 * self.spurned.len() as u64;
+        version > self.newest_version()
+            || (version < self.newest_version()
+                && self.lacks_urgent(urgent)
+                && !self.spurned.iter().any(|(spurned, at)| *spurned == version && now.since(*at) < spurn_us)
+                && self.fallback().is_none_or(|fallback| fallback.version != version && stuck()))
+    }
+
+    /// Takes a release that [`Self::would_take`] allows.
+    pub fn take(&mut self, release: Release, now: Uptime) {
+        self.dates.hear(release.issued, now);
+        if release.version < self.newest_version() {
+            if let Some((old, _)) = self.fallback.replace((release, now)) {
+                self.spurned.retain(|(version, _)| *version != old.version);
+                self.spurned.insert(0, (old.version, now));
+                self.spurned.truncate(MAX_SPURNED);
+            }
+        } else if let Some(old) = self.newest.replace(release) {
+            if !self.takes {
+                self.spare.get_or_insert(old);
+            } else if self.lacks_urgent(old.urgent) {
+                self.fallback.get_or_insert((old, now));
+            }
+        }
+        let held: Vec<_> = self.releases().map(|release| release.issued).collect();
+        self.dates.retain(|issued| held.contains(&issued));
+    }
+
+    pub fn activated(&mut self, release: Release) {
+        self.floor = self.floor.max(Some(release.version));
+        self.fallback
+            .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
+        self.spurned.retain(|(version, _)| *version > release.version);
+        self.spare = None;
+        self.bounds = vec![release.clone()];
+        self.active = Some(release);
+    }
+}

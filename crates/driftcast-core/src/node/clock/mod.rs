@@ -1,0 +1,229 @@
+//! What time it is, on a device whose wall clock may be wrong, may step, and may stop while the power is off.
+//!
+//! Uptime never steps, so each source of time is kept as its offset from the uptime. There are three:
+//!
+//! - the wall clock as it reads now;
+//! - the *kept* time: the wall clock when it was last believed, carried on by the uptime and across restarts;
+//! - the *signed* time: a heartbeat's, carried on likewise. Any relay can delay a heartbeat, so it is a lower bound.
+//!
+//! The time is the latest of the three. A step back therefore changes nothing, and a step forward counts only while it
+//! lasts. The time is unknown after a boot that nothing timed, and while heartbeats show the clock to be slow.
+
+#[cfg(test)]
+mod tests;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Boot, Now, Timestamp, Uptime};
+
+/// Clocks that are both right may differ by this much.
+const JITTER_MS: i64 = 1000;
+/// Clocks that differ by more than this disagree.
+pub const SKEW_MS: i64 = 60_000;
+/// Two heartbeats must be heard this far apart to show that they keep pace with the uptime.
+const PACE_MS: i64 = 5000;
+/// Without a hardware clock, a system resumes from the last time that it saved. That may be this much after the last
+/// time that the node saved.
+const RESUMED_MS: i64 = 3_600_000;
+/// A difference this large is a wrong date, and neither drift nor delay.
+const WILD_MS: i64 = 86_400_000;
+
+/// How far the wall clock is trusted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum ClockTrust {
+    /// The system says that it follows a time source.
+    Synchronised,
+    /// It has run without a break since it was set, by the uptime or by a hardware clock.
+    Kept,
+    /// Nothing timed how long the device was off.
+    Unknown,
+    /// Heartbeats are more than a minute ahead of it.
+    Slow,
+}
+
+/// A [`Clock`] on disk. The times are milliseconds since 1970, all at one moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedClock {
+    pub boot: Option<u64>,
+    pub uptime_ms: i64,
+    pub wall_ms: i64,
+    pub kept_ms: i64,
+    pub is_timed: bool,
+    /// The signed time, and the newest heartbeat's own.
+    pub signed: Option<(i64, Timestamp)>,
+}
+
+impl SavedClock {
+    /// Whether sums with these numbers are safe from overflow.
+    pub fn is_sane(&self) -> bool {
+        let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.signed.unwrap_or_default().0];
+        times.iter().all(|ms| ms.unsigned_abs() < 1 << 58)
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Clock {
+    boot: Boot,
+    started: Uptime,
+    is_synchronised: bool,
+    wall_ms: i64,
+    kept_ms: i64,
+    /// False if the kept time has missed a spell with the power off, and so is only a lower bound.
+    is_timed: bool,
+    /// The signed time's offset, and the newest heartbeat's own time.
+    signed: Option<(i64, Timestamp)>,
+    /// The offset of a recent heartbeat, and when it was heard, for the next to keep pace with.
+    pacer: Option<(i64, Uptime)>,
+}
+
+fn millis(uptime: Uptime) -> i64 {
+    (uptime.0 / 1000) as i64
+}
+
+impl Clock {
+    /// With nothing saved, the wall clock is believed: whoever set the device up is taken to have set it.
+    pub fn new(saved: Option<SavedClock>, boot: Boot, now: Now) -> Self {
+        let (uptime_ms, started) = (millis(now.uptime), now.uptime);
+        let wall_ms = now.wall_ms - uptime_ms;
+        let (is_synchronised, is_timed) = (false, true);
+        let mut clock =
+            Self { boot, started, is_synchronised, wall_ms, kept_ms: wall_ms, is_timed, signed: None, pacer: None };
+        if let Some(saved) = saved {
+            clock.resume(&saved, now);
+        }
+        clock.observe(now);
+        clock
+    }
+
+    fn resume(&mut self, saved: &SavedClock, now: Now) {
+        let uptime_ms = millis(now.uptime);
+        let is_known = self.boot.id.is_some() && saved.boot.is_some();
+        let is_same_boot = is_known && self.boot.id == saved.boot && uptime_ms >= saved.uptime_ms;
+        // A hardware clock may have missed a step forward that the wall clock made.
+        let by_wall_ms = [saved.wall_ms, saved.kept_ms].map(|then_ms| now.wall_ms - then_ms + JITTER_MS);
+        let by_wall_ms =
+            by_wall_ms.into_iter().find(|passed_ms| *passed_ms >= 0).map(|passed_ms| passed_ms - JITTER_MS);
+        let passed_ms = match () {
+            () if is_same_boot => Some(uptime_ms - saved.uptime_ms),
+            () if is_known && self.is_lost_at_boot() => None,
+            () => by_wall_ms,
+        };
+        let shift_ms = passed_ms.unwrap_or(if is_known { uptime_ms } else { 0 }) - uptime_ms;
+        self.kept_ms = saved.kept_ms + shift_ms;
+        self.signed = saved.signed.map(|(signed_ms, time)| (signed_ms + shift_ms, time));
+        self.is_timed = saved.is_timed && passed_ms.is_some();
+        // A wall clock that only resumed must not be taken for one that has been set.
+        let lead_ms = (saved.wall_ms - saved.kept_ms).max(0);
+        if passed_ms.is_none() && (0..lead_ms + RESUMED_MS).contains(&(self.wall_ms - self.kept_ms)) {
+            self.kept_ms = self.wall_ms;
+        }
+    }
+
+    /// Reads the wall clock. Returns whether anything changed that is worth saving.
+    pub fn observe(&mut self, now: Now) -> bool {
+        let (before, wall_ms) = (*self, now.wall_ms - millis(now.uptime));
+        (self.wall_ms, self.is_synchronised) = (wall_ms, now.wall_trusted);
+        if now.wall_trusted {
+            // A hardware clock that ran fast has carried the signed time too far as well.
+            self.signed.iter_mut().for_each(|(signed_ms, _)| *signed_ms -= (self.kept_ms - wall_ms).max(0));
+            (self.kept_ms, self.is_timed) = (wall_ms, true);
+        }
+        self.differs_from(&before)
+    }
+
+    /// Takes the time of a new heartbeat. Returns whether it is [fresh](Self::is_fresh), or shows that it is by keeping
+    /// pace with an earlier one: a stale neighbour has only one heartbeat to give.
+    pub fn hear(&mut self, now: Uptime, time: Timestamp) -> bool {
+        let heard_ms = time.unix_ms() - millis(now);
+        let paced_ms = self.keep_pace(now, heard_ms);
+        let agrees = |offset_ms: i64| (offset_ms - heard_ms).abs() <= SKEW_MS;
+
+        // A wall clock that has been set is believed for good once a heartbeat bears it out.
+        let is_set_forward = self.wall_ms > self.kept_ms + if self.is_timed { 0 } else { SKEW_MS }
+            && (self.wall_ms - heard_ms).abs() < (self.kept_ms - heard_ms).abs()
+            && (agrees(self.wall_ms) || (self.is_timed && (0..WILD_MS).contains(&(self.wall_ms - heard_ms))));
+        let is_set_back = self.kept_ms > self.wall_ms + WILD_MS && paced_ms.is_some() && agrees(self.wall_ms);
+        if is_set_forward || is_set_back {
+            (self.kept_ms, self.is_timed) = (self.wall_ms, true);
+        }
+
+        // A late heartbeat must not make a slow clock forget that it is slow. The earlier bound is given up only if the
+        // issuer has set its own clock back, or something better bears the device's clock out.
+        let earlier_ms = self.signed.filter(|(_, last)| *last <= time && !self.is_synchronised).map(|signed| signed.0);
+        let earlier_ms = paced_ms.filter(|_| agrees(self.own_ms())).or(earlier_ms);
+        self.signed = Some((earlier_ms.map_or(heard_ms, |earlier_ms| earlier_ms.max(heard_ms)), time));
+
+        let is_live = paced_ms.is_some() && heard_ms - self.own_ms() <= WILD_MS;
+        self.is_fresh(time, now) || (is_live && self.is_after_start(time))
+    }
+
+    /// The offset of the earlier heartbeat with which this one keeps pace, if there is one.
+    fn keep_pace(&mut self, now: Uptime, heard_ms: i64) -> Option<i64> {
+        let (earlier_ms, at) = *self.pacer.get_or_insert((heard_ms, now));
+        let (apart_ms, gap_ms) = (millis(now) - millis(at), (heard_ms - earlier_ms).abs());
+        if apart_ms >= PACE_MS || gap_ms > JITTER_MS {
+            self.pacer = Some((heard_ms, now));
+        }
+        (apart_ms >= PACE_MS && gap_ms <= SKEW_MS.min(apart_ms / 4)).then_some(earlier_ms)
+    }
+
+    /// Whether a statement that is dated `time`, and was first `heard` then, was signed after the node started. One
+    /// that came before its own date may be of any age.
+    pub fn is_fresh(&self, time: Timestamp, heard: Uptime) -> bool {
+        self.is_after_start(time) && time.unix_ms() <= self.own_ms() + millis(heard) + JITTER_MS
+    }
+
+    /// Whether a date lies after the start of the node, as far as the clock can tell.
+    pub fn is_after_start(&self, time: Timestamp) -> bool {
+        self.is_timed && time.unix_ms() > self.latest_ms() + millis(self.started)
+    }
+
+    /// Whether the wall clock stops when the power is off.
+    pub fn is_lost_at_boot(&self) -> bool {
+        self.boot.id.is_some() && !self.boot.has_hardware_clock
+    }
+
+    pub fn trust(&self) -> ClockTrust {
+        match () {
+            () if self.is_synchronised => ClockTrust::Synchronised,
+            () if !self.is_timed => ClockTrust::Unknown,
+            () if self.latest_ms() > self.own_ms() + SKEW_MS => ClockTrust::Slow,
+            () => ClockTrust::Kept,
+        }
+    }
+
+    /// The time at an uptime of this boot, in milliseconds since 1970, unless it is unknown.
+    pub fn time_ms(&self, at: Uptime) -> Option<i64> {
+        matches!(self.trust(), ClockTrust::Synchronised | ClockTrust::Kept).then(|| self.latest_ms() + millis(at))
+    }
+
+    fn own_ms(&self) -> i64 {
+        self.wall_ms.max(self.kept_ms)
+    }
+
+    /// Ages are differences from the issuer's dates, so its clock counts even against a synchronised one.
+    fn latest_ms(&self) -> i64 {
+        let is_wrong_date = |signed_ms: &i64| self.is_synchronised && signed_ms - self.wall_ms > WILD_MS;
+        let signed_ms = self.signed.map(|signed| signed.0).filter(|signed_ms| !is_wrong_date(signed_ms));
+        signed_ms.map_or(self.own_ms(), |signed_ms| signed_ms.max(self.own_ms()))
+    }
+
+    /// Whether a restart from `earlier` could tell too early a time, or none.
+    pub fn differs_from(&self, earlier: &Self) -> bool {
+        let moved_ms = (self.wall_ms - earlier.wall_ms).abs().max((self.kept_ms - earlier.kept_ms).abs());
+        self.trust() != earlier.trust() || moved_ms.max(self.latest_ms() - earlier.latest_ms()) >= JITTER_MS
+    }
+
+    pub fn saved(&self, now: Uptime) -> SavedClock {
+        let uptime_ms = millis(now);
+        SavedClock {
+            boot: self.boot.id,
+            uptime_ms,
+            wall_ms: self.wall_ms + uptime_ms,
+            kept_ms: self.kept_ms + uptime_ms,
+            is_timed: self.is_timed,
+            signed: self.signed.map(|(signed_ms, time)| (signed_ms + uptime_ms, time)),
+        }
+    }
+}

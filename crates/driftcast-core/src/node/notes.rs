@@ -1,0 +1,73 @@
+//! What a node saves so that its ages are still right after a restart: its clock, and what heartbeats told it.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::catalog::Catalog;
+use super::clock::{Clock, SavedClock};
+use crate::statement::Statement;
+use crate::{ClassId, Timestamp, Uptime, Version, encoding, sha256};
+
+const FORMAT: u8 = 2;
+const CHECKSUM_BYTES: usize = 8;
+
+type Confirmed = Vec<(ClassId, (Version, Timestamp))>;
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Notes {
+    pub clock: Option<SavedClock>,
+    heartbeat: Option<Statement>,
+    confirmed: Confirmed,
+    early: Vec<(ClassId, Vec<(Timestamp, u32)>)>,
+}
+
+impl Notes {
+    pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Self {
+        let early = catalog.classes.iter().map(|(id, class)| (*id, class.dates.saved(clock)));
+        Self {
+            clock: Some(clock.saved(now)),
+            heartbeat: catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
+            confirmed: catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
+            early: early.filter(|(_, dates)| !dates.is_empty()).collect(),
+        }
+    }
+
+    /// Gives a restored catalog everything but the clock.
+    pub fn remind(self, catalog: &mut Catalog) {
+        for (id, confirmed) in self.confirmed {
+            catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
+        }
+        for (id, dates) in self.early {
+            catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates));
+        }
+        let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
+        catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == catalog.trust.epoch());
+        catalog.refresh();
+    }
+
+    pub fn to_bytes(&self) -> Bytes {
+        let body = encoding::encode(&(FORMAT, self));
+        [&sha256(&body)[..CHECKSUM_BYTES], &body].concat().into()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
+        let (sum, body) = bytes.split_at_checked(CHECKSUM_BYTES)?;
+        let notes = match body.split_first().filter(|_| sha256(body).starts_with(sum))? {
+            (1, rest) => Self::from_format_1(rest)?,
+            (&FORMAT, rest) => encoding::decode(rest)?,
+            _ => return None,
+        };
+        notes.clock.is_none_or(|clock| clock.is_sane()).then_some(notes)
+    }
+
+    /// Format 1 saved how far the wall clock was behind, the time reached, and last a margin if it had one.
+    fn from_format_1(mut bytes: &[u8]) -> Option<Self> {
+        let (behind_ms, reached_ms, heartbeat, confirmed): (i64, i64, _, _) = encoding::take(&mut bytes)?;
+        let margin_ms: u32 = encoding::take(&mut bytes).unwrap_or(0);
+        let is_timed = margin_ms != u32::MAX;
+        let kept_ms = reached_ms.checked_add(if is_timed { margin_ms.into() } else { 0 })?;
+        let wall_ms = reached_ms.checked_sub(behind_ms)?;
+        let clock = SavedClock { boot: None, uptime_ms: 0, wall_ms, kept_ms, is_timed, signed: None };
+        Some(Self { clock: Some(clock), heartbeat, confirmed, early: Vec::new() })
+    }
+}

@@ -1,0 +1,183 @@
+//! Rotations, repeats, twins, retirements, and statements from a later program.
+
+use driftcast_core::node::ClassState;
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{self, Kind, ReleaseKey, SigningKey, Statement, StatementError, Unstamped};
+use driftcast_core::{MAX_CLASSES, wire};
+
+use crate::rig::*;
+
+fn state(device: &Device, class: &str) -> ClassState {
+    device.status(class).state
+}
+
+fn import(device: &mut Device, parcel: Parcel) -> Vec<String> {
+    let refused = device.node.import(device.now, parcel).refused;
+    device.work();
+    refused
+}
+
+#[test]
+fn a_release_that_is_signed_again_never_undoes_a_later_decision() {
+    let mut signer = Signer::new(1400, 4);
+    let (allow, deny) = (signer.whole("list", b"allow 17", false), signer.whole("list", b"deny 17", true));
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&deny);
+    let mut behind = Device::new(&signer, 2, radio(1400)).holding(&allow);
+    // An issuer that was restored from before the revocation rotates twice.
+    let mut repeat = allow.clone();
+    for _ in 0..2 {
+        let root = signer.rotate(&[]);
+        repeat = signer.repeat(&repeat);
+        for device in [&mut truck, &mut behind] {
+            device.hear_statement(&root);
+            import(device, repeat.parcel());
+            device.hear_statement(&signer.heartbeat(signer.time.unix_ms() + 10));
+        }
+        assert_eq!(behind.status("list").version, Some(repeat.release.version));
+        for _ in 0..2 {
+            let status = truck.status("list");
+            assert!(truck.has(&deny) && status.state == ClassState::Disputed);
+            assert!(status.note.unwrap().contains("only repeats") && status.confirmed_age_s == status.age_s);
+            truck.restart();
+        }
+    }
+    truck.files().active.clear();
+    truck.restart();
+    assert!(!truck.holding(&repeat).has(&repeat), "damage to the bundle let the repeat in");
+
+    // Repeating the revocation heals the fleet, and is as urgent as it was.
+    let healed = signer.repeat(&deny);
+    behind.hear_statement(signer.whole("list", b"withheld", false).release.statement());
+    assert!(behind.holding(&healed).has(&deny));
+}
+
+#[test]
+fn the_operators_own_decision_overrules_whatever_an_older_key_signed() {
+    let mut signer = Signer::new(1400, 4);
+    let own = signer.whole("list", b"own", false);
+    let stolen = signer.whole("list", b"stolen", true);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&stolen);
+    truck.hear_statement(&signer.rotate(&[]));
+    assert!(truck.holding(&signer.whole("list", &own.bundle, true)).has(&own));
+}
+
+#[test]
+fn a_heartbeat_confirms_one_bundle_of_a_version_and_new_devices_take_that_one() {
+    let (mut signer, mut copy) = (Signer::new(1400, 4), Signer::new(1400, 4));
+    let (named, twin) = (signer.whole("list", b"deny 17", true), copy.whole("list", b"allow 17", false));
+    assert_eq!(named.release.version, twin.release.version);
+    let heartbeat = signer.heartbeat(START_MS);
+
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&twin);
+    truck.hear_statement(&heartbeat);
+    let status = truck.status("list");
+    assert_eq!((status.state, status.confirmed_age_s), (ClassState::Disputed, status.age_s));
+    assert!(import(&mut truck, named.parcel())[0].contains("another bundle") && truck.has(&twin));
+
+    let mut new = Device::new(&signer, 2, radio(1400));
+    new.hear_statement(twin.release.statement());
+    new.hear_statement(&heartbeat);
+    let new = new.holding(&twin).holding(&named);
+    assert!(new.has(&named) && new.status("list").confirmed_age_s == Some(0.0));
+}
+
+#[test]
+fn a_delegate_that_a_rotation_keeps_is_still_heard_and_one_that_it_drops_is_refused_aloud() {
+    let mut signer = Signer::new(1400, 4);
+    let key = SigningKey::from_bytes(&[42; 32]);
+    let listed = [ReleaseKey { key: (&key).into(), classes: vec![name("maps")] }];
+    signer.rotate(&listed);
+    let mut delegate = Signer::new(1400, 4);
+    (delegate.trust, delegate.key) = (signer.trust.clone(), key);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&delegate.whole("maps", b"open", false));
+
+    truck.hear_statement(&signer.rotate(&listed));
+    let ban = delegate.whole("maps", b"ban", true);
+    assert_eq!(import(&mut truck, ban.parcel()), [""; 0]);
+    truck.restart();
+    fetch(&mut truck, &mut Device::new(&signer, 2, radio(1400)), &ban, 0.0, 5.0);
+
+    truck.hear_statement(&signer.rotate(&[]));
+    truck.hear_statement(&signer.rotate(&listed));
+    let late = delegate.whole("maps", b"late", true);
+    let checks = truck.node.counters().signature_checks;
+    truck.hear_statement(late.release.statement());
+    assert_eq!(truck.node.counters().signature_checks, checks);
+    assert!(import(&mut truck, late.parcel())[0].contains("replaced the key") && truck.has(&ban));
+}
+
+#[test]
+fn a_retired_class_frees_its_slot_and_storage_and_no_replay_brings_it_back() {
+    let mut signer = Signer::new(1400, 4);
+    let old = signer.whole("old", &noise(1, 50_000), true);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&old);
+    for number in 1..MAX_CLASSES {
+        truck = truck.holding(&signer.whole(&format!("c{number}"), b"x", false));
+    }
+    let extra = signer.whole("extra", b"y", false);
+    truck.hear_statement(extra.release.statement());
+    assert_eq!(truck.node.counters().refused.too_many_classes, 1);
+
+    truck = truck.holding(&signer.retire("old")).holding(&extra);
+    assert!(truck.has(&extra));
+    for _ in 0..2 {
+        truck = truck.holding(&old);
+        assert_eq!((state(&truck, "old"), truck.status("old").version), (ClassState::Retired, None));
+        assert!(truck.files().objects.values().all(|bytes| bytes.len() < 10_000));
+        truck.restart();
+    }
+    let revived = signer.whole("old", b"back", false);
+    assert!(truck.holding(&signer.retire("extra")).holding(&revived).has(&revived));
+}
+
+/// `original` with `tail` after its body, as a later program might sign it.
+fn extended(signer: &Signer, key: &SigningKey, kind: Kind, original: &Statement, tail: &[u8]) -> Statement {
+    let key = statement::Signer { fleet: signer.trust.fleet(), key, index: 0 };
+    stamped(Unstamped::sign(kind, &[&original.body()[..], tail].concat(), key, 1400).unwrap(), 4)
+}
+
+#[test]
+fn an_unknown_optional_field_is_skipped_and_an_unknown_critical_field_or_kind_shows_in_status() {
+    let (optional, critical) = (&[100, 2, 0xab, 0xcd][..], &[101, 0][..]);
+    let mut signer = Signer::new(1400, 4);
+    let (release, heartbeat) = (signer.whole("list", b"x", false).release, signer.heartbeat(START_MS));
+    let (release, stranger) = (release.statement(), SigningKey::from_bytes(&[9; 32]));
+    for (kind, original, tail, key, is_accepted, is_shown) in [
+        (Kind::Release, release, optional, &signer.key, true, false),
+        (Kind::Heartbeat, &heartbeat, optional, &signer.key, true, false),
+        (Kind::Release, release, critical, &signer.key, false, true),
+        (Kind::Heartbeat, &heartbeat, critical, &signer.key, false, true),
+        (Kind::Unknown, release, &[], &signer.key, false, true),
+        (Kind::Unknown, release, &[], &stranger, false, false),
+        (Kind::Release, release, critical, &stranger, false, false),
+        (Kind::Release, release, &[100, 0, 100, 0], &signer.key, false, false),
+    ] {
+        let mut device = Device::new(&signer, 1, radio(1400));
+        let statement = extended(&signer, key, kind, original, tail);
+        (0..3).for_each(|_| device.hear(&wire::statement_frames(&statement, 1400).unwrap()[0]));
+        let (counters, status) = (device.node.counters(), device.node.status(device.now));
+        let found = (counters.statements_accepted == 1, status.needs_upgrade.is_some(), counters.signature_checks);
+        assert_eq!(found, (is_accepted, is_shown, 1), "{kind:?} {tail:?}");
+    }
+
+    let (mut trust, key) = (signer.trust.clone(), signer.key.clone());
+    let root = signer.rotate(&[]);
+    let outcome = trust.extend(extended(&signer, &key, Kind::Root, &root, critical));
+    assert_eq!(outcome, Err(StatementError::UnknownField(101)));
+    // The one key that seals a root cannot add a field that the others did not endorse.
+    assert_eq!(trust.extend(extended(&signer, &key, Kind::Root, &root, optional)), Err(StatementError::BadSignature));
+}
+
+#[test]
+fn statements_of_format_1_still_verify() {
+    let statement = |kind: &str| {
+        let lines = include_str!("format-1.txt").lines().filter_map(|line| line.strip_prefix(kind));
+        let pieces: Vec<_> = lines.map(|digits| hex::decode(digits).unwrap().into()).collect();
+        Statement::try_from(pieces).unwrap()
+    };
+    let trust = statement::Trust::genesis(statement("root: ")).unwrap();
+    let release = trust.verify_release(&statement("release: ")).unwrap();
+    assert_eq!((release.sha256, release.decision()), (driftcast_core::sha256(b"deny truck 17\n"), release.version));
+    let heartbeat = trust.verify_heartbeat(&statement("heartbeat: ")).unwrap();
+    assert!(heartbeat.listing(release.class.id()).unwrap().names(&release));
+}

@@ -1,0 +1,79 @@
+//! A floor that is old, lost or new, beside data or a trust file that knows more.
+
+use driftcast_core::statement::TrustFile;
+use driftcast_core::storage::{Key, Storage, StorageError, VerifiedBundle};
+use driftcast_store::{Enrolment, Store};
+
+use crate::rig::*;
+
+/// Activates a bundle as a node does, which keeps its release in the cache too.
+fn activate(store: &Store, bundle: &VerifiedBundle) -> Result<(), StorageError> {
+    let release = bundle.release();
+    store.write(&Key::Release(release.class.clone(), release.version), release.statement().to_bytes().into())?;
+    store.activate(bundle)
+}
+
+/// A device that has had `list` 1, then a rotation and `list` 2, and then meets `fault`.
+fn after_rotation(fault: impl Fn(&Device, &driftcast_store::Snapshot)) -> (Device, VerifiedBundle) {
+    let (device, newer) = (Device::holding(0, &[&bundle("list", 1)]), signed(&ROTATED, "list", 2, content("list", 2)));
+    let (old_floor, (store, _)) = (device.disk.snapshot(&device.paths.floor), device.start());
+    store.save_trust(&ROTATED).unwrap();
+    activate(&store, &newer).unwrap();
+    drop(store);
+    fault(&device, &old_floor);
+    (device, newer)
+}
+
+#[test]
+fn an_old_floor_is_raised_to_the_signed_data() {
+    let (device, newer) = after_rotation(|device, old_floor| device.disk.restore(old_floor));
+    let (store, recovered) = device.start();
+    assert_eq!((recovered.active, &recovered.trust), (vec![newer.release().clone()], &*ROTATED));
+    drop(store);
+    device.disk.remove_tree(&device.paths.data);
+    assert!(device.start().0.activate(&bundle("list", 1)).is_err());
+}
+
+#[test]
+fn a_lost_floor_brings_back_neither_a_revoked_key_nor_a_version_below_the_data() {
+    let (device, newer) = after_rotation(|device, _| device.disk.remove_tree(&device.paths.floor));
+    for _ in 0..2 {
+        let (store, recovered) = device.start();
+        assert!(!recovered.floor.enrolled && recovered.active.is_empty());
+        assert_eq!((recovered.floor.minimums, &recovered.trust), (vec![newer.release().clone()], &*ROTATED));
+        assert!(store.activate(&bundle("list", 9)).is_err());
+    }
+    device.start().0.activate(&newer).unwrap();
+    assert_eq!(device.start().1.floor.minimums, []);
+}
+
+#[test]
+fn enrolment_starts_from_the_newest_versions_in_the_trust_file() {
+    let file = TrustFile { trust: TRUST.clone(), newest: vec![bundle("list", 5).release().clone()] };
+    let (device, file) = (Device::blank(0), TrustFile::from_json(&file.to_json()).unwrap());
+    assert_eq!(Store::enrol_from(&device.disk, &device.paths, &file).unwrap(), Enrolment::Fresh);
+    let (store, recovered) = device.start();
+    assert_eq!((recovered.floor.minimums, store.repairs()), (file.newest, &[][..]));
+    assert!(store.activate(&bundle("list", 4)).is_err());
+    store.activate(&bundle("list", 5)).unwrap();
+    store.activate(&bundle("other", 1)).unwrap();
+}
+
+#[test]
+fn a_retirement_leaves_the_bundle_or_none_whenever_the_power_fails() {
+    for operation in 0..30 {
+        let device = Device::holding(operation, &[&bundle("list", 1)]);
+        let (store, _) = device.start();
+        device.disk.fail_after(operation, u64::MAX);
+        let is_reported = store.activate(&retirement("list", 2)).is_ok();
+        drop(store);
+        device.disk.power_cut();
+        device.disk.heal();
+        let (store, recovered) = device.open(&TRUST, NO_CAP).unwrap();
+        let is_retired = recovered.active[0].retires;
+        assert!(is_retired || !is_reported);
+        assert_eq!(device.shown("list"), (!is_retired).then(|| content("list", 1)));
+        assert_eq!(store.read_active(&class("list")).unwrap().is_empty(), is_retired);
+        assert_eq!(store.activate(&bundle("list", 1)).is_err(), is_retired);
+    }
+}
