@@ -50,8 +50,19 @@ impl Yard {
         Self { folder }
     }
 
+    /// Adds top-level keys to the scenario.
+    fn with(self, keys: &str) -> Self {
+        let text = fs::read_to_string(self.path("scenario.toml")).unwrap();
+        fs::write(self.path("scenario.toml"), format!("{text}\n{keys}")).unwrap();
+        self
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
+    }
+
+    fn first_log(&self, host: usize) -> Option<PathBuf> {
+        fs::read_dir(self.path(&format!("out/host-{host}"))).ok()?.map(|file| file.unwrap().path()).min()
     }
 
     fn lab(&self, words: &str) -> Command {
@@ -161,8 +172,8 @@ fn run_hosts_through_outages() -> Yard {
     };
     let [issuer, paused, replaced, spared] = [0, 1, 2, 3].map(start);
     for host in 0..4 {
-        let log = yard.path(&format!("out/host-{host}/life-0.jsonl"));
-        wait_for("an activation", || fs::read_to_string(&log).is_ok_and(|lines| lines.contains("activated")));
+        let lines = || fs::read_to_string(yard.first_log(host)?).ok();
+        wait_for("an activation", || lines().is_some_and(|lines| lines.contains("activated")));
     }
     drop((issuer, replaced));
     fs::remove_dir_all(yard.path("out/data/host-2")).unwrap();
@@ -193,7 +204,7 @@ fn hosts_that_are_killed_paused_or_replaced_rejoin_and_appear_as_faults() {
     assert_eq!(publications.count(), 3);
 
     // A record in which a truck ran other bytes must not pass.
-    let log = yard.path("out/host-3/life-0.jsonl");
+    let log = yard.first_log(3).unwrap();
     let forged = fs::read_to_string(&log)
         .unwrap()
         .replace(&hex::encode(driftcast_core::sha256(&yard.latest("rules"))), &"0".repeat(64));
@@ -215,6 +226,72 @@ fn the_referee_passes_a_run_with_real_outages() {
 }
 
 #[test]
+#[ignore = "needs python3 with numpy, and the driftcast program, which `cargo test --workspace` builds"]
+fn real_daemons_and_a_real_issuer_take_part_through_floods_and_faults() {
+    // The wiped truck has to wait for the heartbeat at 60 s.
+    let yard = Yard::new(80).with(
+        r#"
+        fleet = { daemons = "t0 t2 t4 t6", issuers = [["v2v"]] }
+        hostile = [{ devices = "t7", behaviour = "junk", ratio = 5 }]
+        faults = [
+            { at_s = 6, for_s = 4, devices = "t2", action = "kill" },
+            { at_s = 6, for_s = 4, devices = "t4", action = "pause" },
+            { at_s = 15, for_s = 1, devices = "t6", action = "wipe" },
+        ]"#,
+    );
+    let printed = succeed(&mut yard.lab("fleet scenario.toml --out out --processes 4"));
+    assert!(printed.contains("with 5 real daemons"), "{printed}");
+    yard.assert_trucks_have_the_latest(7);
+    yard.assert_the_referee_agrees();
+    for truck in ["t0", "t2", "t4", "t6"] {
+        let events = yard.events(truck);
+        let count = |test: fn(&EventKind) -> bool| events.iter().filter(|kind| test(kind)).count();
+        assert!(count(|kind| matches!(kind, EventKind::Started { .. })) > usize::from(truck != "t0"), "{events:?}");
+        assert!(count(|kind| matches!(kind, EventKind::Learned { .. })) > 0, "{events:?}");
+        assert!(count(|kind| matches!(kind, EventKind::Activated { .. })) > 0, "{events:?}");
+        assert_eq!(count(|kind| matches!(kind, EventKind::Trouble { .. })), 0, "{events:?}");
+        let has_counts = |kind: &_| matches!(kind, EventKind::Totals(t) if t.hostile_frames * t.signature_checks > 0);
+        assert_eq!(count(has_counts), 1, "{events:?}");
+    }
+    assert!(yard.events("t6").contains(&EventKind::Started { active: Default::default() }));
+}
+
+/// The beam is always sending, and loses nothing, so a frame that a truck heard only in part would exceed the limit.
+#[test]
+fn a_host_that_joins_or_wakes_during_a_slow_frame_does_not_hear_it() {
+    let yard = Yard::new(30).with(r#"links.sat = { rate_bps = 2000, mtu = 340, senders = ["issuer"] }"#);
+    fs::write(yard.path("contacts.csv"), "start_s,end_s,link,channel,devices,loss\n0,30,sat,beam,issuer t0..t7,\n")
+        .unwrap();
+    fs::write(yard.path("hosts"), free_addresses(2)).unwrap();
+    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 6;
+    let hosts = [0, 1].map(|index| {
+        let words = format!("fleet scenario.toml --out out --hosts hosts --index {index} --start-at {start_at}");
+        Host(yard.lab(&words).spawn().unwrap())
+    });
+    let lines = || fs::read_to_string(yard.first_log(1)?).ok();
+    wait_for("the start", || lines().is_some_and(|lines| lines.contains("alive")));
+    for _ in 0..8 {
+        for (signal, for_ms) in [(Signal::SIGSTOP, 2500), (Signal::SIGCONT, 700)] {
+            kill(Pid::from_raw(hosts[1].0.id() as i32), signal).unwrap();
+            sleep(Duration::from_millis(for_ms));
+        }
+    }
+    for mut host in hosts {
+        assert!(host.0.wait().unwrap().success());
+    }
+    let printed = succeed(&mut yard.lab("merge scenario.toml out"));
+    assert!(printed.contains("plausible  holds") && printed.contains("record     holds"), "{printed}");
+}
+
+#[test]
+fn the_fleet_says_which_keys_it_only_approximates() {
+    let radio = r#"links.real = { rate_bps = 2000, mtu = 340, access = "csma", queue_frames = 9 }"#;
+    let yard = Yard::new(1).with(radio);
+    let printed = succeed(&mut yard.lab("fleet scenario.toml --out out --processes 1"));
+    assert!(printed.contains("links.real.access is approximated") && printed.contains("links.real.queue_frames is"));
+}
+
+#[test]
 fn bad_input_is_refused_with_its_cause() {
     let yard = Yard::new(10);
     let taken = TcpListener::bind("127.0.0.1:0").unwrap();
@@ -223,7 +300,15 @@ fn bad_input_is_refused_with_its_cause() {
     fs::write(yard.path("portless"), "127.0.0.1\n").unwrap();
     let jumbo = fs::read_to_string(yard.path("scenario.toml")).unwrap().replace("mtu = 1400", "mtu = 9000");
     fs::write(yard.path("jumbo.toml"), jumbo).unwrap();
+    let plain = fs::read_to_string(yard.path("scenario.toml")).unwrap();
+    let cut = r#"faults = [{ at_s = 1, devices = "t0", action = "power-loss" }]"#;
+    fs::write(yard.path("real.toml"), format!("{plain}\nfleet.daemons = 't0'")).unwrap();
+    fs::write(yard.path("cut.toml"), format!("{plain}\nfleet.daemons = 't0'\n{cut}")).unwrap();
+    fs::write(yard.path("two.toml"), format!("{plain}\nfleet.issuers = [['v2v'], []]")).unwrap();
     for (words, cause) in [
+        ("fleet real.toml --out out --speed 2", "--speed must be 1"),
+        ("fleet cut.toml --out out", "can only be kill, pause and wipe"),
+        ("fleet two.toml --out out", "need --issuer-state"),
         ("fleet scenario.toml --out out --speed 0", "--speed must be"),
         ("fleet jumbo.toml --out out", "mtu of 9000"),
         ("fleet scenario.toml --out out --hosts taken --index 0 --start-at 1", "cannot listen on"),

@@ -4,7 +4,7 @@
 //! it is told of, one after another, and delivers a frame when its booking ends. Two hosts may start a frame at the
 //! same moment; both then book both, and both wait for twice as long. So no view of a channel passes its rate.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 use super::placement::{HostId, Placement};
 use crate::link::{Link, Passage};
@@ -85,6 +85,15 @@ impl Air {
         Self { links: links.to_vec(), placement, me, coming: coming.into(), channels, stays, tidy_at_us: 0 }
     }
 
+    /// The hosts that frames may come from or go to. Ask before the run starts.
+    pub fn neighbours(&self) -> BTreeSet<HostId> {
+        let host = |(stay, link): &(Stay, usize)| self.placement.host_on(stay.device, *link);
+        let may_send = |(stay, link): &(Stay, usize)| self.links[*link].may_send(stay.device);
+        let own = self.coming.iter().filter(|entry| host(entry) == self.me && may_send(entry));
+        let sent_on: BTreeSet<_> = own.map(|(stay, _)| stay.channel).collect();
+        self.coming.iter().filter(|entry| may_send(entry) || sent_on.contains(&entry.0.channel)).map(host).collect()
+    }
+
     /// Queues `radio` for its channels. Returns `now_us` if it may send, or else when to ask again.
     /// `since_us` is when it began to wait. It stays in the queues until [`Air::leave`].
     pub fn ask(&mut self, now_us: u64, radio: Radio, since_us: u64) -> u64 {
@@ -129,7 +138,7 @@ impl Air {
         for id in ids {
             let channel = &self.channels[&id];
             let present = channel.stays.iter().filter(|stay| stay.end_us > now_us);
-            let hosts = present.map(|stay| self.placement.host(stay.device));
+            let hosts = present.map(|stay| self.placement.host_on(stay.device, link));
             sent.remote.extend(hosts.filter(|&host| host != self.me).map(|host| (host, id)));
             sent.waiting = sent.waiting.max(channel.queue.len().try_into().unwrap_or(u16::MAX));
         }
@@ -163,7 +172,8 @@ impl Air {
             booking.end_us = booking.end_us.max(end_us);
             let throughout = || channel.stays.iter().filter(|stay| stay.start_us <= start_us && end_us <= stay.end_us);
             let Some(source) = throughout().find(|stay| stay.device == sender) else { continue };
-            for stay in throughout().filter(|s| s.device != sender && self.placement.host(s.device) == self.me) {
+            for stay in throughout().filter(|s| s.device != sender && self.placement.host_on(s.device, link) == self.me)
+            {
                 let contact_start_us = stay.start_us.max(source.start_us);
                 let passage = Passage { contact_start_us, end_us, len, loss: stay.loss.into() };
                 booking.hearers.push((Radio { device: stay.device, port: stay.port }, passage));
@@ -192,7 +202,7 @@ impl Air {
         while let Some((stay, link)) = self.coming.pop_front_if(|(stay, _)| stay.start_us <= now_us) {
             let channel = self.channels.entry(stay.channel).or_insert_with(|| Channel { link, ..Channel::default() });
             channel.stays.push(stay);
-            if self.placement.host(stay.device) == self.me {
+            if self.placement.host_on(stay.device, link) == self.me {
                 self.stays.entry(Radio { device: stay.device, port: stay.port }).or_default().push(stay);
             }
         }

@@ -17,7 +17,7 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
     let mut spec = scenario.spec.clone();
     let mut tables: BTreeMap<_, Vec<DeviceId>> = BTreeMap::new();
     for device in scenario.roster.ids() {
-        for fault in faults(scenario.faults(device), &outages.hosts[usize::from(placement.host(device))]) {
+        for fault in faults(scenario.faults(device), &suffered(scenario, placement, outages, device)) {
             tables
                 .entry((fault.at_us, fault.until_us, fault.action, fault.from_us, fault.by_ms))
                 .or_default()
@@ -47,6 +47,21 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
         });
     }
     spec
+}
+
+/// The outages that stopped a device. The issuer is down only while all of its machines are.
+pub fn suffered(scenario: &Scenario, placement: &Placement, outages: &Outages, device: DeviceId) -> Vec<Outage> {
+    match device {
+        DeviceId::ISSUER => outages.common(placement.issuer_machines()),
+        _ if only_floods(scenario, device) => Vec::new(),
+        _ => outages.hosts[usize::from(placement.host(device))].clone(),
+    }
+}
+
+/// Such a device's frames are drawn on each receiver's host, so no outage or split stops them.
+fn only_floods(scenario: &Scenario, device: DeviceId) -> bool {
+    let tables = scenario.hostile_tables(device);
+    !tables.is_empty() && tables.iter().all(|&table| scenario.spec.hostile[table].ratio.is_some())
 }
 
 /// One device's faults. Stops may not overlap, so a scheduled stop that meets an outage becomes one with it.
@@ -104,7 +119,9 @@ pub fn write_contacts(scenario: &Scenario, placement: &Placement, splits: &[Spli
     for row in scenario.contacts()? {
         let row = row?;
         let now_us = row.start_us;
-        waiting.extend(cut(&row, placement, splits).into_iter().map(|part| ((part.start_us, order.next()), part)));
+        waiting.extend(
+            cut(scenario, &row, placement, splits).into_iter().map(|part| ((part.start_us, order.next()), part)),
+        );
         while let Some(first) = waiting.first_entry().filter(|first| first.key().0 <= now_us) {
             write(first.remove())?;
         }
@@ -113,11 +130,13 @@ pub fn write_contacts(scenario: &Scenario, placement: &Placement, splits: &[Spli
     Ok(csv.flush()?)
 }
 
-fn cut(row: &Contact, placement: &Placement, splits: &[Split]) -> Vec<Contact> {
+fn cut(scenario: &Scenario, row: &Contact, placement: &Placement, splits: &[Split]) -> Vec<Contact> {
     let part = |span: Range<u64>| Contact { start_us: span.start, end_us: span.end, ..row.clone() };
     let (mut parts, mut done_us) = (Vec::new(), row.start_us);
     for Split { span, sides } in splits.iter().filter(|s| s.span.start < row.end_us && row.start_us < s.span.end) {
-        let side_of = |device: &DeviceId| sides[usize::from(placement.host(*device))];
+        let side_of = |&device: &DeviceId| {
+            sides[usize::from(placement.host_on(device, row.link))].filter(|_| !only_floods(scenario, device))
+        };
         let own_sides: BTreeSet<HostId> = row.devices.iter().filter_map(side_of).collect();
         let is_named = row.channel_name.is_some();
         if !is_named && own_sides.len() < 2 {
@@ -126,7 +145,9 @@ fn cut(row: &Contact, placement: &Placement, splits: &[Split]) -> Vec<Contact> {
         let span = span.start.max(row.start_us)..span.end.min(row.end_us);
         parts.push(part(done_us..span.start));
         done_us = span.end;
-        for side in sides.iter().flatten().copied().collect::<BTreeSet<_>>() {
+        // A device that is on no side is on every one. Otherwise only the row's own sides can have a part.
+        let is_on_all = row.devices.iter().any(|device| side_of(device).is_none());
+        for side in if is_on_all { sides.iter().flatten().copied().collect() } else { own_sides } {
             let mut part = part(span.clone());
             part.devices.retain(|device| side_of(device).is_none_or(|own| own == side));
             part.channel_name = part.channel_name.map(|name| format!("{name} (side of host {side})"));

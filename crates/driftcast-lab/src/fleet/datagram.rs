@@ -1,20 +1,24 @@
-//! What hosts send each other over UDP.
+//! What hosts send each other over UDP: a header, and then any number of entries.
 
 use serde::{Deserialize, Serialize};
 
-/// The UDP payload that fits an MTU of 1500 under IPv6, and so under IPv4 too.
-pub const MAX_DATAGRAM_BYTES: usize = 1452;
-/// The largest frame that fits a datagram beside the longest header.
+/// What IPv6 and UDP add to a datagram. IPv4 adds less.
+pub const PACKET_OVERHEAD_BYTES: usize = 48;
+/// The largest frame that fits a packet of 1500 bytes beside the longest header.
 pub const MAX_FRAME_BYTES: usize = 1400;
-/// A frame on more channels than this is sent in several datagrams.
+/// A frame on more channels than this is sent as several entries.
 pub const MAX_CHANNELS: usize = 4;
 
-#[derive(Debug, PartialEq, Serialize, Deserialize)]
-pub struct Datagram<'a> {
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Header {
     /// Tells this run's datagrams from those of another run on the same ports.
     pub run: [u8; 4],
     pub host: u16,
-    /// Scenario time: of a frame, its start on the air.
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry<'a> {
+    /// Scenario time by the sender's clock: of a frame, its start on the air.
     pub at_us: u64,
     #[serde(borrow)]
     pub body: Body<'a>,
@@ -24,18 +28,23 @@ pub struct Datagram<'a> {
 pub enum Body<'a> {
     /// `waiting` counts the other senders that queue for these channels at the sending host.
     Frame { sender: u32, channels: Vec<u32>, waiting: u16, bytes: &'a [u8] },
-    /// Shows that the path between two hosts works, and how recent the sender's news is.
-    Pulse { news_us: u64 },
+    /// Shows that the path between two hosts works, how recent the sender's news is, and how its clock compares.
+    Pulse { news_us: u64, least_gap_us: Option<i64> },
 }
 
-impl<'a> Datagram<'a> {
-    pub fn write<'b>(&self, buffer: &'b mut [u8; MAX_DATAGRAM_BYTES]) -> Option<&'b [u8]> {
-        postcard::to_slice(self, buffer).ok().map(|written| &*written)
-    }
+pub fn encode(part: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(part).expect("numbers and bytes always encode")
+}
 
-    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
-    }
+/// The entries end at the first one that cannot be read.
+pub fn parse(bytes: &[u8]) -> Option<(Header, impl Iterator<Item = Entry<'_>>)> {
+    let (header, mut rest) = postcard::take_from_bytes(bytes).ok()?;
+    let entries = std::iter::from_fn(move || {
+        let (entry, after) = postcard::take_from_bytes(rest).ok()?;
+        rest = after;
+        Some(entry)
+    });
+    Some((header, entries))
 }
 
 #[cfg(test)]
@@ -43,12 +52,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_largest_frame_fits_an_ordinary_mtu() {
+    fn the_largest_frame_fits_an_ordinary_mtu_and_entries_read_back() {
         let bytes = [7; MAX_FRAME_BYTES];
         let body =
             Body::Frame { sender: u32::MAX, channels: vec![u32::MAX; MAX_CHANNELS], waiting: u16::MAX, bytes: &bytes };
-        let datagram = Datagram { run: [1; 4], host: u16::MAX, at_us: u64::MAX, body };
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        assert_eq!(Datagram::parse(datagram.write(&mut buffer).unwrap()), Some(datagram));
+        let (header, frame) = (Header { run: [1; 4], host: u16::MAX }, Entry { at_us: u64::MAX, body });
+        let mut datagram = [encode(&header), encode(&frame)].concat();
+        assert!(datagram.len() + PACKET_OVERHEAD_BYTES <= 1500);
+        let pulse = Entry { at_us: 5, body: Body::Pulse { news_us: 1, least_gap_us: Some(-3) } };
+        datagram.extend(encode(&pulse));
+        let (read, entries) = parse(&datagram).unwrap();
+        assert_eq!((read, entries.collect::<Vec<_>>()), (header, vec![frame, pulse]));
     }
 }

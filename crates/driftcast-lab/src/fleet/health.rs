@@ -18,6 +18,7 @@ const TASK_SLACK_US: u64 = 1_000_000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
     pub devices: usize,
+    pub daemons: usize,
     /// Frames to send or deliver, and timers.
     pub steps: u64,
     /// Steps that were taken more than [`SLACK_US`] after they were due.
@@ -32,10 +33,11 @@ pub struct Health {
     pub frames_delivered: u64,
     /// Frames that the link model took: the scenario's loss, and the intake cap.
     pub frames_lost_by_scenario: u64,
-    pub datagrams_sent: u64,
-    pub datagrams_received: u64,
-    /// Datagrams that came too late, or faster than the host could take them.
-    pub datagrams_dropped: u64,
+    /// Frames to and from other hosts.
+    pub frames_sent: u64,
+    pub frames_received: u64,
+    /// Frames that came too late, or faster than the host or a daemon could take them.
+    pub frames_dropped: u64,
     /// Real seconds from the start of the devices on.
     pub real_s: f64,
     pub cpu_s: f64,
@@ -67,6 +69,7 @@ impl Health {
     /// Adds another life of the same host, or another host. Devices and peaks take the larger value.
     pub fn add(&mut self, other: &Self) {
         self.devices = self.devices.max(other.devices);
+        self.daemons = self.daemons.max(other.daemons);
         self.steps += other.steps;
         self.late_steps += other.late_steps;
         self.worst_lateness_us = self.worst_lateness_us.max(other.worst_lateness_us);
@@ -75,9 +78,9 @@ impl Health {
         self.worst_task_wait_us = self.worst_task_wait_us.max(other.worst_task_wait_us);
         self.frames_delivered += other.frames_delivered;
         self.frames_lost_by_scenario += other.frames_lost_by_scenario;
-        self.datagrams_sent += other.datagrams_sent;
-        self.datagrams_received += other.datagrams_received;
-        self.datagrams_dropped += other.datagrams_dropped;
+        self.frames_sent += other.frames_sent;
+        self.frames_received += other.frames_received;
+        self.frames_dropped += other.frames_dropped;
         self.real_s += other.real_s;
         self.cpu_s += other.cpu_s;
         self.peak_memory_bytes = self.peak_memory_bytes.max(other.peak_memory_bytes);
@@ -111,10 +114,10 @@ impl fmt::Display for Health {
         )?;
         writeln!(
             f,
-            "emulator: {} datagrams sent, {} received, {} dropped as late; {}",
-            self.datagrams_sent,
-            self.datagrams_received,
-            self.datagrams_dropped,
+            "emulator: {} frames sent between hosts, {} received, {} dropped as late; {}",
+            self.frames_sent,
+            self.frames_received,
+            self.frames_dropped,
             self.lateness(),
         )?;
         write!(

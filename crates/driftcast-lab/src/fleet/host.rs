@@ -15,7 +15,7 @@ use super::linked_disk::LinkedDisk;
 use super::log::{Checkpoint, Line, Log, MARK_EVERY};
 use super::network::Network;
 use super::slot::{Occupant, Slot};
-use super::workers::Workers;
+use super::workers::{self, Workers};
 use crate::harness::{NEVER, Setup, TaskKind};
 use crate::link::Passage;
 use crate::record::{Event, EventKind};
@@ -59,17 +59,32 @@ pub struct Host {
     began: Instant,
     cpu_before_s: f64,
     frame: Vec<u8>,
+    /// The start of this life, or the end of its last pause. No frame that began earlier can be heard.
+    listening_since_us: u64,
 }
 
 impl Host {
     /// The devices have started, at `now_us`.
     pub fn new(parts: Parts, now_us: u64) -> Self {
-        let health = Health { devices: parts.slots.len(), ..Health::default() };
+        let daemons = parts.slots.iter().filter(|slot| matches!(slot.occupant, Occupant::Daemon(_))).count();
+        let health = Health { devices: parts.slots.len(), daemons, ..Health::default() };
         let (began, cpu_before_s) = (Instant::now(), health::usage().0);
-        Self { parts, agenda: BTreeMap::new(), added: 0, now_us, health, began, cpu_before_s, frame: Vec::new() }
+        Self {
+            parts,
+            agenda: BTreeMap::new(),
+            added: 0,
+            now_us,
+            health,
+            began,
+            cpu_before_s,
+            frame: Vec::new(),
+            listening_since_us: now_us,
+        }
     }
 
     pub fn run(mut self) -> Result<Health> {
+        // Threads and processes inherit the priority, so all others have been started by now.
+        workers::go_first();
         (0..self.parts.slots.len()).for_each(|slot| self.tend(slot));
         let (clock, end_us) = (self.parts.clock, self.parts.setup.scenario.duration_us);
         let [stall_us, mark_every_us, checkpoint_every_us] =
@@ -85,7 +100,7 @@ impl Host {
             }
             if real_us >= mark_us {
                 mark_us = real_us + mark_every_us;
-                self.parts.network.watch(|line| self.parts.log.add(line));
+                self.parts.network.peers().watch(|line| self.parts.log.add(line));
                 self.parts.log.add(Line::Alive(self.now_us.max(real_us.saturating_sub(SLACK_US)).min(end_us)));
             }
             if real_us >= checkpoint_us {
@@ -93,10 +108,11 @@ impl Host {
                 self.checkpoint();
                 self.parts.disk.sweep();
             }
+            let flush_us = self.parts.network.flush(real_us);
             let next_us = self.agenda.first_key_value().map_or(NEVER, |((at_us, _), _)| *at_us).min(end_us);
             if next_us > real_us {
                 // Oversleeping a little lets one waking serve many steps.
-                let nap = clock.until(next_us.min(mark_us)).max(clock.until(real_us + SLACK_US / 25));
+                let nap = clock.until(next_us.min(mark_us).min(flush_us)).max(clock.until(real_us + SLACK_US / 25));
                 if let Ok(input) = self.parts.inbox.recv_timeout(nap) {
                     self.admit(clock.now_us(), input);
                 }
@@ -122,8 +138,8 @@ impl Host {
     fn admit(&mut self, real_us: u64, input: Input) {
         if let Input::Frame(frame) = &input {
             self.parts.network.frame_taken();
-            if real_us.abs_diff(frame.start_us) >= STALE_US {
-                self.health.datagrams_dropped += 1;
+            if real_us.abs_diff(frame.start_us) >= STALE_US || frame.start_us < self.listening_since_us {
+                self.health.frames_dropped += 1;
                 return;
             }
             return self.plan(frame.start_us, Step::Take(input));
@@ -141,9 +157,7 @@ impl Host {
                 let Parts { slots, workers, setup, .. } = &mut self.parts;
                 let name = setup.scenario.roster.name(slots[slot].id);
                 slots[slot].wake_us = NEVER;
-                if let Some(honest) = slots[slot].honest() {
-                    honest.wake(now_us, slot, workers).with_context(|| format!("{name} at {} s", seconds(now_us)))?;
-                }
+                slots[slot].wake(now_us, slot, workers).with_context(|| format!("{name} at {} s", seconds(now_us)))?;
                 self.tend(slot);
             }
             Step::Poll(slot, port) if self.parts.slots[slot].radios[usize::from(port)].poll_us == due_us => {
@@ -153,6 +167,7 @@ impl Host {
             Step::Wake(_) | Step::Poll(..) => {}
             Step::Deliver { sender, hearers, frame } => self.deliver(sender, hearers, &frame),
             Step::Take(Input::Frame(frame)) => self.arrive(frame),
+            Step::Take(Input::Daemon { slot }) => self.tend(slot),
             Step::Take(Input::Finished { slot, lane, waited, finished }) => {
                 self.health.note_task(self.parts.clock.span_us(waited));
                 self.parts.slots[slot].honest().context("only honest devices have tasks")?.finish(now_us, *finished);
@@ -166,16 +181,15 @@ impl Host {
     /// After anything that may have changed a device: starts its tasks, writes its events and plans its next steps.
     fn tend(&mut self, slot: usize) {
         let (now_us, Parts { slots, workers, log, network, setup, .. }) = (self.now_us, &mut self.parts);
-        if let Some(honest) = slots[slot].honest() {
-            let wake_us = honest.tend(now_us, slot, workers).max(now_us);
-            write_events(log, honest.device.take_events());
-            for parcel in honest.device.take_parcels().iter().filter(|_| !setup.scenario.spec.hostile.is_empty()) {
-                network.announce(now_us, parcel.to_bytes().into());
-            }
-            if wake_us < slots[slot].wake_us {
-                slots[slot].wake_us = wake_us;
-                self.plan(wake_us, Step::Wake(slot));
-            }
+        let wake_us = slots[slot].tend(now_us, slot, workers).max(now_us);
+        let (events, parcels) = slots[slot].take_news();
+        write_events(log, events);
+        for parcel in parcels.iter().filter(|_| !setup.scenario.spec.hostile.is_empty()) {
+            network.announce(now_us, parcel.to_bytes().into());
+        }
+        if wake_us < slots[slot].wake_us {
+            slots[slot].wake_us = wake_us;
+            self.plan(wake_us, Step::Wake(slot));
         }
         for port in 0..self.parts.slots[slot].radios.len() {
             let state = &self.parts.slots[slot];
@@ -195,7 +209,8 @@ impl Host {
 
     /// Gets the radio's next frame unless one is waiting, and sends it if its turn has come.
     fn poll(&mut self, slot: usize, port: u16) {
-        let (now_us, index, Parts { slots, air, network, .. }) = (self.now_us, usize::from(port), &mut self.parts);
+        let (now_us, index, Parts { slots, air, network, setup, .. }) =
+            (self.now_us, usize::from(port), &mut self.parts);
         let state = &mut slots[slot];
         let radio = Radio { device: state.id, port };
         state.radios[index].poll_us = NEVER;
@@ -219,12 +234,11 @@ impl Host {
             state.radios[index].waiting = Some((since_us, frame));
             return self.plan_poll(slot, port, turn_us);
         }
+        let link = &setup.scenario.links[state.radios[index].link];
         let sent = air.send(now_us, radio, state.radios[index].link, frame.len());
-        state.radios[index].free_us = sent.booking.end_us;
-        if let Some(honest) = state.honest() {
-            honest.device.sent(now_us, index, &frame);
-        }
-        network.send(now_us, radio.device, &sent, &frame);
+        state.radios[index].free_us = sent.booking.end_us.max(now_us + link.spacing_us(frame.len()));
+        state.sent(now_us, index, &frame);
+        network.send(now_us, link.latency_us, radio.device, &sent, &frame);
         self.plan_delivery(radio.device, sent.booking, frame);
     }
 
@@ -232,7 +246,7 @@ impl Host {
         let is_fresh = self.now_us < frame.start_us + STALE_US;
         match is_fresh.then(|| self.parts.air.arrive(self.now_us, &frame)).flatten() {
             Some(booking) => self.plan_delivery(frame.sender, booking, frame.bytes.into()),
-            None => self.health.datagrams_dropped += 1,
+            None => self.health.frames_dropped += 1,
         }
     }
 
@@ -262,10 +276,11 @@ impl Host {
     /// The devices stood still with the host, and the frames that were on their way to them are lost.
     fn note_pause(&mut self, until_us: u64) -> Result<()> {
         let from_us = std::mem::replace(&mut self.now_us, until_us);
+        self.listening_since_us = until_us;
         self.parts.log.add(Line::Paused { from_us, until_us });
         for ((at_us, order), step) in std::mem::take(&mut self.agenda) {
             match step {
-                Step::Deliver { .. } | Step::Take(Input::Frame(_)) => self.health.datagrams_dropped += 1,
+                Step::Deliver { .. } | Step::Take(Input::Frame(_)) => self.health.frames_dropped += 1,
                 Step::Take(_) => drop(self.agenda.insert((at_us.max(until_us), order), step)),
                 Step::Wake(_) | Step::Poll(..) => {}
             }
@@ -277,7 +292,7 @@ impl Host {
                 (radio.waiting, radio.poll_us) = (None, NEVER);
                 self.parts.air.leave(Radio { device: state.id, port });
             }
-            state.honest().map_or(Ok(()), |honest| honest.freeze(from_us))?;
+            state.note_pause(from_us, until_us)?;
             self.tend(slot);
         }
         Ok(())
@@ -288,14 +303,19 @@ impl Host {
         let (real_s, cpu_s) = (self.began.elapsed().as_secs_f64(), cpu_s - self.cpu_before_s);
         let mut health = Health { real_s, cpu_s, peak_memory_bytes, ..self.health.clone() };
         self.parts.network.count(&mut health);
+        for slot in &self.parts.slots {
+            if let Occupant::Daemon(daemon) = &slot.occupant {
+                health.frames_dropped += daemon.overflowed_frames;
+            }
+        }
         health
     }
 
     fn checkpoint(&mut self) {
         let (health, t, Parts { slots, setup, log, .. }) = (self.health(), seconds(self.now_us), &mut self.parts);
-        let totals = slots.iter_mut().filter_map(|slot| {
+        let totals = slots.iter().filter_map(|slot| {
             let device = setup.scenario.roster.name(slot.id).to_owned();
-            Some(Event { t, device, kind: EventKind::Totals(slot.honest()?.device.totals().into()) })
+            Some(Event { t, device, kind: EventKind::Totals(slot.totals()?.into()) })
         });
         log.checkpoint(Checkpoint { health, totals: totals.collect() });
     }
@@ -304,12 +324,8 @@ impl Host {
         let end_us = self.parts.setup.scenario.duration_us;
         self.now_us = end_us;
         self.finish_publishing();
-        for honest in self.parts.slots.iter_mut().filter_map(Slot::honest) {
-            honest.device.end(end_us);
-            let mut events = honest.device.take_events();
-            // The merge adds up the totals of all lives, from their checkpoints.
-            events.retain(|event| !matches!(event.kind, EventKind::Totals(_)));
-            write_events(&self.parts.log, events);
+        for slot in &mut self.parts.slots {
+            write_events(&self.parts.log, slot.end(end_us)?);
         }
         self.checkpoint();
         self.parts.log.add(Line::Ended);

@@ -1,29 +1,28 @@
 //! Starts one host: installs its devices, or finds those of its earlier life, and joins the run.
 
 use std::collections::BTreeSet;
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
 
 use anyhow::{Context, Result, ensure};
-use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, RealDisk, Wait};
 use rayon::prelude::*;
 
 use super::air::Air;
-use super::drive::RealDrive;
+use super::daemon::operator::Operator;
 use super::health::Health;
 use super::host::{Host, Parts, write_events};
+use super::install::{Contents, Installer, in_parallel};
 use super::linked_disk::LinkedDisk;
 use super::local::Roll;
 use super::log::{self, Life, Line, Log, Run};
-use super::network::{Network, Sockets};
+use super::network::{Network, Plan, Sockets};
 use super::placement::{HostId, Placement};
 use super::slot::{Honest, Occupant, Slot};
-use super::workers::{DISK_THREADS, Workers};
-use super::{Args, fingerprint};
-use crate::harness::{Attacker, Device, Setup};
+use super::workers::Workers;
+use super::{Args, fingerprint, keys};
+use crate::harness::{ORIGIN_UNIX_MS, Setup};
 use crate::memo::SharedMemo;
 use crate::record::{Event, EventKind};
 use crate::scenario::{DeviceId, Scenario, seconds};
@@ -41,16 +40,6 @@ pub struct Seat {
     pub host_count: usize,
     pub sockets: Sockets,
     pub roll: Option<Roll>,
-}
-
-/// What the devices' directories hold when the host starts.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Contents {
-    Preinstalled,
-    /// What an earlier life of this run left.
-    Kept,
-    /// The run is under way and this machine has nothing, so it may have replaced one whose devices had more.
-    Wiped,
 }
 
 pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets, roll }: Seat) -> Result<Health> {
@@ -72,20 +61,34 @@ pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets,
         None => Contents::Preinstalled,
     };
 
-    let placement = Placement::new(&scenario, host_count);
-    let schedule = Schedule::load_around(&scenario, |device| placement.host(device) == me)?;
+    let placement = Placement::new(&scenario, host_count)?;
+    let schedule = Schedule::load_around(&scenario, |device| placement.runs(me, device))?;
     let memo = SharedMemo::new(memo_bytes(placement.devices(me).count()));
-    let mut setup = Setup::new(scenario.clone(), Arc::new(memo))?;
+    let daemons = keys::daemons(&scenario)?;
+    let origin_unix_ms =
+        args.start_at.filter(|_| !daemons.is_empty()).map_or(ORIGIN_UNIX_MS, |at| i64::from(at) * 1000);
+    let mut setup = Setup::starting_at(scenario.clone(), Arc::new(memo), origin_unix_ms)?;
     setup.driver_teaches = true;
     let setup = Arc::new(setup);
     let tutor = super::tutor::start(setup.clone());
     let disk = LinkedDisk::new(&data.join("shared"), setup.memo.clone())?;
-    let mut slots =
-        Installer { setup: &setup, schedule: &schedule, disk: &disk, data, contents }.run(placement.devices(me))?;
+    let mut slots = Installer {
+        args,
+        setup: &setup,
+        schedule: &schedule,
+        placement: &placement,
+        me,
+        daemons,
+        disk: &disk,
+        data,
+        contents,
+    }
+    .run()?;
+    let issuer_machines = placement.issuer_machines();
     let air = Air::new(&scenario.links, &schedule, placement, me);
     drop(schedule);
-    let log = Log::create(&folder, lives.len())?;
-    slots.iter_mut().filter_map(Slot::honest).for_each(|honest| write_events(&log, honest.device.take_events()));
+    let log = Log::create(&folder)?;
+    slots.iter_mut().for_each(|slot| write_events(&log, slot.take_news().0));
 
     let roll = roll.map_or_else(|| super::local::report_and_wait(sockets.address()?), Ok)?;
     let run = describe(&roll)?;
@@ -105,12 +108,21 @@ pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets,
         _ => device.rejoin(now_us, &published),
     };
     in_parallel(|| slots.par_iter_mut().filter_map(Slot::honest).try_for_each(start))?;
+    let (sender, inbox) = mpsc::channel();
+    let workers = Workers::new(slots.len(), sender.clone())?;
+    let plan = Plan { hosts: roll.hosts, me, neighbours: air.neighbours(), issuer_machines, mtu: args.mtu.into() };
+    let network = Network::start(sockets, plan, &run, clock, sender.clone(), tutor);
     thread::sleep(clock.until(0));
     log.add(Line::Began { run, at_us: now_us, wiped: contents == Contents::Wiped });
 
-    let (sender, inbox) = mpsc::channel();
-    let workers = Workers::new(slots.len(), sender.clone())?;
-    let network = Network::start(sockets, roll.hosts, me, &run, clock, sender, tutor);
+    for (slot, Slot { id, occupant, .. }) in slots.iter_mut().enumerate() {
+        let Occupant::Daemon(daemon) = occupant else { continue };
+        let reporter = daemon.launch(now_us, clock, slot, sender.clone());
+        if *id == DeviceId::ISSUER {
+            let (setup, program, peers) = (setup.clone(), daemon.program.clone(), network.peers().clone());
+            Operator { setup, program, peers, clock, reporter, began_us: clock.now_us() }.start(&published);
+        }
+    }
     Host::new(Parts { setup, slots, air, disk, network, workers, inbox, log, clock }, now_us).run()
 }
 
@@ -134,53 +146,4 @@ fn published(lives: &[Life]) -> BTreeSet<usize> {
             _ => None,
         })
         .collect()
-}
-
-fn in_parallel<T: Send>(work: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    rayon::ThreadPoolBuilder::new().num_threads(DISK_THREADS).build()?.install(work)
-}
-
-struct Installer<'a> {
-    setup: &'a Arc<Setup>,
-    schedule: &'a Schedule,
-    disk: &'a LinkedDisk,
-    data: PathBuf,
-    contents: Contents,
-}
-
-impl Installer<'_> {
-    fn run(&self, devices: impl Iterator<Item = DeviceId>) -> Result<Vec<Slot>> {
-        // What was unsynced when the host died has met its real fate.
-        if_present(fs::remove_dir_all(self.data.join("ledgers")))?;
-        if self.contents != Contents::Kept {
-            if_present(fs::remove_dir_all(self.data.join("devices")))?;
-        }
-        let devices: Vec<_> = devices.collect();
-        let install = |&id: &DeviceId| {
-            self.slot(id).with_context(|| format!("cannot install {}", self.setup.scenario.roster.name(id)))
-        };
-        // The first two fill the cache of pure work, which the others would otherwise all do at once.
-        let (first, others) = devices.split_at(devices.len().min(2));
-        let mut slots = first.iter().map(install).collect::<Result<Vec<_>>>()?;
-        slots.extend(in_parallel(|| others.par_iter().map(install).collect::<Result<Vec<_>>>())?);
-        Ok(slots)
-    }
-
-    fn slot(&self, id: DeviceId) -> Result<Slot> {
-        let (scenario, itinerary) = (&self.setup.scenario, self.schedule.of(id));
-        if !scenario.is_honest(id) {
-            let attacker = Attacker::new(self.setup.clone(), id, itinerary);
-            return Ok(Slot::new(scenario, id, itinerary, Occupant::Hostile(attacker)));
-        }
-        let [root, ledger] = ["devices", "ledgers"].map(|part| self.data.join(part).join(scenario.roster.name(id)));
-        let ledger = (!scenario.faults(id).is_empty()).then_some(&*ledger);
-        let (drive, switch) = RealDrive::open(self.disk.clone(), root, ledger, scenario.seed_for(id, "drive", 0))?;
-        let mut device = Device::new(self.setup.clone(), id, itinerary, Box::new(drive));
-        match self.contents {
-            Contents::Preinstalled => device.install()?,
-            Contents::Wiped => device.install_wiped()?,
-            Contents::Kept => {}
-        }
-        Ok(Slot::new(scenario, id, itinerary, Occupant::Honest(Honest::new(device, switch).into())))
-    }
 }

@@ -14,11 +14,16 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 
 use super::clock::unix_now_s;
-use super::{Args, MAX_HOSTS, log, merge};
+use super::{Args, MAX_HOSTS, keys, log, merge};
 use crate::scenario::Scenario;
 
 /// Time for every child to read the start time.
 const HEAD_START: Duration = Duration::from_millis(500);
+/// Time to install the devices, where the start must be fixed first. A host that needs longer joins late.
+const INSTALL_LEAD: Duration = Duration::from_secs(10);
+const INSTALLS_PER_S: u32 = 100;
+/// Linux has more, and macOS sends no larger datagram by default.
+const LOOPBACK_MTU: &str = "9000";
 
 /// When the run starts, and where its hosts listen.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,6 +53,10 @@ pub fn run(args: &Args, scenario: &Scenario) -> Result<ExitCode> {
     if let Some(folder) = taken.into_iter().find(|folder| folder.exists()) {
         bail!("{} is left from an earlier run; remove it or choose another folder", folder.display());
     }
+    // Real daemons read the real clock, so the preinstalled releases must be dated with the start before it comes.
+    let lead_s = INSTALL_LEAD.as_secs() as u32 + scenario.roster.count() as u32 / INSTALLS_PER_S;
+    let has_daemons = !keys::daemons(scenario)?.is_empty();
+    let start_at = args.start_at.or(has_daemons.then(|| unix_now_s() as u32 + lead_s));
     let mut children = Children(Vec::new());
     for index in 0..count {
         let mut command = Command::new(std::env::current_exe()?);
@@ -60,6 +69,9 @@ pub fn run(args: &Args, scenario: &Scenario) -> Result<ExitCode> {
             "--child",
             &index.to_string(),
         ]);
+        command.args(["--mtu", LOOPBACK_MTU, "--daemon"]).arg(args.daemon()?);
+        command.args(start_at.iter().flat_map(|at| ["--start-at".to_owned(), at.to_string()]));
+        command.args(args.issuer_state.iter().flat_map(|url| ["--issuer-state", url]));
         command.arg("--").arg(&args.scenario).stdin(Stdio::piped()).stdout(Stdio::piped());
         children.0.push(command.spawn().context("cannot start a host process")?);
     }
@@ -69,7 +81,10 @@ pub fn run(args: &Args, scenario: &Scenario) -> Result<ExitCode> {
         BufReader::new(child.stdout.as_mut().context("no pipe")?).read_line(&mut line)?;
         hosts.push(line.trim().parse().ok().with_context(|| format!("host {index} could not set up"))?);
     }
-    let roll = Roll { hosts, start_unix_ms: ((unix_now_s() + HEAD_START.as_secs_f64()) * 1000.0) as u64 };
+    let roll = Roll {
+        hosts,
+        start_unix_ms: (start_at.map_or(unix_now_s() + HEAD_START.as_secs_f64(), f64::from) * 1000.0) as u64,
+    };
     for child in &mut children.0 {
         writeln!(child.stdin.as_mut().context("no pipe")?, "{}", serde_json::to_string(&roll)?)?;
     }

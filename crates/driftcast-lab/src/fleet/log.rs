@@ -1,7 +1,8 @@
 //! What one host writes down, in a form that outlives a power cut.
 //!
-//! Each start of a host is a *life*, with two files in the host's folder. `life-N.jsonl` only grows, and is synced
-//! after every batch of lines. `life-N.totals` holds the devices' totals, and is replaced every few seconds.
+//! Each start of a host is a *life*, with two files in the host's folder. `life-T.jsonl` only grows, and is synced
+//! after every batch of lines. `life-T.totals` holds the devices' totals, and is replaced every few seconds. T is the
+//! time of the start, so the folders of a machine and of its replacement can be copied into one.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
@@ -11,10 +12,11 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, RealDisk};
 use serde::{Deserialize, Serialize};
 
-use super::clock::Clock;
+use super::clock::{Clock, unix_now_s};
 use super::health::Health;
 use super::placement::HostId;
 use crate::record::Event;
@@ -93,10 +95,6 @@ pub fn host_folder(out: &Path, host: HostId) -> PathBuf {
     out.join(format!("host-{host}"))
 }
 
-fn life_path(folder: &Path, life: usize) -> PathBuf {
-    folder.join(format!("life-{life}.jsonl"))
-}
-
 /// A host's lives in order. A line that a power cut tore ends its life; there are none if the folder is missing.
 pub fn read_lives(folder: &Path) -> Result<Vec<Life>> {
     let read = |path: &Path| -> Result<Life> {
@@ -110,7 +108,8 @@ pub fn read_lives(folder: &Path) -> Result<Vec<Life>> {
         }
         Ok(life)
     };
-    let paths = (0..).map(|life| life_path(folder, life)).take_while(|path| path.exists());
+    let files = if_present(RealDisk.list(folder))?.unwrap_or_default().into_iter();
+    let paths = files.filter(|file| file.name.ends_with(".jsonl")).map(|file| folder.join(file.name));
     paths.map(|path| read(&path).with_context(|| format!("cannot read {}", path.display()))).collect()
 }
 
@@ -127,8 +126,8 @@ pub struct Log {
 }
 
 impl Log {
-    pub fn create(folder: &Path, life: usize) -> Result<Self> {
-        let path = life_path(folder, life);
+    pub fn create(folder: &Path) -> Result<Self> {
+        let path = folder.join(format!("life-{:014.3}.jsonl", unix_now_s()));
         let failed = format!("cannot write {}", path.display());
         let open = || -> Result<File> {
             RealDisk.create_dir_all(folder, Access::Public)?;
@@ -203,10 +202,10 @@ mod tests {
     #[test]
     fn a_torn_tail_loses_only_the_lines_that_it_tore() {
         let folder = tempfile::tempdir().unwrap();
-        let log = Log::create(folder.path(), 0).unwrap();
+        let log = Log::create(folder.path()).unwrap();
         (1..=3).for_each(|at_us| log.add(Line::Alive(at_us)));
         log.close().unwrap();
-        let path = life_path(folder.path(), 0);
+        let path = fs::read_dir(&folder).unwrap().next().unwrap().unwrap().path();
         let mut text = fs::read(&path).unwrap();
         text.truncate(text.len() - 3);
         text.extend([0, 0xff, 0]);

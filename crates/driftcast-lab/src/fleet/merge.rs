@@ -1,6 +1,6 @@
 //! `driftcast-lab merge`: joins the hosts' logs into one record, and writes the scenario as it really ran.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -40,8 +40,7 @@ struct HostReport {
 pub fn run(args: &Args) -> Result<ExitCode> {
     let scenario = Scenario::load(&args.scenario)?;
     let (run, hosts) = read_hosts(&scenario, &args.out)?;
-    let (placement, outages) =
-        (Placement::new(&scenario, run.hosts), Outages::find(&run, scenario.duration_us, &hosts));
+    let (placement, outages) = (Placement::new(&scenario, run.hosts)?, Outages::find(&run, &scenario, &hosts));
     let as_run = write_as_run(args, &scenario, &placement, &outages)?;
     let reports = reports(&hosts);
     let mut events = events(&scenario, &placement, &outages, hosts);
@@ -115,8 +114,15 @@ fn events(scenario: &Scenario, placement: &Placement, outages: &Outages, hosts: 
             }
         }
     }
+    // Every issuer machine records each publication. Two versions of one bundle both stay, for the referee to find.
+    let mut published = BTreeSet::new();
+    events.retain(|event| match event.kind {
+        EventKind::Published { bundle, version, .. } => published.insert((bundle, version)),
+        _ => true,
+    });
     for device in roster.ids().filter(|&device| scenario.is_honest(device)) {
-        let deaths = outages.hosts[usize::from(placement.host(device))].iter().filter(|o| o.action != Action::Pause);
+        let deaths =
+            as_run::suffered(scenario, placement, outages, device).into_iter().filter(|o| o.action != Action::Pause);
         let runs_at = |at_us| at_us > 0 && scenario.lives(device).iter().any(|life| life.contains(&at_us));
         events.extend(deaths.filter(|outage| runs_at(outage.span.start)).map(|outage| Event {
             t: seconds(outage.span.start),
@@ -132,7 +138,8 @@ fn events(scenario: &Scenario, placement: &Placement, outages: &Outages, hosts: 
 fn print_summary(run: &Run, reports: &[HostReport], outages: &Outages) {
     let mut all = Health::default();
     reports.iter().for_each(|report| all.add(&report.health));
-    println!("{} hosts at speed {}\n{all}", run.hosts, run.speed);
+    let daemons: usize = reports.iter().map(|report| report.health.daemons).sum();
+    println!("{} hosts at speed {}, with {daemons} real daemons\n{all}", run.hosts, run.speed);
     let slow: Vec<_> = reports.iter().filter(|report| !report.kept_up).map(|report| report.host).collect();
     if !slow.is_empty() {
         println!("hosts that could not keep up, which makes the scores worse: {slow:?}");

@@ -4,10 +4,13 @@
 mod air;
 mod as_run;
 mod clock;
+mod daemon;
 mod datagram;
 mod drive;
 mod health;
 mod host;
+mod install;
+mod keys;
 mod launch;
 mod linked_disk;
 mod local;
@@ -18,6 +21,8 @@ mod news;
 mod outage;
 #[cfg(test)]
 mod outage_tests;
+mod outbox;
+mod peers;
 mod placement;
 mod slot;
 #[cfg(test)]
@@ -34,7 +39,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 
-use self::datagram::MAX_FRAME_BYTES;
 use self::launch::Seat;
 use self::local::Roll;
 use self::network::Sockets;
@@ -67,8 +71,17 @@ pub struct Args {
     #[arg(long, requires = "hosts")]
     index: Option<u16>,
     /// When the run starts, in seconds since 1970. To rejoin after a crash, repeat the command unchanged.
-    #[arg(long, value_name = "UNIX_SECONDS", requires = "hosts")]
+    #[arg(long, value_name = "UNIX_SECONDS")]
     start_at: Option<u32>,
+    /// The largest IP packet that the network between the hosts carries whole. Larger packets cost less CPU.
+    #[arg(long, value_name = "BYTES", default_value_t = 1500, value_parser = clap::value_parser!(u16).range(1500..))]
+    mtu: u16,
+    /// The `driftcast` program, for a scenario with real daemons. [default: the one beside this program]
+    #[arg(long, value_name = "PROGRAM")]
+    daemon: Option<PathBuf>,
+    /// Where real issuers on several machines keep the state that they share, such as s3://BUCKET/PREFIX.
+    #[arg(long, value_name = "URL")]
+    issuer_state: Option<String>,
     /// Set by the parent of a run on one machine.
     #[arg(long, hide = true, requires = "processes")]
     child: Option<u16>,
@@ -78,11 +91,19 @@ impl Args {
     fn data_dir(&self) -> PathBuf {
         self.data.clone().unwrap_or_else(|| self.out.join("data"))
     }
+
+    fn daemon(&self) -> Result<PathBuf> {
+        self.daemon.clone().map_or_else(|| Ok(std::env::current_exe()?.with_file_name("driftcast")), Ok)
+    }
 }
 
 /// What other threads have for a host's event loop.
 enum Input {
     Frame(air::RemoteFrame),
+    /// A daemon has a frame or a report.
+    Daemon {
+        slot: usize,
+    },
     /// `waited` is the real time for which other devices' tasks kept it from a thread.
     Finished {
         slot: usize,
@@ -95,12 +116,12 @@ enum Input {
 pub fn run(args: &Args) -> Result<ExitCode> {
     ensure!(SPEEDS.contains(&args.speed), "--speed must be from {} to {}", SPEEDS.start(), SPEEDS.end());
     let scenario = Arc::new(Scenario::load(&args.scenario)?);
+    let notes = keys::check(&scenario, args.speed)?;
+    let is_shared = scenario.spec.fleet.issuers.len() > 1;
+    ensure!(!is_shared || args.issuer_state.is_some(), "issuers on several machines need --issuer-state");
     if args.child.is_none() {
         scenario.warn_of_unknown_keys(&args.scenario);
-    }
-    for link in &scenario.links {
-        let (name, mtu) = (&link.name, link.mtu);
-        ensure!(mtu <= MAX_FRAME_BYTES, "the link {name} has an mtu of {mtu}; only {MAX_FRAME_BYTES} fits a datagram");
+        notes.iter().for_each(|note| eprintln!("note: {note}"));
     }
     let seat = match (&args.hosts, args.index.zip(args.start_at), args.child.zip(args.processes)) {
         (Some(file), Some((me, start_at)), _) => {

@@ -1,7 +1,9 @@
 //! A host's sockets: frames to and from other hosts, and the pulses that show which of them can be reached.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Sender, SyncSender};
@@ -15,15 +17,19 @@ use socket2::SockRef;
 use super::Input;
 use super::air::{RemoteFrame, STALE_US, Sent};
 use super::clock::Clock;
-use super::datagram::{Body, Datagram, MAX_CHANNELS, MAX_DATAGRAM_BYTES};
+use super::datagram::{self, Body, Entry, Header, MAX_CHANNELS, PACKET_OVERHEAD_BYTES};
 use super::health::Health;
-use super::log::{Line, Run};
+use super::log::Run;
 use super::news::News;
+use super::outbox::Outbox;
+use super::peers::{PULSE_PERIOD, Peers, SILENCE};
 use super::placement::HostId;
 use crate::scenario::{ChannelId, DeviceId};
 
-/// A host pulses every other once a second, or less often if that would take more pulses than this.
-const PULSES_PER_S: usize = 250;
+/// Waking for each pulse would cost more than sending it, so a period's pulses go in this many bursts.
+const BURSTS: usize = 10;
+/// A frame waits for others to share its datagram for half of its link's latency, which hides that, and at most this.
+const MAX_GATHER_US: u64 = 15_000;
 /// Frames that may wait for the event loop: about 100 MB.
 const MAX_BACKLOG: u64 = 65_536;
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
@@ -41,6 +47,7 @@ impl Sockets {
             let tcp = TcpListener::bind(address)?;
             let udp = UdpSocket::bind(tcp.local_addr()?)?;
             SockRef::from(&udp).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+            SockRef::from(&udp).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
             // So that a quiet network does not look like a pause.
             udp.set_read_timeout(Some(Duration::from_millis(250)))?;
             Ok(Self { udp, tcp })
@@ -56,49 +63,55 @@ impl Sockets {
     }
 }
 
+/// Whom a host talks to.
+pub struct Plan {
+    pub hosts: Vec<SocketAddr>,
+    pub me: HostId,
+    /// The hosts that frames may come from or go to.
+    pub neighbours: BTreeSet<HostId>,
+    pub issuer_machines: Range<HostId>,
+    /// The largest IP packet that the network carries whole.
+    pub mtu: usize,
+}
+
 pub struct Network {
     shared: Arc<Shared>,
     tutor: Sender<Bytes>,
-    /// For each host, whether the record says that it can be heard.
-    found: Vec<bool>,
-    datagrams_sent: u64,
+    outbox: Outbox,
+    /// When the outbox next has a datagram due.
+    flush_us: u64,
+    frames_sent: u64,
 }
 
 struct Shared {
     udp: UdpSocket,
-    hosts: Vec<SocketAddr>,
-    me: HostId,
-    run: [u8; 4],
+    plan: Plan,
+    header: Header,
     clock: Clock,
     news: Arc<News>,
-    /// For each host, when it was last heard; 0 if never.
-    heard_us: Vec<AtomicU64>,
-    /// For each host, when it was first heard after its last silence.
-    heard_since_us: Vec<AtomicU64>,
+    peers: Arc<Peers>,
     backlog: AtomicU64,
     received: AtomicU64,
     overflowed: AtomicU64,
 }
 
 impl Network {
-    /// Starts the threads, which last as long as the process.
+    /// Starts the threads, which last as long as the process. Pulses open the paths before the run starts.
     pub fn start(
         sockets: Sockets,
-        hosts: Vec<SocketAddr>,
-        me: HostId,
+        plan: Plan,
         run: &Run,
         clock: Clock,
         inbox: Sender<Input>,
         tutor: Sender<Bytes>,
     ) -> Self {
         let digest = driftcast_core::sha256(format!("{run:?}").as_bytes());
-        let run = [digest[0], digest[1], digest[2], digest[3]];
-        let zeros = || hosts.iter().map(|_| AtomicU64::new(0)).collect();
-        let (heard_us, heard_since_us, found) = (zeros(), zeros(), vec![false; hosts.len()]);
-        let (udp, news, [backlog, received, overflowed]) = (sockets.udp, Arc::new(News::new(run)), Default::default());
+        let header = Header { run: [digest[0], digest[1], digest[2], digest[3]], host: plan.me };
+        let outbox = Outbox::new(datagram::encode(&header), plan.mtu - PACKET_OVERHEAD_BYTES);
+        let (news, peers) = (Arc::new(News::new(header.run)), Arc::new(Peers::new(plan.me, plan.hosts.len(), clock)));
+        let [backlog, received, overflowed] = Default::default();
         let shared =
-            Shared { udp, hosts, me, run, clock, news, heard_us, heard_since_us, backlog, received, overflowed };
-        let shared = Arc::new(shared);
+            Arc::new(Shared { udp: sockets.udp, plan, header, clock, news, peers, backlog, received, overflowed });
 
         // With no room in the channel, a pulse starts a fetch only while none is running.
         let (ahead, fetches) = mpsc::sync_channel::<(HostId, u64)>(0);
@@ -111,10 +124,14 @@ impl Network {
             for (host, wanted_us) in fetches {
                 let learn = |parcel| drop(learned.send(parcel));
                 // After a failure, the next pulse from a host that is ahead starts another fetch.
-                fetcher.news.fetch(fetcher.hosts[usize::from(host)], wanted_us, learn).ok();
+                fetcher.news.fetch(fetcher.plan.hosts[usize::from(host)], wanted_us, learn).ok();
             }
         });
-        Self { shared, tutor, found, datagrams_sent: 0 }
+        Self { shared, tutor, outbox, flush_us: 0, frames_sent: 0 }
+    }
+
+    pub fn peers(&self) -> &Arc<Peers> {
+        &self.shared.peers
     }
 
     /// Lets the hostile devices of every host know of a parcel from the issuer.
@@ -123,13 +140,25 @@ impl Network {
         self.tutor.send(parcel).ok();
     }
 
-    /// Tells each host that has a device in the frame's channels.
-    pub fn send(&mut self, at_us: u64, sender: DeviceId, sent: &Sent, bytes: &[u8]) {
+    /// Tells each host that has a device in the frame's channels, at a [`Self::flush`] that comes soon enough.
+    pub fn send(&mut self, at_us: u64, latency_us: u64, sender: DeviceId, sent: &Sent, bytes: &[u8]) {
+        // From the present, so that a host that is late sends no more datagrams than one on time.
+        let due_us = self.shared.clock.now_us() + (latency_us / 2).min(MAX_GATHER_US);
         for to in sent.remote.chunk_by(|a, b| a.0 == b.0).flat_map(|to| to.chunks(MAX_CHANNELS)) {
             let channels = to.iter().map(|(_, channel)| channel.0).collect();
-            self.shared.send(to[0].0, at_us, Body::Frame { sender: sender.0, channels, waiting: sent.waiting, bytes });
-            self.datagrams_sent += 1;
+            let entry = Entry { at_us, body: Body::Frame { sender: sender.0, channels, waiting: sent.waiting, bytes } };
+            self.outbox.add(to[0].0, due_us, &datagram::encode(&entry), |to, bytes| self.shared.send(to, bytes));
+            self.flush_us = self.flush_us.min(due_us);
+            self.frames_sent += 1;
         }
+    }
+
+    /// Sends the datagrams that are due, and says when to call again.
+    pub fn flush(&mut self, now_us: u64) -> u64 {
+        if self.flush_us <= now_us {
+            self.flush_us = self.outbox.flush(now_us, |to, bytes| self.shared.send(to, bytes));
+        }
+        self.flush_us
     }
 
     /// The event loop has taken a frame from its inbox.
@@ -137,107 +166,89 @@ impl Network {
         self.shared.backlog.fetch_sub(1, Relaxed);
     }
 
-    /// Reports each host that has fallen silent or come back since the last call.
-    pub fn watch(&mut self, mut report: impl FnMut(Line)) {
-        let shared = &self.shared;
-        let now_us = shared.clock.now_us();
-        for (host, found) in (0..).zip(&mut self.found) {
-            let heard_us = shared.heard_us[usize::from(host)].load(Relaxed);
-            let is_heard = heard_us > 0 && now_us < heard_us + shared.silence_us();
-            match (std::mem::replace(found, is_heard), is_heard) {
-                (false, true) => {
-                    report(Line::Found { host, at_us: shared.heard_since_us[usize::from(host)].load(Relaxed) })
-                }
-                (true, false) => report(Line::Lost { host, at_us: heard_us }),
-                _ => {}
-            }
-        }
-    }
-
-    /// Adds the network's counts. Pulses are left out.
+    /// Adds the network's counts.
     pub fn count(&self, health: &mut Health) {
-        health.datagrams_sent += self.datagrams_sent;
-        health.datagrams_received += self.shared.received.load(Relaxed);
-        health.datagrams_dropped += self.shared.overflowed.load(Relaxed);
+        health.frames_sent += self.frames_sent;
+        health.frames_received += self.shared.received.load(Relaxed);
+        health.frames_dropped += self.shared.overflowed.load(Relaxed);
     }
-}
-
-/// The real time between two pulses from one host to another.
-fn pulse_period(hosts: usize) -> Duration {
-    Duration::from_secs_f64((hosts as f64 / PULSES_PER_S as f64).max(1.0))
-}
-
-/// A host counts as out of reach once it has been silent for this long, in real time.
-pub fn silence(hosts: usize) -> Duration {
-    pulse_period(hosts).mul_f64(3.5)
 }
 
 impl Shared {
-    fn silence_us(&self) -> u64 {
-        self.clock.span_us(silence(self.hosts.len()))
+    fn send(&self, to: HostId, datagram: &[u8]) {
+        // A host that cannot be reached is part of the run. What it missed shows in the counts.
+        self.udp.send_to(datagram, self.plan.hosts[usize::from(to)]).ok();
     }
 
-    fn send(&self, to: HostId, at_us: u64, body: Body) {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        if let Some(bytes) = (Datagram { run: self.run, host: self.me, at_us, body }).write(&mut buffer) {
-            // A host that cannot be reached is part of the run. What it missed shows in the counts.
-            self.udp.send_to(bytes, self.hosts[usize::from(to)]).ok();
-        }
-    }
-
+    /// Pulses the neighbours, and the hosts at each power of two's distance, so that news reaches all in a few hops.
     fn pulse(&self) {
-        let count = self.hosts.len();
-        // In ten bursts a period: waking for each pulse would cost more than sending it.
-        let others: Vec<_> = (1..count).map(|step| ((usize::from(self.me) + step) % count) as HostId).collect();
-        let bursts: Vec<_> = others.chunks(count.div_ceil(10)).collect();
-        for burst in bursts.iter().cycle() {
-            for &host in *burst {
-                self.send(host, self.clock.now_us(), Body::Pulse { news_us: self.news.latest_us() });
+        super::workers::go_first();
+        let Plan { hosts, me, neighbours, issuer_machines, .. } = &self.plan;
+        let (count, me) = (hosts.len(), usize::from(*me));
+        let steps = (0..=count.ilog2()).flat_map(|power| [1 << power, count - (1 << power)]);
+        let others: BTreeSet<_> = steps.map(|step| ((me + step) % count) as HostId).chain(neighbours.clone()).collect();
+        let fellows = issuer_machines.clone().filter(|_| issuer_machines.contains(&self.plan.me));
+        for burst in (0..BURSTS).cycle() {
+            let due = others.iter().copied().skip(burst).step_by(BURSTS).chain(fellows.clone());
+            for host in due.filter(|&host| host != self.plan.me) {
+                let body = Body::Pulse { news_us: self.news.latest_us(), least_gap_us: self.peers.least_gap_us(host) };
+                self.send(host, &datagram::encode(&(self.header, Entry { at_us: self.clock.now_us(), body })));
             }
-            thread::sleep(pulse_period(count) / bursts.len() as u32);
+            thread::sleep(PULSE_PERIOD / BURSTS as u32);
         }
-    }
-
-    fn note_heard(&self, host: HostId, now_us: u64) {
-        let before_us = self.heard_us[usize::from(host)].load(Relaxed);
-        if before_us == 0 || now_us >= before_us + self.silence_us() {
-            self.heard_since_us[usize::from(host)].store(now_us, Relaxed);
-        }
-        self.heard_us[usize::from(host)].store(now_us, Relaxed);
     }
 
     fn listen(&self, inbox: &Sender<Input>, ahead: &SyncSender<(HostId, u64)>) {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        let mut reading = Reading::new(self.silence_us().max(STALE_US), self.clock.now_us());
+        super::workers::go_first();
+        let mut buffer = vec![0; u16::MAX.into()];
+        let mut reading = Reading::new(self.clock.span_us(SILENCE).max(STALE_US), self.clock.now_us());
         loop {
             let received = self.udp.recv(&mut buffer);
-            let now_us = self.clock.now_us().max(1);
+            let now_us = self.clock.now_us();
             reading.tick(now_us);
-            let Ok(len) = received else { continue };
-            let Some(Datagram { run, host, at_us, body }) = Datagram::parse(&buffer[..len]) else { continue };
-            if run != self.run || usize::from(host) >= self.hosts.len() {
+            let Some((Header { run, host }, entries)) = received.ok().and_then(|len| datagram::parse(&buffer[..len]))
+            else {
+                continue;
+            };
+            if run != self.header.run || usize::from(host) >= self.plan.hosts.len() {
                 continue;
             }
-            if !reading.waited_through_a_pause(at_us) {
-                self.note_heard(host, now_us);
-            }
-            match body {
-                Body::Pulse { news_us } if news_us > self.news.latest_us() => drop(ahead.try_send((host, news_us))),
-                Body::Pulse { .. } => {}
-                Body::Frame { sender, channels, waiting, bytes } => {
-                    self.received.fetch_add(1, Relaxed);
-                    if self.backlog.load(Relaxed) >= MAX_BACKLOG {
-                        self.overflowed.fetch_add(1, Relaxed);
-                        continue;
+            for Entry { at_us, body } in entries {
+                let start_us = self.peers.local_us(host, at_us);
+                // Before the start, clocks stand at zero.
+                let is_news = at_us > 0 && now_us > 0 && !reading.waited_through_a_pause(start_us);
+                if is_news {
+                    self.peers.note_heard(host, start_us.max(now_us.saturating_sub(STALE_US)), now_us);
+                }
+                match body {
+                    Body::Pulse { news_us, least_gap_us } => {
+                        if is_news {
+                            self.peers.note_pulse(host, now_us.wrapping_sub(at_us).cast_signed(), least_gap_us);
+                        }
+                        if news_us > self.news.latest_us() {
+                            ahead.try_send((host, news_us)).ok();
+                        }
                     }
-                    self.backlog.fetch_add(1, Relaxed);
-                    let (sender, channels) = (DeviceId(sender), channels.into_iter().map(ChannelId).collect());
-                    let frame = RemoteFrame { host, sender, channels, start_us: at_us, waiting, bytes: bytes.to_vec() };
-                    if inbox.send(Input::Frame(frame)).is_err() {
-                        return;
+                    Body::Frame { sender, channels, waiting, bytes } => {
+                        let (sender, channels) = (DeviceId(sender), channels.into_iter().map(ChannelId).collect());
+                        self.take(
+                            inbox,
+                            RemoteFrame { host, sender, channels, start_us, waiting, bytes: bytes.to_vec() },
+                        );
                     }
                 }
             }
+        }
+    }
+
+    fn take(&self, inbox: &Sender<Input>, frame: RemoteFrame) {
+        self.received.fetch_add(1, Relaxed);
+        if self.backlog.load(Relaxed) >= MAX_BACKLOG {
+            self.overflowed.fetch_add(1, Relaxed);
+        } else {
+            self.backlog.fetch_add(1, Relaxed);
+            // Nobody listens once the run is over.
+            inbox.send(Input::Frame(frame)).ok();
         }
     }
 }

@@ -4,9 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use super::log::{Life, Line, MARK_EVERY, Run};
-use super::network;
+use super::peers::SILENCE;
 use super::placement::HostId;
-use crate::scenario::Action;
+use crate::scenario::{Action, Scenario};
 
 /// A time in which none of a host's devices ran.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,9 +36,11 @@ pub struct Outages {
 }
 
 impl Outages {
-    pub fn find(run: &Run, duration_us: u64, hosts: &[Vec<Life>]) -> Self {
-        let clock = run.clock();
-        let (mark_us, silence_us) = (clock.span_us(MARK_EVERY), clock.span_us(network::silence(run.hosts)));
+    pub fn find(run: &Run, scenario: &Scenario, hosts: &[Vec<Life>]) -> Self {
+        let (clock, duration_us) = (run.clock(), scenario.duration_us);
+        // A frame is sent to other hosts as it begins, and arrives whole whatever then befalls its host or the network.
+        let tail_us = scenario.links.iter().map(|link| link.airtime_us(link.mtu)).max().unwrap_or(0);
+        let (mark_us, silence_us) = (clock.span_us(MARK_EVERY), clock.span_us(SILENCE));
         let (mut last_heard, mut first_heard) = (vec![Vec::new(); hosts.len()], vec![u64::MAX; hosts.len()]);
         for line in hosts.iter().flatten().flat_map(|life| &life.lines) {
             match *line {
@@ -51,7 +53,11 @@ impl Outages {
         }
         let mut found = Self::default();
         for (host, lives) in hosts.iter().enumerate() {
-            let outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
+            let mut outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
+            for Outage { span, .. } in outages.iter_mut().filter(|outage| outage.span.start > 0) {
+                // An outage that lasts to the end must begin before it, or the devices would owe a final status.
+                span.start = (span.start + tail_us).min(span.end).min(duration_us - 1);
+            }
             let recorded_from_us =
                 outages.first().filter(|first| first.span.start == 0).map_or(0, |first| first.span.end);
             if first_heard[host].saturating_add(silence_us) < recorded_from_us {
@@ -59,8 +65,21 @@ impl Outages {
             }
             found.hosts.push(outages);
         }
-        found.splits = splits(hosts, &found.hosts, silence_us, duration_us);
+        found.splits = splits(hosts, &found.hosts, silence_us, tail_us, duration_us);
         found
+    }
+
+    /// The times in which all of these hosts were down.
+    pub fn common(&self, hosts: Range<HostId>) -> Vec<Outage> {
+        let both = |ours: Vec<Outage>, theirs: Vec<Outage>| {
+            let pairs = ours.iter().flat_map(|a| theirs.iter().map(move |b| (a, b)));
+            let overlaps = pairs.filter_map(|(a, b)| {
+                let (later, end_us) = (if a.span.start < b.span.start { b } else { a }, a.span.end.min(b.span.end));
+                (later.span.start < end_us).then(|| Outage { span: later.span.start..end_us, ..later.clone() })
+            });
+            overlaps.collect()
+        };
+        hosts.map(|host| self.hosts[usize::from(host)].clone()).reduce(both).unwrap_or_default()
     }
 }
 
@@ -106,7 +125,7 @@ enum Change {
 
 /// Two hosts are on one side if either hears the other, or a chain of running hosts joins them. So a contact is cut
 /// only where no frame can have passed. A broken path that splits nothing stays, and counts as the emulator's loss.
-fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, duration_us: u64) -> Vec<Split> {
+fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, tail_us: u64, duration_us: u64) -> Vec<Split> {
     // A frame that got through just before a silence is delivered a little later. Rounding outward to this grid allows
     // for that, and keeps the number of distinct moments small.
     let grid_us = silence_us / 7;
@@ -119,7 +138,7 @@ fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, duratio
                 Line::Began { at_us, .. } => add(early(at_us), Change::Forgets(me)),
                 Line::Found { host, at_us } => add(early(at_us), Change::Hears(me, host.into(), true)),
                 Line::Lost { host, at_us } => {
-                    add((at_us / grid_us + 2) * grid_us, Change::Hears(me, host.into(), false))
+                    add(((at_us + tail_us) / grid_us + 2) * grid_us, Change::Hears(me, host.into(), false))
                 }
                 _ => {}
             }
@@ -131,7 +150,7 @@ fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, duratio
         }
         for Outage { span, .. } in &outages[me] {
             // Its last pulse came up to a period before it went down.
-            add(span.start.saturating_sub(silence_us), Change::InDoubt(me, true));
+            add(span.start.saturating_sub(silence_us + tail_us), Change::InDoubt(me, true));
             add(span.start, Change::InDoubt(me, false));
             add(span.start, Change::Down(me, true));
             add(span.end, Change::Down(me, false));

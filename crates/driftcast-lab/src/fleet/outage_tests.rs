@@ -17,7 +17,7 @@ fn life(me: u16, at_us: u64, wiped: bool, lines: &[Line]) -> Life {
 }
 
 fn faults(scenario: &Scenario, hosts: &[Vec<Life>]) -> Vec<(String, Action, f64, f64)> {
-    let spec = as_run::spec(scenario, &Placement::new(scenario, 4), &Outages::find(&RUN, 100 * S, hosts));
+    let spec = as_run::spec(scenario, &Placement::new(scenario, 4).unwrap(), &Outages::find(&RUN, scenario, hosts));
     Scenario::in_memory(spec.clone(), Default::default()).expect("no two faults overlap");
     spec.faults.into_iter().map(|fault| (fault.devices, fault.action, fault.at_s, fault.for_s)).collect()
 }
@@ -32,12 +32,12 @@ fn deaths_pauses_and_lost_disks_become_faults_on_their_own_devices() {
         vec![life(3, 0, false, &[Line::Alive(90 * S)])],
     ];
     let expected = [
-        ("t2..t3".to_owned(), Action::Wipe, 21.0, 9.0),
-        ("t4..t5".to_owned(), Action::Pause, 40.0, 5.0),
-        ("t6..t7".to_owned(), Action::PowerLoss, 90.25, 9.75),
+        ("t2..t3".to_owned(), Action::Wipe, 21.001, 8.999),
+        ("t4..t5".to_owned(), Action::Pause, 40.001, 4.999),
+        ("t6..t7".to_owned(), Action::PowerLoss, 90.251, 9.749),
     ];
     assert_eq!(faults(&scenario(8, "", ""), &hosts), expected);
-    assert_eq!(Outages::find(&RUN, 100 * S, &hosts).splits, []);
+    assert_eq!(Outages::find(&RUN, &scenario(4, "", ""), &hosts).splits, []);
 }
 
 #[test]
@@ -48,19 +48,25 @@ fn a_scheduled_stop_joins_an_outage_that_it_meets_and_excuses_nothing_if_it_neve
     ]"#;
     let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
     hosts[1] = vec![life(1, 0, false, &[Line::Alive(20 * S)]), life(1, 30 * S, false, &[Line::Ended])];
-    let expected = [("t2".to_owned(), Action::Corrupt, 15.0, 15.0), ("t3".to_owned(), Action::PowerLoss, 20.25, 9.75)];
+    let expected =
+        [("t2".to_owned(), Action::Corrupt, 15.0, 15.0), ("t3".to_owned(), Action::PowerLoss, 20.251, 9.749)];
     assert_eq!(faults(&scenario(8, scheduled, ""), &hosts), expected);
     let straddling = r#"faults = [{ at_s = 28, for_s = 7, devices = "t3", action = "wipe" }]"#;
-    assert!(faults(&scenario(8, straddling, ""), &hosts).contains(&("t3".to_owned(), Action::PowerLoss, 20.25, 14.75)));
+    assert!(faults(&scenario(8, straddling, ""), &hosts).contains(&(
+        "t3".to_owned(),
+        Action::PowerLoss,
+        20.251,
+        14.749
+    )));
 }
 
 #[test]
 fn only_a_host_that_was_heard_but_left_no_record_goes_unscored() {
     let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
     hosts[2].clear();
-    assert_eq!(Outages::find(&RUN, 100 * S, &hosts).unrecorded, [2]);
+    assert_eq!(Outages::find(&RUN, &scenario(4, "", ""), &hosts).unrecorded, [2]);
     hosts.iter_mut().flatten().for_each(|life| life.lines.retain(|line| !matches!(line, Line::Found { host: 2, .. })));
-    assert!(Outages::find(&RUN, 100 * S, &hosts).unrecorded.is_empty());
+    assert!(Outages::find(&RUN, &scenario(4, "", ""), &hosts).unrecorded.is_empty());
 }
 
 #[test]
@@ -71,10 +77,10 @@ fn a_split_cuts_the_contacts_across_it_and_no_others() {
             others.flat_map(|host| [Line::Lost { host, at_us: 39 * S }, Line::Found { host, at_us: 60 * S + S / 2 }]);
         vec![life(me, 0, false, &gaps.chain([Line::Ended]).collect::<Vec<_>>())]
     };
-    let outages = Outages::find(&RUN, 100 * S, &[0, 1, 2, 3].map(split));
+    let outages = Outages::find(&RUN, &scenario(4, "", ""), &[0, 1, 2, 3].map(split));
     let scenario = scenario(4, "", "10,70,v2v,,t0 t2,0.5\n20,50,v2v,,t0 t1,\n45,80,v2v,yard,t1..t3,\n");
     let mut csv = Vec::new();
-    as_run::write_contacts(&scenario, &Placement::new(&scenario, 4), &outages.splits, &mut csv).unwrap();
+    as_run::write_contacts(&scenario, &Placement::new(&scenario, 4).unwrap(), &outages.splits, &mut csv).unwrap();
     let expected = "start_s,end_s,link,channel,devices,loss
 10,40,v2v,,t0 t2,0.5
 20,50,v2v,,t0..t1,
@@ -84,4 +90,26 @@ fn a_split_cuts_the_contacts_across_it_and_no_others() {
 60,80,v2v,yard,t1..t3,
 ";
     assert_eq!(String::from_utf8(csv).unwrap(), expected);
+}
+
+#[test]
+fn a_host_is_up_until_the_slowest_frame_that_it_may_have_begun_has_ended() {
+    let beam = "links.sat = { rate_bps = 4000, mtu = 340, frame_overhead = 20 }";
+    let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
+    hosts[1] = vec![life(1, 0, false, &[Line::Paused { from_us: 40 * S, until_us: 45 * S }, Line::Ended])];
+    assert_eq!(faults(&scenario(4, beam, ""), &hosts), [("t1".to_owned(), Action::Pause, 40.72, 4.28)]);
+}
+
+#[test]
+fn the_issuer_is_down_only_while_all_its_machines_are_and_a_flood_never_is() {
+    let more = r#"
+        fleet.issuers = [["v2v"], []]
+        hostile = [{ devices = "t1", behaviour = "junk", ratio = 50 }]"#;
+    let paused = |me, from_s, until_s| {
+        vec![life(me, 0, false, &[Line::Paused { from_us: from_s * S, until_us: until_s * S }, Line::Ended])]
+    };
+    let hosts = [paused(0, 10, 30), paused(1, 20, 40), paused(2, 50, 60), paused(3, 50, 60)];
+    let expected = [("t0", 10.001, 19.999), ("issuer", 20.001, 9.999), ("t2..t3", 50.001, 9.999)];
+    let expected = expected.map(|(names, at_s, for_s)| (names.to_owned(), Action::Pause, at_s, for_s));
+    assert_eq!(faults(&scenario(4, more, ""), &hosts), expected);
 }

@@ -3,11 +3,14 @@
 use std::sync::Arc;
 
 use anyhow::Result;
+use driftcast_core::parcel::Parcel;
 
+use super::daemon::Daemon;
 use super::drive::Switch;
 use super::workers::Workers;
 use crate::harness::{Attacker, Device, Finished, NEVER};
 use crate::link::Receiver;
+use crate::record::{Event, EventKind, Totals};
 use crate::scenario::{Action, DeviceId, Scenario};
 use crate::schedule::Itinerary;
 
@@ -21,6 +24,7 @@ pub struct Slot {
 
 pub enum Occupant {
     Honest(Box<Honest>),
+    Daemon(Box<Daemon>),
     Hostile(Attacker),
 }
 
@@ -63,7 +67,74 @@ impl Slot {
     }
 
     pub fn is_running(&self) -> bool {
-        if let Occupant::Honest(honest) = &self.occupant { honest.device.is_running() } else { true }
+        match &self.occupant {
+            Occupant::Honest(honest) => honest.device.is_running(),
+            Occupant::Daemon(daemon) => daemon.is_running(),
+            Occupant::Hostile(_) => true,
+        }
+    }
+
+    /// Starts the device's new tasks, and says when to call [`Self::wake`].
+    pub fn tend(&mut self, now_us: u64, slot: usize, workers: &mut Workers) -> u64 {
+        match &mut self.occupant {
+            Occupant::Honest(honest) => honest.tend(now_us, slot, workers),
+            Occupant::Daemon(daemon) => daemon.tend(),
+            Occupant::Hostile(_) => NEVER,
+        }
+    }
+
+    pub fn wake(&mut self, now_us: u64, slot: usize, workers: &Workers) -> Result<()> {
+        match &mut self.occupant {
+            Occupant::Honest(honest) => honest.wake(now_us, slot, workers)?,
+            Occupant::Daemon(daemon) => daemon.wake(now_us),
+            Occupant::Hostile(_) => {}
+        }
+        Ok(())
+    }
+
+    /// The host stood still for this time, and the device with it.
+    pub fn note_pause(&mut self, from_us: u64, until_us: u64) -> Result<()> {
+        match &mut self.occupant {
+            Occupant::Honest(honest) => honest.note_pause(from_us, until_us)?,
+            Occupant::Daemon(daemon) => daemon.note_pause(from_us, until_us),
+            Occupant::Hostile(_) => {}
+        }
+        Ok(())
+    }
+
+    /// The new events, and what the issuer has given out.
+    pub fn take_news(&mut self) -> (Vec<Event>, Vec<Parcel>) {
+        match &mut self.occupant {
+            Occupant::Honest(honest) => (honest.device.take_events(), honest.device.take_parcels()),
+            Occupant::Daemon(daemon) => (daemon.take_events(), daemon.take_parcels()),
+            Occupant::Hostile(_) => Default::default(),
+        }
+    }
+
+    pub fn totals(&self) -> Option<Totals> {
+        match &self.occupant {
+            Occupant::Honest(honest) => Some(honest.device.totals()),
+            Occupant::Daemon(daemon) => Some(daemon.totals()),
+            Occupant::Hostile(_) => None,
+        }
+    }
+
+    /// Returns the last events. The merge adds up the totals of all lives, from their checkpoints.
+    pub fn end(&mut self, now_us: u64) -> Result<Vec<Event>> {
+        match &mut self.occupant {
+            Occupant::Honest(honest) => honest.device.end(now_us),
+            Occupant::Daemon(daemon) => daemon.end()?,
+            Occupant::Hostile(_) => {}
+        }
+        Ok(self.take_news().0.into_iter().filter(|event| !matches!(event.kind, EventKind::Totals(_))).collect())
+    }
+
+    pub fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
+        match &mut self.occupant {
+            Occupant::Honest(honest) => honest.device.sent(now_us, port, frame),
+            Occupant::Daemon(daemon) => daemon.sent(now_us, port, frame),
+            Occupant::Hostile(_) => {}
+        }
     }
 
     /// When to ask for the port's next frame.
@@ -71,6 +142,8 @@ impl Slot {
         let at_us = match &self.occupant {
             _ if !self.radios[port].may_send => NEVER,
             Occupant::Honest(honest) => honest.device.send_at_us(port),
+            Occupant::Daemon(daemon) if daemon.has_frame(port) => 0,
+            Occupant::Daemon(_) => NEVER,
             Occupant::Hostile(attacker) => attacker.send_at_us(port),
         };
         at_us.max(self.radios[port].free_us)
@@ -79,6 +152,7 @@ impl Slot {
     pub fn poll_frame(&mut self, now_us: u64, port: usize, out: &mut Vec<u8>) -> bool {
         match &mut self.occupant {
             Occupant::Honest(honest) => honest.device.poll_frame(now_us, port, out),
+            Occupant::Daemon(daemon) => daemon.take_frame(port).map(|frame| *out = frame).is_some(),
             Occupant::Hostile(attacker) => attacker.poll_frame(now_us, port, out),
         }
     }
@@ -86,6 +160,7 @@ impl Slot {
     pub fn receive(&mut self, now_us: u64, port: usize, frame: &[u8], from_hostile: bool) {
         match &mut self.occupant {
             Occupant::Honest(honest) => honest.device.receive(now_us, port, frame, from_hostile),
+            Occupant::Daemon(daemon) => daemon.receive(now_us, port, frame, from_hostile),
             Occupant::Hostile(_) if from_hostile => {}
             Occupant::Hostile(attacker) => attacker.overhear(now_us, port, frame),
         }
@@ -97,12 +172,14 @@ impl Honest {
         Self { device, switch, cut_short: Vec::new(), frozen_with_host: false }
     }
 
-    pub fn freeze(&mut self, at_us: u64) -> Result<()> {
-        if std::mem::replace(&mut self.frozen_with_host, true) {
-            Ok(())
-        } else {
-            self.device.stop(at_us, Action::Pause)
+    /// The device carries on at once if it can. If it waited for its tasks on a busy host, the next pause might come
+    /// first, and it would start once for two faults.
+    fn note_pause(&mut self, from_us: u64, until_us: u64) -> Result<()> {
+        if !self.frozen_with_host {
+            self.device.stop(from_us, Action::Pause)?;
         }
+        self.frozen_with_host = !self.device.resume(until_us);
+        Ok(())
     }
 
     fn is_dying(&self, now_us: u64) -> bool {
@@ -115,8 +192,7 @@ impl Honest {
         workers.is_busy(slot) && (self.is_dying(now_us) || !self.device.is_running())
     }
 
-    /// Starts the device's new tasks, and says when to call [`Self::wake`].
-    pub fn tend(&mut self, now_us: u64, slot: usize, workers: &mut Workers) -> u64 {
+    fn tend(&mut self, now_us: u64, slot: usize, workers: &mut Workers) -> u64 {
         if self.is_dying(now_us) {
             workers.cancel(slot);
             // The record has to name every release that the issuer made, so its tasks run to their end.
@@ -133,7 +209,7 @@ impl Honest {
         }
     }
 
-    pub fn wake(&mut self, now_us: u64, slot: usize, workers: &Workers) -> Result<()> {
+    fn wake(&mut self, now_us: u64, slot: usize, workers: &Workers) -> Result<()> {
         if self.is_held(now_us, slot, workers) {
             return Ok(());
         }

@@ -26,6 +26,13 @@ pub fn give_way() {
     }
 }
 
+/// Raises the calling thread's priority, if the user may. Frames and timers then go before the daemons' work too.
+pub fn go_first() {
+    if cfg!(target_os = "linux") {
+        rustix::process::nice(-10).ok();
+    }
+}
+
 pub struct Workers {
     /// In the order of [`WORKERS`].
     pools: [ThreadPool; 3],

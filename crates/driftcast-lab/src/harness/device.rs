@@ -64,7 +64,7 @@ impl Device {
             id,
             ports: itinerary.ports.clone(),
             home: Home::new(id, drive),
-            clocks: Clocks::default(),
+            clocks: Clocks { origin_unix_ms: setup.origin_unix_ms, ..Clocks::default() },
             script: script(setup.scenario.faults(id)),
             program: None,
             frozen: None,

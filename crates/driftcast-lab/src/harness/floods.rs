@@ -15,7 +15,7 @@ use crate::schedule::{Flood, Port};
 /// The least time between two frames that an attacker has saved up, which bounds the simulator's work.
 const MIN_GAP_US: u64 = 1000;
 
-pub(super) struct Floods {
+pub(crate) struct Floods {
     ahead: VecDeque<Flood>,
     attackers: Vec<Attacker>,
     due_us: u64,

@@ -12,7 +12,7 @@ use super::Drive;
 use crate::scenario::{Action, DeviceId};
 
 /// Files by their paths under a root.
-pub(super) type Tree = Vec<(PathBuf, Bytes)>;
+pub(crate) type Tree = Vec<(PathBuf, Bytes)>;
 
 pub(super) struct Home {
     pub drive: Box<dyn Drive>,
@@ -23,7 +23,7 @@ pub(super) struct Home {
     snapshots: BTreeMap<u64, Snapshot>,
 }
 
-pub(super) fn issuer_paths(root: &Path) -> driftcast_issuer::Paths {
+pub(crate) fn issuer_paths(root: &Path) -> driftcast_issuer::Paths {
     driftcast_issuer::Paths::beside(root.join("issuer"))
 }
 
@@ -77,12 +77,12 @@ impl Home {
     }
 }
 
-pub(super) fn read_tree(disk: &dyn Disk, root: &Path, wanted: impl Fn(&Path) -> bool) -> io::Result<Tree> {
+pub(crate) fn read_tree(disk: &dyn Disk, root: &Path, wanted: impl Fn(&Path) -> bool) -> io::Result<Tree> {
     let files = disk.walk(root)?.into_iter().filter(|(path, entry)| !entry.is_dir && wanted(path));
     files.map(|(path, _)| Ok((path.strip_prefix(root).unwrap_or(&path).to_owned(), disk.read(&path)?))).collect()
 }
 
-pub(super) fn write_tree(disk: &dyn Disk, root: &Path, tree: &Tree) -> io::Result<()> {
+pub(crate) fn write_tree(disk: &dyn Disk, root: &Path, tree: &Tree) -> io::Result<()> {
     tree.iter().try_for_each(|(path, bytes)| {
         let path = root.join(path);
         disk.create_dir_all(parent(&path), Access::Private)?;

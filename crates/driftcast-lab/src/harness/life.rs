@@ -1,6 +1,6 @@
 //! How a [`Device`] is installed, starts, suffers faults and ends.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -88,17 +88,46 @@ impl Device {
             Some(program) => program,
             None => self.boot(now_us)?,
         };
+        let (active, _) = self.held(now_us, &program);
+        self.carry_on(now_us, program, active);
+        Ok(())
+    }
+
+    /// Ends a pause while the device's tasks are still running, and says whether it could. It cannot if a fault has
+    /// fallen due, or if an activation has reached the disk and not yet the node.
+    pub fn resume(&mut self, now_us: u64) -> bool {
+        let is_free = self.holds == 1 && self.script.front().is_none_or(|(at_us, _)| *at_us > now_us);
+        let Some(program) = self.frozen.take_if(|_| is_free) else { return false };
+        let (active, node_agrees) = self.held(now_us, &program);
+        if node_agrees {
+            self.holds = 0;
+            self.carry_on(now_us, program, active);
+        } else {
+            self.frozen = Some(program);
+        }
+        node_agrees
+    }
+
+    /// The active files with the node's versions of them, and whether the node knows each by the same hash.
+    fn held(&self, now_us: u64, program: &Program) -> (BTreeMap<String, Held>, bool) {
         let status = program.node.status(self.clocks.now(now_us));
-        self.program = Some(program);
-        let active = self.setup.classes.iter().filter_map(|class| {
+        let (mut active, mut node_agrees) = (BTreeMap::new(), true);
+        for class in &self.setup.classes {
+            let (report, digest) = (status.classes.get(class), self.active_digest(class));
+            node_agrees &=
+                report.and_then(|report| report.sha256.clone()) == digest.map(|digest| hex::encode(digest.0));
             // A file that the node does not own up to has no version, and the referee will say so.
-            let version = status.classes.get(class).and_then(|class| class.version).unwrap_or_default().0;
-            Some((class.to_string(), Held { version, sha256: self.active_digest(class)? }))
-        });
-        self.record(now_us, EventKind::Started { active: active.collect() });
+            let version = report.and_then(|report| report.version).unwrap_or_default().0;
+            active.extend(digest.map(|sha256| (class.to_string(), Held { version, sha256 })));
+        }
+        (active, node_agrees)
+    }
+
+    fn carry_on(&mut self, now_us: u64, program: Box<Program>, active: BTreeMap<String, Held>) {
+        self.program = Some(program);
+        self.record(now_us, EventKind::Started { active });
         self.record_status(now_us);
         self.take_node_events(now_us);
-        Ok(())
     }
 
     /// Records the final status and the totals.

@@ -22,9 +22,12 @@ mod trace;
 pub use attacker::Attacker;
 pub use device::Device;
 pub use drive::{Drive, FakeDrive};
+pub(crate) use floods::Floods;
 pub use home::device_paths;
+pub(crate) use home::{issuer_paths, read_tree, write_tree};
 pub use knowledge::{Knowledge, Learner};
 pub use setup::{ORIGIN_UNIX_MS, Setup};
+pub(crate) use tally::Tally;
 pub use task::{Finished, Task, TaskKind, WORKERS};
 
 /// A time that never comes.

@@ -20,12 +20,14 @@ use crate::record::EventKind;
 use crate::scenario::{DeviceId, Scenario};
 use crate::schedule::Port;
 
-/// What a correct wall clock reads at the start of every run: the first moment of 2030.
+/// What a correct wall clock reads at the start of a run without real daemons: the first moment of 2030.
 pub const ORIGIN_UNIX_MS: i64 = 1_893_456_000_000;
 
 pub struct Setup {
     pub scenario: Arc<Scenario>,
     pub memo: Arc<dyn Memo>,
+    /// What a correct wall clock reads at the start.
+    pub origin_unix_ms: i64,
     pub trust: Trust,
     pub knowledge: Knowledge,
     /// Whether the driver takes the issuer's parcels and adds them to `knowledge` itself.
@@ -33,11 +35,11 @@ pub struct Setup {
     /// The device whose frames and tasks are printed to standard error.
     pub trace: Option<DeviceId>,
     /// The releases that are on every device before the run starts.
-    pub(super) preinstall: Parcel,
+    pub(crate) preinstall: Parcel,
     /// Their `published` events.
     pub(super) preinstalled: Vec<EventKind>,
     /// The issuer's files at the start.
-    pub(super) issuer_files: Tree,
+    pub(crate) issuer_files: Tree,
     /// Each class that has a bundle.
     pub(super) classes: Vec<ClassName>,
 }
@@ -45,12 +47,17 @@ pub struct Setup {
 impl Setup {
     /// Makes the fleet's keys and publishes the preinstalled bundles. The keys come from the seed and are no secret.
     pub fn new(scenario: Arc<Scenario>, memo: Arc<dyn Memo>) -> Result<Self> {
+        Self::starting_at(scenario, memo, ORIGIN_UNIX_MS)
+    }
+
+    /// [`Self::new`], for a run that shares its wall clock with real daemons.
+    pub fn starting_at(scenario: Arc<Scenario>, memo: Arc<dyn Memo>, origin_unix_ms: i64) -> Result<Self> {
         let classes = scenario.classes().into_iter().map(str::parse).collect::<Result<_, _>>()?;
         let (disk, root) = (FakeDisk::new(0), Path::new(FakeDrive::ROOT));
         let mut rng = fastrand::Rng::with_seed(scenario.seed_for(DeviceId::ISSUER, "keys", 0));
         let (mtu, stamp_bits) = (scenario.smallest_mtu().unwrap_or(MIN_MTU), scenario.stamp_bits);
         let choices = driftcast_issuer::Setup { mtu, stamp_bits, ..Default::default() };
-        let origin = Timestamp::from_unix_ms(ORIGIN_UNIX_MS);
+        let origin = Timestamp::from_unix_ms(origin_unix_ms);
         let mut entropy = || std::array::from_fn(|_| rng.u8(..));
         let issuer = Issuer::init(Arc::new(disk.clone()), &issuer_paths(root), &choices, origin, &mut entropy)?;
 
@@ -74,6 +81,7 @@ impl Setup {
         Ok(Self {
             scenario,
             memo,
+            origin_unix_ms,
             trust,
             knowledge,
             driver_teaches: false,
@@ -92,7 +100,7 @@ impl Setup {
         Config { classes, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX) }
     }
 
-    pub(super) fn link_config(&self, device: DeviceId, port: Port) -> LinkConfig {
+    pub(crate) fn link_config(&self, device: DeviceId, port: Port) -> LinkConfig {
         let link = &self.scenario.links[port.link];
         let others_send = match port.peer {
             Some(peer) => link.may_send(peer),

@@ -29,7 +29,7 @@ struct Traffic {
     received_bytes: u64,
 }
 
-pub(super) struct Tally {
+pub(crate) struct Tally {
     /// By port.
     traffic: Vec<Traffic>,
     pub hostile_frames: u64,

@@ -112,7 +112,7 @@ impl Render for Chart {
                     line.dashed x1=(self.x(time_s)) x2=(self.x(time_s)) y1="0" y2=(HEIGHT) {}
                     text x=(self.x(time_s)) y="-6" text-anchor="middle" { (label) }
                 }
-                @for (i, curve) in self.curves.iter().enumerate().rev() {
+                @for (i, curve) in self.curves.iter().enumerate().rev().filter(|(_, curve)| !curve.times.is_empty()) {
                     polyline class=(class(i, curve)) points=(self.points(curve)) {}
                 }
             }

@@ -77,6 +77,7 @@ fn page(scenario: &Scenario, judgement: &Judgement) -> Markup {
                 div.tiles {
                     (tile(&pooled.reach_text(), &format!("{eligible} had it by then")))
                     (tile(&percentile(pooled.c99), &format!("of contact sufficed for 99% {eligible}")))
+                    (tile(&percentile(pooled.c99_limit), "is what an ideal relay would need for that"))
                 }
                 div.grid {
                     (coverage(&outcomes))
@@ -125,10 +126,11 @@ fn contact_needed(outcomes: &[&Outcome]) -> Markup {
     let curve = |kind: crate::scenario::Kind| {
         Curve::new(kind.name(), outcomes.iter().filter(|o| o.eligible && o.kind == kind).map(|o| o.contact))
     };
+    let ideal = Curve::new("Ideal relay", outcomes.iter().filter_map(|o| o.contact_limit)).limit();
     html! { section {
         h2 { "Contact needed" }
         p.muted { "Share of devices, by holder contact at activation, among those that had 10 min of it in the run." }
-        (Chart::logarithmic(kinds.into_iter().map(curve).collect(), ALLOWANCE, "promise"))
+        (Chart::logarithmic(kinds.into_iter().map(curve).chain([ideal]).collect(), ALLOWANCE, "promise"))
     } }
 }
 
@@ -146,8 +148,22 @@ fn promises(scores: &Scores) -> Markup {
 }
 
 fn releases(scores: &Scores) -> Markup {
-    let columns =
-        ["Size", "Published at", "Reached", "Never", "Eligible", "Reach", "C50", "C99", "T50", "Limit", "T99", "Limit"];
+    let columns = [
+        "Size",
+        "Published at",
+        "Reached",
+        "Never",
+        "Eligible",
+        "Reach",
+        "C50",
+        "Limit",
+        "C99",
+        "Limit",
+        "T50",
+        "Limit",
+        "T99",
+        "Limit",
+    ];
     html! { section {
         h2 { "Releases" }
         p.muted {
@@ -166,7 +182,8 @@ fn releases(scores: &Scores) -> Markup {
                     td { (count(all.never_reached as f64)) }
                     td { (count(all.eligible as f64)) }
                     td { (all.reach_text()) }
-                    @for time in [all.c50, all.c99, all.t50, all.t50_limit, all.t99, all.t99_limit] {
+                    @let contacts = [all.c50, all.c50_limit, all.c99, all.c99_limit];
+                    @for time in contacts.into_iter().chain([all.t50, all.t50_limit, all.t99, all.t99_limit]) {
                         td { (percentile(time)) }
                     }
                 }

@@ -23,7 +23,7 @@ use self::check::{Place, check};
 pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts};
 pub use self::roster::{DeviceId, Roster};
 pub use self::spec::{
-    Action, Behaviour, BundleSpec, FaultSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
+    Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
 };
 use crate::link::Link;
 

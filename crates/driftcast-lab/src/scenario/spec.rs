@@ -28,6 +28,24 @@ pub struct Spec {
     pub faults: Vec<FaultSpec>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rotations: Vec<RotationSpec>,
+    /// Read only by the real fleet.
+    #[serde(default, skip_serializing_if = "FleetSpec::is_empty")]
+    pub fleet: FleetSpec,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FleetSpec {
+    /// Names and ranges of the devices that are real daemons.
+    pub daemons: String,
+    /// For each machine that runs a real issuer, the names of its links.
+    pub issuers: Vec<Vec<String>>,
+}
+
+impl FleetSpec {
+    fn is_empty(&self) -> bool {
+        *self == Self::default()
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

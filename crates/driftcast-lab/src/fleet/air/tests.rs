@@ -16,7 +16,7 @@ enum Step {
 /// Returns how many frames each sent, and the ends of the frames that t11 heard.
 fn saturate(senders: &[u32], lag_us: u64) -> (Vec<u64>, Vec<u64>) {
     let scenario = scenario(12, "", "0,2,v2v,yard,t0..t11,\n");
-    let (schedule, placement) = (Schedule::load(&scenario).unwrap(), Placement::new(&scenario, 3));
+    let (schedule, placement) = (Schedule::load(&scenario).unwrap(), Placement::new(&scenario, 3).unwrap());
     let mut views: Vec<_> = (0..3).map(|me| Air::new(&scenario.links, &schedule, placement.clone(), me)).collect();
     let radios: Vec<_> = senders.iter().map(|truck| Radio { device: DeviceId(truck + 1), port: 0 }).collect();
     let mut order = 0..;
@@ -75,7 +75,8 @@ fn a_sender_that_is_alone_on_its_host_gets_no_more_turns_than_the_others() {
 fn a_frame_reaches_only_those_who_are_there_from_its_start_to_its_end() {
     let rows = "0,2,v2v,a,t0 t1,\n0,2,v2v,b,t0 t1,\n0,1.0005,v2v,a,t2,\n1.0001,2,v2v,a,t3,\n0,2,v2v,c,t4 t5,\n";
     let scenario = scenario(6, "", rows);
-    let mut air = Air::new(&scenario.links, &Schedule::load(&scenario).unwrap(), Placement::new(&scenario, 1), 0);
+    let mut air =
+        Air::new(&scenario.links, &Schedule::load(&scenario).unwrap(), Placement::new(&scenario, 1).unwrap(), 0);
     let sent = air.send(SECOND_US, Radio { device: DeviceId(1), port: 0 }, 0, 940);
     let hearers: Vec<_> = sent.booking.hearers.iter().map(|(radio, _)| scenario.roster.name(radio.device)).collect();
     assert_eq!(hearers, ["t1"]);
