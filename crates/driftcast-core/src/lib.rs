@@ -3,6 +3,7 @@
 //! This crate has no socket, file, clock, thread or random source of its own, so the daemon, the simulator and the
 //! fleet emulator all drive the same code.
 
+mod blob;
 pub mod budget;
 mod encoding;
 mod hash;
@@ -17,6 +18,7 @@ pub mod statement;
 pub mod storage;
 pub mod wire;
 
+pub use blob::{Blob, ReadAt};
 pub use bytes::Bytes;
 pub use hash::sha256;
 pub use ids::{BadClassName, Boot, ClassId, ClassName, Now, Timestamp, Uptime, Version};

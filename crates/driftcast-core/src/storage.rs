@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::memo;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Trust};
-use crate::{Boot, ClassName, Version};
+use crate::{Blob, Boot, ClassName, Version};
 
 /// Names an object that the node keeps. All of them can be fetched or rebuilt, and are checked when read.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -24,6 +24,13 @@ pub enum Key {
     Notes,
 }
 
+/// Names a file that is being written in pieces. Nobody sees it until it is kept or activated.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Draft {
+    Payload(PayloadId),
+    Bundle(ClassName),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
     #[error("a stored file is missing")]
@@ -36,21 +43,60 @@ pub enum StorageError {
     Io(String),
 }
 
-/// Reads may come from any thread. Changes come one at a time, in the order in which the node asked for them.
+impl From<std::io::Error> for StorageError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Io(error.to_string())
+    }
+}
+
+/// Reads may come from any thread. Changes come one at a time.
 pub trait Storage: Send + Sync {
     /// A range that passes the end of the object gives a short result or an error.
     fn read(&self, key: &Key, range: Option<Range<u64>>) -> Result<Bytes, StorageError>;
 
-    /// Replaces an object, atomically and durably.
+    /// An object, to be read a piece at a time. Replacing or removing it later does not affect the result.
+    fn open(&self, key: &Key) -> Result<Blob, StorageError> {
+        self.read(key, None).map(Blob::from)
+    }
+
+    /// Writes an object atomically. [`Key::Notes`], and any that replaces another, is durable at once. A power cut
+    /// may lose or tear the others until [`Self::sync_one`] has nothing left to do.
     fn write(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError>;
 
-    /// Adds to an object, durably. A crash may leave part of the addition.
-    fn append(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError>;
+    /// Adds to an object, and returns where the addition starts. A failure may leave part of it.
+    fn append(&self, key: &Key, bytes: Bytes) -> Result<u64, StorageError>;
+
+    /// Takes one step towards making all that has been written durable, and says whether more are needed.
+    fn sync_one(&self) -> Result<bool, StorageError>;
+
+    /// Starts a file afresh if `offset` is 0, and otherwise extends it from there.
+    fn draft(&self, draft: &Draft, offset: u64, bytes: Bytes) -> Result<(), StorageError>;
+
+    /// Makes a payload's draft its [`Key::Payload`], as [`Self::write`] would.
+    fn keep_payload(&self, id: PayloadId) -> Result<(), StorageError>;
+
+    /// Frees a draft's space if it can. The next start does so in any case.
+    fn discard(&self, draft: &Draft);
 
     /// Succeeds if the object is absent.
     fn remove(&self, key: &Key) -> Result<(), StorageError>;
 
     fn read_active(&self, class: &ClassName) -> Result<Bytes, StorageError>;
+
+    /// As [`Self::open`], for a class's active bundle.
+    fn open_active(&self, class: &ClassName) -> Result<Blob, StorageError> {
+        self.read_active(class).map(Blob::from)
+    }
+
+    /// Whether a bundle of this class must pass [`Self::run_check`] before it becomes active.
+    fn has_check(&self, _class: &ClassName) -> bool {
+        false
+    }
+
+    /// Runs the operator's check on a bundle's draft, and gives the reason if it fails. It may take long.
+    fn run_check(&self, _release: &Release) -> Result<(), String> {
+        Ok(())
+    }
 
     /// Raises the floor and makes the bundle active, keeping its own copy of the release statement.
     /// A release that retires its class removes the bundle instead, and then reads as an empty one.
@@ -69,12 +115,29 @@ pub trait Storage: Send + Sync {
 #[derive(Clone, Debug)]
 pub struct VerifiedBundle {
     release: Release,
-    bytes: Bytes,
+    /// `None` if they have been written to the class's [`Draft::Bundle`].
+    bytes: Option<Bytes>,
 }
 
 impl VerifiedBundle {
     pub fn check(release: Release, bytes: Bytes) -> Option<Self> {
-        (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256).then_some(Self { release, bytes })
+        (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256)
+            .then_some(Self { release, bytes: Some(bytes) })
+    }
+
+    /// `sha256` is that of the release's length of bytes, as they were written to the draft.
+    pub(crate) fn drafted(release: Release, sha256: [u8; 32]) -> Option<Self> {
+        (sha256 == release.sha256).then_some(Self { release, bytes: None })
+    }
+
+    /// Call it once the bytes have been written to the draft.
+    pub(crate) fn into_drafted(self) -> Self {
+        Self { bytes: None, ..self }
+    }
+
+    /// Whether the bytes are in the class's [`Draft::Bundle`], and not in [`Self::bytes`].
+    pub fn is_drafted(&self) -> bool {
+        self.bytes.is_none()
     }
 
     pub fn release(&self) -> &Release {
@@ -82,7 +145,8 @@ impl VerifiedBundle {
     }
 
     pub fn bytes(&self) -> &Bytes {
-        &self.bytes
+        static NONE: Bytes = Bytes::new();
+        self.bytes.as_ref().unwrap_or(&NONE)
     }
 }
 
@@ -108,7 +172,7 @@ pub struct Recovered {
     pub releases: Vec<Release>,
     /// Every [`Key::Payload`], unchecked. An id that has only a [`Key::Crown`] is listed too.
     pub payloads: Vec<PayloadId>,
-    pub journals: Vec<(PayloadId, Bytes)>,
+    pub journals: Vec<(PayloadId, Blob)>,
     pub notes: Option<Bytes>,
     /// The driver fills this in, since a store does not know it.
     pub boot: Boot,

@@ -22,7 +22,7 @@ pub const RETRY_US: u64 = 2_000_000;
 
 /// The issuer's node activates nothing. It needs no cap, as it holds only each class's newest release.
 pub fn relay_config() -> Config {
-    Config { classes: Some(BTreeSet::new()), storage_cap_bytes: 1 << 40 }
+    Config { classes: Some(BTreeSet::new()), storage_cap_bytes: 1 << 40, ..Config::default() }
 }
 
 /// What the relay node knows that the issuer may not.

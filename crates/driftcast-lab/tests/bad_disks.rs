@@ -41,7 +41,8 @@ struct Device {
 
 impl Device {
     fn start(disk: &FakeDisk, trust: &Trust) -> Self {
-        let (config, now) = (Config { classes: None, storage_cap_bytes: 1_000_000 }, Now::default());
+        let (config, now) =
+            (Config { classes: None, storage_cap_bytes: 1_000_000, ..Config::default() }, Now::default());
         let (store, recovered) = Store::open(Arc::new(disk.clone()), &paths(), trust, 1_000_000).unwrap();
         Self { node: Node::restore(config, recovered, 1, now), store, now }
     }

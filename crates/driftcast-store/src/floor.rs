@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::disk::{Access, Disk, temp_path};
 use crate::error::{StoreError, cannot};
+use crate::meter::Meter;
 use crate::paths::Paths;
 use crate::sealed::{self, Sealed};
 
@@ -181,12 +182,24 @@ impl FloorRecord {
 
     /// Replaces both copies durably. After a failure each is whole, and either old or new.
     pub fn save(&self, disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
+        self.replace_copies(disk, paths, 2)
+    }
+
+    /// As [`Self::save`], with one sync fewer. Until the second copy's sync a power cut may damage that copy, but
+    /// cannot leave it older than the first.
+    pub fn save_for_activation(&self, disk: &Meter, paths: &Paths) -> io::Result<()> {
+        self.replace_copies(disk, paths, 1)?;
+        disk.defer_sync(&paths.floor_copies()[1]);
+        Ok(())
+    }
+
+    fn replace_copies(&self, disk: &dyn Disk, paths: &Paths, synced_copies: usize) -> io::Result<()> {
         let bytes = sealed::seal(&postcard::to_stdvec(&(self, &self.minimums)).map_err(io::Error::other)?);
         let copies = paths.floor_copies();
         // Both are written before either is moved, so a full disk fails before anything changes.
-        let written = copies.iter().map(|path| temp_path(path)).try_for_each(|temp| {
+        let written = copies.iter().map(|path| temp_path(path)).enumerate().try_for_each(|(place, temp)| {
             disk.write(&temp, bytes.clone(), Access::Public)?;
-            disk.sync_file(&temp)
+            if place < synced_copies { disk.sync_file(&temp) } else { Ok(()) }
         });
         let moved = written.and_then(|()| copies.iter().try_for_each(|path| disk.rename(&temp_path(path), path)));
         if moved.is_err() {

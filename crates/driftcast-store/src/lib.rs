@@ -22,7 +22,7 @@ pub use meter::Usage;
 pub use open::Enrolment;
 pub use paths::Paths;
 pub use settle::settle;
-pub use store::Store;
+pub use store::{BundleCheck, Store};
 pub use summed::Summed;
 
 /// Locks a mutex even after a panic, which is reported where it happened. For locks that guard no half-made change.

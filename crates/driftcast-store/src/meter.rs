@@ -1,12 +1,13 @@
 //! Counts every byte that the store holds, and refuses any write that would pass the cap.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use driftcast_core::Blob;
 use serde::Serialize;
 
 use crate::disk::{Access, Disk, Entry, Lock, Wait, parent};
@@ -35,6 +36,8 @@ struct Books {
     lens: BTreeMap<Box<str>, u64>,
     /// Directories with an unsynced removal or arrival, and the bytes a power cut could bring back.
     unsynced: BTreeMap<PathBuf, u64>,
+    /// Files whose bytes [`Meter::sync_one`] has yet to make durable.
+    deferred: BTreeSet<PathBuf>,
     usage: Usage,
 }
 
@@ -58,6 +61,28 @@ impl Meter {
     pub fn sync_dir_if_changed(&self, dir: &Path) -> io::Result<()> {
         let changed = locked(&self.books).unsynced.contains_key(dir);
         if changed { self.sync_dir(dir) } else { Ok(()) }
+    }
+
+    /// Leaves the sync of a file that has just been given its name to [`Self::sync_one`].
+    pub fn defer_sync(&self, path: &Path) {
+        locked(&self.books).deferred.insert(path.into());
+    }
+
+    /// For a file that a power cut may as well tear.
+    pub fn skip_sync(&self, path: &Path) {
+        locked(&self.books).deferred.remove(path);
+    }
+
+    /// Syncs one deferred file or, after the last, `dir`. Returns whether more is left to do.
+    pub fn sync_one(&self, dir: &Path) -> io::Result<bool> {
+        let next = locked(&self.books).deferred.pop_first();
+        match next {
+            // A second try would prove nothing, since the bytes of a failed sync are no longer marked as unwritten.
+            Some(path) => crate::disk::if_present(self.sync_file(&path)).map(drop)?,
+            None => self.sync_dir_if_changed(dir)?,
+        }
+        let books = locked(&self.books);
+        Ok(!books.deferred.is_empty() || books.unsynced.contains_key(dir))
     }
 
     /// Removals are synced only here, when their room is needed, and then for the cap's sake.
@@ -107,6 +132,7 @@ impl Books {
 
     fn replace(&mut self, path: &Path, len_bytes: Option<u64>) {
         let freed_bytes = self.set(path, len_bytes);
+        self.deferred.remove(path);
         *self.unsynced.entry(parent(path).into()).or_default() += freed_bytes;
     }
 }
@@ -114,6 +140,10 @@ impl Books {
 impl Disk for Meter {
     fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
         self.disk.read_range(path, range)
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Blob> {
+        self.disk.open(path)
     }
 
     fn write(&self, path: &Path, bytes: Bytes, access: Access) -> io::Result<()> {

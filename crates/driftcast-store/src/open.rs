@@ -90,6 +90,7 @@ impl Store {
                 floor_lock,
             }),
             repairs: Vec::new(),
+            check: Default::default(),
         };
         let recovered = store.recover(claim.trust, &claim.found, &files)?;
         if let Some(boot) = claim.unmarked_boot {

@@ -2,8 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::storage::Key;
+use driftcast_core::storage::{Draft, Key};
 use driftcast_core::{ClassName, Version};
+
+use crate::disk::temp_path;
 
 /// A device's two directories.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,6 +48,14 @@ impl Paths {
     /// The suffix keeps a class named `x.tmp` apart from the temporary file of class `x`.
     pub(crate) fn staged(&self, class: &ClassName) -> PathBuf {
         self.staged_dir().join(format!("{}.bundle", class.as_str()))
+    }
+
+    /// Where a file is while it is being written or checked.
+    pub fn draft(&self, draft: &Draft) -> PathBuf {
+        temp_path(&match draft {
+            Draft::Payload(id) => self.cached(&Key::Payload(*id)),
+            Draft::Bundle(class) => self.staged(class),
+        })
     }
 
     pub(crate) fn cache_dir(&self) -> PathBuf {

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use driftcast_core::ClassName;
 use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Key, Recovered, VerifiedBundle};
+use driftcast_core::storage::{Key, Recovered};
 
 use crate::disk::{Disk, Entry, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
@@ -14,7 +14,7 @@ use crate::floor::{FloorRecord, Found};
 use crate::locked;
 use crate::open::copy_roots;
 use crate::paths::{Paths, key_of};
-use crate::sealed::read_patiently;
+use crate::sealed::{patiently, read_patiently};
 use crate::store::{Store, is_out_of_room};
 
 impl Store {
@@ -162,8 +162,8 @@ impl Store {
 
 /// Whether the file holds exactly the bundle of `release`. A retirement needs no file.
 pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
-    release.retires
-        || matches!(read_patiently(disk, path), Ok(Some(bytes)) if VerifiedBundle::check(release.clone(), bytes.clone()).is_some())
+    let hash = || if_present(disk.open(path))?.map(|file| file.sha256()).transpose();
+    release.retires || patiently(hash).is_ok_and(|sha256| sha256 == Some(release.sha256))
 }
 
 /// Adds a release that the floor knows, so that the node need not wait to hear of it.
@@ -197,7 +197,7 @@ pub(crate) fn read_cache(
                 found.payloads.push(id);
             }
             // One that cannot be read is still listed, so that the node can free its space.
-            Some(Key::Journal(id)) => found.journals.push((id, read().unwrap_or_default())),
+            Some(Key::Journal(id)) => found.journals.push((id, patiently(|| disk.open(path)).unwrap_or_default())),
             Some(Key::Notes) => found.notes = read(),
             _ => {}
         }

@@ -52,7 +52,11 @@ pub fn decode<T: DeserializeOwned>(body: &[u8], path: &Path) -> Result<T, StoreE
 
 /// Retries, so that one hiccup does not condemn a sound file.
 pub(crate) fn read_patiently(disk: &dyn Disk, path: &Path) -> std::io::Result<Option<Bytes>> {
-    (1..READ_ATTEMPTS).fold(disk.read_if_present(path), |read, _| read.or_else(|_| disk.read_if_present(path)))
+    patiently(|| disk.read_if_present(path))
+}
+
+pub(crate) fn patiently<T>(read: impl Fn() -> std::io::Result<T>) -> std::io::Result<T> {
+    (1..READ_ATTEMPTS).fold(read(), |outcome, _| outcome.or_else(|_| read()))
 }
 
 fn header(format: u32, body: &[u8]) -> String {

@@ -9,4 +9,6 @@ pub fn settle(node: &mut Node, storage: &dyn Storage, now: Now) {
     while let Some(job) = node.poll_job() {
         node.finish(now, job.run(storage));
     }
+    // The node would leave this until a moment later.
+    while storage.sync_one().unwrap_or(false) {}
 }

@@ -3,19 +3,24 @@
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::path::Path;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
-use driftcast_core::ClassName;
-use driftcast_core::statement::{Statement, Trust};
-use driftcast_core::storage::{Key, Storage, StorageError, VerifiedBundle};
+use driftcast_core::payload::PayloadId;
+use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
+use driftcast_core::{Blob, ClassName};
 
-use crate::disk::{Access, Disk, Lock, if_present};
+use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
 use crate::locked;
 use crate::meter::{Meter, Usage};
 use crate::open::{copy_roots, lay_out, lock_late};
 use crate::paths::Paths;
+use crate::recover::holds;
+
+/// A crown this small is built again in less time than slow flash takes for a sync.
+const CHEAP_CROWN_BYTES: usize = 128;
 
 /// A device's files, locked against a second daemon. See [`Store::enrol`] and [`Store::open`].
 pub struct Store {
@@ -23,6 +28,16 @@ pub struct Store {
     pub(crate) paths: Paths,
     pub(crate) state: Mutex<State>,
     pub(crate) repairs: Vec<String>,
+    pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
+}
+
+/// The operator's test of a bundle that is about to become active. See [`Store::check_with`].
+pub trait BundleCheck: Send + Sync {
+    /// Whether bundles of this class are tested.
+    fn covers(&self, class: &ClassName) -> bool;
+
+    /// Tests the bundle in `file`, whose signature and hash are right, and gives the reason if it must not be used.
+    fn run(&self, release: &Release, file: &Path) -> Result<(), String>;
 }
 
 pub(crate) struct State {
@@ -41,6 +56,11 @@ pub(crate) struct State {
 impl Store {
     pub fn usage(&self) -> Usage {
         self.disk.usage()
+    }
+
+    /// Has a node's jobs run `check` on each bundle before they activate it. Only the first call counts.
+    pub fn check_with(&self, check: Arc<dyn BundleCheck>) {
+        let _ = self.check.set(check);
     }
 
     /// What opening found wrong and did about it, one sentence each, for the log.
@@ -79,6 +99,40 @@ impl Store {
         Ok(())
     }
 
+    fn write_cached(&self, path: &Path, bytes: Bytes, is_durable: bool) -> io::Result<()> {
+        let temp = temp_path(path);
+        self.disk.write(&temp, bytes, Access::Public).inspect_err(|_| drop(self.disk.remove(&temp)))?;
+        self.keep_cached(path, is_durable)
+    }
+
+    /// Gives a temporary file its name. One that replaces another is synced first, or a power cut could lose both.
+    fn keep_cached(&self, path: &Path, is_durable: bool) -> io::Result<()> {
+        let (disk, temp) = (&self.disk, temp_path(path));
+        let is_durable = is_durable || disk.len_bytes(path).is_some();
+        let synced = if is_durable { disk.sync_file(&temp) } else { Ok(()) };
+        synced.and_then(|()| disk.rename(&temp, path)).inspect_err(|_| drop(disk.remove(&temp)))?;
+        if is_durable {
+            return disk.sync_dir(parent(path));
+        }
+        disk.defer_sync(path);
+        Ok(())
+    }
+
+    /// Makes the bundle durable under its staged name.
+    fn stage(&self, bundle: &VerifiedBundle) -> io::Result<()> {
+        let (disk, staged) = (&self.disk, self.paths.staged(&bundle.release().class));
+        if !bundle.is_drafted() {
+            return disk.replace(&staged, bundle.bytes().clone(), Access::Public);
+        }
+        let draft = temp_path(&staged);
+        if disk.len_bytes(&draft) != Some(bundle.release().len) {
+            return Err(io::Error::other("the bundle's draft is gone"));
+        }
+        disk.sync_file(&draft)?;
+        disk.rename(&draft, &staged)?;
+        disk.sync_dir(&self.paths.staged_dir())
+    }
+
     fn commit(&self, state: &mut State, bundle: &VerifiedBundle) -> io::Result<()> {
         let (release, disk, paths) = (bundle.release(), &self.disk, &self.paths);
         let (staged, active) = (paths.staged(&release.class), paths.active(&release.class));
@@ -90,15 +144,16 @@ impl Store {
         raised.raise(release);
         // A key rotation gives the same bytes a new version, which needs no second copy.
         let in_place = release.retires
-            || state.floor.mark(&release.class).is_some_and(|m| m.sha256 == release.sha256)
-                && disk.read(&active).is_ok_and(|bytes| bytes == *bundle.bytes());
-        if !in_place && let Err(error) = disk.replace(&staged, bundle.bytes().clone(), Access::Public) {
+            || !bundle.is_drafted()
+                && state.floor.mark(&release.class).is_some_and(|m| m.sha256 == release.sha256)
+                && holds(disk, &active, release);
+        if !in_place && let Err(error) = self.stage(bundle) {
             let _ = disk.remove(&staged);
             return Err(error);
         }
 
         state.doubt = Some(release.class.clone());
-        raised.save(disk, paths)?;
+        raised.save_for_activation(disk, paths)?;
         if !in_place {
             disk.rename(&staged, &active)?;
         } else if release.retires {
@@ -118,39 +173,95 @@ impl Storage for Store {
         self.disk.read_range(&path, range.unwrap_or(0..u64::MAX)).map_err(reading(&path))
     }
 
+    fn open(&self, key: &Key) -> Result<Blob, StorageError> {
+        let path = self.paths.cached(key);
+        self.disk.open(&path).map_err(reading(&path))
+    }
+
     fn write(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError> {
         let path = self.paths.cached(key);
         let _state = self.begin().map_err(changing(&path))?;
-        self.disk.replace(&path, bytes, Access::Public).map_err(changing(&path))
+        let is_cheap = matches!(key, Key::Crown(_)) && bytes.len() <= CHEAP_CROWN_BYTES;
+        self.write_cached(&path, bytes, *key == Key::Notes).map_err(changing(&path))?;
+        if is_cheap {
+            self.disk.skip_sync(&path);
+        }
+        Ok(())
     }
 
-    fn append(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError> {
+    fn append(&self, key: &Key, bytes: Bytes) -> Result<u64, StorageError> {
         let path = self.paths.cached(key);
         let _state = self.begin().map_err(changing(&path))?;
-        let extended = match self.disk.len_bytes(&path) {
-            Some(_) => if_present(self.disk.append(&path, bytes.clone())),
-            None => Ok(None),
+        if let Some(start) = self.disk.len_bytes(&path)
+            && if_present(self.disk.append(&path, bytes.clone())).map_err(changing(&path))?.is_some()
+        {
+            self.disk.defer_sync(&path);
+            return Ok(start);
+        }
+        self.write_cached(&path, bytes, false).map(|()| 0).map_err(changing(&path))
+    }
+
+    fn sync_one(&self) -> Result<bool, StorageError> {
+        let dir = self.paths.cache_dir();
+        self.disk.sync_one(&dir).map_err(changing(&dir))
+    }
+
+    fn draft(&self, draft: &Draft, offset: u64, bytes: Bytes) -> Result<(), StorageError> {
+        let (disk, path) = (&self.disk, self.paths.draft(draft));
+        let _state = self.begin().map_err(changing(&path))?;
+        let written = match offset {
+            0 => disk.write(&path, bytes, Access::Public),
+            _ if disk.len_bytes(&path) != Some(offset) => Err(io::Error::other("its start is gone")),
+            // Syncing as it grows keeps the last sync short, and urgent work may be waiting for that one.
+            _ => disk.append(&path, bytes).and_then(|()| disk.sync_file(&path)),
         };
-        let appended = extended.and_then(|extended| match extended {
-            Some(()) => self.disk.sync_file(&path),
-            None => self.disk.replace(&path, bytes, Access::Public),
-        });
-        appended.map_err(changing(&path))
+        written.inspect_err(|_| self.discard(draft)).map_err(changing(&path))
+    }
+
+    fn keep_payload(&self, id: PayloadId) -> Result<(), StorageError> {
+        let path = self.paths.cached(&Key::Payload(id));
+        let _state = self.begin().map_err(changing(&path))?;
+        self.keep_cached(&path, false).map_err(changing(&path))
+    }
+
+    fn discard(&self, draft: &Draft) {
+        let path = self.paths.draft(draft);
+        if self.disk.len_bytes(&path).is_some() {
+            let _ = self.disk.remove(&path);
+        }
     }
 
     fn remove(&self, key: &Key) -> Result<(), StorageError> {
         let path = self.paths.cached(key);
         let _state = self.begin_removal().map_err(changing(&path))?;
+        if let Key::Payload(id) = key {
+            self.discard(&Draft::Payload(*id));
+        }
         if_present(self.disk.remove(&path)).map(drop).map_err(changing(&path))
     }
 
     fn read_active(&self, class: &ClassName) -> Result<Bytes, StorageError> {
+        self.open_active(class)?.to_bytes().map_err(reading(&self.paths.active(class)))
+    }
+
+    fn open_active(&self, class: &ClassName) -> Result<Blob, StorageError> {
         let path = self.paths.active(class);
         let is_retired = || locked(&self.state).floor.mark(class).is_some_and(Mark::retires);
-        match self.disk.read(&path).map_err(reading(&path)) {
-            Err(StorageError::Missing) if is_retired() => Ok(Bytes::new()),
-            read => read,
+        match self.disk.open(&path).map_err(reading(&path)) {
+            Err(StorageError::Missing) if is_retired() => Ok(Blob::default()),
+            opened => opened,
         }
+    }
+
+    fn has_check(&self, class: &ClassName) -> bool {
+        self.check.get().is_some_and(|check| check.covers(class))
+    }
+
+    fn run_check(&self, release: &Release) -> Result<(), String> {
+        let draft = self.paths.draft(&Draft::Bundle(release.class.clone()));
+        self.check.get().map_or(Ok(()), |check| check.run(release, &draft))?;
+        // The check could write to the file, and only signed bytes may become active.
+        if holds(&self.disk, &draft, release) { Ok(()) } else { Err("the bundle changed while it was checked".into()) }
     }
 
     fn activate(&self, bundle: &VerifiedBundle) -> Result<(), StorageError> {

@@ -1,13 +1,15 @@
 //! Reading the files that a user names, within a size limit, and writing them.
 
-use std::fs::File;
-use std::io::Read;
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use driftcast_core::parcel;
 use driftcast_core::statement::{Trust, TrustFile};
-use driftcast_store::{Access, Disk, RealDisk};
+use driftcast_store::disk::{if_present, parent, temp_path};
+use driftcast_store::{Disk, RealDisk};
 
 /// Room for thousands of rotations.
 const MAX_TRUST_BYTES: u64 = 16_000_000;
@@ -48,14 +50,34 @@ pub fn read_trust_file(path: &Path) -> Result<TrustFile> {
 
 /// Writes a whole file and syncs it, since a stick may be pulled out as soon as this returns.
 pub fn write(path: &Path, bytes: Vec<u8>) -> Result<()> {
+    write_with(path, |file| file.write_all(&bytes)).map(drop)
+}
+
+/// As [`write()`], for whatever `fill` writes. Returns the file's length.
+fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
     let named = || format!("cannot write {}", path.display());
     // A rename replaces the name itself, even that of a device, or of a link such as `/dev/stdout`.
     ensure!(path.symlink_metadata().map_or(true, |found| found.is_file()), "{}: it is not a regular file", named());
-    RealDisk.replace(path, bytes.into(), Access::Public).with_context(named)
+    let temp = temp_path(path);
+    let replace = || {
+        if_present(fs::remove_file(&temp))?;
+        let mut file = File::options().write(true).create_new(true).mode(0o644).open(&temp)?;
+        fill(&mut file)?;
+        file.sync_data()?;
+        fs::rename(&temp, path)?;
+        RealDisk.sync_dir(parent(path))?;
+        io::Result::Ok(file.metadata()?.len())
+    };
+    replace().inspect_err(|_| drop(fs::remove_file(&temp))).with_context(named)
 }
 
 /// [`write()`], unless a slip in the name would replace something other than an earlier export.
 pub fn write_parcel(path: &Path, bytes: Vec<u8>) -> Result<()> {
+    write_parcel_with(path, |file| file.write_all(&bytes)).map(drop)
+}
+
+/// As [`write_parcel`], for whatever `fill` writes. Returns the file's length.
+pub fn write_parcel_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
     if path.is_file() {
         let mut start = Vec::new();
         let read = File::open(path).and_then(|file| file.take(parcel::MAGIC.len() as u64).read_to_end(&mut start));
@@ -63,5 +85,5 @@ pub fn write_parcel(path: &Path, bytes: Vec<u8>) -> Result<()> {
         let is_export = parcel::MAGIC.starts_with(&start);
         ensure!(is_export, "{} exists and is not an earlier export; give another name, or remove it", path.display());
     }
-    write(path, bytes)
+    write_with(path, fill)
 }

@@ -72,7 +72,7 @@ fn status_never_trails_the_file_that_programs_read() {
 fn a_busy_daemon_never_answers_with_a_time_from_before_the_question() {
     let fleet = Fleet::new();
     let (paths, trust) = (Paths::beside(fleet.device("truck").data), read_trust(&fleet.trust()).unwrap());
-    let config = Config { classes: None, storage_cap_bytes: 1_000_000 };
+    let config = Config { classes: None, storage_cap_bytes: 1_000_000, ..Config::default() };
     let daemon = Daemon::open(Setup { paths, trust, config, links: Vec::new() }).unwrap();
     let (handle, (began, beginning)) = (daemon.handle(), channel());
     let [asked, answered] = thread::scope(|scope| {

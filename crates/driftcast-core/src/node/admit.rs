@@ -7,9 +7,8 @@ use super::job::Task;
 use super::state::State;
 use super::turns::STUCK_US;
 use super::{Event, LinkId};
-use crate::parcel::{Parcel, ParcelPayload};
+use crate::parcel::OpenParcel;
 use crate::statement::{Assembly, Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, meets};
-use crate::storage::{Key, Storage};
 use crate::{ClassId, Now, Uptime};
 
 /// What became of a parcel's statements. Its payloads are checked by jobs.
@@ -224,7 +223,7 @@ impl State {
         Ok(())
     }
 
-    pub fn import(&mut self, now: Now, parcel: Parcel) -> ImportReport {
+    pub fn import(&mut self, now: Now, parcel: OpenParcel) -> ImportReport {
         let mut report = ImportReport::default();
         for statement in parcel.statements {
             match self.import_statement(now.uptime, statement) {
@@ -266,21 +265,5 @@ impl State {
             Some(top) if top.version == release.version => "the device has another bundle with the release's version",
             _ => "the release is dated after the device's own, but has a lower version; publish it again",
         }))
-    }
-
-    pub fn export(&self, storage: &dyn Storage) -> Parcel {
-        let mut statements = self.catalog.trust.roots()[1..].to_vec();
-        for class in self.catalog.classes.values() {
-            let older = class.active.iter().filter(|active| active.version < class.newest_version());
-            statements.extend(older.chain(&class.newest).map(|release| release.statement().clone()));
-        }
-        statements.extend(self.catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
-        let whole = self.holdings.values().filter(|holding| holding.gather().is_none());
-        let payloads = whole.filter_map(|holding| {
-            let bytes = storage.read(&Key::Payload(holding.spec.id), None).ok()?;
-            let crown = storage.read(&Key::Crown(holding.spec.id), None).ok();
-            holding.spec.matches(&crate::sha256(&bytes)).then_some(ParcelPayload { bytes, crown })
-        });
-        Parcel { statements, payloads: payloads.collect() }
     }
 }

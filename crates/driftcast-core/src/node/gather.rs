@@ -5,20 +5,24 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 
-use super::job::{Prefix, Solve, Solved};
+use super::job::{Prefix, Seal, Solve, Solved, Stretch};
 use super::journal::Journal;
 use crate::Uptime;
 use crate::memo;
-use crate::parcel::ParcelPayload;
+use crate::parcel::Candidate;
 use crate::payload::rank::Sieve;
 use crate::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
 
 /// Symbols kept beyond a block's need while its first solve runs.
-const SPARE_SYMBOLS: u32 = 16;
+pub const SPARE_SYMBOLS: u32 = 16;
 const SPARE_NODES: usize = 50_000;
+/// What a symbol in memory costs beyond its bytes: its place in its block, and its share of the tree.
+const SYMBOL_OVERHEAD_BYTES: u64 = 128;
+/// A payload of this size is not worth spilling, and its symbols may still count towards a later one.
+const RESIDENT_BYTES: u64 = 256 * 1024;
 
 pub struct Gather {
-    spec: PayloadSpec,
+    pub spec: PayloadSpec,
     pub geometry: Geometry,
     pub tree: Tree,
     nodes_after_pruning: usize,
@@ -32,8 +36,12 @@ pub struct Gather {
     /// See [`crate::wire::Want::touched`].
     pub touched: u64,
     pub stage: Stage,
-    /// Bytes that may be the whole payload, from a parcel or from recompressing.
-    pub candidates: Vec<ParcelPayload>,
+    /// The whole payload, from a parcel or from recompressing.
+    pub candidate: Option<Candidate>,
+    /// How much more it holds than when [`super::spill::review`] last looked.
+    pub grown_bytes: u64,
+    /// Whether symbols are refused until the disk has caught up.
+    pub is_full: bool,
     pub tried_recompressing: bool,
 }
 
@@ -57,6 +65,8 @@ struct Block {
     symbols: Vec<Bytes>,
     /// Where the next symbols go that are not shared. An allocation for each would slow a fast transfer.
     vacant: BytesMut,
+    /// How many more symbols have been kept, and are now only in the journal.
+    spilled: u32,
     known_symbols: u32,
     /// Present once a solve has failed. From then on only symbols that raise the rank are kept.
     sieve: Option<Box<Sieve>>,
@@ -64,6 +74,8 @@ struct Block {
     ticket: Option<u64>,
     /// Whether a solve failed with exactly the symbols that are here now.
     is_stuck: bool,
+    is_solved: bool,
+    /// The result, unless it has been spilled and must be solved for again.
     solved: Option<Bytes>,
 }
 
@@ -89,14 +101,32 @@ impl Block {
     }
 
     fn is_done(&self, geometry: &Geometry) -> bool {
-        self.solved.is_some() || self.known_symbols == geometry.block_symbols
+        self.is_solved || self.known_symbols == geometry.block_symbols
     }
 
     fn need(&self, geometry: &Geometry) -> u32 {
         match &self.sieve {
             _ if self.is_done(geometry) => 0,
             Some(sieve) => sieve.lacking().max(self.is_stuck.into()),
-            None => (geometry.block_symbols - self.known_symbols).saturating_sub(self.slots.len() as u32),
+            None => (geometry.block_symbols - self.known_symbols).saturating_sub(self.count() as u32),
+        }
+    }
+
+    fn count(&self) -> usize {
+        self.slots.len() + self.spilled as usize
+    }
+
+    fn held_bytes(&self, geometry: &Geometry) -> u64 {
+        let symbol_bytes = self.slots.len() as u64 * (geometry.symbol_size as u64 + SYMBOL_OVERHEAD_BYTES);
+        symbol_bytes + self.solved.as_ref().map_or(0, |solved| solved.len() as u64)
+    }
+
+    /// Copies the symbols that stay, since they share buffers with the others.
+    fn retain(&mut self, geometry: &Geometry, mut stays: impl FnMut(u32) -> bool) {
+        let (slots, symbols) = (std::mem::take(&mut self.slots), std::mem::take(&mut self.symbols));
+        self.vacant = BytesMut::new();
+        for (leaf, slot) in slots.into_iter().filter(|(leaf, _)| stays(*leaf)) {
+            self.keep(leaf, &symbols[usize::from(slot)], geometry);
         }
     }
 
@@ -141,7 +171,9 @@ impl Gather {
             last_useful_at: Uptime::default(),
             touched: 0,
             stage: Stage::Collecting,
-            candidates: Vec::new(),
+            candidate: None,
+            grown_bytes: 0,
+            is_full: false,
             tried_recompressing: false,
         }
     }
@@ -160,7 +192,7 @@ impl Gather {
         let block = &mut self.blocks[number as usize];
         let spare = SPARE_SYMBOLS + if from_journal { geometry.block_symbols } else { 0 };
         let room = (geometry.block_symbols - block.known_symbols + spare) as usize;
-        if block.is_done(&geometry) || (block.sieve.is_none() && block.slots.len() >= room) {
+        if self.is_full || block.is_done(&geometry) || (block.sieve.is_none() && block.count() >= room) {
             return Intake::Unwanted;
         }
         let offset = |leaf: u32| leaf % geometry.block_leaves();
@@ -177,13 +209,14 @@ impl Gather {
         }
         let before = block.slots.len();
         for (leaf, symbol) in leaves.zip(branch.content.chunks_exact(geometry.symbol_size)) {
-            if block.has_seen(offset(leaf)) || (block.sieve.is_none() && block.slots.len() >= room) {
+            if block.has_seen(offset(leaf)) || (block.sieve.is_none() && block.count() >= room) {
                 continue;
             }
             block.mark_seen(offset(leaf), &geometry);
             if block.sieve.as_mut().is_none_or(|sieve| sieve.keep(geometry.esi(leaf))) {
                 block.keep(leaf, symbol, &geometry);
                 self.journal.note(leaf);
+                self.grown_bytes += symbol.len() as u64 + SYMBOL_OVERHEAD_BYTES;
                 self.touched |= 1 << (offset(leaf) >> (geometry.block_height - 6));
             }
         }
@@ -196,8 +229,7 @@ impl Gather {
         if before <= 2 * self.nodes_after_pruning + SPARE_NODES {
             return 0;
         }
-        self.tree.keep_paths_only(self.blocks.iter().flat_map(|block| block.slots.keys().copied()));
-        self.nodes_after_pruning = self.tree.trusted_nodes();
+        self.keep_paths_only();
         (before - self.nodes_after_pruning) as u64
     }
 
@@ -211,17 +243,17 @@ impl Gather {
         (symbols * self.geometry.symbol_size as u64).min(self.spec.len)
     }
 
-    pub fn prefix(&self) -> &Prefix {
-        &self.prefix
-    }
-
     pub fn set_prefix(&mut self, prefix: Prefix) {
         self.prefix = if self.distrusts_prefix { Prefix::default() } else { prefix };
         for (number, block) in (0..).zip(&mut self.blocks) {
             let known_symbols = self.geometry.known_symbols(number, self.prefix.len());
             if std::mem::replace(&mut block.known_symbols, known_symbols) != known_symbols {
                 (block.sieve, block.ticket, block.is_stuck) = (None, None, false);
-                block.seen.clear();
+                // A result that was spilled may have rested on bytes that are no longer known.
+                block.is_solved = block.solved.is_some();
+                if block.spilled == 0 {
+                    block.seen.clear();
+                }
                 for leaf in block.slots.keys().copied().collect::<Vec<_>>() {
                     block.mark_seen(leaf % self.geometry.block_leaves(), &self.geometry);
                 }
@@ -234,7 +266,7 @@ impl Gather {
         self.stage = if self.distrusts_prefix { Stage::Broken } else { Stage::Collecting };
         self.distrusts_prefix = true;
         self.set_prefix(Prefix::default());
-        self.blocks.iter_mut().for_each(|block| block.solved = None);
+        self.blocks.iter_mut().for_each(|block| (block.is_solved, block.solved) = (false, None));
     }
 
     /// A job for `block`, if it is ready for one.
@@ -244,15 +276,24 @@ impl Gather {
             return None;
         }
         block.ticket = Some(ticket);
-        Some(Solve {
+        Some(self.solve(number, ticket))
+    }
+
+    fn solve(&self, number: u32, ticket: u64) -> Solve {
+        let block = &self.blocks[number as usize];
+        Solve {
             spec: self.spec,
             block: number,
             ticket,
             prefix: self.prefix.clone(),
-            leaves: block.slots.keys().copied().collect(),
-            symbols: block.slots.values().map(|slot| &block.symbol(*slot)[..]).collect::<Vec<_>>().concat(),
+            symbols: block.slots.iter().map(|(leaf, slot)| (*leaf, block.symbol(*slot).clone())).collect(),
+            spilled: if block.spilled > 0 { self.journal.stretches_of(number).to_vec() } else { Vec::new() },
             rows: block.sieve.as_ref().map(|sieve| sieve.rows().clone()),
-        })
+        }
+    }
+
+    pub fn is_solving(&self) -> bool {
+        self.blocks.iter().any(|block| block.ticket.is_some())
     }
 
     pub fn end_solve(&mut self, number: u32, ticket: u64, result: Solved) {
@@ -261,29 +302,95 @@ impl Gather {
         };
         block.ticket = None;
         match result {
-            Solved::Bytes(bytes) => (block.solved, block.sieve) = (Some(bytes), None),
+            Solved::Bytes(bytes) => (block.is_solved, block.solved, block.sieve) = (true, Some(bytes), None),
             Solved::PrefixUnreadable => self.start_again_without_prefix(),
+            Solved::JournalUnreadable(_) => {}
+            Solved::JournalDamaged => self.forget_block(number),
             Solved::Short { mut sieve, useful } => {
-                let old = Block {
-                    slots: std::mem::take(&mut block.slots),
-                    symbols: std::mem::take(&mut block.symbols),
-                    vacant: std::mem::take(&mut block.vacant),
-                    ..Block::default()
-                };
-                for (leaf, slot) in &old.slots {
-                    // Those that came while the job ran have not been through this sieve.
-                    if useful.binary_search(leaf).is_ok() || sieve.keep(self.geometry.esi(*leaf)) {
-                        block.keep(*leaf, old.symbol(*slot), &self.geometry);
-                    }
-                }
-                (block.is_stuck, block.sieve) = (block.slots.len() == useful.len(), Some(sieve));
+                let geometry = self.geometry;
+                block.spilled = useful.iter().filter(|leaf| !block.slots.contains_key(leaf)).count() as u32;
+                // Those that came while the job ran have not been through this sieve.
+                block.retain(&geometry, |leaf| useful.binary_search(&leaf).is_ok() || sieve.keep(geometry.esi(leaf)));
+                (block.is_stuck, block.sieve) = (block.count() == useful.len(), Some(sieve));
             }
         }
     }
 
-    /// Every block's bytes, once none is missing. `None` stands for a block that the prefix covers.
-    pub fn solved_blocks(&self) -> Option<Vec<Option<Bytes>>> {
-        self.blocks.iter().map(|block| block.is_done(&self.geometry).then(|| block.solved.clone())).collect()
+    /// Starts a block again, because its journal is damaged.
+    pub fn forget_block(&mut self, number: u32) {
+        let block = &mut self.blocks[number as usize];
+        *block = Block { known_symbols: block.known_symbols, ..Block::default() };
+        self.journal.forget_block(number);
+    }
+
+    /// Takes whichever of `offered` is this payload.
+    pub fn offer(&mut self, offered: &[Candidate]) {
+        let is_it = |offer: &&Candidate| offer.bytes.len() == self.spec.len && self.spec.matches(&offer.sha256);
+        self.candidate = offered.iter().find(is_it).cloned().or(self.candidate.take());
+    }
+
+    /// The job that stores the whole payload, once nothing is missing.
+    pub fn start_seal(&self) -> Option<Box<Seal>> {
+        if let Some(candidate) = &self.candidate {
+            return Some(Seal::adopting(self.spec, candidate));
+        }
+        let stretch = |(number, block): (u32, &Block)| match &block.solved {
+            Some(bytes) => Stretch::Solved(bytes.clone()),
+            None if block.is_solved => Stretch::Unsolved(self.solve(number, 0).into()),
+            None => Stretch::Known(number),
+        };
+        self.blocks.iter().all(|block| block.is_done(&self.geometry)).then(|| {
+            let mut seal =
+                Seal::of_blocks(self.spec, self.prefix.clone(), (0..).zip(&self.blocks).map(stretch).collect());
+            seal.outlasts_journal = !self.journal.is_empty();
+            seal
+        })
+    }
+
+    /// A block's bytes, if it has been solved and they are in memory.
+    pub fn solved(&self, block: u32) -> Option<&Bytes> {
+        self.blocks.get(block as usize)?.solved.as_ref()
+    }
+
+    pub fn held_bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.held_bytes(&self.geometry)).sum()
+    }
+
+    pub fn has_spilled(&self) -> bool {
+        self.blocks.iter().any(|block| block.spilled > 0)
+    }
+
+    /// Drops from memory what the journal can give back, solved blocks first, until at most `target_bytes` are held.
+    pub fn spill_to(&mut self, target_bytes: u64) {
+        if self.spec.len <= RESIDENT_BYTES || self.stage == Stage::Finishing {
+            return;
+        }
+        let (geometry, unsaved, mut held_bytes) = (self.geometry, self.journal.unsaved(), self.held_bytes());
+        let mut blocks: Vec<_> = self.blocks.iter_mut().filter(|block| block.ticket.is_none()).collect();
+        blocks.sort_by_key(|block| !block.is_solved);
+        let mut has_dropped = false;
+        for block in blocks {
+            if held_bytes <= target_bytes {
+                break;
+            }
+            let (before_bytes, count, is_stuck) = (block.held_bytes(&geometry), block.slots.len(), block.is_stuck);
+            if block.slots.keys().any(|leaf| !unsaved.contains(leaf)) {
+                block.retain(&geometry, |leaf| unsaved.contains(&leaf));
+                has_dropped = true;
+            }
+            // The result is worth more than the symbols while they must stay.
+            block.solved.take_if(|_| block.slots.is_empty());
+            (block.spilled, block.is_stuck) = (block.spilled + (count - block.slots.len()) as u32, is_stuck);
+            held_bytes -= before_bytes - block.held_bytes(&geometry);
+        }
+        if has_dropped {
+            self.keep_paths_only();
+        }
+    }
+
+    fn keep_paths_only(&mut self) {
+        self.tree.keep_paths_only(self.blocks.iter().flat_map(|block| block.slots.keys().copied()));
+        self.nodes_after_pruning = self.tree.trusted_nodes();
     }
 
     pub fn symbol(&self, leaf: u32) -> Option<&[u8]> {
@@ -291,7 +398,7 @@ impl Gather {
         Some(block.symbol(*block.slots.get(&leaf)?))
     }
 
-    /// The leaves in `range` whose symbols are here, in order.
+    /// The leaves in `range` whose symbols are in memory, in order.
     pub fn kept(&self, range: Range<u32>) -> impl Iterator<Item = u32> {
         let blocks = self.geometry.block_of(range.start)..range.end.div_ceil(self.geometry.block_leaves());
         let blocks = self.blocks.iter().take(blocks.end as usize).skip(blocks.start as usize);

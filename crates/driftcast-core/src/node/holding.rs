@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
-
 use super::gather::{Gather, Intake, Stage};
 use super::job::Task;
 use super::state::State;
-use crate::Uptime;
 use crate::payload::{Branch, Crown, Node, Nodes, PayloadId, PayloadSpec, ProofError, SHEAF_HEIGHT, Span, Tree};
 use crate::storage::Key;
+use crate::{Blob, Uptime};
 
 pub struct Holding {
     pub spec: PayloadSpec,
@@ -68,7 +66,7 @@ pub fn tagged(tag: &[u8]) -> std::ops::RangeInclusive<PayloadId> {
 }
 
 impl State {
-    pub fn restore_holdings(&mut self, now: Uptime, payloads: Vec<PayloadId>, journals: Vec<(PayloadId, Bytes)>) {
+    pub fn restore_holdings(&mut self, now: Uptime, payloads: Vec<PayloadId>, journals: Vec<(PayloadId, Blob)>) {
         for id in payloads {
             match self.find_spec(id) {
                 Some(spec) => self.hold(spec, Tree::new(&spec), None, 0),
@@ -82,8 +80,9 @@ impl State {
             };
             let mut gather = Gather::new(&spec);
             gather.last_useful_at = now;
-            self.counters.damaged_files += u64::from(!gather.replay_journal(&bytes));
+            self.counters.damaged_files += u64::from(!gather.replay_journal(bytes));
             self.holdings.insert(id, Holding { spec, stock: Stock::Partial(gather.into()), received: 0 });
+            self.review_memory();
         }
     }
 
@@ -157,22 +156,17 @@ impl State {
     /// Starts whichever jobs a partial payload is ready for.
     pub fn advance(&mut self, now: Uptime, id: PayloadId) {
         let Some(holding) = self.holdings.get_mut(&id) else { return };
-        let spec = holding.spec;
         let Some(gather) = holding.gather_mut() else { return };
         match gather.stage {
             Stage::Refused(until) if until > now => return self.retry_by(until),
             Stage::Finishing | Stage::Broken => return,
             Stage::Refused(_) | Stage::Collecting => gather.stage = Stage::Collecting,
         }
-        let task = if !gather.candidates.is_empty() {
-            Task::Adopt { spec, candidates: gather.candidates.clone() }
-        } else if let Some(blocks) = gather.solved_blocks() {
-            Task::Seal { spec, prefix: gather.prefix().clone(), blocks }
-        } else {
+        let Some(seal) = gather.start_seal() else {
             return (0..gather.geometry.blocks).for_each(|block| self.solve(id, block));
         };
         gather.stage = Stage::Finishing;
-        self.queue(task);
+        self.queue(Task::Seal(seal));
     }
 
     pub fn retry_by(&mut self, at: Uptime) {

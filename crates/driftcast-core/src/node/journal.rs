@@ -1,16 +1,23 @@
-//! Keeps a partial payload's symbols across restarts.
+//! Keeps a partial payload's symbols across restarts, and those that there is no memory for.
 //!
 //! A journal is a series of records, each a length and then a symbols part with its whole path. Records stand
 //! alone, and are read back through the same check as frames.
 
-use bytes::Bytes;
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use super::gather::{Gather, Intake};
-use super::job::Task;
+use bytes::Bytes;
+use rustc_hash::FxHashSet;
+
+use super::finish::RETRY_US;
+use super::gather::{Gather, SPARE_SYMBOLS, Stage};
+use super::job::{Fault, Task, WHOLE_BYTES};
+use super::spill::REVIEW_BYTES;
 use super::state::State;
-use crate::payload::{PayloadId, PayloadSpec, Span};
+use crate::payload::{Branch, NODE_BYTES, PayloadId, PayloadSpec, Span, Tree};
+use crate::storage::{Key, Storage, StorageError};
 use crate::wire::{self, Part};
-use crate::{Uptime, encoding};
+use crate::{Blob, Uptime, encoding};
 
 /// Symbols are written when the stream has paused this long, or the oldest has waited the longer time.
 const PAUSE_US: u64 = 300_000;
@@ -20,34 +27,145 @@ const LEAST_GAP_US: u64 = 1_500_000;
 /// A batch this large is written sooner: it fills its flash pages, and a crash would cost much of a short pass.
 const FULL_BATCH_BYTES: usize = 64_000;
 const FULL_BATCH_WAIT_US: u64 = 200_000;
+/// One write takes at most this many bytes of symbols, which bounds its memory and its time on the disk.
+const LARGEST_BATCH_BYTES: usize = 1_000_000;
+/// No record is longer: a part's most symbols, of the largest size, with their path.
+const MAX_RECORD_BYTES: usize = 400_000;
+/// A record's length, kind, tag, first leaf and count.
+const MAX_HEADER_BYTES: u64 = 11;
 
 #[derive(Default)]
 pub struct Journal {
     unwritten: Vec<u32>,
+    /// The write that is under way.
+    batch: Option<Batch>,
+    /// The leaves for which there was no room.
+    left_out: Vec<u32>,
+    /// Where each block's records are.
+    stretches: BTreeMap<u32, Vec<Range<u32>>>,
     waiting_since: Option<Uptime>,
     written_at: Option<Uptime>,
+    retry_at: Uptime,
     bytes: u64,
-    /// The file has a damaged record, after which nothing could be read, so it must be written afresh.
+    /// The file has damage that takes up room, so it is written afresh if all its symbols are still in memory.
     is_torn: bool,
+    /// Set until all is written, when memory is short or the program is stopping.
+    pub is_pressed: bool,
+}
+
+struct Batch {
+    began: Uptime,
+    leaves: Vec<u32>,
+    /// Each record's block, and its place in the batch.
+    records: Vec<(u32, Range<u32>)>,
 }
 
 impl Journal {
-    /// The most that a payload's journal may take. Symbols beyond that stay in memory only.
+    /// The most that a payload's journal may take. Symbols beyond that stay in memory only, so a payload that is too
+    /// large for that gets room for a whole path with every symbol.
     pub fn room(spec: &PayloadSpec) -> u64 {
-        spec.len + spec.len / 4 + 4096
+        let usual_bytes = spec.len + spec.len / 4 + 4096;
+        if spec.len <= WHOLE_BYTES {
+            return usual_bytes;
+        }
+        let geometry = spec.geometry();
+        let record_bytes =
+            MAX_HEADER_BYTES + (usize::from(geometry.depth()) * NODE_BYTES + geometry.symbol_size) as u64;
+        usual_bytes.max(u64::from(geometry.blocks * (geometry.block_symbols + SPARE_SYMBOLS)) * record_bytes)
     }
 
     pub fn note(&mut self, leaf: u32) {
         self.unwritten.push(leaf);
     }
 
-    pub fn tear(&mut self) {
-        self.is_torn = true;
+    pub fn is_empty(&self) -> bool {
+        self.stretches.is_empty()
+    }
+
+    pub fn has_backlog(&self) -> bool {
+        !self.unwritten.is_empty() || self.batch.is_some()
+    }
+
+    /// The leaves whose symbols the file does not have.
+    pub fn unsaved(&self) -> FxHashSet<u32> {
+        let under_way = self.batch.iter().flat_map(|batch| &batch.leaves);
+        self.unwritten.iter().chain(under_way).chain(&self.left_out).copied().collect()
+    }
+
+    pub fn stretches_of(&self, block: u32) -> &[Range<u32>] {
+        self.stretches.get(&block).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn forget_block(&mut self, block: u32) {
+        self.stretches.remove(&block);
+        self.batch.iter_mut().for_each(|batch| batch.records.retain(|(other, _)| *other != block));
+        // The records that are given up take no part in the count, so that those which replace them have room.
+        self.bytes = self.stretches.values().flatten().map(|stretch| stretch.len() as u64).sum();
+    }
+
+    fn place(&mut self, block: u32, record: Range<u32>) {
+        let stretches = self.stretches.entry(block).or_default();
+        match stretches.last_mut() {
+            Some(last) if last.end == record.start => last.end = record.end,
+            _ => stretches.push(record),
+        }
+    }
+
+    /// Takes the result of the write that `began` then, which is where in the file it starts.
+    pub fn end_write(&mut self, now: Uptime, began: Uptime, result: &Result<u64, StorageError>) {
+        let Some(batch) = self.batch.take_if(|batch| batch.began == began) else { return };
+        match result {
+            Ok(start) => {
+                for (block, Range { start: from, end }) in batch.records {
+                    self.bytes += u64::from(end - from);
+                    self.place(block, *start as u32 + from..*start as u32 + end);
+                }
+            }
+            Err(error) => {
+                self.unwritten.extend(batch.leaves);
+                self.is_torn |= !matches!(error, StorageError::NoRoom(_));
+                self.retry_at = now + RETRY_US;
+            }
+        }
     }
 }
 
+/// The symbols of the record at the front of `bytes`, unchecked, and the record's length.
+fn first_record<'a>(bytes: &'a [u8], spec: &PayloadSpec) -> Option<(Branch<'a>, usize)> {
+    let mut rest = bytes;
+    let mut record = encoding::take::<&[u8]>(&mut rest).filter(|record| record.len() < MAX_RECORD_BYTES - 4)?;
+    match Part::take(&mut record)? {
+        Part::Branch { tag, branch } if tag == spec.id.tag() && branch.has_symbols => {
+            Some((branch, bytes.len() - rest.len()))
+        }
+        _ => None,
+    }
+}
+
+/// Adds the symbols in some stretches of a journal to `symbols`, after the same check as a frame's.
+pub fn read_back(
+    spec: &PayloadSpec,
+    stretches: &[Range<u32>],
+    storage: &dyn Storage,
+    symbols: &mut BTreeMap<u32, Bytes>,
+) -> Result<(), Fault> {
+    let mut tree = Tree::new(spec);
+    for stretch in stretches {
+        let bytes = storage.read(&Key::Journal(spec.id), Some(stretch.start.into()..stretch.end.into()))?;
+        let mut at = 0;
+        while at < stretch.len() {
+            let (branch, len) = first_record(&bytes[at..], spec).ok_or(Fault::Damaged)?;
+            tree.verify(&branch).map_err(|_| Fault::Damaged)?;
+            let found = branch.content.chunks_exact(spec.symbol_size.into()).map(|symbol| bytes.slice_ref(symbol));
+            symbols.extend((branch.span.first..).zip(found));
+            at += len;
+        }
+    }
+    Ok(())
+}
+
 /// Consecutive leaves of one block, at most as many as one part can hold. `leaves` must be in order.
-pub fn runs(leaves: &[u32], block_leaves: u32) -> impl Iterator<Item = std::ops::Range<u32>> {
+pub fn runs(leaves: &[u32], block_leaves: u32) -> impl Iterator<Item = Range<u32>> {
     let runs = leaves.chunk_by(move |a, b| a + 1 == *b && b % block_leaves != 0);
     runs.flat_map(|run| run.chunks(wire::MAX_RUN as usize)).map(|run| run[0]..run[0] + run.len() as u32)
 }
@@ -73,80 +191,114 @@ pub fn share_journal(bytes: &[u8]) -> Vec<Bytes> {
 }
 
 impl Gather {
-    /// Returns whether every record was sound.
-    pub fn replay_journal(&mut self, mut bytes: &[u8]) -> bool {
-        self.journal.bytes = bytes.len() as u64;
-        while let Some(mut record) = encoding::take::<&[u8]>(&mut bytes) {
-            let Some(Part::Branch { branch, .. }) = Part::take(&mut record) else {
-                self.journal.tear();
-                continue;
-            };
-            self.journal.is_torn |= matches!(self.take_in(&branch, true), Intake::Refused(_));
+    /// Returns whether every record was sound. After one that is not, it tries each later byte until it finds another.
+    pub fn replay_journal(&mut self, file: Blob) -> bool {
+        let (spec, mut start) = (self.spec, 0);
+        self.journal.bytes = file.len();
+        while start < file.len().min(u32::MAX as u64 / 2) {
+            let Ok(window) = file.slice(start..start + 2 * MAX_RECORD_BYTES as u64).to_bytes() else { break };
+            let mut at = 0;
+            while at < window.len().min(MAX_RECORD_BYTES) {
+                let record = first_record(&window[at..], &spec);
+                let Some((branch, len)) = record.filter(|(branch, _)| self.tree.verify(branch).is_ok()) else {
+                    (self.journal.is_torn, at) = (true, at + 1);
+                    continue;
+                };
+                self.take_in(&branch, true);
+                let from = start as u32 + at as u32;
+                self.journal.place(self.geometry.block_of(branch.span.first), from..from + len as u32);
+                at += len;
+            }
+            start += at as u64;
+            self.journal.unwritten.clear();
+            self.keep_within_bound();
         }
-        self.journal.unwritten.clear();
-        self.journal.is_torn |= !bytes.is_empty();
+        if self.has_spilled() {
+            // It will not be written afresh, so damage must not use up the room.
+            self.journal.bytes = self.journal.stretches.values().flatten().map(|stretch| stretch.len() as u64).sum();
+        }
         !self.journal.is_torn
     }
 
+    /// When [`State::flush_journals`] next has something to do for this payload.
     pub fn journal_due_at(&mut self) -> Option<Uptime> {
-        if self.journal.unwritten.is_empty() {
-            return None;
-        }
-        let since = *self.journal.waiting_since.get_or_insert(self.last_useful_at);
-        if self.journal.unwritten.len() * self.geometry.symbol_size >= FULL_BATCH_BYTES {
-            return Some(since + FULL_BATCH_WAIT_US);
-        }
-        let after_pause = self.journal.written_at.map_or(Uptime(0), |at| at + LEAST_GAP_US);
-        Some(after_pause.max(self.last_useful_at + PAUSE_US).min(since + LONGEST_WAIT_US))
+        if self.grown_bytes >= REVIEW_BYTES { Some(self.last_useful_at) } else { self.write_due_at() }
     }
 
-    fn write_journal(&mut self, spec: &PayloadSpec, now: Uptime, left_out: &mut u64) -> Option<Task> {
-        let afresh = std::mem::take(&mut self.journal.is_torn);
-        let mut leaves = std::mem::take(&mut self.journal.unwritten);
-        if afresh {
-            (leaves, self.journal.bytes) = (self.kept(0..self.geometry.leaves()).collect(), 0);
+    fn write_due_at(&mut self) -> Option<Uptime> {
+        let journal = &mut self.journal;
+        journal.is_pressed &= !journal.unwritten.is_empty();
+        if journal.unwritten.is_empty() || journal.batch.is_some() {
+            return None;
         }
+        let since = *journal.waiting_since.get_or_insert(self.last_useful_at);
+        let due_at = if journal.is_pressed {
+            since
+        } else if journal.unwritten.len() * self.geometry.symbol_size >= FULL_BATCH_BYTES {
+            since + FULL_BATCH_WAIT_US
+        } else {
+            let after_pause = journal.written_at.map_or(Uptime(0), |at| at + LEAST_GAP_US);
+            after_pause.max(self.last_useful_at + PAUSE_US).min(since + LONGEST_WAIT_US)
+        };
+        Some(due_at.max(journal.retry_at))
+    }
+
+    fn write_journal(&mut self, now: Uptime, left_out: &mut u64) -> Option<Task> {
+        let (spec, afresh) = (self.spec, std::mem::take(&mut self.journal.is_torn) && !self.has_spilled());
+        if afresh {
+            let unwritten = self.kept(0..self.geometry.leaves()).collect();
+            self.journal = Journal { unwritten, ..Journal::default() };
+        }
+        let count = self.journal.unwritten.len().min(LARGEST_BATCH_BYTES / self.geometry.symbol_size);
+        let mut leaves: Vec<u32> = self.journal.unwritten.drain(..count).collect();
         leaves.retain(|leaf| self.symbol(*leaf).is_some());
         leaves.sort_unstable();
         leaves.dedup();
-        let (mut out, mut record) = (Vec::new(), Vec::new());
+        let (mut out, mut record, mut records) = (Vec::new(), Vec::new(), Vec::new());
         for run in runs(&leaves, self.geometry.block_leaves()) {
             record.clear();
-            wire::write_symbols(&mut record, spec.id, &Span::leaves(run.clone(), self.geometry.depth()), &self.tree)?;
+            let proof = wire::write_symbols(
+                &mut record,
+                spec.id,
+                &Span::leaves(run.clone(), self.geometry.depth()),
+                &self.tree,
+            );
             run.clone().filter_map(|leaf| self.symbol(leaf)).for_each(|symbol| record.extend_from_slice(symbol));
-            if self.journal.bytes + (out.len() + record.len() + 4) as u64 <= Journal::room(spec) {
+            if proof.is_some() && self.journal.bytes + (out.len() + record.len() + 4) as u64 <= Journal::room(&spec) {
+                let start = out.len() as u32;
                 encoding::append(&mut out, &record.len());
                 out.extend_from_slice(&record);
+                records.push((self.geometry.block_of(run.start), start..out.len() as u32));
             } else {
                 *left_out += run.len() as u64;
+                self.journal.left_out.extend(run);
             }
         }
-        self.journal.bytes += out.len() as u64;
+        // What did not fit into this batch follows it at once.
+        self.journal.is_pressed = !self.journal.unwritten.is_empty();
         (self.journal.waiting_since, self.journal.written_at) = (None, Some(now));
         out.shrink_to_fit();
-        (afresh || !out.is_empty()).then(|| Task::Journal { id: spec.id, bytes: Bytes::from(out), afresh })
+        (afresh || !out.is_empty()).then(|| {
+            self.journal.batch = Some(Batch { began: now, leaves, records });
+            Task::Journal { spec, began: now, bytes: Bytes::from(out), afresh }
+        })
     }
 }
 
 impl State {
+    /// Spills what there is no memory for, and starts the writes that are due.
     pub fn flush_journals(&mut self, now: Uptime, even_if_early: bool) {
+        self.review_memory();
         for id in self.holdings.keys().copied().collect::<Vec<PayloadId>>() {
-            let Some(holding) = self.holdings.get_mut(&id) else { continue };
-            let spec = holding.spec;
             // A journal written after the whole payload would be left behind.
-            let Some(gather) = holding.gather_mut().filter(|gather| gather.stage != super::gather::Stage::Finishing)
-            else {
-                continue;
-            };
-            match gather.journal_due_at() {
-                Some(at) if even_if_early || at <= now => {
-                    if let Some(task) = gather.write_journal(&spec, now, &mut self.counters.refused.unjournaled_symbols)
-                    {
-                        self.queue(task);
-                    }
-                }
-                later => self.set_alarm(later),
-            }
+            let gather = self.holdings.get_mut(&id).and_then(|holding| holding.gather_mut());
+            let Some(gather) = gather.filter(|gather| gather.stage != Stage::Finishing) else { continue };
+            gather.journal.is_pressed |= even_if_early;
+            let is_due = gather.write_due_at().is_some_and(|at| at <= now);
+            let task = is_due.then(|| gather.write_journal(now, &mut self.counters.refused.unjournaled_symbols));
+            let next_at = gather.write_due_at();
+            self.set_alarm(next_at);
+            task.flatten().into_iter().for_each(|task| self.queue(task));
         }
     }
 }

@@ -6,6 +6,7 @@
 
 mod admit;
 mod assemblies;
+mod carry;
 mod catalog;
 mod class;
 mod clock;
@@ -22,13 +23,17 @@ mod mints;
 mod notes;
 mod plan;
 mod receive;
+mod setbacks;
+mod spill;
 mod state;
 mod status;
 mod turns;
+mod work;
 
 use std::collections::BTreeSet;
 
 pub use admit::ImportReport;
+pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
 pub use job::{Done, Job, JobKind, Lane};
@@ -39,9 +44,9 @@ pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 
 use self::link::Link;
 use self::state::State;
-use crate::parcel::Parcel;
+use crate::parcel::OpenParcel;
 use crate::statement::{Heartbeat, Release, Trust};
-use crate::storage::{Recovered, Storage};
+use crate::storage::Recovered;
 use crate::{ClassName, Now, Uptime, Version};
 
 #[derive(Clone, Debug)]
@@ -49,6 +54,23 @@ pub struct Config {
     /// The classes to activate, or `None` for all. Others are relayed if they fit.
     pub classes: Option<BTreeSet<ClassName>>,
     pub storage_cap_bytes: u64,
+    /// The memory that the program may use. Work that would need more is reported and left out.
+    pub memory_bytes: u64,
+}
+
+impl Default for Config {
+    /// Takes every class, with no limit on storage or memory.
+    fn default() -> Self {
+        Self { classes: None, storage_cap_bytes: u64::MAX, memory_bytes: u64::MAX }
+    }
+}
+
+impl Config {
+    /// What patching may use. The rest is for the program itself and for payloads that are arriving meanwhile.
+    fn job_memory_bytes(&self) -> u64 {
+        const RESERVED_BYTES: u64 = 32_000_000;
+        self.memory_bytes.saturating_sub(RESERVED_BYTES).max(self.memory_bytes / 4)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -177,8 +199,14 @@ impl Node {
         self.settle(now);
     }
 
+    /// How many [`Lane::Compute`] jobs the driver can run at once. It is two unless this is called.
+    pub fn set_compute_workers(&mut self, workers: usize) {
+        self.state.jobs.compute_workers = workers.max(1);
+    }
+
+    /// The next job, most pressing first. A job is given out only when its lane has a free worker, so start it at once.
     pub fn poll_job(&mut self) -> Option<Job> {
-        self.state.jobs.pop_front()
+        self.state.poll_job()
     }
 
     pub fn finish(&mut self, now: Now, done: Done) {
@@ -200,7 +228,7 @@ impl Node {
 
     /// Whether any job is waiting or running.
     pub fn is_busy(&self) -> bool {
-        self.state.unfinished_jobs > 0
+        !self.state.jobs.is_empty()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
@@ -208,15 +236,15 @@ impl Node {
     }
 
     /// Checks a parcel as frames would be checked, and queues jobs for the payloads that are wanted.
-    pub fn import(&mut self, now: Now, parcel: Parcel) -> ImportReport {
-        let report = self.state.import(now, parcel);
+    pub fn import(&mut self, now: Now, parcel: impl Into<OpenParcel>) -> ImportReport {
+        let report = self.state.import(now, parcel.into());
         self.settle(now);
         report
     }
 
     /// Everything that this node could pass on, apart from payloads that are not whole.
-    pub fn export(&self, storage: &dyn Storage) -> Parcel {
-        self.state.export(storage)
+    pub fn export(&self) -> Export {
+        Export::of(&self.state.catalog, &self.state.holdings)
     }
 
     /// Queues jobs that save whatever is only in memory.

@@ -86,6 +86,7 @@ impl Ledger<'_> {
         let Some(detour) = routes.find(|route| route.base.is_some() != chosen.base.is_some()) else { return };
         let is_avoided = |spec: &&PayloadSpec| !self.state.is_whole(spec.id) && !detour.payloads.contains(spec);
         if let Some(avoided) = chosen.payloads.iter().find(is_avoided)
+            && !detour.payloads.iter().any(|spec| self.state.setbacks.is_barred(spec.id))
             && self.admit(id, &detour.payloads, (0, 0)).is_ok()
         {
             let urgent = class.lacks_urgent(chosen.release.urgent);
@@ -104,7 +105,8 @@ impl Ledger<'_> {
                 let fetches = is_newest && !is_behind;
                 let is_started = self.state.holdings.contains_key(&spec.id) && (is_newest || class.newest.is_none());
                 let is_kept = fetches || is_started || self.state.is_whole(spec.id);
-                let is_admitted = is_kept && self.admit(id, &[*spec], (0, 0)).is_ok();
+                let is_admitted =
+                    is_kept && !self.state.setbacks.is_barred(spec.id) && self.admit(id, &[*spec], (0, 0)).is_ok();
                 if is_admitted && fetches {
                     self.want(spec.id, false, None);
                 }
@@ -131,6 +133,7 @@ impl Choice<'_> {
 impl State {
     pub fn replan(&mut self, now: Now) {
         self.plan_is_stale = false;
+        self.jobs.reconsider();
         self.drop_spares();
         self.turn_ends_at = None;
         let mut choice = self.choose(&[]);
@@ -297,7 +300,7 @@ impl State {
     }
 
     /// Sets about getting an admitted payload, by the cheapest means at hand.
-    fn pursue(&mut self, now: Now, spec: &PayloadSpec, class: ClassId, offered: &[crate::parcel::ParcelPayload]) {
+    fn pursue(&mut self, now: Now, spec: &PayloadSpec, class: ClassId, offered: &[crate::parcel::Candidate]) {
         if self.is_whole(spec.id) {
             return;
         }
@@ -309,7 +312,7 @@ impl State {
         let new = || Holding { spec: *spec, stock: Stock::Partial(Gather::new(spec).into()), received: 0 };
         let Some(gather) = self.holdings.entry(spec.id).or_insert_with(new).gather_mut() else { return };
         gather.set_prefix(prefix);
-        gather.candidates.extend(offered.iter().filter(|offer| offer.bytes.len() as u64 == spec.len).cloned());
+        gather.offer(offered);
         if let Some(class) = recompressible {
             self.recompress(spec, Source::Active(class));
         }
@@ -320,7 +323,7 @@ impl State {
     pub fn recompress(&mut self, spec: &PayloadSpec, source: Source) {
         if let Some(gather) = self.gather_mut(spec.id)
             && gather.stage == Stage::Collecting
-            && gather.candidates.is_empty()
+            && gather.candidate.is_none()
             && !std::mem::replace(&mut gather.tried_recompressing, true)
         {
             gather.stage = Stage::Finishing;
@@ -331,6 +334,7 @@ impl State {
     fn assemble_if_ready(&mut self, now: Now, id: ClassId, route: Route) {
         let class = &self.catalog.classes[&id];
         if class.work.busy
+            || self.setbacks.rejection(&route.release).is_some_and(|rejection| rejection.retry_at > now.uptime)
             || !route.payloads.iter().all(|spec| self.is_whole(spec.id))
             || !self.catalog.vouches_for(class, &route.release)
             || route.release.version.epoch() > self.files.saved_epoch

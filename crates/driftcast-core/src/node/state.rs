@@ -9,14 +9,15 @@ use super::catalog::Catalog;
 use super::clock::Clock;
 use super::gate::Gate;
 use super::gather::Gather;
-use super::holding::Holding;
-use super::job::{Job, Task};
+use super::holding::{Holding, Stock};
+use super::job::{Queue, Task};
 use super::link::{Effects, View};
 use super::mints::Mints;
 use super::notes::Notes;
 use super::plan::Wanted;
+use super::setbacks::Setbacks;
 use super::{Config, Counters, Event};
-use crate::parcel::ParcelPayload;
+use crate::parcel::Candidate;
 use crate::payload::PayloadId;
 use crate::statement::Statement;
 use crate::storage::{Key, Recovered};
@@ -38,15 +39,15 @@ pub struct State {
     /// The payloads to ask for, best first.
     pub wanted: Vec<Wanted>,
     /// Payloads from a parcel, for the next plan to take what it needs from.
-    pub offered: Vec<ParcelPayload>,
     pub mints: Mints,
+    pub offered: Vec<Candidate>,
     pub files: Files,
     pub plan_is_stale: bool,
     pub has_new_heartbeat: bool,
     /// What the links have not been told yet.
     pub news: Option<News>,
-    pub jobs: VecDeque<Job>,
-    pub unfinished_jobs: usize,
+    pub jobs: Queue,
+    pub setbacks: Setbacks,
     pub events: VecDeque<Event>,
     pub counters: Counters,
     pub rng: Rng,
@@ -67,6 +68,12 @@ pub struct Files {
     pub trust_failed: bool,
     pub notes_failed: bool,
     notes_due_at: Uptime,
+    /// When what has been written to the cache is made durable.
+    pub sync_at: Option<Uptime>,
+    /// When a bar or a rejection in [`Setbacks`] runs out.
+    pub setback_ends_at: Option<Uptime>,
+    /// The bundle that a class's checkpoint holds, while the patches that passed through it are being activated.
+    pub passed: BTreeMap<crate::ClassId, bytes::Bytes>,
     /// The failure that has been reported, until a change succeeds again.
     pub trouble: Option<String>,
     /// The most that the current plan can have on disk.
@@ -94,6 +101,7 @@ impl State {
         let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
         notes.remind(&mut catalog);
         let scrub_at = now.uptime + SCRUB_US;
+        let jobs = Queue::new(config.job_memory_bytes());
         let mut state = Self {
             config,
             catalog,
@@ -109,8 +117,8 @@ impl State {
             plan_is_stale: true,
             has_new_heartbeat: false,
             news: None,
-            jobs: VecDeque::new(),
-            unfinished_jobs: 0,
+            jobs,
+            setbacks: Setbacks::default(),
             events: VecDeque::new(),
             counters: Counters::default(),
             rng: Rng::with_seed(seed),
@@ -128,8 +136,7 @@ impl State {
     }
 
     pub fn queue(&mut self, task: Task) {
-        self.unfinished_jobs += 1;
-        self.jobs.push_back(Job(task));
+        self.jobs.push(task);
     }
 
     pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
@@ -163,7 +170,7 @@ impl State {
             }
             self.alarm = self.scrub_at;
             self.check_waiting_heads(now.uptime);
-            self.flush_journals(now.uptime, false);
+            self.tend_store(now.uptime, false);
             if self.retry_at.take_if(|at| *at <= now.uptime).is_some() {
                 self.retry(now.uptime);
             }
@@ -187,7 +194,7 @@ impl State {
 
     pub fn flush(&mut self, now: Now) {
         self.clock.observe(now);
-        self.flush_journals(now.uptime, true);
+        self.tend_store(now.uptime, true);
         self.save_notes(now.uptime);
     }
 
@@ -209,6 +216,11 @@ impl State {
             };
             if !is_in_use {
                 self.queue(Task::Remove(key));
+            }
+        }
+        for id in self.setbacks.unreadable().collect::<Vec<_>>() {
+            if let Some(Holding { spec, stock: Stock::Unindexed(_), .. }) = self.holdings.get(&id) {
+                self.queue(Task::Index(*spec));
             }
         }
         if std::mem::take(&mut self.files.trust_failed) {

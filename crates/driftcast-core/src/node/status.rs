@@ -45,6 +45,8 @@ pub enum ClassState {
     Waiting,
     /// The newest version does not fit under the storage cap.
     NoRoom,
+    /// The newest version failed the operator's check.
+    Rejected,
     /// The device does not take the class, and holds it for others.
     Relaying,
     /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version.
@@ -152,10 +154,12 @@ impl State {
         let newest = class.newest_version().max(class.active_version()).max(announced.unwrap_or_default());
         let newest = newest.max(class.floor.unwrap_or_default());
         let is_unvouched = target.is_some_and(|target| !self.catalog.vouches_for(class, target));
+        let rejection = target.and_then(|target| self.setbacks.rejection(target));
         let state = match active {
             _ if !class.takes => ClassState::Relaying,
             None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
             _ if dispute.is_some() => ClassState::Disputed,
+            _ if rejection.is_some() => ClassState::Rejected,
             _ if class.work.short_bytes > 0 => ClassState::NoRoom,
             _ if is_unvouched => ClassState::Waiting,
             _ if newest > class.active_version() => ClassState::Fetching,
@@ -163,7 +167,9 @@ impl State {
             None if class.active.is_some() => ClassState::Retired,
             None => ClassState::Empty,
         };
-        let note = if class.work.short_bytes > 0 {
+        let note = if let Some(rejection) = rejection {
+            Some(rejection.reason.clone())
+        } else if class.work.short_bytes > 0 {
             Some(format!("the newest version needs {} bytes more than the storage cap leaves", class.work.short_bytes))
         } else if dispute.is_some() {
             dispute

@@ -7,6 +7,7 @@ mod coder;
 mod literals;
 mod matcher;
 mod script;
+mod stream;
 #[cfg(test)]
 mod tests;
 mod whole;
@@ -14,6 +15,7 @@ mod whole;
 use coder::Numbers;
 use matcher::{Edit, Index};
 use script::{Literals, MAX_MODELLED_BYTES};
+pub use stream::decompress_reader;
 pub use whole::{compress, decompress, decompress_shared};
 
 const FORM_STORED: u8 = 0;

@@ -5,6 +5,7 @@ mod coding;
 mod floods;
 mod golden;
 mod history;
+mod jobs;
 mod liars;
 mod relaying;
 mod rig;

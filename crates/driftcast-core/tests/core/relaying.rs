@@ -253,7 +253,11 @@ fn a_small_sensor_keeps_its_own_classes_and_relays_what_fits() {
     let sizes = [("own", 100_000), ("own-huge", 1_500_000), ("other", 200_000), ("other-huge", 1_400_000)];
     let published = sizes.map(|(class, len)| signer.whole(class, &noise(len as u64, len), false));
     let mut holder = published.iter().fold(Device::new(&signer, 1, radio(1400)), Device::holding);
-    let config = Config { classes: Some([name("own"), name("own-huge")].into()), storage_cap_bytes: 2_000_000 };
+    let config = Config {
+        classes: Some([name("own"), name("own-huge")].into()),
+        storage_cap_bytes: 2_000_000,
+        ..Config::default()
+    };
     let mut sensor = Device::with_config(&signer, 2, radio(1400), config);
     meet(&mut [&mut holder, &mut sensor], 0.1, 10.0, |_| false);
     assert!(sensor.has(&published[0]) && !sensor.has(&published[2]));
@@ -267,7 +271,7 @@ fn a_bundle_that_compresses_is_taken_if_it_fits_once_its_journal_is_gone() {
     let mut signer = Signer::new(1400, 4);
     let half_noise = |seed| [noise(seed, 1_000_000), vec![0; 1_000_000]].concat();
     let [old, new] = [1, 2].map(|seed| signer.whole("own", &half_noise(seed), false));
-    let config = Config { classes: None, storage_cap_bytes: 5_250_000 };
+    let config = Config { classes: None, storage_cap_bytes: 5_250_000, ..Config::default() };
     let mut device = Device::with_config(&signer, 2, radio(1400), config).holding(&old);
     fetch(&mut Device::new(&signer, 1, radio(1400)).holding(&new), &mut device, &new, 0.1, 10.0);
     assert!((5_000_000..5_250_000).contains(&device.files().peak_bytes));
@@ -380,7 +384,8 @@ fn a_beam_goes_on_after_a_bad_read_whenever_it_comes() {
         send_for(&mut gateway, seed * 20);
         gateway.files().briefly_damaged = Some(driftcast_core::storage::Key::Payload(published.payloads[0].0.id));
         send_for(&mut gateway, 600);
-        assert_eq!(gateway.node.counters().damaged_files, 1);
+        let counters = gateway.node.counters();
+        assert_eq!((counters.storage_errors, counters.damaged_files), (1, 0), "a bad read is not damage");
         assert!(send_for(&mut gateway, 600) > 60_000, "seed {seed}");
     }
 }

@@ -6,9 +6,9 @@ use std::sync::Mutex;
 
 use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
-use driftcast_core::payload::{Coder, Crown, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
+use driftcast_core::payload::{Coder, Crown, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
 use driftcast_core::statement::*;
-use driftcast_core::storage::{Key, Recovered, Storage, StorageError, VerifiedBundle};
+use driftcast_core::storage::{Draft, Key, Recovered, Storage, StorageError, VerifiedBundle};
 use driftcast_core::{Bytes, ClassName, Now, Timestamp, Uptime, Version, log, patch, sha256, wire};
 
 pub const SECOND: u64 = 1_000_000;
@@ -227,7 +227,10 @@ pub struct Files {
     pub floor: BTreeMap<ClassName, Version>,
     pub changes: usize,
     pub peak_bytes: usize,
+    drafts: BTreeMap<Draft, Vec<u8>>,
     pub is_full: bool,
+    pub size_bytes: Option<usize>,
+    pub reads_fail: bool,
     /// The next read of this file finds it damaged, and by the one after it has been repaired.
     pub briefly_damaged: Option<Key>,
 }
@@ -235,14 +238,19 @@ pub struct Files {
 #[derive(Default)]
 pub struct Memory(pub Mutex<Files>);
 
+impl Files {
+    pub fn used_bytes(&self) -> usize {
+        self.objects.values().chain(self.active.values().map(|active| &active.1)).map(Bytes::len).sum()
+    }
+}
+
 impl Memory {
     fn change(&self, extra_bytes: usize, change: impl FnOnce(&mut Files)) -> Result<(), StorageError> {
         let mut files = self.0.lock().unwrap();
-        if files.is_full && extra_bytes > 0 {
+        let used = files.used_bytes();
+        if extra_bytes > 0 && (files.is_full || files.size_bytes.is_some_and(|size| used + extra_bytes > size)) {
             return Err(StorageError::NoRoom("the disk is full".into()));
         }
-        let used: usize =
-            files.objects.values().chain(files.active.values().map(|active| &active.1)).map(Bytes::len).sum();
         (files.changes, files.peak_bytes) = (files.changes + 1, files.peak_bytes.max(used + extra_bytes));
         change(&mut files);
         Ok(())
@@ -252,6 +260,9 @@ impl Memory {
 impl Storage for Memory {
     fn read(&self, key: &Key, range: Option<Range<u64>>) -> Result<Bytes, StorageError> {
         let mut files = self.0.lock().unwrap();
+        if files.reads_fail {
+            return Err(StorageError::Io("the cable is loose".into()));
+        }
         let mut bytes = files.objects.get(key).cloned().ok_or(StorageError::Missing)?;
         if files.briefly_damaged.take_if(|damaged| damaged == key).is_some() {
             bytes = noise(0, bytes.len()).into();
@@ -263,9 +274,34 @@ impl Storage for Memory {
         self.change(bytes.len(), |files| drop(files.objects.insert(key.clone(), bytes)))
     }
 
-    fn append(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError> {
-        let joined = [self.read(key, None).unwrap_or_default(), bytes.clone()].concat();
-        self.change(bytes.len(), |files| drop(files.objects.insert(key.clone(), joined.into())))
+    fn append(&self, key: &Key, bytes: Bytes) -> Result<u64, StorageError> {
+        let start = self.0.lock().unwrap().objects.get(key).cloned().unwrap_or_default();
+        let joined = [&start[..], &bytes].concat();
+        self.change(bytes.len(), |files| drop(files.objects.insert(key.clone(), joined.into())))?;
+        Ok(start.len() as u64)
+    }
+
+    fn sync_one(&self) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
+    fn draft(&self, draft: &Draft, offset: u64, bytes: Bytes) -> Result<(), StorageError> {
+        self.change(bytes.len(), |files| {
+            let drafted = files.drafts.entry(draft.clone()).or_default();
+            drafted.truncate(offset as usize);
+            drafted.extend_from_slice(&bytes);
+        })
+    }
+
+    fn keep_payload(&self, id: PayloadId) -> Result<(), StorageError> {
+        self.change(0, |files| {
+            let drafted = files.drafts.remove(&Draft::Payload(id)).unwrap();
+            files.objects.insert(Key::Payload(id), drafted.into());
+        })
+    }
+
+    fn discard(&self, draft: &Draft) {
+        self.0.lock().unwrap().drafts.remove(draft);
     }
 
     fn remove(&self, key: &Key) -> Result<(), StorageError> {
@@ -283,7 +319,9 @@ impl Storage for Memory {
                 files.floor.insert(release.class.clone(), release.version) <= Some(release.version),
                 "went backward"
             );
-            files.active.insert(release.class.clone(), (release.clone(), bundle.bytes().clone()));
+            let drafted = files.drafts.remove(&Draft::Bundle(release.class.clone())).filter(|_| bundle.is_drafted());
+            let bytes = drafted.map_or_else(|| bundle.bytes().clone(), Bytes::from);
+            files.active.insert(release.class.clone(), (release.clone(), bytes));
         })
     }
 
@@ -315,7 +353,12 @@ pub struct Device {
 
 impl Device {
     pub fn new(signer: &Signer, seed: u64, link_config: LinkConfig) -> Self {
-        Self::with_config(signer, seed, link_config, Config { classes: None, storage_cap_bytes: 256_000_000 })
+        Self::with_config(
+            signer,
+            seed,
+            link_config,
+            Config { classes: None, storage_cap_bytes: 256_000_000, ..Config::default() },
+        )
     }
 
     pub fn with_config(signer: &Signer, seed: u64, link_config: LinkConfig, config: Config) -> Self {
@@ -353,7 +396,7 @@ impl Device {
                     recovered.releases.push(trust.verify_release(&Statement::from_bytes(bytes).unwrap()).unwrap())
                 }
                 Key::Payload(id) => recovered.payloads.push(*id),
-                Key::Journal(id) => recovered.journals.push((*id, bytes.clone())),
+                Key::Journal(id) => recovered.journals.push((*id, bytes.clone().into())),
                 Key::Notes => recovered.notes = Some(bytes.clone()),
                 Key::Crown(_) => {}
             }

@@ -78,7 +78,7 @@ fn heads_of_later_releases_without_their_pieces_cannot_block_an_urgent_one() {
 #[test]
 fn a_week_of_bundles_stays_under_the_cap_and_leaves_nothing_behind() {
     let mut signer = Signer::new(1400, 4);
-    let config = driftcast_core::node::Config { classes: None, storage_cap_bytes: 700_000 };
+    let config = driftcast_core::node::Config { classes: None, storage_cap_bytes: 700_000, ..Default::default() };
     let mut truck = Device::with_config(&signer, 1, radio(1400), config);
     let mut holder = Device::new(&signer, 2, radio(1400));
     let mut last = Vec::new();
@@ -138,7 +138,7 @@ fn cramped_device(between_bytes: usize, newest_bytes: usize) -> (Signer, Publish
     let mut signer = Signer::new(1400, 4);
     let between = signer.whole("policy", &noise(1, between_bytes), true);
     let newest = signer.whole("policy", &noise(2, newest_bytes), false);
-    let config = driftcast_core::node::Config { classes: None, storage_cap_bytes: 520_000 };
+    let config = driftcast_core::node::Config { classes: None, storage_cap_bytes: 520_000, ..Default::default() };
     let mut device = Device::with_config(&signer, 1, radio(1400), config);
     device.hear_statement(between.release.statement());
     device.hear_statement(newest.release.statement());

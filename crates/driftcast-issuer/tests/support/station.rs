@@ -41,7 +41,7 @@ impl Contact {
 }
 
 pub fn device_config() -> Config {
-    Config { classes: None, storage_cap_bytes: 256_000_000 }
+    Config { classes: None, storage_cap_bytes: 256_000_000, ..Config::default() }
 }
 
 impl Station {

@@ -97,7 +97,7 @@ impl Setup {
         let Some(group) = self.scenario.group(device) else { return driftcast_issuer::relay_config() };
         let taken = self.classes.iter().filter(|class| self.scenario.takes(device, class.as_str()));
         let classes = group.classes.as_ref().map(|_| taken.cloned().collect());
-        Config { classes, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX) }
+        Config { classes, storage_cap_bytes: group.cap_bytes.unwrap_or(u64::MAX), ..Config::default() }
     }
 
     pub(crate) fn link_config(&self, device: DeviceId, port: Port) -> LinkConfig {

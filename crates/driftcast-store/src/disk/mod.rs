@@ -21,6 +21,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use driftcast_core::Blob;
 
 #[cfg(feature = "fake-disks")]
 pub use cuttable::CuttableDisk;
@@ -73,6 +74,11 @@ pub trait Disk: Send + Sync {
     /// If the next boot will undo every change to `dir` and bring older files back: what tells this boot from others.
     fn reverts_at_boot(&self, _dir: &Path) -> Option<Bytes> {
         None
+    }
+
+    /// The file as it is now, whatever happens to its name later. A real disk reads it only as it is used.
+    fn open(&self, path: &Path) -> io::Result<Blob> {
+        self.read(path).map(Blob::from)
     }
 
     /// The whole file.

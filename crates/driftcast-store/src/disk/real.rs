@@ -3,16 +3,35 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use bytes::Bytes;
+use driftcast_core::{Blob, ReadAt};
 
 use super::{Access, Disk, Entry, Lock, Wait, if_present};
 
 /// Real files.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct RealDisk;
+
+impl RealDisk {
+    /// An open file's bytes, up to its present length.
+    pub fn blob(file: File) -> io::Result<Blob> {
+        let len = file.metadata()?.len();
+        Ok(Blob::in_file(OpenFile(file), len))
+    }
+}
+
+struct OpenFile(File);
+
+impl ReadAt for OpenFile {
+    fn read_at(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; usize::try_from(range.end - range.start).map_err(io::Error::other)?];
+        self.0.read_exact_at(&mut bytes, range.start)?;
+        Ok(bytes.into())
+    }
+}
 
 impl Disk for RealDisk {
     fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
@@ -28,6 +47,10 @@ impl Disk for RealDisk {
         file.seek(SeekFrom::Start(start))?;
         file.take(end - start).read_to_end(&mut bytes)?;
         Ok(bytes.into())
+    }
+
+    fn open(&self, path: &Path) -> io::Result<Blob> {
+        Self::blob(File::open(path)?)
     }
 
     fn write(&self, path: &Path, bytes: Bytes, access: Access) -> io::Result<()> {

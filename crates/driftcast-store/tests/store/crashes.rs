@@ -165,7 +165,7 @@ fn an_interrupted_root_save_keeps_the_floor_and_a_finished_one_is_never_forgotte
 }
 
 #[test]
-fn an_interrupted_eviction_never_passes_the_cap_or_tears_a_file() {
+fn an_interrupted_eviction_never_passes_the_cap_or_tears_a_file_that_was_synced() {
     let active = bundle("list", 1);
     let (evicted, kept) = (content("evicted", 1), content("new-one", 1));
     at_every_operation(&ALL, |trial| {
@@ -173,35 +173,52 @@ fn an_interrupted_eviction_never_passes_the_cap_or_tears_a_file() {
         let cap_bytes = device.disk.used_bytes() + evicted.len() as u64 * 3 / 2;
         let (store, _) = device.open(&TRUST, cap_bytes).unwrap();
         store.write(&payload(1), evicted.clone()).unwrap();
+        sync(&store).unwrap();
         let (outcome, struck) = trial.strike(&device.disk, || {
             store.remove(&payload(1))?;
-            store.write(&payload(2), kept.clone())
+            store.write(&payload(2), kept.clone())?;
+            sync(&store)
         });
         device.disk.power_cut();
         let (store, recovered) = device.start();
         assert!(device.disk.peak_bytes() <= cap_bytes, "{trial:?}");
         assert_eq!(active_counter(&recovered, "list"), Some(1));
-        for (key, bytes) in [(payload(1), &evicted), (payload(2), &kept)] {
-            let read = store.read(&key, None);
-            assert!(read == Err(StorageError::Missing) || read.as_ref() == Ok(bytes), "{trial:?}");
-        }
+        let read = store.read(&payload(1), None);
+        assert!(read == Err(StorageError::Missing) || read == Ok(evicted.clone()), "{trial:?}");
+        assert!(outcome.is_err() || store.read(&payload(2), None) == Ok(kept.clone()), "{trial:?}");
         assert!(outcome.is_err() || recovered.payloads == [PayloadId([2; 12])], "{trial:?}");
         struck
     });
 }
 
 #[test]
-fn a_journal_keeps_every_append_that_succeeded_before_an_accident() {
+fn a_journal_keeps_every_append_that_was_synced_before_an_accident() {
     let (key, batch) = (Key::Journal(PayloadId([1; 12])), content("batch", 1));
     at_every_operation(&ALL, |trial| {
         let device = Device::holding(trial.seed, &[]);
         let (store, _) = device.start();
-        let appends = || (0..3).take_while(|_| store.append(&key, batch.clone()).is_ok()).count();
+        let appends =
+            || (0..3).take_while(|_| store.append(&key, batch.clone()).is_ok() && sync(&store).is_ok()).count();
         let (done, struck) = trial.strike(&device.disk, appends);
         assert!(store.usage().used_bytes >= device.disk.used_bytes(), "{trial:?}");
         device.disk.power_cut();
-        let journal = device.start().1.journals.pop().map(|(_, bytes)| bytes).unwrap_or_default();
+        let journal = device.start().1.journals.pop().map(|(_, file)| file.to_bytes().unwrap()).unwrap_or_default();
         assert!(journal.starts_with(&batch.repeat(done)), "{trial:?}");
+        struck
+    });
+}
+
+#[test]
+fn notes_are_the_old_or_the_new_after_any_accident() {
+    let (old, new) = (content("notes", 1), content("notes", 2));
+    at_every_operation(&ALL, |trial| {
+        let device = Device::holding(trial.seed, &[]);
+        let (store, _) = device.start();
+        store.write(&Key::Notes, old.clone()).unwrap();
+        let (outcome, struck) = trial.strike(&device.disk, || store.write(&Key::Notes, new.clone()));
+        device.disk.power_cut();
+        let notes = device.start().1.notes.unwrap();
+        assert!(notes == new || outcome.is_err() && notes == old, "{trial:?}");
         struck
     });
 }

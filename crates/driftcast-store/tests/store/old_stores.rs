@@ -19,7 +19,12 @@ use crate::rig::*;
 fn start(dir: &Path) -> (Store, Recovered, Node) {
     let paths = Paths::beside(dir.join("data"));
     let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &TRUST, NO_CAP).unwrap();
-    let node = Node::restore(Config { classes: None, storage_cap_bytes: NO_CAP }, recovered.clone(), 1, Now::default());
+    let node = Node::restore(
+        Config { classes: None, storage_cap_bytes: NO_CAP, ..Config::default() },
+        recovered.clone(),
+        1,
+        Now::default(),
+    );
     (store, recovered, node)
 }
 
@@ -61,7 +66,7 @@ fn check_store(dir: &Path) {
     assert_eq!((node.counters().damaged_files, node.newest_releases().count()), (0, 2));
     let progress = node.status(Now::default()).classes[&class("maps")].progress.unwrap();
     assert!(progress.have_bytes > 0, "the symbol in the journal was lost");
-    let relayed = node.export(&store).payloads;
+    let relayed = node.export().open(&store).load().unwrap().payloads;
     assert_eq!(patch::decompress(&relayed[0].bytes, 1 << 20).unwrap(), content("list", 1));
     assert!(store.activate(&bundle("list", 9)).is_err());
     store.activate(&signed(&ROTATED, "list", 2, content("list", 2))).unwrap();

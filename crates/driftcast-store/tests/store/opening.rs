@@ -39,7 +39,8 @@ fn a_real_directory_keeps_everything_and_admits_one_daemon() {
     let (store, found) = open().unwrap();
     assert_eq!(std::fs::read(paths.data.join("active/list")).unwrap(), content("list", 1));
     assert_eq!((found.active.len(), found.releases, found.payloads), (2, vec![next], vec![id]));
-    assert_eq!((found.journals, found.notes), (vec![(id, "onetwo".into())], Some("bytes".into())));
+    let journals: Vec<_> = found.journals.iter().map(|(id, file)| (*id, file.to_bytes().unwrap())).collect();
+    assert_eq!((journals, found.notes), (vec![(id, "onetwo".into())], Some("bytes".into())));
     assert_eq!(store.read(&Key::Payload(id), Some(1..3)).unwrap(), "yt");
     assert_eq!(store.repairs(), [""; 0]);
 }

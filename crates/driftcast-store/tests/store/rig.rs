@@ -7,7 +7,7 @@ use driftcast_core::payload::{Coder, PayloadId, PayloadSpec};
 use driftcast_core::statement::{
     Checkpoint, Delivery, ReleaseBody, ReleaseKey, RootBody, RootDraft, SigningKey, Trust, Unstamped,
 };
-use driftcast_core::storage::{Key, Recovered, Storage, VerifiedBundle};
+use driftcast_core::storage::{Key, Recovered, Storage, StorageError, VerifiedBundle};
 use driftcast_core::{ClassName, Timestamp, Version, sha256};
 use driftcast_store::{FakeDisk, Paths, Store, StoreError};
 
@@ -81,6 +81,12 @@ pub fn payload(number: u8) -> Key {
     Key::Payload(PayloadId([number; 12]))
 }
 
+/// Does the syncs that the store has put off.
+pub fn sync(store: &Store) -> Result<(), StorageError> {
+    while store.sync_one()? {}
+    Ok(())
+}
+
 /// The counter of the class's active version.
 pub fn active_counter(recovered: &Recovered, class: &str) -> Option<u64> {
     recovered.active.iter().find(|release| release.class.as_str() == class).map(|release| release.version.counter())
@@ -102,6 +108,7 @@ impl Device {
         Store::enrol(&device.disk, &device.paths, &TRUST).unwrap();
         let (store, _) = device.start();
         bundles.iter().for_each(|bundle| store.activate(bundle).unwrap());
+        sync(&store).unwrap();
         device
     }
 

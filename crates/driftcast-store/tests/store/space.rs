@@ -21,7 +21,7 @@ fn no_mix_of_changes_and_power_cuts_passes_the_cap() {
             device.disk.stop_after(if cut { rng.u64(..12) } else { 1000 });
             let outcome = match rng.u8(..5) {
                 0 => store.write(&key, bytes),
-                1 => store.append(&key, bytes),
+                1 => store.append(&key, bytes).map(drop),
                 2 => store.activate(bundle).inspect(|()| activated += 1),
                 _ => store.remove(&key),
             };
@@ -46,7 +46,7 @@ fn a_full_disk_changes_nothing_and_work_resumes_when_it_has_room() {
     for outcome in [
         store.activate(&bundle("list", 2)),
         store.write(&payload(1), "bytes".into()),
-        store.append(&journal, "bytes".into()),
+        store.append(&journal, "bytes".into()).map(drop),
         store.save_trust(&ROTATED),
     ] {
         assert!(matches!(outcome, Err(StorageError::NoRoom(_))), "{outcome:?}");
@@ -79,16 +79,24 @@ fn changes_spare_the_flash() {
         (device.disk.syncs() - before.0, store.usage().written_bytes - before.1)
     };
     let journal = Key::Journal(PayloadId([1; 12]));
-    assert_eq!(cost(&|| store.append(&journal, "one".into())), (2, 3));
-    assert_eq!(cost(&|| store.append(&journal, "two".into())), (1, 3));
+    assert_eq!(cost(&|| store.append(&journal, "one".into()).and_then(|_| sync(&store))), (2, 3));
+    assert_eq!(cost(&|| store.append(&journal, "two".into()).and_then(|_| sync(&store))), (1, 3));
     assert_eq!(cost(&|| store.remove(&journal)), (0, 0));
 
     let bytes = bytes::Bytes::from(vec![7; 100_000]);
-    let (syncs, written_bytes) = cost(&|| store.activate(&signed(&TRUST, "list", 2, bytes.clone())));
-    assert!(syncs == 6 && written_bytes < 102_000, "{syncs} syncs, {written_bytes} bytes");
+    let bundle = signed(&TRUST, "list", 2, bytes.clone());
+    let release = Key::Release(class("list"), bundle.release().version);
+    let (syncs, written_bytes) = cost(&|| {
+        store.write(&release, "release".into())?;
+        store.write(&payload(1), "patch".into())?;
+        store.activate(&bundle)
+    });
+    assert!(syncs == 5 && written_bytes < 102_000, "{syncs} syncs, {written_bytes} bytes");
+    // The release, the patch, the floor's second copy, and the cache's directory.
+    assert_eq!(cost(&|| sync(&store)), (4, 0));
     store.save_trust(&ROTATED).unwrap();
     let (syncs, written_bytes) = cost(&|| store.activate(&signed(&ROTATED, "list", 2, bytes.clone())));
-    assert!(syncs == 3 && written_bytes < 3000, "{syncs} syncs, {written_bytes} bytes");
+    assert!(syncs == 2 && written_bytes < 3000, "{syncs} syncs, {written_bytes} bytes");
 }
 
 #[test]

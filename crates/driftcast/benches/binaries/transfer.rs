@@ -88,7 +88,7 @@ fn longest_pause_ms(stage: &Stage, run: usize) -> f64 {
         let (arrival, mut longest) = (scope.spawn(|| stage.arrival(&truck)), Duration::ZERO);
         while !arrival.is_finished() {
             let asked = Instant::now();
-            control::call(&truck.data, Request::Status, &[], DEADLINE).unwrap().unwrap();
+            control::call(&truck.data, Request::Status, DEADLINE).unwrap().unwrap();
             longest = longest.max(asked.elapsed());
             std::thread::sleep(Duration::from_millis(1));
         }

@@ -1,13 +1,14 @@
 //! The sockets in the data directory by which `device status`, `import` and `export` reach a daemon.
 //!
-//! A client sends one byte for the request, then its body, and closes its half. The answer is one
+//! A client sends one byte for the request, with an open file if it needs one, and closes its half. The answer is one
 //! byte for success or failure, a length of 8 bytes, and then the result or a message. Without the length, the
 //! daemon's death would look like the answer's end.
 
 use std::fs::{self, File, Permissions};
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Take, Write};
+use std::mem::MaybeUninit;
 use std::net::Shutdown;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -15,15 +16,19 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use driftcast_core::parcel::Parcel;
+use anyhow::{Context, Result, ensure};
+use driftcast_core::parcel::OpenParcel;
+use driftcast_store::RealDisk;
 use driftcast_store::disk::if_present;
+use rustix::cmsg_space;
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
+    recvmsg, sendmsg,
+};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::Handle;
 
-/// Four times the default storage cap. A parcel is held in memory while it is checked.
-pub const MAX_PARCEL_BYTES: u64 = 1_000_000_000;
 /// Whoever may enter the directory may ask for status, as they may read the files in it.
 const PUBLIC_SOCKET: &str = "control.sock";
 /// For everything else. The file's mode decides who may ask, since the ids of a client outside the daemon's
@@ -32,6 +37,7 @@ const OWNERS_SOCKET: &str = "owner.sock";
 const BACKLOG: i32 = 128;
 const MAX_CLIENTS: usize = 32;
 const CLIENT_SILENCE_LIMIT: Duration = Duration::from_secs(10);
+const EXPORT_SILENCE_LIMIT: Duration = Duration::from_secs(300);
 const SUCCESS: u8 = b'+';
 const FAILURE: u8 = b'-';
 
@@ -42,7 +48,7 @@ pub enum Request {
     Status = b's',
     /// Has the daemon hash its active bundles.
     Scrub = b'c',
-    /// The body is a parcel. Answered with the import's report in JSON, once it has been saved.
+    /// Comes with a parcel's file. Answered with the import's report in JSON, once it has been saved.
     Import = b'i',
     /// Answered with a parcel.
     Export = b'e',
@@ -118,38 +124,67 @@ fn listen(data: &Path, name: &'static str, mode: u32, handle: Handle) -> io::Res
 fn reply(mut client: &UnixStream, socket: &str, handle: &Handle) -> io::Result<()> {
     client.set_read_timeout(Some(CLIENT_SILENCE_LIMIT))?;
     client.set_write_timeout(Some(CLIENT_SILENCE_LIMIT))?;
+    let head = |verdict: u8, len: u64| [&[verdict][..], &len.to_le_bytes()].concat();
     let (verdict, body) = match answer(client, socket, handle) {
-        Ok(body) => (SUCCESS, body),
+        Ok(Body::Bytes(body)) => (SUCCESS, body),
+        Ok(Body::Parcel(parcel)) => {
+            // The client may be writing to a slow stick.
+            client.set_write_timeout(Some(EXPORT_SILENCE_LIMIT))?;
+            client.write_all(&head(SUCCESS, parcel.file_bytes()))?;
+            return parcel.write(&mut client);
+        }
         Err(error) => (FAILURE, format!("{error:#}").into_bytes()),
     };
-    client.write_all(&[&[verdict][..], &(body.len() as u64).to_le_bytes()].concat())?;
+    client.write_all(&head(verdict, body.len() as u64))?;
     client.write_all(&body)
 }
 
-fn answer(mut client: &UnixStream, socket: &str, handle: &Handle) -> Result<Vec<u8>> {
-    let mut code = [0];
-    client.read_exact(&mut code)?;
+enum Body {
+    Bytes(Vec<u8>),
+    Parcel(OpenParcel),
+}
+
+fn answer(client: &UnixStream, socket: &str, handle: &Handle) -> Result<Body> {
+    let (code, file) = receive(client)?;
     let requests = [Request::Status, Request::Scrub, Request::Import, Request::Export];
-    let request = requests.into_iter().find(|&request| [request as u8] == code).context("unknown request")?;
+    let request = requests.into_iter().find(|&request| request as u8 == code).context("unknown request")?;
     ensure!(request.socket() == socket, "only root and the daemon's own user may do this");
-    Ok(match request {
+    Ok(Body::Bytes(match request {
         Request::Status => serde_json::to_vec(&handle.report()?)?,
         Request::Scrub => {
             handle.scrub();
             Vec::new()
         }
         Request::Import => {
-            let parcel = {
-                let mut bytes = Vec::new();
-                client.take(MAX_PARCEL_BYTES).read_to_end(&mut bytes)?;
-                Parcel::from_bytes(&bytes)?
-            };
-            let report = handle.import(parcel)?;
+            let report = handle.import(OpenParcel::read(RealDisk::blob(file.context("no file came")?)?)?)?;
+            handle.wait_until_idle();
+            handle.with_node(|node, now| node.flush(now))?;
             handle.wait_until_idle();
             serde_json::to_vec(&report)?
         }
-        Request::Export => handle.export()?.to_bytes(),
-    })
+        Request::Export => return Ok(Body::Parcel(handle.export()?)),
+    }))
+}
+
+fn send(daemon: &UnixStream, request: Request, file: Option<&File>) -> io::Result<()> {
+    let (files, mut space) = (file.map(File::as_fd), [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))]);
+    let mut extras = SendAncillaryBuffer::new(&mut space);
+    if files.is_some() {
+        extras.push(SendAncillaryMessage::ScmRights(files.as_slice()));
+    }
+    sendmsg(daemon, &[IoSlice::new(&[request as u8])], &mut extras, SendFlags::NOSIGNAL)?;
+    daemon.shutdown(Shutdown::Write)
+}
+
+fn receive(client: &UnixStream) -> io::Result<(u8, Option<File>)> {
+    let (mut code, mut space) = ([0], [MaybeUninit::uninit(); cmsg_space!(ScmRights(1))]);
+    let mut extras = RecvAncillaryBuffer::new(&mut space);
+    recvmsg(client, &mut [IoSliceMut::new(&mut code)], &mut extras, RecvFlags::CMSG_CLOEXEC)?;
+    let file = extras.drain().find_map(|extra| match extra {
+        RecvAncillaryMessage::ScmRights(mut files) => files.next().map(File::from),
+        _ => None,
+    });
+    Ok((code[0], file))
 }
 
 /// `None` if no daemon has the socket open. A paused daemon's queue fills up, and then even
@@ -176,26 +211,47 @@ pub(super) fn is_listening(data: &Path) -> bool {
 }
 
 /// Asks the daemon on `data`, and gives up if it is silent for `patience`. `None` if none runs.
-pub fn call(data: &Path, request: Request, body: &[u8], patience: Duration) -> Result<Option<Vec<u8>>> {
-    let explain = |error: io::Error| match error.kind() {
-        ErrorKind::WouldBlock => anyhow!("the daemon has not answered for {} s; is it paused?", patience.as_secs()),
-        ErrorKind::UnexpectedEof => anyhow!("the daemon stopped in the middle of its answer, or is of another release"),
-        ErrorKind::PermissionDenied => anyhow!("only root and the daemon's own user may do this"),
-        _ => anyhow!("cannot reach the daemon: {error}"),
-    };
+pub fn call(data: &Path, request: Request, patience: Duration) -> Result<Option<Vec<u8>>> {
+    let Some(mut answer) = open(data, request, None, patience)? else { return Ok(None) };
+    let mut body = Vec::new();
+    answer.read_to_end(&mut body)?;
+    Ok(Some(body))
+}
+
+/// As [`call`], for a request that comes with a file, or whose answer is too large to hold.
+pub fn open(data: &Path, request: Request, file: Option<&File>, patience: Duration) -> Result<Option<Answer>> {
+    let explain = |error| explain(error, patience);
     let Some(mut daemon) = connect(data, request, patience).map_err(explain)? else { return Ok(None) };
-    let sent = daemon.write_all(&[request as u8]).and_then(|()| daemon.write_all(body));
-    // A daemon that refuses a request closes the socket without reading its body.
-    match sent.and_then(|()| daemon.shutdown(Shutdown::Write)) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => return Err(explain(error)),
-        _ => {}
-    }
-    let (mut head, mut answer) = ([0; 9], Vec::new());
-    daemon.read_exact(&mut head).map_err(explain)?;
+    let mut head = [0; 9];
+    send(&daemon, request, file).and_then(|()| daemon.read_exact(&mut head)).map_err(explain)?;
     let [verdict, len @ ..] = head;
-    let mut rest = daemon.take(u64::from_le_bytes(len));
-    rest.read_to_end(&mut answer).map_err(explain)?;
-    ensure!(rest.limit() == 0, explain(ErrorKind::UnexpectedEof.into()));
-    ensure!(verdict == SUCCESS, "the daemon refused: {}", String::from_utf8_lossy(&answer));
+    let answer = Answer { rest: daemon.take(u64::from_le_bytes(len)), patience };
+    ensure!(verdict == SUCCESS, "the daemon refused: {}", io::read_to_string(answer)?);
     Ok(Some(answer))
+}
+
+/// The body of a daemon's answer. Reading it fails if it is cut short.
+pub struct Answer {
+    rest: Take<UnixStream>,
+    patience: Duration,
+}
+
+impl Read for Answer {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        match self.rest.read(out) {
+            Ok(0) if self.rest.limit() > 0 && !out.is_empty() => Err(ErrorKind::UnexpectedEof.into()),
+            read => read,
+        }
+        .map_err(|error| explain(error, self.patience))
+    }
+}
+
+fn explain(error: io::Error, patience: Duration) -> io::Error {
+    let why = match error.kind() {
+        ErrorKind::WouldBlock => format!("the daemon has not answered for {} s; is it paused?", patience.as_secs()),
+        ErrorKind::UnexpectedEof => "the daemon stopped in the middle of its answer, or is of another release".into(),
+        ErrorKind::PermissionDenied => "only root and the daemon's own user may do this".into(),
+        _ => format!("cannot reach the daemon: {error}"),
+    };
+    io::Error::new(error.kind(), why)
 }

@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use driftcast_core::Now;
 use driftcast_core::node::{Event, ImportReport, Node};
-use driftcast_core::parcel::Parcel;
-use driftcast_core::storage::Storage;
+use driftcast_core::parcel::OpenParcel;
 use driftcast_store::Store;
 
 use super::relay::{Relay, Request};
@@ -16,7 +15,7 @@ use super::{Report, Waker};
 
 /// The node's thread does no long work, so this long a silence means that it is stuck.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
-/// Hashing or reading the largest bundles on a slow device.
+/// Checking a parcel's signatures, or storing its bundles, on a slow device.
 const PARCEL_LIMIT: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
@@ -44,13 +43,14 @@ impl Handle {
 
     /// Checks a parcel and takes in what is genuine and new. [`Self::wait_until_idle`] then waits
     /// for it to be saved and activated.
-    pub fn import(&self, parcel: Parcel) -> Result<ImportReport> {
+    pub fn import(&self, parcel: impl Into<OpenParcel>) -> Result<ImportReport> {
+        let parcel = parcel.into();
         self.ask(PARCEL_LIMIT, |relay, now| relay.node.import(now, parcel))
     }
 
-    pub fn export(&self) -> Result<Parcel> {
-        let storage = self.storage();
-        self.ask(PARCEL_LIMIT, move |relay, _| relay.node.export(&*storage))
+    /// Everything that the node could pass on. The payloads are hashed on the caller's thread.
+    pub fn export(&self) -> Result<OpenParcel> {
+        Ok(self.with_node(|node, _| node.export())?.open(&*self.storage))
     }
 
     /// Waits until the node has no job under way. One that serves without a pause may never get
@@ -68,8 +68,8 @@ impl Handle {
         events
     }
 
-    pub fn storage(&self) -> Arc<dyn Storage> {
-        self.storage.clone()
+    pub(super) fn store(&self) -> &Store {
+        &self.storage
     }
 
     /// See [`Store::lock_data`].

@@ -5,13 +5,13 @@ mod clock;
 pub mod control;
 mod handle;
 mod lanes;
+mod memory;
 mod relay;
 mod report;
 pub mod retry;
 mod sentry;
 mod sys;
 mod wait;
-mod warm;
 
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -19,11 +19,12 @@ use std::sync::mpsc::channel;
 use anyhow::{Context, Result, ensure};
 use driftcast_core::node::Config;
 use driftcast_core::statement::Trust;
-use driftcast_store::{Paths, RealDisk, Store};
+use driftcast_store::{BundleCheck, Paths, RealDisk, Store};
 use tracing::warn;
 
 pub use clock::Clock;
 pub use handle::Handle;
+pub use memory::memory_limit_bytes;
 pub use report::{DaemonState, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
 pub use wait::Waker;
@@ -63,10 +64,11 @@ impl Daemon {
         let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
-        let node = clock.start_node(config, recovered, getrandom::u64()?);
+        let mut node = clock.start_node(config, recovered, getrandom::u64()?);
 
         let (requests, inbox) = channel();
         let lanes = lanes::Lanes::start(store.clone(), &waker).context("cannot start threads")?;
+        node.set_compute_workers(lanes.compute_threads);
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
         Ok(Self { relay, handle, paths })
@@ -74,6 +76,11 @@ impl Daemon {
 
     pub fn handle(&self) -> Handle {
         self.handle.clone()
+    }
+
+    /// Has each bundle pass `check` before it becomes active. Only the first call counts.
+    pub fn check_with(&self, check: Arc<dyn BundleCheck>) {
+        self.handle.store().check_with(check);
     }
 
     /// Relays until [`Handle::stop`], and then saves what has been fetched.

@@ -120,8 +120,6 @@ impl Relay {
 
     fn tick(&mut self, now: Now) {
         self.next_tick = now.uptime + TICK_US;
-        // A node that serves without a pause always has a job under way.
-        self.lanes.storage.cool();
         driftcast_core::payload::trim_plans();
         self.node.wake(now);
         let must_look =
@@ -136,16 +134,12 @@ impl Relay {
     }
 
     fn exchange_jobs(&mut self, now: Now) {
-        let was_working = self.lanes.foreground_jobs > 0;
         while let Some(done) = self.lanes.poll() {
             self.node.finish(now, done);
             self.heap_is_slack = true;
         }
         while let Some(job) = self.node.poll_job() {
             self.lanes.submit(job);
-        }
-        if was_working && self.lanes.foreground_jobs == 0 {
-            self.lanes.storage.cool();
         }
         while let Some(event) = self.node.poll_event() {
             log(&event);

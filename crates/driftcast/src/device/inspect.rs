@@ -13,7 +13,7 @@ use crate::daemon::{Clock, DaemonState, Report};
 const PATIENCE: Duration = Duration::from_secs(2);
 
 pub fn report(place: &Place) -> Result<Report> {
-    let mut live = match control::call(&place.data, Request::Status, &[], PATIENCE) {
+    let mut live = match control::call(&place.data, Request::Status, PATIENCE) {
         Ok(Some(json)) => {
             serde_json::from_slice::<Report>(&json).context("the daemon is of another release; restart it")?
         }
@@ -26,7 +26,7 @@ pub fn report(place: &Place) -> Result<Report> {
         let Some(claimed) = live.status.classes.get_mut(&class) else { continue };
         if on_disk.version < claimed.version {
             // Another user may not ask, and the daemon finds out by itself in the end.
-            let _ = control::call(&place.data, Request::Scrub, &[], PATIENCE);
+            let _ = control::call(&place.data, Request::Scrub, PATIENCE);
         }
         if on_disk.version != claimed.version {
             // Only the daemon knows what heartbeats have announced.

@@ -19,7 +19,7 @@ pub use place::{Place, has_marker};
 
 use crate::files;
 use crate::link::LinkArgs;
-use crate::services::{ApiArgs, hooks::HookArgs};
+use crate::services::{ApiArgs, checks::CheckArgs, hooks::HookArgs};
 use crate::status::{self, StatusArgs};
 
 const DEFAULT_STORAGE_CAP_MB: u64 = 256;
@@ -51,6 +51,9 @@ pub struct InitArgs {
 
     #[command(flatten)]
     pub keep: Keep,
+
+    #[command(flatten)]
+    pub checks: CheckArgs,
 }
 
 #[derive(Debug, Args)]
@@ -73,6 +76,13 @@ pub struct RunArgs {
 
     #[command(flatten)]
     pub hooks: HookArgs,
+
+    #[command(flatten)]
+    pub checks: CheckArgs,
+
+    /// The memory that the daemon may use, in millions of bytes [default: its limit, or half of the machine's]
+    #[arg(long, value_name = "MB", value_parser = clap::value_parser!(u64).range(16..=100_000_000))]
+    pub memory_mb: Option<u64>,
 }
 
 /// What a device keeps.
@@ -113,10 +123,12 @@ impl Command {
 
 fn init(args: &InitArgs) -> Result<()> {
     let file = files::read_trust_file(&args.trust)?;
+    args.checks.validate(&args.keep.class)?;
     let paths = args.place.paths()?;
     args.place.refuse_other_programs_files()?;
     let enrolment = Store::enrol_from(&RealDisk, &paths, &file)?;
     args.place.remember(&args.keep)?;
+    args.checks.remember(&paths.data)?;
     let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());
     match enrolment {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),

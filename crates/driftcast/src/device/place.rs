@@ -46,7 +46,7 @@ pub fn has_marker(dir: &Path) -> bool {
 impl Keep {
     pub fn config(&self) -> Config {
         let classes = (!self.class.is_empty()).then(|| self.class.iter().cloned().collect());
-        Config { classes, storage_cap_bytes: self.storage_cap_mb.saturating_mul(1_000_000) }
+        Config { classes, storage_cap_bytes: self.storage_cap_mb.saturating_mul(1_000_000), ..Config::default() }
     }
 }
 

@@ -106,7 +106,7 @@ fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String
 
 /// `None` also if no daemon answers.
 fn relay_trouble(issuer: &Issuer) -> Option<String> {
-    let answer = control::call(&issuer.paths().relay().data, Request::Status, &[], RELAY_PATIENCE).ok()??;
+    let answer = control::call(&issuer.paths().relay().data, Request::Status, RELAY_PATIENCE).ok()??;
     serde_json::from_slice::<Report>(&answer).ok()?.status.storage_trouble
 }
 

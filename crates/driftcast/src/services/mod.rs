@@ -2,12 +2,14 @@
 //! They share one thread, apart from the node's, and a daemon that uses none of them starts none.
 
 mod api;
+pub mod checks;
 mod device;
 pub mod hooks;
 mod program;
 mod systemd;
 
 use std::net::{Ipv4Addr, SocketAddr, TcpListener, ToSocketAddrs};
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -63,6 +65,11 @@ impl Served {
         let is_needed = listener.is_some() || !hooks.is_empty() || systemd::is_listening();
         let thread = is_needed.then(|| start(listener, hooks, daemon.handle(), paths)).transpose()?;
         Ok(Self { daemon, thread })
+    }
+
+    /// See [`Daemon::check_with`].
+    pub fn check_with(&self, checker: Arc<checks::Checker>) {
+        self.daemon.check_with(checker);
     }
 
     pub fn handle(&self) -> Handle {

@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::daemon::Report;
 use crate::device::{self, Place};
+use crate::services::checks;
 use crate::services::hooks::{self, HookRecord, HookState};
 
 /// What Nagios and its kin call critical. Other errors exit with 1.
@@ -30,7 +31,7 @@ pub struct StatusArgs {
     #[arg(long)]
     json: bool,
 
-    /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and has no failing hook
+    /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and has no failing hook or check
     #[arg(long, value_name = "TIME", value_parser = crate::services::duration)]
     max_age: Option<Duration>,
 }
@@ -53,7 +54,16 @@ pub fn run(args: &StatusArgs) -> Result<ExitCode> {
 }
 
 impl Overview {
-    pub fn new(report: Report, data: &Path) -> Self {
+    pub fn new(mut report: Report, data: &Path) -> Self {
+        // A node that has just started, or stands in for a stopped one, has not run the check itself.
+        for (name, rejection) in checks::rejections(data) {
+            let is_it = |class: &&mut ClassStatus| class.newest_version == Some(rejection.version);
+            if let Some(class) =
+                report.status.classes.get_mut(&name).filter(is_it).filter(|class| class.state == ClassState::Fetching)
+            {
+                (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
+            }
+        }
         Self { report, hooks: hooks::read_all(data) }
     }
 
@@ -77,6 +87,9 @@ impl Overview {
         }
         let fault = |(name, class): (&ClassName, &ClassStatus)| {
             Some(match (class.version, class.confirmed_age_s) {
+                _ if class.state == ClassState::Rejected => {
+                    format!("{name}: the newest version is rejected: {}", class.note.as_deref().unwrap_or_default())
+                }
                 (None, _) => format!("{name}: no bundle is active"),
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {

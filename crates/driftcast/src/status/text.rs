@@ -85,6 +85,7 @@ fn class_row(name: &str, class: &ClassStatus) -> [String; 7] {
         ClassState::Recovering => "recovering",
         ClassState::Waiting => "waiting",
         ClassState::NoRoom => "no-room",
+        ClassState::Rejected => "rejected",
         ClassState::Relaying => "relaying",
         ClassState::Disputed => "disputed",
         ClassState::Retired => "retired",

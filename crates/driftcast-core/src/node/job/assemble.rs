@@ -37,6 +37,12 @@ impl Assemble {
         Some(base.position()).filter(|position| (release.log_start..release.position()).contains(position))
     }
 
+    /// The checkpoint, if that alone gives the bundle.
+    pub fn plain_checkpoint(&self) -> Option<&PayloadSpec> {
+        let checkpoint = &self.release.checkpoint;
+        (self.base.is_none() && checkpoint.position == self.release.position()).then_some(&checkpoint.payload)
+    }
+
     pub fn run(&self, storage: &dyn Storage) -> Assembled {
         let release = &self.release;
         let from =

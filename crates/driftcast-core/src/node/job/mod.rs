@@ -1,41 +1,52 @@
-//! Work that is too slow for the receive path. The driver decides where and when it runs.
+//! Work that is too slow for the receive path. The driver decides where it runs, and the [`queue`] in what order.
 
 mod assemble;
+mod draft;
+mod install;
 mod payload;
+mod queue;
+mod seal;
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 pub use self::assemble::{Assemble, Assembled, Source};
-pub use self::payload::{Prefix, Sealed, Solve, Solved};
-use crate::parcel::ParcelPayload;
-use crate::payload::{Crown, Node, PayloadId, PayloadSpec, SHEAF_LEAVES, Sheaf, Span};
+pub use self::draft::WHOLE_BYTES;
+pub use self::install::{Installed, Stage, first_task};
+pub use self::payload::{Fault, Prefix, Solve, Solved};
+use self::queue::{Load, Memory, SMALL_BYTES};
+pub use self::queue::{Queue, Urgency};
+pub use self::seal::{Seal, Sealed, Stretch};
+use crate::parcel::{Candidate, ParcelPayload};
+use crate::payload::{Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf, Span};
 use crate::statement::{Release, Trust};
-use crate::storage::{Key, Storage, StorageError, VerifiedBundle};
-use crate::{ClassName, memo};
+use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
+use crate::{ClassName, Uptime, memo};
 
-/// Below this size an index takes milliseconds, and must not wait behind one that takes seconds.
-const QUICK_INDEX_BYTES: u64 = 128 * 1024;
-
+/// What a job mostly waits for. Lanes run side by side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
-    /// Changes the store. These run one at a time, in order.
+    /// Changes the store. These run one at a time.
     Disk,
     /// Someone is waiting for it. These may run side by side.
     Compute,
     /// May take seconds, and nobody is waiting. These run one at a time, at low priority.
     Background,
+    /// Waits for another program, as [`Storage::run_check`] does. Each needs a thread of its own.
+    Outside,
 }
 
+/// What a job does, for drivers that charge time for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobKind {
-    /// A durable write or append of [`Job::bytes`].
+    /// A write or append of [`Job::bytes`], or a sync.
     Write,
+    /// Removes a file.
     Remove,
     /// Solves one block of that many bytes.
     Solve,
-    /// Hashes and writes a whole payload.
+    /// Hashes and writes that much of a whole payload.
     Seal,
     /// Builds a payload's whole tree, or reads its crown if that is stored.
     Index,
@@ -45,146 +56,302 @@ pub enum JobKind {
     Assemble,
     /// Compresses a bundle to a payload of that many bytes.
     Recompress,
+    /// Writes that much of a bundle, and after the last of it makes it active.
     Activate,
-    /// Reads and hashes a stored file.
+    /// Reads and hashes a stored file, or has another program check one.
     Check,
 }
 
-pub struct Job(pub(super) Task);
+/// Work from [`super::Node::poll_job`], to be run on any thread.
+pub struct Job {
+    task: Task,
+    load: Load,
+}
 
 /// The result of a job, for [`super::Node::finish`].
 pub struct Done {
     pub(super) outcome: Outcome,
     /// The subtree that links are waiting for, whatever became of it.
     pub(super) mint: Option<(PayloadId, u32)>,
+    pub(super) load: Load,
 }
 
 pub enum Task {
     Write(Key, Bytes),
-    Journal { id: PayloadId, bytes: Bytes, afresh: bool },
+    Journal {
+        spec: PayloadSpec,
+        began: Uptime,
+        bytes: Bytes,
+        afresh: bool,
+    },
+    /// One step towards making the cache durable.
+    Sync,
     Remove(Key),
     SaveTrust(Trust),
     Solve(Solve),
-    Seal { spec: PayloadSpec, prefix: Prefix, blocks: Vec<Option<Bytes>> },
-    Adopt { spec: PayloadSpec, candidates: Vec<ParcelPayload> },
+    Seal(Box<Seal>),
     Index(PayloadSpec),
-    Mint { spec: PayloadSpec, sheaf: u32, kin: Span },
+    Mint {
+        spec: PayloadSpec,
+        sheaf: u32,
+        kin: Span,
+    },
+    /// [`Self::Mint`] for a partial payload, with the solved block.
+    MintSolved {
+        spec: PayloadSpec,
+        sheaf: u32,
+        kin: Span,
+        block: Bytes,
+    },
     Assemble(Assemble),
-    Recompress { spec: PayloadSpec, source: Source },
-    Activate { bundle: VerifiedBundle, at_checkpoint: Option<Bytes> },
+    Recompress {
+        spec: PayloadSpec,
+        source: Source,
+    },
+    Stage(Box<Stage>),
+    Vet(VerifiedBundle),
+    Activate(VerifiedBundle),
+    /// Removes the draft of a bundle that will not become active.
+    Discard(Release),
     Withdraw(ClassName),
     CheckActive(Release),
     CheckPayload(PayloadSpec),
+    /// Finds out whether a payload that gave wrong bytes is damaged.
+    Diagnose(PayloadSpec),
 }
 
 pub enum Outcome {
     Nothing,
     Written(Key, Result<(), StorageError>),
+    Journaled {
+        id: PayloadId,
+        began: Uptime,
+        result: Result<u64, StorageError>,
+    },
+    /// Whether more is left to sync.
+    Synced(Result<bool, StorageError>),
     Removed(Key, Result<(), StorageError>),
     TrustSaved(u32, Result<(), StorageError>),
-    Solved { id: PayloadId, block: u32, ticket: u64, result: Solved },
-    Sealed { spec: PayloadSpec, was_adopted: bool, result: Sealed },
-    Indexed { spec: PayloadSpec, crown: Arc<Crown>, unsaved: Option<Bytes> },
-    Minted { id: PayloadId, sheaf: Arc<Sheaf>, kin: Span, roots: Vec<Node> },
+    Solved {
+        id: PayloadId,
+        block: u32,
+        ticket: u64,
+        result: Solved,
+    },
+    Sealed {
+        spec: PayloadSpec,
+        was_adopted: bool,
+        result: Sealed,
+    },
+    Indexed {
+        spec: PayloadSpec,
+        crown: Arc<Crown>,
+        unsaved: Option<Bytes>,
+    },
+    Minted {
+        id: PayloadId,
+        sheaf: Arc<Sheaf>,
+        kin: Span,
+        roots: Vec<Node>,
+    },
     Assembled(Assemble, Assembled),
-    Recompressed(PayloadId, Option<Bytes>),
-    Activated { release: Release, at_checkpoint: Option<Bytes>, result: Result<(), StorageError> },
+    Recompressed(PayloadId, Option<Candidate>),
+    Installed(Release, Installed),
     Withdrawn(ClassName, Result<(), StorageError>),
     ActiveDamaged(Release),
-    PayloadDamaged(PayloadId),
+    PayloadFailed(PayloadId, Fault),
 }
 
 impl Job {
+    /// Where it should run.
     pub fn lane(&self) -> Lane {
-        match self.kind() {
-            JobKind::Write | JobKind::Remove | JobKind::Seal | JobKind::Activate => Lane::Disk,
-            JobKind::Solve | JobKind::Mint | JobKind::Assemble => Lane::Compute,
-            JobKind::Index if self.bytes() < QUICK_INDEX_BYTES => Lane::Compute,
-            JobKind::Index | JobKind::Recompress | JobKind::Check => Lane::Background,
-        }
+        self.task.lane()
     }
 
+    /// What it does.
     pub fn kind(&self) -> JobKind {
-        self.measure().0
+        self.task.measure().0
     }
 
     /// How much the job works on, for drivers that charge time for it.
     pub fn bytes(&self) -> u64 {
-        self.measure().1
+        self.task.measure().1
     }
 
-    fn measure(&self) -> (JobKind, u64) {
-        match &self.0 {
-            Task::Write(_, bytes) | Task::Journal { bytes, .. } => (JobKind::Write, bytes.len() as u64),
-            Task::SaveTrust(_) => (JobKind::Write, 1024),
-            Task::Remove(_) | Task::Withdraw(_) => (JobKind::Remove, 0),
-            Task::Solve(solve) => (JobKind::Solve, solve.spec.geometry().block_bytes() as u64),
-            Task::Seal { spec, .. } | Task::Adopt { spec, .. } => (JobKind::Seal, spec.len),
-            Task::Index(spec) => (JobKind::Index, spec.len),
-            Task::Mint { spec, kin, .. } => {
-                let sheaf_bytes = u64::from(kin.count * SHEAF_LEAVES) * u64::from(spec.symbol_size);
-                (JobKind::Mint, spec.geometry().block_bytes() as u64 + sheaf_bytes)
-            }
-            Task::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
-            Task::Recompress { spec, .. } => (JobKind::Recompress, spec.len),
-            Task::Activate { bundle, .. } => (JobKind::Activate, bundle.release().len),
-            Task::CheckActive(release) => (JobKind::Check, release.len),
-            Task::CheckPayload(spec) => (JobKind::Check, spec.len),
+    /// Does the work. The result goes to [`super::Node::finish`].
+    pub fn run(self, storage: &dyn Storage) -> Done {
+        let mint = match &self.task {
+            Task::Mint { spec, sheaf, .. } | Task::MintSolved { spec, sheaf, .. } => Some((spec.id, *sheaf)),
+            _ => None,
+        };
+        Done { outcome: self.task.run(storage, self.load.is_urgent), mint, load: self.load }
+    }
+
+    /// Lets a mint work from memory if `solved` has its block.
+    pub(super) fn supply_solved_block(&mut self, solved: impl FnOnce(PayloadId, u32) -> Option<Bytes>) {
+        if let Task::Mint { spec, sheaf, kin } = self.task
+            && let Some(block) = solved(spec.id, spec.geometry().block_of(sheaf << SHEAF_HEIGHT))
+        {
+            self.task = Task::MintSolved { spec, sheaf, kin, block };
+        }
+    }
+}
+
+impl Task {
+    fn lane(&self) -> Lane {
+        match (self, self.measure()) {
+            (Self::Vet(_), _) => Lane::Outside,
+            (Self::Diagnose(_), _) | (_, (JobKind::Index, ..SMALL_BYTES)) => Lane::Compute,
+            (_, (JobKind::Write | JobKind::Remove | JobKind::Seal | JobKind::Activate, _)) => Lane::Disk,
+            (_, (JobKind::Solve | JobKind::Mint | JobKind::Assemble, _)) => Lane::Compute,
+            (_, (JobKind::Index | JobKind::Recompress | JobKind::Check, _)) => Lane::Background,
         }
     }
 
-    pub fn run(self, storage: &dyn Storage) -> Done {
-        let mint = if let Task::Mint { spec, sheaf, .. } = &self.0 { Some((spec.id, *sheaf)) } else { None };
-        let outcome = match self.0 {
-            // No two devices have the same notes.
-            Task::Write(Key::Notes, bytes) => Outcome::Written(Key::Notes, storage.write(&Key::Notes, bytes)),
-            Task::Write(key, bytes) => Outcome::Written(key.clone(), storage.write(&key, memo::share(bytes))),
-            Task::Journal { id, bytes, afresh } => {
-                let key = Key::Journal(id);
-                let cleared = if afresh { storage.remove(&key) } else { Ok(()) };
-                Outcome::Written(key.clone(), cleared.and_then(|()| storage.append(&key, bytes)))
+    fn measure(&self) -> (JobKind, u64) {
+        match self {
+            Self::Write(_, bytes) | Self::Journal { bytes, .. } => (JobKind::Write, bytes.len() as u64),
+            Self::Sync => (JobKind::Write, 0),
+            Self::SaveTrust(_) => (JobKind::Write, 1024),
+            Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) => (JobKind::Remove, 0),
+            Self::Solve(solve) => (JobKind::Solve, solve.spec.geometry().block_bytes() as u64),
+            Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
+            Self::Index(spec) => (JobKind::Index, spec.len),
+            Self::Mint { spec, kin, .. } | Self::MintSolved { spec, kin, .. } => {
+                let sheaf_bytes = u64::from(kin.count * SHEAF_LEAVES) * u64::from(spec.symbol_size);
+                (JobKind::Mint, spec.geometry().block_bytes() as u64 + sheaf_bytes)
             }
-            Task::Remove(key) => Outcome::Removed(key.clone(), storage.remove(&key)),
-            Task::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
-            Task::Solve(solve) => {
+            Self::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
+            Self::Recompress { spec, .. } => (JobKind::Recompress, spec.len),
+            Self::Stage(stage) => (JobKind::Activate, stage.step_bytes()),
+            Self::Activate(bundle) => (JobKind::Activate, bundle.bytes().len() as u64),
+            Self::Vet(bundle) => (JobKind::Check, bundle.release().len),
+            Self::CheckActive(release) => (JobKind::Check, release.len),
+            Self::CheckPayload(spec) | Self::Diagnose(spec) => (JobKind::Check, spec.len),
+        }
+    }
+
+    fn memory(&self) -> Memory {
+        match self {
+            Self::Solve(Solve { spec, .. }) | Self::Mint { spec, .. } => {
+                Memory::Block(spec.geometry().block_bytes() as u64)
+            }
+            Self::Seal(seal) => Memory::Plain(seal.step_bytes()),
+            Self::Assemble(assemble) => match assemble.plain_checkpoint() {
+                Some(_) if assemble.release.len > WHOLE_BYTES => Memory::Plain(WHOLE_BYTES),
+                Some(checkpoint) => Memory::Plain(checkpoint.len + assemble.release.len),
+                None => Memory::Patching(2 * assemble.release.len),
+            },
+            Self::Recompress { spec, .. } => Memory::Patching(3 * spec.len),
+            Self::Stage(stage) => stage.memory(),
+            Self::Activate(bundle) => Memory::Held(bundle.bytes().len() as u64),
+            _ => Memory::Little,
+        }
+    }
+
+    /// The payload that it works on.
+    fn payload(&self) -> Option<&PayloadSpec> {
+        match self {
+            Self::Journal { spec, .. } | Self::Solve(Solve { spec, .. }) | Self::Recompress { spec, .. } => Some(spec),
+            Self::Index(spec) | Self::Mint { spec, .. } | Self::CheckPayload(spec) | Self::Diagnose(spec) => Some(spec),
+            Self::Seal(seal) => Some(&seal.spec),
+            _ => None,
+        }
+    }
+
+    /// The release whose bundle it works on.
+    fn release(&self) -> Option<&Release> {
+        match self {
+            Self::Assemble(Assemble { release, .. }) => Some(release),
+            Self::Stage(stage) => Some(&stage.release),
+            Self::Vet(bundle) | Self::Activate(bundle) => Some(bundle.release()),
+            _ => None,
+        }
+    }
+
+    fn writes(&self, key: &Key) -> bool {
+        match self {
+            Self::Write(written, _) => written == key,
+            Self::Journal { spec, .. } => *key == Key::Journal(spec.id),
+            Self::Seal(seal) => *key == Key::Payload(seal.spec.id),
+            _ => false,
+        }
+    }
+
+    fn run(self, storage: &dyn Storage, is_urgent: bool) -> Outcome {
+        match self {
+            // No two devices have the same notes.
+            Self::Write(Key::Notes, bytes) => Outcome::Written(Key::Notes, storage.write(&Key::Notes, bytes)),
+            Self::Write(key, bytes) => Outcome::Written(key.clone(), storage.write(&key, memo::share(bytes))),
+            Self::Journal { spec, began, bytes, afresh } => {
+                let key = Key::Journal(spec.id);
+                let cleared = if afresh { storage.remove(&key) } else { Ok(()) };
+                Outcome::Journaled { id: spec.id, began, result: cleared.and_then(|()| storage.append(&key, bytes)) }
+            }
+            Self::Sync => Outcome::Synced(storage.sync_one()),
+            Self::Remove(key) => Outcome::Removed(key.clone(), storage.remove(&key)),
+            Self::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
+            Self::Solve(solve) => {
                 let result = solve.run(storage);
                 Outcome::Solved { id: solve.spec.id, block: solve.block, ticket: solve.ticket, result }
             }
-            Task::Seal { spec, prefix, blocks } => {
-                Outcome::Sealed { spec, was_adopted: false, result: payload::seal(&spec, &prefix, blocks, storage) }
+            Self::Seal(mut seal) => {
+                // An urgent payload is about to be outlasted by its bundle, and must not wait for more syncs.
+                seal.outlasts_journal &= !is_urgent;
+                Outcome::Sealed { spec: seal.spec, was_adopted: seal.was_adopted, result: seal.run(storage) }
             }
-            Task::Adopt { spec, candidates } => {
-                Outcome::Sealed { spec, was_adopted: true, result: payload::adopt(&spec, candidates, storage) }
+            Self::Index(spec) => {
+                payload::index(spec, storage).unwrap_or_else(|fault| Outcome::PayloadFailed(spec.id, fault))
             }
-            Task::Index(spec) => payload::index(spec, storage),
-            Task::Mint { spec, sheaf, kin } => match payload::mint(&spec, sheaf, kin, storage) {
-                Some((sheaf, roots)) => Outcome::Minted { id: spec.id, sheaf, kin, roots },
-                None => Outcome::PayloadDamaged(spec.id),
-            },
-            Task::Assemble(assemble) => {
-                let result = assemble.run(storage);
-                Outcome::Assembled(assemble, result)
+            Self::Mint { spec, sheaf, kin } => mint(&spec, sheaf, kin, None, storage),
+            Self::MintSolved { spec, sheaf, kin, block } => mint(&spec, sheaf, kin, Some(block), storage),
+            Self::Assemble(job) => assemble(job, storage),
+            Self::Recompress { spec, source } => {
+                let made = source.compress(storage).map(|bytes| ParcelPayload { bytes, crown: None }.into());
+                Outcome::Recompressed(spec.id, made)
             }
-            Task::Recompress { spec, source } => Outcome::Recompressed(spec.id, source.compress(storage)),
-            Task::Activate { bundle, at_checkpoint } => {
-                let result = storage.activate(&bundle);
-                Outcome::Activated { release: bundle.release().clone(), at_checkpoint, result }
+            Self::Stage(stage) => Outcome::Installed(stage.release.clone(), stage.run(storage)),
+            Self::Vet(bundle) => Outcome::Installed(bundle.release().clone(), install::vet(bundle, storage)),
+            Self::Activate(bundle) => Outcome::Installed(bundle.release().clone(), install::activate(bundle, storage)),
+            Self::Discard(release) => {
+                storage.discard(&Draft::Bundle(release.class.clone()));
+                Outcome::Nothing
             }
-            Task::Withdraw(class) => Outcome::Withdrawn(class.clone(), storage.withdraw(&class)),
-            Task::CheckActive(release) if active_is_damaged(&release, storage) => Outcome::ActiveDamaged(release),
-            Task::CheckPayload(spec) if payload::read_checked(&spec, storage).is_none() => {
-                Outcome::PayloadDamaged(spec.id)
-            }
-            Task::CheckActive(_) | Task::CheckPayload(_) => Outcome::Nothing,
-        };
-        Done { outcome, mint }
+            Self::Withdraw(class) => Outcome::Withdrawn(class.clone(), storage.withdraw(&class)),
+            Self::CheckActive(release) if active_is_damaged(&release, storage) => Outcome::ActiveDamaged(release),
+            Self::CheckActive(_) => Outcome::Nothing,
+            Self::CheckPayload(spec) => payload::examine(&spec, storage)
+                .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),
+            Self::Diagnose(spec) => Outcome::PayloadFailed(spec.id, payload::diagnose(&spec, storage)),
+        }
     }
+}
+
+fn mint(spec: &PayloadSpec, sheaf: u32, kin: Span, solved: Option<Bytes>, storage: &dyn Storage) -> Outcome {
+    match payload::mint(spec, sheaf, kin, solved, storage) {
+        Some((sheaf, roots)) => Outcome::Minted { id: spec.id, sheaf, kin, roots },
+        None => Outcome::PayloadFailed(spec.id, payload::diagnose(spec, storage)),
+    }
+}
+
+fn assemble(job: Assemble, storage: &dyn Storage) -> Outcome {
+    let streamed = job.plain_checkpoint().and_then(|checkpoint| Stage::start(&job.release, checkpoint, storage));
+    if let Some(started) = streamed {
+        return Outcome::Installed(job.release, started);
+    }
+    let result = job.run(storage);
+    if let Assembled::PayloadDamaged(id) = result
+        && let Some(spec) = job.release.payloads().find(|spec| spec.id == id).copied()
+    {
+        return Outcome::Installed(job.release.clone(), Installed::Unread(id, payload::diagnose(&spec, storage)));
+    }
+    Outcome::Assembled(job, result)
 }
 
 /// A read that fails for another reason than a missing file proves nothing, and must not take policy away.
 fn active_is_damaged(release: &Release, storage: &dyn Storage) -> bool {
-    match storage.read_active(&release.class) {
-        Ok(bytes) => memo::sha256(&bytes) != release.sha256,
+    match storage.open_active(&release.class) {
+        Ok(file) => file.sha256().is_ok_and(|sha256| sha256 != release.sha256),
         Err(error) => error == StorageError::Missing,
     }
 }

@@ -1,5 +1,6 @@
-//! Jobs on payloads: solving blocks, storing the whole, building its crown and minting from it.
+//! Jobs on payloads: solving blocks, checking the whole, building its crown and minting from it.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -8,9 +9,9 @@ use bytes::Bytes;
 use super::Outcome;
 use crate::encoding;
 use crate::memo;
-use crate::parcel::ParcelPayload;
+use crate::node::journal;
 use crate::payload::rank::{Rows, Sieve};
-use crate::payload::{self, Coder, Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
+use crate::payload::{self, Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
 use crate::storage::{Key, Storage, StorageError};
 
 /// The first bytes of a payload, as stretches of payloads that are in the store.
@@ -27,7 +28,7 @@ impl Prefix {
     }
 
     /// Appends the bytes in `wanted`, which must lie within the prefix.
-    fn read(&self, wanted: Range<u64>, storage: &dyn Storage, out: &mut Vec<u8>) -> Option<()> {
+    pub fn read(&self, wanted: Range<u64>, storage: &dyn Storage, out: &mut Vec<u8>) -> Option<()> {
         let (mut at, full_len) = (0, out.len() as u64 + wanted.end - wanted.start);
         for (source, range) in &self.0 {
             let len = range.end - range.start;
@@ -47,10 +48,10 @@ pub struct Solve {
     pub block: u32,
     pub ticket: u64,
     pub prefix: Prefix,
-    /// In order.
-    pub leaves: Vec<u32>,
-    /// The leaves' symbols, end to end.
-    pub symbols: Vec<u8>,
+    /// The symbols that are in memory, by leaf.
+    pub symbols: BTreeMap<u32, Bytes>,
+    /// The stretches of the journal that have the others.
+    pub spilled: Vec<Range<u32>>,
     pub rows: Option<Arc<Rows>>,
 }
 
@@ -62,6 +63,9 @@ pub enum Solved {
         useful: Vec<u32>,
     },
     PrefixUnreadable,
+    JournalUnreadable(StorageError),
+    /// Some of the spilled symbols are missing or damaged.
+    JournalDamaged,
 }
 
 impl Solve {
@@ -75,8 +79,14 @@ impl Solve {
         if self.prefix.read(from_prefix, storage, &mut known).is_none() {
             return Solved::PrefixUnreadable;
         }
-        let symbols = self.leaves.iter().copied().zip(self.symbols.chunks_exact(size));
-        if let Some(bytes) = payload::solve(&geometry, self.block, &known, symbols) {
+        let mut symbols = self.symbols.clone();
+        match journal::read_back(&self.spec, &self.spilled, storage, &mut symbols) {
+            Ok(()) => {}
+            Err(Fault::Damaged) => return Solved::JournalDamaged,
+            Err(Fault::Unreadable(error)) => return Solved::JournalUnreadable(error),
+        }
+        let by_leaf = symbols.iter().map(|(leaf, symbol)| (*leaf, &symbol[..]));
+        if let Some(bytes) = payload::solve(&geometry, self.block, &known, by_leaf) {
             return Solved::Bytes(memo::share(bytes));
         }
         let name = encoding::encode(&("rows", geometry.block_symbols));
@@ -85,76 +95,87 @@ impl Solve {
         for esi in 0..known_symbols {
             sieve.keep(esi);
         }
-        let useful = self.leaves.iter().copied().filter(|leaf| sieve.keep(geometry.esi(*leaf))).collect();
+        let useful = symbols.into_keys().filter(|leaf| sieve.keep(geometry.esi(*leaf))).collect();
         Solved::Short { sieve, useful }
     }
 }
 
-pub enum Sealed {
-    /// With the crown, if that came with the bytes.
-    Stored(Option<Arc<Crown>>),
-    WrongBytes,
-    Refused(StorageError),
+/// Why a stored payload could not be used.
+#[derive(Debug)]
+pub enum Fault {
+    /// The file is missing, or has other bytes.
+    Damaged,
+    /// A read failed, which says nothing about the file.
+    Unreadable(StorageError),
 }
 
-pub fn seal(spec: &PayloadSpec, prefix: &Prefix, blocks: Vec<Option<Bytes>>, storage: &dyn Storage) -> Sealed {
-    let mut bytes = Vec::with_capacity(spec.len as usize);
-    for (number, block) in (0..).zip(blocks) {
-        match block {
-            Some(block) => bytes.extend_from_slice(&block),
-            None if prefix.read(spec.geometry().bytes_of(number), storage, &mut bytes).is_some() => {}
-            None => return Sealed::WrongBytes,
-        }
+impl From<StorageError> for Fault {
+    fn from(error: StorageError) -> Self {
+        if error == StorageError::Missing { Self::Damaged } else { Self::Unreadable(error) }
     }
-    adopt(spec, vec![ParcelPayload { bytes: memo::share(bytes.into()), crown: None }], storage)
-}
-
-pub fn adopt(spec: &PayloadSpec, candidates: Vec<ParcelPayload>, storage: &dyn Storage) -> Sealed {
-    let Some(found) = candidates.into_iter().find(|found| is_payload(spec, &found.bytes)) else {
-        return Sealed::WrongBytes;
-    };
-    if let Err(error) = storage.write(&Key::Payload(spec.id), found.bytes) {
-        return Sealed::Refused(error);
-    }
-    // Either of these failing costs only space or time, and the next start puts it right.
-    let _ = storage.remove(&Key::Journal(spec.id));
-    Sealed::Stored(found.crown.and_then(|bytes| {
-        let crown = open_crown(spec, &bytes)?;
-        let _ = storage.write(&Key::Crown(spec.id), bytes);
-        Some(crown)
-    }))
 }
 
 pub fn is_payload(spec: &PayloadSpec, bytes: &Bytes) -> bool {
     bytes.len() as u64 == spec.len && spec.matches(&memo::sha256(bytes))
 }
 
-pub fn read_checked(spec: &PayloadSpec, storage: &dyn Storage) -> Option<Bytes> {
-    storage.read(&Key::Payload(spec.id), None).ok().filter(|bytes| is_payload(spec, bytes))
+/// Hashes a stored payload.
+pub fn examine(spec: &PayloadSpec, storage: &dyn Storage) -> Result<(), Fault> {
+    let stored = storage.open(&Key::Payload(spec.id))?;
+    let is_sound = stored.len() == spec.len && spec.matches(&stored.sha256().map_err(StorageError::from)?);
+    if is_sound { Ok(()) } else { Err(Fault::Damaged) }
 }
 
-fn open_crown(spec: &PayloadSpec, bytes: &Bytes) -> Option<Arc<Crown>> {
+/// For a job whose use of a payload has failed. If the file proves sound, the read is to blame.
+pub fn diagnose(spec: &PayloadSpec, storage: &dyn Storage) -> Fault {
+    let misread = || Fault::Unreadable(StorageError::Io(format!("a read of payload {} went wrong", spec.id)));
+    examine(spec, storage).err().unwrap_or_else(misread)
+}
+
+pub fn open_crown(spec: &PayloadSpec, bytes: &Bytes) -> Option<Arc<Crown>> {
     let name = encoding::encode(&("crown", spec));
     Option::clone(&memo::recall(&name, &[bytes], || Crown::from_bytes(spec, bytes).map(Arc::new)))
 }
 
-pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Outcome {
-    let Some(bytes) = read_checked(&spec, storage) else { return Outcome::PayloadDamaged(spec.id) };
+pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Result<Outcome, Fault> {
+    examine(&spec, storage)?;
     let stored = storage.read(&Key::Crown(spec.id), None).ok();
     if let Some(crown) = stored.and_then(|stored| open_crown(&spec, &stored)) {
-        return Outcome::Indexed { spec, crown, unsaved: None };
+        return Ok(Outcome::Indexed { spec, crown, unsaved: None });
     }
-    let build = || memo::share(Coder::of(&spec, bytes.clone()).run().1.to_bytes().into());
-    let built = Bytes::clone(&memo::recall(&encoding::encode(&("index", spec)), &[&bytes], build));
+    let (geometry, mut roots) = (spec.geometry(), Vec::new());
+    for block in 0..geometry.blocks {
+        let (bytes, leaves) =
+            (storage.read(&Key::Payload(spec.id), Some(geometry.bytes_of(block)))?, geometry.leaves_of(block));
+        if bytes.len() != geometry.bytes_of(block).count() {
+            return Err(diagnose(&spec, storage));
+        }
+        let sheaves = leaves.start >> SHEAF_HEIGHT..leaves.end >> SHEAF_HEIGHT;
+        let name = encoding::encode(&("roots", spec, sheaves.start, sheaves.len()));
+        let of_block = memo::recall(&name, &[&bytes], || Sheaf::roots(&spec, sheaves.clone(), &bytes));
+        roots.extend_from_slice(of_block.as_flattened());
+    }
     // If the signed root is not these bytes' root, the payload can still be used but never served.
-    open_crown(&spec, &built).map_or(Outcome::Nothing, |crown| Outcome::Indexed { spec, crown, unsaved: Some(built) })
+    let built = memo::share(roots.into());
+    Ok(open_crown(&spec, &built).map_or(Outcome::Nothing, |crown| Outcome::Indexed {
+        spec,
+        crown,
+        unsaved: Some(built),
+    }))
 }
 
 /// A sheaf, with the roots of all the sheaves in `kin` if it is not alone there.
-pub fn mint(spec: &PayloadSpec, sheaf: u32, kin: Span, storage: &dyn Storage) -> Option<(Arc<Sheaf>, Vec<Node>)> {
+/// `solved` is the sheaf's block, if the payload is not in the store yet.
+pub fn mint(
+    spec: &PayloadSpec,
+    sheaf: u32,
+    kin: Span,
+    solved: Option<Bytes>,
+    storage: &dyn Storage,
+) -> Option<(Arc<Sheaf>, Vec<Node>)> {
     let geometry = spec.geometry();
     let share = geometry.bytes_of(geometry.block_of(sheaf << SHEAF_HEIGHT));
-    let bytes = storage.read(&Key::Payload(spec.id), Some(share)).ok()?;
+    let bytes = solved.or_else(|| storage.read(&Key::Payload(spec.id), Some(share)).ok())?;
     let name = encoding::encode(&("mint", spec, sheaf));
     let minted = Option::clone(&memo::recall(&name, &[&bytes], || Sheaf::mint(spec, sheaf, &bytes).map(Arc::new)))?;
     if kin.count == 1 {

@@ -21,6 +21,9 @@ const DEVICE: &[Column<Overview>] = &[
 const CLASS: &[Column<ClassStatus>] = &[
     ("bundle_active", "1 if a bundle is active", |class| Some(class.version.is_some().into())),
     ("bundle_current", "1 if no newer version is known", |class| Some((class.state == ClassState::Current).into())),
+    ("bundle_rejected", "1 if the newest version failed its check", |class| {
+        Some((class.state == ClassState::Rejected).into())
+    }),
     ("bundle_version", "The active version", |class| Some(class.version?.0 as f64)),
     ("bundle_age_seconds", "Time since the active version was issued", |class| class.age_s),
     ("bundle_confirmed_age_seconds", "Time since it was last known to be the newest", |class| class.confirmed_age_s),
@@ -43,6 +46,12 @@ const LINK: &[Column<TransportReport>] = &[
 
 pub fn render(overview: &Overview) -> Result<String> {
     let (page, report) = (Page(Registry::new()), &overview.report);
+    page.add(
+        "build_info",
+        "Always 1; the label is the program's version",
+        ["version"],
+        [([env!("CARGO_PKG_VERSION")], 1.0)],
+    )?;
     for (name, help, value) in DEVICE {
         page.add(name, help, [], value(overview).map(|value| ([], value)))?;
     }

@@ -1,0 +1,40 @@
+//! What a node can pass on in a file.
+
+use std::collections::BTreeMap;
+
+use super::catalog::Catalog;
+use super::holding::Holding;
+use crate::parcel::{Candidate, OpenParcel};
+use crate::payload::{PayloadId, PayloadSpec};
+use crate::statement::Statement;
+use crate::storage::{Key, Storage};
+
+/// A list of the statements and whole payloads that a node has. Making it reads nothing, so the node never waits.
+pub struct Export {
+    statements: Vec<Statement>,
+    payloads: Vec<PayloadSpec>,
+}
+
+impl Export {
+    pub(super) fn of(catalog: &Catalog, holdings: &BTreeMap<PayloadId, Holding>) -> Self {
+        let mut statements = catalog.trust.roots()[1..].to_vec();
+        for class in catalog.classes.values() {
+            let older = class.active.iter().filter(|active| active.version < class.newest_version());
+            statements.extend(older.chain(&class.newest).map(|release| release.statement().clone()));
+        }
+        statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
+        let whole = holdings.values().filter(|holding| holding.gather().is_none());
+        Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
+    }
+
+    /// Opens and hashes the payloads, on any thread. One that is damaged, or has been evicted since, is left out.
+    pub fn open(self, storage: &dyn Storage) -> OpenParcel {
+        let open = |spec: &PayloadSpec| {
+            let bytes = storage.open(&Key::Payload(spec.id)).ok()?;
+            let sha256 = bytes.sha256().ok().filter(|sha256| spec.matches(sha256))?;
+            // Read whole, so that each payload keeps only one file open.
+            Some(Candidate { bytes, sha256, crown: storage.read(&Key::Crown(spec.id), None).ok().map(Into::into) })
+        };
+        OpenParcel { payloads: self.payloads.iter().filter_map(open).collect(), statements: self.statements }
+    }
+}

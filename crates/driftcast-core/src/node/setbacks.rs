@@ -1,0 +1,93 @@
+//! What has gone wrong with payloads and bundles on this device, and when each may be tried again.
+
+use std::collections::BTreeMap;
+
+use super::finish::RETRY_US;
+use crate::payload::PayloadId;
+use crate::statement::Release;
+use crate::{ClassId, Uptime, Version};
+
+/// A payload that cannot be read for this long is fetched again, as its sectors may be bad for good.
+const UNREADABLE_LIMIT_US: u64 = 30_000_000;
+/// A payload that made way on a full disk is not fetched again for this long.
+const BARRED_US: u64 = 600_000_000;
+/// A check may have failed for a passing reason, so a rejected bundle is tried again at doubling intervals.
+const FIRST_RECHECK_US: u64 = 10_000_000;
+const SLOWEST_RECHECK_US: u64 = 3_600_000_000;
+
+#[derive(Default)]
+pub struct Setbacks {
+    unreadable: BTreeMap<PayloadId, Spell>,
+    /// With the time at which each may be fetched again.
+    barred: BTreeMap<PayloadId, Uptime>,
+    rejections: BTreeMap<(ClassId, Version), Rejection>,
+}
+
+/// A run of failed reads.
+struct Spell {
+    began: Uptime,
+    last: Uptime,
+}
+
+pub struct Rejection {
+    pub reason: String,
+    pub retry_at: Uptime,
+    pause_us: u64,
+}
+
+impl Setbacks {
+    /// Notes a failed read, and says whether it is time to give the file up.
+    pub fn note_unreadable(&mut self, now: Uptime, id: PayloadId) -> bool {
+        self.unreadable.retain(|_, spell| now.since(spell.last) < 3 * RETRY_US);
+        let spell = self.unreadable.entry(id).or_insert(Spell { began: now, last: now });
+        spell.last = now;
+        now.since(spell.began) >= UNREADABLE_LIMIT_US
+    }
+
+    pub fn unreadable(&self) -> impl Iterator<Item = PayloadId> {
+        self.unreadable.keys().copied()
+    }
+
+    pub fn note_readable(&mut self, id: PayloadId) {
+        self.unreadable.remove(&id);
+    }
+
+    pub fn bar(&mut self, now: Uptime, id: PayloadId) {
+        self.barred.insert(id, now + BARRED_US);
+    }
+
+    /// Whether the plan should leave a payload alone unless the device itself needs it.
+    pub fn is_barred(&self, id: PayloadId) -> bool {
+        self.barred.contains_key(&id)
+    }
+
+    /// Returns whether this is the release's first rejection.
+    pub fn reject(&mut self, now: Uptime, release: &Release, reason: String) -> bool {
+        let key = (release.class.id(), release.version);
+        let earlier = self.rejections.get(&key).map(|earlier| earlier.pause_us);
+        let pause_us = earlier.map_or(FIRST_RECHECK_US, |pause_us| (2 * pause_us).min(SLOWEST_RECHECK_US));
+        self.rejections.insert(key, Rejection { reason, retry_at: now + pause_us, pause_us });
+        // Only a class's newest release and one in between can be tried again.
+        if self.rejections.keys().filter(|(class, _)| *class == key.0).count() > 2 {
+            let others = self.rejections.keys().filter(|other| other.0 == key.0 && **other != key);
+            others.copied().min().map(|oldest| self.rejections.remove(&oldest));
+        }
+        earlier.is_none()
+    }
+
+    pub fn rejection(&self, release: &Release) -> Option<&Rejection> {
+        self.rejections.get(&(release.class.id(), release.version))
+    }
+
+    /// Call it when a release has become active.
+    pub fn forget_rejections(&mut self, active: &Release) {
+        self.rejections.retain(|(class, version), _| *class != active.class.id() || *version > active.version);
+    }
+
+    /// Lifts the bars that have run out, and returns when the plan should next be made for a bar or a recheck.
+    pub fn next_change(&mut self, now: Uptime) -> Option<Uptime> {
+        self.barred.retain(|_, until| *until > now);
+        let rechecks = self.rejections.values().map(|rejection| rejection.retry_at);
+        rechecks.chain(self.barred.values().copied()).filter(|at| *at > now).min()
+    }
+}

@@ -1,0 +1,151 @@
+//! The order of jobs, payloads that pass through the disk, and disks that are full or misread.
+
+use driftcast_core::node::{ClassState, Config, Job, JobKind, Lane};
+use driftcast_core::storage::Key;
+
+use crate::rig::*;
+
+/// Too large to be held whole.
+const LARGE_BYTES: usize = 9_500_000;
+
+fn finish(device: &mut Device, job: Job) {
+    device.node.finish(device.now, job.run(&device.disk));
+}
+
+/// Runs each lane's job in turn, as if they all took as long, and returns the disk's jobs up to the activation.
+fn disk_jobs_until_active(device: &mut Device, mut running: Vec<Job>, published: &Published) -> Vec<(JobKind, u64)> {
+    let mut done = Vec::new();
+    while !device.has(published) {
+        running.extend(std::iter::from_fn(|| device.node.poll_job()));
+        assert!(running.iter().filter(|job| job.lane() == Lane::Disk).count() <= 1);
+        let job = running.remove(0);
+        done.extend((job.lane() == Lane::Disk).then(|| (job.kind(), job.bytes())));
+        finish(device, job);
+    }
+    done
+}
+
+/// Frames for every block in turn, as a beam would send them, from the `from`th to the `to`th of each.
+fn interleaved(published: &Published, from: u32, to: u32) -> Vec<Vec<u8>> {
+    let geometry = published.payloads[0].0.geometry();
+    let leaves = |leaf| (0..geometry.blocks).map(move |block| geometry.leaves_of(block).start + leaf);
+    published.frames((from..to).flat_map(leaves))
+}
+
+#[test]
+fn an_urgent_release_waits_for_at_most_one_step_of_other_work_on_the_disk() {
+    for (classes, len) in [(20, 50_000), (1, LARGE_BYTES)] {
+        let mut signer = Signer::new(1400, 0);
+        let ordinary: Vec<_> = (0..classes).map(|n| signer.whole(&format!("c{n}"), &noise(n, len), false)).collect();
+        let urgent = signer.whole("revocations", &noise(99, 200_000), true);
+        let mut device = Device::new(&signer, 1, radio(1400));
+        ordinary.iter().for_each(|published| drop(device.node.import(device.now, published.parcel())));
+        let mut running = device.node.poll_job().unwrap();
+        while running.kind() != JobKind::Seal {
+            finish(&mut device, running);
+            running = device.node.poll_job().unwrap();
+        }
+
+        device.node.import(device.now, urgent.parcel());
+        let jobs = disk_jobs_until_active(&mut device, vec![running], &urgent);
+        let kinds: Vec<_> = jobs.iter().map(|(kind, _)| *kind).collect();
+        assert_eq!(kinds, [JobKind::Seal, JobKind::Write, JobKind::Seal, JobKind::Activate], "{jobs:?}");
+        assert!(jobs[0].1 < 4_000_000 && jobs[2].1 == urgent.payloads[0].0.len, "{jobs:?}");
+        device.work();
+        assert!(ordinary.iter().all(|published| device.has(published)));
+    }
+}
+
+#[test]
+fn a_large_payload_is_solved_from_its_journal_across_a_restart_and_damage() {
+    let mut signer = Signer::new(1400, 0);
+    let text: Vec<u8> = noise(1, LARGE_BYTES).iter().flat_map(|byte| [b'a' + byte % 16, b'a' + byte / 16]).collect();
+    let published = signer.whole("maps", &text, false);
+    let (spec, mut device) = (published.payloads[0].0, Device::new(&signer, 1, radio(1400)));
+    let (needed, journal) = (spec.geometry().block_symbols, Key::Journal(spec.id));
+    let hear = |device: &mut Device, from, to| {
+        for frame in interleaved(&published, from, to) {
+            device.hear(&frame);
+            device.pass(100);
+        }
+        device.pass(5 * SECOND);
+    };
+    let damage = |device: &Device, at: usize| {
+        let mut bytes = device.files().objects[&journal].to_vec();
+        bytes[at..at + 3_000].fill(0x55);
+        device.files().objects.insert(journal.clone(), bytes.into());
+    };
+    let have_bytes = |device: &Device| device.status("maps").progress.unwrap().have_bytes;
+    device.hear_statement(published.release.statement());
+    hear(&mut device, 0, needed * 3 / 4);
+    let before = have_bytes(&device);
+    damage(&device, 1_000_000);
+    device.restart();
+    assert!((before - 700_000..before).contains(&have_bytes(&device)), "only the damaged records are lost");
+
+    // This damage is found only when its block is solved, and that block alone is fetched again.
+    damage(&device, 3_000_000);
+    hear(&mut device, needed * 3 / 4, needed * 3 / 2);
+    assert!(!device.has(&published) && spec.len - have_bytes(&device) <= 2 * spec.geometry().block_bytes() as u64);
+    hear(&mut device, needed * 3 / 2, needed * 5 / 2 + 10);
+    assert!(device.has(&published), "{:?}", device.status("maps"));
+    assert!(!device.files().objects.contains_key(&journal));
+}
+
+#[test]
+fn symbols_that_the_disk_cannot_take_do_not_pile_up_in_memory() {
+    let mut signer = Signer::new(1400, 0);
+    let published = signer.whole("maps", &noise(1, 2 * LARGE_BYTES), false);
+    let (needed, mut device) = (published.payloads[0].0.geometry().block_symbols, Device::new(&signer, 1, radio(1400)));
+    device.hear_statement(published.release.statement());
+    device.files().is_full = true;
+    let frames = interleaved(&published, 0, needed + 5);
+    frames.iter().for_each(|frame| device.hear(frame));
+    assert!(device.status("maps").progress.unwrap().have_bytes < 8_000_000);
+
+    device.files().is_full = false;
+    device.pass(3 * SECOND);
+    frames.iter().for_each(|frame| device.hear(frame));
+    assert!(device.has(&published), "{:?}", device.status("maps"));
+}
+
+#[test]
+fn a_payload_that_cannot_be_read_is_kept_and_only_given_up_if_that_lasts() {
+    for (outage_s, is_kept) in [(10, true), (60, false)] {
+        let mut signer = Signer::new(1400, 0);
+        let published = signer.whole("maps", &noise(1, 200_000), false);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&published);
+        device.files().reads_fail = true;
+        device.restart();
+        (0..outage_s).for_each(|_| device.pass(SECOND));
+        assert_eq!(device.node.counters().damaged_files == 0, is_kept);
+        device.files().reads_fail = false;
+        (0..3).for_each(|_| device.pass(SECOND));
+        let mut truck = Device::new(&signer, 2, radio(1400));
+        fetch(&mut device, &mut truck, &published, 0.0, 20.0);
+    }
+}
+
+#[test]
+fn a_full_disk_gives_up_cache_for_the_devices_own_updates_and_takes_it_back_later() {
+    for (is_urgent, carries) in [(true, true), (false, true), (true, false)] {
+        let mut signer = Signer::new(1400, 0);
+        let (old, maps) = (noise(1, 100_000), signer.whole("maps", &noise(2, 500_000), false));
+        let first = signer.whole("list", &old, false);
+        let second = signer.step("list", &[&old, &b"DENY 17"[..]].concat(), is_urgent);
+        let classes = carries.then(|| [name("list")].into());
+        let device = Device::with_config(&signer, 1, radio(1400), Config { classes, ..Config::default() });
+        let device = device.holding(&first).holding(&maps);
+        let used_bytes = device.files().used_bytes();
+        device.files().size_bytes = Some(used_bytes);
+
+        let mut device = device.holding(&second);
+        assert!(device.has(&second), "{:?}", device.status("list"));
+        assert_eq!(device.node.counters().evictions, 1, "no more than was needed");
+        assert!(carries || device.has(&maps) && device.status("maps").state == ClassState::Current);
+
+        device.files().size_bytes = None;
+        (0..11).for_each(|_| device.pass(60 * SECOND));
+        assert!(device.holding(&maps).files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id)));
+    }
+}

@@ -1,0 +1,51 @@
+//! How much memory this process may use.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::{Resource, getrlimit};
+
+/// The least of this process's data limit, the limits of its control groups, and half of the machine's memory.
+pub fn memory_limit_bytes() -> u64 {
+    let machine = rustix::system::sysinfo();
+    let half_bytes = machine.totalram as u64 * u64::from(machine.mem_unit) / 2;
+    let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+    let limits = group_limit_bytes(&groups, Path::new("/sys/fs/cgroup")).into_iter();
+    limits.chain(getrlimit(Resource::Data).current).fold(half_bytes, u64::min)
+}
+
+/// `groups` has a line of `ID:CONTROLLERS:PATH` for each hierarchy. A group's limit binds the groups below it too.
+fn group_limit_bytes(groups: &str, mounted_at: &Path) -> Option<u64> {
+    let limit = |line: &str| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(":/")?;
+        let file = match controllers {
+            "" => "memory.max",
+            "memory" => "memory.limit_in_bytes",
+            _ => return None,
+        };
+        let read = |group: &Path| fs::read_to_string(mounted_at.join(controllers).join(group).join(file)).ok();
+        Path::new(group).ancestors().filter_map(|group| read(group)?.trim().parse().ok()).min()
+    };
+    groups.lines().filter_map(limit).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_limit_of_a_group_or_its_ancestors_counts() {
+        let root = tempfile::tempdir().unwrap();
+        for (file, limit) in [
+            ("fleet.slice/memory.max", "64000000\n"),
+            ("fleet.slice/driftcast.service/memory.max", "max\n"),
+            ("memory/memory.limit_in_bytes", "32000000\n"),
+        ] {
+            fs::create_dir_all(root.path().join(file).parent().unwrap()).unwrap();
+            fs::write(root.path().join(file), limit).unwrap();
+        }
+        assert_eq!(group_limit_bytes("0::/fleet.slice/driftcast.service\n", root.path()), Some(64_000_000));
+        assert_eq!(group_limit_bytes("3:cpu:/a\n4:memory:/docker/1234\n", root.path()), Some(32_000_000));
+        assert_eq!(group_limit_bytes("0::/elsewhere\n", root.path()), None);
+    }
+}

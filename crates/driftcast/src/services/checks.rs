@@ -1,0 +1,180 @@
+//! Checks: a command for a class, which a bundle must pass before it becomes active.
+//!
+//! `DATA/checks/` keeps the commands, so that an import into a stopped device runs them too, and each class's last
+//! rejection, so that status shows it across restarts.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail};
+use clap::Args;
+use driftcast_core::statement::Release;
+use driftcast_core::{ClassName, Version};
+use driftcast_store::disk::if_present;
+use driftcast_store::{BundleCheck, Summed};
+use serde::{Deserialize, Serialize};
+use tokio::io::AsyncReadExt;
+use tokio::net::unix::pipe;
+use tokio::sync::watch;
+
+use super::program::{self, Program};
+use crate::files;
+
+/// No class has this name.
+const SETTINGS_NAME: &str = "@commands";
+/// How much of a failed check's output goes into its reason.
+const MAX_REASON_BYTES: u64 = 500;
+/// How long output is still read after the check has ended, in case something that it started has the pipe open.
+const LAST_OUTPUT: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Debug, Default, PartialEq, Args, Serialize, Deserialize)]
+pub struct CheckArgs {
+    /// Activate a bundle of CLASS only if COMMAND accepts it; it gets the bundle as input and in $DRIFTCAST_FILE
+    #[arg(long, value_name = "CLASS=COMMAND")]
+    check: Vec<Program>,
+
+    /// How long a check may run before it is killed and the bundle is rejected
+    #[arg(long, value_name = "TIME", default_value = "30s", value_parser = super::duration)]
+    check_timeout: Duration,
+}
+
+/// A version that failed its check.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rejection {
+    pub version: Version,
+    pub reason: String,
+}
+
+impl CheckArgs {
+    /// `taken` is the classes that the device activates; empty for all.
+    pub fn validate(&self, taken: &[ClassName]) -> Result<()> {
+        program::check_classes("check", &self.check, taken)
+    }
+
+    /// Fails if a check's program is missing. A daemon starts regardless, and rejects that class's bundles.
+    pub fn find_programs(&self) -> Result<()> {
+        self.check.iter().try_for_each(|check| check.find("check"))
+    }
+
+    /// The checks that the device was last given.
+    pub fn recall(data: &Path) -> Result<Self> {
+        let path = folder(data).join(SETTINGS_NAME);
+        let Some(json) = if_present(fs::read(&path))? else { return Ok(Self::default()) };
+        let saved = Summed::parse(&json, &path)?.and_then(Summed::intact);
+        saved.with_context(|| format!("{} is damaged; start the daemon once, to have it written again", path.display()))
+    }
+
+    /// Saves the checks, and forgets what other checks have rejected.
+    pub fn remember(&self, data: &Path) -> Result<()> {
+        if Self::recall(data).is_ok_and(|last| last == *self || last.check.is_empty() && self.check.is_empty()) {
+            return Ok(());
+        }
+        for class in rejections(data).keys() {
+            fs::remove_file(folder(data).join(class.as_str()))?;
+        }
+        fs::create_dir_all(folder(data))?;
+        files::write(&folder(data).join(SETTINGS_NAME), serde_json::to_vec_pretty(&Summed::new(self))?)
+    }
+}
+
+fn folder(data: &Path) -> PathBuf {
+    data.join("checks")
+}
+
+/// Each class's last rejection, which may be of a version that has been superseded since.
+pub fn rejections(data: &Path) -> BTreeMap<ClassName, Rejection> {
+    let read = |entry: fs::DirEntry| {
+        let record = Summed::parse(&fs::read(entry.path()).ok()?, &entry.path()).ok()??;
+        Some((entry.file_name().to_str()?.parse().ok()?, record.intact()?))
+    };
+    fs::read_dir(folder(data)).into_iter().flatten().flatten().filter_map(read).collect()
+}
+
+/// Runs the checks for a store.
+pub struct Checker {
+    args: CheckArgs,
+    data: PathBuf,
+    /// Each check that is running has a receiver.
+    stopping: watch::Sender<bool>,
+}
+
+impl Checker {
+    pub fn new(args: CheckArgs, data: &Path) -> Arc<Self> {
+        Arc::new(Self { args, data: data.into(), stopping: watch::Sender::new(false) })
+    }
+
+    /// Kills the checks that are running. They reject nothing.
+    pub fn stop(&self) {
+        self.stopping.send_replace(true);
+        while self.stopping.receiver_count() > 0 {
+            std::thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    async fn test(&self, check: &Program, release: &Release, file: &Path) -> Result<()> {
+        let (output, input) = std::io::pipe()?;
+        let mut command = check.command(&std::path::absolute(file)?, release.version, &hex::encode(release.sha256));
+        command.stdin(File::open(file)?).stdout(input.try_clone()?).stderr(input);
+        let (running, mut output) = (check.spawn(command)?, pipe::Receiver::from_owned_fd(output.into())?);
+        let mut said = Vec::new();
+        let listen = async {
+            let _ = (&mut output).take(MAX_REASON_BYTES).read_to_end(&mut said).await;
+            let _ = tokio::io::copy(&mut output, &mut tokio::io::sink()).await;
+        };
+        let verdict = {
+            let ended = running.succeeds_within(self.args.check_timeout);
+            tokio::pin!(listen, ended);
+            tokio::select! {
+                () = &mut listen => ended.await,
+                verdict = &mut ended => {
+                    let _ = tokio::time::timeout(LAST_OUTPUT, listen).await;
+                    verdict
+                }
+            }
+        };
+        // The reason is shown on one line, and must not steer a terminal.
+        let said = String::from_utf8_lossy(&said).replace(char::is_control, " ");
+        let said = said.split_whitespace().collect::<Vec<_>>().join(" ");
+        verdict.map_err(|error| if said.is_empty() { error } else { anyhow!("{error:#}: {said}") })
+    }
+
+    fn judge(&self, check: &Program, release: &Release, file: &Path) -> Result<()> {
+        let (runtime, mut stopping) =
+            (tokio::runtime::Builder::new_current_thread().enable_all().build()?, self.stopping.subscribe());
+        runtime.block_on(async {
+            tokio::select! {
+                verdict = self.test(check, release, file) => verdict,
+                _ = stopping.wait_for(|is_stopping| *is_stopping) => bail!("the daemon is stopping"),
+            }
+        })
+    }
+}
+
+impl BundleCheck for Checker {
+    fn covers(&self, class: &ClassName) -> bool {
+        self.args.check.iter().any(|check| check.class == *class)
+    }
+
+    fn run(&self, release: &Release, file: &Path) -> Result<(), String> {
+        let Some(check) = self.args.check.iter().find(|check| check.class == release.class) else { return Ok(()) };
+        let verdict = self.judge(check, release, file).map_err(|error| format!("{error:#}"));
+        // The node knows the verdict too, so a record that cannot be written matters only after a restart.
+        let record = folder(&self.data).join(release.class.as_str());
+        match &verdict {
+            Err(reason) if !*self.stopping.borrow() => {
+                let rejection = Summed::new(Rejection { version: release.version, reason: reason.clone() });
+                let _ = serde_json::to_vec(&rejection).map(|json| files::write(&record, json));
+            }
+            Ok(())
+                if rejections(&self.data).get(&release.class).is_some_and(|last| last.version <= release.version) =>
+            {
+                let _ = fs::remove_file(record);
+            }
+            _ => {}
+        }
+        verdict
+    }
+}
