@@ -27,6 +27,9 @@ const SYMBOL_SHARDS: usize = 509;
 /// A channel's members take in a round of turns one after another, and it draws about a thousand forgeries.
 const STAMPS_KEPT: usize = 1024;
 
+/// Several stocks of `forge-stamped`.
+const FORGERIES_KEPT: usize = 200_000;
+
 thread_local! {
     static STAMPS: RefCell<Stamps> = RefCell::new(Stamps {
         index: vec![(0, 0); 4 * STAMPS_KEPT],
@@ -50,6 +53,8 @@ pub struct SharedMemo {
     budget_bytes: usize,
     tables: Mutex<Tables>,
     symbols: Vec<Mutex<FxHashSet<Bytes>>>,
+    /// The inputs of signature checks that failed.
+    forgeries: Mutex<FxHashSet<Vec<u8>>>,
 }
 
 #[derive(Default)]
@@ -73,7 +78,7 @@ impl SharedMemo {
     /// Each time that about `budget_bytes` have been used, the memo drops all else that it alone holds.
     pub fn new(budget_bytes: usize) -> Self {
         let symbols = std::iter::repeat_with(Mutex::default).take(SYMBOL_SHARDS).collect();
-        Self { budget_bytes, tables: Mutex::default(), symbols }
+        Self { budget_bytes, tables: Mutex::default(), symbols, forgeries: Mutex::default() }
     }
 }
 
@@ -90,6 +95,20 @@ impl Memo for SharedMemo {
             }
             ring[usize::from(entry.1)].1
         })
+    }
+
+    fn passes(&self, inputs: &[&[u8]], check: &dyn Fn() -> bool) -> bool {
+        let inputs = inputs.concat();
+        if locked(&self.forgeries).contains(&inputs) {
+            return false;
+        }
+        let passes = check();
+        let mut forgeries = locked(&self.forgeries);
+        if forgeries.len() == FORGERIES_KEPT {
+            forgeries.clear();
+        }
+        forgeries.extend((!passes).then_some(inputs));
+        passes
     }
 
     fn recall(&self, name: &[u8], inputs: &[&Bytes], compute: &mut dyn FnMut() -> Remembered) -> Remembered {

@@ -46,6 +46,11 @@ pub trait Memo: Send + Sync {
     fn work(&self, head: &Head<'_>) -> [u8; 32] {
         head.work()
     }
+
+    /// The result of a signature's `check`. It may be skipped if it has failed before on the same `inputs`.
+    fn passes(&self, _inputs: &[&[u8]], check: &dyn Fn() -> bool) -> bool {
+        check()
+    }
 }
 
 /// Remembers nothing, so that each device does all of its own work as in a shipped build.

@@ -5,6 +5,7 @@ use ed25519_dalek::{Signature, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use super::StatementError;
+use crate::memo;
 
 /// An Ed25519 public key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -30,9 +31,10 @@ impl From<&SigningKey> for PublicKey {
 
 impl PublicKey {
     pub(super) fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), StatementError> {
-        VerifyingKey::from_bytes(&self.0)
-            .and_then(|key| key.verify_strict(message, signature))
-            .map_err(|_| StatementError::BadSignature)
+        let check = || VerifyingKey::from_bytes(&self.0).and_then(|key| key.verify_strict(message, signature)).is_ok();
+        memo::passes(&[&self.0, &signature.to_bytes(), message], check)
+            .then_some(())
+            .ok_or(StatementError::BadSignature)
     }
 }
 

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use rayon::prelude::*;
 
 use super::arsenal::{Catalogue, Derived, Purpose, apart};
-use super::frames::{Cycle, Frames, scribble, starts_with_head};
+use super::frames::{Frames, scribble, starts_with_head};
 use super::{Arsenal, Hostile};
 
 /// Inside the first half of a head's signature, whether the part's length takes one byte or two.
@@ -21,7 +21,7 @@ pub(super) struct Forger {
     mtu: usize,
     rng: Rng,
     /// Forgeries that reuse a genuine stamp, and those that have a valid one of their own.
-    stocks: Derived<(Arc<Frames>, Cycle)>,
+    stocks: Derived<(Arc<Frames>, Arc<Frames>)>,
 }
 
 impl Forger {
@@ -45,10 +45,10 @@ impl Hostile for Forger {
     fn frame<'a>(&'a mut self, _: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
         let (cheap, stamped) = self.stocks.get(arsenal, |all| {
             let cheap = all.prepared.get((Purpose::Forgeries, self.mtu), || templates(all, self.mtu));
-            (cheap, Cycle::new(stamped_stock(all, all.stamped_count.max(self.least_stock), self.mtu), &mut self.rng))
+            (cheap, stamped_stock(all, all.stamped_count.max(self.least_stock), self.mtu))
         });
         if self.rng.u8(..8) > 0 && !stamped.is_empty() {
-            return stamped.next();
+            return &stamped[self.rng.usize(..stamped.len())];
         }
         out.extend_from_slice(&cheap[self.rng.usize(..cheap.len())]);
         if starts_with_head(out) {

@@ -109,7 +109,7 @@ fn forgeries_are_ever_different_and_newer_and_only_the_stock_has_stamps() {
     let releases: Vec<_> = heads(&frames).filter(|head| head.kind == Kind::Release).collect();
     assert!(releases.len() > 1500 && releases.iter().all(|head| head.version > world.current.version));
     assert!(stamped(&frames) < 30);
-    let with_stock = World::new(200, 500).frames(Behaviour::ForgeRelease, 1, 2000);
+    let with_stock = World::new(200, 500).frames(Behaviour::ForgeRelease, 1, 10_000);
     assert!((500..530).contains(&stamped(&with_stock)));
 }
 
