@@ -11,7 +11,9 @@ pub mod report;
 pub mod scenario;
 pub mod schedule;
 pub mod score;
+pub mod seeds;
 pub mod sim;
 pub mod starter;
+pub mod survey;
 
 use driftcast_store::locked;

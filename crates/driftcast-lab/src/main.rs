@@ -28,6 +28,7 @@ enum Command {
     Sim(driftcast_lab::sim::command::Args),
     /// Check safety and convergence in random small fleets, each drawn from a seed.
     Explore(driftcast_lab::explore::Args),
+    Survey(driftcast_lab::survey::Args),
     Score(driftcast_lab::score::Args),
     Report(driftcast_lab::report::Args),
 }
@@ -40,6 +41,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::ImportOne(args) => driftcast_lab::starter::import_one::run(args).map(|()| ExitCode::SUCCESS),
         Command::Sim(args) => driftcast_lab::sim::command::run(args),
         Command::Explore(args) => driftcast_lab::explore::run(args),
+        Command::Survey(args) => driftcast_lab::survey::run(&args),
         Command::Score(args) => driftcast_lab::score::run(args),
         Command::Report(args) => driftcast_lab::report::run(args).map(|()| ExitCode::SUCCESS),
     }

@@ -10,6 +10,28 @@ use super::{DeviceId, Scenario, decoded, micros, share};
 /// The columns. They may come in any order, and others are ignored.
 pub const CONTACTS_HEADER: [&str; 6] = ["start_s", "end_s", "link", "channel", "devices", "loss"];
 
+/// One row, to be written.
+#[derive(Clone, Debug, Default, serde::Serialize)]
+pub struct Row {
+    pub start_s: f64,
+    pub end_s: f64,
+    pub link: String,
+    pub channel: String,
+    pub devices: String,
+    pub loss: Option<f64>,
+}
+
+impl Row {
+    /// A whole contact file, in order of start.
+    pub fn file(mut rows: Vec<Self>) -> Result<Vec<u8>> {
+        rows.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
+        let mut csv = csv::WriterBuilder::new().has_headers(false).from_writer(Vec::new());
+        csv.write_record(CONTACTS_HEADER)?;
+        rows.iter().try_for_each(|row| csv.serialize(row))?;
+        Ok(csv.into_inner()?)
+    }
+}
+
 /// A channel's number: that of the first row that uses it, so every reader of one file agrees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ChannelId(pub u32);

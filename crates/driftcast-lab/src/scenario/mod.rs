@@ -20,7 +20,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 
 use self::check::{Place, check};
-pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts};
+pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts, Row};
 pub use self::roster::{DeviceId, Roster};
 pub use self::spec::{
     Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
