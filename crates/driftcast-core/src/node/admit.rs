@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::catalog::NO_RIVAL;
+use super::class::Class;
 use super::gate::Mark;
 use super::job::Task;
 use super::state::State;
@@ -9,7 +11,7 @@ use super::turns::STUCK_US;
 use super::{Event, LinkId};
 use crate::parcel::OpenParcel;
 use crate::statement::{Assembly, Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, meets};
-use crate::{ClassId, Now, Uptime};
+use crate::{ClassId, Now, Uptime, Version};
 
 /// What became of a parcel's statements. Its payloads are checked by jobs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -111,18 +113,21 @@ impl State {
                     self.counters.refused.too_many_classes += 1;
                     return Err(StatementError::Invalid("the device already knows 256 live and retired classes").into());
                 }
-                is_upheld
-                    && class.is_none_or(|class| {
-                        let is_stuck = |(release, since): &(Release, Uptime)| {
-                            !class.work.busy && self.last_progress(release, *since) + STUCK_US < now
-                        };
-                        class.would_take(head.version, lead.urgent, now, || class.fallback.iter().all(is_stuck))
-                    })
+                class.map_or(is_upheld, |class| {
+                    (is_upheld && self.would_take(now, class, head.version, lead.urgent)) || class.may_be_rival(head)
+                })
             }
             _ => !catalog.has_passed(head),
         };
         self.counters.refused.not_newer += u64::from(!is_news);
         if is_news { Ok(()) } else { Err(Dropped::NotNewer) }
+    }
+
+    fn would_take(&self, now: Uptime, class: &Class, version: Version, urgent: Version) -> bool {
+        let is_stuck = |(release, since): &(Release, Uptime)| {
+            !class.work.busy && self.last_progress(release, *since) + STUCK_US < now
+        };
+        class.would_take(version, urgent, now, || class.fallback.iter().all(is_stuck))
     }
 
     fn check(&mut self, now: Uptime, head: &Head<'_>, mark: Mark) {
@@ -152,6 +157,9 @@ impl State {
 
     /// Steps 6 and 7, for a statement that is news and whose head's signature is right.
     fn accept(&mut self, now: Uptime, statement: Statement) -> Result<(), StatementError> {
+        if let Some(outcome) = self.catalog.take_rival(&statement) {
+            return outcome;
+        }
         match statement.head().kind {
             Kind::Root => self.accept_root(now, statement.clone()),
             Kind::Release => self.accept_release(now, &statement),
@@ -166,7 +174,12 @@ impl State {
         self.catalog.refresh();
         self.assemblies.retain(|head| !self.catalog.has_passed(head));
         self.counters.statements_accepted += 1;
-        self.news.get_or_insert_default().statements.push(statement);
+        let news = &mut self.news.get_or_insert_default().statements;
+        if statement.head().kind == Kind::Heartbeat {
+            // No offer can ask for these, and the issuer cannot settle a dispute that it never hears of.
+            news.extend(self.catalog.kept().map(|release| release.statement().clone()));
+        }
+        news.push(statement);
         Ok(())
     }
 
@@ -247,7 +260,7 @@ impl State {
             screened => screened?,
         };
         self.check_signature(&head)?;
-        Ok(self.accept(now, statement)?)
+        self.accept(now, statement).map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
     }
 
     /// Why a release is not news, if it is dated after what the device holds. Whoever carried it here expects it to

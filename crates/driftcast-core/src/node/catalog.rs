@@ -5,12 +5,14 @@ use std::collections::BTreeMap;
 use super::Config;
 pub use super::class::Class;
 use super::clock::Clock;
-use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, StatementError, Trust};
+use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
 
 /// Live and retired classes together. A retirement must go on being relayed, so only a new root frees its place.
 const MAX_NAMES: usize = 256;
+
+pub const NO_RIVAL: StatementError = StatementError::Invalid("the release is superseded");
 
 pub struct Catalog {
     pub trust: Trust,
@@ -131,6 +133,27 @@ impl Catalog {
         listing.is_some_and(|listing| listing.disputes(release))
     }
 
+    /// Takes a statement as its class's [rival](Class::rival), or returns `None` if its head shows it to be none. The
+    /// head's signature must have been checked.
+    pub fn take_rival(&mut self, statement: &Statement) -> Option<Result<(), StatementError>> {
+        let head = statement.head();
+        let lead = ReleaseLead::peek(&head).filter(|_| head.kind == Kind::Release)?;
+        let class = self.classes.get_mut(&ClassId::of(lead.class)).filter(|class| class.may_be_rival(&head))?;
+        Some(Release::open(&self.trust, statement).and_then(|release| {
+            let contradicts =
+                class.name == release.class && class.newest.iter().any(|newest| !newest.may_follow(&release));
+            contradicts.then(|| class.rival = Some(release)).ok_or(NO_RIVAL)
+        }))
+    }
+
+    /// The active releases that the device keeps against the issuer's word. The issuer may have forgotten them.
+    pub fn kept(&self) -> impl Iterator<Item = &Release> {
+        self.classes.values().filter_map(|class| {
+            let refuses_newest = class.newest.as_ref().is_some_and(|newest| !class.admits(newest));
+            class.active.as_ref().filter(|active| refuses_newest || self.disputes(active))
+        })
+    }
+
     /// Call after any change to the newest releases, the active ones or the heartbeat.
     pub fn refresh(&mut self) {
         self.digest = hash::cut(&[&encoding::encode(&self.inventory().collect::<Vec<_>>())]);
@@ -150,11 +173,12 @@ impl Catalog {
     /// Whether a statement can never be taken again.
     pub fn has_passed(&self, head: &Head<'_>) -> bool {
         let is_old_release = |lead: ReleaseLead<'_>| {
-            !self.upholds(head, lead)
-                || self.classes.get(&ClassId::of(lead.class)).is_some_and(|class| {
-                    head.version <= class.active_version()
-                        || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
-                })
+            let class = self.classes.get(&ClassId::of(lead.class));
+            let is_superseded = class.is_some_and(|class| {
+                head.version <= class.active_version()
+                    || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
+            });
+            (is_superseded || !self.upholds(head, lead)) && !class.is_some_and(|class| class.may_be_rival(head))
         };
         match head.kind {
             Kind::Root => head.version.epoch() <= self.trust.epoch(),

@@ -3,7 +3,7 @@
 use super::Config;
 use super::dates::Dates;
 use super::turns::Turn;
-use crate::statement::Release;
+use crate::statement::{Head, Release};
 use crate::{ClassName, Timestamp, Uptime, Version};
 
 /// How long an in-between release that made no progress is refused, so that others get a turn. The second number is
@@ -27,6 +27,9 @@ pub struct Class {
     pub fallback: Option<(Release, Uptime)>,
     /// An outdated release that is not active, kept because its payloads save fetching the next one's.
     pub spare: Option<Release>,
+    /// In a class that is only relayed, as all are at the issuer: a release that contradicts the newest, for which some
+    /// device refuses that. It is shown to the driver, and is neither fetched nor passed on.
+    pub rival: Option<Release>,
     /// The last version that a heartbeat gave for this class while it was active here, and that heartbeat's time.
     pub confirmed: Option<(Version, Timestamp)>,
     pub dates: Dates,
@@ -61,6 +64,7 @@ impl Class {
             newest: None,
             fallback: None,
             spare: None,
+            rival: None,
             confirmed: None,
             dates: Dates::default(),
             work: Work::default(),
@@ -89,6 +93,15 @@ impl Class {
     /// Whether activating `release` would undo no decision that the device knows of.
     pub fn admits(&self, release: &Release) -> bool {
         self.bounds.iter().all(|bound| release.may_follow(bound))
+    }
+
+    /// Whether a head may be a better rival than the one known: the newest's version on another statement, or a
+    /// version of an older epoch that is above what the newest repeats.
+    pub fn may_be_rival(&self, head: &Head<'_>) -> bool {
+        let Some(newest) = self.newest.as_ref().filter(|_| !self.takes) else { return false };
+        let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());
+        let is_forgotten = head.version > newest.decision() && head.version.epoch() < newest.version.epoch();
+        (is_forgotten || is_twin()) && self.rival.as_ref().is_none_or(|rival| head.version > rival.version)
     }
 
     /// Whether the class counts against the limit of 64.
@@ -129,6 +142,7 @@ impl Class {
                 self.spurned.truncate(MAX_SPURNED);
             }
         } else if let Some(old) = self.newest.replace(release) {
+            self.rival = None;
             if !self.takes {
                 self.spare.get_or_insert(old);
             } else if self.lacks_urgent(old.urgent) {

@@ -269,6 +269,12 @@ impl Node {
         self.state.catalog.classes.values().filter_map(|class| class.newest.as_ref())
     }
 
+    /// Releases that contradict the newest of a class which this node only relays: another bundle with its version, or
+    /// a later decision than the one that it repeats. Their keys may since have been revoked.
+    pub fn rival_releases(&self) -> impl Iterator<Item = &Release> {
+        self.state.catalog.classes.values().filter_map(|class| class.rival.as_ref())
+    }
+
     pub fn heartbeat(&self) -> Option<&Heartbeat> {
         self.state.catalog.heartbeat.as_ref()
     }

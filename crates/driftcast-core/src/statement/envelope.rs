@@ -70,6 +70,11 @@ impl<'a> Head<'a> {
         self.next.is_some()
     }
 
+    /// Whether the two differ at most in their stamps.
+    pub fn is_like(&self, other: &Head<'_>) -> bool {
+        self.bytes[NONCE_BYTES..] == other.bytes[NONCE_BYTES..]
+    }
+
     /// If the stamp has the difficulty asked for, a hash that tells this head from every other.
     pub fn stamp(&self, bits: u8) -> Option<[u8; 32]> {
         Some(self.work()).filter(|work| meets(work, bits))

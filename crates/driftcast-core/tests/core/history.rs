@@ -1,6 +1,6 @@
 //! Rotations, repeats, twins, retirements, and statements from a later program.
 
-use driftcast_core::node::ClassState;
+use driftcast_core::node::{ClassState, Config, LinkConfig, LinkKind};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{self, Kind, ReleaseKey, SigningKey, Statement, StatementError, Unstamped};
 use driftcast_core::{MAX_CLASSES, wire};
@@ -49,6 +49,32 @@ fn a_release_that_is_signed_again_never_undoes_a_later_decision() {
     let healed = signer.repeat(&deny);
     behind.hear_statement(signer.whole("list", b"withheld", false).release.statement());
     assert!(behind.holding(&healed).has(&deny));
+}
+
+#[test]
+fn a_node_that_only_relays_hears_which_release_a_device_keeps_against_the_newest() {
+    for is_twin in [false, true] {
+        let (mut signer, mut forgotten) = (Signer::new(1400, 4), Signer::new(1400, 4));
+        let allow = signer.whole("list", b"allow 17", false);
+        forgotten.time.0 += u64::from(!is_twin);
+        let deny = forgotten.whole("list", b"deny 17", true);
+        let wire = LinkConfig { kind: LinkKind::Wire, ..radio(1400) };
+        let mut truck = Device::new(&signer, 1, wire).holding(&deny);
+        if !is_twin {
+            signer.rotate(&[]);
+        }
+        let newest = if is_twin { allow } else { signer.repeat(&allow) };
+        let config = Config { classes: Some([].into()), ..truck.config.clone() };
+        let mut issuer = Device::with_config(&signer, 2, wire, config).holding(&newest);
+        for beat in 0..2 {
+            let statements = vec![signer.heartbeat(START_MS + beat)];
+            import(&mut issuer, Parcel { statements, payloads: Vec::new() });
+            meet(&mut [&mut issuer, &mut truck], 0.0, 5.0, |_| false);
+        }
+        assert_eq!(issuer.node.rival_releases().collect::<Vec<_>>(), [&deny.release]);
+        assert_eq!(issuer.node.newest_releases().collect::<Vec<_>>(), [&newest.release]);
+        assert_eq!(state(&truck, "list"), ClassState::Disputed);
+    }
 }
 
 #[test]

@@ -346,7 +346,7 @@ pub struct Device {
     pub is_enrolled: bool,
     /// Background jobs never finish, as on a device whose cores are all busy.
     pub is_overloaded: bool,
-    config: Config,
+    pub config: Config,
     link_config: LinkConfig,
     seed: u64,
 }
