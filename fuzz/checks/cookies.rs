@@ -3,14 +3,11 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use arbitrary::Arbitrary;
-use driftcast::link::cookie::{Control, Cookie, Cookies, FRAME_BYTES};
+use driftcast::link::control::{Control, FRAME_BYTES};
+use driftcast::link::cookie::{Cookie, Cookies, LIFETIME_MS};
 use driftcast_core::Uptime;
 
 use super::{Edit, edited, input, pick};
-
-/// A cookie is always good for the first of these times, and never for the second.
-const LIFETIME_US: (u64, u64) = (30_000_000, 60_000_000);
-const CHALLENGE_GAP_US: u64 = 200_000;
 
 /// Few enough that the same one often comes up again.
 #[derive(Arbitrary, Debug)]
@@ -46,7 +43,7 @@ enum Step {
 
 pub fn cookies(data: &[u8]) {
     parse(data);
-    let (mut cookies, mut now) = (Cookies::new(&[7; 64]), Uptime(0));
+    let (cookies, mut now) = (Cookies::new(&[7; 64]), Uptime(0));
     let mut sent: Vec<(Uptime, SocketAddr, Cookie)> = Vec::new();
     for step in input::<Vec<Step>>(data) {
         let (from, frame) = match step {
@@ -55,15 +52,7 @@ pub fn cookies(data: &[u8]) {
                 continue;
             }
             Step::Challenge(to) => {
-                let (to, challenge) = (to.socket(), cookies.challenge(now, to.socket()));
-                let Some(Control::Challenge(cookie)) = challenge else {
-                    assert!(
-                        challenge.is_none() && sent.last().is_some_and(|(at, ..)| now.since(*at) < CHALLENGE_GAP_US)
-                    );
-                    continue;
-                };
-                assert!(sent.iter().all(|(at, earlier, _)| *earlier != to || now.since(*at) >= CHALLENGE_GAP_US));
-                sent.push((now, to, cookie));
+                sent.push((now, to.socket(), cookies.make(now, to.socket())));
                 continue;
             }
             Step::Echo { .. } if sent.is_empty() => continue,
@@ -75,20 +64,16 @@ pub fn cookies(data: &[u8]) {
         };
         let Some(Control::Echo(echoed)) = parse(&frame) else { continue };
         let given = sent.iter().rfind(|(_, to, cookie)| (*to, *cookie) == (from, echoed));
-        let age_us = given.map_or(u64::MAX, |(at, ..)| now.since(*at));
-        if cookies.accepts(now, from, &echoed) {
-            assert!(age_us < LIFETIME_US.1, "{from} got in with a cookie that is stale or was never its own");
-        } else {
-            assert!(age_us > LIFETIME_US.0, "{from} was refused with its own fresh cookie");
-        }
+        let age_ms = given.map(|(at, ..)| now.0 / 1_000 - at.0 / 1_000).filter(|&age_ms| age_ms <= LIFETIME_MS);
+        assert_eq!(cookies.age_us(now, from, &echoed), age_ms.map(|age_ms| age_ms * 1_000), "{from}");
     }
 }
 
 /// Also checks that no frame of the core's is taken for a control frame, and that none is misread.
 fn parse(frame: &[u8]) -> Option<Control> {
     let control = Control::parse(frame)?;
-    assert!(frame.len() == FRAME_BYTES && frame[0] >= 0xF0);
-    let compared = if control == Control::Knock { 1 } else { FRAME_BYTES };
+    assert!(frame.len() >= FRAME_BYTES && frame[0] >= 0xF0 && control.to_frame().len() == frame.len());
+    let compared = if matches!(control, Control::Poll { .. }) { 5 } else { FRAME_BYTES };
     assert_eq!(control.to_frame()[..compared], frame[..compared]);
     Some(control)
 }

@@ -5,6 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::node::{Allowance, Traffic};
 use crate::{Now, Uptime, Version};
 
 const DAY_US: f64 = 86_400e6;
@@ -34,6 +35,7 @@ const REFILL_SHARE: f64 = 0.1;
 pub struct Meter {
     bytes_per_day: f64,
     refill_bytes_per_day: f64,
+    frame_bytes: f64,
     levels: [f64; 4],
     /// Whether ordinary data is held back until the general bucket has [`RESUME_BYTES`].
     is_holding_back: bool,
@@ -43,7 +45,7 @@ pub struct Meter {
     /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
     stop_credit_us: f64,
     urgent_versions: u64,
-    /// Spent since the last [`Meter::take_save`], or infinite if a save is due for another reason.
+    /// Spent or refilled since the last [`Meter::take_save`], or infinite if a save is due for another reason.
     unsaved_bytes: f64,
 }
 
@@ -84,6 +86,7 @@ impl Meter {
             levels: std::array::from_fn(|bucket| {
                 (DEPTHS[bucket] * day - saved.deficits[bucket] as f64).clamp(-day, day)
             }),
+            frame_bytes: frame_bytes as f64,
             is_holding_back: true,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
@@ -127,8 +130,8 @@ impl Meter {
 
     /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
     #[must_use]
-    pub fn send(&mut self, bytes: usize, is_urgent: bool) -> bool {
-        let fallback = if is_urgent { RESERVE } else { UPKEEP };
+    pub fn send(&mut self, bytes: usize, traffic: Traffic) -> bool {
+        let fallback = if traffic == Traffic::Urgent { RESERVE } else { UPKEEP };
         let bucket = if self.is_holding_back { fallback } else { GENERAL };
         let is_covered = self.levels[bucket] > 0.0;
         if is_covered {
@@ -139,9 +142,12 @@ impl Meter {
 
     /// Charges a frame that has arrived, on a link that is billed both ways. Nobody can be stopped from sending, so
     /// whatever is not urgent data delays only ordinary data.
-    pub fn receive(&mut self, bytes: usize, is_urgent: bool) {
-        let reserved =
-            if is_urgent && self.is_holding_back { self.levels[RESERVE].clamp(0.0, bytes as f64) } else { 0.0 };
+    pub fn receive(&mut self, bytes: usize, traffic: Traffic) {
+        let reserved = if traffic == Traffic::Urgent && self.is_holding_back {
+            self.levels[RESERVE].clamp(0.0, bytes as f64)
+        } else {
+            0.0
+        };
         self.take(RESERVE, reserved);
         self.take(GENERAL, bytes as f64 - reserved);
     }
@@ -151,14 +157,16 @@ impl Meter {
         self.is_holding_back
     }
 
-    /// How much ordinary data may cross at once.
-    pub fn ordinary_bytes(&self) -> u64 {
-        if self.is_holding_back { 0 } else { self.levels[GENERAL].ceil() as u64 }
+    /// What may cross at once. A bucket that is not empty pays for a whole frame.
+    pub fn allowance(&self) -> Allowance {
+        let bytes = |level: f64| if level > 0.0 { level.max(self.frame_bytes) as u64 } else { 0 };
+        let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
+        Allowance { ordinary_bytes, urgent_bytes: ordinary_bytes + bytes(self.levels[RESERVE]) }
     }
 
-    /// How much urgent data may cross at once.
-    pub fn urgent_bytes(&self) -> u64 {
-        self.ordinary_bytes() + self.levels[RESERVE].ceil() as u64
+    /// Whether handshakes should be rationed, so that no one stranger takes the last of them.
+    pub fn is_upkeep_low(&self) -> bool {
+        self.is_holding_back && self.levels[UPKEEP] < self.room(UPKEEP)
     }
 
     /// The most that the next 24 hours could carry.
@@ -211,6 +219,7 @@ impl Meter {
             let added = self.room(bucket).min(most).min(left).max(0.0);
             self.levels[bucket] += added;
             left -= added;
+            self.unsaved_bytes += added;
         }
         self.is_holding_back &= self.levels[GENERAL] < RESUME_BYTES.min(DEPTHS[GENERAL] * self.bytes_per_day / 4.0);
     }
@@ -240,21 +249,21 @@ mod tests {
     }
 
     /// Sends for as long as the meter allows, and returns the bytes.
-    fn drain(meter: &mut Meter, is_urgent: bool) -> u64 {
-        std::iter::repeat_n(FRAME as u64, 1_000_000).take_while(|_| meter.send(FRAME, is_urgent)).sum()
+    fn drain(meter: &mut Meter, traffic: Traffic) -> u64 {
+        std::iter::repeat_n(FRAME as u64, 1_000_000).take_while(|_| meter.send(FRAME, traffic)).sum()
     }
 
     #[test]
     fn nothing_but_urgent_data_can_spend_the_reserve() {
         let mut meter = fresh();
-        assert_eq!(drain(&mut meter, false), 160_000);
-        meter.receive(50_000_000, false);
+        assert_eq!(drain(&mut meter, Traffic::Ordinary), 160_000);
+        meter.receive(50_000_000, Traffic::Ordinary);
         for _ in 0..200 {
             let saved = meter.take_save().unwrap();
             meter = Meter::new(BUDGET, FRAME, saved, after(0));
         }
-        assert_eq!((meter.ordinary_bytes(), meter.left_bytes()), (0, 0));
-        assert!((69_500..=70_500).contains(&drain(&mut meter, true)));
+        assert_eq!((meter.allowance().ordinary_bytes, meter.left_bytes()), (0, 0));
+        assert!((69_500..=70_500).contains(&drain(&mut meter, Traffic::Urgent)));
     }
 
     #[test]
@@ -263,11 +272,11 @@ mod tests {
         for hour in 1..100 {
             for minute in 0..60 {
                 meter.advance(after(hour * 3_600 + minute * 60));
-                drain(&mut meter, true);
+                drain(&mut meter, Traffic::Urgent);
             }
             meter.note_urgent([Version(hour)]);
-            assert!(meter.urgent_bytes() > 2_000, "{hour}: {meter:?}");
-            drain(&mut meter, true);
+            assert!(meter.allowance().urgent_bytes > 2_000, "{hour}: {meter:?}");
+            drain(&mut meter, Traffic::Urgent);
             meter = Meter::new(BUDGET, FRAME, meter.save(), after(hour * 3_600 + 3_540));
             meter.note_urgent([Version(hour)]);
             assert_eq!(meter.levels[RESERVE].max(0.0), 0.0, "a restart opens nothing");
@@ -281,10 +290,10 @@ mod tests {
             let mut ordinary_bytes = 0;
             for minute in 0..60 {
                 meter.advance(after(hour * 3_600 + minute * 60));
-                while meter.ordinary_bytes() > 0 && meter.send(FRAME, false) {
+                while meter.allowance().ordinary_bytes > 0 && meter.send(FRAME, Traffic::Ordinary) {
                     ordinary_bytes += FRAME;
                 }
-                drain(&mut meter, true);
+                drain(&mut meter, Traffic::Urgent);
             }
             assert!(ordinary_bytes >= 16_000, "{hour}: {ordinary_bytes}");
         }
@@ -293,7 +302,7 @@ mod tests {
     #[test]
     fn the_time_stopped_is_credited_when_a_clock_that_booted_at_1970_is_set() {
         let mut meter = fresh();
-        drain(&mut meter, false);
+        drain(&mut meter, Traffic::Ordinary);
         // A boot that never learns the time must not forget when the spending happened.
         let saved = Meter::new(BUDGET, FRAME, meter.save(), at(0, 5_000)).save();
         let mut meter = Meter::new(BUDGET, FRAME, saved, at(0, 5_000));
@@ -306,7 +315,7 @@ mod tests {
     fn a_clock_that_is_set_again_at_each_boot_refills_nothing() {
         for boot_ms in [5_000, TODAY_MS - 365 * 86_400_000] {
             let mut meter = fresh();
-            drain(&mut meter, false);
+            drain(&mut meter, Traffic::Ordinary);
             for _ in 0..5 {
                 meter = Meter::new(BUDGET, FRAME, meter.save(), at(0, boot_ms));
                 meter.advance(after(0));
@@ -320,7 +329,7 @@ mod tests {
         let trusted = |now| Now { wall_trusted: true, ..now };
         let mut meter = Meter::new(BUDGET, FRAME, Saved::default(), at(0, 2 * TODAY_MS));
         meter.advance(trusted(after(0)));
-        drain(&mut meter, false);
+        drain(&mut meter, Traffic::Ordinary);
         let saved = meter.save();
         meter.advance(at(0, 2 * TODAY_MS));
         assert_eq!(meter.left_bytes(), 840_000);
@@ -335,6 +344,7 @@ mod tests {
             let (mut meter, mut clock_s, mut on_disk) = (fresh(), 0, Saved::default());
             let mut sent: Vec<(u64, u64)> = Vec::new();
             for (pause_s, is_urgent, event) in steps {
+                let traffic = Traffic::of(is_urgent);
                 clock_s += pause_s;
                 match event {
                     0 => meter = Meter::new(BUDGET, FRAME, on_disk, after(clock_s)),
@@ -342,7 +352,7 @@ mod tests {
                     _ => {}
                 }
                 meter.advance(after(clock_s));
-                while meter.send(FRAME, is_urgent) {
+                while meter.send(FRAME, traffic) {
                     on_disk = meter.take_save().unwrap_or(on_disk);
                     sent.push((clock_s, FRAME as u64));
                 }

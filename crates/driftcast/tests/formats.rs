@@ -21,7 +21,7 @@ const DEVICE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format
 const ISSUER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../driftcast-issuer/tests/fixtures/format-1");
 /// The link whose budget the device has. It is refused before it sends anything.
 const BUDGETED: &str = "udp://127.0.0.1:29411?budget=100000";
-const NEWER_JSON: &[u8] = br#"{"format": 2, "unheard-of": true}"#;
+const NEWER_JSON: &[u8] = br#"{"format": 99, "unheard-of": true}"#;
 
 fn copy_of(fixture: &str) -> TempDir {
     let dir = tempfile::tempdir().unwrap();

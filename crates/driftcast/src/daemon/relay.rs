@@ -11,7 +11,7 @@ use tracing::{info, warn};
 use super::lanes::Lanes;
 use super::wait::{Waiter, Woken};
 use super::{Clock, DaemonState, Report, sys};
-use crate::link::{Inbox, Link};
+use crate::link::{self, Inbox, Link};
 
 /// How often the links are looked after, and the node is shown the wall clock.
 const TICK_US: u64 = 1_000_000;
@@ -77,7 +77,7 @@ impl Relay {
         while !self.waiter.must_stop() {
             let now = self.clock.now();
             let frames = self.turn(now, &woken);
-            let wake_at = self.wake_at(now);
+            let wake_at = self.wake_at();
             if (1..BUSY_TURN_FRAMES).contains(&frames) {
                 // Only a finished job or a request cuts it short, and frames wait in the kernel.
                 woken = self.waiter.wait(&[], (now.uptime + NAP_US).since(self.clock.now().uptime))?;
@@ -110,11 +110,13 @@ impl Relay {
             request(self, now);
         }
         self.exchange_jobs(now);
+        link::refresh(&mut self.links, &mut self.node, now);
         for link in &mut self.links {
             frames = frames.max(link.send(&mut self.node, now));
         }
         // Sending can ask for more symbols to be minted.
         self.exchange_jobs(now);
+        link::refresh(&mut self.links, &mut self.node, now);
         frames
     }
 
@@ -151,13 +153,13 @@ impl Relay {
         }
     }
 
-    fn wake_at(&self, now: Now) -> Uptime {
-        let sends = self.links.iter().filter_map(|link| link.send_at(&self.node, now));
+    fn wake_at(&self) -> Uptime {
+        let sends = self.links.iter().filter_map(Link::send_at);
         sends.fold(self.next_tick.min(self.node.wake_at()), Uptime::min)
     }
 
     pub fn report(&self, now: Now) -> Report {
-        let transports = self.links.iter().map(|link| link.report(now)).collect();
+        let transports = self.links.iter().map(Link::report).collect();
         Report { transports, ..Report::of(&self.node, now, DaemonState::Running) }
     }
 

@@ -81,10 +81,11 @@ impl Waiter {
     }
 
     pub fn wait(&self, links: &[Link], timeout_us: u64) -> io::Result<Woken> {
-        let interests: Vec<_> = links.iter().map(Link::interest).collect();
+        let interests: Vec<_> = links.iter().map(Link::descriptor).collect();
         let mut watched = vec![PollFd::new(&self.bell, PollFlags::IN)];
         watched.extend(self.network.iter().map(|network| PollFd::new(network, PollFlags::IN)));
-        watched.extend(interests.iter().flatten().map(|&(fd, flags)| PollFd::from_borrowed_fd(fd, flags)));
+        watched.extend(interests.iter().flatten().map(|&fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
+        watched.extend(links.iter().filter_map(Link::blocker).map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::OUT)));
         let timeout =
             Timespec { tv_sec: (timeout_us / 1_000_000) as i64, tv_nsec: (timeout_us % 1_000_000 * 1_000) as _ };
         match poll(&mut watched, Some(&timeout)) {
@@ -92,7 +93,7 @@ impl Waiter {
             Err(error) => return Err(error.into()),
         }
         // An error or a hang-up counts as readable: reading is how a link finds out.
-        let mut ready = watched.iter().map(|fd| !(fd.revents() - PollFlags::OUT).is_empty());
+        let mut ready = watched.iter().map(|fd| !fd.revents().is_empty());
         let mut scrap = [0; 512];
         if ready.next() == Some(true) {
             let _ = (&self.bell).read(&mut scrap);

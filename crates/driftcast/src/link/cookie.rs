@@ -1,97 +1,56 @@
 //! Address cookies: how an unconfigured UDP address shows that it can hear us.
 //!
-//! Source addresses can be forged, so a stranger is sent only a challenge, never longer than the
-//! frame that prompted it, and nothing is remembered about it until the cookie comes back.
+//! Source addresses can be forged, so a stranger is sent only a challenge, never longer than the frame that prompted
+//! it, and nothing is remembered about it until the cookie comes back. As in TCP's SYN cookies, the cookie holds the
+//! time at which it was made, so its echo also gives the round trip.
 
-use std::hash::{BuildHasher, RandomState};
 use std::net::SocketAddr;
 
 use driftcast_core::Uptime;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
-const COOKIE_BYTES: usize = 8;
-pub const FRAME_BYTES: usize = 1 + COOKIE_BYTES;
-/// A cookie is good in the period that made it and in the next.
-const PERIOD_US: u64 = 30_000_000;
-const CHALLENGE_GAP_US: u64 = 200_000;
-const CHALLENGE_SLOTS: usize = 256;
+/// Well above the longest round trip that a link supports.
+pub const LIFETIME_MS: u64 = 200_000;
+/// The low bytes of the time in milliseconds. The tag covers all of it.
+const TIME_BYTES: usize = 3;
 
-// The core never starts a frame with 0xF0 or more.
-const CHALLENGE: u8 = 0xF0;
-const ECHO: u8 = 0xF1;
-const KNOCK: u8 = 0xF2;
+/// The time, and then the start of a tag.
+pub type Cookie = [u8; 8];
 
-pub type Cookie = [u8; COOKIE_BYTES];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Control {
-    Challenge(Cookie),
-    Echo(Cookie),
-    /// Says nothing; it draws a challenge from a peer that has forgotten us.
-    Knock,
-}
-
-impl Control {
-    pub fn parse(frame: &[u8]) -> Option<Self> {
-        let (&kind, cookie) = frame.split_first()?;
-        match (kind, Cookie::try_from(cookie).ok()?) {
-            (CHALLENGE, cookie) => Some(Self::Challenge(cookie)),
-            (ECHO, cookie) => Some(Self::Echo(cookie)),
-            (KNOCK, _) => Some(Self::Knock),
-            _ => None,
-        }
-    }
-
-    pub fn to_frame(self) -> [u8; FRAME_BYTES] {
-        let (kind, cookie) = match self {
-            Self::Challenge(cookie) => (CHALLENGE, cookie),
-            Self::Echo(cookie) => (ECHO, cookie),
-            Self::Knock => (KNOCK, Cookie::default()),
-        };
-        let mut frame = [kind; FRAME_BYTES];
-        frame[1..].copy_from_slice(&cookie);
-        frame
-    }
-}
-
+/// Makes and checks one daemon's cookies.
 pub struct Cookies {
     keyed: Hmac<Sha256>,
-    /// When each slot of addresses may next be challenged. A flood from one address thus takes one
-    /// slot's challenges, and leaves the others' alone.
-    next_challenge: Vec<Uptime>,
-    slots: RandomState,
+    /// Hides the daemon's uptime, by which a listener could tell it from others.
+    offset_ms: u64,
 }
 
 impl Cookies {
     pub fn new(secret: &[u8; 64]) -> Self {
-        Self {
-            keyed: Hmac::new(secret.into()),
-            next_challenge: vec![Uptime(0); CHALLENGE_SLOTS],
-            slots: RandomState::new(),
-        }
+        let keyed = Hmac::<Sha256>::new(secret.into());
+        let offset = keyed.clone().finalize().into_bytes();
+        Self { keyed, offset_ms: u32::from_be_bytes([offset[0], offset[1], offset[2], offset[3]]).into() }
     }
 
-    /// Returns nothing if this address was challenged a moment ago.
-    pub fn challenge(&mut self, now: Uptime, to: SocketAddr) -> Option<Control> {
-        let next = &mut self.next_challenge[self.slots.hash_one(to) as usize % CHALLENGE_SLOTS];
-        if now < *next {
-            return None;
-        }
-        *next = Uptime(now.0 + CHALLENGE_GAP_US);
-        let tag = self.mac(now.0 / PERIOD_US, to).finalize().into_bytes();
-        tag.first_chunk().copied().map(Control::Challenge)
+    pub fn make(&self, now: Uptime, to: SocketAddr) -> Cookie {
+        let (made_ms, mut cookie) = (now.0 / 1_000 + self.offset_ms, Cookie::default());
+        let (time, tag) = cookie.split_at_mut(TIME_BYTES);
+        time.copy_from_slice(&made_ms.to_le_bytes()[..TIME_BYTES]);
+        tag.copy_from_slice(&self.mac(made_ms, to).finalize().into_bytes()[..tag.len()]);
+        cookie
     }
 
-    pub fn accepts(&self, now: Uptime, from: SocketAddr, cookie: &Cookie) -> bool {
-        let period = now.0 / PERIOD_US;
-        [period, period.wrapping_sub(1)]
-            .iter()
-            .any(|&period| self.mac(period, from).verify_truncated_left(cookie).is_ok())
+    /// The cookie's age, if it was made for this address and is still good.
+    pub fn age_us(&self, now: Uptime, from: SocketAddr, cookie: &Cookie) -> Option<u64> {
+        let now_ms = now.0 / 1_000 + self.offset_ms;
+        let age_ms = now_ms.wrapping_sub(u64::from_le_bytes(*cookie)) % (1 << (8 * TIME_BYTES));
+        let is_good = age_ms <= LIFETIME_MS
+            && self.mac(now_ms.wrapping_sub(age_ms), from).verify_truncated_left(&cookie[TIME_BYTES..]).is_ok();
+        is_good.then_some(age_ms * 1_000)
     }
 
-    fn mac(&self, period: u64, address: SocketAddr) -> Hmac<Sha256> {
-        self.keyed.clone().chain_update(period.to_be_bytes()).chain_update(address.to_string())
+    fn mac(&self, made_ms: u64, address: SocketAddr) -> Hmac<Sha256> {
+        self.keyed.clone().chain_update(made_ms.to_be_bytes()).chain_update(address.to_string())
     }
 }
 
@@ -100,16 +59,15 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_cookie_serves_one_address_of_one_daemon_for_a_minute_at_most() {
+    fn a_cookie_serves_one_address_of_one_daemon_for_its_lifetime_and_tells_its_age() {
         let (truck, victim) = ("192.0.2.1:7000".parse().unwrap(), "192.0.2.1:7001".parse().unwrap());
-        let mut cookies = Cookies::new(&[7; 64]);
-        let now = Uptime(100_000_000);
-        let challenge = cookies.challenge(now, truck).unwrap();
-        let Some(Control::Challenge(cookie)) = Control::parse(&challenge.to_frame()) else { panic!() };
-        assert!(cookies.accepts(Uptime(now.0 + PERIOD_US), truck, &cookie));
-        assert!(!cookies.accepts(Uptime(now.0 + 2 * PERIOD_US), truck, &cookie));
-        assert!(!cookies.accepts(now, victim, &cookie));
-        assert!(!Cookies::new(&[8; 64]).accepts(now, truck, &cookie));
-        assert_eq!(cookies.challenge(Uptime(now.0 + 1_000), truck), None);
+        let (cookies, now) = (Cookies::new(&[7; 64]), Uptime(100_000_000));
+        let cookie = cookies.make(now, truck);
+        assert_eq!(cookies.age_us(now + 90_000_000, truck, &cookie), Some(90_000_000));
+        for late_ms in [LIFETIME_MS + 1, 1 << 24] {
+            assert_eq!(cookies.age_us(now + late_ms * 1_000, truck, &cookie), None);
+        }
+        assert_eq!(cookies.age_us(now, victim, &cookie), None);
+        assert_eq!(Cookies::new(&[8; 64]).age_us(now, truck, &cookie), None);
     }
 }

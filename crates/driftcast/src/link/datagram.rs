@@ -7,6 +7,7 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use driftcast_core::MIN_MTU;
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use socket2::{Domain, Protocol, Socket, Type};
@@ -97,6 +98,11 @@ impl DatagramSocket {
         self.socket.as_fd()
     }
 
+    /// Whether the interface has taken enough of what was sent for the socket to count as writable.
+    pub fn has_room(&self) -> bool {
+        poll(&mut [PollFd::new(&self.socket, PollFlags::OUT)], Some(&Timespec::default())) != Ok(0)
+    }
+
     /// `from` picks the source address on a host that has several.
     pub fn send(&self, to: SocketAddr, from: Option<IpAddr>, frame: &[u8]) -> io::Result<()> {
         let transmit = Transmit { destination: to, ecn: None, contents: frame, segment_size: None, src_ip: from };
@@ -104,15 +110,14 @@ impl DatagramSocket {
     }
 
     /// Takes one batch with one system call. An error is a stale ICMP report or an empty queue.
-    pub fn receive(&self, inbox: &mut Inbox, mut each: impl FnMut(&RecvMeta, &[u8])) {
+    pub fn receive<'a>(&self, inbox: &'a mut Inbox) -> impl Iterator<Item = (RecvMeta, &'a [u8])> + use<'a> {
         let mut chunks = inbox.0.chunks_mut(MAX_DATAGRAM_BYTES);
         let mut buffers: [_; BATCH_DATAGRAMS] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
         let mut metas = [RecvMeta::default(); BATCH_DATAGRAMS];
         let count = self.state.recv((&self.socket).into(), &mut buffers, &mut metas).unwrap_or(0);
-        for (meta, buffer) in metas.iter().zip(&buffers).take(count) {
-            // The kernel may join a sender's equal frames into one buffer.
-            buffer[..meta.len].chunks(meta.stride.max(1)).for_each(|frame| each(meta, frame));
-        }
+        // The kernel may join a sender's equal frames into one buffer.
+        let filled = metas.into_iter().zip(inbox.0.chunks(MAX_DATAGRAM_BYTES)).take(count);
+        filled.flat_map(|(meta, buffer)| buffer[..meta.len].chunks(meta.stride.max(1)).map(move |frame| (meta, frame)))
     }
 }

@@ -9,6 +9,10 @@ const TFEND: u8 = 0xDC;
 const TFESC: u8 = 0xDD;
 /// The type byte of a data frame: port 0 in the high half, command 0 in the low half.
 const DATA: u8 = 0x00;
+/// The type byte of a command that each make of modem defines for itself, and of its answer.
+const SET_HARDWARE: u8 = 0x06;
+/// Dire Wolf answers this command with the same word and the number of bytes that wait to be sent.
+const QUEUE_QUERY: &[u8] = b"TXBUF:";
 
 /// Two delimiters and the type byte.
 pub const OVERHEAD_BYTES: usize = 3;
@@ -26,10 +30,16 @@ pub fn encode(frame: &[u8], line: &mut Vec<u8>) {
     line.push(FEND);
 }
 
+pub fn encode_queue_query(line: &mut Vec<u8>) {
+    line.extend([&[FEND, SET_HARDWARE], QUEUE_QUERY, &[FEND]].concat());
+}
+
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decoded<'a> {
     Frame(&'a [u8]),
-    /// Too long, wrongly escaped, or not a data frame.
+    /// The bytes that the modem has yet to start sending.
+    Queued(u64),
+    /// Too long, wrongly escaped, or not understood.
     Dropped,
 }
 
@@ -72,6 +82,11 @@ impl Decoder {
             (false, None) => {}
             // A modem with several ports numbers them in the high half.
             (false, Some((kind, frame))) if kind & 0x0F == DATA => emit(Decoded::Frame(frame)),
+            (false, Some((kind, text))) if kind & 0x0F == SET_HARDWARE => {
+                // Anything else is another make's answer, or the query of a daemon at the other end of a cable.
+                let bytes = text.strip_prefix(QUEUE_QUERY).and_then(|digits| str::from_utf8(digits).ok()?.parse().ok());
+                bytes.map(Decoded::Queued).into_iter().for_each(emit);
+            }
             _ => emit(Decoded::Dropped),
         }
         self.bytes.clear();
@@ -105,7 +120,7 @@ mod tests {
             for bytes in line.chunks(chunk) {
                 decoder.feed(bytes, |decoded| last = match decoded {
                     Decoded::Frame(frame) => Some(frame.to_vec()),
-                    Decoded::Dropped => None,
+                    _ => None,
                 });
                 prop_assert!(decoder.bytes.len() <= 41);
             }

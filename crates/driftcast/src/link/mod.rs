@@ -1,19 +1,24 @@
 //! Links: the sockets and serial ports that carry the node's frames.
 //!
-//! A [`Link`] is one `--link`. Its transport opens a core link for each place that frames can go
-//! (a UDP peer, a multicast group, a serial line), and they all share its rate and daily budget.
+//! A [`Link`] is one `--link`. Its transport opens a core link for each place that frames can go (a UDP peer, a
+//! multicast group, a modem), and they all share its rate and daily budget. The node decides what to send. The
+//! transport decides when, and asks for a frame only when its medium can take one.
 
 mod budget;
+pub mod control;
 pub mod cookie;
 mod datagram;
+mod drain;
 pub mod kiss;
+mod line;
 mod multicast;
 mod options;
 mod pace;
 pub mod program;
 mod resolve;
-mod serial;
 mod spec;
+mod tnc;
+mod turns;
 mod udp;
 mod wiring;
 
@@ -22,13 +27,12 @@ use std::os::fd::BorrowedFd;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use driftcast_core::node::{LinkId, Node};
+use driftcast_core::node::{LinkId, Node, Traffic};
 use driftcast_core::{Now, Uptime};
-use rustix::event::PollFlags;
 use serde::{Deserialize, Serialize};
 
 pub use datagram::Inbox;
-pub use spec::{Direction, LinkArgs, LinkSpec, Medium};
+pub use spec::{Direction, Line, LinkArgs, LinkSpec, Medium};
 use wiring::{Accounts, Wiring};
 
 use crate::daemon::Waker;
@@ -46,9 +50,9 @@ pub fn check_formats(specs: &[LinkSpec], data: &Path) -> Result<()> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransportReport {
     pub name: String,
-    /// Whether the socket or port is open.
+    /// Whether the medium is there to be used.
     pub up: bool,
-    /// Why the link, or one of its peers, cannot be used just now.
+    /// Why the link, or one of its peers, cannot be used just now, or what its budget holds back.
     pub problem: Option<String>,
     /// The places that frames can be sent to.
     pub peers: usize,
@@ -69,36 +73,42 @@ pub struct TransportReport {
 
 /// One kind of medium. No method blocks.
 trait Transport: Send {
-    /// Opens what is closed and expires what is stale. Called every second, and at once when an
-    /// interface, address or route has changed.
+    /// Opens what is closed, and fails with whatever keeps the link from working. Called every second, and at once
+    /// when an interface, address or route has changed.
     fn maintain(&mut self, wiring: &mut Wiring, network_changed: bool) -> io::Result<()>;
 
-    /// What to wait on; `None` while the medium is absent.
+    /// What becomes readable when frames arrive; `None` while the medium is absent.
     fn descriptor(&self) -> Option<BorrowedFd<'_>>;
 
     fn is_up(&self) -> bool {
         self.descriptor().is_some()
     }
 
-    /// Whether this one of its core links could send a frame now.
-    fn can_take(&self, _to: LinkId) -> bool {
-        true
-    }
-
     /// Hands a batch of waiting frames to the node.
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox);
 
-    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8]);
-
-    /// Pushes out whatever `send` has held back.
-    fn flush(&mut self, _wiring: &mut Wiring) {}
-
-    /// Whether the medium must become writable before it takes another frame.
-    fn is_blocked(&self) -> bool {
-        false
+    /// What must become writable before the medium takes a frame from any of its core links.
+    fn blocker(&self) -> Option<BorrowedFd<'_>> {
+        None
     }
+
+    /// When one of its core links can take a frame; `None` until it calls [`Wiring::stir`].
+    fn ready_at(&self, _link: LinkId) -> Option<Uptime> {
+        Some(Uptime(0))
+    }
+
+    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic);
+
+    /// When [`Self::wake`] has something to do, other than for a blocker.
+    fn wake_at(&self) -> Option<Uptime> {
+        None
+    }
+
+    /// Acts on its timers, and sees whether the medium has made room. Called before each turn of sending.
+    fn wake(&mut self, _wiring: &mut Wiring) {}
 }
 
+/// One open `--link`.
 pub struct Link {
     transport: Box<dyn Transport>,
     accounts: Accounts,
@@ -114,23 +124,27 @@ impl Link {
             Medium::Multicast { group, interface } => {
                 multicast::Multicast::new(*group, interface.clone()).map(|group| Box::new(group) as _)
             }
-            Medium::Serial { port, baud } => serial::Serial::new(port, *baud).map(|line| Box::new(line) as _),
+            Medium::Kiss { line, asks_queue } => tnc::Tnc::new(line, *asks_queue, waker).map(|tnc| Box::new(tnc) as _),
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
         Ok(Self { transport, accounts: Accounts::new(spec, data, now)?, frame: Vec::new() })
     }
 
+    /// Opens what is closed. Call it every second, and when the network has changed.
     pub fn maintain(&mut self, node: &mut Node, now: Now, network_changed: bool) {
         let outcome = self.transport.maintain(&mut self.accounts.wiring(node, now), network_changed);
         self.accounts.note(outcome.err().map(|error| error.to_string()));
-        self.accounts.retry_save(now);
     }
 
-    /// The descriptor to wait on, and for what.
-    pub fn interest(&self) -> Option<(BorrowedFd<'_>, PollFlags)> {
-        let writable = if self.transport.is_blocked() { PollFlags::OUT } else { PollFlags::empty() };
-        Some((self.transport.descriptor()?, PollFlags::IN | writable))
+    /// What becomes readable when frames arrive.
+    pub fn descriptor(&self) -> Option<BorrowedFd<'_>> {
+        self.transport.descriptor()
+    }
+
+    /// What must become writable before the link can send.
+    pub fn blocker(&self) -> Option<BorrowedFd<'_>> {
+        self.transport.blocker()
     }
 
     /// Returns how many frames arrived.
@@ -140,43 +154,45 @@ impl Link {
         self.accounts.report.received_frames - before
     }
 
-    /// When [`Self::send`] is next worth calling.
-    pub fn send_at(&self, node: &Node, now: Now) -> Option<Uptime> {
-        if self.transport.is_blocked() {
-            return None;
-        }
-        let wanted = self
-            .accounts
-            .outlets
-            .iter()
-            .filter(|&&id| self.transport.can_take(id))
-            .filter_map(|&id| node.send_at(id))
-            .min()?;
-        Some(wanted.max(self.accounts.free_at(now)?))
+    /// When [`Self::send`] is next worth calling, as of the last [`refresh`].
+    pub fn send_at(&self) -> Option<Uptime> {
+        let frame_at = self.accounts.send_at().filter(|_| self.blocker().is_none());
+        frame_at.into_iter().chain(self.transport.wake_at()).min()
     }
 
     /// Sends the frames that are due, giving each peer a turn, and returns how many.
     pub fn send(&mut self, node: &mut Node, now: Now) -> u64 {
         let before = self.accounts.report.sent_frames;
         let mut wiring = self.accounts.wiring(node, now);
+        self.transport.wake(&mut wiring);
         for _ in 0..SEND_BATCH_FRAMES {
-            if self.transport.is_blocked() {
-                break;
+            wiring.refresh(&*self.transport);
+            let Some(to) = self.transport.blocker().is_none().then(|| wiring.next_turn()).flatten() else { break };
+            if let Some(traffic) = wiring.poll_frame(to, &mut self.frame) {
+                self.transport.send(&mut wiring, to, &self.frame, traffic);
             }
-            let Some(to) = wiring.next_frame(&mut self.frame, |id| self.transport.can_take(id)) else { break };
-            self.transport.send(&mut wiring, to, &self.frame);
         }
-        self.transport.flush(&mut wiring);
         self.accounts.report.sent_frames - before
     }
 
-    pub fn report(&self, now: Now) -> TransportReport {
-        TransportReport { up: self.transport.is_up(), ..self.accounts.report(now) }
+    /// The link's counts and problem.
+    pub fn report(&self) -> TransportReport {
+        TransportReport { up: self.transport.is_up(), ..self.accounts.report() }
     }
 
     /// Records exactly what was spent, before a clean stop.
-    pub fn close(mut self, now: Now) {
-        self.accounts.settle(now);
+    pub fn close(self, now: Now) {
+        self.accounts.close(now);
+    }
+}
+
+/// Tells the links what has changed in the node. Call it before sending, and before sleeping.
+pub fn refresh(links: &mut [Link], node: &mut Node, now: Now) {
+    while let Some(stirred) = node.poll_stirred() {
+        links.iter_mut().for_each(|link| link.accounts.stir(stirred));
+    }
+    for link in links {
+        link.accounts.wiring(node, now).refresh(&*link.transport);
     }
 }
 

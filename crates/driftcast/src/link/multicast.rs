@@ -4,16 +4,26 @@ use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::os::fd::BorrowedFd;
 
-use driftcast_core::node::{LinkId, LinkKind};
+use driftcast_core::Uptime;
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
 use rustix::net::{netdevice, sockopt};
 use socket2::{InterfaceIndexOrAddress, Socket};
 
 use super::datagram::{self, DatagramSocket, Route};
+use super::drain::Drain;
 use super::options::MAX_MTU;
 use super::{Direction, Inbox, Transport, Wiring, at_start};
 
 /// Lets the routing table choose.
 const ANY_INTERFACE: u32 = 0;
+/// The socket takes a frame only while less than this waits for the radio, or less than one full frame. The kernel
+/// counts a frame against its socket until the driver has sent it.
+const QUEUE_US: u64 = 2_000;
+/// An IPv4 group is reported once it has been silent for this long.
+const DEAF_AFTER_US: u64 = 5_000_000;
+/// A neighbour that was heard shows for this long that IPv4 works where the device is.
+const HEARD_FOR_US: u64 = 600_000_000;
+const USE_IPV6: &str = "an IPv6 group such as [ff02::7400] needs no address";
 
 pub struct Multicast {
     group: SocketAddr,
@@ -30,6 +40,9 @@ struct Joined {
     /// it tells its own frames from theirs. `None` while the interface can only hear.
     sender: Option<(DatagramSocket, Route)>,
     link: LinkId,
+    drain: Drain,
+    /// From when silence is a reason to doubt the link.
+    doubted_from: Uptime,
 }
 
 impl Multicast {
@@ -72,8 +85,9 @@ impl Multicast {
         DatagramSocket::new(socket)
     }
 
-    fn sender(&self, interface_index: u32) -> io::Result<(DatagramSocket, Route)> {
+    fn sender(&self, interface_index: u32, rate_bps: u64) -> io::Result<(DatagramSocket, Route)> {
         let socket = datagram::unbound(self.group)?;
+        socket.set_send_buffer_size((rate_bps / 8 * QUEUE_US / 1_000_000) as usize)?;
         let any = Ipv4Addr::UNSPECIFIED;
         match self.group {
             SocketAddr::V4(_) => sockopt::set_ip_multicast_if_with_ifindex(&socket, &any, &any, interface_index)?,
@@ -86,11 +100,12 @@ impl Multicast {
     /// Joins again if the interface, its address or its MTU is not what it was.
     fn check(&mut self, wiring: &mut Wiring) -> io::Result<()> {
         let interface_index = self.interface_index().inspect_err(|_| self.leave(wiring))?;
-        let (sender, outcome) =
-            match (wiring.spec().direction != Direction::Receive).then(|| self.sender(interface_index)) {
-                Some(Err(error)) => (None, Err(io::Error::other(format!("cannot send: {error}")))),
-                sender => (sender.and_then(Result::ok), Ok(())),
-            };
+        let (sender, outcome) = match (wiring.spec().direction != Direction::Receive)
+            .then(|| self.sender(interface_index, wiring.spec().rate_bps))
+        {
+            Some(Err(error)) => (None, Err(io::Error::other(format!("cannot send: {error}")))),
+            sender => (sender.and_then(Result::ok), Ok(())),
+        };
         let route_of = |sender: &Option<(DatagramSocket, Route)>| sender.as_ref().map(|(_, route)| *route);
         let route = route_of(&sender);
         if self
@@ -103,9 +118,34 @@ impl Multicast {
         self.leave(wiring);
         let listener = self.listen(interface_index)?;
         let kind = if route.is_some() { LinkKind::Shared } else { LinkKind::ReceiveOnly };
-        let link = wiring.open(kind, route.map_or(MAX_MTU, |route| route.mtu), datagram::overhead_bytes(self.group), 1);
-        self.joined = Some(Joined { interface_index, listener, sender, link });
+        let (mtu, frame_overhead) = (route.map_or(MAX_MTU, |route| route.mtu), datagram::overhead_bytes(self.group));
+        let link = wiring.open(LinkConfig { kind, rate_bps: u64::MAX, mtu, frame_overhead });
+        let (drain, doubted_from) = (Drain::default(), wiring.now.uptime + DEAF_AFTER_US);
+        self.joined = Some(Joined { interface_index, listener, sender, link, drain, doubted_from });
         outcome
+    }
+
+    /// The kernel silently drops IPv4 frames from no address, from our own, and often from another subnet.
+    fn check_ipv4(&self, wiring: &Wiring) -> io::Result<()> {
+        let is_loopback = self.interface.as_deref() == Some("lo");
+        let Some(joined) = self.joined.as_ref().filter(|_| self.group.is_ipv4() && !is_loopback) else { return Ok(()) };
+        if joined.sender.as_ref().is_some_and(|(_, route)| route.source.is_unspecified()) {
+            return Err(io::Error::other(format!("nobody can hear it, since it has no IPv4 address; {USE_IPV6}")));
+        }
+        if wiring.spec().direction != Direction::Send && wiring.now.uptime >= joined.doubted_from {
+            return Err(io::Error::other(format!(
+                "it hears nobody, and IPv4 may hear only other addresses in its own subnet; {USE_IPV6}"
+            )));
+        }
+        Ok(())
+    }
+
+    fn note_room(&mut self, wiring: &mut Wiring) {
+        if let Some(Joined { sender: Some((sender, _)), drain, link, .. }) = &mut self.joined
+            && let Some(path) = drain.note(wiring.now.uptime, !sender.has_room(), wiring.spec().rate_bps)
+        {
+            wiring.measure(*link, path);
+        }
     }
 
     fn leave(&mut self, wiring: &mut Wiring) {
@@ -117,12 +157,12 @@ impl Multicast {
 
 impl Transport for Multicast {
     fn maintain(&mut self, wiring: &mut Wiring, network_changed: bool) -> io::Result<()> {
-        if !network_changed && !self.needs_check {
-            return Ok(());
+        if network_changed || self.needs_check {
+            let outcome = self.check(wiring);
+            self.needs_check = outcome.is_err();
+            outcome?;
         }
-        let outcome = self.check(wiring);
-        self.needs_check = outcome.is_err();
-        outcome
+        self.check_ipv4(wiring)
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -130,26 +170,42 @@ impl Transport for Multicast {
     }
 
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {
-        let Some(joined) = &self.joined else { return };
+        let Some(joined) = &mut self.joined else { return };
         let own = joined.sender.as_ref().map(|(sender, _)| (sender.local.ip(), sender.local.port()));
-        joined.listener.receive(inbox, |meta, frame| {
+        for (meta, frame) in joined.listener.receive(inbox) {
             // An IPv6 socket also hears its group on interfaces that other sockets have joined.
             let elsewhere =
                 self.interface.is_some() && meta.interface_index.is_some_and(|on| on != joined.interface_index);
             if !elsewhere && Some((meta.addr.ip(), meta.addr.port())) != own {
                 wiring.count_received(frame.len() + datagram::overhead_bytes(meta.addr));
                 wiring.deliver(joined.link, frame);
+                joined.doubted_from = wiring.now.uptime + HEARD_FOR_US;
             }
-        });
+        }
     }
 
-    fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8]) {
-        let Some(Joined { sender: Some((sender, _)), interface_index, .. }) = &self.joined else { return };
-        if wiring.charge(frame.len() + datagram::overhead_bytes(self.group))
-            && let Err(error) = sender.send(self.group_on(*interface_index), None, frame)
-        {
+    fn blocker(&self) -> Option<BorrowedFd<'_>> {
+        let joined = self.joined.as_ref().filter(|joined| joined.drain.is_full())?;
+        joined.sender.as_ref().map(|(sender, _)| sender.descriptor())
+    }
+
+    fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8], traffic: Traffic) {
+        let Some(Joined { sender: Some((sender, _)), drain, .. }) = &mut self.joined else { return };
+        let wire_bytes = frame.len() + datagram::overhead_bytes(self.group);
+        if !wiring.charge(wire_bytes, traffic) {
+            return;
+        }
+        if let Err(error) = sender.send(self.group, None, frame) {
             wiring.count_send_error(&error);
             self.needs_check = true;
+        }
+        drain.count(wire_bytes);
+        self.note_room(wiring);
+    }
+
+    fn wake(&mut self, wiring: &mut Wiring) {
+        if self.blocker().is_some() {
+            self.note_room(wiring);
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The text of a `--link`, parsed and checked.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
@@ -15,8 +16,8 @@ const MAX_PEERS: usize = 1_024;
 /// The `--link` flag of every command that runs a node.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LinkArgs {
-    /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N or
-    /// unix://PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
+    /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N,
+    /// kiss://HOST:PORT or unix://PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
     /// &budget=20MB (a day)
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
@@ -27,11 +28,15 @@ impl LinkArgs {
         if self.link.is_empty() {
             tracing::warn!("no link is given, so nothing is sent or received; add --link, or `link` in the config");
         }
-        let mut budgeted = std::collections::BTreeSet::new();
+        let mut budgeted = BTreeSet::new();
         for link in self.link.iter().filter(|link| link.budget_bytes_per_day.is_some()) {
             ensure!(budgeted.insert(&link.name), "two links with a budget are both {link}; give each its own port");
         }
-        Ok(self.link.clone())
+        let numbered = |(index, link): (usize, &LinkSpec)| {
+            let namesakes = self.link[..index].iter().filter(|earlier| earlier.name == link.name).count();
+            LinkSpec { namesakes, ..link.clone() }
+        };
+        Ok(self.link.iter().enumerate().map(numbered).collect())
     }
 }
 
@@ -45,29 +50,41 @@ pub struct LinkSpec {
     /// The largest frame: a UDP payload, or a KISS frame's data.
     pub mtu: usize,
     pub budget_bytes_per_day: Option<u64>,
-    /// The text before the options: what logs, status and the saved budget call the link.
+    /// The text before the options, under which its budget is saved.
     name: String,
+    /// How many earlier links have the same name, as two that bind port 0 may.
+    namesakes: usize,
+}
+
+impl LinkSpec {
+    /// What logs, status and metrics call the link. No two of a daemon's links have the same.
+    pub fn label(&self) -> String {
+        if self.namesakes == 0 { self.name.clone() } else { format!("{}#{}", self.name, self.namesakes + 1) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Medium {
     /// `bind` and each peer are `HOST:PORT`; names are looked up while the daemon runs.
-    Udp {
-        bind: String,
-        peers: Vec<String>,
-    },
+    Udp { bind: String, peers: Vec<String> },
     /// Without an interface, the routing table picks one.
-    Multicast {
-        group: SocketAddr,
-        interface: Option<String>,
-    },
+    Multicast { group: SocketAddr, interface: Option<String> },
+    /// A modem that speaks KISS, and whether it is asked how much it has queued.
+    Kiss { line: Line, asks_queue: bool },
+    /// Outside programs connect to the socket, and each describes its own medium.
+    Program { socket: PathBuf },
+}
+
+/// The byte stream to a KISS modem.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Line {
     Serial {
         port: PathBuf,
         baud: u32,
     },
-    /// Outside programs connect to the socket, and each describes its own medium.
-    Program {
-        socket: PathBuf,
+    /// The address is `HOST:PORT`.
+    Tcp {
+        address: String,
     },
 }
 
@@ -97,29 +114,37 @@ fn parse(text: &str) -> Result<LinkSpec> {
     ensure!(!name.contains('&') && !query.contains('?'), "`?` goes before the first option, and `&` between options");
     let mut name = name.to_owned();
     let mut options = Options::parse(query.as_bytes());
-    let (medium, default_rate_bps, default_mtu) = match name.split_once("://") {
-        Some(("udp", bind)) => (udp(bind, &mut options)?, 10_000_000, 1_400),
-        Some(("multicast", group)) => (multicast(group, &mut options)?, 3_000_000, 1_400),
-        Some(("serial", port)) if !port.is_empty() => {
-            let baud = options.number("baud", 300..=12_000_000)?.unwrap_or(9_600);
-            // Each byte takes a start bit and a stop bit too.
-            (Medium::Serial { port: port.into(), baud: baud as u32 }, baud * 8 / 10, 256)
-        }
-        Some(("unix", path)) if !path.is_empty() => (Medium::Program { socket: path.into() }, MAX_RATE_BPS, MAX_MTU),
-        _ => bail!("a link is udp://ADDRESS:PORT, multicast://GROUP:PORT, serial://PATH or unix://PATH"),
-    };
     let direction = match options.one("direction")?.as_deref() {
         None | Some("both") => Direction::Both,
         Some("send") => Direction::Send,
         Some("receive") => Direction::Receive,
         Some(other) => bail!("direction is send, receive or both, not {other:?}"),
     };
+    let (medium, default_rate_bps, default_mtu) = match name.split_once("://") {
+        // Nothing comes back from a beam, so nothing but its rate can slow it.
+        Some(("udp", bind)) if direction == Direction::Send => (udp(bind, &mut options)?, 10_000_000, 1_400),
+        Some(("udp", bind)) => (udp(bind, &mut options)?, 10_000_000_000, 1_400),
+        Some(("multicast", group)) => (multicast(group, &mut options)?, 3_000_000, 1_400),
+        Some(("serial", port)) if !port.is_empty() => {
+            let baud = options.number("baud", 300..=12_000_000)?.unwrap_or(9_600);
+            // Each byte takes a start bit and a stop bit too.
+            (kiss(Line::Serial { port: port.into(), baud: baud as u32 }, &mut options)?, baud * 8 / 10, 256)
+        }
+        Some(("kiss", address)) => {
+            ensure!(port_of(address)? != 0, "a kiss link needs a port other than 0");
+            (kiss(Line::Tcp { address: address.to_owned() }, &mut options)?, 9_600, 256)
+        }
+        Some(("unix", path)) if !path.is_empty() => (Medium::Program { socket: path.into() }, MAX_RATE_BPS, MAX_MTU),
+        _ => bail!(
+            "a link is udp://ADDRESS:PORT, multicast://GROUP:PORT, serial://PATH, kiss://HOST:PORT or unix://PATH"
+        ),
+    };
     let rate_bps = options.rate_bps()?.unwrap_or(default_rate_bps);
     let mtu = options.mtu()?.unwrap_or(default_mtu);
     let budget_bytes_per_day = options.size("budget", 2 * MIN_MTU as u64..=1 << 50)?;
     options.finish(
         "every link takes rate, mtu, direction and budget, udp takes peer, multicast takes interface, \
-         and serial takes baud",
+         serial takes baud and txbuf, and kiss takes txbuf",
     )?;
     match &medium {
         Medium::Udp { peers, .. } if direction == Direction::Send => {
@@ -128,7 +153,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Medium::Multicast { interface: Some(interface), .. } => name += &format!("?interface={interface}"),
         _ => {}
     }
-    Ok(LinkSpec { medium, direction, rate_bps, mtu, budget_bytes_per_day, name })
+    Ok(LinkSpec { medium, direction, rate_bps, mtu, budget_bytes_per_day, name, namesakes: 0 })
 }
 
 fn udp(bind: &str, options: &mut Options) -> Result<Medium> {
@@ -157,6 +182,14 @@ fn port_of(address: &str) -> Result<u16> {
     let plain = !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || "._-".contains(c));
     ensure!(bracketed || plain, shape());
     port.parse().with_context(|| format!("the port in {address:?} is not a number up to 65535"))
+}
+
+fn kiss(line: Line, options: &mut Options) -> Result<Medium> {
+    match options.one("txbuf")?.as_deref() {
+        None | Some("on") => Ok(Medium::Kiss { line, asks_queue: true }),
+        Some("off") => Ok(Medium::Kiss { line, asks_queue: false }),
+        Some(other) => bail!("txbuf is on or off, not {other:?}"),
+    }
 }
 
 fn multicast(group: &str, options: &mut Options) -> Result<Medium> {

@@ -1,28 +1,31 @@
 //! The one way between a transport and the node, where every byte is paced, billed and counted.
 
-use std::collections::VecDeque;
+use std::collections::BTreeSet;
 use std::io;
-use std::path::Path;
+use std::path::Path as FilePath;
 
 use anyhow::Result;
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Node};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Node, Path, Traffic};
 use driftcast_core::{Now, Uptime};
 use tracing::{debug, info, warn};
 
-use super::budget::Meter;
+use super::budget::Budget;
 use super::pace::Pacer;
-use super::{Direction, LinkSpec, TransportReport};
-
-/// IPv6 and UDP headers: the most that any medium adds to a frame, escapes aside.
-const MAX_OVERHEAD_BYTES: usize = 48;
+use super::turns::Turns;
+use super::{Direction, LinkSpec, Transport, TransportReport};
 
 /// What a link keeps whatever its medium.
 pub struct Accounts {
     spec: LinkSpec,
-    /// The core links that may send, in the order of their turns.
-    pub outlets: VecDeque<LinkId>,
+    /// The core links that may send.
+    outlets: BTreeSet<LinkId>,
+    /// Outlets whose place in `turns` may be out of date.
+    stale: BTreeSet<LinkId>,
+    turns: Turns,
     pacer: Pacer,
-    meter: Option<Meter>,
+    budget: Option<Budget>,
+    /// Whether ordinary and urgent data were allowed when the outlets were last told.
+    allowed: (bool, bool),
     pub report: TransportReport,
 }
 
@@ -33,23 +36,21 @@ pub struct Wiring<'a> {
     pub now: Now,
 }
 
-/// What a transport knows of a place that frames can go. The link's own limits apply on top.
-pub struct Opening {
-    pub kind: LinkKind,
-    pub mtu: usize,
-    pub rate_bps: u64,
-    pub overhead_bytes: usize,
-    pub shares: usize,
-}
-
 impl Accounts {
-    pub fn new(spec: LinkSpec, data: &Path, now: Now) -> Result<Self> {
-        let name = spec.to_string();
+    pub fn new(spec: LinkSpec, data: &FilePath, now: Now) -> Result<Self> {
         Ok(Self {
-            outlets: VecDeque::new(),
+            outlets: BTreeSet::new(),
+            stale: BTreeSet::new(),
+            turns: Turns::default(),
             pacer: Pacer::new(spec.rate_bps),
-            meter: spec.budget_bytes_per_day.map(|bytes| Meter::load(data, &name, bytes, now)).transpose()?,
-            report: TransportReport { name, mtu: spec.mtu, rate_bps: spec.rate_bps, ..Default::default() },
+            budget: Budget::open(data, &spec, now)?,
+            allowed: (true, true),
+            report: TransportReport {
+                name: spec.label(),
+                mtu: spec.mtu,
+                rate_bps: spec.rate_bps,
+                ..Default::default()
+            },
             spec,
         })
     }
@@ -58,43 +59,41 @@ impl Accounts {
         Wiring { accounts: self, node, now }
     }
 
-    /// When the rate allows another frame; `None` while the budget does not.
-    pub fn free_at(&self, now: Now) -> Option<Uptime> {
-        let frame_bytes = (self.spec.mtu.min(1_400) + MAX_OVERHEAD_BYTES) as u64;
-        self.meter.as_ref().is_none_or(|meter| meter.left_bytes(now) >= frame_bytes).then(|| self.pacer.free_at())
+    /// Notes that a core link, which may be another link's, may have a frame at another time than it had.
+    pub fn stir(&mut self, link: LinkId) {
+        if self.outlets.contains(&link) {
+            self.stale.insert(link);
+        }
+    }
+
+    /// When an outlet next has a frame that the rate allows.
+    pub fn send_at(&self) -> Option<Uptime> {
+        Some(self.turns.next_at()?.max(self.pacer.free_at()))
     }
 
     /// Logs a problem once, however long it lasts.
     pub fn note(&mut self, problem: Option<String>) {
         if problem != self.report.problem {
             match &problem {
-                Some(problem) => warn!("link {}: {problem}; it will be retried", self.spec),
-                None => info!("link {} is up", self.spec),
+                Some(problem) => warn!("link {}: {problem}", self.report.name),
+                None => info!("link {} is up", self.report.name),
             }
             self.report.problem = problem;
         }
     }
 
-    pub fn report(&self, now: Now) -> TransportReport {
-        let spent = self.free_at(now).is_none().then(|| "its daily budget is spent".to_owned());
+    pub fn report(&self) -> TransportReport {
+        let problems = self.report.problem.as_deref().into_iter().chain(self.budget.as_ref().and_then(Budget::problem));
         TransportReport {
             peers: self.outlets.len(),
-            budget_left_bytes: self.meter.as_ref().map(|meter| meter.left_bytes(now)),
-            problem: self.report.problem.clone().or(spent),
+            budget_left_bytes: self.budget.as_ref().map(|budget| budget.meter.left_bytes()),
+            problem: Some(problems.collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty()),
             ..self.report.clone()
         }
     }
 
-    pub fn retry_save(&mut self, now: Now) {
-        if let Some(meter) = &mut self.meter {
-            meter.retry_save(now);
-        }
-    }
-
-    pub fn settle(&mut self, now: Now) {
-        if let Some(meter) = &mut self.meter {
-            meter.settle(now);
-        }
+    pub fn close(self, now: Now) {
+        self.budget.into_iter().for_each(|budget| budget.close(now));
     }
 }
 
@@ -107,76 +106,104 @@ impl Wiring<'_> {
         &mut self.accounts.report
     }
 
-    /// Adds a core link: of the kind `two_way`, unless the link's direction says otherwise. It
-    /// gets one part in `shares` of the budget to plan with.
-    pub fn open(&mut self, two_way: LinkKind, path_mtu: usize, overhead_bytes: usize, shares: usize) -> LinkId {
-        self.open_with(Opening { kind: two_way, mtu: path_mtu, rate_bps: u64::MAX, overhead_bytes, shares })
+    pub fn meter(&self) -> Option<&driftcast_core::budget::Meter> {
+        self.accounts.budget.as_ref().map(|budget| &budget.meter)
     }
 
-    pub fn open_with(&mut self, opening: Opening) -> LinkId {
-        let Opening { kind: two_way, mtu: path_mtu, rate_bps, overhead_bytes, shares: _shares } = opening;
+    /// Adds a core link for a medium, within the link's own direction, rate and frame size.
+    pub fn open(&mut self, medium: LinkConfig) -> LinkId {
         let spec = &self.accounts.spec;
         let kind = match spec.direction {
             Direction::Receive => LinkKind::ReceiveOnly,
-            Direction::Send if two_way != LinkKind::ReceiveOnly => LinkKind::SendOnly,
-            _ => two_way,
+            Direction::Send if medium.kind != LinkKind::ReceiveOnly => LinkKind::SendOnly,
+            _ => medium.kind,
         };
-        let mtu = spec.mtu.min(path_mtu);
-        let config = LinkConfig { kind, rate_bps: spec.rate_bps.min(rate_bps), mtu, frame_overhead: overhead_bytes };
-        let id = self.node.add_link(self.now, config);
+        let (rate_bps, mtu) = (spec.rate_bps.min(medium.rate_bps), spec.mtu.min(medium.mtu));
+        let link = self.node.add_link(self.now, LinkConfig { kind, rate_bps, mtu, ..medium });
         if kind != LinkKind::ReceiveOnly {
-            self.accounts.outlets.push_back(id);
+            self.accounts.outlets.insert(link);
+            self.stir(link);
         }
-        id
+        link
     }
 
-    pub fn close(&mut self, id: LinkId) {
-        self.accounts.outlets.retain(|&outlet| outlet != id);
-        self.node.remove_link(id);
+    pub fn close(&mut self, link: LinkId) {
+        self.accounts.outlets.remove(&link);
+        self.accounts.stale.remove(&link);
+        self.accounts.turns.remove(link);
+        self.node.remove_link(link);
     }
 
-    pub fn deliver(&mut self, from: LinkId, frame: &[u8]) {
-        if self.accounts.spec.direction != Direction::Send {
-            self.node.receive(self.now, from, frame);
+    /// A transport calls it when [`Transport::ready_at`] may have changed, other than by sending.
+    pub fn stir(&mut self, link: LinkId) {
+        self.accounts.stir(link);
+    }
+
+    pub fn measure(&mut self, link: LinkId, path: Path) {
+        self.node.measure(link, path);
+        self.stir(link);
+    }
+
+    pub fn deliver(&mut self, from: LinkId, frame: &[u8]) -> Traffic {
+        if self.accounts.spec.direction == Direction::Send {
+            return Traffic::Ordinary;
         }
+        self.stir(from);
+        self.node.receive(self.now, from, frame)
     }
 
-    /// Asks the outlets in turn for a frame, if the rate and the budget allow one.
-    pub fn next_frame(&mut self, frame: &mut Vec<u8>, can_take: impl Fn(LinkId) -> bool) -> Option<LinkId> {
-        self.accounts.free_at(self.now).filter(|&at| at <= self.now.uptime)?;
-        for _ in 0..self.accounts.outlets.len() {
-            let id = self.accounts.outlets[0];
-            self.accounts.outlets.rotate_left(1);
-            frame.clear();
-            if can_take(id)
-                && self.node.send_at(id).is_some_and(|at| at <= self.now.uptime)
-                && self.node.poll_frame(self.now, id, frame)
-            {
-                return Some(id);
+    /// Brings the budget, and the place of each outlet that was stirred or whose time has come, up to date.
+    pub fn refresh(&mut self, transport: &dyn Transport) {
+        let accounts = &mut *self.accounts;
+        let allowance = accounts.budget.as_mut().map(|budget| budget.update(self.now, self.node));
+        let allowed = allowance.map_or((true, true), |left| (left.ordinary_bytes > 0, left.urgent_bytes > 0));
+        if std::mem::replace(&mut accounts.allowed, allowed) != allowed {
+            accounts.stale.clone_from(&accounts.outlets);
+        }
+        while let Some(link) = accounts.stale.pop_first().or_else(|| accounts.turns.pop_due(self.now.uptime)) {
+            allowance.into_iter().for_each(|allowance| self.node.allow(link, allowance));
+            match self.node.send_at(link).and_then(|at| Some(at.max(transport.ready_at(link)?))) {
+                None => accounts.turns.remove(link),
+                Some(at) if at > self.now.uptime => accounts.turns.postpone(link, at),
+                Some(_) if self.node.is_urgent_due(self.now, link) => accounts.turns.queue(link, Traffic::Urgent),
+                Some(_) => accounts.turns.queue(link, Traffic::Ordinary),
             }
         }
-        None
     }
 
-    /// Charges a frame that is about to leave, so that no crash can lose the charge. Returns
-    /// false, and the frame must be dropped, if the budget does not cover it.
+    /// The outlet whose turn it is, if the rate allows a frame.
+    pub fn next_turn(&mut self) -> Option<LinkId> {
+        (self.accounts.pacer.free_at() <= self.now.uptime).then(|| self.accounts.turns.pop_next())?
+    }
+
+    /// Ends an outlet's turn. It may have had nothing to send after all.
+    pub fn poll_frame(&mut self, link: LinkId, frame: &mut Vec<u8>) -> Option<Traffic> {
+        if let Some(budget) = &self.accounts.budget {
+            self.node.allow(link, budget.meter.allowance());
+        }
+        self.stir(link);
+        self.node
+            .poll_traffic(self.now, link, frame)
+            .inspect(|&traffic| self.accounts.turns.count(traffic, frame.len()))
+    }
+
+    /// Charges a frame that is about to leave. Returns false, and the frame must be dropped, if the budget does not
+    /// cover it.
     #[must_use]
-    pub fn charge(&mut self, wire_bytes: usize) -> bool {
-        let wire_bytes = wire_bytes as u64;
-        if self.accounts.meter.as_ref().is_some_and(|meter| meter.left_bytes(self.now) < wire_bytes) {
+    pub fn charge(&mut self, wire_bytes: usize, traffic: Traffic) -> bool {
+        if self.accounts.budget.as_mut().is_some_and(|budget| !budget.meter.send(wire_bytes, traffic)) {
             return false;
         }
-        self.bill(wire_bytes);
-        self.accounts.pacer.spend(self.now.uptime, wire_bytes);
+        self.accounts.pacer.spend(self.now.uptime, wire_bytes as u64);
         self.accounts.report.sent_frames += 1;
-        self.accounts.report.sent_bytes += wire_bytes;
+        self.accounts.report.sent_bytes += wire_bytes as u64;
         true
     }
 
-    /// Counts bytes against the daily budget.
-    pub fn bill(&mut self, wire_bytes: u64) {
-        if let Some(meter) = &mut self.accounts.meter {
-            meter.spend(self.now, wire_bytes);
+    /// Counts a frame from a wire's peer against the budget, since carriers bill both ways.
+    pub fn bill_received(&mut self, wire_bytes: usize, traffic: Traffic) {
+        if let Some(budget) = &mut self.accounts.budget {
+            budget.meter.receive(wire_bytes, traffic);
         }
     }
 
@@ -188,6 +215,6 @@ impl Wiring<'_> {
     /// A frame that the kernel refuses is a lost frame, which the protocol already survives.
     pub fn count_send_error(&mut self, error: &io::Error) {
         self.accounts.report.send_errors += 1;
-        debug!("link {}: a frame was not sent: {error}", self.accounts.spec);
+        debug!("link {}: a frame was not sent: {error}", self.accounts.report.name);
     }
 }

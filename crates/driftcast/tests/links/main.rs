@@ -134,25 +134,17 @@ fn earn_cookie(socket: &UdpSocket, gateway: SocketAddr) -> Vec<u8> {
 }
 
 #[test]
-fn one_host_with_many_ports_cannot_grow_the_table_or_push_out_another_host() {
+fn a_cookie_admits_only_the_address_that_earned_it() {
     let fleet = Fleet::new();
     let (gateway, gateway_at) = (fleet.device("gateway"), address());
     let _daemon = gateway.start(&[udp(gateway_at, &[])]);
-    let honest = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let honest = UdpSocket::bind(address()).unwrap();
     let echo = earn_cookie(&honest, gateway_at);
     UdpSocket::bind(address()).unwrap().send_to(&echo, gateway_at).unwrap();
     wait_until("a cookie from another address is refused", || gateway.link_count("dropped_frames") == 1);
+    assert_eq!(gateway.link_count("peers"), 0);
     honest.send_to(&echo, gateway_at).unwrap();
-
-    for _ in 0..300 {
-        let socket = UdpSocket::bind(address()).unwrap();
-        socket.send_to(&earn_cookie(&socket, gateway_at), gateway_at).unwrap();
-    }
-    wait_until("the table has overflowed", || gateway.link_count("evicted_peers") == 45);
-    assert_eq!(gateway.link_count("peers"), 256);
-    // Had it been pushed out, this would admit it again at another guest's expense.
-    honest.send_to(&echo, gateway_at).unwrap();
-    assert_eq!(gateway.link_count("evicted_peers"), 45);
+    wait_until("it is admitted", || gateway.link_count("peers") == 1);
 }
 
 #[test]
@@ -183,14 +175,15 @@ fn a_daily_budget_holds_across_crashes() {
     });
     let _truck = truck.start(&[udp(truck_at, &[tap.at])]);
     let link = [udp_at(1_000_000, holder_at, &[tap.at]) + "&budget=300000"];
-    // A quarter of a day's budget may go in one burst, so it takes several starts to spend it all.
-    for left_bytes in [240_000, 180_000, 120_000, 60_000, 10_000] {
+    let mut left_bytes = 300_000;
+    for _ in 0..5 {
         let _killed = holder.start(&link);
-        wait_until("more of the budget is spent", || holder.link_count("budget_left_bytes") < left_bytes);
+        assert!(holder.link_count("budget_left_bytes") <= left_bytes + 3_000);
+        wait_until("the budget holds data back", || holder.status()["transports"][0]["problem"].is_string());
+        left_bytes = holder.link_count("budget_left_bytes");
     }
-    let _daemon = holder.start(&link);
-    assert!(holder.link_count("budget_left_bytes") < 10_000);
-    assert!((250_000..=300_000).contains(&carried.load(Ordering::SeqCst)));
+    // At most three tenths of a day's budget can go at once.
+    assert!((45_000..=90_000).contains(&carried.load(Ordering::SeqCst)), "{carried:?}");
 }
 
 /// A pseudo-terminal whose far end appears at `link`, as a modem does when it is plugged in.
@@ -255,7 +248,7 @@ fn no_frame_is_too_short_for_a_modem_that_expects_ax25() {
         let len = modem.read(&mut line).unwrap();
         decoder.feed(&line[..len], |decoded| match decoded {
             Decoded::Frame(frame) => frames.push(frame.to_vec()),
-            Decoded::Dropped => panic!("a broken frame"),
+            other => panic!("{other:?}"),
         });
     }
     for frame in frames {

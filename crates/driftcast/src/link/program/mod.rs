@@ -14,13 +14,13 @@ use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
-use driftcast_core::node::LinkId;
+use driftcast_core::Uptime;
+use driftcast_core::node::{self, LinkConfig, LinkId, LinkKind, Traffic};
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 pub use self::message::{Description, Message};
-use super::wiring::Opening;
 use super::{Inbox, Transport, Wiring, at_start};
 
 const MAX_CONNECTIONS: usize = 1_024;
@@ -83,6 +83,7 @@ impl Programs {
                 return self.go_down(wiring, &mut connection, Some(format!("a program was refused: {error}")));
             }
         }
+        connection.medium.iter().for_each(|&(link, _)| wiring.stir(link));
         self.connections.insert(key, connection);
     }
 
@@ -97,16 +98,21 @@ impl Programs {
         ensure!(is_whole, "a message has fewer than {} bytes", message.len());
         match (Message::parse(message)?, from.medium) {
             (Message::Frame(frame), Some((link, description))) => {
-                wiring.count_received(frame.len() + description.overhead_bytes);
-                wiring.deliver(link, frame);
+                let (wire_bytes, traffic) = (frame.len() + description.overhead_bytes, wiring.deliver(link, frame));
+                wiring.count_received(wire_bytes);
+                if description.kind == LinkKind::Wire {
+                    wiring.bill_received(wire_bytes, traffic);
+                }
             }
             (Message::Frame(_), None) => wiring.counts().dropped_frames += 1,
             (Message::Credit(frames), _) => from.credit_frames = from.credit_frames.saturating_add(frames),
             (Message::Up(description), Some((_, old))) if description == old => {}
             (Message::Up(description), _) => {
                 self.close(wiring, from);
-                let Description { kind, mtu, rate_bps, overhead_bytes, .. } = description;
-                let link = wiring.open_with(Opening { kind, mtu, rate_bps, overhead_bytes, shares: 1 });
+                let Description { kind, mtu, rate_bps, overhead_bytes, round_trip } = description;
+                let link = wiring.open(LinkConfig { kind, mtu, rate_bps, frame_overhead: overhead_bytes });
+                let round_trip_us = round_trip.map(|time| time.as_micros() as u64);
+                wiring.measure(link, node::Path { round_trip_us, ..Default::default() });
                 from.medium = Some((link, description));
                 self.by_link.insert(link, key);
             }
@@ -200,16 +206,16 @@ impl Transport for Programs {
         }
     }
 
-    fn can_take(&self, to: LinkId) -> bool {
+    fn ready_at(&self, to: LinkId) -> Option<Uptime> {
         let connection = self.by_link.get(&to).and_then(|key| self.connections.get(key));
-        connection.is_some_and(|connection| connection.credit_frames > 0 && !connection.is_full)
+        connection.is_some_and(|connection| connection.credit_frames > 0 && !connection.is_full).then_some(Uptime(0))
     }
 
-    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8]) {
+    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic) {
         let Some(&key) = self.by_link.get(&to) else { return };
         let Some(connection) = self.connections.get_mut(&key) else { return };
         let overhead_bytes = connection.medium.map_or(0, |(_, description)| description.overhead_bytes);
-        if !wiring.charge(frame.len() + overhead_bytes) {
+        if !wiring.charge(frame.len() + overhead_bytes, traffic) {
             return;
         }
         match tell(&connection.socket, Message::Frame(frame)) {

@@ -1,45 +1,53 @@
 //! A UDP port and its peers: those that the operator named, and guests that have echoed a cookie.
 
+mod door;
+mod flow;
+#[cfg(test)]
+mod flow_tests;
+mod frame_size;
+mod guests;
 mod peer;
+mod port;
+mod table;
+mod window;
 
-use std::collections::BTreeMap;
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
 
 use anyhow::bail;
-use driftcast_core::node::{LinkId, LinkKind};
+use driftcast_core::Uptime;
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
 use quinn_udp::RecvMeta;
 
-use self::peer::{Peer, Role};
-use super::cookie::{self, Control, Cookies};
-use super::datagram::{self, DatagramSocket};
+use self::door::Door;
+use self::peer::Role;
+use self::port::Port;
+use self::table::Table;
+use super::control::{self, Control};
+use super::cookie::Cookies;
+use super::datagram;
 use super::options::MAX_MTU;
-use super::pace::Pacer;
 use super::resolve::{Name, look_up};
 use super::{Direction, Inbox, LinkSpec, Transport, Wiring, at_start};
 use crate::daemon::Waker;
 
-const MAX_GUESTS: usize = 256;
-/// Cookies take at most one part in this many of the link's rate, however many strangers knock.
-const COOKIE_RATE_DIVISOR: u64 = 20;
+/// Never used twice, and higher for a later peer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+struct PeerId(u64);
 
 pub struct Udp {
     bind: Name,
     /// `None` until the address to bind exists.
-    socket: Option<DatagramSocket>,
+    port: Option<Port>,
+    /// The configured peers. Each is in the table while there is a route to it.
+    named: Vec<(Name, Option<PeerId>)>,
     table: Table,
-    waker: Waker,
-}
-
-struct Table {
-    peers: Vec<Peer>,
-    /// Indexes into `peers`, made again whenever it changes.
-    by_address: BTreeMap<SocketAddr, usize>,
     /// Where frames from everyone else go: they are verified like any others, and never answered.
     strangers: Option<LinkId>,
     cookies: Cookies,
-    cookie_pacer: Pacer,
+    door: Door,
+    waker: Waker,
 }
 
 impl Udp {
@@ -47,172 +55,176 @@ impl Udp {
         let mut bind = Name::new(bind);
         // Looked up in place this once, so that a port in use stops the daemon before it starts.
         bind.addresses = look_up(&bind.text);
-        let socket = at_start(open(&bind))?;
-        let peers: Vec<_> = peers.iter().map(|peer| Peer::configured(Name::new(peer))).collect();
-        if let Some(DatagramSocket { local, .. }) = &socket
-            && let Some(peer) = peers.iter().find(|peer| peer.is_out_of_reach(*local))
+        let port = at_start(Port::open(&bind))?;
+        let named: Vec<_> = peers.iter().map(|peer| (Name::new(peer), None)).collect();
+        if let Some(local) = port.as_ref().map(|port| port.socket.local)
+            && let Some((peer, _)) =
+                named.iter().find(|(name, _)| !name.addresses.is_empty() && reachable(name, local).is_empty())
         {
-            bail!("{local} and peer {peer} are of different IP versions; bind [::] to reach both");
+            bail!("{local} and peer {} are of different IP versions; bind [::] to reach both", peer.text);
         }
         let mut secret = [0; 64];
         getrandom::fill(&mut secret)?;
-        let (cookies, cookie_pacer) = (Cookies::new(&secret), Pacer::new(spec.rate_bps / COOKIE_RATE_DIVISOR));
-        let table = Table { peers, by_address: BTreeMap::new(), strangers: None, cookies, cookie_pacer };
-        Ok(Self { bind, socket, table, waker: waker.clone() })
+        let (cookies, door) = (Cookies::new(&secret), Door::new(spec.rate_bps));
+        Ok(Self { bind, port, named, table: Table::new(), strangers: None, cookies, door, waker: waker.clone() })
+    }
+
+    /// Starts a peer afresh, and so greets it at once, if its routes are not what they were.
+    fn check_route(&mut self, wiring: &mut Wiring, id: PeerId) {
+        let (Some(port), Some(peer)) = (&self.port, self.table.get(id)) else { return };
+        let name = self.named.iter_mut().find(|(_, named)| *named == Some(id));
+        let addresses = match &name {
+            Some((name, _)) => reachable(name, port.socket.local),
+            None => peer.addresses().collect(),
+        };
+        if peer::routes_to(port, &addresses).is_ok_and(|routes| routes == peer.routes) {
+            return;
+        }
+        let (role, rtt_us) = (peer.role, peer.rtt_us());
+        self.table.remove(wiring, id);
+        // With no route just now, a configured peer is tried again every second, and a guest comes back by itself.
+        let added = self.table.add(wiring, port, role, &addresses, rtt_us).ok();
+        name.into_iter().for_each(|(_, named)| *named = added);
+    }
+
+    fn maintain_named(&mut self, wiring: &mut Wiring, index: usize, network_changed: bool) -> io::Result<()> {
+        let (now, (name, id)) = (wiring.now.uptime, &mut self.named[index]);
+        if let (true, Some(id)) = (name.poll(now, network_changed, &self.waker), *id) {
+            self.check_route(wiring, id);
+        }
+        let (Some(port), (name, id)) = (&self.port, &mut self.named[index]) else { return Ok(()) };
+        let addresses = reachable(name, port.socket.local);
+        match id.and_then(|id| self.table.get(id)) {
+            Some(peer) if peer.is_silent(now) => Err(io::Error::other(format!("{} does not answer", name.text))),
+            None if !name.is_pending() => {
+                // Two names for one address are one peer.
+                let is_configured = |&id: &PeerId| self.table.get(id).is_some_and(|peer| peer.role == Role::Configured);
+                let twin = addresses.iter().filter_map(|&address| self.table.at_address(address)).find(is_configured);
+                let added = twin.map_or_else(|| self.table.add(wiring, port, Role::Configured, &addresses, None), Ok);
+                *id = Some(added.map_err(|error| io::Error::other(format!("cannot reach {}: {error}", name.text)))?);
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn take(&mut self, wiring: &mut Wiring, port: &mut Port, meta: &RecvMeta, frame: &[u8]) {
+        let overhead_bytes = datagram::overhead_bytes(meta.addr);
+        let (wire_bytes, answer_bytes) = (frame.len() + overhead_bytes, control::FRAME_BYTES + overhead_bytes);
+        wiring.count_received(wire_bytes);
+        let (now, control) = (wiring.now.uptime, Control::parse(frame));
+        let is_two_way = wiring.spec().direction == Direction::Both;
+        if let Some(id) = self.table.at_address(meta.addr).filter(|_| is_two_way) {
+            self.table.update(wiring, id, |peer, wiring| {
+                peer.hear(now, meta.addr);
+                let may_spend = |wiring: &Wiring| self.door.may_spend(wiring, meta.addr, answer_bytes);
+                let traffic = match control {
+                    Some(control) => peer.obey(wiring, port, control, may_spend),
+                    None => peer.receive(wiring, frame),
+                };
+                wiring.bill_received(wire_bytes, traffic);
+            });
+            return;
+        }
+        if let (None, Some(strangers)) = (control, self.strangers) {
+            wiring.deliver(strangers, frame);
+        }
+        match control {
+            _ if !is_two_way => {}
+            Some(Control::Echo(cookie)) => match self.cookies.age_us(now, meta.addr, &cookie) {
+                // With no route back just now, it is challenged again at its next poll.
+                Some(rtt_us) => {
+                    _ = self.table.add(
+                        wiring,
+                        port,
+                        Role::Guest { reached_at: meta.dst_ip },
+                        &[meta.addr],
+                        Some(rtt_us),
+                    )
+                }
+                None => wiring.counts().dropped_frames += 1,
+            },
+            // Never answered, or two daemons could be set to challenge each other for ever.
+            Some(Control::Challenge(_)) => wiring.counts().dropped_frames += 1,
+            _ if frame.len() >= control::FRAME_BYTES && self.door.may_challenge(wiring, meta.addr, answer_bytes) => {
+                let challenge = Control::Challenge(self.cookies.make(now, meta.addr)).to_frame();
+                let _ = port.send(wiring, (meta.addr, meta.dst_ip), &challenge, Traffic::Ordinary);
+            }
+            _ => {}
+        }
     }
 }
 
-fn open(bind: &Name) -> io::Result<DatagramSocket> {
-    // `localhost` has an address in each family, and only one can be bound.
-    let address = bind.addresses.iter().min_by_key(|address| address.is_ipv6());
-    let address = *address.ok_or_else(|| io::Error::other(format!("cannot look up {}", bind.text)))?;
-    let socket = datagram::unbound(address)?;
-    if address.is_ipv6() {
-        socket.set_only_v6(false)?;
-    }
-    socket.bind(&address.into())?;
-    DatagramSocket::new(socket)
+/// A name's addresses as a socket bound to `local` sees them, without those that it cannot reach.
+fn reachable(name: &Name, local: SocketAddr) -> Vec<SocketAddr> {
+    let seen = |&address: &SocketAddr| match (local, address) {
+        (SocketAddr::V6(local), SocketAddr::V4(v4)) => {
+            local.ip().is_unspecified().then(|| (v4.ip().to_ipv6_mapped(), v4.port()).into())
+        }
+        (SocketAddr::V4(_), SocketAddr::V6(_)) => None,
+        _ => Some(address),
+    };
+    name.addresses.iter().filter_map(seen).collect()
 }
 
 impl Transport for Udp {
     fn maintain(&mut self, wiring: &mut Wiring, network_changed: bool) -> io::Result<()> {
-        let now = wiring.now.uptime;
-        if self.bind.poll(now, network_changed, &self.waker)
-            && self.socket.as_ref().is_some_and(|old| !self.bind.addresses.iter().any(|new| new.ip() == old.local.ip()))
-        {
-            self.socket = None;
-            self.table.peers.iter_mut().for_each(|peer| peer.disconnect(wiring));
+        let has_moved = self.bind.poll(wiring.now.uptime, network_changed, &self.waker);
+        let is_gone = |port: &mut Port| !self.bind.addresses.iter().any(|new| new.ip() == port.socket.local.ip());
+        if has_moved && self.port.take_if(is_gone).is_some() {
+            self.table.ids().into_iter().for_each(|id| self.table.remove(wiring, id));
         }
-        let socket = match &self.socket {
-            Some(socket) => socket,
-            None => &*self.socket.insert(open(&self.bind)?),
-        };
-        let table = &mut self.table;
-        table.strangers.get_or_insert_with(|| wiring.open(LinkKind::ReceiveOnly, MAX_MTU, 0, 1));
+        if self.port.is_none() {
+            self.port = Some(Port::open(&self.bind)?);
+        }
+        let listener = LinkConfig { kind: LinkKind::ReceiveOnly, rate_bps: u64::MAX, mtu: MAX_MTU, frame_overhead: 0 };
+        self.strangers.get_or_insert_with(|| wiring.open(listener));
         if wiring.spec().direction == Direction::Receive {
             return Ok(());
         }
-        for mut gone in table.peers.extract_if(.., |peer| peer.has_lapsed(now)) {
-            gone.disconnect(wiring);
+        if network_changed {
+            self.table.ids().into_iter().for_each(|id| self.check_route(wiring, id));
         }
-        let mut outcome = Ok(());
-        for index in 0..table.peers.len() {
-            let reached = table.peers[index].maintain(wiring, socket.local, network_changed, &self.waker);
-            outcome = outcome.and(reached);
-            table.keep_in_touch(wiring, socket, index);
-        }
-        table.reindex(wiring, socket.local);
-        outcome
+        (0..self.named.len()).map(|index| self.maintain_named(wiring, index, network_changed)).fold(Ok(()), Result::and)
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.socket.as_ref().map(DatagramSocket::descriptor)
+        self.port.as_ref().map(|port| port.socket.descriptor())
     }
 
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {
-        let Some(socket) = &self.socket else { return };
-        socket.receive(inbox, |meta, frame| self.table.receive(wiring, socket, meta, frame));
+        let Some(mut port) = self.port.take() else { return };
+        for (meta, frame) in port.socket.receive(inbox) {
+            self.take(wiring, &mut port, &meta, frame);
+        }
+        self.port = Some(port);
     }
 
-    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8]) {
-        if let Some(socket) = &self.socket
-            && let Some(peer) = self.table.peers.iter_mut().find(|peer| peer.link() == Some(to))
-        {
-            peer.send(wiring, socket, frame);
-        }
+    fn blocker(&self) -> Option<BorrowedFd<'_>> {
+        self.port.as_ref().filter(|port| port.is_full).map(|port| port.socket.descriptor())
     }
-}
 
-impl Table {
-    fn receive(&mut self, wiring: &mut Wiring, socket: &DatagramSocket, meta: &RecvMeta, frame: &[u8]) {
-        let wire_bytes = frame.len() + datagram::overhead_bytes(meta.addr);
-        wiring.count_received(wire_bytes);
-        let known = self.by_address.get(&meta.addr).copied();
-        let peer = known.map(|index| &mut self.peers[index]);
-        let link = peer.and_then(|peer| peer.hear(wiring.now.uptime, meta.addr));
-        let control = Control::parse(frame);
-        if let (None, Some(link)) = (control, link.or(self.strangers)) {
-            wiring.deliver(link, frame);
-        }
-        if wiring.spec().direction != Direction::Both {
-            return;
-        }
-        if known.is_some() {
-            // A metered line is billed both ways, and a peer's answers stop when our wants do.
-            wiring.bill(wire_bytes as u64);
-        }
-        match (control, known) {
-            (Some(Control::Echo(cookie)), _) if self.cookies.accepts(wiring.now.uptime, meta.addr, &cookie) => {
-                self.admit(wiring, socket.local, meta, known);
-            }
-            (Some(Control::Challenge(cookie)), Some(index)) => self.peers[index].echo(wiring, socket, cookie),
-            // Never answered, or two daemons could be set to challenge each other for ever.
-            (Some(Control::Challenge(_) | Control::Echo(_)), _) => wiring.counts().dropped_frames += 1,
-            (_, None) if frame.len() >= cookie::FRAME_BYTES => self.challenge(wiring, socket, meta.addr, meta.dst_ip),
-            _ => {}
+    fn ready_at(&self, link: LinkId) -> Option<Uptime> {
+        self.table.get(self.table.of_link(link)?)?.ready_at()
+    }
+
+    fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic) {
+        let (Some(port), Some(id)) = (&mut self.port, self.table.of_link(to)) else { return };
+        let sent = self.table.update(wiring, id, |peer, wiring| peer.send(wiring, port, frame, traffic));
+        if sent.is_some_and(|sent| sent.is_err_and(|error| datagram::is_too_long(&error))) {
+            // A router has reported a narrower path.
+            self.check_route(wiring, id);
         }
     }
 
-    fn challenge(&mut self, wiring: &mut Wiring, socket: &DatagramSocket, to: SocketAddr, from: Option<IpAddr>) {
-        let (now, wire_bytes) = (wiring.now.uptime, cookie::FRAME_BYTES + datagram::overhead_bytes(to));
-        if self.cookie_pacer.free_at() <= now
-            && let Some(challenge) = self.cookies.challenge(now, to)
-            && wiring.charge(wire_bytes)
-        {
-            self.cookie_pacer.spend(now, wire_bytes as u64);
-            if let Err(error) = socket.send(to, from, &challenge.to_frame()) {
-                wiring.count_send_error(&error);
-            }
-        }
+    fn wake_at(&self) -> Option<Uptime> {
+        self.table.wake_at()
     }
 
-    /// Renews a guest's lease, or reminds a silent configured peer of us. Either also holds a
-    /// carrier's address translation open.
-    fn keep_in_touch(&mut self, wiring: &mut Wiring, socket: &DatagramSocket, index: usize) {
-        let peer = &mut self.peers[index];
-        if wiring.spec().direction == Direction::Both && peer.take_reminder(wiring.now.uptime) {
-            match peer.role {
-                Role::Configured(_) => peer.send(wiring, socket, &Control::Knock.to_frame()),
-                Role::Guest { address, reached_at, .. } => self.challenge(wiring, socket, address, reached_at),
-            }
+    fn wake(&mut self, wiring: &mut Wiring) {
+        if let Some(port) = &mut self.port {
+            port.is_full = port.is_full && !port.socket.has_room();
+            self.table.wake(wiring, port);
         }
-    }
-
-    fn admit(&mut self, wiring: &mut Wiring, local: SocketAddr, meta: &RecvMeta, known: Option<usize>) {
-        if let Some(index) = known {
-            return self.peers[index].renew(wiring.now.uptime);
-        }
-        if let Some(index) = self.guest_to_evict() {
-            self.peers.swap_remove(index).disconnect(wiring);
-            wiring.counts().evicted_peers += 1;
-        }
-        let mut guest = Peer::guest(meta.addr, meta.dst_ip, wiring.now.uptime);
-        // With no route back just now, it is tried again every second.
-        let _ = guest.connect(wiring, local);
-        self.peers.push(guest);
-        self.reindex(wiring, local);
-    }
-
-    /// In a full table, the longest-standing guest of the host that has the most, so that one host
-    /// with many ports pushes out only itself.
-    fn guest_to_evict(&self) -> Option<usize> {
-        let guests = || self.peers.iter().enumerate().filter_map(|(index, peer)| Some((index, peer.as_guest()?)));
-        guests().nth(MAX_GUESTS - 1)?;
-        let mut per_host = BTreeMap::<IpAddr, usize>::new();
-        guests().for_each(|(_, (address, _))| *per_host.entry(address.ip()).or_default() += 1);
-        let crowded =
-            guests().max_by_key(|(_, (address, renewed))| (per_host[&address.ip()], std::cmp::Reverse(*renewed)));
-        crowded.map(|(index, _)| index)
-    }
-
-    fn reindex(&mut self, wiring: &mut Wiring, local: SocketAddr) {
-        // A peer whose name was slow to resolve may have come in as a guest meanwhile.
-        let named: Vec<_> =
-            self.peers.iter().filter(|peer| peer.as_guest().is_none()).flat_map(|peer| peer.addresses(local)).collect();
-        let is_named = |peer: &mut Peer| peer.as_guest().is_some_and(|(address, _)| named.contains(&address));
-        self.peers.extract_if(.., is_named).for_each(|mut twin| twin.disconnect(wiring));
-        let addresses =
-            |(index, peer): (usize, &Peer)| peer.addresses(local).into_iter().map(move |address| (address, index));
-        self.by_address = self.peers.iter().enumerate().flat_map(addresses).collect();
     }
 }

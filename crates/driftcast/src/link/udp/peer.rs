@@ -1,237 +1,236 @@
-//! One UDP peer: its addresses, the route to it, and the core link that exists while a route does.
+//! One UDP peer: its addresses, the route to it, its flow and its core link.
 
-use std::fmt;
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{LinkId, LinkKind};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
 
-use crate::daemon::Waker;
-use crate::link::cookie::Control;
-use crate::link::datagram::{self, DatagramSocket, Route};
-use crate::link::resolve::Name;
-use crate::link::{Direction, Medium, Wiring};
+use super::flow::Flow;
+use super::port::Port;
+use crate::link::control::{self, Control};
+use crate::link::datagram::{self, Route};
+use crate::link::{Direction, Wiring};
 
-/// A guest must echo a cookie this often. Its other frames prove nothing, as they can be forged.
-const LEASE_US: u64 = 150_000_000;
-const RENEW_AFTER_US: u64 = 50_000_000;
-const RENEW_RETRY_US: u64 = 10_000_000;
-/// A configured peer is knocked at after a second of silence, then ever more rarely. The longest
-/// gap is beyond a renewal, so a peer that has us as a guest is never knocked at.
-const FIRST_KNOCK_US: u64 = 1_000_000;
-const LAST_KNOCK_US: u64 = 60_000_000;
+/// A guest that is silent for this long is forgotten.
+const LEASE_US: u64 = 300_000_000;
+/// A configured peer is polled this often, which renews our lease and holds a carrier's address translation open.
+const KEEPALIVE_US: u64 = 50_000_000;
+/// A configured peer is reported once it has left polls unanswered for this long.
+const SILENT_AFTER_US: u64 = 120_000_000;
 const ECHO_GAP_US: u64 = 100_000;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
-    Configured(Name),
+    Configured,
     /// `reached_at` is the address of ours that it used, and from which it expects answers.
     Guest {
-        address: SocketAddr,
         reached_at: Option<IpAddr>,
-        renewed: Uptime,
     },
 }
 
 pub struct Peer {
     pub role: Role,
-    connection: Option<Connection>,
-    remind_at: Uptime,
-    knock_gap_us: u64,
+    /// Each address that has a route, and at least one. Until one of them answers, polls go to each in turn.
+    pub routes: Vec<(SocketAddr, Route)>,
+    current: usize,
+    /// On a two-way link it is opened once the peer has been heard, so that nothing is sent into the void.
+    pub link: Option<LinkId>,
+    /// A beam has none, since nothing comes back.
+    flow: Option<Flow>,
+    heard_at: Uptime,
+    /// When a poll was last answered.
+    reported_at: Option<Uptime>,
     next_echo: Uptime,
+    /// What the last frame was each way. Polls and reports are billed as the frames that they pace.
+    last_sent: Traffic,
+    last_received: Traffic,
+    /// Its entry among the table's timers.
+    pub alarm: Option<Uptime>,
 }
 
-struct Connection {
-    link: LinkId,
-    /// Each address that has a route. Until one of them answers, frames go to each in turn.
-    routes: Vec<(SocketAddr, Route)>,
-    current: usize,
-    answered: bool,
+/// The routes to those addresses that have one, or why none has.
+pub fn routes_to(port: &Port, addresses: &[SocketAddr]) -> io::Result<Vec<(SocketAddr, Route)>> {
+    let mut failure = io::Error::other("its name has no address that this link can use");
+    let route = |&to| port.route(to).map(|route| (to, route)).map_err(|error| failure = error).ok();
+    Some(addresses.iter().filter_map(route).collect::<Vec<_>>()).filter(|routes| !routes.is_empty()).ok_or(failure)
 }
 
 impl Peer {
-    pub fn configured(name: Name) -> Self {
-        Self::new(Role::Configured(name), Uptime(0))
-    }
-
-    pub fn guest(address: SocketAddr, reached_at: Option<IpAddr>, now: Uptime) -> Self {
-        Self::new(Role::Guest { address, reached_at, renewed: now }, Uptime(now.0 + RENEW_AFTER_US))
-    }
-
-    fn new(role: Role, remind_at: Uptime) -> Self {
-        Self { role, connection: None, remind_at, knock_gap_us: FIRST_KNOCK_US, next_echo: Uptime(0) }
-    }
-
-    pub fn link(&self) -> Option<LinkId> {
-        self.connection.as_ref().map(|connection| connection.link)
-    }
-
-    /// A guest's address, and when it last echoed a cookie.
-    pub fn as_guest(&self) -> Option<(SocketAddr, Uptime)> {
-        match self.role {
-            Role::Guest { address, renewed, .. } => Some((address, renewed)),
-            Role::Configured(_) => None,
-        }
-    }
-
-    /// Its addresses as a socket bound to `local` sees them, without those that it cannot reach.
-    pub fn addresses(&self, local: SocketAddr) -> Vec<SocketAddr> {
-        let seen = |&address: &SocketAddr| match (local, address) {
-            (SocketAddr::V6(local), SocketAddr::V4(v4)) => {
-                local.ip().is_unspecified().then(|| (v4.ip().to_ipv6_mapped(), v4.port()).into())
-            }
-            (SocketAddr::V4(_), SocketAddr::V6(_)) => None,
-            _ => Some(address),
-        };
-        match &self.role {
-            Role::Configured(name) => name.addresses.iter().filter_map(seen).collect(),
-            Role::Guest { address, .. } => vec![*address],
-        }
-    }
-
-    pub fn is_out_of_reach(&self, local: SocketAddr) -> bool {
-        matches!(&self.role, Role::Configured(name) if !name.addresses.is_empty()) && self.addresses(local).is_empty()
-    }
-
-    pub fn has_lapsed(&self, now: Uptime) -> bool {
-        self.as_guest().is_some_and(|(_, renewed)| now.0 > renewed.0 + LEASE_US)
-    }
-
-    pub fn renew(&mut self, now: Uptime) {
-        if let Role::Guest { renewed, .. } = &mut self.role {
-            *renewed = now;
-            self.remind_at = Uptime(now.0 + RENEW_AFTER_US);
-        }
-    }
-
-    /// Whether a knock or a new challenge is due; if so, the next one is scheduled.
-    pub fn take_reminder(&mut self, now: Uptime) -> bool {
-        if now < self.remind_at {
-            return false;
-        }
-        self.knock_gap_us = (self.knock_gap_us * 2).min(LAST_KNOCK_US);
-        let gap_us = if self.as_guest().is_some() { RENEW_RETRY_US } else { self.knock_gap_us };
-        self.remind_at = Uptime(now.0 + gap_us);
-        if let Some(connection) = &mut self.connection {
-            connection.answered = false;
-        }
-        true
-    }
-
-    pub fn maintain(
-        &mut self,
+    /// `rtt_us` is known for a guest, from its cookie.
+    pub fn new(
         wiring: &mut Wiring,
-        local: SocketAddr,
-        network_changed: bool,
-        waker: &Waker,
-    ) -> io::Result<()> {
-        let mut moved = false;
-        if let Role::Configured(name) = &mut self.role {
-            moved = name.poll(wiring.now.uptime, network_changed, waker);
-            if name.is_pending() {
-                return Ok(());
-            }
+        role: Role,
+        routes: Vec<(SocketAddr, Route)>,
+        rtt_us: Option<u64>,
+        seed: u64,
+    ) -> Self {
+        let now = wiring.now.uptime;
+        let mut peer = Self {
+            role,
+            routes,
+            current: 0,
+            link: None,
+            flow: None,
+            heard_at: now,
+            reported_at: None,
+            next_echo: Uptime(0),
+            last_sent: Traffic::Ordinary,
+            last_received: Traffic::Ordinary,
+            alarm: None,
+        };
+        if wiring.spec().direction == Direction::Both {
+            peer.flow = Some(Flow::new(now, peer.mtu(wiring), rtt_us, seed));
         }
-        if !moved && !network_changed && self.connection.is_some() {
-            return Ok(());
+        if peer.flow.is_none() || role != Role::Configured {
+            peer.open(wiring);
         }
-        match self.connect(wiring, local) {
-            Err(error) if self.as_guest().is_none() => Err(io::Error::other(format!("cannot reach {self}: {error}"))),
-            _ => Ok(()),
-        }
+        peer
     }
 
-    /// Opens a new core link, which greets the peer at once, unless the routes are what they were.
-    pub fn connect(&mut self, wiring: &mut Wiring, local: SocketAddr) -> io::Result<()> {
-        let mut failure = io::Error::other("its name has no address that this link can use");
-        let probe = |to| probe(local, to).map(|route| (to, route)).map_err(|error| failure = error).ok();
-        let routes: Vec<_> = self.addresses(local).into_iter().filter_map(probe).collect();
-        if self.connection.as_ref().is_some_and(|connection| connection.routes == routes) {
-            return Ok(());
-        }
-        self.disconnect(wiring);
-        let mtu = routes.iter().map(|(_, route)| route.mtu).min().ok_or(failure)?;
-        let shares = match (&wiring.spec().medium, wiring.spec().direction) {
-            (Medium::Udp { peers, .. }, Direction::Send) => peers.len(),
-            _ => 1,
-        };
-        let link = wiring.open(LinkKind::Wire, mtu, datagram::overhead_bytes(routes[0].0), shares);
-        self.connection = Some(Connection { link, routes, current: 0, answered: false });
-        if self.as_guest().is_none() {
-            self.knock_gap_us = FIRST_KNOCK_US;
-            self.remind_at = Uptime(wiring.now.uptime.0 + FIRST_KNOCK_US);
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        self.routes.iter().map(|&(address, _)| address)
+    }
+
+    pub fn rtt_us(&self) -> Option<u64> {
+        self.flow.as_ref()?.path().round_trip_us
+    }
+
+    pub fn ready_at(&self) -> Option<Uptime> {
+        self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at)
+    }
+
+    /// Fails if the kernel refuses the frame, or the budget does.
+    pub fn send(&mut self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
+        self.transmit(wiring, port, frame, traffic)?;
+        self.last_sent = traffic;
+        if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(wiring.now.uptime, frame.len())) {
+            self.send_control(wiring, port, poll, traffic);
         }
         Ok(())
     }
 
-    pub fn disconnect(&mut self, wiring: &mut Wiring) {
-        if let Some(connection) = self.connection.take() {
-            wiring.close(connection.link);
-        }
+    /// Notes any frame from one of its addresses.
+    pub fn hear(&mut self, now: Uptime, from: SocketAddr) {
+        self.heard_at = now;
+        let index = self.addresses().position(|address| address == from);
+        self.current = index.unwrap_or(self.current);
     }
 
-    /// Notes a frame from one of its addresses, and returns the link that the frame belongs to.
-    pub fn hear(&mut self, now: Uptime, from: SocketAddr) -> Option<LinkId> {
-        let is_configured = self.as_guest().is_none();
-        let connection = self.connection.as_mut()?;
-        if !connection.answered
-            && let Some(index) = connection.routes.iter().position(|(address, _)| *address == from)
-        {
-            (connection.current, connection.answered) = (index, true);
-        }
-        if is_configured {
-            self.knock_gap_us = LAST_KNOCK_US;
-            self.remind_at = Uptime(now.0 + LAST_KNOCK_US);
-        }
-        Some(connection.link)
+    /// Hands one of its frames to the node.
+    pub fn receive(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {
+        let link = self.open(wiring);
+        self.flow.iter_mut().for_each(|flow| flow.receive(frame.len()));
+        self.last_received = wiring.deliver(link, frame);
+        self.last_received
     }
 
-    pub fn echo(&mut self, wiring: &mut Wiring, socket: &DatagramSocket, cookie: [u8; 8]) {
-        if wiring.now.uptime < self.next_echo {
-            wiring.counts().dropped_frames += 1;
-            return;
+    /// Acts on one of its control frames, and says what that was for. `may_spend` is asked before a report that no
+    /// urgent data waits for.
+    pub fn obey(
+        &mut self,
+        wiring: &mut Wiring,
+        port: &mut Port,
+        control: Control,
+        may_spend: impl FnOnce(&Wiring) -> bool,
+    ) -> Traffic {
+        let (now, Some(flow)) = (wiring.now.uptime, &mut self.flow) else { return Traffic::Ordinary };
+        match control {
+            Control::Poll { id, .. } => {
+                let (report, traffic) =
+                    (flow.report(id), std::mem::replace(&mut self.last_received, Traffic::Ordinary));
+                if traffic == Traffic::Urgent || may_spend(wiring) {
+                    self.send_control(wiring, port, report, traffic);
+                }
+                return traffic;
+            }
+            Control::Report { id, received_bytes } if flow.take_report(now, id, received_bytes) => {
+                let path = flow.path();
+                self.reported_at = Some(now);
+                let link = self.open(wiring);
+                wiring.measure(link, path);
+                return self.last_sent;
+            }
+            Control::Challenge(cookie) if now >= self.next_echo => {
+                self.next_echo = now + ECHO_GAP_US;
+                // The report then arrives before the peer's first frame, so the node starts with the round trip.
+                for control in [Control::Echo(cookie), flow.poll(now)] {
+                    self.send_control(wiring, port, control, Traffic::Ordinary);
+                }
+            }
+            Control::Challenge(_) => wiring.counts().dropped_frames += 1,
+            Control::Report { .. } | Control::Echo(_) => {}
         }
-        self.next_echo = Uptime(wiring.now.uptime.0 + ECHO_GAP_US);
-        self.send(wiring, socket, &Control::Echo(cookie).to_frame());
+        Traffic::Ordinary
     }
 
-    pub fn send(&mut self, wiring: &mut Wiring, socket: &DatagramSocket, frame: &[u8]) {
-        let Some(connection) = &mut self.connection else { return };
-        let (to, _) = connection.routes[connection.current];
-        if !connection.answered && wiring.spec().direction == Direction::Both {
-            connection.current = (connection.current + 1) % connection.routes.len();
-        }
-        let from = match self.role {
-            Role::Guest { reached_at, .. } => reached_at,
-            Role::Configured(_) => None,
+    pub fn has_lapsed(&self, now: Uptime) -> bool {
+        self.lapses_at().is_some_and(|at| at <= now)
+    }
+
+    pub fn is_silent(&self, now: Uptime) -> bool {
+        let unanswered_since = self.flow.as_ref().and_then(Flow::unanswered_since);
+        unanswered_since.is_some_and(|since| now.since(since.max(self.heard_at)) > SILENT_AFTER_US)
+    }
+
+    /// When it must be polled, or forgotten.
+    pub fn wake_at(&self, wiring: &Wiring) -> Option<Uptime> {
+        self.poll_at(wiring).into_iter().chain(self.lapses_at()).min()
+    }
+
+    pub fn wake(&mut self, wiring: &mut Wiring, port: &mut Port) {
+        let (now, is_due) = (wiring.now.uptime, self.poll_at(wiring).is_some_and(|at| at <= wiring.now.uptime));
+        let Some(flow) = self.flow.as_mut().filter(|_| is_due) else { return };
+        let traffic = if flow.ready_at().is_none() { self.last_sent } else { Traffic::Ordinary };
+        let poll = if flow.unanswered_since().is_some() {
+            self.current = (self.current + 1) % self.routes.len();
+            flow.time_out(now)
+        } else {
+            flow.poll(now)
         };
-        if wiring.charge(frame.len() + datagram::overhead_bytes(to))
-            && let Err(error) = socket.send(to, from, frame)
-        {
-            wiring.count_send_error(&error);
-            if datagram::is_too_long(&error) {
-                // A router has reported a narrower path. A failure shows at the next `maintain`.
-                let _ = self.connect(wiring, socket.local);
+        self.send_control(wiring, port, poll, traffic);
+    }
+
+    fn poll_at(&self, wiring: &Wiring) -> Option<Uptime> {
+        let flow = self.flow.as_ref()?;
+        // A small budget would go on keepalives alone.
+        let exchange_bytes = 2 * (control::FRAME_BYTES + datagram::overhead_bytes(self.routes[0].0));
+        let keepalive_us = KEEPALIVE_US.max(wiring.meter().map_or(0, |meter| meter.upkeep_interval_us(exchange_bytes)));
+        match (self.role, flow.unanswered_since()) {
+            (Role::Guest { .. }, _) => flow.timeout_at(keepalive_us),
+            (Role::Configured, Some(_)) => Some(flow.retry_at(keepalive_us)),
+            (Role::Configured, None) => {
+                flow.timeout_at(keepalive_us).or(Some(self.reported_at.map_or(Uptime(0), |at| at + keepalive_us)))
             }
         }
     }
-}
 
-fn probe(mut local: SocketAddr, to: SocketAddr) -> io::Result<Route> {
-    let socket = datagram::unbound(local)?;
-    if local.is_ipv6() {
-        socket.set_only_v6(false)?;
+    fn lapses_at(&self) -> Option<Uptime> {
+        (self.role != Role::Configured).then_some(self.heard_at + LEASE_US)
     }
-    local.set_port(0);
-    socket.bind(&local.into())?;
-    datagram::route(&socket, to)
-}
 
-impl fmt::Display for Peer {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.role {
-            Role::Configured(name) => f.write_str(&name.text),
-            Role::Guest { address, .. } => address.fmt(f),
+    fn mtu(&self, wiring: &Wiring) -> usize {
+        self.routes.iter().map(|(_, route)| route.mtu).fold(wiring.spec().mtu, usize::min)
+    }
+
+    /// Returns its core link, which greets the peer if it is new.
+    fn open(&mut self, wiring: &mut Wiring) -> LinkId {
+        if let Some(link) = self.link {
+            return link;
         }
+        let (mtu, frame_overhead) = (self.mtu(wiring), datagram::overhead_bytes(self.routes[0].0));
+        let link = wiring.open(LinkConfig { kind: LinkKind::Wire, rate_bps: u64::MAX, mtu, frame_overhead });
+        self.flow.iter().for_each(|flow| wiring.measure(link, flow.path()));
+        *self.link.insert(link)
+    }
+
+    /// One that cannot be sent counts as lost.
+    fn send_control(&self, wiring: &mut Wiring, port: &mut Port, control: Control, traffic: Traffic) {
+        let _ = self.transmit(wiring, port, &control.to_frame(), traffic);
+    }
+
+    fn transmit(&self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
+        let from = if let Role::Guest { reached_at } = self.role { reached_at } else { None };
+        port.send(wiring, (self.routes[self.current].0, from), frame, traffic)
     }
 }

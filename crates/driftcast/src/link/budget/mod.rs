@@ -1,0 +1,133 @@
+//! A link's daily budget: the core's meter, and a thread that saves it so that the node never waits for the disk.
+
+mod file;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use driftcast_core::Now;
+use driftcast_core::budget::{Meter, Saved};
+use driftcast_core::node::{Allowance, Node};
+use tracing::warn;
+
+use super::LinkSpec;
+
+/// IPv6 and UDP headers: the most that a medium of the daemon's own adds to a frame, escapes aside.
+const MAX_OVERHEAD_BYTES: usize = 48;
+/// A program's link has no frame size until the program gives one, and few media carry more than this.
+const USUAL_MTU: usize = 1_400;
+const RETRY: Duration = Duration::from_secs(1);
+
+pub struct Budget {
+    pub meter: Meter,
+    saves: Sender<Saved>,
+    saver: JoinHandle<()>,
+    is_unsaved: Arc<AtomicBool>,
+}
+
+/// Fails where [`Budget::open`] would.
+pub fn check_format(data: &Path, link: &str) -> Result<()> {
+    file::read(&file::path(data, link), 0).map(drop)
+}
+
+impl Budget {
+    /// `None` for a link that has no budget. Fails on a file of a newer format, and writes nothing yet.
+    pub fn open(data: &Path, spec: &LinkSpec, now: Now) -> Result<Option<Self>> {
+        let Some(bytes_per_day) = spec.budget_bytes_per_day else { return Ok(None) };
+        let (link, path) = (spec.to_string(), file::path(data, &spec.to_string()));
+        let saved = file::read(&path, bytes_per_day)?;
+        if saved.is_none() && path.exists() {
+            warn!("link {link}: its budget starts afresh, since {} is damaged or cannot be read", path.display());
+        }
+        let frame_bytes = spec.mtu.min(USUAL_MTU) + MAX_OVERHEAD_BYTES;
+        let meter = Meter::new(bytes_per_day, frame_bytes, saved.unwrap_or_default(), now);
+        let ((saves, requests), is_unsaved) = (channel(), Arc::new(AtomicBool::new(false)));
+        let flag = is_unsaved.clone();
+        let saver = thread::Builder::new().name("budget".into()).spawn(move || save(path, link, requests, &flag));
+        Ok(Some(Self { meter, saves, saver: saver.context("cannot start a thread")?, is_unsaved }))
+    }
+
+    /// Brings the meter up to date, has it saved if that is due, and returns what the link may carry.
+    pub fn update(&mut self, now: Now, node: &Node) -> Allowance {
+        self.meter.advance(now);
+        self.meter.note_urgent(node.newest_releases().map(|release| release.urgent));
+        if let Some(saved) = self.meter.take_save() {
+            let _ = self.saves.send(saved);
+        }
+        self.meter.allowance()
+    }
+
+    pub fn problem(&self) -> Option<&'static str> {
+        match self.meter.allowance() {
+            Allowance { urgent_bytes: 0, .. } => Some("its budget is holding back all data until it refills"),
+            Allowance { ordinary_bytes: 0, .. } => {
+                Some("its budget is holding back all but urgent data until it refills")
+            }
+            _ if self.is_unsaved.load(Ordering::Relaxed) => {
+                Some("its budget cannot be saved, so a restart would refill it")
+            }
+            _ => None,
+        }
+    }
+
+    /// Saves the exact state, and waits for the disk.
+    pub fn close(mut self, now: Now) {
+        self.meter.advance(now);
+        let _ = self.saves.send(self.meter.save());
+        drop(self.saves);
+        let _ = self.saver.join();
+    }
+}
+
+/// Writes the newest state that it has been sent. A full disk must not keep a revocation off the link, so a failure
+/// stops nothing and is tried again.
+fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool) {
+    let mut pending = requests.recv().ok();
+    while let Some(saved) = requests.try_iter().last().or(pending) {
+        let written = file::write(&path, &link, saved);
+        let was_unsaved = is_unsaved.swap(written.is_err(), Ordering::Relaxed);
+        let Err(error) = written else {
+            pending = requests.recv().ok();
+            continue;
+        };
+        if !was_unsaved {
+            warn!("link {link}: a restart would forget what it has spent: {}: {error:#}", path.display());
+        }
+        pending = match requests.recv_timeout(RETRY) {
+            Err(RecvTimeoutError::Timeout) => Some(saved),
+            newer => newer.ok(),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftcast_core::node::Traffic;
+
+    use super::*;
+
+    #[test]
+    fn spending_that_could_not_be_saved_is_reported_and_saved_once_the_disk_allows() {
+        let (data, spec) = (tempfile::tempdir().unwrap(), "udp://127.0.0.1:1?budget=1MB".parse().unwrap());
+        let open = || Budget::open(data.path(), &spec, Now::default()).unwrap().unwrap();
+        std::fs::write(data.path().join("budgets"), "").unwrap();
+        let mut budget = open();
+        assert!(budget.meter.send(3_000, Traffic::Ordinary));
+        budget.saves.send(budget.meter.take_save().unwrap()).unwrap();
+        while budget.problem().is_none() {
+            thread::yield_now();
+        }
+        std::fs::remove_file(data.path().join("budgets")).unwrap();
+        while budget.problem().is_some() {
+            thread::sleep(RETRY / 10);
+        }
+        assert_eq!(open().meter.left_bytes(), 987_000, "a crash forfeits a hundredth");
+        budget.close(Now::default());
+        assert_eq!(open().meter.left_bytes(), 997_000, "a clean stop forfeits nothing");
+    }
+}

@@ -1,0 +1,249 @@
+//! Measures the path to one peer and says when it can take a frame. It has no I/O.
+//!
+//! Lost frames are never sent again, so they need no numbers. The sender polls every few frames, as in SSCOP and RLC,
+//! and the peer reports how many bytes it has received in all. That gives the round trip, the loss and what is in
+//! flight, and a lost report is made good by the next.
+
+use std::collections::VecDeque;
+
+use driftcast_core::Uptime;
+use driftcast_core::node::Path;
+
+use super::frame_size::FrameSize;
+use super::window::{Sample, Window};
+use crate::link::control::Control;
+
+/// Both ends count each frame with IPv4's headers, since an address translator may change the real ones.
+const HEADER_BYTES: usize = 28;
+const POLLS_PER_WINDOW: u64 = 8;
+const MAX_POLL_GAP_FRAMES: u64 = 64;
+/// Polls beyond this many are forgotten, oldest first.
+const MAX_POLLS: usize = 1_024;
+/// The wait for a report until the round trip is known, and the least wait on top of the round trip.
+const FIRST_TIMEOUT_US: u64 = 1_000_000;
+const TIMEOUT_MARGIN_US: f64 = 10_000.0;
+/// A window that has been less than half used for this long, and for this many round trips, starts afresh.
+const IDLE: (u64, f64) = (1_000_000, 3.0);
+/// The base round trip is measured again after this long, and this many round trips, as in BBR.
+const BASE_RTT_LIFETIME: (u64, f64) = (30_000_000, 64.0);
+/// How much of a pause may be made up in a burst, since a thread wakes late.
+const CATCH_UP_US: f64 = 2_000.0;
+
+/// Running totals of what has been sent.
+#[derive(Clone, Copy, Debug, Default)]
+struct Totals {
+    bytes: u64,
+    large_frames: u64,
+    large_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Poll {
+    id: u32,
+    at: Uptime,
+    len: usize,
+    sent: Totals,
+    in_flight_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Flow {
+    window: Window,
+    size: FrameSize,
+    /// A poll's id cannot be guessed, so only a peer that hears us can open the window.
+    ids: fastrand::Rng,
+    polls: VecDeque<Poll>,
+    sent: Totals,
+    polled_bytes: u64,
+    /// The totals at the last poll that was answered, and the count that it reported.
+    settled: Totals,
+    reported_bytes: u32,
+    received_bytes: u32,
+    /// The smoothed round trip and its mean deviation, as in RFC 6298.
+    rtt_us: Option<(f64, f64)>,
+    /// The last poll or report, from which a timeout runs, and how many have passed in a row.
+    waiting_since: Uptime,
+    timeouts: u32,
+    next_frame_us: f64,
+    used_at: Uptime,
+    base_rtt_at: Uptime,
+    /// Sending has stopped until the path is empty, so that the base round trip can be measured.
+    is_draining: bool,
+}
+
+impl Flow {
+    /// `rtt_us` is whatever the handshake has shown.
+    pub fn new(now: Uptime, mtu: usize, rtt_us: Option<u64>, seed: u64) -> Self {
+        Self {
+            window: Window::new(mtu + HEADER_BYTES, now),
+            size: FrameSize::new(mtu),
+            ids: fastrand::Rng::with_seed(seed),
+            polls: VecDeque::new(),
+            sent: Totals::default(),
+            polled_bytes: 0,
+            settled: Totals::default(),
+            reported_bytes: 0,
+            received_bytes: 0,
+            rtt_us: rtt_us.map(|rtt_us| (rtt_us as f64, rtt_us as f64 / 2.0)),
+            waiting_since: now,
+            timeouts: 0,
+            next_frame_us: 0.0,
+            used_at: now,
+            base_rtt_at: now,
+            is_draining: false,
+        }
+    }
+
+    /// When the path can take a frame; `None` until a report comes.
+    pub fn ready_at(&self) -> Option<Uptime> {
+        (!self.is_stalled()).then_some(Uptime(self.next_frame_us as u64))
+    }
+
+    /// Counts a frame, and returns the poll that must follow it, if one must.
+    pub fn send(&mut self, now: Uptime, len: usize) -> Option<Control> {
+        let (bytes, rtt_us) = (len + HEADER_BYTES, self.rtt_us.map_or(0.0, |(smoothed, _)| smoothed));
+        let is_past = |since: Uptime, (least_us, round_trips): (u64, f64)| {
+            now.since(since) > least_us.max((round_trips * rtt_us) as u64)
+        };
+        let is_base_stale = is_past(self.base_rtt_at, BASE_RTT_LIFETIME);
+        if !self.is_busy() && is_past(self.used_at, IDLE) {
+            self.window.restart(now, self.in_flight_bytes());
+            self.used_at = now;
+            if is_base_stale {
+                self.forget_base_rtt(now);
+            }
+        } else {
+            self.is_draining = is_base_stale && self.is_busy();
+        }
+        self.sent.bytes += bytes as u64;
+        if self.size.is_large(len) {
+            self.sent.large_frames += 1;
+            self.sent.large_bytes += bytes as u64;
+        }
+        let pause_us = self.window.pause_us(bytes, rtt_us.max(1.0));
+        self.next_frame_us = self.next_frame_us.max(now.0 as f64 - CATCH_UP_US) + pause_us;
+        if self.is_busy() || self.next_frame_us > now.0 as f64 {
+            self.used_at = now.max(Uptime(self.next_frame_us as u64));
+        }
+        let frame_bytes = (self.size.bytes() + HEADER_BYTES) as u64;
+        let gap_bytes =
+            (self.window.bytes() / POLLS_PER_WINDOW).clamp(frame_bytes * 3 / 2, MAX_POLL_GAP_FRAMES * frame_bytes);
+        let probe = self.size.take_probe();
+        let is_due = self.sent.bytes - self.polled_bytes >= gap_bytes || (self.is_stalled() && self.polls.is_empty());
+        (is_due || probe.is_some()).then(|| self.padded_poll(now, probe.unwrap_or(0)))
+    }
+
+    /// Makes a poll, whether or not one is due.
+    pub fn poll(&mut self, now: Uptime) -> Control {
+        self.padded_poll(now, 0)
+    }
+
+    /// When to poll again because the reports that the window waits for may have been lost.
+    pub fn timeout_at(&self, longest_us: u64) -> Option<Uptime> {
+        self.is_stalled().then(|| self.retry_at(longest_us))
+    }
+
+    /// When the last poll counts as lost. The wait doubles each time, up to `longest_us`.
+    pub fn retry_at(&self, longest_us: u64) -> Uptime {
+        let once_us = self.rtt_us.map_or(FIRST_TIMEOUT_US, |(smoothed, deviation)| {
+            (smoothed + (4.0 * deviation).max(TIMEOUT_MARGIN_US)) as u64
+        });
+        self.waiting_since + once_us.saturating_mul(1 << self.timeouts.min(32)).min(longest_us.max(once_us))
+    }
+
+    pub fn time_out(&mut self, now: Uptime) -> Control {
+        self.timeouts += 1;
+        self.poll(now)
+    }
+
+    /// Since when a poll has gone unanswered.
+    pub fn unanswered_since(&self) -> Option<Uptime> {
+        self.polls.front().map(|poll| poll.at)
+    }
+
+    pub fn receive(&mut self, len: usize) {
+        self.received_bytes = self.received_bytes.wrapping_add((len + HEADER_BYTES) as u32);
+        self.timeouts = 0;
+    }
+
+    /// Answers the peer's poll.
+    pub fn report(&mut self, id: u32) -> Control {
+        self.timeouts = 0;
+        Control::Report { id, received_bytes: self.received_bytes }
+    }
+
+    /// Returns whether the report answers a poll of ours.
+    pub fn take_report(&mut self, now: Uptime, id: u32, received_bytes: u32) -> bool {
+        let Some(skipped) = self.polls.iter().position(|poll| poll.id == id) else { return false };
+        let poll = self.polls[skipped];
+        self.polls.drain(..=skipped);
+        (self.waiting_since, self.timeouts) = (now, 0);
+        let rtt_us = now.since(poll.at) as f64;
+        self.rtt_us = Some(self.rtt_us.map_or((rtt_us, rtt_us / 2.0), |(smoothed, deviation)| {
+            (0.875 * smoothed + 0.125 * rtt_us, 0.75 * deviation + 0.25 * (smoothed - rtt_us).abs())
+        }));
+        if self.is_busy() {
+            self.used_at = self.used_at.max(now);
+        }
+        let before = std::mem::replace(&mut self.settled, poll.sent);
+        let sent_bytes = poll.sent.bytes - before.bytes;
+        let counted = received_bytes.wrapping_sub(std::mem::replace(&mut self.reported_bytes, received_bytes));
+        // Frames can overtake a poll, but more than a window of them means that the peer has started a new count.
+        let delivered = Some(u64::from(counted)).filter(|&bytes| bytes <= sent_bytes + self.window.bytes());
+        self.window.take(Sample {
+            polled_at: poll.at,
+            reported_at: now,
+            sent_bytes: sent_bytes as f64,
+            delivered_bytes: delivered.unwrap_or(sent_bytes) as f64,
+            in_flight_bytes: poll.in_flight_bytes as f64,
+        });
+        let (old_size, small_bytes) = (self.size.bytes(), sent_bytes - (poll.sent.large_bytes - before.large_bytes));
+        match delivered {
+            Some(bytes) if bytes > small_bytes => self.size.count_arrival(now),
+            // Where polls were lost as well, the path may just have been down.
+            Some(_) if skipped == 0 => self.size.count_loss(now, poll.at, poll.sent.large_frames - before.large_frames),
+            _ => {}
+        }
+        self.size.confirm(now, poll.len);
+        if self.size.bytes() != old_size {
+            self.window = Window::new(self.size.bytes() + HEADER_BYTES, now);
+        }
+        if self.is_draining && self.polls.is_empty() {
+            self.forget_base_rtt(now);
+        }
+        true
+    }
+
+    /// What the node should know of the path.
+    pub fn path(&self) -> Path {
+        let round_trip_us = self.rtt_us.map(|(smoothed, _)| smoothed as u64);
+        Path { rate_bps: None, round_trip_us, mtu: Some(self.size.bytes()) }
+    }
+
+    fn padded_poll(&mut self, now: Uptime, len: usize) -> Control {
+        if self.polls.len() == MAX_POLLS {
+            self.polls.pop_front();
+        }
+        let id = self.ids.u32(..);
+        self.polls.push_back(Poll { id, at: now, len, sent: self.sent, in_flight_bytes: self.in_flight_bytes() });
+        (self.polled_bytes, self.waiting_since) = (self.sent.bytes, now);
+        Control::Poll { id, padded_to: len }
+    }
+
+    fn forget_base_rtt(&mut self, now: Uptime) {
+        self.window.forget_base_rtt();
+        (self.base_rtt_at, self.is_draining) = (now, false);
+    }
+
+    fn in_flight_bytes(&self) -> u64 {
+        self.sent.bytes - self.settled.bytes
+    }
+
+    fn is_busy(&self) -> bool {
+        2 * self.in_flight_bytes() >= self.window.bytes()
+    }
+
+    fn is_stalled(&self) -> bool {
+        self.is_draining || self.in_flight_bytes() >= self.window.bytes()
+    }
+}

@@ -1,0 +1,54 @@
+//! The bound socket, through which every datagram is charged and sent.
+
+use std::io::{self, ErrorKind};
+use std::net::{IpAddr, SocketAddr};
+
+use driftcast_core::node::Traffic;
+
+use crate::link::Wiring;
+use crate::link::datagram::{self, DatagramSocket, Route};
+use crate::link::resolve::Name;
+
+/// Where a datagram goes, and the address of ours that the other end expects it from.
+pub type Target = (SocketAddr, Option<IpAddr>);
+
+pub struct Port {
+    pub socket: DatagramSocket,
+    /// Set when the socket has refused a datagram for lack of room, until it has room again.
+    pub is_full: bool,
+}
+
+impl Port {
+    pub fn open(bind: &Name) -> io::Result<Self> {
+        // `localhost` has an address in each family, and only one can be bound.
+        let address = bind.addresses.iter().min_by_key(|address| address.is_ipv6());
+        let address = *address.ok_or_else(|| io::Error::other(format!("cannot look up {}", bind.text)))?;
+        Ok(Self { socket: DatagramSocket::new(bound(address)?)?, is_full: false })
+    }
+
+    /// Charges a datagram and sends it. An error has been counted already.
+    pub fn send(&mut self, wiring: &mut Wiring, (to, from): Target, frame: &[u8], traffic: Traffic) -> io::Result<()> {
+        if !wiring.charge(frame.len() + datagram::overhead_bytes(to), traffic) {
+            return Err(ErrorKind::QuotaExceeded.into());
+        }
+        self.socket.send(to, from, frame).inspect_err(|error| {
+            self.is_full |= error.kind() == ErrorKind::WouldBlock;
+            wiring.count_send_error(error);
+        })
+    }
+
+    pub fn route(&self, to: SocketAddr) -> io::Result<Route> {
+        let mut local = self.socket.local;
+        local.set_port(0);
+        datagram::route(&bound(local)?, to)
+    }
+}
+
+fn bound(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = datagram::unbound(address)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    socket.bind(&address.into())?;
+    Ok(socket)
+}

@@ -1,0 +1,302 @@
+//! The congestion window: CUBIC (RFC 9438), changed in three known ways for radio paths and short transfers.
+//!
+//! - Slow start ends at the path's capacity as a packet train shows it (Hoe, 1996), before it overflows a queue.
+//! - The window shrinks when it holds a standing queue, as in Vegas, since a revocation would wait in that queue.
+//! - Loss that a cut does not lower is the path's own. The cut is then undone, as in RFC 4015, and only loss above
+//!   that level counts as congestion.
+//!
+//! A window of less than [`MIN_FRAMES`] is kept by pacing alone, as in Swift.
+
+use driftcast_core::Uptime;
+
+/// As in RFC 6928.
+const INITIAL_FRAMES: f64 = 10.0;
+/// Two polls' worth, so that the path is busy while a report is on its way.
+const MIN_FRAMES: f64 = 4.0;
+/// The slowest pace, in frames for each round trip.
+const MIN_PACED_FRAMES: f64 = 1.0 / 4_096.0;
+/// Slow start triples the window in each round trip up to this size, since most patches are small. Then it doubles it.
+const SMALL_FRAMES: f64 = 64.0;
+/// Loss that ends slow start, on top of what would count as congestion later.
+const SLOW_START_LOSS: f64 = 0.1;
+/// The same for the probing that follows, as in BBR version 2: this share, and this many frames.
+const PROBING_LOSS: f64 = 0.02;
+const PROBING_LOSS_FRAMES: f64 = 2.0;
+/// Outside slow start the pace is this much above a window for each round trip. It is also the usual largest step.
+const PROBE_GAIN: f64 = 1.25;
+const CUBIC_BETA: f64 = 0.7;
+const CUBIC_C: f64 = 0.4;
+/// The least growth in each round trip. CUBIC's 0.53 would match Reno, but this window answers a loss a round later.
+const RENO_FRAMES: f64 = 0.3;
+/// The standing queue that is allowed: this many frames, and this long or this share of the round trip.
+const QUEUE_FRAMES: f64 = 2.0;
+const QUEUE_US: f64 = 25_000.0;
+const QUEUE_SHARE: f64 = 0.125;
+/// After this many rounds with only the path's own loss, probing starts again, like the fast mode of YeAH.
+const CALM_ROUNDS: u32 = 3;
+/// Loss is judged over at least this many frames.
+const ROUND_FRAMES: f64 = 16.0;
+/// More loss than this is always congestion.
+const MAX_OWN_LOSS: f64 = 0.45;
+/// The path's own loss is averaged over about this many frames.
+const OWN_LOSS_FRAMES: f64 = 500.0;
+/// Reports that are less far apart than this say more about the two hosts' timers than about the path.
+const TIMER_NOISE_US: f64 = 2_000.0;
+
+/// What one report says about the bytes that were sent since the one before.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub polled_at: Uptime,
+    pub reported_at: Uptime,
+    pub sent_bytes: f64,
+    pub delivered_bytes: f64,
+    /// When the poll was sent.
+    pub in_flight_bytes: f64,
+}
+
+/// Sums the samples of at least one round trip, all sent after the window's last step.
+#[derive(Clone, Copy, Debug)]
+struct Round {
+    opened_at: Uptime,
+    /// When its first poll was sent, and when it was answered.
+    first: Option<(Uptime, Uptime)>,
+    sent_bytes: f64,
+    delivered_bytes: f64,
+    /// Delivered after the first sample.
+    train_bytes: f64,
+    least_rtt_us: f64,
+    most_in_flight_bytes: f64,
+}
+
+#[derive(Clone, Copy, Debug)]
+enum Phase {
+    /// `capacity` is in bytes a microsecond, once a train has arrived more slowly than it was sent.
+    SlowStart {
+        capacity: Option<f64>,
+    },
+    /// No congestion has been met yet. Jitter can make a train look slow, so each step is larger than the last.
+    Probing {
+        gain: f64,
+    },
+    Cubic {
+        cut_at: Uptime,
+        peak_bytes: f64,
+    },
+}
+
+#[derive(Clone, Copy, Debug)]
+struct BeforeCut {
+    bytes: f64,
+    phase: Phase,
+    delivered_share: f64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Window {
+    bytes: f64,
+    frame_bytes: f64,
+    phase: Phase,
+    round: Round,
+    /// What the last step would have kept, if it was a cut.
+    before_cut: Option<BeforeCut>,
+    /// Rounds in a row that had loss, but neither a queue nor a cut.
+    calm_rounds: u32,
+    /// The round trip with no queue of ours in it.
+    base_rtt_us: f64,
+    /// The bytes lost and sent while the path was not congested by us.
+    own_loss: (f64, f64),
+}
+
+impl Round {
+    fn new(opened_at: Uptime) -> Self {
+        Self {
+            opened_at,
+            first: None,
+            sent_bytes: 0.0,
+            delivered_bytes: 0.0,
+            train_bytes: 0.0,
+            least_rtt_us: f64::INFINITY,
+            most_in_flight_bytes: 0.0,
+        }
+    }
+
+    fn lost_bytes(&self) -> f64 {
+        (self.sent_bytes - self.delivered_bytes).max(0.0)
+    }
+}
+
+impl Window {
+    pub fn new(frame_bytes: usize, now: Uptime) -> Self {
+        Self {
+            bytes: INITIAL_FRAMES * frame_bytes as f64,
+            frame_bytes: frame_bytes as f64,
+            phase: Phase::SlowStart { capacity: None },
+            round: Round::new(now),
+            before_cut: None,
+            calm_rounds: 0,
+            base_rtt_us: f64::INFINITY,
+            own_loss: (0.0, 0.0),
+        }
+    }
+
+    /// The most that may be in flight.
+    pub fn bytes(&self) -> u64 {
+        self.bytes.max(MIN_FRAMES * self.frame_bytes) as u64
+    }
+
+    /// How long to wait after sending `bytes`. The first window goes in one burst, which is the packet train.
+    pub fn pause_us(&self, bytes: usize, rtt_us: f64) -> f64 {
+        let rate = match self.phase {
+            Phase::SlowStart { .. } if self.bytes <= INITIAL_FRAMES * self.frame_bytes => return 0.0,
+            Phase::SlowStart { capacity } => {
+                (self.slow_start_gain() * self.bytes / rtt_us).min(capacity.unwrap_or(f64::INFINITY) * PROBE_GAIN)
+            }
+            _ => PROBE_GAIN * self.bytes / rtt_us,
+        };
+        bytes as f64 / rate
+    }
+
+    /// Starts afresh after a time in which the window was not used, since the path may have changed.
+    pub fn restart(&mut self, now: Uptime, in_flight_bytes: u64) {
+        let kept = (2.0 * in_flight_bytes as f64).max(INITIAL_FRAMES * self.frame_bytes);
+        self.bytes = (self.bytes() as f64).min(kept);
+        (self.phase, self.round, self.before_cut) = (Phase::SlowStart { capacity: None }, Round::new(now), None);
+    }
+
+    /// The next samples set the base round trip. Nothing of ours may be queued on the path.
+    pub fn forget_base_rtt(&mut self) {
+        self.base_rtt_us = f64::INFINITY;
+    }
+
+    pub fn take(&mut self, sample: Sample) {
+        let (now, rtt_us) = (sample.reported_at, sample.reported_at.since(sample.polled_at).max(1) as f64);
+        self.base_rtt_us = self.base_rtt_us.min(rtt_us);
+        if sample.polled_at < self.round.opened_at || sample.sent_bytes == 0.0 {
+            return;
+        }
+        let round = &mut self.round;
+        round.train_bytes += if round.first.is_some() { sample.delivered_bytes } else { 0.0 };
+        let (_, first_report_at) = *round.first.get_or_insert((sample.polled_at, now));
+        round.sent_bytes += sample.sent_bytes;
+        round.delivered_bytes += sample.delivered_bytes;
+        round.least_rtt_us = round.least_rtt_us.min(rtt_us);
+        round.most_in_flight_bytes = round.most_in_flight_bytes.max(sample.in_flight_bytes);
+        let is_over = sample.polled_at >= first_report_at && round.sent_bytes >= ROUND_FRAMES * self.frame_bytes;
+        match self.phase {
+            Phase::SlowStart { capacity } => self.slow_start(sample, capacity, first_report_at),
+            _ if is_over || round.sent_bytes >= self.bytes.max(ROUND_FRAMES * self.frame_bytes) => self.step(now),
+            _ => {}
+        }
+    }
+
+    fn slow_start(&mut self, sample: Sample, mut capacity: Option<f64>, first_report_at: Uptime) {
+        let (round, now) = (self.round, sample.reported_at);
+        let is_over = sample.polled_at >= first_report_at;
+        let sending_us = round.first.map_or(0, |(first_poll_at, _)| sample.polled_at.since(first_poll_at)) as f64;
+        let arriving_us = now.since(first_report_at) as f64;
+        if round.train_bytes >= self.frame_bytes && arriving_us > PROBE_GAIN * sending_us + TIMER_NOISE_US {
+            capacity = Some(capacity.unwrap_or(0.0).max(round.train_bytes / arriving_us));
+        }
+        let limit = capacity.map_or(f64::INFINITY, |rate| self.with_queue(rate));
+        let gain = self.slow_start_gain();
+        let used = gain * round.most_in_flight_bytes.max(INITIAL_FRAMES * self.frame_bytes);
+        self.bytes = (self.bytes + (gain - 1.0) * sample.sent_bytes).min(used.max(self.bytes)).min(limit);
+        self.phase = Phase::SlowStart { capacity };
+        let is_judged = round.sent_bytes >= ROUND_FRAMES * self.frame_bytes;
+        if is_judged && self.excess_loss_bytes(&round) > SLOW_START_LOSS * round.sent_bytes {
+            self.bytes = self.bytes.min(round.most_in_flight_bytes);
+            self.cut(now, &round);
+        } else if is_over && (self.bytes >= limit || self.bytes > self.with_queue(self.bytes / round.least_rtt_us)) {
+            (self.phase, self.round) = (Phase::Probing { gain: PROBE_GAIN }, Round::new(now));
+        } else if is_over && is_judged {
+            self.round = Round::new(round.opened_at);
+        }
+    }
+
+    /// Changes the window once, on a whole round's evidence.
+    fn step(&mut self, now: Uptime) {
+        let round = std::mem::replace(&mut self.round, Round::new(now));
+        let loss = round.lost_bytes() / round.sent_bytes;
+        let queued_bytes = round.most_in_flight_bytes.min(self.bytes) * (1.0 - self.base_rtt_us / round.least_rtt_us);
+        let is_queued = queued_bytes > QUEUE_FRAMES * self.frame_bytes;
+        let before_cut = self.before_cut.take().filter(|_| !is_queued && loss <= MAX_OWN_LOSS);
+        let is_probing = matches!(self.phase, Phase::Probing { .. });
+        let tolerated =
+            if is_probing { PROBING_LOSS * round.sent_bytes + PROBING_LOSS_FRAMES * self.frame_bytes } else { 0.0 };
+        if before_cut.is_some() || loss < self.own_loss() / 2.0 {
+            let kept = 1.0 - (round.sent_bytes / (OWN_LOSS_FRAMES * self.frame_bytes)).min(0.5);
+            self.own_loss = (self.own_loss.0 * kept + round.lost_bytes(), self.own_loss.1 * kept + round.sent_bytes);
+        }
+        if self.excess_loss_bytes(&round) > tolerated {
+            self.cut(now, &round);
+            self.before_cut = before_cut.or(self.before_cut);
+            return;
+        }
+        if let Some(before) = before_cut.filter(|before| loss > (1.0 - before.delivered_share) / 3.0) {
+            (self.bytes, self.phase) = (before.bytes, before.phase);
+            return;
+        }
+        // Where frames are lost at random, some cuts are mistakes, and CUBIC would take minutes to mend them.
+        self.calm_rounds = if is_queued { 0 } else { self.calm_rounds + u32::from(round.lost_bytes() > 0.0) };
+        if self.calm_rounds >= CALM_ROUNDS && !is_probing {
+            self.phase = Phase::Probing { gain: PROBE_GAIN };
+        }
+        let target = match &mut self.phase {
+            _ if 2.0 * round.most_in_flight_bytes < self.bytes => self.bytes,
+            Phase::Cubic { cut_at, peak_bytes } => {
+                let frames = cubic(*peak_bytes / self.frame_bytes, now.since(*cut_at) as f64, round.least_rtt_us);
+                (frames * self.frame_bytes).clamp(self.bytes, self.bytes * PROBE_GAIN)
+            }
+            Phase::Probing { gain } => self.bytes * std::mem::replace(gain, (*gain * PROBE_GAIN).min(2.0)),
+            Phase::SlowStart { .. } => self.bytes,
+        };
+        self.bytes = target.min(self.with_queue(self.bytes / round.least_rtt_us));
+        if let (Phase::Probing { gain }, true) = (&mut self.phase, self.bytes < target) {
+            *gain = PROBE_GAIN;
+        }
+    }
+
+    /// Cuts the window to below what got through, so that any loss in the next round is the path's own.
+    fn cut(&mut self, now: Uptime, round: &Round) {
+        let delivered_share = 1.0 - round.lost_bytes() / round.sent_bytes;
+        let before = BeforeCut { bytes: self.bytes, phase: self.phase, delivered_share };
+        let carried = (delivered_share / (1.0 - self.own_loss())).min(1.0);
+        self.calm_rounds = 0;
+        // An outage says nothing of the path's rate, so one round can take only so much.
+        self.before_cut = Some(before).filter(|_| carried >= 1.0 - MAX_OWN_LOSS);
+        let carried_bytes = self.bytes * carried.max(1.0 - MAX_OWN_LOSS);
+        let peak_bytes = match self.phase {
+            // CUBIC's fast convergence: a falling peak means that another flow wants room.
+            Phase::Cubic { peak_bytes, .. } if carried_bytes < peak_bytes => carried_bytes * (1.0 + CUBIC_BETA) / 2.0,
+            _ => carried_bytes,
+        };
+        (self.phase, self.round) = (Phase::Cubic { cut_at: now, peak_bytes }, Round::new(now));
+        self.bytes = (carried_bytes * CUBIC_BETA).max(MIN_PACED_FRAMES * self.frame_bytes);
+    }
+
+    /// The loss beyond the path's own and two standard deviations of it, which is about that of a Poisson count.
+    fn excess_loss_bytes(&self, round: &Round) -> f64 {
+        let expected = self.own_loss() * round.sent_bytes;
+        round.lost_bytes() - expected - 2.0 * (expected * self.frame_bytes).sqrt() - self.frame_bytes / 2.0
+    }
+
+    fn slow_start_gain(&self) -> f64 {
+        if self.bytes < SMALL_FRAMES * self.frame_bytes { 3.0 } else { 2.0 }
+    }
+
+    /// The window that fills a path of `rate` bytes a microsecond, and the queue that is allowed on it.
+    fn with_queue(&self, rate: f64) -> f64 {
+        rate * (self.base_rtt_us + QUEUE_US.max(QUEUE_SHARE * self.base_rtt_us)) + QUEUE_FRAMES * self.frame_bytes
+    }
+
+    fn own_loss(&self) -> f64 {
+        self.own_loss.0 / self.own_loss.1.max(1.0)
+    }
+}
+
+/// CUBIC's window in frames, or Reno's where that is larger.
+fn cubic(peak_frames: f64, since_cut_us: f64, rtt_us: f64) -> f64 {
+    let plateau_s = (peak_frames * (1.0 - CUBIC_BETA) / CUBIC_C).cbrt();
+    let reno_frames = peak_frames * CUBIC_BETA + RENO_FRAMES * since_cut_us / rtt_us;
+    reno_frames.max(CUBIC_C * (since_cut_us / 1e6 - plateau_s).powi(3) + peak_frames)
+}
