@@ -64,6 +64,14 @@ class Reader:
     def items(self, item: Callable[[], T]) -> list[T]:
         return [item() for _ in range(self.uint())]
 
+    def fields(self) -> dict[int, bytes]:
+        found: dict[int, bytes] = {}
+        while self.at < len(self.data):
+            field = self.uint()
+            require(all(field > earlier for earlier in found), "order of fields")
+            found[field] = self.blob()
+        return found
+
     def versions(self) -> list[tuple[bytes, int]]:
         return self.items(lambda: (self.take(4), self.uint()))
 
@@ -154,21 +162,22 @@ class Payload:
 
 
 class Release:
-    def __init__(self, statement: Statement, root: Root) -> None:
+    def __init__(self, statement: Statement, root: Root, bundle: bytes = BUNDLE) -> None:
         statement.verify(root.fleet, [key for key, _ in root.release_keys], root.stamp_bits)
         body = statement.body
         self.version, back, name = body.uint(), body.option(body.uint), body.blob()
         issued, length, digest = self.version % 2**40 - body.signed(), body.uint(), body.take(32)
         position, self.checkpoint = body.uint(), Payload.read(body)
         log_start, segments = body.uint(), body.items(lambda: Payload.read(body))
-        body.end()
+        self.fields = body.fields()
+        self.urgent = None if back is None else self.version - back
         self.class_id = h(b"driftcast class\0" + name, 4)
         allowed = root.release_keys[statement.signer][1]
         require(self.version >> 40 == root.epoch and (not allowed or name in allowed), "signer")
-        require((name, back, length, digest) == (b"policy", 0, len(BUNDLE), h(BUNDLE)), "bundle")
+        require((name, length, digest) == (b"policy", len(bundle), h(bundle)), "bundle")
         require(issued > root.issued and position == log_start and not segments, "release")
         # Form 0 of docs/patch-format.md.
-        require(self.checkpoint.is_of(b"\0" + BUNDLE), "checkpoint")
+        require(self.checkpoint.is_of(b"\0" + bundle), "checkpoint")
 
 
 def check_heartbeat(statement: Statement, root: Root, release: Release) -> None:
@@ -221,6 +230,11 @@ def main(path: str) -> None:
     root = Root(Statement(vectors.pop("root frame"), ROOT))
     require([root.fleet] == vectors.pop("fleet id"), "fleet id")
     release = Release(Statement(vectors.pop("release frame"), RELEASE), root)
+    require((release.urgent, release.fields) == (release.version, {}), "urgency or fields")
+    repeat = Release(Statement(vectors.pop("repeat frame"), RELEASE), root)
+    require((repeat.urgent, repeat.fields) == (release.version, {1: uint(release.version)}), "repeat")
+    retirement = Release(Statement(vectors.pop("retirement frame"), RELEASE), root, b"")
+    require(retirement.fields == {3: b""} and retirement.version > repeat.version > release.version, "retirement")
     check_heartbeat(Statement(vectors.pop("heartbeat frame"), HEARTBEAT), root, release)
     check_symbol(Reader(*vectors.pop("symbol frame, leaf 5")), release.checkpoint)
     check_beacon(Reader(*vectors.pop("offer and want")), root, release)

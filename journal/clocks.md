@@ -43,3 +43,45 @@ code, and in no new one. It keeps no device waiting that the released code did n
 
 A clock that is set back while the device is off, by less than the time it was off, cannot be noticed.
 Nor can one that comes back from a wild step over a minute slow, and then hears a heartbeat that is just as late.
+
+## One model in place of six offsets
+
+Everything above is the released design. Real daemons then showed four faults in it. A clock 70 s slow was called wrong
+only until its reading passed the signed time. A step forward of 12 h for 2 s was remembered as a step back, and inflated
+ages for good. One statement dated 2090 made every age null. A device with no hardware clock called three-day-old policy one
+second old. All four come from keeping *corrections* to the wall clock, and comparing it with the largest date ever signed.
+
+The new model keeps three times as offsets from the uptime (wall, kept, signed), and the time is the latest.
+
+| Option for a clock that steps | Step back | Step forward, then undone | Slow start, set right, step back |
+|---|---|---|---|
+| Highest offset ever seen (released) | safe | too high for good | safe |
+| The wall clock and the newest heartbeat | too low by the heartbeat's delay | exact | too low |
+| The first reading, carried by the uptime | exact | exact | too low |
+| **That, and a step forward is adopted when a heartbeat bears it out** | exact | exact | safe once a heartbeat is heard |
+
+`node/clock/tests.rs` runs every sequence of five of 19 happenings (2.6 million, with and without a hardware clock) against
+a true clock, in about 2 s. It found two faults in my first version, both in adopting a step forward:
+
+- A step of 5 s and a heartbeat an hour fast: the heartbeat was *nearer* to the wall clock, so the step was kept for good.
+  A heartbeat that is ahead of the wall clock now bears nothing out.
+- A clock 100 years fast and a heartbeat 60 years fast: the same, from the other side. It must now be within a day.
+
+**"By the newest heartbeat alone"** was the plan, and I left it in one case. A clock 100 s slow hears a prompt heartbeat,
+and then one that a relay held for 100 s: the newest alone says that all is well. So a late heartbeat does not lower the
+bound. One that is dated *before* the last does, since only an issuer that has set its clock back signs that, and so do two
+that keep pace with the uptime and agree with the wall clock.
+
+**A boot that nothing timed.** Trusting a heartbeat that agrees with the resumed clock fails in the commonest case: the
+trucks of a yard are all off overnight, and each has a heartbeat from just before. So ages stay unknown until the clock is
+set. The first start is the exception, because our own test machines have neither a hardware clock nor NTP, and a right
+clock.
+
+**Misdated releases.** A flag "dated in the future" would stick wrongly whenever the device's clock was the wrong one. The
+node keeps the uptime at which it first heard each date, and judges afresh by the current clock; only the result is saved.
+
+**Freshness without a floor.** The released rule took any date after the start, if the clock was within 1 s of every signed
+time. A tolerance of a minute would have cured the clock that is 5 s slow, and let in a replay dated 30 s ahead. A statement
+that came early now counts only as the second of two heartbeats that keep pace. That costs a slow device one heartbeat (the
+real daemon, 5 s slow, went from never to the second), and gives an attacker nothing new: with a slow clock he could already
+replay a heartbeat that matches it.

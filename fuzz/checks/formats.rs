@@ -1,9 +1,11 @@
 //! Statements, parcels, patches, and the parsers of links.
 
+use std::collections::BTreeMap;
+
 use arbitrary::Arbitrary;
 use driftcast::link::{LinkSpec, kiss};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Kind, Signer, Statement, Trust, Unstamped};
+use driftcast_core::statement::{Kind, Signer, Statement, StatementError, TrustFile, Unstamped};
 use driftcast_core::{Bytes, log, patch, sha256};
 
 use super::frames::{add_links, send};
@@ -22,6 +24,11 @@ enum Forgery {
     Signed {
         statement: u8,
         edits: Vec<Edit>,
+    },
+    /// As a later program would sign it: with more fields, whose ids are counted from 64.
+    Extended {
+        statement: u8,
+        fields: BTreeMap<u8, u8>,
     },
     TrustFile(Vec<Edit>),
 }
@@ -44,16 +51,33 @@ pub fn statements(data: &[u8]) {
             }
             Forgery::Signed { statement, edits } => {
                 let original = *pick(&genuine, statement);
-                let kind = original.head().kind;
-                let key = &SCENE.keys[[Kind::Root, Kind::Release].iter().position(|k| *k == kind).unwrap_or(2)];
-                let signer = Signer { fleet: SCENE.trust.fleet(), key, index: 0 };
-                let unstamped = Unstamped::sign(kind, &edited(&original.body(), &edits), signer, 200);
-                signed.extend(unstamped.map(|unstamped| unstamped.stamp(0)));
+                signed.extend(sign_like(original, &edited(&original.body(), &edits)));
+            }
+            Forgery::Extended { statement, fields } => {
+                let original = *pick(&genuine, statement);
+                let fields: BTreeMap<u8, u8> = fields.into_iter().map(|(id, value)| (64 + id % 64, value)).collect();
+                let tail = fields.iter().flat_map(|(id, value)| [*id, 1, *value]);
+                let Some(extended) = sign_like(original, &original.body().into_iter().chain(tail).collect::<Vec<_>>())
+                else {
+                    continue;
+                };
+                let critical =
+                    fields.keys().find(|id| *id % 2 == 1).map(|id| StatementError::UnknownField((*id).into()));
+                if let Ok(release) = SCENE.trust.verify_release(original) {
+                    let read = SCENE.trust.verify_release(&extended).map(|release| (*release).clone());
+                    assert_eq!(read, critical.map_or(Ok((*release).clone()), Err));
+                } else if let Ok(heartbeat) = SCENE.trust.verify_heartbeat(original) {
+                    let read = SCENE.trust.verify_heartbeat(&extended).map(|heartbeat| (*heartbeat).clone());
+                    assert_eq!(read, critical.map_or(Ok((*heartbeat).clone()), Err));
+                }
+                signed.push(extended);
             }
             Forgery::TrustFile(edits) => {
-                let text = edited(SCENE.trust.to_json().as_bytes(), &edits);
-                if let Ok(trust) = Trust::from_json(&String::from_utf8_lossy(&text)) {
+                let file = TrustFile { trust: SCENE.trust.clone(), newest: SCENE.releases[..2].to_vec() };
+                let text = edited(file.to_json().as_bytes(), &edits);
+                if let Ok(TrustFile { trust, newest }) = TrustFile::from_json(&String::from_utf8_lossy(&text)) {
                     assert_eq!((trust.fleet(), trust.root()), (SCENE.trust.fleet(), SCENE.trust.root()));
+                    assert!(newest.iter().all(|release| file.newest.iter().any(|known| **known == **release)));
                 }
             }
         }
@@ -61,6 +85,14 @@ pub fn statements(data: &[u8]) {
     if !signed.is_empty() {
         survives_a_thief(signed);
     }
+}
+
+/// Signs `body` with the first epoch's key for the kind of `original`.
+fn sign_like(original: &Statement, body: &[u8]) -> Option<Statement> {
+    let kind = original.head().kind;
+    let key = &SCENE.keys[[Kind::Root, Kind::Release].iter().position(|k| *k == kind).unwrap_or(2)];
+    let signer = Signer { fleet: SCENE.trust.fleet(), key, index: 0 };
+    Some(Unstamped::sign(kind, body, signer, 200).ok()?.stamp(0))
 }
 
 /// Whatever a stolen key signs, the node runs on, shows only what was signed, and obeys the next root.

@@ -28,6 +28,10 @@ fn golden_vectors_are_the_ones_on_file() {
     device.hear_statement(published.release.statement());
     device.now = Now { uptime: driftcast_core::Uptime(10 * SECOND), ..device.now };
     vectors.push(("offer and want".into(), device.speak().unwrap()));
+    for (name, later) in [("repeat", signer.repeat(&published)), ("retirement", signer.retire("policy"))] {
+        let frames = wire::statement_frames(later.release.statement(), 200).unwrap();
+        vectors.extend(frames.into_iter().map(|frame| (format!("{name} frame"), frame)));
+    }
     for (len, symbol_size) in [(0, 1), (1000, 100), (50_001, 239), (300_000, 128)] {
         let (spec, crown) = Coder::with_symbol_size(counting(len).into(), symbol_size).run();
         let summary = [&spec.digest[..], &spec.root, &sha256(&crown.to_bytes())[..8]].concat();
