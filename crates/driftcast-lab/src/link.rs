@@ -45,6 +45,8 @@ pub struct Link {
     pub duty_cycle: Option<f64>,
     /// The rate that devices are configured with.
     pub told_rate_bps: u64,
+    /// The most that each device may spend on the link in any 24 hours.
+    pub budget_bytes_per_day: Option<u64>,
 }
 
 impl Link {

@@ -172,3 +172,21 @@ fn what_falls_due_while_the_issuer_is_down_is_published_at_its_return() {
         assert_eq!(story.active_bytes("t0", "revocations"), Some(bundle), "{action:?}");
     }
 }
+
+#[test]
+fn a_wire_keeps_to_its_budget_and_a_revocation_still_crosses_it() {
+    let mut rig = Rig::seeded(5).trucks(1);
+    let wire = rig.spec.links.get_mut("v2v").unwrap();
+    (wire.shared, wire.loss, wire.budget_bytes_per_day) = (Some(false), 0.0, Some(1_000_000));
+    let maps = rig.noise(3_000_000);
+    rig.publish_bytes("maps", maps, false);
+    rig.begin_meeting("v2v", "issuer t0", 86_400.0);
+    rig.wait(40_000.0);
+    rig.publish("revocations", 5_000);
+    rig.wait(46_400.0);
+    let story = rig.run();
+    assert!(story.activations_s("t0", "revocations")[0] < 40_010.0 && story.active_bytes("t0", "maps").is_none());
+    let scores = score::judge(&story.scenario, story.events().iter().cloned().map(Ok)).unwrap().scores;
+    let daily = scores.daily_bytes["v2v"];
+    assert!((300_000..=1_000_000).contains(&(daily.most_sent + daily.most_received)), "{daily}");
+}

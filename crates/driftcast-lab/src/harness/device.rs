@@ -11,6 +11,7 @@ use driftcast_core::{ClassName, lab};
 use driftcast_issuer::Heard;
 use driftcast_store::Store;
 
+use super::budgets::Budgets;
 use super::clocks::Clocks;
 use super::floods::Floods;
 use super::home::Home;
@@ -46,6 +47,7 @@ pub struct Device {
     /// The counters of the nodes of earlier lives.
     pub(super) earlier: Totals,
     floods: Floods,
+    budgets: Budgets,
     events: Vec<Event>,
     parcels: Vec<Parcel>,
 }
@@ -74,6 +76,7 @@ impl Device {
             tally: Tally::new(itinerary.ports.len()),
             earlier: Totals::default(),
             floods: Floods::new(&itinerary.floods),
+            budgets: Budgets::new(&setup.scenario, &itinerary.ports),
             events: Vec::new(),
             parcels: Vec::new(),
             setup,
@@ -98,7 +101,8 @@ impl Device {
         let step_us = self.script.front().map_or(NEVER, |(at_us, _)| *at_us);
         let Some(program) = &self.program else { return step_us };
         let errand_us = self.publisher.as_ref().map_or(NEVER, |publisher| publisher.due_us(&self.clocks));
-        step_us.min(errand_us).min(self.floods.due_us()).min(self.clocks.scenario_us(program.node.wake_at()))
+        let chores_us = errand_us.min(self.floods.due_us()).min(self.budgets.due_us());
+        step_us.min(chores_us).min(self.clocks.scenario_us(program.node.wake_at()))
     }
 
     /// Takes one step of a fault if one is due, so that the driver can drop old tasks before a restart. Otherwise
@@ -112,6 +116,7 @@ impl Device {
         if program.node.wake_at() <= now.uptime {
             program.node.wake(now);
         }
+        self.budgets.update(now_us, &self.ports, program);
         if self.floods.due_us() <= now_us {
             self.floods.come_and_go(&self.setup, self.id, &self.ports, now_us);
             self.pour_floods(now_us, false);
@@ -123,7 +128,9 @@ impl Device {
     /// A frame that got through. `from_hostile` is only for the record: the node is not told.
     pub fn receive(&mut self, now_us: u64, port: usize, frame: &[u8], from_hostile: bool) {
         let Some(program) = &mut self.program else { return };
-        lab::with(&self.setup.memo, || program.node.receive(self.clocks.now(now_us), program.links[port], frame));
+        let (now, link) = (self.clocks.now(now_us), program.links[port]);
+        let traffic = lab::with(&self.setup.memo, || program.node.receive(now, link, frame));
+        self.budgets.receive(self.ports[port], frame.len(), traffic);
         self.tally.received(port, frame);
         self.trace(now_us, || format!("{} <- {}", self.port_name(port), describe(frame)));
         if from_hostile {
@@ -145,7 +152,9 @@ impl Device {
     pub fn poll_frame(&mut self, now_us: u64, port: usize, out: &mut Vec<u8>) -> bool {
         out.clear();
         let Some(program) = &mut self.program else { return false };
-        program.node.poll_frame(self.clocks.now(now_us), program.links[port], out)
+        self.budgets.update(now_us, &self.ports, program);
+        let traffic = program.node.poll_traffic(self.clocks.now(now_us), program.links[port], out);
+        traffic.is_some_and(|traffic| self.budgets.send(self.ports[port], out.len(), traffic))
     }
 
     /// Notes that a frame went on the air, whether or not anybody could hear it.

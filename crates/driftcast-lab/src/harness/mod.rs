@@ -4,6 +4,7 @@
 //! It has no clock, thread or network. The simulator and the real fleet both drive it.
 
 mod attacker;
+mod budgets;
 mod clocks;
 mod device;
 mod drive;

@@ -147,6 +147,7 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
     ensure!(spec.queue_frames != Some(0), "queue_frames must be at least 1");
     ensure!(spec.duty_cycle.is_none_or(|it| it > 0.0 && it <= 1.0), "duty_cycle must be more than 0, and at most 1");
     ensure!(spec.told_rate_bps != Some(0), "told_rate_bps must be more than 0");
+    ensure!(spec.budget_bytes_per_day != Some(0), "budget_bytes_per_day must be more than 0");
     Ok(Link {
         name: name.to_owned(),
         rate_bps: spec.rate_bps,
@@ -159,6 +160,7 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
         shared,
         access,
         duty_cycle: spec.duty_cycle,
+        budget_bytes_per_day: spec.budget_bytes_per_day,
         told_rate_bps: spec.told_rate_bps.unwrap_or(spec.rate_bps),
     })
 }

@@ -105,6 +105,8 @@ pub struct LinkSpec {
     pub duty_cycle: Option<f64>,
     /// The rate that devices are configured with. The default is the true one.
     pub told_rate_bps: Option<u64>,
+    /// The most that each device may spend on the link in any 24 hours.
+    pub budget_bytes_per_day: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ mod stays;
 mod summary;
 #[cfg(test)]
 pub(crate) mod tests;
+mod traffic;
 mod world;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,6 +30,7 @@ use self::ledger::Ledger;
 pub use self::outcome::Outcome;
 use self::summary::Findings;
 pub use self::summary::{Groups, Percentile, Promise, ReleaseScores, Scores, Summary, Verdict};
+pub use self::traffic::DailyBytes;
 use self::world::World;
 use crate::record::{self, Event, RECORD_FILE, Totals};
 use crate::scenario::{DeviceId, Scenario};
@@ -159,7 +161,7 @@ fn judge_beside(
 
     let urgent = releases.iter().zip(&outcomes).filter(|(release, _)| release.urgent).flat_map(|(_, outcome)| outcome);
     let urgent = summarise(scenario, urgent);
-    let scores = Scores::new(&scenario.spec.name, findings, releases, urgent, ledger.totals.get(&DeviceId::ISSUER));
+    let scores = Scores::new(scenario, findings, releases, urgent, &ledger.totals);
     Ok(Judgement { scores, outcomes, totals: ledger.totals })
 }
 

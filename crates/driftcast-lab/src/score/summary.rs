@@ -6,8 +6,9 @@ use std::process::ExitCode;
 
 use serde::{Serialize, Serializer};
 
-use super::{NEVER, Outcome, Time, seconds};
+use super::{DailyBytes, NEVER, Outcome, Time, seconds};
 use crate::record::Totals;
+use crate::scenario::{DeviceId, Scenario};
 
 const MAX_EXAMPLES: usize = 5;
 
@@ -254,18 +255,21 @@ pub struct Scores {
     pub urgent: Groups,
     pub issuer_stored_bytes: Option<u64>,
     pub issuer_sent_bytes: BTreeMap<String, u64>,
+    /// By link.
+    pub daily_bytes: BTreeMap<String, DailyBytes>,
     /// One line, starting with PASS, FAIL, or UNTESTED if no promise is broken but no device was eligible.
     pub summary: String,
 }
 
 impl Scores {
     pub(super) fn new(
-        name: &str,
+        scenario: &Scenario,
         findings: Findings,
         releases: Vec<ReleaseScores>,
         urgent: Groups,
-        issuer: Option<&Totals>,
+        totals: &BTreeMap<DeviceId, Totals>,
     ) -> Self {
+        let (name, issuer) = (&scenario.spec.name, totals.get(&DeviceId::ISSUER));
         let Findings { broken, notes } = findings;
         let ok = broken.is_empty();
         let counts: Vec<_> =
@@ -294,6 +298,7 @@ impl Scores {
             urgent,
             issuer_stored_bytes,
             issuer_sent_bytes,
+            daily_bytes: DailyBytes::by_link(scenario, totals),
             summary,
         }
     }
@@ -336,6 +341,9 @@ impl fmt::Display for Scores {
         writeln!(f)?;
         for (link, bytes) in &self.issuer_sent_bytes {
             writeln!(f, "issuer sent {bytes} bytes on {link}")?;
+        }
+        for (link, daily) in &self.daily_bytes {
+            writeln!(f, "on {link} the median device {daily}")?;
         }
         for (note, count) in &self.notes {
             writeln!(f, "note: {note}: {count}")?;

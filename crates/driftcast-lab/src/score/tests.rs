@@ -296,8 +296,8 @@ fn both_reports(seed: u64) -> (Scores, [Value; 2]) {
 }
 
 fn assert_agree(ours: &Value, theirs: &Value, place: String) {
-    // The referee has no ideal relay.
-    let is_shared = |key: &&String| !["c50_limit", "c99_limit"].contains(&key.as_str());
+    // The referee has no ideal relay, and does not sum up traffic.
+    let is_shared = |key: &&String| !["c50_limit", "c99_limit", "daily_bytes"].contains(&key.as_str());
     match (ours, theirs) {
         (Value::Object(ours), Value::Object(theirs)) if ours.keys().filter(is_shared).eq(theirs.keys()) => {
             theirs.iter().for_each(|(key, value)| assert_agree(&ours[key], value, format!("{place}.{key}")));
