@@ -4,6 +4,7 @@
 //! multicast group, a modem), and they all share its rate and daily budget. The node decides what to send. The
 //! transport decides when, and asks for a frame only when its medium can take one.
 
+mod backlog;
 mod budget;
 pub mod control;
 pub mod cookie;
@@ -124,7 +125,9 @@ impl Link {
             Medium::Multicast { group, interface } => {
                 multicast::Multicast::new(*group, interface.clone()).map(|group| Box::new(group) as _)
             }
-            Medium::Kiss { line, asks_queue } => tnc::Tnc::new(line, *asks_queue, waker).map(|tnc| Box::new(tnc) as _),
+            Medium::Kiss { line, first_rate_bps } => {
+                tnc::Tnc::new(line, *first_rate_bps, waker).map(|tnc| Box::new(tnc) as _)
+            }
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;

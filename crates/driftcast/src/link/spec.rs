@@ -11,6 +11,7 @@ use driftcast_core::MIN_MTU;
 
 use super::options::{MAX_MTU, MAX_RATE_BPS, Options};
 
+const USUAL_PACKET_RADIO_BPS: u64 = 1_200;
 const MAX_PEERS: usize = 1_024;
 
 /// The `--link` flag of every command that runs a node.
@@ -69,8 +70,8 @@ pub enum Medium {
     Udp { bind: String, peers: Vec<String> },
     /// Without an interface, the routing table picks one.
     Multicast { group: SocketAddr, interface: Option<String> },
-    /// A modem that speaks KISS, and whether it is asked how much it has queued.
-    Kiss { line: Line, asks_queue: bool },
+    /// A modem that speaks KISS, and the air rate to start from if it can be asked what it has queued.
+    Kiss { line: Line, first_rate_bps: Option<u64> },
     /// Outside programs connect to the socket, and each describes its own medium.
     Program { socket: PathBuf },
 }
@@ -120,6 +121,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Some("receive") => Direction::Receive,
         Some(other) => bail!("direction is send, receive or both, not {other:?}"),
     };
+    let given_rate_bps = options.rate_bps()?;
     let (medium, default_rate_bps, default_mtu) = match name.split_once("://") {
         // Nothing comes back from a beam, so nothing but its rate can slow it.
         Some(("udp", bind)) if direction == Direction::Send => (udp(bind, &mut options)?, 10_000_000, 1_400),
@@ -128,18 +130,22 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Some(("serial", port)) if !port.is_empty() => {
             let baud = options.number("baud", 300..=12_000_000)?.unwrap_or(9_600);
             // Each byte takes a start bit and a stop bit too.
-            (kiss(Line::Serial { port: port.into(), baud: baud as u32 }, &mut options)?, baud * 8 / 10, 256)
+            (
+                kiss(Line::Serial { port: port.into(), baud: baud as u32 }, given_rate_bps, &mut options)?,
+                baud * 8 / 10,
+                256,
+            )
         }
         Some(("kiss", address)) => {
             ensure!(port_of(address)? != 0, "a kiss link needs a port other than 0");
-            (kiss(Line::Tcp { address: address.to_owned() }, &mut options)?, 9_600, 256)
+            (kiss(Line::Tcp { address: address.to_owned() }, given_rate_bps, &mut options)?, 9_600, 256)
         }
         Some(("unix", path)) if !path.is_empty() => (Medium::Program { socket: path.into() }, MAX_RATE_BPS, MAX_MTU),
         _ => bail!(
             "a link is udp://ADDRESS:PORT, multicast://GROUP:PORT, serial://PATH, kiss://HOST:PORT or unix://PATH"
         ),
     };
-    let rate_bps = options.rate_bps()?.unwrap_or(default_rate_bps);
+    let rate_bps = given_rate_bps.unwrap_or(default_rate_bps);
     let mtu = options.mtu()?.unwrap_or(default_mtu);
     let budget_bytes_per_day = options.size("budget", 2 * MIN_MTU as u64..=1 << 50)?;
     options.finish(
@@ -184,10 +190,10 @@ fn port_of(address: &str) -> Result<u16> {
     port.parse().with_context(|| format!("the port in {address:?} is not a number up to 65535"))
 }
 
-fn kiss(line: Line, options: &mut Options) -> Result<Medium> {
+fn kiss(line: Line, rate_bps: Option<u64>, options: &mut Options) -> Result<Medium> {
     match options.one("txbuf")?.as_deref() {
-        None | Some("on") => Ok(Medium::Kiss { line, asks_queue: true }),
-        Some("off") => Ok(Medium::Kiss { line, asks_queue: false }),
+        None | Some("on") => Ok(Medium::Kiss { line, first_rate_bps: rate_bps.or(Some(USUAL_PACKET_RADIO_BPS)) }),
+        Some("off") => Ok(Medium::Kiss { line, first_rate_bps: None }),
         Some(other) => bail!("txbuf is on or off, not {other:?}"),
     }
 }
