@@ -1,0 +1,201 @@
+//! Keeps one frame waiting in a KISS modem behind the one on the air, and no more. It has no I/O.
+//!
+//! Frames are paced by an estimate of the air rate. Now and then the modem is asked what it has queued, at a moment
+//! when just the last frame should be waiting, and the answer corrects the estimate as in a phase-locked loop.
+
+use driftcast_core::Uptime;
+
+/// While answers agree with the estimate, queries grow this many times rarer, down to one in this many frames.
+const QUERY_GAP_GROWTH: u32 = 4;
+const MAX_QUERY_GAP_FRAMES: u32 = 16;
+/// A modem that has left this many queries in a row unanswered is paced by the link's rate alone.
+const MAX_UNANSWERED: u32 = 3;
+const ANSWER_WITHIN_US: u64 = 2_000_000;
+/// A modem that is behind is asked again after half a frame, and then ever more rarely, within these limits.
+const FIRST_RECHECK_US: u64 = 10_000;
+const LAST_RECHECK_US: u64 = 2_000_000;
+/// About how long a modem listens to a clear channel before it sends.
+const CHANNEL_ACCESS_US: u64 = 500_000;
+const MIN_RATE_BPS: f64 = 100.0;
+
+pub struct Backlog {
+    rate_bps: f64,
+    ceiling_bps: f64,
+    /// The last frame's bytes, and when it should start and end on the air.
+    last_bytes: u64,
+    starts_at: Uptime,
+    ends_at: Uptime,
+    longest_bytes: u64,
+    /// The frames since the last answer, while each has had to wait for the one before.
+    streamed_frames: u32,
+    query_gap_frames: u32,
+    ask_at: Option<Uptime>,
+    /// Set while the modem is behind, and nothing more is written.
+    recheck_us: Option<u64>,
+    unanswered: u32,
+    has_answered: bool,
+}
+
+impl Backlog {
+    /// With no `first_rate_bps`, the modem is never asked.
+    pub fn new(now: Uptime, first_rate_bps: Option<u64>, ceiling_bps: u64) -> Self {
+        Self {
+            rate_bps: first_rate_bps.unwrap_or(ceiling_bps).min(ceiling_bps) as f64,
+            ceiling_bps: ceiling_bps as f64,
+            last_bytes: 0,
+            longest_bytes: 0,
+            starts_at: now,
+            ends_at: now,
+            streamed_frames: 0,
+            query_gap_frames: 2,
+            ask_at: first_rate_bps.map(|_| now),
+            recheck_us: None,
+            unanswered: 0,
+            has_answered: false,
+        }
+    }
+
+    /// The air rate, if the modem answers queries.
+    pub fn rate_bps(&self) -> Option<u64> {
+        self.has_answered.then_some(self.rate_bps as u64)
+    }
+
+    /// When the modem can take a frame; `None` until it has answered, or failed to.
+    pub fn ready_at(&self) -> Option<Uptime> {
+        let is_awaited = if self.has_answered { self.unanswered > 0 } else { self.unanswered == 1 };
+        (self.recheck_us.is_none() && !is_awaited).then_some(self.starts_at)
+    }
+
+    pub fn ask_at(&self) -> Option<Uptime> {
+        self.ask_at
+    }
+
+    pub fn count_frame(&mut self, now: Uptime, bytes: usize) {
+        if !self.has_answered {
+            return;
+        }
+        self.last_bytes = bytes as u64;
+        self.longest_bytes = self.longest_bytes.max(self.last_bytes);
+        self.starts_at = self.ends_at.max(now);
+        self.ends_at = self.starts_at + self.airtime_us(self.last_bytes);
+        self.streamed_frames = if self.starts_at > now { self.streamed_frames + 1 } else { 0 };
+        self.ask_at = match self.streamed_frames {
+            // Another station may hold the channel, and then even a lone frame waits.
+            0 => Some(self.ends_at + CHANNEL_ACCESS_US),
+            frames => (frames >= self.query_gap_frames).then(|| now + self.starts_at.since(now) / 2),
+        };
+    }
+
+    /// Whether a query must be written now.
+    pub fn take_query(&mut self, now: Uptime) -> bool {
+        if self.ask_at.is_none_or(|at| at > now) {
+            return false;
+        }
+        if self.unanswered == MAX_UNANSWERED {
+            (self.has_answered, self.recheck_us, self.ask_at) = (false, None, None);
+            return false;
+        }
+        self.unanswered += 1;
+        self.ask_at = Some(now + ANSWER_WITHIN_US);
+        true
+    }
+
+    /// Takes the modem's count of the bytes that it has yet to start sending.
+    pub fn take_answer(&mut self, now: Uptime, queued_bytes: u64) {
+        (self.has_answered, self.unanswered, self.ask_at) = (true, 0, None);
+        let (frames, frame_bytes) = (f64::from(std::mem::take(&mut self.streamed_frames)), self.longest_bytes as f64);
+        let expected_bytes = if frames > 0.0 { self.last_bytes } else { 0 };
+        if queued_bytes > expected_bytes {
+            if frames > 0.0 {
+                // Half a frame's lag is enough to leave a whole one waiting.
+                self.scale_rate(
+                    frames / (frames + ((queued_bytes - expected_bytes) as f64 / frame_bytes - 0.5).max(0.0)),
+                );
+            }
+            // One frame too many needs only a pause, and the next query shows whether that was enough.
+            if frames > 0.0 && queued_bytes - expected_bytes <= self.longest_bytes {
+                self.starts_at = now + self.airtime_us(queued_bytes - expected_bytes + self.longest_bytes / 2);
+                self.ends_at = self.starts_at + self.airtime_us(self.last_bytes);
+                self.query_gap_frames = (2 * self.query_gap_frames).min(MAX_QUERY_GAP_FRAMES);
+                return;
+            }
+            let recheck_us = self.recheck_us.map_or(self.airtime_us(self.longest_bytes) / 2, |last_us| 2 * last_us);
+            let recheck_us = recheck_us.clamp(FIRST_RECHECK_US, LAST_RECHECK_US);
+            let ahead_us = self.airtime_us(queued_bytes.saturating_sub(self.last_bytes).min(4 * self.last_bytes));
+            (self.recheck_us, self.ask_at) = (Some(recheck_us), Some(now + recheck_us.max(ahead_us)));
+            self.query_gap_frames = self.query_gap_frames.div_ceil(2);
+        } else if self.recheck_us.take().is_some() {
+            (self.starts_at, self.ends_at) = (now, now + self.airtime_us(self.last_bytes));
+        } else if queued_bytes == 0 && frames > 0.0 && self.rate_bps < self.ceiling_bps {
+            self.scale_rate(1.0 + 1.0 / frames);
+            (self.starts_at, self.ends_at) = (now, now + self.airtime_us(self.last_bytes) / 2);
+            self.query_gap_frames = self.query_gap_frames.div_ceil(2);
+        } else if frames > 0.0 {
+            self.query_gap_frames = (self.query_gap_frames * QUERY_GAP_GROWTH).min(MAX_QUERY_GAP_FRAMES);
+        }
+    }
+
+    fn scale_rate(&mut self, factor: f64) {
+        self.rate_bps = (self.rate_bps * factor).max(MIN_RATE_BPS).min(self.ceiling_bps);
+    }
+
+    fn airtime_us(&self, bytes: u64) -> u64 {
+        (bytes as f64 * 8e6 / self.rate_bps) as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FRAME_BYTES: u64 = 250;
+
+    /// Streams to a modem for ten minutes. Returns the share of its airtime that was used, the most frames that waited
+    /// in it, and the queries for each frame.
+    fn stream(air_bps: u64, busy_s: std::ops::Range<u64>) -> (f64, usize, f64) {
+        let (mut backlog, airtime_us) =
+            (Backlog::new(Uptime(0), Some(1_200), 100_000), FRAME_BYTES * 8_000_000 / air_bps);
+        let (mut starts_us, mut most_waiting, mut queries) = (Vec::<u64>::new(), 0, 0);
+        for now in (0..600_000).map(|ms| Uptime(ms * 1_000)) {
+            let waiting = starts_us.iter().rev().take_while(|&&at| at > now.0).count();
+            most_waiting = most_waiting.max(waiting);
+            if backlog.take_query(now) {
+                backlog.take_answer(now, waiting as u64 * FRAME_BYTES);
+                queries += 1;
+            } else if backlog.ready_at().is_some_and(|at| at <= now) {
+                backlog.count_frame(now, FRAME_BYTES as usize);
+                let start_us = starts_us.last().map_or(0, |at| at + airtime_us).max(now.0);
+                starts_us.push(if busy_s.contains(&(start_us / 1_000_000)) {
+                    busy_s.end * 1_000_000
+                } else {
+                    start_us
+                });
+            }
+        }
+        let frames = starts_us.len() as f64;
+        (frames * airtime_us as f64 / 600e6, most_waiting, f64::from(queries) / frames)
+    }
+
+    #[test]
+    fn any_air_rate_is_found_and_filled_with_a_short_queue() {
+        for air_bps in [300, 1_150, 1_200, 2_400, 9_600, 38_400] {
+            let (used, most_waiting, queries) = stream(air_bps, 0..0);
+            assert!(used > 0.9 && most_waiting <= 5 && queries < 0.3, "{air_bps}: {used} {most_waiting} {queries}");
+        }
+    }
+
+    #[test]
+    fn a_channel_that_another_station_holds_stops_the_writing() {
+        let (used, most_waiting, _) = stream(9_600, 100..160);
+        assert!(used > 0.8 && most_waiting <= MAX_QUERY_GAP_FRAMES as usize + 1, "{used} {most_waiting}");
+    }
+
+    #[test]
+    fn a_modem_that_never_answers_is_asked_three_times_and_holds_up_only_the_first_frame() {
+        let mut backlog = Backlog::new(Uptime(0), Some(1_200), 9_600);
+        let seconds = (0..60).map(|second| Uptime(second * 1_000_000));
+        let (asked, ready): (Vec<_>, Vec<_>) =
+            seconds.map(|now| (backlog.take_query(now), backlog.ready_at().is_some())).unzip();
+        assert_eq!([asked, ready].map(|flags| flags.iter().filter(|&&flag| flag).count()), [3, 58]);
+    }
+}
