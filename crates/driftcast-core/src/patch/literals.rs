@@ -92,9 +92,12 @@ pub(super) struct LiteralModel {
 }
 
 impl LiteralModel {
+    const MAX_SLOTS: usize = 1 << 17;
+    pub const MAX_BYTES: usize = Self::MAX_SLOTS * size_of::<[Odds; 16]>();
+
     /// A model with room to study and code `bytes` bytes in all.
     pub fn new(bytes: usize) -> Self {
-        let slots = (32 * bytes).next_power_of_two().clamp(1 << 10, 1 << 17);
+        let slots = (32 * bytes).next_power_of_two().clamp(1 << 10, Self::MAX_SLOTS);
         Self { slots: vec![[Odds::EVEN; 16]; slots], weights: [[FIRST_WEIGHT; TRUST_LEVELS]; CONTEXTS] }
     }
 

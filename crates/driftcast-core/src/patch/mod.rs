@@ -1,33 +1,54 @@
-//! Patches between two versions of a bundle, and compression of a whole one.
+//! Patches between two versions of a bundle, and compression of a whole one into a checkpoint.
 //!
-//! The first byte of either names its form; `docs/patch-format.md` describes each. A compressed
-//! bundle is also a valid patch: one that ignores the old version.
+//! The first byte of either names its form; `docs/patch-format.md` describes each. A checkpoint is also a valid
+//! patch: one that ignores the old version. Neither has a checksum, so the caller compares the result with the
+//! signed hash.
+//!
+//! ```
+//! use driftcast_core::patch;
+//!
+//! let (old, new) = (b"deny 17\n".repeat(100), b"deny 17\n".repeat(101));
+//! let step = patch::diff(&old, &new);
+//! assert_eq!(patch::apply(&old, &step, new.len()), Ok(new));
+//! ```
 
+mod codec;
 mod coder;
+mod differ;
+mod fixes;
 mod literals;
 mod matcher;
+mod prefixed;
 mod script;
 mod stream;
 #[cfg(test)]
 mod tests;
 mod whole;
+mod wrap;
 
-use coder::Numbers;
-use matcher::{Edit, Index};
-use script::{Literals, MAX_MODELLED_BYTES};
+use bytes::Bytes;
+
 pub use stream::decompress_reader;
-pub use whole::{compress, decompress, decompress_shared};
+pub use wrap::{Obstacle, obstacle};
 
 const FORM_STORED: u8 = 0;
 const FORM_ZSTD: u8 = 1;
 const FORM_SCRIPT: u8 = 2;
 const FORM_BULK_SCRIPT: u8 = 3;
+const FORM_PPMD: u8 = 4;
+const FORM_LZMA: u8 = 5;
+const FORM_JOINED: u8 = 6;
+const FORM_FIXES: u8 = 7;
+const FORM_PREFIXED: u8 = 8;
+const FORM_WRAPPED: u8 = 9;
 
 /// Why a patch or a compressed bundle could not be expanded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum PatchError {
     #[error("the data is in form {0}, which this version of Driftcast does not know")]
     UnknownForm(u8),
+    #[error("the data names wrapper {0}, which this version of Driftcast does not know")]
+    UnknownWrapper(u8),
     #[error("the data is cut short or damaged")]
     Malformed,
     #[error("the patch was made for another version of the bundle")]
@@ -38,52 +59,111 @@ pub enum PatchError {
 
 /// Makes a patch that turns `old` into `new`, in time and memory linear in their sizes.
 pub fn diff(old: &[u8], new: &[u8]) -> Vec<u8> {
-    if old.len().saturating_add(new.len()) > Numbers::MAX {
-        return compress(new);
+    match wrap::diff(old, new) {
+        // Unwrapping costs every device time, so it has to save something worth having.
+        Some(wrapped) => differ::diff_within(old, new, wrapped.len() + wrapped.len() / 32 + 8).unwrap_or(wrapped),
+        None => differ::diff(old, new),
     }
-    let index = Index::new(old);
-    let edits = index.edits(new, 4);
-    let patch = match script::literal_count(&edits) {
-        0..=MAX_MODELLED_BYTES if edits.len() <= MAX_MODELLED_BYTES / 4 => small_patch(old, new, &index, &edits),
-        // So little is shared that compressing twice, to compare, is not worth the time.
-        count if count > new.len() - new.len() / 256 => return compress(new),
-        _ => script::encode(old, new, &edits, Literals::Bulk),
-    };
-    if whole::may_fit_in(new, patch.len()) { shorter(patch, compress(new)) } else { patch }
 }
 
-/// Searches for the best settings, which pays for a patch that may have to cross a slow link.
-fn small_patch(old: &[u8], new: &[u8], index: &Index, edits: &[Edit]) -> Vec<u8> {
-    let mut literals = Literals::Bulk;
-    let mut best = script::encode(old, new, edits, literals);
-    for sample_bytes in [0, 1 << 12, 1 << 14, 1 << 16] {
-        let patch = script::encode(old, new, edits, Literals::Modelled { sample_bytes });
-        // Every device pays for the study in time, so it has to save something worth having.
-        if patch.len() + patch.len() / 200 + sample_bytes / 16384 < best.len() {
-            (best, literals) = (patch, Literals::Modelled { sample_bytes });
-        }
+/// Applies a patch to `old`, producing at most `max_len` bytes.
+pub fn apply(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    match patch {
+        [FORM_WRAPPED, ..] => wrap::apply(old, &[patch], max_len),
+        _ => apply_plain(old, patch, max_len),
     }
-    // Whether a short copy pays depends on how well the model predicts the bytes instead.
-    for literal_bits in [1, 2, 8] {
-        let other = index.edits(new, literal_bits);
-        if other != edits && script::literal_count(&other) <= MAX_MODELLED_BYTES {
-            best = shorter(best, script::encode(old, new, &other, literals));
-        }
+}
+
+/// Applies `patches` in turn, each to the result of the one before. A run of them that work inside a wrapper
+/// undoes and redoes it only once. The result is at most `max_len` long, and the versions between at most
+/// [`MAX_BUNDLE_BYTES`](crate::MAX_BUNDLE_BYTES).
+pub fn apply_all(old: Bytes, patches: &[&[u8]], max_len: usize) -> Result<Bytes, PatchError> {
+    let is_wrapped = |patch: &[u8]| patch.first() == Some(&FORM_WRAPPED);
+    let mut runs = patches.chunk_by(|a, b| is_wrapped(a) && is_wrapped(b)).peekable();
+    let mut bundle = old;
+    while let Some(run) = runs.next() {
+        let limit = if runs.peek().is_some() { crate::MAX_BUNDLE_BYTES as usize } else { max_len };
+        bundle = Bytes::from(match run {
+            [patch] => apply(&bundle, patch, limit)?,
+            _ => wrap::apply(&bundle, run, limit)?,
+        });
     }
-    best
+    Ok(bundle)
+}
+
+fn apply_plain(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    match patch {
+        [FORM_SCRIPT, body @ ..] => script::apply(old, body, max_len),
+        [FORM_BULK_SCRIPT, body @ ..] => script::apply_bulk(old, body, max_len),
+        [FORM_FIXES, body @ ..] => fixes::apply(old, body, max_len),
+        [FORM_PREFIXED, frame @ ..] => prefixed::apply(old, frame, max_len),
+        _ => whole::decompress(patch, max_len),
+    }
+}
+
+/// About the most memory that [`apply`] takes beside its arguments, its result included. It is found without
+/// expanding anything. For a checkpoint `old_len` is 0, and the first 32 bytes are enough.
+///
+/// A patch that would be refused unread counts as 0.
+pub fn memory_to_apply(old_len: usize, patch: &[u8], max_len: usize) -> usize {
+    let memory = match patch {
+        [FORM_SCRIPT, body @ ..] => script::memory(old_len, body, max_len),
+        [FORM_BULK_SCRIPT, body @ ..] => script::bulk_memory(old_len, body, max_len),
+        [FORM_FIXES, body @ ..] => fixes::memory(body),
+        [FORM_PREFIXED, frame @ ..] => codec::zstd_len(frame),
+        [FORM_WRAPPED, body @ ..] => wrap::memory(body),
+        _ => whole::memory(patch),
+    };
+    memory.unwrap_or(0)
+}
+
+/// Compresses `bytes` into a checkpoint, adding one byte at worst. Every machine gets the same result.
+pub fn compress(bytes: &[u8]) -> Vec<u8> {
+    let is_sound = |wrapped: &Vec<u8>| decompress(wrapped, bytes.len()).is_ok_and(|expanded| expanded == bytes);
+    wrap::compress(bytes).filter(is_sound).unwrap_or_else(|| whole::compress(bytes))
+}
+
+/// Makes the checkpoint of `bytes` that `is_right` accepts, by each method that an issuer has ever used.
+pub fn reproduce(bytes: &[u8], mut is_right: impl FnMut(&[u8]) -> bool) -> Option<Vec<u8>> {
+    let methods = [
+        wrap::compress,
+        |bytes: &[u8]| Some(whole::compress(bytes)),
+        |bytes: &[u8]| Some(whole::compress_as_format_1(bytes)),
+    ];
+    methods.into_iter().filter_map(|method| method(bytes)).find(|checkpoint| is_right(checkpoint))
+}
+
+/// About the most memory that [`reproduce`] takes beside a bundle of `len` bytes, its result included.
+/// `checkpoint_len` is the length of the checkpoint that is sought.
+pub fn memory_to_reproduce(len: usize, checkpoint_len: usize) -> usize {
+    // Any small bundle may be compressed, and so hold far more than its length.
+    let unwrapped = wrap::MAX_CHECKPOINT_CONTENT_BYTES.min(len.saturating_mul(wrap::TYPICAL_RATIO));
+    unwrapped + codec::model_bytes(len.max(unwrapped)) + 2 * checkpoint_len
+}
+
+/// Reverses [`compress`], producing at most `max_len` bytes.
+pub fn decompress(bytes: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    apply(&[], bytes, max_len)
+}
+
+/// As [`decompress`], but bytes that did not compress are shared, not copied.
+pub fn decompress_shared(bytes: &Bytes, max_len: usize) -> Result<Bytes, PatchError> {
+    match &bytes[..] {
+        [FORM_STORED, body @ ..] if body.len() <= max_len => Ok(bytes.slice_ref(body)),
+        _ => decompress(bytes, max_len).map(Bytes::from),
+    }
 }
 
 fn shorter(a: Vec<u8>, b: Vec<u8>) -> Vec<u8> {
     std::cmp::min_by_key(a, b, Vec::len)
 }
 
-/// Applies a patch to `old`, producing at most `max_len` bytes.
-///
-/// A patch carries no checksum: the caller compares the result with the signed hash.
-pub fn apply(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
-    match patch {
-        [FORM_SCRIPT, body @ ..] => script::apply(old, body, max_len),
-        [FORM_BULK_SCRIPT, body @ ..] => script::apply_bulk(old, body, max_len),
-        _ => decompress(patch, max_len),
-    }
+/// Reads one of postcard's values from the front of `bytes`.
+fn take<'a, T: serde::Deserialize<'a>>(bytes: &mut &'a [u8]) -> Result<T, PatchError> {
+    crate::encoding::take(bytes).ok_or(PatchError::Malformed)
+}
+
+/// `len`, unless it is over `max_len`.
+fn within(len: usize, max_len: usize) -> Result<usize, PatchError> {
+    if len <= max_len { Ok(len) } else { Err(PatchError::TooLong { max_len }) }
 }

@@ -1,12 +1,13 @@
 //! An edit script on the wire: arithmetic-coded steps, then the bytes that no copy supplies.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
+
+use rustc_hash::FxHashMap;
 
 use super::coder::{Coder, Decoder, Encoder, Numbers, Odds, code_symbol};
 use super::literals::LiteralModel;
 use super::matcher::{Edit, LONG_COPY_BYTES};
-use super::{FORM_BULK_SCRIPT, FORM_SCRIPT, PatchError, compress, decompress};
+use super::{FORM_BULK_SCRIPT, FORM_SCRIPT, PatchError, whole, within};
 
 /// The model is slow, so it takes at most this many literals, and studies at most as many bytes.
 pub(super) const MAX_MODELLED_BYTES: usize = 1 << 16;
@@ -16,8 +17,8 @@ pub(super) const MAX_MODELLED_BYTES: usize = 1 << 16;
 pub(super) enum Literals {
     /// Predicted after studying up to this many bytes of the old version: 0 or a power of two.
     Modelled { sample_bytes: usize },
-    /// Joined and compressed.
-    Bulk,
+    /// Joined, and compressed by this function.
+    Bulk(fn(&[u8]) -> Vec<u8>),
 }
 
 /// What the source of a copy is counted from.
@@ -115,7 +116,7 @@ pub(super) fn encode(old: &[u8], new: &[u8], edits: &[Edit], literals: Literals)
             }
             encoder.finish()
         }
-        Literals::Bulk => {
+        Literals::Bulk(compress) => {
             let mut encoder = Encoder::new(Vec::new());
             encode_steps(&mut encoder, old.len(), edits);
             let steps = encoder.finish();
@@ -126,10 +127,9 @@ pub(super) fn encode(old: &[u8], new: &[u8], edits: &[Edit], literals: Literals)
 }
 
 fn encode_steps(encoder: &mut Encoder, old_len: usize, edits: &[Edit]) {
-    let drift = |edit: &Edit| edit.from as i64 - edit.at as i64;
-    let mut shifts = BTreeMap::new();
+    let mut shifts = FxHashMap::default();
     for pair in edits.windows(2) {
-        *shifts.entry((drift(&pair[1]) - drift(&pair[0])).abs()).or_insert(0) += 1;
+        *shifts.entry((pair[1].drift() - pair[0].drift()).abs()).or_insert(0) += 1;
     }
     let mut model = StepModel::new();
     for (run, &edit) in runs(edits) {
@@ -171,14 +171,11 @@ pub(super) fn apply(old: &[u8], body: &[u8], max_len: usize) -> Result<Vec<u8>, 
 
 /// Applies the body of a script whose literals are compressed in bulk.
 pub(super) fn apply_bulk(old: &[u8], body: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
-    let (steps, joined) = body
-        .split_first_chunk()
-        .and_then(|(len, rest)| rest.split_at_checked(u32::from_le_bytes(*len) as usize))
-        .ok_or(PatchError::Malformed)?;
+    let (steps, joined) = split_bulk(body)?;
     let mut decoder = Decoder::new(steps);
     let edits = decode_steps(&mut decoder, old.len(), max_len)?;
     let count = literal_count(&edits);
-    let joined = decompress(joined, count).ok().filter(|joined| joined.len() == count && decoder.is_at_end());
+    let joined = whole::decompress(joined, count).ok().filter(|joined| joined.len() == count && decoder.is_at_end());
     let (joined, mut used) = (joined.ok_or(PatchError::Malformed)?, 0);
     Ok(rebuild(old, &edits, |_, run| {
         run.copy_from_slice(&joined[used..][..run.len()]);
@@ -186,14 +183,48 @@ pub(super) fn apply_bulk(old: &[u8], body: &[u8], max_len: usize) -> Result<Vec<
     }))
 }
 
-/// The edits of a script, each within the old version and within `max_len`.
+/// The steps of a bulk script, and its literals.
+fn split_bulk(body: &[u8]) -> Result<(&[u8], &[u8]), PatchError> {
+    let parts = body.split_first_chunk().and_then(|(len, rest)| rest.split_at_checked(u32::from_le_bytes(*len) as _));
+    parts.ok_or(PatchError::Malformed)
+}
+
+/// The memory that [`apply`] takes.
+pub(super) fn memory(old_len: usize, body: &[u8], max_len: usize) -> Result<usize, PatchError> {
+    Ok(memory_of_steps(old_len, body, max_len)? + LiteralModel::MAX_BYTES)
+}
+
+/// The memory that [`apply_bulk`] takes.
+pub(super) fn bulk_memory(old_len: usize, body: &[u8], max_len: usize) -> Result<usize, PatchError> {
+    let (steps, joined) = split_bulk(body)?;
+    Ok(memory_of_steps(old_len, steps, max_len)?.saturating_add(whole::memory(joined)?))
+}
+
+/// The memory for the list of edits, and for the version that they make.
+fn memory_of_steps(old_len: usize, steps: &[u8], max_len: usize) -> Result<usize, PatchError> {
+    let (mut count, mut len) = (0, 0);
+    read_steps(&mut Decoder::new(steps), old_len, max_len, |edit| (count, len) = (count + 1, edit.new_end()))?;
+    Ok(count * size_of::<Edit>() + len)
+}
+
 fn decode_steps(decoder: &mut Decoder, old_len: usize, max_len: usize) -> Result<Vec<Edit>, PatchError> {
-    let mut model = StepModel::new();
     let mut edits = Vec::new();
-    loop {
+    read_steps(decoder, old_len, max_len, |edit| edits.push(edit))?;
+    Ok(edits)
+}
+
+/// Passes on the edits of a script, each within the old version and within `max_len`.
+fn read_steps(
+    decoder: &mut Decoder,
+    old_len: usize,
+    max_len: usize,
+    mut each: impl FnMut(Edit),
+) -> Result<(), PatchError> {
+    let mut model = StepModel::new();
+    for count in 0.. {
         let step = model.code(decoder, Step::END);
         // No copy under three bytes pays, and refusing them bounds the memory that this list takes.
-        if decoder.has_overrun() || edits.len() > model.last.new_end() / 2 {
+        if decoder.has_overrun() || count > model.last.new_end() / 2 {
             return Err(PatchError::Malformed);
         }
         let from = usize::try_from(model.offset_of(step.anchor, step.literal_len) + step.jump).unwrap_or(old_len);
@@ -205,15 +236,14 @@ fn decode_steps(decoder: &mut Decoder, old_len: usize, max_len: usize) -> Result
             (_, len) => len,
         };
         let edit = Edit { at: model.last.new_end() + step.literal_len, from, len };
-        if edit.at.saturating_add(len) > max_len.min(Numbers::MAX) {
-            return Err(PatchError::TooLong { max_len });
-        }
-        edits.push(edit);
+        within(edit.at.saturating_add(len), max_len.min(Numbers::MAX))?;
+        each(edit);
         model.advance(edit);
         if step.anchor == Anchor::End {
-            return Ok(edits);
+            break;
         }
     }
+    Ok(())
 }
 
 fn rebuild(old: &[u8], edits: &[Edit], mut fill: impl FnMut(&[u8], &mut [u8])) -> Vec<u8> {
@@ -248,7 +278,7 @@ fn trained_model(coder: &mut impl Coder, old: &[u8], edits: &[Edit], sample_byte
 }
 
 /// Each edit, with the run of literals before it as a range of the new version.
-fn runs(edits: &[Edit]) -> impl Iterator<Item = (Range<usize>, &Edit)> {
+pub(super) fn runs(edits: &[Edit]) -> impl Iterator<Item = (Range<usize>, &Edit)> {
     std::iter::once(0).chain(edits.iter().map(Edit::new_end)).zip(edits).map(|(start, edit)| (start..edit.at, edit))
 }
 

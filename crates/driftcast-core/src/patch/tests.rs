@@ -1,11 +1,14 @@
 //! Patches rebuild the new version exactly, stay small, and survive any input.
 
+use std::io::Read;
 use std::ops::Range;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use sha2::{Digest, Sha256};
 
+use super::matcher::Index;
+use super::script::Literals;
 use super::*;
 
 /// An old version over a small or a full alphabet, and a new one made by splicing it.
@@ -50,7 +53,7 @@ proptest! {
 
     #[test]
     fn arbitrary_bytes_never_panic_or_pass_the_limit(
-        old in vec(any::<u8>(), 0..2000), form in 0..5u8, body in vec(prop_oneof![any::<u8>(), Just(0), Just(255)], 0..60)
+        old in vec(any::<u8>(), 0..2000), form in 0..11u8, body in vec(prop_oneof![any::<u8>(), Just(0), Just(255)], 0..60)
     ) {
         let patch = [&[form], &body[..]].concat();
         prop_assert!(apply(&old, &patch, 100_000).map_or(true, |out| out.len() <= 100_000));
@@ -59,20 +62,38 @@ proptest! {
     #[test]
     fn every_way_of_sending_literals_rebuilds_the_new_version((old, new) in versions(), size in 10..=16u32) {
         let edits = Index::new(&old).edits(&new, 8);
-        for literals in [Literals::Bulk, Literals::Modelled { sample_bytes: 1 << size }] {
+        for literals in [Literals::Bulk(whole::compress), Literals::Modelled { sample_bytes: 1 << size }] {
             let patch = script::encode(&old, &new, &edits, literals);
             prop_assert_eq!(&apply(&old, &patch, new.len()).unwrap(), &new);
+        }
+    }
+
+    #[test]
+    fn every_form_rebuilds_the_new_version_and_survives_damage(
+        (old, mut new) in versions(), period in 3..200usize, at in any::<usize>(), flip in 1..=255u8
+    ) {
+        new.iter_mut().step_by(period).for_each(|byte| *byte ^= 1);
+        let columns = fixes::Columns::new(&old, &new, &Index::new(&old).edits(&new, 4));
+        let mut patches = vec![prefixed::encode(&old, &new, usize::MAX)];
+        patches.extend(columns.map(|columns| columns.encode(|bytes| [&[FORM_STORED], bytes].concat())));
+        patches.extend([codec::Slow::Ppmd(4), codec::Slow::Lzma].map(|codec| codec.compress_head(&new).1));
+        for mut patch in patches {
+            prop_assert_eq!(&apply(&old, &patch, new.len()).unwrap(), &new);
+            prop_assert!(memory_to_apply(old.len(), &patch, new.len()) >= new.len());
+            let len = patch.len();
+            patch[at % len] ^= flip;
+            prop_assert!(apply(&old, &patch, 4000).map_or(true, |out| out.len() <= 4000));
         }
     }
 }
 
 /// Test data that no library's version can change.
-fn noise(seed: u64, len: usize) -> Vec<u8> {
+pub(super) fn noise(seed: u64, len: usize) -> Vec<u8> {
     (0u64..).flat_map(|block| Sha256::digest([seed.to_le_bytes(), block.to_le_bytes()].concat())).take(len).collect()
 }
 
 /// The ids numbered in `range`, as sorted hex lines.
-fn id_list(range: Range<usize>) -> Vec<u8> {
+pub(super) fn id_list(range: Range<usize>) -> Vec<u8> {
     let mut lines: Vec<_> =
         noise(1, 16 * range.end).chunks(16).skip(range.start).map(|id| hex::encode(id) + "\n").collect();
     lines.sort();
@@ -80,12 +101,12 @@ fn id_list(range: Range<usize>) -> Vec<u8> {
 }
 
 /// Lines that recur from far back.
-fn rules(count: usize) -> Vec<u8> {
+pub(super) fn rules(count: usize) -> Vec<u8> {
     let line = |pick: &u8| format!("deny route {} after {}:00\n", hex::encode(noise(u64::from(*pick), 12)), pick % 24);
     noise(2, count).iter().map(line).collect::<String>().into_bytes()
 }
 
-fn checked_diff(old: &[u8], new: &[u8]) -> Vec<u8> {
+pub(super) fn checked_diff(old: &[u8], new: &[u8]) -> Vec<u8> {
     let patch = diff(old, new);
     assert!(apply(old, &patch, new.len()).unwrap() == new);
     patch
@@ -131,21 +152,123 @@ fn errors_name_their_cause() {
     assert_eq!(apply(&old[..100], &patch, new.len()), Err(PatchError::WrongBase));
     assert_eq!(apply(&old, &patch[..patch.len() / 2], new.len()), Err(PatchError::Malformed));
     assert_eq!(decompress(&compress(&new), 100), Err(PatchError::TooLong { max_len: 100 }));
-    assert_eq!(decompress(&[9], 100), Err(PatchError::UnknownForm(9)));
+    assert_eq!(decompress(&[99], 100), Err(PatchError::UnknownForm(99)));
     assert_eq!(decompress(&[], 100), Err(PatchError::Malformed));
 }
 
-/// One input for each of the four settings. See `whole.rs` before changing these.
+/// Rows that differ only in a counter.
+fn counted_rows(ids: impl Iterator<Item = usize>) -> Vec<u8> {
+    ids.map(|id| format!("{{\"id\":{id},\"role\":\"driver\",\"depot\":\"north\"}}\n")).collect::<String>().into()
+}
+
 #[test]
-fn golden_compression_is_the_same_on_every_machine() {
-    let inputs =
-        [id_list(0..10_000), id_list(0..40_000), rules(30_000), [vec![7; 100_000], noise(3, 1_100_000)].concat()];
+fn rows_removed_from_repetitive_text_cost_a_few_bytes_each() {
+    let kept = |id: &usize| id % 7919 != 77;
+    assert!(checked_diff(&counted_rows(0..160_000), &counted_rows((0..160_000).filter(kept))).len() < 100);
+}
+
+#[test]
+fn one_change_to_every_record_costs_almost_nothing() {
+    let old = noise(1, 3_000_000);
+    let records = || old.chunks(20);
+    let changes: [Vec<u8>; 5] = [
+        records().flat_map(|record| [&[record[0].wrapping_add(3)], &record[1..]].concat()).collect(),
+        records().flat_map(|record| [&[record[0] ^ 4], &record[1..]].concat()).collect(),
+        records().flat_map(|record| &record[..9]).copied().collect(),
+        records().flat_map(|record| [record, b",allow,north,2026-01-01"].concat()).collect(),
+        records().rev().flatten().copied().collect(),
+    ];
+    for (index, new) in changes.iter().enumerate() {
+        let len = checked_diff(&old, new).len();
+        assert!(len < 6000, "change {index} took {len} bytes");
+    }
+}
+
+#[test]
+fn shuffled_short_records_cost_little_more_than_their_order() {
+    let old = noise(1, 8 << 16);
+    let mut records: Vec<&[u8]> = old.chunks(8).collect();
+    records.sort();
+    assert!(checked_diff(&old, &records.concat()).len() < (5 << 16) / 2 + (1 << 13));
+}
+
+pub(super) fn digest(bytes: &[u8]) -> String {
+    hex::encode(&Sha256::digest(bytes)[..8])
+}
+
+/// Words that follow one another at random.
+pub(super) fn prose(len: usize) -> Vec<u8> {
+    let words: Vec<_> =
+        noise(4, 1024).chunks(4).map(|word| hex::encode(word).replace(['0', '1', '2'], "") + " ").collect();
+    noise(5, len).iter().flat_map(|pick| words[usize::from(*pick)].bytes()).take(len).collect()
+}
+
+#[test]
+fn a_checkpoint_does_not_jump_at_any_size() {
+    let text = prose(12 << 20);
+    let rate = |len: usize| compress(&text[..len]).len() as f64 / len as f64;
+    for len in [1 << 20, codec::MAX_SLOW_BYTES] {
+        assert!(rate(len + 50_000) < 1.02 * rate(len), "at {len}");
+    }
+}
+
+#[test]
+fn a_large_checkpoint_expands_the_same_as_a_stream() {
+    for (bundle, form) in [(prose(9 << 20), FORM_JOINED), (id_list(0..60_000), FORM_ZSTD), (noise(1, 99), FORM_STORED)]
+    {
+        let checkpoint = compress(&bundle);
+        assert_eq!(checkpoint[0], form);
+        assert_eq!(
+            memory_to_apply(0, &checkpoint[..32], usize::MAX).max(99),
+            memory_to_apply(0, &checkpoint, usize::MAX)
+        );
+        let mut expanded = Vec::new();
+        let mut reader = decompress_reader(std::io::Cursor::new(checkpoint)).unwrap().unwrap();
+        reader.read_to_end(&mut expanded).unwrap();
+        assert!(expanded == bundle);
+    }
+}
+
+/// One input for each codec and setting. See `whole.rs` before changing these.
+#[test]
+fn golden_checkpoints_are_the_same_on_every_machine() {
+    let inputs = [
+        id_list(0..10_000),
+        id_list(0..40_000),
+        rules(30_000),
+        counted_rows(0..30_000),
+        prose(300_000),
+        [vec![7; 100_000], noise(3, 1_100_000)].concat(),
+        prose(9 << 20),
+    ];
     let digests = inputs.map(|input| {
         let compressed = compress(&input);
         assert!(decompress(&compressed, input.len()).unwrap() == input);
-        hex::encode(&Sha256::digest(compressed)[..8])
+        format!("{}:{}", compressed[0], digest(&compressed))
     });
-    assert_eq!(digests, ["2d2d979c652ded84", "43e889e43b72b788", "b279b8ad2180f578", "c3d021f04bcdff76"]);
+    let expected = [
+        "1:2d2d979c652ded84",
+        "1:43e889e43b72b788",
+        "4:1e100260ab3f46a9",
+        "5:1e40e8efbb88eaba",
+        "4:b3c29bffc8050b39",
+        "1:4783e2e9f81fec7f",
+        "6:1416f8a61e41769e",
+    ];
+    assert_eq!(digests, expected);
+}
+
+/// One input for each of format 1's four settings, with the digests that its release gave.
+#[test]
+fn golden_checkpoints_of_format_1_can_be_reproduced() {
+    let inputs =
+        [id_list(0..10_000), id_list(0..40_000), rules(30_000), [vec![7; 100_000], noise(3, 1_100_000)].concat()];
+    let digests = ["2d2d979c652ded84", "43e889e43b72b788", "b279b8ad2180f578", "c3d021f04bcdff76"];
+    for (input, expected) in inputs.iter().zip(digests) {
+        let checkpoint = reproduce(input, |checkpoint| digest(checkpoint) == expected).unwrap();
+        assert!(decompress(&checkpoint, input.len()).unwrap() == *input);
+    }
+    assert_eq!(reproduce(&inputs[0], |_| false), None);
 }
 
 /// The differ may find better patches one day, but those already published must still apply.
@@ -155,6 +278,8 @@ fn golden_patches_apply_on_every_machine() {
     for patch in [
         "02ff3df1fb8f5ca5a2833ba7fb96dc0fc528b7953a61c2aeb158deb216dee328bb32a5ef106e7b8af625c6330fda8ea928",
         "0310000000ff3df1fb8f5ca5a2833ba7fb96dc0fc50128b52ffd203d8d0100d2430b0ec0b70184927f558992447a5b75e23f29556074ba871bf4700fcf4aa3a632f8be9976e6058e8d1cea30d44c0500",
+        "07c833001700000085120042450042c4091f03f0131e058d0300000039043d02100031fd476016754cddb65e0e1537526f9ba4b110e2e9c8f5a9b52ae0aebb68b83e5231d724c08eb6aed334ceca6539f366685ad2000100",
+        "0828b52ffd60c818bd02008403323030323631343930613863666639396666376337636130653139376231373435613537396239613035366335316331343337326564636306002a2ee751ddf6a8e6f16cd854418949ccf34755f3484090e5f40f10",
     ] {
         assert!(apply(&old, &hex::decode(patch).unwrap(), new.len()).unwrap() == new);
     }

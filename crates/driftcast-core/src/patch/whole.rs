@@ -1,105 +1,143 @@
-//! Compression of a whole bundle, giving the same bytes on every machine.
+//! Compression of bytes as they are, giving the same result on every machine.
 //!
-//! A device rebuilds a checkpoint from its active bundle instead of fetching it, which works only
-//! if it gets the issuer's exact bytes. So the zstd version is pinned, every setting is spelt out,
-//! and choices depend on the input alone. Changing any of them must change the golden vectors.
+//! A device rebuilds a checkpoint from its active bundle instead of fetching it, which works only if it gets the
+//! issuer's exact bytes. So the libraries' versions are pinned, and choices depend on the input alone. A changed
+//! method is a new one: it needs golden vectors, and the old one must stay in [`super::reproduce`].
 
-use bytes::Bytes;
-use zstd::bulk::Compressor;
-use zstd::zstd_safe::CParameter::{self, ChainLog, HashLog, MinMatch, SearchLog, TargetLength, WindowLog};
+use zstd::zstd_safe::CParameter::{EnableLongDistanceMatching, WindowLog};
 use zstd::zstd_safe::Strategy;
 
-use super::{FORM_STORED, FORM_ZSTD, PatchError};
+use super::codec::{Packed, Slow, Zstd};
+use super::{FORM_JOINED, FORM_STORED, PatchError, shorter, take, within};
+use crate::encoding;
 
-/// Up to this size, [`THOROUGH`] takes under a second.
-const THOROUGH_MAX_BYTES: usize = 1 << 20;
-/// A larger input gets whichever of the faster settings does best on this much of its middle.
-const PROBE_BYTES: usize = 1 << 18;
-
-type Settings = [CParameter; 7];
-
-/// Small tables throughout, because devices compress too.
-const fn settings(strategy: Strategy, [window, chain, hash, search, min_match, target]: [u32; 6]) -> Settings {
-    [
-        CParameter::Strategy(strategy),
-        WindowLog(window),
-        ChainLog(chain),
-        HashLog(hash),
-        SearchLog(search),
-        MinMatch(min_match),
-        TargetLength(target),
-    ]
-}
-
-const THOROUGH: Settings = settings(Strategy::ZSTD_btultra2, [20, 19, 18, 5, 3, 256]);
-const QUICK: Settings = settings(Strategy::ZSTD_fast, [19, 13, 14, 1, 7, 0]);
+/// The tables are small throughout, because devices compress too.
+const THOROUGH: Zstd = Zstd(Strategy::ZSTD_btultra2, [20, 19, 18, 5, 3, 256]);
+const QUICK: Zstd = Zstd(Strategy::ZSTD_fast, [19, 13, 14, 1, 7, 0]);
 /// Best for text, whose phrases recur from far back.
-const FAR: Settings = settings(Strategy::ZSTD_lazy2, [21, 18, 19, 4, 5, 16]);
+const FAR: Zstd = Zstd(Strategy::ZSTD_lazy2, [21, 18, 19, 4, 5, 16]);
 /// Best for sorted ids, which resemble only their neighbours.
-const NEAR: Settings = settings(Strategy::ZSTD_btopt, [12, 12, 14, 1, 4, 16]);
+const NEAR: Zstd = Zstd(Strategy::ZSTD_btopt, [12, 12, 14, 1, 4, 16]);
+const SLOW: [Slow; 7] =
+    [Slow::Zstd(THOROUGH), Slow::Lzma, Slow::Ppmd(2), Slow::Ppmd(4), Slow::Ppmd(6), Slow::Ppmd(12), Slow::Ppmd(32)];
 
-/// Compresses `bytes`, adding one byte at worst.
-pub fn compress(bytes: &[u8]) -> Vec<u8> {
-    let mut out = if bytes.len() <= THOROUGH_MAX_BYTES {
-        zstd_frame(bytes, THOROUGH)
-    } else {
-        let probe = &bytes[bytes.len() / 2..][..PROBE_BYTES];
-        let best = [QUICK, FAR, NEAR].into_iter().min_by_key(|settings| zstd_frame(probe, *settings).len());
-        zstd_frame(bytes, best.unwrap_or(QUICK))
+/// The quick settings are compared on this much of the input's middle, and the slow ones on less.
+const QUICK_PROBE_BYTES: usize = 1 << 18;
+const SLOW_PROBE_BYTES: usize = 1 << 16;
+/// How far back a long repeat may be, and so what a streaming decoder holds.
+pub(super) const WINDOW_LOG: u32 = 23;
+/// The least that a slow codec's head must be expected to save, as a fraction of the whole checkpoint.
+const LEAST_GAIN: usize = 50;
+
+/// Compresses `bytes` as well as about half a second more than [`compress_quickly`] allows.
+///
+/// The best slow codec takes as much as its time allows, and zstd takes the rest. So a checkpoint grows smoothly
+/// with its bundle, and does not jump at the size where a codec becomes too slow.
+pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
+    let quick = compress_quickly(bytes);
+    // Bytes that zstd cannot shorten at all are noise, unless they are too few for it.
+    if quick.len() > bytes.len() && bytes.len() > SLOW_PROBE_BYTES {
+        return quick;
+    }
+    let probe = middle(bytes, SLOW_PROBE_BYTES);
+    let tried = SLOW.map(|codec| (codec, codec.compress_head(probe).1));
+    let (codec, best) = tried.into_iter().min_by_key(|(_, packed)| packed.len()).expect("there are codecs");
+    if probe.len() == bytes.len() {
+        return shorter(quick, best);
+    }
+    let quick_probe_len = compress_quickly(probe).len();
+    let saved_in_probe = quick_probe_len.saturating_sub(best.len());
+    let head_len = codec.expected_head_len(probe.len(), best.len()).min(bytes.len());
+    if (saved_in_probe * LEAST_GAIN) as u64 * (head_len as u64) < quick_probe_len as u64 * bytes.len() as u64 {
+        return quick;
+    }
+    let (head_len, head) = codec.compress_head(bytes);
+    if head_len == bytes.len() {
+        return shorter(quick, head);
+    }
+    let header = encoding::encode(&(FORM_JOINED, bytes.len(), &head[..]));
+    shorter(quick, [header, compress_quickly(&bytes[head_len..])].concat())
+}
+
+/// Compresses `bytes` with zstd at 20 MB a second or more, adding one byte at worst.
+pub(super) fn compress_quickly(bytes: &[u8]) -> Vec<u8> {
+    let settings = quick_settings(middle(bytes, QUICK_PROBE_BYTES));
+    let long_repeats = [WindowLog(WINDOW_LOG), EnableLongDistanceMatching(true)];
+    let is_near = settings.0 == NEAR.0;
+    or_stored(settings.compress(bytes, if is_near { &[] } else { &long_repeats }), bytes)
+}
+
+/// The only method of format 1, whose releases stay valid.
+pub(super) fn compress_as_format_1(bytes: &[u8]) -> Vec<u8> {
+    let settings = match bytes.len() {
+        ..=0x10_0000 => THOROUGH,
+        len => quick_settings(&bytes[len / 2..][..QUICK_PROBE_BYTES]),
     };
-    if out.len() < bytes.len() {
-        out.insert(0, FORM_ZSTD);
-    } else {
-        out.clear();
-        out.push(FORM_STORED);
-        out.extend_from_slice(bytes);
-    }
-    out.shrink_to_fit();
-    out
+    or_stored(settings.compress(bytes, &[]), bytes)
 }
 
-/// Reverses [`compress`], producing at most `max_len` bytes.
-pub fn decompress(bytes: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+fn quick_settings(probe: &[u8]) -> Zstd {
+    [QUICK, FAR, NEAR].into_iter().min_by_key(|settings| settings.compress(probe, &[]).len()).unwrap_or(QUICK)
+}
+
+fn middle(bytes: &[u8], max_len: usize) -> &[u8] {
+    let len = bytes.len().min(max_len);
+    &bytes[(bytes.len() - len) / 2..][..len]
+}
+
+fn or_stored(mut packed: Vec<u8>, bytes: &[u8]) -> Vec<u8> {
+    if packed.len() > bytes.len() {
+        packed.clear();
+        packed.push(FORM_STORED);
+        packed.extend_from_slice(bytes);
+        packed.shrink_to_fit();
+    }
+    packed
+}
+
+/// Reverses any method here, producing at most `max_len` bytes.
+pub(super) fn decompress(bytes: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    let [FORM_JOINED, ref body @ ..] = *bytes else {
+        let mut out = Vec::new();
+        return Packed::parse(bytes)?.expand(&mut out, max_len).map(|()| out);
+    };
+    let mut tail = body;
+    let (len, head): (usize, &[u8]) = take(&mut tail)?;
+    let mut out = Vec::with_capacity(within(len, max_len)?);
+    let expanded = [head, tail].into_iter().try_for_each(|part| Packed::parse(part)?.expand(&mut out, len));
+    match expanded {
+        Err(error @ PatchError::UnknownForm(_)) => Err(error),
+        Ok(()) if out.len() == len => Ok(out),
+        _ => Err(PatchError::Malformed),
+    }
+}
+
+/// The memory that [`decompress`] takes.
+pub(super) fn memory(bytes: &[u8]) -> Result<usize, PatchError> {
+    sizes(bytes).map(|(len, work_bytes)| len.saturating_add(work_bytes))
+}
+
+/// The length of the content, and the memory that its decoder takes.
+pub(super) fn sizes(bytes: &[u8]) -> Result<(usize, usize), PatchError> {
     match bytes {
-        [FORM_STORED, body @ ..] if body.len() > max_len => Err(PatchError::TooLong { max_len }),
-        [FORM_STORED, body @ ..] => Ok(body.to_vec()),
-        [FORM_ZSTD, frame @ ..] => {
-            let Ok(Some(len)) = zstd::zstd_safe::get_frame_content_size(frame) else {
-                return Err(PatchError::Malformed);
-            };
-            if len > max_len as u64 {
-                return Err(PatchError::TooLong { max_len });
-            }
-            zstd::bulk::decompress(frame, len as usize).map_err(|_| PatchError::Malformed)
+        [FORM_JOINED, body @ ..] => {
+            let mut head = body;
+            let (len, _head_len): (usize, usize) = take(&mut head)?;
+            Ok((len, Packed::parse(head)?.work_bytes))
         }
-        [form, ..] => Err(PatchError::UnknownForm(*form)),
-        [] => Err(PatchError::Malformed),
+        _ => Packed::parse(bytes).map(|packed| (packed.len, packed.work_bytes)),
     }
 }
 
-/// As [`decompress`], but bytes that did not compress are shared, not copied.
-pub fn decompress_shared(bytes: &Bytes, max_len: usize) -> Result<Bytes, PatchError> {
-    match &bytes[..] {
-        [FORM_STORED, body @ ..] if body.len() <= max_len => Ok(bytes.slice_ref(body)),
-        _ => decompress(bytes, max_len).map(Bytes::from),
-    }
+/// About what a byte of `bytes` costs when they are compressed.
+pub(super) fn bits_per_byte(bytes: &[u8]) -> usize {
+    let probe = middle(bytes, SLOW_PROBE_BYTES);
+    (8 * compress_quickly(probe).len() + probe.len() / 2) / probe.len().max(1)
 }
 
 /// A quick guess whether [`compress`] could bring `bytes` down to `len`; it errs towards yes.
 pub(super) fn may_fit_in(bytes: &[u8], len: usize) -> bool {
     // Only whether it fits matters, so a full buffer ends the work early.
     let mut room = Vec::with_capacity(4 * len + 1024);
-    compressor(QUICK).compress_to_buffer(bytes, &mut room).is_ok()
-}
-
-fn zstd_frame(bytes: &[u8], settings: Settings) -> Vec<u8> {
-    compressor(settings).compress(bytes).expect("zstd sizes its own buffer")
-}
-
-fn compressor(settings: Settings) -> Compressor<'static> {
-    let mut compressor = Compressor::default();
-    for setting in settings {
-        compressor.set_parameter(setting).expect("the settings are in range");
-    }
-    compressor
+    QUICK.compressor(&[]).compress_to_buffer(bytes, &mut room).is_ok()
 }

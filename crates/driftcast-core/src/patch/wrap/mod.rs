@@ -1,0 +1,149 @@
+//! Patches and checkpoints that work on what is inside base64 or compression.
+//!
+//! A small change to the content changes all of a wrapper's bytes after it. So both ends *unwrap* the old version,
+//! the patch leads to the unwrapped new version, and the device wraps that again, bit for bit. Unwrapping is thus
+//! part of the format: a change to what it finds or writes needs a new form.
+
+mod base64;
+mod deflate;
+mod library;
+mod pieces;
+#[cfg(test)]
+mod tests;
+
+use super::{FORM_WRAPPED, PatchError, apply_plain, differ, memory_to_apply, take, whole};
+use crate::{MAX_BUNDLE_BYTES, encoding};
+use library::Settings;
+
+/// A checkpoint is what a device falls back on, so it must expand in little memory.
+pub(super) const MAX_CHECKPOINT_CONTENT_BYTES: usize = 8 << 20;
+/// Few real files compress to less than this fraction.
+pub(super) const TYPICAL_RATIO: usize = 16;
+/// The header gives memory in this unit, so that it takes one byte.
+const MEMORY_UNIT_BYTES: usize = 1 << 20;
+
+/// How much a bundle of `len` bytes may unwrap to, over all its layers. Anything beyond stays wrapped.
+fn max_content_bytes(len: usize) -> usize {
+    len.saturating_mul(8).clamp(32 << 20, MAX_BUNDLE_BYTES as usize)
+}
+
+/// No unwrapped version is longer: it is the bundle, the content, and what it takes to wrap that.
+const MAX_UNWRAPPED_BYTES: usize = 2 * MAX_BUNDLE_BYTES as usize;
+
+/// The memory that wrapping and unwrapping take beside the versions: hash chains, and one block's tokens.
+const WORK_BYTES: usize = 2 << 20;
+
+/// A bundle with its wrappers undone.
+struct Unwrapped {
+    pieces: Vec<u8>,
+    /// Whether any wrapper was found.
+    had_wrapper: bool,
+}
+
+/// `content` is what [`library::decode`] found in `bundle`.
+fn unwrap(bundle: &[u8], content: Option<&[u8]>) -> Unwrapped {
+    let found = pieces::unwrap(content.unwrap_or(bundle), max_content_bytes(bundle.len()));
+    Unwrapped { had_wrapper: content.is_some() || found.wrapped_bytes > 0, pieces: found.pieces }
+}
+
+fn unwrap_old(old: &[u8]) -> Unwrapped {
+    unwrap(old, library::decode(old).as_deref())
+}
+
+/// A patch between the unwrapped versions, if either has a wrapper and the patch has been seen to give `new`.
+pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    let content = library::decode(new);
+    if content.is_none() && library::decode(old).is_none() && !pieces::has_wrapper(old) && !pieces::has_wrapper(new) {
+        return None;
+    }
+    let (settings, library_bytes) = match &content {
+        Some(content) => Settings::find(new, content)?,
+        None => (Settings::None, 0),
+    };
+    let (from, to) = (unwrap_old(old), unwrap(new, content.as_deref()));
+    if !from.had_wrapper && !to.had_wrapper {
+        return None;
+    }
+    let (from, to) = (from.pieces, to.pieces);
+    let inner = differ::diff(&from, &to);
+    let stages = [
+        2 * from.len(),
+        from.len() + memory_to_apply(from.len(), &inner, to.len()),
+        2 * to.len() + library_bytes + new.len(),
+    ];
+    drop((from, to));
+    let patch = seal(stages.into_iter().max()?, settings, &inner);
+    apply(old, &[&patch], new.len()).is_ok_and(|result| result == new).then_some(patch)
+}
+
+/// A checkpoint of the unwrapped bundle, if that is worth a device's time.
+pub(super) fn compress(bundle: &[u8]) -> Option<Vec<u8>> {
+    if bundle.len() > 2 * MAX_CHECKPOINT_CONTENT_BYTES || !pieces::has_wrapper(bundle) {
+        return None;
+    }
+    let found = pieces::unwrap(bundle, MAX_CHECKPOINT_CONTENT_BYTES);
+    if found.wrapped_bytes < bundle.len() / 2 || found.pieces.len() > MAX_CHECKPOINT_CONTENT_BYTES {
+        return None;
+    }
+    let inner = whole::compress(&found.pieces);
+    let memory = whole::memory(&inner).ok()?.max(2 * found.pieces.len() + bundle.len());
+    drop(found);
+    let rival_len = whole::compress_quickly(bundle).len();
+    Some(seal(memory, Settings::None, &inner)).filter(|checkpoint| checkpoint.len() < rival_len - rival_len / 32)
+}
+
+fn seal(memory_bytes: usize, settings: Settings<'_>, inner: &[u8]) -> Vec<u8> {
+    let mut out = encoding::encode(&(FORM_WRAPPED, (memory_bytes + WORK_BYTES).div_ceil(MEMORY_UNIT_BYTES)));
+    settings.write(&mut out);
+    out.extend_from_slice(inner);
+    out
+}
+
+/// The memory that [`apply`] takes, by the issuer's word.
+pub(super) fn memory(mut body: &[u8]) -> Result<usize, PatchError> {
+    Ok(take::<usize>(&mut body)?.saturating_mul(MEMORY_UNIT_BYTES))
+}
+
+/// Applies wrapped patches in turn, and wraps only the last result.
+pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    let (mut pieces, mut settings) = (unwrap_old(old).pieces, Settings::None);
+    for mut patch in patches.iter().copied() {
+        let (_form, _memory): (u8, usize) = take(&mut patch)?;
+        settings = Settings::read(&mut patch)?;
+        pieces = apply_plain(&pieces, patch, MAX_UNWRAPPED_BYTES)?;
+    }
+    if settings == Settings::None {
+        return pieces::wrap(&pieces, max_len, max_content_bytes(max_len));
+    }
+    let content = pieces::wrap(&pieces, library::MAX_CONTENT_BYTES, max_content_bytes(max_len))?;
+    drop(pieces);
+    settings.encode(&content, max_len)
+}
+
+/// Why a bundle's wrapper hides its changes from the differ.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Obstacle {
+    /// It is in this format, but no setting of this program's library gives the same bytes.
+    NotReproducible(&'static str),
+    /// It is in this format, and holds more than this many bytes.
+    TooLarge(&'static str, usize),
+    /// It holds deflate from a compressor whose choices are hard to predict.
+    UnknownDeflater,
+}
+
+/// What keeps a patch to `bundle` from being as small as a patch to its content, if anything is known to.
+pub fn obstacle(bundle: &[u8]) -> Option<Obstacle> {
+    if let Some(format) = library::format(bundle) {
+        return match library::decode(bundle) {
+            Some(content) => Settings::find(bundle, &content).is_none().then_some(Obstacle::NotReproducible(format)),
+            None if library::is_too_large(bundle) => Some(Obstacle::TooLarge(format, library::MAX_CONTENT_BYTES)),
+            None => Some(Obstacle::NotReproducible(format)),
+        };
+    }
+    let limit = max_content_bytes(bundle.len());
+    let found = pieces::unwrap(bundle, limit);
+    if found.ran_out {
+        return Some(Obstacle::TooLarge("deflate", limit));
+    }
+    (found.recipe_bytes > bundle.len() / 16).then_some(Obstacle::UnknownDeflater)
+}
