@@ -66,7 +66,7 @@ class Office(Machine):
             file.write(bundle)
             file.flush()
             began = time.time()
-            done = self.run("issuer", "publish", self.data, cls, file.name, "--json", *urgent)
+            done = self.run("issuer", "publish", self.data, cls, file.name, "--json", "--allow-shrink", *urgent)
             reply = json.loads(done.stdout) if done.returncode == 0 else {}
             fields = {"code": done.returncode, "error": done.stderr[-300:], "version": reply.get("version")}
             sha = hashlib.sha256(bundle).hexdigest()

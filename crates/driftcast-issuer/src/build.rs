@@ -3,13 +3,44 @@
 use std::ops::Range;
 
 use driftcast_core::payload::{Coder, PayloadSpec};
-use driftcast_core::statement::Checkpoint;
+use driftcast_core::statement::{Checkpoint, Delivery, Release};
 use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, log, patch, sha256};
 use rayon::prelude::*;
 
 use crate::Stage;
 use crate::layout::{Layout, Whole};
-use crate::ledger::Entry;
+
+/// The files of a class's recent releases. `None` is a file that is missing or damaged.
+pub(crate) trait Shelf: Sync {
+    fn payload(&self, spec: &PayloadSpec) -> Option<Bytes>;
+    fn bundle(&self, sha256: &[u8; 32]) -> Option<Bytes>;
+}
+
+/// Builds on the first of `recent`, or starts the log again. `None` if the result does not rebuild the bundle.
+pub(crate) fn build(
+    recent: &[Release],
+    restart_position: u64,
+    bundle: &Bytes,
+    shelf: &dyn Shelf,
+    mtu: usize,
+    progress: &dyn Fn(Stage),
+) -> Option<Built> {
+    let previous = Material::of(recent, shelf).and_then(|material| Some((material, bundle_of(&recent[0], shelf)?)));
+    let (material, patch_bytes) = match &previous {
+        Some((material, old)) => material.advance(old, bundle, progress),
+        None => (Material::whole(bundle, restart_position, progress), None),
+    };
+    let coded: Vec<_> = previous.iter().flat_map(|_| recent[0].payloads()).copied().collect();
+    progress(Stage::Coding);
+    let (built, is_right) = rayon::join(|| material.code(&coded, mtu), || material.leads_to(bundle, previous.as_ref()));
+    is_right.then_some(Built { patch_bytes, ..built })
+}
+
+/// A release's bundle, from the shelf or from its payloads.
+pub(crate) fn bundle_of(release: &Release, shelf: &dyn Shelf) -> Option<Bytes> {
+    let rebuilt = || Material::of(std::slice::from_ref(release), shelf)?.rebuild();
+    shelf.bundle(&release.sha256).or_else(|| rebuilt().filter(|bundle| sha256(bundle) == release.sha256))
+}
 
 /// A release before coding: its shape, its compressed checkpoint, and the log from `layout.log_start` on.
 #[derive(Clone)]
@@ -21,10 +52,8 @@ pub(crate) struct Material {
 
 /// The payloads of a release, ready to be signed for.
 pub(crate) struct Built {
-    pub checkpoint: Checkpoint,
-    pub checkpoint_bundle_bytes: u64,
-    pub log_start: u64,
-    pub segments: Vec<PayloadSpec>,
+    pub delivery: Delivery,
+    pub patch_bytes: Option<u64>,
     /// The payloads that the previous release did not have, each with its bytes and its crown's.
     pub added: Vec<(PayloadSpec, [Bytes; 2])>,
 }
@@ -37,9 +66,10 @@ impl Material {
         Self { layout: Layout::fresh(position, whole), checkpoint, log: Bytes::new() }
     }
 
-    /// What `entry` was built from, or `None` if `read` finds a payload missing or damaged.
-    pub fn of(entry: &Entry, read: impl Fn(&PayloadSpec) -> Option<Bytes>) -> Option<Self> {
-        let release = &entry.release;
+    /// What the first of `recent` was built from, or `None` if a payload is missing or damaged.
+    fn of(recent: &[Release], shelf: &dyn Shelf) -> Option<Self> {
+        let (release, read) = (recent.first()?, |spec: &PayloadSpec| shelf.payload(spec));
+        let checkpointed = recent.iter().rfind(|earlier| earlier.checkpoint == release.checkpoint)?;
         let segments = release.segments.iter().map(&read).collect::<Option<Vec<_>>>()?;
         let step_sizes = |segment: &Bytes| -> Option<Vec<u64>> {
             log::patches(segment).map(|patch| Some(log::encode_step(patch.ok()?).len() as u64)).collect()
@@ -47,7 +77,7 @@ impl Material {
         let Checkpoint { position, payload } = release.checkpoint;
         let layout = Layout {
             checkpoint_position: position,
-            checkpoint: Whole { bundle_bytes: entry.checkpoint_bundle_bytes, compressed_bytes: payload.len },
+            checkpoint: Whole { bundle_bytes: checkpointed.len, compressed_bytes: payload.len },
             log_start: release.log_start,
             segments: segments.iter().map(step_sizes).collect::<Option<_>>()?,
         };
@@ -117,13 +147,9 @@ impl Material {
         };
         let (mut specs, added): (Vec<_>, Vec<_>) = payloads.into_par_iter().map(code).unzip();
         let payload = specs.pop().expect("the checkpoint was added last");
-        Built {
-            checkpoint: Checkpoint { position: self.layout.checkpoint_position, payload },
-            checkpoint_bundle_bytes: self.layout.checkpoint.bundle_bytes,
-            log_start: self.layout.log_start,
-            segments: specs,
-            added: added.into_iter().flatten().collect(),
-        }
+        let checkpoint = Checkpoint { position: self.layout.checkpoint_position, payload };
+        let delivery = Delivery { checkpoint, log_start: self.layout.log_start, segments: specs };
+        Built { delivery, patch_bytes: None, added: added.into_iter().flatten().collect() }
     }
 
     fn since(&self, position: u64) -> Bytes {

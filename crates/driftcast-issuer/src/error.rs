@@ -4,10 +4,12 @@ use std::io;
 use std::path::PathBuf;
 
 use driftcast_core::statement::StatementError;
-use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU};
+use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
+/// Why the issuer refused or failed. Each message names the cause, and the remedy if there is one.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message describes it")]
 pub enum IssuerError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
@@ -40,9 +42,40 @@ pub enum IssuerError {
     #[error("{0} has the highest version of this epoch, so a key was probably stolen; run `driftcast issuer revoke`")]
     VersionsUsedUp(ClassName),
     #[error(
-        "the floor is lost and the clock is behind the newest root's date, so no version is safe to sign; set the clock"
+        "this issuer was rebuilt, restored or copied, so the fleet may have later releases or keys than it knows of. \
+         Let `driftcast issuer run` hear a gateway first. If that cannot be done, and no other copy of the issuer is \
+         in use, pass --unheard"
     )]
-    ClockBehind,
+    Unheard,
+    #[error("no heartbeat is signed, since this issuer cannot know that any release is the newest")]
+    NothingToConfirm,
+    #[error(
+        "{class} was not published: a publication that began later committed first, as version {by}, and this one \
+         would have undone it. Check that the bundle includes that change, and publish it again"
+    )]
+    Superseded { class: ClassName, by: Version },
+    #[error("this issuer has published no class {0}")]
+    NoClass(ClassName),
+    #[error(
+        "the issuer has no bundle of {class} with version {version}; it keeps {}",
+        if kept.is_empty() { "no other".into() } else { kept.iter().map(Version::to_string).collect::<Vec<_>>().join(", ") }
+    )]
+    NoVersion { class: ClassName, version: Version, kept: Vec<Version> },
+    #[error("{address} cannot hold the issuer's state: {cause}")]
+    BadAddress { address: String, cause: String },
+    #[error("the store {address} is unavailable: {cause}")]
+    Unavailable { address: String, cause: String },
+    #[error("the store {0} ignores conditional writes, so it could lose a publication, and is refused")]
+    NoConditionalWrites(String),
+    #[error(
+        "the store {0} holds no intact state of an issuer; check the address and the AWS_* variables. If the state is \
+         lost, `driftcast issuer move` fills the store again from a machine that used it"
+    )]
+    NoState(String),
+    #[error("the issuer's state has moved to {0}; start this command again")]
+    Moved(String),
+    #[error("{0} still holds this issuer's state, and other machines may be using it; nothing was moved")]
+    StillShared(String),
     #[error("the new root is signed, but one of the old root keys must sign it once more to seal it")]
     Unsealed,
     #[error("the new root follows epoch {proposed}, but this issuer is at epoch {current}; start the rotation again")]
@@ -59,6 +92,16 @@ pub enum IssuerError {
     Key(#[from] crate::keys::KeyError),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+impl IssuerError {
+    /// For a change of which nobody needs to know whether it was saved.
+    pub(crate) fn into_cause(self) -> Self {
+        match self {
+            Self::Unfinished(cause) => *cause,
+            other => other,
+        }
+    }
 }
 
 /// Adds the path to an I/O error.

@@ -10,14 +10,15 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 
 use driftcast_core::node::{Config, Event, Node};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Release, Trust};
+use driftcast_core::statement::{Heartbeat, Release, Trust};
 use driftcast_core::{Now, Timestamp, Uptime, Version};
 use driftcast_store::locked;
 
 use crate::{Cursor, Issuer, IssuerError, Result};
 
+/// How often a running issuer signs a heartbeat.
 pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
-/// A device that has lost its floor waits for a heartbeat, so one that the disk refused is not put off for a period.
+/// A device that has lost its floor waits for a heartbeat, so one that the store refused is not put off for a period.
 pub const RETRY_US: u64 = 2_000_000;
 
 /// The issuer's node activates nothing. It needs no cap, as it holds only each class's newest release.
@@ -30,17 +31,20 @@ pub fn relay_config() -> Config {
 pub struct Heard {
     trust: Trust,
     releases: Vec<Release>,
-    heartbeat: Version,
+    heartbeat: Option<Heartbeat>,
     damaged_files: u64,
 }
 
 impl Heard {
+    /// Cheap enough for the node's own thread.
     pub fn of(node: &Node) -> Self {
-        let (trust, releases) = (node.trust().clone(), node.newest_releases().cloned().collect());
-        let heartbeat = node.heartbeat().map_or(Version::NONE, |heartbeat| heartbeat.counter);
+        let (trust, releases) =
+            (node.trust().clone(), node.newest_releases().chain(node.rival_releases()).cloned().collect());
+        let heartbeat = node.heartbeat().cloned();
         Self { trust, releases, heartbeat, damaged_files: node.counters().damaged_files }
     }
 
+    /// Whether the issuer should hear of the node again after `event`.
     pub fn changes_with(event: &Event) -> bool {
         matches!(event, Event::Learned { .. } | Event::Rotated { .. })
     }
@@ -63,6 +67,7 @@ pub struct Feed {
 }
 
 impl Feed {
+    /// A feed that has handed over nothing yet.
     pub fn new(issuer: Issuer) -> Self {
         Self {
             issuer,
@@ -74,11 +79,12 @@ impl Feed {
         }
     }
 
+    /// The issuer that it reads.
     pub fn issuer(&self) -> &Issuer {
         &self.issuer
     }
 
-    /// When the next heartbeat is due: at once at first, and when the node has a new root.
+    /// When the next heartbeat is due: at once at first, after news, and when the node has a new root.
     pub fn due_at(&self) -> Uptime {
         *locked(&self.heartbeat_at)
     }
@@ -101,7 +107,12 @@ impl Feed {
 
     /// Roots, releases and payloads that the node has not been given.
     pub fn news(&self) -> Result<Option<Parcel>> {
-        self.issuer.news(&mut locked(&self.cursor))
+        let news = self.issuer.news(&mut locked(&self.cursor))?;
+        if news.is_some() {
+            // Until the next heartbeat nothing confirms the new release, and a device without its floor cannot use it.
+            *locked(&self.heartbeat_at) = Uptime::default();
+        }
+        Ok(news)
     }
 
     /// A heartbeat, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
@@ -111,12 +122,16 @@ impl Feed {
         }
         let heard = Version(self.heard_heartbeat.load(Ordering::Relaxed));
         let heartbeat = self.issuer.heartbeat_above(heard, Timestamp::from_unix_ms(now.wall_ms));
-        let heartbeat = heartbeat.inspect_err(|error| self.retry_soon(now, error))?;
-        Ok(Some(Parcel { statements: vec![heartbeat], payloads: Vec::new() }))
+        match heartbeat.inspect_err(|error| self.retry_soon(now, error)) {
+            Err(IssuerError::NothingToConfirm) => Ok(None),
+            heartbeat => Ok(Some(Parcel { statements: vec![heartbeat?], payloads: Vec::new() })),
+        }
     }
 
+    /// Passes on to [`Issuer::adopt`] what the node knows.
     pub fn hear(&self, heard: &Heard) -> Result<()> {
-        self.heard_heartbeat.fetch_max(heard.heartbeat.0, Ordering::Relaxed);
+        self.heard_heartbeat
+            .fetch_max(heard.heartbeat.as_ref().map_or(0, |heartbeat| heartbeat.counter.0), Ordering::Relaxed);
         if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
             *locked(&self.heartbeat_at) = Uptime::default();
@@ -125,11 +140,11 @@ impl Feed {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
             *locked(&self.cursor) = Cursor::default();
         }
-        self.issuer.adopt(&heard.trust, &heard.releases)
+        self.issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())
     }
 
     fn retry_soon(&self, now: Now, error: &IssuerError) {
-        if let IssuerError::Io { .. } = error {
+        if let IssuerError::Io { .. } | IssuerError::Unavailable { .. } = error {
             *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
         }
     }

@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::payload::PayloadId;
 use driftcast_store::sealed::{self, Sealed};
 use driftcast_store::{Access, Disk};
 use serde::de::DeserializeOwned;
@@ -13,8 +12,10 @@ use crate::{IssuerError, Result};
 
 const JSON_FORMAT: u32 = 1;
 
+/// The places of an issuer's files on one machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Paths {
+    /// The issuer's directory.
     pub dir: PathBuf,
     /// A directory outside `dir` and its backups, by which a restored backup is noticed.
     pub floor: PathBuf,
@@ -32,6 +33,7 @@ impl Paths {
         self.dir.join("trust.json")
     }
 
+    /// The directory of secret keys.
     pub fn keys(&self) -> PathBuf {
         self.dir.join("keys")
     }
@@ -59,26 +61,14 @@ impl Paths {
         self.dir.join("catalog")
     }
 
-    pub(crate) fn history(&self) -> PathBuf {
-        self.dir.join("log.jsonl")
+    /// Stands in for the head of a shared store that is out.
+    pub(crate) fn outage(&self) -> PathBuf {
+        self.dir.join("outage")
     }
 
     /// Two copies, written in this order.
     pub(crate) fn floor_copies(&self) -> [PathBuf; 2] {
         ["issuer-a", "issuer-b"].map(|name| self.floor.join(name))
-    }
-
-    pub(crate) fn payloads(&self) -> PathBuf {
-        self.dir.join("payloads")
-    }
-
-    pub(crate) fn bundle(&self, sha256: &[u8; 32]) -> PathBuf {
-        self.payloads().join(format!("{}.bundle", hex::encode(sha256)))
-    }
-
-    /// The payload's bytes, and its crown.
-    pub(crate) fn payload(&self, id: PayloadId) -> [PathBuf; 2] {
-        ["payload", "crown"].map(|kind| self.payloads().join(format!("{id}.{kind}")))
     }
 }
 

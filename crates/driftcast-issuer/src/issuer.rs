@@ -1,209 +1,252 @@
-//! The [`Issuer`], and what it tells its relay and learns from it.
+//! The [`Issuer`], and what it reports and vouches for.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use driftcast_core::parcel::{Parcel, ParcelPayload};
-use driftcast_core::payload::{PayloadId, PayloadSpec};
-use driftcast_core::statement::{HeartbeatBody, Listing, Release, Statement, Trust, Unstamped};
-use driftcast_core::{Bytes, ClassName, MAX_CLASSES, Timestamp, Version, sha256};
+use driftcast_core::statement::{HeartbeatBody, Listing, Release, RootBody, Statement, Trust, Unstamped};
+use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
 use driftcast_store::Disk;
 use serde::Serialize;
 
-use crate::error::At;
+use crate::keys::{Key, Keyring};
 use crate::ledger::{self, Ledger};
-use crate::marks::Mark;
+use crate::marks::Source;
+use crate::shelf::{self, Shelf};
 use crate::stamp::stamp;
-use crate::{IssuerError, Paths, Record, Result, Standing, history};
+use crate::state::{Doubt, State};
+use crate::store::{Directory, Store};
+use crate::{IssuerError, Paths, Result, files};
 
-/// A handle on an issuer's directory. It caches nothing, so several may be in use at once.
+/// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
 #[derive(Clone)]
 pub struct Issuer {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) paths: Paths,
     /// The fleet's smallest frame.
     pub(crate) mtu: usize,
+    /// The store, or with a shared one its cache.
+    pub(crate) local: Directory,
+    pub(crate) remote: Option<Arc<dyn Store>>,
+    /// Whether to leave `remote` alone, and go by the floor.
+    pub(crate) is_cut_off: bool,
+    pub(crate) machine: Option<String>,
 }
 
-/// What has been handed to the relay so far.
-#[derive(Clone, Debug, Default)]
-pub struct Cursor {
-    catalog: Option<Option<Bytes>>,
-    epoch: u32,
-    versions: BTreeMap<ClassName, Version>,
+/// How far the issuer's release of a class can be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Standing {
+    /// It is the last that was signed.
+    Current,
+    /// It is the last that was signed, and it ended the class.
+    Ended,
+    /// The newest release is from another listed key: a delegate's, or to a delegate the issuer's.
+    Delegated,
+    /// The issuer lacks the newest release that it signed, or its payloads: it was restored, rebuilt or damaged.
+    Behind,
+    /// Devices have a later or different release, which this issuer's key signed and its log does not list.
+    Overtaken,
+    /// The issuer lost its floor or was copied, or the class was delegated, so a later release may exist.
+    Unknown,
+    /// It is signed, but is not sent until the floor can record it: the disk is full or failing.
+    Unsent,
+    /// A later root has replaced the key that signed it, so devices with that root refuse it.
+    Retired,
 }
 
+/// What the issuer knows of one class.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct ClassReport {
+    /// The class's name.
     pub class: ClassName,
     /// The newest version known, wherever it is.
     pub version: Version,
-    /// The version in this directory, if it has the class.
+    /// The newest version that this issuer has, if any.
     pub own_version: Option<Version>,
+    /// The size of that version's bundle, unless it ended the class.
+    pub bundle_bytes: Option<u64>,
+    /// How far that version can be relied on.
     pub standing: Standing,
     /// Whether heartbeats vouch for it.
     pub vouched: bool,
+    /// A version that this issuer's key signed elsewhere. Only a new root clears it.
+    pub suspected_theft: Option<Version>,
+}
+
+/// Everything that `issuer status` shows, read at one moment.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// The chain of roots.
+    pub trust: Trust,
+    /// Whether the issuer may have forgotten a release or a root.
+    pub doubt: Doubt,
+    /// Every class of which a release is known to exist.
+    pub classes: Vec<ClassReport>,
 }
 
 impl Issuer {
+    /// Where its files are.
     pub fn paths(&self) -> &Paths {
         &self.paths
     }
 
+    /// Names this machine in the log's records.
+    pub fn on_machine(self, name: impl Into<String>) -> Self {
+        Self { machine: Some(name.into()), ..self }
+    }
+
+    /// The address of the shared store, or `None` if the state is in the directory.
+    pub fn shared_address(&self) -> Option<String> {
+        self.remote.as_ref().map(|store| store.address())
+    }
+
+    /// The same issuer, going by what this machine last saw of the shared store. It signs no heartbeat, and what it
+    /// publishes reaches the store when this machine next does. Without a shared store it is no different.
+    pub fn without_store(&self) -> Self {
+        Self { is_cut_off: self.remote.is_some(), ..self.clone() }
+    }
+
+    pub(crate) fn shared(&self) -> Option<&dyn Store> {
+        self.remote.as_deref().filter(|_| !self.is_cut_off)
+    }
+
+    pub(crate) fn store(&self) -> &dyn Store {
+        self.shared().unwrap_or(&self.local)
+    }
+
     /// The chain of roots, as in `trust.json`.
     pub fn trust(&self) -> Result<Trust> {
-        Ok(self.read()?.0.trust)
+        Ok(self.read()?.trust)
     }
 
-    /// Everything published from this directory, oldest first.
-    pub fn history(&self) -> Result<Vec<Record>> {
-        let (ledger, _) = self.read()?;
-        history::read(&*self.disk, &self.paths.history(), ledger.unmarked_records())
-    }
-
-    /// Fails if a change that was cut short cannot be finished, or a lost file written again. Until that is put
-    /// right nothing is signed, but what was published before can be read and sent.
+    /// Fails if the floor or the trust file cannot be brought up to date. Until the floor can be, nothing is signed,
+    /// but what was published before can be read and sent.
     pub fn finish(&self) -> Result<()> {
-        self.ledger().map(drop)
+        self.hand_out(&self.ledger()?)
     }
 
+    /// The classes of [`Self::status`].
     pub fn classes(&self) -> Result<Vec<ClassReport>> {
-        let (ledger, _) = self.read()?;
-        let report = |(class, version): (&ClassName, Version)| {
-            let (standing, vouched) = (ledger.standing(class), vouched(&ledger, class).is_some());
-            let own_version = ledger.entries.get(class).map(|entry| entry.release.version);
-            ClassReport { class: class.clone(), version, own_version, standing, vouched }
-        };
-        Ok(ledger.classes().map(report).collect())
+        Ok(self.status()?.classes)
+    }
+
+    /// Reads the state afresh.
+    pub fn status(&self) -> Result<Status> {
+        let ledger = self.read()?;
+        let mut classes = Vec::new();
+        let unsent = ledger.unsent.iter().map(|(class, mark)| (class, *mark));
+        for (class, newest) in ledger.state.classes().chain(unsent).collect::<BTreeMap<_, _>>() {
+            let own = ledger.releases.get(class);
+            let standing = match ledger.standing(class) {
+                Standing::Current if self.lacks_payloads(&ledger, class)? => Standing::Behind,
+                standing => standing,
+            };
+            classes.push(ClassReport {
+                class: class.clone(),
+                version: newest.version,
+                own_version: own.map(|release| release.version),
+                bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
+                standing,
+                vouched: ledger.vouched(class).is_some(),
+                suspected_theft: ledger.state.suspects.get(class).copied(),
+            });
+        }
+        Ok(Status { doubt: ledger.state.memory.doubt, trust: ledger.trust, classes })
+    }
+
+    /// Only a directory is looked at, since only that is restored apart from its floor.
+    fn lacks_payloads(&self, ledger: &Ledger, class: &ClassName) -> Result<bool> {
+        let shelf = Shelf::of_newest(self, class, ledger.state.entries.get(class));
+        for spec in ledger.releases[class].payloads().filter(|_| self.remote.is_none()) {
+            let Some(name) = shelf.locate(&shelf::payload_names(spec)[0]) else { return Ok(true) };
+            if !files::exists(&*self.disk, &self.paths.dir.join(name))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Signs that the versions known to be the newest were so at `now`, which must be read before the call.
+    ///
+    /// The store is read afresh, so this fails while a shared store is out. It also fails if the issuer has forgotten
+    /// something and can vouch for no class: such a heartbeat would only displace a better one.
     pub fn heartbeat(&self, now: Timestamp) -> Result<Statement> {
         self.heartbeat_above(Version::NONE, now)
     }
 
     /// A heartbeat that also outranks the counter `heard`.
     pub(crate) fn heartbeat_above(&self, heard: Version, now: Timestamp) -> Result<Statement> {
-        let mut ledger = self.ledger()?;
-        let (trust, keyring) = (ledger.trust.clone(), ledger.keyring()?);
-        let epoch = trust.epoch();
-        let no_key = || IssuerError::NoKey { dir: self.paths.keys(), what: "heartbeats".into(), epoch };
-        let key = keyring.get(trust.root().heartbeat_key).ok_or_else(no_key)?;
-        let listing = |class: &ClassName| {
-            let version = vouched(&ledger, class)?;
-            let own = ledger.entries.get(class).filter(|entry| entry.release.version == version);
-            Some(own.map_or(Listing::announcing(class.id(), version), |entry| Listing::of(&entry.release)))
+        let mut drafted = None;
+        let committed = self.transact(|state| {
+            drafted = None;
+            drafted = Some(self.draft_heartbeat(state, heard, now)?);
+            Ok(())
+        });
+        let (ledger, body, key) = match (committed.map_err(IssuerError::into_cause), drafted) {
+            (Ok(()), Some(drafted)) => drafted,
+            // The floor alone is a full record, so a directory that has no room does not stop heartbeats.
+            (Err(IssuerError::Io { .. }), Some(drafted)) if self.remote.is_none() => {
+                self.record(&drafted.0.state)?;
+                drafted
+            }
+            (committed, _) => return Err(committed.expect_err("a change that was committed has run")),
         };
-        let newest = ledger.classes().filter_map(|(class, _)| listing(class)).take(MAX_CLASSES).collect();
-        let last = [ledger.floor.heartbeat, heard].into_iter().filter(|last| last.epoch() == epoch);
+        stamp(Unstamped::heartbeat(&body, &ledger.trust, &key, self.mtu)?, ledger.trust.root().stamp_bits)
+    }
+
+    fn draft_heartbeat(
+        &self,
+        state: &mut State,
+        heard: Version,
+        now: Timestamp,
+    ) -> Result<(Ledger, HeartbeatBody, Key)> {
+        let mut ledger = self.verify(state.clone())?;
+        let epoch = ledger.trust.epoch();
+        let no_key = || IssuerError::NoKey { dir: self.paths.keys(), what: "heartbeats".into(), epoch };
+        let key = self.keyring()?.get(ledger.trust.root().heartbeat_key).ok_or_else(no_key)?.clone();
+        let vouched = ledger.releases.keys().filter_map(|class| ledger.vouched(class));
+        let newest: Vec<_> = vouched.map(|release| Listing::of(release)).take(MAX_CLASSES).collect();
+        if self.is_cut_off || (newest.is_empty() && state.memory.era > 0) {
+            return Err(IssuerError::NothingToConfirm);
+        }
+        let last = [state.heartbeat, heard].into_iter().filter(|last| last.epoch() == epoch);
         let counter = Version::new(epoch, last.map(|last| last.counter() + 1).fold(now.0, u64::max));
-        ledger.floor.heartbeat = counter;
-        ledger.save_floor()?;
-        drop(ledger);
-        let body = HeartbeatBody { counter, time: now, newest };
-        stamp(Unstamped::heartbeat(&body, &trust, key, self.mtu)?, trust.root().stamp_bits)
+        (state.heartbeat, ledger.state.heartbeat) = (counter, counter);
+        Ok((ledger, HeartbeatBody { counter, time: now, newest }, key))
     }
 
-    /// The roots, and each class's release with its payloads.
-    pub fn export(&self) -> Result<Parcel> {
-        let (parcel, damaged) = self.gather(&self.ledger()?, &mut Cursor::default())?;
-        match damaged.first() {
-            Some(id) => Err(IssuerError::Damaged {
-                path: self.paths.payload(*id)[0].clone(),
-                expected: "the payload that its release names",
-            }),
-            None => Ok(parcel),
-        }
+    pub(crate) fn keyring(&self) -> Result<Keyring> {
+        Keyring::load(&*self.disk, &self.paths.keys())
     }
 
-    /// What `cursor` has not seen yet. With no news, this costs one read of a small file.
-    ///
-    /// A damaged payload is left out: the relay has its own copy or fetches one, and a publication replaces it.
-    /// While [`Self::finish`] fails, this gives all that may be sent, and from then on that failure.
-    pub fn news(&self, cursor: &mut Cursor) -> Result<Option<Parcel>> {
-        let catalog = Some(self.disk.read_if_present(&self.paths.catalog()).at(self.paths.catalog())?);
-        if catalog == cursor.catalog {
-            return Ok(None);
-        }
-        let (ledger, finished) = self.read()?;
-        let mut next = Cursor { catalog: catalog.filter(|_| finished.is_ok()), ..cursor.clone() };
-        let (parcel, _) = self.gather(&ledger, &mut next)?;
-        *cursor = next;
-        if parcel.statements.is_empty() { finished.map(|()| None) } else { Ok(Some(parcel)) }
-    }
-
-    /// Also returns the payloads that are damaged.
-    fn gather(&self, ledger: &Ledger<'_>, cursor: &mut Cursor) -> Result<(Parcel, Vec<PayloadId>)> {
-        let statements = ledger.trust.roots().iter().skip(cursor.epoch as usize).cloned().collect();
-        let (mut parcel, mut damaged) = (Parcel { statements, payloads: Vec::new() }, Vec::new());
-        let mut handed = BTreeSet::new();
-        cursor.epoch = ledger.trust.epoch();
-        for (class, entry) in &ledger.entries {
-            let release = &entry.release;
-            // A restored backup must not offer what it is known to have superseded.
-            if release.version < ledger.marks(class).newest(release.version) {
-                continue;
-            }
-            // Nor may anything leave that a restore would make the issuer forget.
-            if ledger.standing(class) == Standing::Unsent {
-                continue;
-            }
-            if cursor.versions.insert(class.clone(), release.version) == Some(release.version) {
-                continue;
-            }
-            parcel.statements.push(release.statement().clone());
-            // Even those that it was handed before: it evicts them if it hears a thief's release.
-            for spec in release.payloads().filter(|spec| handed.insert(spec.id)) {
-                let [_, path] = self.paths.payload(spec.id);
-                let crown = self.disk.read_if_present(&path).at(path)?;
-                match self.read_payload(spec)? {
-                    Some(bytes) => parcel.payloads.push(ParcelPayload { bytes, crown }),
-                    None => damaged.push(spec.id),
-                }
-            }
-        }
-        Ok((parcel, damaged))
-    }
-
-    /// Takes note of the roots and releases that a node of this fleet has verified, so that later versions outrank
-    /// them. What follows from that shows in [`Self::classes`].
-    pub fn adopt(&self, trust: &Trust, releases: &[Release]) -> Result<()> {
-        let mut ledger = self.ledger()?;
-        let before = ledger.floor.clone();
-        ledger::longer(ledger.trust.roots(), trust.roots()).ok_or(IssuerError::OtherFleet(self.paths.relay().data))?;
-        let is_newer_root = trust.epoch() > ledger.trust.epoch();
-        if is_newer_root {
-            ledger.trust = trust.clone();
-        }
-        for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
-            let own = ledger.own_version(&release.class);
-            let marks = ledger.floor.classes.entry(release.class.clone()).or_default();
-            if release.version > own {
-                marks.heard = marks.heard.max(Some(Mark::from(&**release)));
-            }
-        }
-        if is_newer_root || ledger.floor != before {
-            ledger.save_floor()?;
-        }
-        Ok(())
-    }
-
-    pub(crate) fn ledger(&self) -> Result<Ledger<'_>> {
-        Ledger::lock(&*self.disk, &self.paths)
-    }
-
-    fn read(&self) -> Result<(Ledger<'_>, Result<()>)> {
-        Ledger::read(&*self.disk, &self.paths, ledger::lock_dir(&*self.disk, &self.paths)?)
-    }
-
-    /// `None` if the file is missing or damaged.
-    pub(crate) fn read_payload(&self, spec: &PayloadSpec) -> Result<Option<Bytes>> {
-        let [path, _] = self.paths.payload(spec.id);
-        Ok(self.disk.read_if_present(&path).at(path)?.filter(|bytes| spec.matches(&sha256(bytes))))
+    pub(crate) fn release_key(&self, root: &RootBody, class: &ClassName) -> Result<Key> {
+        let keyring = self.keyring()?;
+        let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
+        allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {
+            dir: self.paths.keys(),
+            what: format!("the class {class}"),
+            epoch: root.epoch,
+        })
     }
 }
 
-fn vouched(ledger: &Ledger<'_>, class: &ClassName) -> Option<Version> {
-    let is_in_doubt = ledger::is_delegated(ledger.trust.root(), class) || ledger.standing(class) == Standing::Retired;
-    ledger.marks(class).vouched(ledger.own_version(class)).filter(|_| !is_in_doubt)
+impl Ledger {
+    pub fn standing(&self, class: &ClassName) -> Standing {
+        match (self.state.heard.get(class).map(|heard| heard.source), self.releases.get(class)) {
+            _ if self.unsent.contains_key(class) => Standing::Unsent,
+            (Some(Source::Colleague), _) => Standing::Delegated,
+            (Some(Source::Forgotten), _) => Standing::Behind,
+            (Some(Source::Stranger), _) => Standing::Overtaken,
+            (None, Some(own)) if !self.trust.upholds(own) => Standing::Retired,
+            (None, _) if !self.state.is_certain(class) => Standing::Unknown,
+            (None, Some(own)) if own.retires => Standing::Ended,
+            (None, _) => Standing::Current,
+        }
+    }
+
+    /// The release that a heartbeat may call the class's newest.
+    fn vouched(&self, class: &ClassName) -> Option<&Release> {
+        let is_sure = self.standing(class) == Standing::Current && !ledger::is_delegated(self.trust.root(), class);
+        self.releases.get(class).filter(|_| is_sure)
+    }
 }

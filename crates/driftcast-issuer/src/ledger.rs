@@ -1,272 +1,280 @@
-//! The issuer's durable state, read and changed under the directory's lock.
+//! Reading and changing the state: optimistic transactions over the store's head.
 //!
-//! A change goes: spend the versions in the floor, sign, save payloads, replace the catalog, append to the log, mark
-//! the floor. The catalog is the commit point. Nothing is reported or sent before the last step, and whoever next
-//! takes the lock finishes a change that was cut short after the commit. If the disk has no room for that, nothing
-//! more can be changed, but all else can still be read and sent.
+//! A change reads the head, merges this machine's floor into it, and swaps the result in; if another writer came
+//! first, it starts again. The floor is written after the swap. With a directory as the store, nothing is acknowledged
+//! or sent before that, since only the floor would outlive a restored backup.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::collections::BTreeMap;
 
-use driftcast_core::statement::{Release, RootBody, Statement, Trust, TrustFileError};
-use driftcast_core::{ClassName, Version};
-use driftcast_store::disk::if_present;
-use driftcast_store::{Access, Disk, Lock, Wait};
-use serde::{Deserialize, Serialize};
+use driftcast_core::statement::{Release, RootBody, Trust, TrustFile, TrustFileError};
+use driftcast_core::{Bytes, ClassName};
+use driftcast_store::{Access, Lock, Wait};
 
 use crate::error::At;
-use crate::keys::{Key, Keyring};
-use crate::marks::{Mark, Marks};
-use crate::{IssuerError, Paths, Record, Result, Standing, files, history};
+use crate::marks::{Heard, Mark, Source};
+use crate::state::{self, Found, Signed, State};
+use crate::store::{Head, Store};
+use crate::{Issuer, IssuerError, Result, floor, format1};
 
-/// What the floor directory holds.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Floor {
-    pub roots: Vec<Statement>,
-    /// The floor was never lost, so a class that it does not list was never published.
-    pub complete: bool,
-    pub heartbeat: Version,
-    /// The version that the last rotation spent, for every class that it signed again. It is kept apart because
-    /// the old epoch goes on if that rotation is cut short.
-    pub rotation: Version,
-    pub classes: BTreeMap<ClassName, Marks>,
-}
+/// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
+const MAX_FAILED_WRITES: u32 = 3;
+/// Each lost race is another writer's success, so only a faulty store comes near this.
+const MAX_LOST_RACES: u32 = 200;
 
-#[derive(Default, Serialize, Deserialize)]
-struct Catalog {
-    roots: Vec<Statement>,
-    entries: Vec<Entry<Statement>>,
-}
-
-/// A class's newest release in the directory.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Entry<R = Release> {
-    pub release: R,
-    pub checkpoint_bundle_bytes: u64,
-    pub record: Record,
-}
-
-impl<R> Entry<R> {
-    fn with<S>(&self, release: S) -> Entry<S> {
-        Entry { release, checkpoint_bundle_bytes: self.checkpoint_bundle_bytes, record: self.record.clone() }
-    }
-}
-
-pub(crate) struct Ledger<'a> {
-    disk: &'a dyn Disk,
-    paths: &'a Paths,
+/// The state, with its statements verified.
+pub(crate) struct Ledger {
+    pub state: State,
     pub trust: Trust,
-    pub floor: Floor,
-    pub entries: BTreeMap<ClassName, Entry>,
-    _lock: Lock,
+    pub releases: BTreeMap<ClassName, Release>,
+    /// The releases that the floor has no room for. The state above is without them.
+    pub unsent: BTreeMap<ClassName, Mark>,
 }
 
-impl<'a> Ledger<'a> {
-    pub fn lock(disk: &'a dyn Disk, paths: &'a Paths) -> Result<Self> {
-        Self::load(disk, paths, lock_dir(disk, paths)?)
-    }
+/// The state, and what it was merged from.
+struct Reading {
+    state: State,
+    head: Option<Head>,
+    stored: Option<State>,
+    /// What the floor holds, if that can be relied on.
+    floor: Option<State>,
+    is_floor_whole: bool,
+}
 
-    pub fn load(disk: &'a dyn Disk, paths: &'a Paths, lock: Lock) -> Result<Self> {
-        let (ledger, finished) = Self::read(disk, paths, lock)?;
-        finished.map(|()| ledger)
-    }
-
-    /// The ledger, and whether the other files could be brought up to the catalog. If not, it must not be changed,
-    /// its trust lacks a root that only the catalog has, and some classes may be [`Standing::Unsent`].
-    pub fn read(disk: &'a dyn Disk, paths: &'a Paths, lock: Lock) -> Result<(Self, Result<()>)> {
-        // A process that was killed may have left renames that can be seen but are not durable.
-        for dir in [&paths.dir, &paths.floor] {
-            if_present(disk.sync_dir(dir)).at(dir)?;
-        }
-        let catalog: Catalog = files::read_sealed(disk, &paths.catalog())?.unwrap_or_default();
-        let mut floor = read_floor(disk, paths)?;
-        let handed_out = read_trust(disk, &paths.trust())?;
-
-        let chains = [
-            (handed_out.as_ref().map_or(&[][..], Trust::roots), paths.trust()),
-            (&catalog.roots, paths.catalog()),
-            (&floor.roots, paths.floor.clone()),
-        ];
-        let mut roots = &[][..];
-        for (chain, path) in chains {
-            roots = longer(roots, chain).ok_or(IssuerError::OtherFleet(path))?;
-        }
-        let trust = match &handed_out {
-            _ if roots.is_empty() => return Err(IssuerError::NoRoot(paths.trust())),
-            Some(trust) if trust.roots() == roots => trust.clone(),
-            _ => Trust::from_roots(roots.to_vec())?,
-        };
-        let mut entries = BTreeMap::new();
-        for entry in &catalog.entries {
-            let release = trust.verify_release(&entry.release)?;
-            floor.classes.entry(release.class.clone()).or_default();
-            entries.insert(release.class.clone(), entry.with(release));
-        }
-
-        let mut ledger = Self { disk, paths, trust, floor, entries, _lock: lock };
-        ledger.doubt_an_old_floor();
-        let finished = ledger.finish(handed_out.as_ref(), history::append_missing);
-        // A restored backup would forget a root that only the catalog has, and could then sign another in its place.
-        let safe_roots = ledger.floor.roots.len().max(handed_out.map_or(0, |trust| trust.roots().len()));
-        if (1..ledger.trust.roots().len()).contains(&safe_roots) {
-            ledger.trust = Trust::from_roots(ledger.trust.roots()[..safe_roots].to_vec())?;
-        }
-        Ok((ledger, finished))
-    }
-
-    /// A floor that has not spent a version which the directory holds was lost or restored, and proves nothing.
-    fn doubt_an_old_floor(&mut self) {
-        let is_spent = |class, version| version <= self.marks(class).spent || version == self.floor.rotation;
-        if !self.entries.iter().all(|(class, entry)| is_spent(class, entry.release.version)) {
-            self.floor.complete = false;
-            for (class, entry) in &self.entries {
-                let marks = self.floor.classes.entry(class.clone()).or_default();
-                marks.spent = marks.spent.max(entry.release.version);
+impl Issuer {
+    /// Applies `change` to the state and commits it. `change` runs again after every write that was not certainly
+    /// made, so it must recognise its own work.
+    pub(crate) fn transact<T>(&self, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        let (mut failed_writes, mut has_written) = (0, false);
+        for _ in 0..MAX_LOST_RACES {
+            let unfinished =
+                |error, has_written| if has_written { IssuerError::Unfinished(Box::new(error)) } else { error };
+            let reading = self.gather().map_err(|error| unfinished(error, has_written))?;
+            let mut state = reading.state.clone();
+            let outcome = change(&mut state)?;
+            let is_changed = state != reading.state;
+            has_written |= is_changed;
+            match self.write(&reading, &mut state) {
+                Ok(true) => {}
+                Ok(false) => continue,
+                // A directory that has no room for what its floor already holds loses nothing.
+                Err(_) if !is_changed && self.shared().is_none() && reading.floor.as_ref() == Some(&state) => {}
+                Err(IssuerError::Unavailable { .. }) if failed_writes + 1 < MAX_FAILED_WRITES => {
+                    failed_writes += 1;
+                    continue;
+                }
+                Err(error @ IssuerError::NoConditionalWrites(_)) => return Err(error),
+                Err(error) => return Err(unfinished(error, has_written)),
             }
-            self.floor.classes.values_mut().for_each(|marks| (marks.published, marks.pending) = (None, false));
+            let is_recorded =
+                reading.is_floor_whole && reading.floor.is_some_and(|floor| says_the_same(&floor, &state));
+            match (if is_recorded { Ok(()) } else { self.record(&state) }, self.shared()) {
+                (Err(error), None) => return Err(unfinished(error, has_written)),
+                _ => return Ok(outcome),
+            }
         }
+        Err(IssuerError::Unavailable { address: self.store().address(), cause: "it refuses every write".into() })
     }
 
-    /// Brings the log, the floor and the trust file up to the catalog.
-    fn finish(&mut self, handed_out: Option<&Trust>, log: fn(&dyn Disk, &Path, &[Record]) -> Result<()>) -> Result<()> {
-        let mut floor = Floor { roots: self.trust.roots().to_vec(), ..self.floor.clone() };
-        let records = self.unmarked_records();
-        for Record { class, version, .. } in &records {
-            let marks = floor.classes.entry(class.clone()).or_default();
-            let mark = Mark::from(&*self.entries[class].release);
-            (marks.spent, marks.pending, marks.published) = (*version, false, Some(mark));
+    /// The state, brought up to date everywhere. If it cannot be, nothing may be signed.
+    pub(crate) fn ledger(&self) -> Result<Ledger> {
+        let ledger = self.verify(self.transact(|state| Ok(state.clone()))?)?;
+        // Whoever next reads the state tries again, and `finish` reports it.
+        let _ = self.hand_out(&ledger);
+        Ok(ledger)
+    }
+
+    /// The state for showing and sending, which a full disk does not prevent.
+    pub(crate) fn read(&self) -> Result<Ledger> {
+        if self.is_cut_off {
+            return self.verify(self.gather()?.state);
         }
-        if !records.is_empty() {
-            log(self.disk, &self.paths.history(), &records)?;
+        match self.ledger() {
+            Err(IssuerError::Io { .. }) => {}
+            ledger => return ledger,
         }
-        if floor != self.floor {
-            write_floor(self.disk, self.paths, &floor)?;
-            self.floor = floor;
+        let Reading { state, floor, .. } = self.gather()?;
+        let Some(floor) = floor.filter(|floor| self.shared().is_none() && !floor.roots.is_empty()) else {
+            return self.verify(state);
+        };
+        let unsent = state.entries.iter().filter(|(class, entry)| floor.entries.get(*class) != Some(entry));
+        let unsent = unsent.map(|(class, entry)| (class.clone(), entry.mark)).collect();
+        Ok(Ledger { unsent, ..self.verify(State { log: state.log, ..floor })? })
+    }
+
+    pub(crate) fn verify(&self, state: State) -> Result<Ledger> {
+        let trust = self.trust_of(&state)?;
+        let mut releases = BTreeMap::new();
+        for (class, entry) in &state.entries {
+            let release = trust.verify_release(&entry.release.0)?;
+            if release.class != *class || Mark::from(&*release) != entry.mark {
+                return Err(IssuerError::Damaged { path: self.head_path(), expected: "an issuer's catalog" });
+            }
+            releases.insert(class.clone(), release);
         }
-        if handed_out != Some(&self.trust) {
-            write_trust(self.disk, self.paths, &self.trust)?;
+        Ok(Ledger { state, trust, releases, unsent: BTreeMap::new() })
+    }
+
+    pub(crate) fn trust_of(&self, state: &State) -> Result<Trust> {
+        if state.roots.is_empty() {
+            return Err(IssuerError::NoRoot(self.paths.trust()));
+        }
+        Ok(Trust::from_roots(state.roots.iter().map(|root| root.0.clone()))?)
+    }
+
+    /// Reads the floor before the store, so a floor that is ahead shows a store that was set back, and not a race.
+    fn gather(&self) -> Result<Reading> {
+        let (disk, paths) = (&*self.disk, &self.paths);
+        let lock = self.lock()?;
+        let (floor, handed_out) = (floor::read(disk, paths)?, disk.read_if_present(&paths.trust()).at(paths.trust())?);
+        let lock = self.shared().is_none().then_some(lock);
+        let head = self.store().head()?;
+        let stored = state::decode::<State>(head.as_ref().map(|head| &head.bytes), &self.head_path())?;
+        if let Found::Intact(State { moved_to: Some(address), .. }) = &stored {
+            return Err(IssuerError::Moved(address.clone()));
+        }
+
+        let is_sound = matches!(floor.state, Found::Intact(_)) && !floor.is_copy;
+        let (stored, kept, is_migrated) = match (stored, floor.state) {
+            (Found::Intact(stored), kept) => (Some(stored), kept.intact(), false),
+            _ if self.shared().is_some() => return Err(IssuerError::NoState(self.store().address())),
+            (_, Found::Intact(kept)) => (None, Some(kept), false),
+            (Found::Nothing, Found::Nothing) => (None, None, false),
+            (catalog, kept) => {
+                // A directory with a key of a newer format is refused before anything in it changes.
+                self.keyring()?;
+                let [catalog, kept] = [catalog, kept].map(Found::format_1);
+                (None, Some(format1::migrate(disk, paths, catalog.as_ref(), kept.as_ref())?), true)
+            }
+        };
+        let mut state = match (stored.clone(), kept.clone()) {
+            (Some(stored), Some(kept)) => stored.merge(kept).ok_or(IssuerError::OtherFleet(paths.floor.clone()))?,
+            (stored, kept) => stored.or(kept).unwrap_or_default(),
+        };
+        match (self.shared(), &self.remote) {
+            (Some(_), _) if stored.as_ref().is_some_and(|stored| stored.generation < state.generation) => {
+                state.doubt_everything();
+            }
+            (None, None) if !is_sound && !is_migrated => state.doubt_everything(),
+            // The shared store has forgotten nothing, so this machine's loss must not become a doubt of all.
+            (None, Some(_)) if kept.is_none() => state.memory.is_partial = true,
+            _ => {}
+        }
+        self.take_in(&mut state, handed_out)?;
+
+        let mut reading =
+            Reading { head, stored, floor: kept.filter(|_| is_sound), is_floor_whole: floor.is_whole, state };
+        // Under the lock, so that two processes do not both find the floor lost and each begin an era.
+        if lock.is_some() && self.remote.is_none() && !is_sound && !reading.state.roots.is_empty() {
+            reading.state.generation += 1;
+            if floor::write(disk, paths, &reading.state).is_ok() {
+                (reading.floor, reading.is_floor_whole) = (Some(reading.state.clone()), true);
+            }
+        }
+        Ok(reading)
+    }
+
+    /// Learns from the trust file, which may be all that is left, or be a newer one that the operator put there.
+    fn take_in(&self, state: &mut State, handed_out: Option<Bytes>) -> Result<()> {
+        let path = self.paths.trust();
+        let file = match TrustFile::from_json(&String::from_utf8_lossy(&handed_out.unwrap_or_default())) {
+            Ok(file) => file,
+            Err(TrustFileError::UnknownFormat(format)) => return Err(IssuerError::UnknownFormat { path, format }),
+            Err(_) => return Ok(()),
+        };
+        state.extend_roots(&signed_roots(&file.trust)).ok_or(IssuerError::OtherFleet(path))?;
+        for release in &file.newest {
+            let mark = Mark::from(&**release);
+            if state.newest(&release.class).is_none_or(|newest| mark.rank() > newest.rank()) {
+                let source = if self.is_ours(&file.trust, release)? { Source::Forgotten } else { Source::Colleague };
+                state.hear(&release.class, Heard { mark, source });
+            }
         }
         Ok(())
     }
 
-    /// Whether the catalog has a release of `class` that the floor does not yet call published.
-    fn is_unmarked(&self, class: &ClassName) -> bool {
-        let (marks, version) = (self.marks(class), self.own_version(class));
-        (marks.pending && marks.spent == version) || (marks.spent < version && version == self.floor.rotation)
-    }
-
-    /// Those that the log may lack.
-    pub fn unmarked_records(&self) -> Vec<Record> {
-        let unmarked = self.entries.iter().filter(|(class, _)| self.is_unmarked(class));
-        unmarked.map(|(_, entry)| entry.record.clone()).collect()
-    }
-
-    pub fn save_floor(&mut self) -> Result<()> {
-        self.floor.roots = self.trust.roots().to_vec();
-        write_floor(self.disk, self.paths, &self.floor)
-    }
-
-    /// Commits releases whose versions are spent and whose payloads are saved, under a root that may be new.
-    pub fn commit(&mut self, trust: Trust, entries: Vec<Entry>) -> Result<()> {
-        let handed_out = std::mem::replace(&mut self.trust, trust);
-        self.entries.extend(entries.into_iter().map(|entry| (entry.release.class.clone(), entry)));
-        let entries = self.entries.values().map(|entry| entry.with(entry.release.statement().clone())).collect();
-        files::write_sealed(self.disk, &self.paths.catalog(), &Catalog { roots: self.trust.roots().to_vec(), entries })
-            .and_then(|()| self.finish(Some(&handed_out), history::append))
-            .map_err(|error| IssuerError::Unfinished(error.into()))?;
-        // The change stands whether or not this works, and the next one tries again.
-        let _ = self.sweep();
-        Ok(())
-    }
-
-    /// Removes the payloads and bundles that no release names.
-    fn sweep(&self) -> std::io::Result<()> {
-        let specs = self.entries.values().flat_map(|entry| entry.release.payloads());
-        let bundles = self.entries.values().map(|entry| self.paths.bundle(&entry.release.sha256));
-        let named: BTreeSet<_> = specs.flat_map(|spec| self.paths.payload(spec.id)).chain(bundles).collect();
-        let files = self.disk.walk(&self.paths.payloads())?;
-        files.iter().filter(|(path, _)| !named.contains(path)).try_for_each(|(path, _)| self.disk.remove(path))
-    }
-
-    pub fn marks(&self, class: &ClassName) -> Marks {
-        self.floor.classes.get(class).copied().unwrap_or_default()
-    }
-
-    pub fn own_version(&self, class: &ClassName) -> Version {
-        self.entries.get(class).map_or(Version::NONE, |entry| entry.release.version)
-    }
-
-    pub fn standing(&self, class: &ClassName) -> Standing {
-        let own = self.own_version(class);
-        match self.marks(class).standing(own) {
-            _ if self.is_unmarked(class) || own.epoch() > self.trust.epoch() => Standing::Unsent,
-            // A rotation made here would have signed it again.
-            Standing::Current if own.epoch() < self.trust.epoch() => Standing::Retired,
-            standing => standing,
+    /// Swaps in `state`, unless the store holds it already. Returns whether it is certainly there.
+    fn write(&self, reading: &Reading, state: &mut State) -> Result<bool> {
+        if reading.stored.as_ref() == Some(state) {
+            // A process that was killed may have left a rename that can be seen but is not durable.
+            return self.disk.sync_dir(&self.paths.dir).at(&self.paths.dir).map(|()| true);
         }
+        let mut next = state.clone();
+        if let (Some(shared), Some(stored)) = (self.shared(), &reading.stored) {
+            self.supply(shared, &reading.state, stored, &mut next)?;
+        }
+        if let Some(page) = next.log.turn_page() {
+            self.save(&[page])?;
+        }
+        // Without the shared store the count stands still, or the store would later seem to have been set back.
+        next.generation += u64::from(!self.is_cut_off);
+        let is_written = self.store().swap(reading.head.as_ref(), state::encode(&next))?;
+        *state = next;
+        Ok(is_written)
     }
 
-    /// Every class of which a release is known to exist, with its newest version.
-    pub fn classes(&self) -> impl Iterator<Item = (&ClassName, Version)> {
-        let classes = self.floor.classes.iter().map(|(class, marks)| (class, marks.newest(self.own_version(class))));
-        classes.filter(|(_, newest)| *newest != Version::NONE)
+    /// Uploads the files of what this machine knows and `stored` lacks, such as a release made during an outage.
+    pub(crate) fn supply(&self, store: &dyn Store, known: &State, stored: &State, next: &mut State) -> Result<()> {
+        for (class, entry) in &known.entries {
+            if stored.entries.get(class).is_none_or(|stored| stored.release != entry.release) {
+                self.upload(store, &self.trust_of(known)?, class, entry)?;
+                // No publication that is under way knew of it, so none may replace it.
+                next.tickets += 1;
+                let ticket = next.tickets;
+                next.entries.entry(class.clone()).and_modify(|entry| entry.ticket = ticket);
+            }
+        }
+        let pages: Vec<_> = stored.log.page_names().collect();
+        self.upload_files(store, known.log.page_names().filter(|page| !pages.contains(page)))
     }
 
-    pub fn keyring(&self) -> Result<Keyring> {
-        Keyring::load(self.disk, &self.paths.keys())
+    /// Brings the floor up to `state`.
+    pub(crate) fn record(&self, state: &State) -> Result<()> {
+        let _lock = self.lock()?;
+        let merged = match floor::read(&*self.disk, &self.paths)?.state.intact() {
+            Some(kept) => state.clone().merge(kept).ok_or(IssuerError::OtherFleet(self.paths.floor.clone()))?,
+            None => state.clone(),
+        };
+        floor::write(&*self.disk, &self.paths, &merged)
     }
 
-    pub fn release_key(&self, root: &RootBody, class: &ClassName) -> Result<Key> {
-        let keyring = self.keyring()?;
-        let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
-        allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {
-            dir: self.paths.keys(),
-            what: format!("the class {class}"),
-            epoch: root.epoch,
-        })
+    /// Brings the trust file up to the ledger, so that devices which are enrolled from it start at its releases.
+    pub(crate) fn hand_out(&self, ledger: &Ledger) -> Result<()> {
+        let newest = ledger.releases.values().filter(|release| ledger.trust.upholds(release)).cloned().collect();
+        let (json, path) = (TrustFile { trust: ledger.trust.clone(), newest }.to_json(), self.paths.trust());
+        let _lock = self.lock()?;
+        let old = self.disk.read_if_present(&path).at(&path)?.unwrap_or_default();
+        if old == json {
+            return Ok(());
+        }
+        // Another process may have written it since the ledger was read.
+        let mut known = ledger.state.clone();
+        self.take_in(&mut known, Some(old))?;
+        if known != ledger.state {
+            return Ok(());
+        }
+        self.disk.replace(&path, json.into(), Access::Public).at(path)
+    }
+
+    /// Guards the floor, the trust file and a directory's head. It is never held while a shared store is asked.
+    pub(crate) fn lock(&self) -> Result<Lock> {
+        self.disk.lock(&self.paths.dir, Wait::UntilFree).at(&self.paths.dir)
+    }
+
+    fn head_path(&self) -> std::path::PathBuf {
+        std::path::Path::new(&self.store().address()).join("catalog")
     }
 }
 
-pub(crate) fn lock_dir(disk: &dyn Disk, paths: &Paths) -> Result<Lock> {
-    disk.lock(&paths.dir, Wait::UntilFree).at(&paths.dir)
+/// A ticket alone is not worth a write of the floor.
+fn says_the_same(floor: &State, state: &State) -> bool {
+    *state == State { generation: state.generation, tickets: state.tickets, ..floor.clone() }
+}
+
+pub(crate) fn signed_roots(trust: &Trust) -> Vec<Signed> {
+    trust.roots().iter().cloned().map(Signed).collect()
 }
 
 /// Whether a key limited to `class` exists, whose holder may have signed releases that are unknown here.
 pub(crate) fn is_delegated(root: &RootBody, class: &ClassName) -> bool {
     root.release_keys.iter().any(|listed| listed.classes.contains(class))
-}
-
-/// The longer of two chains of roots, or `None` if they disagree.
-pub(crate) fn longer<'a>(a: &'a [Statement], b: &'a [Statement]) -> Option<&'a [Statement]> {
-    if b.starts_with(a) { Some(b) } else { a.starts_with(b).then_some(a) }
-}
-
-/// The second copy lags only after a power cut between the two writes, and then what it lacks was either never used,
-/// or is pending in it and will be finished again.
-pub(crate) fn read_floor(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
-    let floor = match paths.floor_copies().map(|path| files::read_sealed(disk, &path)) {
-        // Both copies are written, so a newer format in either is refused.
-        [_, Err(newer @ IssuerError::Store(_))] => Err(newer),
-        [Ok(None), second] => second,
-        [first, _] => first,
-    };
-    Ok(floor?.unwrap_or_default())
-}
-
-pub(crate) fn write_floor(disk: &dyn Disk, paths: &Paths, floor: &Floor) -> Result<()> {
-    disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
-    paths.floor_copies().iter().try_for_each(|path| files::write_sealed(disk, path, floor))
-}
-
-pub(crate) fn write_trust(disk: &dyn Disk, paths: &Paths, trust: &Trust) -> Result<()> {
-    disk.replace(&paths.trust(), trust.to_json().into(), Access::Public).at(paths.trust())
-}
-
-/// `None` if the file is missing or damaged: the catalog and the floor have the roots too.
-fn read_trust(disk: &dyn Disk, path: &Path) -> Result<Option<Trust>> {
-    let bytes = disk.read_if_present(path).at(path)?.unwrap_or_default();
-    match Trust::from_json(&String::from_utf8_lossy(&bytes)) {
-        Err(TrustFileError::UnknownFormat(format)) => Err(IssuerError::UnknownFormat { path: path.into(), format }),
-        parsed => Ok(parsed.ok()),
-    }
 }

@@ -1,35 +1,83 @@
-//! Driftcast's issuer: keys, the publication log, and building and signing releases.
+//! Driftcast's issuer: it decides what each class of policy holds, and signs that for the fleet.
 //!
-//! It holds nothing about recipients. Time and randomness are passed in and files go through a
-//! [`driftcast_store::Disk`], so a simulator runs the same code and gets the same bytes each time.
+//! An [`Issuer`] is a directory with keys. Its public state is in a [`store::Store`]: that same directory, or an S3
+//! bucket that several machines share. It holds nothing about recipients. Time and randomness are passed in and files
+//! go through a [`driftcast_store::Disk`], so a simulator runs the same code and gets the same bytes each time.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use driftcast_core::Timestamp;
+//! use driftcast_issuer::{Content, Decision, Issuer, Paths, Setup};
+//! use driftcast_store::RealDisk;
+//!
+//! # let dir = tempfile::tempdir()?;
+//! # let mut entropy = || std::array::from_fn(|_| fastrand::u8(..));
+//! let now = Timestamp::from_unix_ms(1_800_000_000_000);
+//! let setup = Setup { stamp_bits: 8, ..Setup::default() };
+//! // `entropy` gives 32 secret random bytes at a time, as from the `getrandom` crate.
+//! let issuer = Issuer::init(Arc::new(RealDisk), &Paths::beside(dir.path().join("issuer")), &setup, now, &mut entropy)?;
+//!
+//! let class = "revocations".parse()?;
+//! let good = issuer.publish(&class, "deny 17\n".into(), true, now)?.release;
+//! let bad = issuer.publish(&class, "deny all\n".into(), false, now)?.release;
+//!
+//! // Undoing a mistake is a new decision with a higher version, so no device goes backward.
+//! let undo = Decision { content: Content::Earlier(good.version), urgent: true, now };
+//! let undone = issuer.decide(issuer.begin(&class)?, &undo, &|_stage| ())?.release;
+//! assert!(undone.version > bad.version && undone.sha256 == good.sha256);
+//!
+//! // A parcel can be imported on any device. A running issuer hands the same to its relay, through a `Feed`.
+//! assert!(issuer.export()?.statements.contains(undone.statement()));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
+//!
+//! | To | Use |
+//! |---|---|
+//! | start a fleet, or add a machine | [`Issuer::init`], [`Issuer::join`], [`Issuer::move_to`] |
+//! | publish, roll back or retire | [`guard::check`], [`Issuer::begin`], [`Issuer::decide`] |
+//! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
+//! | drive a relay node | [`Feed`] |
+//! | see how things stand | [`Issuer::status`], [`Issuer::history`] |
+//!
+//! The `s3` feature adds `store::Bucket`.
 
 mod build;
 mod error;
 mod feed;
 mod files;
+mod floor;
+mod format1;
 pub mod guard;
+mod hearing;
 mod history;
 mod issuer;
 pub mod keys;
 pub mod layout;
 mod ledger;
 mod marks;
+mod outbox;
 mod proposal;
 mod publish;
 mod rotate;
 mod setup;
+mod shelf;
 mod stamp;
+mod state;
+pub mod store;
 
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
 pub use files::Paths;
 pub use history::Record;
-pub use issuer::{ClassReport, Cursor, Issuer};
-pub use marks::Standing;
+pub use issuer::{ClassReport, Issuer, Standing, Status};
+pub use outbox::Cursor;
 pub use proposal::Proposal;
-pub use publish::{Follows, Publication, Stage};
+pub use publish::{Content, Decision, Follows, Publication, Stage, Ticket};
 pub use rotate::{Change, Rotation};
-pub use setup::Setup;
+pub use setup::{Joining, Setup};
+pub use shelf::KEPT_VERSIONS;
+pub use state::Doubt;
 
 /// A source of 32 secret random bytes at a time.
 pub type Entropy<'a> = &'a mut dyn FnMut() -> [u8; 32];

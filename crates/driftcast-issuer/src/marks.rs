@@ -1,110 +1,93 @@
-//! What the issuer's floor remembers of one class, and what follows from comparing that with the directory.
+//! What the issuer remembers of a release, and how it chooses a version and a log position above it.
 
 use driftcast_core::statement::ReleaseBody;
 use driftcast_core::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
+/// How far an issuer that cannot know its last version signs ahead of its clock: a century, in centiseconds. It then
+/// outranks whatever it signed before, unless its clock was wrong by more than that.
+const BLIND_LEAD: u64 = 100 * 365 * 86_400 * 100;
+/// A counter that is ahead of the clock runs this many times slower than the clock. It must run, so that a restored
+/// snapshot signs above what it forgot. It must be slow, so that the clock catches up and a wrong date uses up little.
+const SLOWDOWN: u64 = 16;
 /// A stolen key could claim the last position, which would leave the log no room to grow.
 const MAX_BELIEVED_POSITION: u64 = 1 << 61;
-/// A log that restarts blind starts this far along for each centisecond since 1970. Only a log that had grown by
-/// 25 KB a second, without pause since its last restart, could already be there.
+/// A log that restarts blind starts this far along for each step of the version's counter. Only a log that had grown
+/// by 25 KB a second, without pause since its last restart, could already be there.
 const BLIND_BYTES_PER_TICK: u64 = 256;
 
-/// How far the directory's release of a class can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Standing {
-    /// It is the last that was signed.
-    Current,
-    /// The floor knows a later one: the directory was restored from a backup, or damaged.
-    Behind,
-    /// The relay heard a later one that this issuer has no record of signing.
-    Overtaken,
-    /// The floor was lost, or the class was delegated, so a later one may exist.
-    Unknown,
-    /// It is signed, but is not sent until the log and the floor can record it: the disk is full or failing.
-    Unsent,
-    /// A root that was made elsewhere has replaced the key that signed it, so devices with that root refuse it.
-    Retired,
-}
-
 /// What outlives a release.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Mark {
     pub version: Version,
+    pub decision: Version,
     pub urgent: Version,
+    pub issued: Timestamp,
     pub position: u64,
+    #[serde(with = "hex")]
+    pub sha256: [u8; 32],
+    pub retires: bool,
 }
 
 impl From<&ReleaseBody> for Mark {
     fn from(body: &ReleaseBody) -> Self {
-        Self { version: body.version, urgent: body.urgent, position: body.position() }
+        let ReleaseBody { version, urgent, issued, sha256, retires, .. } = *body;
+        Self { version, decision: body.decision(), urgent, issued, position: body.position(), sha256, retires }
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Marks {
-    /// The highest version that is used up, whether or not its release was ever saved.
-    pub spent: Version,
-    /// `spent` is being published. If the catalog has it, the publication is to be finished.
-    pub pending: bool,
-    /// The last release that could leave this issuer; `None` if there was none, or others may have followed it.
-    pub published: Option<Mark>,
-    /// The highest release heard that the directory did not have.
-    pub heard: Option<Mark>,
+impl Mark {
+    /// The order in which devices prefer releases.
+    pub fn rank(&self) -> (Version, Version) {
+        (self.decision, self.version)
+    }
+
+    /// Whether a device that has this release would refuse `own`.
+    pub fn disputes(&self, own: &Self) -> bool {
+        self.rank() > own.rank() || (self.decision == own.decision && self.sha256 != own.sha256)
+    }
 }
 
-impl Marks {
-    /// `own` is the version in the directory.
-    pub fn standing(&self, own: Version) -> Standing {
-        let published = version(self.published);
-        if version(self.heard) > published.max(own) {
-            Standing::Overtaken
-        } else if self.published.is_none() {
-            Standing::Unknown
-        } else if own < published {
-            Standing::Behind
-        } else {
-            Standing::Current
+/// A release that the state has no entry for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Heard {
+    pub mark: Mark,
+    pub source: Source,
+}
+
+/// Who is taken to have signed a release that was heard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(crate) enum Source {
+    /// The holder of another listed key: a delegate, or to a delegate the issuer.
+    Colleague,
+    /// Probably this issuer, which is known to have lost some of its state.
+    Forgotten,
+    /// A thief, or this issuer if it lost state without a trace.
+    Stranger,
+}
+
+/// The counter of an issuer that signs without knowing its last one.
+pub(crate) fn blind_counter(now: Timestamp) -> u64 {
+    now.0.saturating_add(BLIND_LEAD)
+}
+
+/// The next version: the time, unless that would not be above `known`. `None` if the epoch has no more.
+pub(crate) fn next_version(known: &[Mark], epoch: u32, now: Timestamp, is_blind: bool) -> Option<Version> {
+    let mut counter = if is_blind { blind_counter(now) } else { now.0 };
+    for last in known.iter().filter(|last| last.version.epoch() == epoch) {
+        if last.version.counter() == Version::MAX_COUNTER {
+            return None;
         }
+        counter = counter.max(last.version.counter() + (now.0.saturating_sub(last.issued.0) / SLOWDOWN).max(1));
     }
-
-    pub fn newest(&self, own: Version) -> Version {
-        own.max(version(self.published)).max(version(self.heard))
-    }
-
-    /// The version that a heartbeat may call the newest. A directory that is behind must first hear it again.
-    pub fn vouched(&self, own: Version) -> Option<Version> {
-        let published = self.published?.version;
-        (own.max(version(self.heard)) == published).then_some(published)
-    }
-
-    /// The newest release, if no other can exist.
-    pub fn certain(&self) -> Option<Mark> {
-        self.published.filter(|published| version(self.heard) <= published.version)
-    }
-
-    /// Uses up the next version: the time, unless that would not be a rise.
-    pub fn spend(&mut self, epoch: u32, now: Timestamp) -> Option<Version> {
-        let highest = self.spent.max(version(self.heard));
-        let next = Version::new(epoch, now.0).max(Version(highest.0.checked_add(1)?));
-        (next.epoch() == epoch).then(|| {
-            (self.spent, self.pending) = (next, true);
-            next
-        })
-    }
-
-    /// A position past every one that a device may hold, for a log that cannot be continued.
-    pub fn restart_position(&self, now: Timestamp) -> u64 {
-        let known = [self.published, self.heard].into_iter().flatten().map(|mark| mark.position);
-        let past_known = known.filter(|position| *position < MAX_BELIEVED_POSITION).max().map_or(0, |last| last + 1);
-        match self.certain() {
-            Some(_) => past_known,
-            None => past_known.max(now.0.min(Version::MAX_COUNTER) * BLIND_BYTES_PER_TICK),
-        }
-    }
+    Some(Version::new(epoch, counter))
 }
 
-fn version(mark: Option<Mark>) -> Version {
-    mark.map_or(Version::NONE, |mark| mark.version)
+/// A position past every one that a device may hold, for a log that cannot be continued. `blind` is the new version,
+/// if there may be releases besides those `known`.
+pub(crate) fn restart_position(known: &[Mark], blind: Option<Version>) -> u64 {
+    let believed = known.iter().map(|mark| mark.position).filter(|position| *position < MAX_BELIEVED_POSITION);
+    let past_known = believed.max().map_or(0, |last| last + 1);
+    past_known.max(blind.map_or(0, |version| version.counter() * BLIND_BYTES_PER_TICK))
 }

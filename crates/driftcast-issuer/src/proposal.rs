@@ -11,24 +11,26 @@ use crate::keys::Key;
 use crate::stamp::stamp;
 use crate::{IssuerError, Result, files};
 
+/// A root that is not in force yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Proposal {
     /// The chain so far; empty for a fleet's first root.
     pub(crate) roots: Vec<Statement>,
     draft: RootDraft,
     mtu: usize,
-    /// A key was stolen, so releases that the issuer heard but did not sign are to be overruled.
-    pub(crate) after_theft: bool,
+    /// See [`crate::Change::overrule`].
+    pub(crate) overrule: bool,
     sealed: Option<Statement>,
 }
 
 impl Proposal {
-    pub(crate) fn new(old: Option<&Trust>, body: RootBody, mtu: usize, after_theft: bool) -> Result<Self> {
+    pub(crate) fn new(old: Option<&Trust>, body: RootBody, mtu: usize, overrule: bool) -> Result<Self> {
         body.validate()?;
         let roots = old.map_or_else(Vec::new, |old| old.roots().to_vec());
-        Ok(Self { roots, draft: RootDraft::new(body), mtu, after_theft, sealed: None })
+        Ok(Self { roots, draft: RootDraft::new(body), mtu, overrule, sealed: None })
     }
 
+    /// Reads a file that [`Self::write`] wrote.
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
         disk.read_range(path, 0..0).at(path)?;
         match files::read_sealed(disk, path) {
@@ -41,8 +43,14 @@ impl Proposal {
         }
     }
 
+    /// Replaces the file atomically.
     pub fn write(&self, disk: &dyn Disk, path: &Path) -> Result<()> {
         files::write_sealed(disk, path, self)
+    }
+
+    /// Whether accepting it will overrule whatever was signed elsewhere.
+    pub fn overrules(&self) -> bool {
+        self.overrule
     }
 
     /// What is being signed.
@@ -81,6 +89,7 @@ impl Proposal {
         Ok(())
     }
 
+    /// Whether it has all that it needs to be accepted.
     pub fn is_sealed(&self) -> bool {
         self.sealed.is_some()
     }

@@ -61,12 +61,12 @@ fn the_second_copy_of_a_format_1_floor_is_enough() {
 fn a_catalog_or_floor_of_a_newer_format_is_refused_and_left_alone() {
     for name in ["/issuer/catalog", "/issuer.floor/issuer-a"] {
         let (disk, issuer) = fixture();
-        let checksum = hex::encode(driftcast_core::sha256(b"2\nunheard of"));
-        disk.replace(Path::new(name), format!("driftcast-store 2 {checksum}\nunheard of").into(), Access::Public)
+        let checksum = hex::encode(driftcast_core::sha256(b"3\nunheard of"));
+        disk.replace(Path::new(name), format!("driftcast-store 3 {checksum}\nunheard of").into(), Access::Public)
             .unwrap();
         let files = disk.files();
         let refused = issuer.publish(&class("revocations"), list(1), false, Timestamp(0)).unwrap_err();
-        assert!(matches!(refused, IssuerError::Store(_)) && refused.to_string().contains("format 2"), "{refused}");
+        assert!(matches!(refused, IssuerError::UnknownFormat { format: 3, .. }), "{refused}");
         assert_eq!(disk.files(), files);
     }
 }

@@ -114,24 +114,20 @@ fn an_issuer_that_has_no_room_to_repair_its_floor_or_its_trust_file_starts_and_s
         assert!(publish_second(&rig).is_err() && rig.issuer.heartbeat(rig.tick()).is_err());
 
         rig.disk.set_full(false);
+        rig.override_doubt();
         publish_second(&rig).unwrap();
-        assert_eq!(rig.disk.peek(&rig.paths.trust()).unwrap(), trust.to_json());
+        assert_eq!(rig.handed_out(), trust);
     }
 }
 
 #[test]
-fn the_log_does_not_grow_while_the_floor_alone_cannot_be_written() {
-    let check = |rig: &Rig, _: &dyn Fn()| {
-        rig.disk.set_full(false);
-        // A directory in the way of the floor's temporary file.
-        let temp = rig.paths.floor.join("issuer-a.tmp");
-        rig.disk.remove_tree(&temp);
-        rig.disk.create_dir(&temp, Access::Public).unwrap();
-        let log_after_a_look = || {
-            let _ = rig.issuer.classes();
-            rig.disk.peek(&rig.paths.dir.join("log.jsonl"))
-        };
-        assert_eq!(log_after_a_look(), log_after_a_look());
-    };
-    assert!(fill_at_every_operation(publish_second, check) > 5);
+fn heartbeats_go_on_while_only_the_directory_cannot_be_written() {
+    let (rig, [v1]) = (Rig::new(1), versions());
+    let release = rig.publish("list", &v1);
+    // A directory in the way of the catalog's temporary file.
+    rig.disk.create_dir(&rig.paths.dir.join("catalog.tmp"), Access::Public).unwrap();
+    let counter = || rig.trust().verify_heartbeat(&rig.issuer.heartbeat(support::START).unwrap()).unwrap().counter;
+    assert!(counter() < counter());
+    assert_eq!(rig.vouched("list"), Some(release.version));
+    assert!(publish_second(&rig).is_err());
 }

@@ -15,7 +15,8 @@ fn rotation_signs_the_same_release_again_and_removes_the_old_keys() {
     let rotation = rig.rotate(&Change::default());
     let (new, _) = rig.exported("list").unwrap();
     assert_eq!((new.version.epoch(), rotation.resigned[0].version), (2, new.version));
-    assert_eq!(ReleaseBody { version: old.version, ..(*new).clone() }, *old);
+    assert_eq!(new.repeats, Some(old.version));
+    assert_eq!(ReleaseBody { version: old.version, repeats: None, ..(*new).clone() }, *old);
     assert_eq!(rig.disk.files().iter().filter(|(path, _)| path.starts_with(rig.paths.keys())).count(), 3);
     let next = rig.publish("list", &v3);
     assert_eq!((next.checkpoint, next.urgent), (old.checkpoint, old.urgent));
@@ -61,7 +62,7 @@ fn revocation_outranks_the_highest_version_of_a_thief_with_the_issuers_own_bundl
     let refused = rig.issuer.publish(&class("list"), v2.clone(), false, rig.tick());
     assert!(matches!(refused, Err(IssuerError::VersionsUsedUp(_))));
 
-    assert_eq!(rig.rotate(&Change { after_theft: true, ..Change::default() }).left_behind, [class("made-up")]);
+    assert_eq!(rig.rotate(&Change { overrule: true, ..Change::default() }).disputed, [class("made-up")]);
     let (release, bundle) = rig.exported("list").unwrap();
     assert!(release.version > forged.version && release.urgent == release.version && bundle == v1);
     assert_eq!((rig.standing("list"), rig.vouched("list")), (Standing::Current, Some(release.version)));

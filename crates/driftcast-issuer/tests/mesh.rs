@@ -28,7 +28,7 @@ fn signed(rig: &Rig, body: &ReleaseBody, key: &Key, index: u8) -> Statement {
 }
 
 fn revocation() -> Change {
-    Change { after_theft: true, ..Change::default() }
+    Change { overrule: true, ..Change::default() }
 }
 
 fn catches_up_from_one_neighbour(contact: Contact) {
@@ -184,23 +184,25 @@ fn a_device_follows_an_issuer_that_was_restored_and_then_wiped() {
 
     drop(relay);
     rig.wipe();
+    rig.override_doubt();
     rig.publish("list", &v4);
     Station::relay(&rig).0.meet(&mut device, BEAM);
     assert_eq!(device.active("list"), Some(v4));
 }
 
 #[test]
-fn a_wiped_issuer_outranks_the_heartbeats_that_it_signed_with_a_fast_clock() {
-    let rig = Rig::new(1);
+fn a_wiped_issuer_that_has_heard_the_fleet_outranks_the_heartbeats_that_it_signed_with_a_fast_clock() {
+    let (rig, [v1]) = (Rig::new(1), versions());
     let mut device = Station::device(&rig.trust());
     let early = rig.issuer.heartbeat(Timestamp(START.0 + YEAR)).unwrap();
     device.import(Parcel { statements: vec![early], payloads: Vec::new() });
     rig.wipe();
     let (mut relay, feed) = Station::relay(&rig);
-    for _ in 0..2 {
-        relay.meet(&mut device, Contact { seconds: 60, ..RADIO });
-        relay.tend(&feed);
-    }
+    relay.meet(&mut device, RADIO);
+    relay.tend(&feed);
+    rig.publish("list", &v1);
+    relay.tend(&feed);
+    relay.meet(&mut device, RADIO);
     assert_eq!(device.node.heartbeat().unwrap().time.0 / YEAR, START.0 / YEAR);
 }
 
@@ -262,36 +264,50 @@ fn a_revocation_arrives_although_the_thief_named_its_payload_with_a_false_root()
     }
 }
 
-/// Returns a device with the release that the issuer forgot, and one that heard only the lower one signed after it.
-fn split_by_a_wiped_issuer_with_a_slow_clock(rig: &Rig, forgotten: &Bytes, lower: &Bytes) -> [Station; 2] {
-    let earlier = rig.tick();
-    rig.clock.set(Timestamp(earlier.0 + YEAR));
-    let high = rig.publish("list", forgotten);
-    let ahead = holder(rig);
-    rig.wipe();
-    rig.clock.set(earlier);
-    assert!(rig.publish("list", lower).version < high.version);
-    [ahead, holder(rig)]
+#[test]
+fn no_rotation_from_a_snapshot_that_looks_intact_undoes_a_revocation() {
+    for hears_first in [false, true] {
+        let (rig, [allow, deny]) = (Rig::new(1), versions());
+        rig.publish("list", &allow);
+        let restored = rig.stolen();
+        rig.publish_urgent("list", &deny);
+        let (mut device, (mut relay, feed)) = (holder(&rig), Station::relay(&restored));
+        if hears_first {
+            relay.meet(&mut device, RADIO);
+            relay.tend(&feed);
+        }
+        for _ in 0..2 {
+            assert_eq!(restored.rotate(&Change::default()).disputed.len(), usize::from(hears_first));
+            relay.tend(&feed);
+            relay.meet(&mut device, RADIO);
+        }
+        assert_eq!((device.node.trust().epoch(), device.active("list")), (3, Some(deny)));
+    }
 }
 
 #[test]
-fn a_wiped_issuer_with_a_slow_clock_takes_no_version_back_and_recovers_by_hearing_or_rotating() {
-    for rotates in [false, true] {
-        let (rig, [forgotten, lower]) = (Rig::new(1), versions());
-        let [mut ahead, mut behind] = split_by_a_wiped_issuer_with_a_slow_clock(&rig, &forgotten, &lower);
-        assert_eq!(behind.active("list"), Some(lower.clone()));
-        behind.meet(&mut ahead, RADIO);
-        assert_eq!([ahead.active("list"), behind.active("list")], [Some(forgotten.clone()), Some(forgotten)]);
-        if rotates {
-            rig.rotate(&Change::default());
-        } else {
-            let (mut relay, feed) = Station::relay(&rig);
-            relay.meet(&mut ahead, RADIO);
-            relay.tend(&feed);
-            assert_eq!((rig.standing("list"), rig.vouched("list")), (Standing::Overtaken, None));
-        }
-        rig.publish("list", &lower);
-        holder(&rig).meet(&mut ahead, RADIO);
-        assert_eq!(ahead.active("list"), Some(lower));
-    }
+fn a_delegates_releases_outlive_a_rotation_reach_new_devices_and_raise_no_alarm() {
+    let (rig, [open, ban]) = (Rig::new(1), versions());
+    let key = rig.key();
+    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+    rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+    let delegate = rig.delegate(&key);
+    delegate.publish("maps", &open);
+    let (mut device, (mut relay, feed)) = (holder(&delegate), Station::relay(&rig));
+    device.meet(&mut relay, RADIO);
+    relay.tend(&feed);
+    let rotation = rig.rotate(&Change::default());
+    assert_eq!((rotation.disputed, rotation.left_behind), (vec![], vec![]));
+    relay.tend(&feed);
+    relay.meet(&mut device, RADIO);
+
+    delegate.publish_urgent("maps", &ban);
+    device.import(delegate.issuer.export().unwrap());
+    device.meet(&mut relay, RADIO);
+    relay.tend(&feed);
+    let mut newcomer = Station::device(&rig.trust());
+    relay.meet(&mut newcomer, RADIO);
+    assert_eq!([device.active("maps"), newcomer.active("maps")], [Some(ban.clone()), Some(ban)]);
+    let report = &rig.issuer.classes().unwrap()[0];
+    assert_eq!((report.standing, report.suspected_theft), (Standing::Delegated, None));
 }

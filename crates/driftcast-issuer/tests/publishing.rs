@@ -6,8 +6,12 @@ use std::collections::BTreeSet;
 use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 
+use driftcast_core::statement::TrustFile;
 use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, MAX_CLASSES, Now, Timestamp, Uptime, Version};
-use driftcast_issuer::{Feed, HEARTBEAT_PERIOD_US, Issuer, IssuerError, Paths, Setup, Stage};
+use driftcast_issuer::{
+    Change, Content, Decision, Feed, HEARTBEAT_PERIOD_US, Issuer, IssuerError, KEPT_VERSIONS, Paths, Setup, Stage,
+    Standing,
+};
 use driftcast_store::RealDisk;
 use support::{Rig, START, class, id_lists, noise, patched, quick, versions};
 
@@ -15,7 +19,7 @@ use support::{Rig, START, class, id_lists, noise, patched, quick, versions};
 fn every_version_that_the_log_reaches_patches_to_the_newest_in_bounded_storage() {
     let rig = Rig::new(1);
     let (mut held, mut checkpoints) = (Vec::new(), BTreeSet::new());
-    for bundle in id_lists(1, 40_000, 20).take(90) {
+    for bundle in id_lists(1, 40_000, 20).take(140) {
         let release = rig.publish("list", &bundle);
         let parcel = rig.issuer.export().unwrap();
         held.push((release.position(), bundle.clone()));
@@ -29,11 +33,15 @@ fn every_version_that_the_log_reaches_patches_to_the_newest_in_bounded_storage()
             assert_eq!(rig.exported("list").unwrap().1, bundle);
         }
         checkpoints.insert(release.checkpoint.position);
-        let files = rig.disk.files().into_iter().filter(|(path, _)| !path.ends_with("log.jsonl"));
-        assert!(files.map(|(_, len)| len).sum::<u64>() < 100_000, "a bundle, a checkpoint, and as much log again");
+        let files = rig.disk.files().into_iter().filter(|(path, _)| path.starts_with("/issuer/payloads"));
+        let stored_bytes: u64 = files.map(|(_, len)| len).sum();
+        assert!(
+            stored_bytes < KEPT_VERSIONS as u64 * 60_000,
+            "a bundle and its share of payloads for each kept version"
+        );
     }
-    assert!((5..15).contains(&checkpoints.len()), "{checkpoints:?}");
-    assert_eq!(rig.issuer.history().unwrap().len(), 90);
+    assert!((8..24).contains(&checkpoints.len()), "{checkpoints:?}");
+    assert_eq!(rig.issuer.history().unwrap().len(), 140);
 }
 
 #[test]
@@ -90,20 +98,102 @@ fn the_same_time_and_seed_give_the_same_bytes_on_any_number_of_threads() {
     assert_eq!(run(1), run(7));
 }
 
+fn decision(bundle: &Bytes) -> Decision {
+    Decision { content: Content::Bundle(bundle.clone()), urgent: false, now: START }
+}
+
 #[test]
-fn a_publication_that_is_overtaken_while_it_builds_goes_on_from_the_other() {
+fn a_publication_fails_if_one_that_began_later_commits_first_whatever_the_clocks_say() {
+    for stage in [Stage::Comparing, Stage::Coding, Stage::Signing] {
+        let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
+        rig.publish("list", &v1);
+        let later = std::cell::OnceCell::new();
+        let interrupt = |reached| {
+            if reached == stage {
+                later.get_or_init(|| rig.issuer.publish(&class("list"), v2.clone(), true, Timestamp(0)).unwrap());
+            }
+        };
+        let slow = rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision(&v3), &interrupt);
+        let later = &later.get().unwrap().release;
+        assert!(matches!(slow, Err(IssuerError::Superseded { by, .. }) if by == later.version));
+        assert_eq!((rig.exported("list"), rig.issuer.history().unwrap().len()), (Some((later.clone(), v2)), 2));
+    }
+}
+
+#[test]
+fn a_publication_goes_on_from_an_earlier_one_or_a_rotation_that_commits_while_it_builds() {
     let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
     rig.publish("list", &v1);
-    let other = std::cell::OnceCell::new();
-    let interrupt = |stage| {
-        if stage == Stage::Coding {
-            other.get_or_init(|| rig.publish_urgent("list", &v2));
+    let [first, second] = [(); 2].map(|()| rig.issuer.begin(&class("list")).unwrap());
+    let (first, earlier) = (std::cell::Cell::new(Some(first)), std::cell::OnceCell::new());
+    let interrupt = |_| {
+        if let Some(ticket) = first.take() {
+            earlier.get_or_init(|| rig.issuer.decide(ticket, &decision(&v2), &|_| ()).unwrap().release);
+            rig.publish("other", &v1);
+            rig.rotate(&Change::default());
         }
     };
-    let slow = rig.issuer.publish_with_progress(&class("list"), v3.clone(), false, START, &interrupt).unwrap().release;
-    let other = other.get().unwrap();
-    assert!(slow.version > other.version && slow.urgent == other.version);
-    assert_eq!(patched(&rig.issuer.export().unwrap(), &slow, v2, other.position()), v3);
+    let last = rig.issuer.decide(second, &decision(&v3), &interrupt).unwrap().release;
+    assert_eq!(last.version.epoch(), 2);
+    assert_eq!(patched(&rig.issuer.export().unwrap(), &last, v2, earlier.get().unwrap().position()), v3);
+}
+
+#[test]
+fn a_rollback_is_a_new_decision_for_any_kept_version_even_across_rotations() {
+    let (rig, lists) = (Rig::new(1), versions::<{ KEPT_VERSIONS + 1 }>());
+    let published = lists.each_ref().map(|list| rig.publish("list", list).version);
+    let repeats = [(); 2].map(|()| rig.rotate(&Change::default()).resigned[0].version);
+    let roll_back = |version| {
+        let decision = Decision { content: Content::Earlier(version), urgent: true, now: rig.tick() };
+        rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).map(|made| made.release)
+    };
+    assert!(matches!(roll_back(published[0]), Err(IssuerError::NoVersion { kept, .. }) if kept.len() == KEPT_VERSIONS));
+    for (version, index) in [(published[1], 1), (repeats[0], KEPT_VERSIONS), (published[5], 5)] {
+        let release = roll_back(version).unwrap();
+        assert!(release.version > repeats[1] && release.repeats.is_none() && release.urgent == release.version);
+        assert_eq!(rig.exported("list").unwrap().1, lists[index]);
+    }
+}
+
+#[test]
+fn a_rehearsal_gives_the_sizes_of_the_real_publication_and_changes_nothing() {
+    let (rig, [v1, v2]) = (Rig::new(1), versions());
+    rig.publish("list", &v1);
+    let (files, decision) = (rig.disk.files(), decision(&v2));
+    let rehearsed = rig.issuer.rehearse(&class("list"), &decision, &|_| ()).unwrap();
+    assert_eq!(rig.disk.files(), files);
+    assert_eq!(rehearsed, rig.issuer.publish(&class("list"), v2, false, decision.now).unwrap().record);
+}
+
+#[test]
+fn retiring_a_class_frees_its_slot_outlives_a_rotation_and_can_be_undone() {
+    let (rig, [v1]) = (Rig::new(1), versions());
+    let first = rig.publish("old", &v1);
+    (1..MAX_CLASSES).for_each(|index| drop(rig.publish(&format!("class-{index}"), &Bytes::new())));
+    let decide = |name, content| {
+        let decision = Decision { content, urgent: false, now: rig.tick() };
+        rig.issuer.decide(rig.issuer.begin(&class(name))?, &decision, &|_| ()).map(|made| made.release)
+    };
+    assert!(decide("old", Content::Nothing).unwrap().retires);
+    assert!(matches!(decide("mistyped", Content::Nothing), Err(IssuerError::NoClass(_))));
+    rig.publish("new", &v1);
+    let repeated = rig.rotate(&Change::default()).resigned;
+    assert!(repeated.iter().any(|record| record.retires && record.class == class("old")));
+    assert_eq!((rig.standing("old"), rig.vouched("old")), (Standing::Ended, None));
+
+    assert!(matches!(decide("old", Content::Earlier(first.version)), Err(IssuerError::TooManyClasses(_))));
+    decide("new", Content::Nothing).unwrap();
+    decide("old", Content::Earlier(first.version)).unwrap();
+    assert_eq!(rig.exported("old").unwrap().1, v1);
+}
+
+#[test]
+fn the_trust_file_lists_each_classs_newest_release() {
+    let (rig, [v1, v2]) = (Rig::new(1), versions());
+    rig.publish("list", &v1);
+    let newest = [rig.publish("list", &v2), rig.publish("maps", &v1)];
+    let text = String::from_utf8(rig.disk.peek(&rig.paths.trust()).unwrap().into()).unwrap();
+    assert_eq!(TrustFile::from_json(&text).unwrap().newest, newest);
 }
 
 #[test]
@@ -111,14 +201,22 @@ fn publications_at_once_on_a_real_disk_form_one_log_and_keys_are_private() {
     let dir = tempfile::tempdir().unwrap();
     let (paths, rig) = (Paths::beside(dir.path().join("issuer")), Rig::new(1));
     let issuer = &Issuer::init(Arc::new(RealDisk), &paths, &quick(), START, &mut || rig.secret()).unwrap();
-    let mut published = std::thread::scope(|scope| {
-        let publish =
-            |bundle: Bytes| (issuer.publish(&class("list"), bundle.clone(), false, START).unwrap().release, bundle);
-        versions::<8>().map(|bundle| scope.spawn(move || publish(bundle))).map(|thread| thread.join().unwrap())
+    let outcomes = std::thread::scope(|scope| {
+        let start = |bundle: Bytes| {
+            let ticket = issuer.begin(&class("list")).unwrap();
+            scope.spawn(move || (issuer.decide(ticket, &decision(&bundle), &|_| ()), bundle))
+        };
+        versions::<8>().map(start).map(|thread| thread.join().unwrap())
     });
-    published.sort_by_key(|(release, _)| release.version);
+    assert!(outcomes[7].0.is_ok(), "the last to begin cannot be superseded");
+    let published = outcomes.into_iter().filter_map(|(outcome, bundle)| match outcome {
+        Err(IssuerError::Superseded { .. }) => None,
+        outcome => Some((outcome.unwrap().release, bundle)),
+    });
+    let published: Vec<_> = published.collect();
     assert!(published.is_sorted_by(|(a, _), (b, _)| a.version < b.version && a.position() < b.position()));
-    let (parcel, (newest, newest_bundle)) = (issuer.export().unwrap(), &published[7]);
+    assert_eq!(issuer.history().unwrap().len(), published.len());
+    let (parcel, (newest, newest_bundle)) = (issuer.export().unwrap(), published.last().unwrap());
     for (release, bundle) in &published {
         assert_eq!(patched(&parcel, newest, bundle.clone(), release.position()), newest_bundle);
     }
@@ -152,7 +250,7 @@ fn a_class_whose_id_is_taken_is_refused() {
 }
 
 #[test]
-fn the_feed_hands_over_each_release_once_and_a_heartbeat_every_minute() {
+fn the_feed_hands_over_each_release_once_and_a_heartbeat_after_it_and_every_minute() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     let feed = Feed::new(rig.issuer.clone());
     let drain = |micros| {
@@ -164,7 +262,7 @@ fn the_feed_hands_over_each_release_once_and_a_heartbeat_every_minute() {
     assert_eq!(drain(0), [(2, 1), (1, 0)], "the root, the release and its checkpoint, then a heartbeat");
     assert_eq!(drain(1), []);
     rig.publish("list", &v2);
-    assert_eq!(drain(2), [(1, 2)], "the release, its checkpoint and its segment");
-    assert_eq!(feed.due_at(), Uptime(HEARTBEAT_PERIOD_US));
-    assert_eq!(drain(HEARTBEAT_PERIOD_US), [(1, 0)]);
+    assert_eq!(drain(2), [(1, 2), (1, 0)], "the release, its checkpoint and its segment, then a heartbeat");
+    assert_eq!(feed.due_at(), Uptime(2 + HEARTBEAT_PERIOD_US));
+    assert_eq!(drain(2 + HEARTBEAT_PERIOD_US), [(1, 0)]);
 }

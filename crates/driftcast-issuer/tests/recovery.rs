@@ -5,8 +5,8 @@ mod support;
 use std::sync::Arc;
 
 use driftcast_core::{Bytes, Timestamp};
-use driftcast_issuer::{Change, Cursor, Issuer, IssuerError, Paths, Proposal, Standing};
-use driftcast_store::{Access, Disk, FakeDisk};
+use driftcast_issuer::{Change, Cursor, Doubt, Issuer, IssuerError, Paths, Proposal, Standing};
+use driftcast_store::{Access, Disk, FakeDisk, RealDisk};
 use support::{Rig, START, class, noise, quick, versions};
 
 /// Runs `attempt` with the disk stopping after 0, 1, 2... operations, until one is not cut short.
@@ -82,7 +82,7 @@ fn a_power_cut_at_any_point_of_a_rotation_leaves_one_epoch_with_its_releases_and
         let ((release, bundle), trust) = (rig.exported("list").unwrap(), rig.trust());
         assert!(result.is_err() || trust.epoch() == 2);
         assert_eq!((release.version.epoch(), &bundle), (trust.epoch(), &v1));
-        assert_eq!(rig.disk.peek(&rig.paths.trust()).unwrap(), trust.to_json());
+        assert_eq!(rig.handed_out(), trust);
         assert_eq!(rig.vouched("list"), Some(release.version));
         assert_eq!(rig.publish("list", &v2).segments.len(), 1);
         was_whole
@@ -119,7 +119,7 @@ fn a_full_disk_refuses_a_publication_and_still_serves_the_last() {
 }
 
 #[test]
-fn a_restored_backup_neither_sends_nor_vouches_for_nor_builds_on_what_was_superseded() {
+fn a_restored_backup_neither_sends_nor_builds_on_what_was_superseded() {
     let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
     rig.publish("list", &v1);
     let untouched = rig.publish("other", &v1);
@@ -128,10 +128,10 @@ fn a_restored_backup_neither_sends_nor_vouches_for_nor_builds_on_what_was_supers
     rig.disk.restore(&backup);
     rig.clock.set(START);
 
-    assert_eq!((rig.standing("list"), rig.vouched("list"), rig.exported("list")), (Standing::Behind, None, None));
-    assert_eq!(rig.vouched("other"), Some(untouched.version));
+    assert_eq!((rig.standing("list"), rig.exported("list")), (Standing::Behind, None));
+    assert_eq!((rig.vouched("list"), rig.vouched("other")), (Some(lost.version), Some(untouched.version)));
     assert!(!rig.hear(&lost));
-    assert_eq!(rig.vouched("list"), Some(lost.version));
+    assert_eq!(rig.issuer.history().unwrap().len(), 3, "the floor has the log too");
 
     rig.clock.set(START);
     let next = rig.publish("list", &v3);
@@ -140,7 +140,7 @@ fn a_restored_backup_neither_sends_nor_vouches_for_nor_builds_on_what_was_supers
 }
 
 #[test]
-fn a_backup_restored_with_its_floor_adopts_what_it_hears_but_does_not_vouch_for_it() {
+fn a_snapshot_that_looks_intact_adopts_what_it_hears_but_does_not_vouch_for_it() {
     let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
     rig.publish("list", &v1);
     let restored = rig.stolen();
@@ -149,37 +149,108 @@ fn a_backup_restored_with_its_floor_adopts_what_it_hears_but_does_not_vouch_for_
 
     assert!(restored.hear(&lost) && !restored.hear(&lost));
     assert_eq!((restored.standing("list"), restored.vouched("list")), (Standing::Overtaken, None));
-    assert_eq!(restored.rotate(&Change::default()).left_behind, [class("list")]);
+    let rotation = restored.rotate(&Change::default());
+    assert_eq!((rotation.resigned.len(), rotation.disputed), (0, vec![class("list")]));
     let next = restored.publish("list", &v3);
     assert!(next.version > lost.version && next.log_start > lost.position());
     assert_eq!(next.urgent, next.version, "an urgent version may have been missed");
 }
 
 #[test]
-fn a_wiped_issuer_publishes_urgently_past_all_it_forgot_and_vouches_only_for_that() {
-    let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
-    rig.publish("list", &v1);
-    let (mut lost, other) = (rig.publish("list", &v2), rig.publish("other", &v1));
-    for _ in 0..2 {
-        rig.wipe();
-        rig.hear(&other);
-        assert_eq!((rig.vouched("list"), rig.vouched("other")), (None, None));
-        let next = rig.publish("list", &v3);
-        assert!(next.version > lost.version && next.log_start > lost.position() && next.urgent == next.version);
-        assert_eq!((rig.vouched("list"), rig.vouched("other")), (Some(next.version), None));
-        lost = rig.publish("list", &v2);
-        assert_eq!((lost.segments.len(), lost.urgent), (1, next.version));
+fn a_snapshot_that_looks_intact_signs_above_what_it_forgot_although_its_versions_are_ahead_of_the_clock() {
+    for fast_by in [100, 8_640_000, 200_000_000_000] {
+        let (rig, lists) = (Rig::new(1), versions::<8>());
+        rig.issuer.publish(&class("list"), lists[0].clone(), false, Timestamp(START.0 + fast_by)).unwrap();
+        rig.publish("list", &lists[1]);
+        let restored = rig.stolen();
+        let forgotten = lists[2..7].iter().map(|list| rig.publish("list", list).version).max().unwrap();
+        restored.clock.set(rig.tick());
+        assert!(restored.publish_urgent("list", &lists[7]).version > forgotten, "{fast_by}");
     }
 }
 
 #[test]
-fn a_wiped_issuer_whose_clock_is_plainly_wrong_signs_nothing() {
-    let rig = Rig::new(1);
+fn a_twin_of_the_newest_release_is_disputed_and_not_vouched_for() {
+    let (rig, [v1, v2]) = (Rig::new(1), versions());
+    let copy = rig.stolen();
+    let (own, twin) = (rig.publish("list", &v1), copy.publish("list", &v2));
+    assert_eq!(own.version, twin.version);
+    assert!(rig.hear(&twin));
+    assert_eq!(rig.vouched("list"), None);
+}
+
+#[test]
+fn a_wiped_issuer_signs_nothing_until_told_to_and_then_outranks_all_it_forgot_whatever_its_clock_said() {
+    // It is right, a day fast, in 2090 or in 1970, first when the forgotten release is signed and then after the wipe.
+    let dates = [START.0, START.0 + 8_640_000, 378_691_200_000, 5].map(Timestamp);
+    for (before, after) in dates.map(|date| (date, START)).into_iter().chain(dates.map(|date| (START, date))) {
+        let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
+        rig.issuer.publish(&class("list"), v1.clone(), false, before).unwrap();
+        let (lost, old_heartbeat) = (rig.publish("list", &v2), rig.issuer.heartbeat(before).unwrap());
+        rig.publish("other", &v1);
+        let (trust, first_file) = (rig.trust(), rig.trust().to_json());
+        rig.wipe();
+        rig.disk.replace(&rig.paths.trust(), first_file.into(), Access::Public).unwrap();
+        rig.clock.set(after);
+
+        assert!(matches!(rig.issuer.publish(&class("list"), v3.clone(), true, after), Err(IssuerError::Unheard)));
+        let propose = || rig.issuer.propose(&Change::default(), &[], after, &mut || rig.secret());
+        assert!(matches!(propose(), Err(IssuerError::Unheard)));
+        assert!(matches!(rig.issuer.heartbeat(after), Err(IssuerError::NothingToConfirm)));
+        rig.override_doubt();
+        assert!(matches!(propose(), Err(IssuerError::Unheard)), "a later root may still exist");
+
+        let next = rig.publish("list", &v3);
+        assert!(next.version > lost.version && next.log_start > lost.position() && next.urgent == next.version);
+        let counter = |heartbeat| trust.verify_heartbeat(&heartbeat).unwrap().counter;
+        assert!(counter(rig.issuer.heartbeat(after).unwrap()) > counter(old_heartbeat));
+        assert_eq!((rig.vouched("list"), rig.vouched("other")), (Some(next.version), None));
+        assert_eq!(rig.publish("list", &v2).urgent, next.version);
+    }
+}
+
+#[test]
+fn a_wiped_issuer_has_heard_the_fleet_once_it_has_a_heartbeat_and_all_that_it_lists() {
+    let (rig, [v1, v2]) = (Rig::new(1), versions());
+    let first_file = rig.trust().to_json();
+    let ahead = rig.issuer.publish(&class("list"), v1, false, Timestamp(START.0 + 8_640_000)).unwrap().release;
+    let trust = rig.trust();
+    let heartbeat = trust.verify_heartbeat(&rig.issuer.heartbeat(rig.tick()).unwrap()).unwrap();
     rig.wipe();
-    assert!(matches!(
-        rig.issuer.publish(&class("a"), Bytes::new(), false, Timestamp(5)),
-        Err(IssuerError::ClockBehind)
-    ));
+    rig.disk.replace(&rig.paths.trust(), first_file.into(), Access::Public).unwrap();
+    for (releases, doubt) in [(vec![], Doubt::Open), (vec![ahead.clone()], Doubt::None)] {
+        rig.issuer.adopt(&trust, &releases, Some(&heartbeat)).unwrap();
+        assert_eq!(rig.issuer.status().unwrap().doubt, doubt);
+    }
+    let report = &rig.issuer.classes().unwrap()[0];
+    assert_eq!((report.standing, report.suspected_theft, report.vouched), (Standing::Behind, None, false));
+    let next = rig.publish("list", &v2).version;
+    assert!(next > ahead.version && next.counter() < ahead.version.counter() + 100);
+}
+
+#[test]
+fn a_copy_confirms_and_signs_nothing_until_the_operator_says_that_it_was_a_move() {
+    let (dir, rig, [v1, v2]) = (tempfile::tempdir().unwrap(), Rig::new(1), versions());
+    let paths = ["issuer", "copy"].map(|name| Paths::beside(dir.path().join(name)));
+    let original = Issuer::init(Arc::new(RealDisk), &paths[0], &quick(), START, &mut || rig.secret()).unwrap();
+    let release = original.publish(&class("list"), v1, false, START).unwrap().release;
+    let trust = original.trust().unwrap();
+    let own_heartbeat = trust.verify_heartbeat(&original.heartbeat(START).unwrap()).unwrap();
+    for (from, to) in [(&paths[0].dir, &paths[1].dir), (&paths[0].floor, &paths[1].floor)] {
+        assert!(std::process::Command::new("cp").arg("-a").args([from, to]).status().unwrap().success());
+    }
+
+    let copy = Issuer::open(Arc::new(RealDisk), &paths[1].dir).unwrap();
+    // Its relay was copied with it, and what that holds is not word from the fleet.
+    copy.adopt(&trust, std::slice::from_ref(&release), Some(&own_heartbeat)).unwrap();
+    assert!(matches!(copy.heartbeat(START), Err(IssuerError::NothingToConfirm)));
+    assert!(matches!(copy.publish(&class("list"), v2.clone(), true, START), Err(IssuerError::Unheard)));
+    assert!(copy.export().unwrap().statements.contains(release.statement()), "it still relays");
+    assert!(original.classes().unwrap()[0].vouched);
+
+    copy.resume().unwrap();
+    assert!(copy.classes().unwrap()[0].vouched);
+    assert!(copy.publish(&class("list"), v2, false, START).unwrap().record.patch_bytes.is_some());
 }
 
 #[test]
@@ -195,18 +266,15 @@ fn one_damaged_copy_of_the_floor_changes_nothing() {
 }
 
 #[test]
-fn an_old_floor_is_not_believed() {
+fn an_old_floor_does_not_take_the_directory_back() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     rig.publish("list", &v1);
-    rig.publish("other", &v1);
     let floor = rig.disk.snapshot(&rig.paths.floor);
     let newest = rig.publish("list", &v2);
     rig.disk.restore(&floor);
-    assert_eq!((rig.standing("list"), rig.standing("other")), (Standing::Unknown, Standing::Unknown));
     rig.clock.set(START);
-    let next = rig.publish("list", &v2);
-    assert!(next.version > newest.version);
-    assert_eq!((rig.vouched("list"), rig.vouched("other")), (Some(next.version), None));
+    assert_eq!(rig.exported("list"), Some((newest.clone(), v2)));
+    assert!(rig.publish("list", &v1).version > newest.version);
 }
 
 #[test]
@@ -220,7 +288,7 @@ fn a_backup_from_before_a_rotation_signs_nothing_with_the_retired_keys() {
         rig.issuer.publish(&class("list"), v1.clone(), false, rig.tick()),
         Err(IssuerError::NoKey { .. })
     ));
-    assert_eq!(rig.rotate(&Change::default()).left_behind, [class("list")]);
+    assert_eq!(rig.rotate(&Change::default()).resigned.len(), 1, "the floor has the release");
     assert_eq!(rig.publish("list", &v1).version.epoch(), 3);
 }
 
@@ -232,7 +300,7 @@ fn a_snapshot_from_before_a_rotation_does_not_carry_its_old_policy_into_the_next
     rig.rotate(&Change::default());
     rig.publish_urgent("list", &v2);
 
-    restored.issuer.adopt(&rig.trust(), &[]).unwrap();
+    restored.issuer.adopt(&rig.trust(), &[], None).unwrap();
     let rotation = restored.rotate(&Change::default());
     assert_eq!((rotation.resigned.len(), rotation.left_behind), (0, vec![class("list")]));
     assert_eq!((restored.standing("list"), restored.vouched("list")), (Standing::Retired, None));
@@ -256,7 +324,7 @@ fn damage_to_any_one_file_of_state_is_repaired_by_the_next_publication() {
         let next = rig.publish("list", &v3);
         assert!(next.version > last.version && next.position() > last.position(), "{path:?}");
         assert_eq!(rig.exported("list").unwrap().1, v3, "{path:?}");
-        assert_eq!(rig.disk.peek(&rig.paths.trust()).unwrap(), original.trust().to_json());
+        assert_eq!(rig.handed_out(), original.trust());
     }
 }
 
@@ -283,18 +351,14 @@ fn a_newer_format_is_refused_and_left_alone() {
 }
 
 #[test]
-fn a_damaged_log_may_lose_a_line_but_never_tells_of_a_release_that_was_not_signed() {
-    let (rig, [v1, v2]) = (Rig::new(1), versions());
-    rig.publish("list", &v1);
-    rig.publish("list", &v2);
-    let (signed, path) = (rig.issuer.history().unwrap(), rig.paths.dir.join("log.jsonl"));
-    let intact = rig.disk.peek(&path).unwrap();
-    for at in 0..intact.len() {
-        let mut damaged = intact.to_vec();
-        damaged[at] ^= 1;
-        rig.disk.write(&path, damaged.into(), Access::Public).unwrap();
-        let told = rig.issuer.history().unwrap();
-        assert!(told.iter().all(|record| signed.contains(record)), "byte {at}: {told:?}");
-        assert!(!told.is_empty() || intact[at] == b'\n', "byte {at}");
-    }
+fn a_damaged_page_of_the_log_is_left_out_and_stops_nothing() {
+    let rig = Rig::new(1);
+    (0..200).for_each(|index| drop(rig.publish("list", &noise(index, 10))));
+    let signed = rig.issuer.history().unwrap();
+    let (page, _) = rig.disk.files().into_iter().find(|(path, _)| path.starts_with("/issuer/log")).unwrap();
+    rig.disk.corrupt_file(&page).unwrap();
+    let told = rig.issuer.history().unwrap();
+    assert_eq!((signed.len(), told.len()), (200, 200 - 64));
+    assert!(told.iter().all(|record| signed.contains(record)));
+    rig.publish("list", &Bytes::new());
 }

@@ -38,7 +38,7 @@ fn list(count: u32) -> Vec<u8> {
 }
 
 fn newer_envelope(_: &[u8]) -> Vec<u8> {
-    format!("driftcast-store 2 {}\nunheard of", hex::encode(sha256(b"2\nunheard of"))).into()
+    format!("driftcast-store 9 {}\nunheard of", hex::encode(sha256(b"9\nunheard of"))).into()
 }
 
 /// An intact file of format 1 in which the fleet's first root, the first statement, claims format 3.
@@ -125,16 +125,11 @@ fn an_issuer_with_any_file_of_a_newer_format_is_refused_and_left_alone() {
     ];
     for file in ["issuer/catalog", "issuer.floor/issuer-a", "issuer.floor/issuer-b"] {
         is_refused(ISSUER, file, newer_envelope, &all);
-        is_refused(ISSUER, file, newer_statement, &all);
     }
+    is_refused(ISSUER, "issuer/catalog", newer_statement, &all);
     is_refused(ISSUER, "issuer/settings.json", newer_json, &all);
     is_refused(ISSUER, "issuer/trust.json", newer_json, &all);
-    is_refused(ISSUER, "issuer/keys/release-4dfd34e2afeb8b20.key", newer_json, &all[..4]);
-    is_refused(
-        ISSUER,
-        "issuer/log.jsonl",
-        |log| [log, b"\n", NEWER_JSON, b"\n", log].concat(),
-        &[all[0], all[1], all[2], all[4]],
-    );
+    is_refused(ISSUER, "issuer/log.jsonl", |log| [log, b"\n", NEWER_JSON, b"\n", log].concat(), &all);
     is_refused(ISSUER, "signed-root", newer_envelope, &["issuer accept issuer signed-root", "issuer sign signed-root"]);
+    is_refused(ISSUER, "issuer/keys/release-4dfd34e2afeb8b20.key", newer_json, &all[..4]);
 }

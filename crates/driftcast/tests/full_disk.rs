@@ -49,16 +49,11 @@ fn an_issuer_with_a_full_floor_and_a_publication_half_done_serves_the_rest_and_s
     let home = tempfile::tempdir().unwrap();
     let chip = Volume::mount(home.path().join("chip"));
     let fleet = Fleet::with(&["--stamp-bits", "8", "--floor", chip.0.join("floor").to_str().unwrap()]);
-    let (maps, list, log) = (noise(50_000, 1), noise(50_000, 2), fleet.path("issuer/log.jsonl"));
+    let (maps, list) = (noise(50_000, 1), noise(50_000, 2));
     fleet.publish("maps", &maps);
-    // A log that cannot be written stops a publication just after its commit.
-    fs::rename(&log, fleet.path("log")).unwrap();
-    fs::create_dir(&log).unwrap();
     fs::write(fleet.path("list"), &list).unwrap();
-    fails(fleet.issuer("publish").arg("list").arg(fleet.path("list")), "may have been saved");
-    fs::remove_dir(&log).unwrap();
-    fs::rename(fleet.path("log"), &log).unwrap();
     chip.fill();
+    fails(fleet.issuer("publish").arg("list").arg(fleet.path("list")), "may have been saved");
 
     let (truck, issuer_at) = (fleet.device("truck"), address());
     let mut issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
@@ -71,7 +66,6 @@ fn an_issuer_with_a_full_floor_and_a_publication_half_done_serves_the_rest_and_s
 
     chip.empty();
     truck.wait_for("list", &list);
-    assert_eq!(fs::read_to_string(&log).unwrap().trim().lines().count(), 2);
     issuer.stop();
 }
 

@@ -3,7 +3,7 @@
 mod support;
 
 use std::fs;
-use std::io::{Read, Write};
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -14,9 +14,10 @@ use driftcast_issuer::Issuer;
 use driftcast_store::RealDisk;
 use flate2::Compression;
 use flate2::write::GzEncoder;
-use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use support::{Fleet, address, complaints, driftcast, fails, noise, shell_blocks, succeeds, udp, wait_until};
+use support::{
+    Device, Fleet, Process, address, complaints, driftcast, fails, noise, shell_blocks, succeeds, udp, wait_until,
+};
 
 fn gzip(bytes: &[u8]) -> Vec<u8> {
     let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
@@ -47,7 +48,7 @@ fn the_runbooks_commands_work() {
         serde_json::from_str(&succeeds(driftcast().args(["issuer", "status", "--json"]).arg(dir.path().join(name))))
             .unwrap()
     };
-    assert_eq!((&status("issuer")["epoch"], &status("guarded")["epoch"]), (&5.into(), &2.into()));
+    assert_eq!((&status("issuer")["epoch"], &status("guarded")["epoch"]), (&6.into(), &2.into()));
     assert_eq!(status("issuer")["classes"][0]["vouched"], true);
 }
 
@@ -68,14 +69,11 @@ fn publish_gives_the_sizes_and_their_time_at_4_kbps_and_the_log_lists_it() {
 }
 
 #[test]
-fn gzip_is_signed_as_it_is_with_a_notice_or_decompressed_on_request() {
+fn gzip_is_signed_as_it_is_or_decompressed_on_request() {
     let (fleet, content) = (Fleet::new(), b"deny 17\n".repeat(1000));
     let two_members = [gzip(&content[..100]), gzip(&content[100..])].concat();
-    let said = |flags: &[&str]| {
-        let output = fleet.issuer("publish").arg("list").arg(file(&fleet, &two_members)).args(flags).output().unwrap();
-        String::from_utf8(output.stderr).unwrap()
-    };
-    assert!(said(&[]).contains("With --decompress") && !said(&["--decompress"]).contains("gzip"));
+    fleet.publish("list", &two_members);
+    fleet.publish_with("list", &two_members, &["--decompress"]);
     let signed: Vec<_> = log(&fleet).iter().map(|record| record["sha256"].clone()).collect();
     assert_eq!(signed, [&two_members, &content].map(|bytes| hex::encode(driftcast_core::sha256(bytes))));
 }
@@ -139,65 +137,117 @@ fn a_rotation_is_followed_by_a_heartbeat_ahead_of_its_turn() {
 }
 
 #[test]
-fn processes_that_publish_at_once_each_get_a_version_and_the_highest_arrives() {
-    let (fleet, base) = (Fleet::new(), noise(20_000, 0));
-    let (device, at) = (fleet.device("device"), address());
-    let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
-    let bundles: Vec<_> = (0..6).map(|seed| [base.clone(), noise(50, seed)].concat()).collect();
-    let start = |(index, bundle)| {
-        let path = fleet.path(format!("bundle-{index}"));
-        fs::write(&path, bundle).unwrap();
-        fleet.issuer("publish").arg("list").arg(path).arg("--json").stdout(Stdio::piped()).spawn().unwrap()
-    };
-    let children: Vec<_> = bundles.iter().enumerate().map(start).collect();
-    let printed = children.into_iter().map(|child| child.wait_with_output().unwrap().stdout);
-    let versions = printed.map(|json| serde_json::from_slice::<Value>(&json).unwrap()["version"].as_u64().unwrap());
-    let by_version: std::collections::BTreeMap<_, _> = versions.zip(&bundles).collect();
-    assert_eq!((by_version.len(), log(&fleet).len()), (6, 6));
-    device.wait_for("list", by_version.last_key_value().unwrap().1);
-}
-
-#[test]
-fn a_rotation_during_a_publication_is_not_taken_for_a_slow_clock() {
+fn a_publication_that_waits_for_its_bundle_fails_once_a_later_one_has_committed() {
     let fleet = Fleet::new();
-    fleet.publish("list", b"first");
-    fs::remove_dir_all(fleet.path("issuer.floor")).unwrap();
     let mut command = fleet.issuer("publish");
-    command.arg("list").arg(file(&fleet, &noise(8_000_000, 1))).stdout(Stdio::null()).stderr(Stdio::piped());
-    let mut publish = command.spawn().unwrap();
-    // Its first word of progress comes while it holds no lock.
-    publish.stderr.as_mut().unwrap().read_exact(&mut [0]).unwrap();
-    let pid = Pid::from_child(&publish);
-    kill_process(pid, Signal::STOP).unwrap();
-    std::thread::sleep(Duration::from_millis(50));
-    let (mut revoke, began) = (fleet.issuer("revoke").stdout(Stdio::null()).spawn().unwrap(), Instant::now());
-    // If the stop came late, the publication has the lock and must go first.
-    wait_until("the rotation ends", || revoke.try_wait().unwrap().is_some() || began.elapsed().as_secs() > 10);
-    kill_process(pid, Signal::CONT).unwrap();
-    let output = publish.wait_with_output().unwrap();
-    assert!(output.status.success() && revoke.wait().unwrap().success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let mut slow = command.args(["list", "/dev/stdin"]).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    // More than a pipe holds, so the command has begun to read by the time that this returns.
+    slow.stdin.as_mut().unwrap().write_all(&noise(2_000_000, 1)).unwrap();
+    let urgent = fleet.publish_with("list", b"deny 17", &["--urgent"]);
+    let output = slow.wait_with_output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(!output.status.success() && said.contains(&format!("began later committed first, as version {urgent}")));
+    assert_eq!(log(&fleet).len(), 1);
 }
 
 #[test]
-fn a_running_issuer_hears_a_thief_and_one_command_takes_the_fleet_back() {
-    let (fleet, thief) = (Fleet::new(), Fleet::new());
-    fleet.publish("list", b"genuine");
+fn a_dry_run_signs_nothing_and_rollback_and_retire_reach_a_device() {
+    let (fleet, at, good) = (Fleet::new(), address(), noise(30_000, 1));
+    let device = fleet.device("device");
+    let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
+    let version = fleet.publish("list", &good).to_string();
+    let bad = [&good[..], b"deny all"].concat();
+    let rehearsed = succeeds(fleet.issuer("publish").arg("list").arg(file(&fleet, &bad)).arg("--dry-run"));
+    assert_eq!(log(&fleet).len(), 1);
+    fleet.publish("list", &bad);
+    let cost = format!("patch   {} bytes", log(&fleet)[1]["patch_bytes"]);
+    assert!(rehearsed.starts_with("would publish list") && rehearsed.contains(&cost), "{rehearsed}");
+    device.wait_for("list", &bad);
+
+    fails(fleet.issuer("rollback").args(["list", "17"]), &format!(", {version}"));
+    fails(fleet.issuer("rollback").args(["lsit", &version]), "no class lsit");
+    succeeds(fleet.issuer("rollback").args(["list", &version, "--urgent"]));
+    device.wait_for("list", &good);
+    succeeds(fleet.issuer("retire").arg("list"));
+    wait_until("the bundle is gone", || device.active("list").is_none());
+    assert!(succeeds(&mut fleet.issuer("log")).trim_end().ends_with("retired"));
+}
+
+/// A device that holds a release which a thief signed with the fleet's keys.
+fn robbed(fleet: &Fleet) -> Device {
+    let thief = Fleet::new();
     for name in ["issuer", "issuer.floor"] {
         fs::remove_dir_all(thief.path(name)).unwrap();
         copy(&fleet.path(name), &thief.path(name));
     }
-    thief.publish("list", b"forged");
+    thief.publish_with("list", b"forged", &["--unheard"]);
     succeeds(thief.issuer("export").arg(thief.path("parcel")));
-    let (device, at) = (fleet.device("device"), address());
+    let device = fleet.device("device");
     succeeds(device.command("import").arg(thief.path("parcel")));
     assert_eq!(device.active("list").unwrap(), b"forged");
+    device
+}
 
-    let (issuer, _daemon) = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
-    wait_until("the issuer warns", || issuer.log().contains("signed elsewhere"));
-    fails(fleet.issuer("run").arg("--link").arg(udp(address(), &[])), "in use");
-    succeeds(&mut fleet.issuer("revoke"));
+#[test]
+fn a_theft_fails_status_and_shows_in_the_metrics_until_the_keys_change_and_the_operator_decides() {
+    let (fleet, at, api) = (Fleet::new(), address(), address());
+    let genuine = fleet.publish("list", b"genuine").to_string();
+    let device = robbed(&fleet);
+    let mut run = fleet.issuer("run");
+    let _issuer = Process::spawn(run.args(["--link", &udp(at, &[]), "--api", &api.to_string()]), fleet.path("log"));
+    let shows = |theft: u8| {
+        let page =
+            ureq::get(format!("http://{api}/metrics")).call().and_then(|mut page| page.body_mut().read_to_string());
+        page.is_ok_and(|page| page.contains(&format!("driftcast_issuer_suspected_theft {theft}")))
+    };
+    wait_until("the metrics show no theft", || shows(0));
+    let _daemon = device.start(&[udp(address(), &[at])]);
+    wait_until("the metrics show a theft", || shows(1));
+    fails(&mut fleet.issuer("status"), "suspected theft");
+
+    fails(&mut fleet.issuer("revoke"), "the keys have changed, but these classes are disputed: list");
+    fails(fleet.issuer("status").arg("--json"), "The key is revoked");
+    succeeds(fleet.issuer("rollback").args(["list", &genuine, "--urgent"]));
     device.wait_for("list", b"genuine");
+    succeeds(&mut fleet.issuer("status"));
+    wait_until("the metrics show no theft", || shows(0));
+}
+
+#[test]
+fn one_command_overrules_a_thief_who_was_never_heard() {
+    let (fleet, at) = (Fleet::new(), address());
+    fleet.publish("list", b"genuine");
+    let device = robbed(&fleet);
+    succeeds(fleet.issuer("revoke").arg("--overrule"));
+    let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
+    device.wait_for("list", b"genuine");
+    fails(fleet.issuer("run").arg("--link").arg(udp(address(), &[])), "in use");
+}
+
+#[test]
+fn the_issuers_export_carries_a_delegates_release_whether_or_not_its_daemon_runs() {
+    let (fleet, at) = (Fleet::new(), address());
+    let key = succeeds(driftcast().args(["issuer", "keygen"]).arg(fleet.path("maps.key")));
+    succeeds(fleet.issuer("rotate").arg("--delegate").arg(format!("{}=maps", key.trim())));
+    let office = |verb| {
+        let mut command = driftcast();
+        command.args(["issuer", verb]).arg(fleet.path("office"));
+        command
+    };
+    succeeds(office("join").arg("--trust").arg(fleet.trust()).arg("--key").arg(fleet.path("maps.key")));
+    succeeds(office("publish").arg("maps").arg(file(&fleet, b"closed")));
+    let issuer = fleet.start_issuer(&[udp(at, &[])]);
+    let _office = Process::spawn(office("run").arg("--link").arg(udp(address(), &[at])), fleet.path("office.log"));
+    let is_carried_to = |device: &Device| {
+        succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+        succeeds(device.command("import").arg(fleet.path("parcel")));
+        device.active("maps").as_deref() == Some(b"closed")
+    };
+    let first = fleet.device("first");
+    wait_until("the export has the class", || is_carried_to(&first));
     issuer.stop();
+    assert!(is_carried_to(&fleet.device("second")));
+    assert_eq!(complaints(&mut fleet.issuer("status")), "");
 }
 
 #[test]
@@ -209,7 +259,7 @@ fn a_floor_kept_elsewhere_is_remembered_and_shows_up_a_restored_backup() {
     fs::remove_dir_all(fleet.path("issuer")).unwrap();
     copy(&fleet.path("backup"), &fleet.path("issuer"));
     let status = succeeds(&mut fleet.issuer("status"));
-    assert!(status.contains(&format!("list version {lost}: this directory is older than its floor")), "{status}");
+    assert!(status.contains(&format!("list version {lost}: this issuer has lost that release")), "{status}");
     assert!(!fleet.path("issuer.floor").exists());
 }
 
@@ -220,47 +270,53 @@ fn rebuild_from(fleet: &Fleet, backup: &Path) {
     succeeds(fleet.issuer("join").arg("--trust").arg(backup.join("trust.json")).args(keys));
 }
 
-#[test]
-fn a_wiped_issuer_that_signs_too_low_a_version_says_which_one_devices_refuse_and_what_to_do() {
-    let fleet = Fleet::new();
-    copy(&fleet.path("issuer"), &fleet.path("backup"));
-    let issuer = Issuer::open(Arc::new(RealDisk), &fleet.path("issuer")).unwrap();
-    let next_week = Timestamp(issuer.trust().unwrap().root().issued.0 + 60_000_000);
-    let high = issuer.publish(&"list".parse().unwrap(), "forgotten".into(), false, next_week).unwrap().release.version;
-    let (device, at) = (fleet.holder("device", "list", b"forgotten"), address());
-    rebuild_from(&fleet, &fleet.path("backup"));
-    let publish = || complaints(fleet.issuer("publish").arg("list").arg(file(&fleet, b"wanted")));
-    assert!(publish().contains("does not know the last version of list"));
-
-    let low = &log(&fleet)[0]["version"];
-    let refused = format!("list version {high}: signed elsewhere, so devices refuse version {low}");
-    let (daemon, _device) = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
-    wait_until("the issuer warns", || daemon.log().contains("signed elsewhere"));
-    let exported = complaints(fleet.issuer("export").arg(fleet.path("parcel")));
-    for said in [daemon.log(), succeeds(&mut fleet.issuer("status")), exported] {
-        assert!(said.contains(&refused) && said.contains("publish the class again"), "{said}");
-    }
-    assert!(publish().contains(&format!("this replaces version {high}")));
-    device.wait_for("list", b"wanted");
-    assert!(!publish().contains("note:"));
+fn wait_until_it_has_heard(fleet: &Fleet) {
+    wait_until("the issuer has heard the fleet", || {
+        succeeds(fleet.issuer("status").arg("--json")).contains(r#""doubt":"none""#)
+    });
 }
 
 #[test]
-fn an_issuer_rebuilt_from_before_a_rotation_says_that_its_publication_is_refused() {
+fn a_rebuilt_issuer_refuses_to_sign_and_then_outranks_a_release_from_a_fast_clock() {
+    for waits in [true, false] {
+        let fleet = Fleet::new();
+        copy(&fleet.path("issuer"), &fleet.path("backup"));
+        let issuer = Issuer::open(Arc::new(RealDisk), &fleet.path("issuer")).unwrap();
+        let next_week = Timestamp(issuer.trust().unwrap().root().issued.0 + 60_000_000);
+        issuer.publish(&"list".parse().unwrap(), "forgotten".into(), false, next_week).unwrap();
+        let (device, at) = (fleet.device("device"), address());
+        succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+        succeeds(device.command("import").arg(fleet.path("parcel")));
+        rebuild_from(&fleet, &fleet.path("backup"));
+        fails(fleet.issuer("publish").arg("list").arg(file(&fleet, b"wanted")), "hear a gateway first");
+
+        if !waits {
+            fleet.publish_with("list", b"wanted", &["--unheard"]);
+        }
+        let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
+        if waits {
+            wait_until_it_has_heard(&fleet);
+            fleet.publish("list", b"wanted");
+        }
+        device.wait_for("list", b"wanted");
+        assert_eq!(complaints(&mut fleet.issuer("status")), "");
+    }
+}
+
+#[test]
+fn an_issuer_rebuilt_from_before_a_rotation_makes_no_second_root() {
     let (fleet, at) = (Fleet::new(), address());
     copy(&fleet.path("issuer"), &fleet.path("backup"));
-    succeeds(&mut fleet.issuer("rotate"));
     let device = fleet.device("device");
-    let _device = device.start(&[udp(address(), &[at])]);
+    succeeds(&mut fleet.issuer("rotate"));
+    succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+    succeeds(device.command("import").arg(fleet.path("parcel")));
     rebuild_from(&fleet, &fleet.path("backup"));
-    let version = fleet.publish("list", b"wanted");
+    fails(&mut fleet.issuer("rotate"), "hear a gateway first");
 
-    let daemon = fleet.start_issuer(&[udp(at, &[])]);
-    wait_until("the issuer hears the later root", || succeeds(&mut fleet.issuer("status")).contains("epoch 2"));
-    let refused = format!("list version {version}: signed with keys that a later root has replaced");
-    assert!(succeeds(&mut fleet.issuer("status")).contains(&refused));
-    wait_until("the issuer warns", || daemon.log().contains(&refused));
-    assert!(succeeds(&mut fleet.issuer("rotate")).contains("publish these again"));
+    let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
+    wait_until_it_has_heard(&fleet);
+    assert!(succeeds(&mut fleet.issuer("rotate")).contains("epoch 3"));
     fleet.publish("list", b"wanted");
     device.wait_for("list", b"wanted");
 }

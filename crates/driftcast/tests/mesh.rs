@@ -156,6 +156,9 @@ fn history(name: &str) -> Vec<Vec<u8>> {
 fn real_histories_arrive_in_order_and_a_replay_of_their_past_is_refused() {
     let fleet = Fleet::new();
     let (truck, issuer_at, truck_at) = (fleet.device("truck"), address(), address());
+    // A later trust file would list the newest versions, and so spoil the replay below.
+    let novice = Device { trust: fleet.path("first-trust.json"), ..fleet.device("novice") };
+    std::fs::copy(fleet.trust(), &novice.trust).unwrap();
     let recording = Arc::new(Mutex::new(Vec::new()));
     let recorder = recording.clone();
     let tap = Tap::between(issuer_at, truck_at, move |from, frame| {
@@ -181,7 +184,7 @@ fn real_histories_arrive_in_order_and_a_replay_of_their_past_is_refused() {
     daemon.kill();
 
     // The same recording gives a new device the first version, so it is a real temptation.
-    let (novice, novice_at, truck_at) = (fleet.device("novice"), address(), address());
+    let (novice_at, truck_at) = (address(), address());
     let _daemons = [truck.start(&[udp(truck_at, &[])]), novice.start(&[udp(novice_at, &[])])];
     let (replayer, all_frames) = (UdpSocket::bind(address()).unwrap(), recording.lock().unwrap().clone());
     wait_until("the replay has worked on the new device", || {

@@ -124,13 +124,18 @@ fn publish_refuses_a_secret_key_and_points_out_likely_slips() {
     offline_root_key(&fleet);
     fs::write(fleet.path("policy.txt"), "deny 17").unwrap();
     fs::write(fleet.path("empty"), "").unwrap();
-    fails(&mut publish("list", "root.key"), "it is a secret key");
+    fails(&mut publish("list", "root.key"), "holds a private key");
     fails(&mut publish("policy.txt", "list"), "the class comes first");
     assert_eq!(succeeds(fleet.issuer("log").arg("--json")), "");
 
     assert!(!complaints(&mut publish("list", "policy.txt")).contains("note:"));
     assert!(complaints(&mut publish("lsit", "policy.txt")).contains("lsit is a new class here; the others are list"));
-    assert!(complaints(&mut publish("list", "empty")).contains("activate an empty bundle"));
+    fails(&mut publish("Lists", "policy.txt"), "--allow-similar-class");
+    fails(publish("list", "empty").arg("--dry-run"), "--allow-shrink");
+    fails(&mut publish("list", "empty"), "--allow-shrink");
+    assert_eq!(succeeds(fleet.issuer("log").arg("--json")).lines().count(), 2);
+    succeeds(publish("list", "empty").arg("--allow-shrink"));
+    succeeds(publish("Lists", "root.key").args(["--allow-similar-class", "--allow-private-key"]));
 }
 
 #[test]
@@ -138,23 +143,24 @@ fn a_revocation_without_the_right_key_is_not_taken_for_done() {
     let (fleet, other) = (Fleet::new(), Fleet::new());
     let key = offline_root_key(&fleet);
     fails(fleet.issuer("revoke").arg("--key").arg(offline_root_key(&other)), "root.key is not one of the old or new");
-    let said = complaints(&mut fleet.issuer("revoke"));
-    assert!(said.contains("nothing is revoked yet") && said.contains("again with --key"), "{said}");
+    fails(&mut fleet.issuer("rotate"), "the keys have not changed");
+    fails(&mut fleet.issuer("revoke"), "nothing is revoked");
     assert!(complaints(&mut fleet.issuer("status")).contains("a rotation is unfinished"));
     succeeds(fleet.issuer("revoke").arg("--key").arg(key));
     assert_eq!(complaints(&mut fleet.issuer("status")), "");
 }
 
 #[test]
-fn an_issuer_without_online_keys_says_to_check_the_epoch_and_rotate() {
+fn an_issuer_without_online_keys_makes_no_root_until_told_that_the_fleet_has_no_later_one() {
     let fleet = Fleet::new();
     let key = offline_root_key(&fleet);
     fs::rename(fleet.trust(), fleet.path("trust.json")).unwrap();
     ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
     assert!(
-        complaints(fleet.issuer("join").arg("--trust").arg(fleet.path("trust.json"))).contains("no later epoch than 1")
+        complaints(fleet.issuer("join").arg("--trust").arg(fleet.path("trust.json"))).contains("has heard a gateway")
     );
     assert!(complaints(&mut fleet.issuer("status")).contains("no release key of epoch 1"));
-    succeeds(fleet.issuer("rotate").arg("--key").arg(key));
+    fails(fleet.issuer("rotate").arg("--key").arg(&key), "--unheard");
+    succeeds(fleet.issuer("rotate").arg("--key").arg(key).arg("--unheard"));
     assert_eq!(complaints(&mut fleet.issuer("status")), "");
 }

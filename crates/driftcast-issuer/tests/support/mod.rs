@@ -11,7 +11,7 @@ use driftcast_core::payload::PayloadSpec;
 use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version, log, patch, sha256};
 use driftcast_issuer::keys::Key;
-use driftcast_issuer::{Change, Issuer, Paths, Rotation, Setup, Standing};
+use driftcast_issuer::{Change, Issuer, IssuerError, Joining, Paths, Rotation, Setup, Standing};
 use driftcast_store::FakeDisk;
 
 /// In January 2027.
@@ -53,7 +53,8 @@ impl Rig {
     /// Another machine, with only the trust file and `key`.
     pub fn delegate(&self, key: &Key) -> Self {
         let disk = FakeDisk::new(0);
-        let issuer = Issuer::join(Arc::new(disk.clone()), &self.paths, 200, &self.trust(), std::slice::from_ref(key));
+        let (alone, file) = (Joining::Alone { mtu: 200 }, self.trust().into());
+        let issuer = Issuer::join(Arc::new(disk.clone()), &self.paths, alone, &file, std::slice::from_ref(key));
         self.beside(disk, issuer.unwrap())
     }
 
@@ -72,6 +73,11 @@ impl Rig {
         self.disk.remove_tree(&self.paths.floor);
     }
 
+    /// Has an issuer that is in doubt sign all the same.
+    pub fn override_doubt(&self) {
+        self.issuer.override_doubt(self.clock.get()).unwrap();
+    }
+
     /// A second later than the last time.
     pub fn tick(&self) -> Timestamp {
         self.clock.set(Timestamp(self.clock.get().0 + 100));
@@ -88,6 +94,11 @@ impl Rig {
 
     pub fn trust(&self) -> Trust {
         self.issuer.trust().unwrap()
+    }
+
+    /// The roots in the trust file.
+    pub fn handed_out(&self) -> Trust {
+        Trust::from_json(str::from_utf8(&self.disk.peek(&self.paths.trust()).unwrap()).unwrap()).unwrap()
     }
 
     pub fn publish(&self, name: &str, bundle: &Bytes) -> Release {
@@ -110,12 +121,15 @@ impl Rig {
             reports.any(|r| (&r.class, r.version, r.standing) == (&release.class, release.version, Standing::Overtaken))
         };
         let was_reported = is_reported();
-        self.issuer.adopt(&self.trust(), std::slice::from_ref(release)).unwrap();
+        self.issuer.adopt(&self.trust(), std::slice::from_ref(release), None).unwrap();
         is_reported() && !was_reported
     }
 
     pub fn vouched(&self, name: &str) -> Option<Version> {
-        let heartbeat = self.issuer.heartbeat(self.tick()).unwrap();
+        let heartbeat = match self.issuer.heartbeat(self.tick()) {
+            Err(IssuerError::NothingToConfirm) => return None,
+            heartbeat => heartbeat.unwrap(),
+        };
         self.trust().verify_heartbeat(&heartbeat).unwrap().version_of(class(name).id())
     }
 

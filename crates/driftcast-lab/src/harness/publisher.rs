@@ -186,6 +186,8 @@ impl Errand {
         events: &mut Vec<EventKind>,
     ) -> Result<Option<Parcel>> {
         let issuer = self.feed.issuer();
+        // The scenario's operator does not wait for an issuer that has lost its state to hear the fleet.
+        issuer.override_doubt(now)?;
         match deed {
             Deed::Publish { bundle } => match publish(scenario, issuer, bundle, now) {
                 // The directory was restored from before a rotation, so the operator makes new keys.

@@ -206,7 +206,7 @@ fn connect(data: &Path, request: Request, patience: Duration) -> io::Result<Opti
     }
 }
 
-pub(super) fn is_listening(data: &Path) -> bool {
+pub fn is_listening(data: &Path) -> bool {
     matches!(connect(data, Request::Status, Duration::from_millis(100)), Ok(Some(_)))
 }
 

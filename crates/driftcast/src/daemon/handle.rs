@@ -1,17 +1,17 @@
 //! How other threads reach the node.
 
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use driftcast_core::Now;
 use driftcast_core::node::{Event, ImportReport, Node};
 use driftcast_core::parcel::OpenParcel;
-use driftcast_store::Store;
+use driftcast_store::{Store, locked};
 
 use super::relay::{Relay, Request};
-use super::{Report, Waker};
+use super::{IssuerReport, Report, Waker};
 
 /// The node's thread does no long work, so this long a silence means that it is stuck.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
@@ -23,11 +23,12 @@ pub struct Handle {
     requests: Sender<Request>,
     waker: Waker,
     storage: Arc<Store>,
+    issuer: Arc<Mutex<Option<IssuerReport>>>,
 }
 
 impl Handle {
     pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
-        Self { requests, waker, storage }
+        Self { requests, waker, storage, issuer: Arc::default() }
     }
 
     /// Runs `action` on the node's thread, between two frames. Fails if the daemon has stopped or
@@ -38,7 +39,12 @@ impl Handle {
 
     pub fn report(&self) -> Result<Report> {
         let report = self.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
-        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, ..report })
+        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer: *locked(&self.issuer), ..report })
+    }
+
+    /// Sets what reports say of the issuer from now on.
+    pub fn tell_of_issuer(&self, report: IssuerReport) {
+        *locked(&self.issuer) = Some(report);
     }
 
     /// Checks a parcel and takes in what is genuine and new. [`Self::wait_until_idle`] then waits

@@ -25,7 +25,7 @@ use tracing::warn;
 pub use clock::Clock;
 pub use handle::Handle;
 pub use memory::memory_limit_bytes;
-pub use report::{DaemonState, Report};
+pub use report::{DaemonState, IssuerReport, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
 pub use wait::Waker;
 

@@ -17,6 +17,19 @@ pub struct Report {
     pub transports: Vec<TransportReport>,
     /// Since the daemon started.
     pub counters: Counters,
+    /// Only `issuer run` has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub issuer: Option<IssuerReport>,
+}
+
+/// How the issuer that feeds a daemon stood when it was last asked.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IssuerReport {
+    /// Whether its store could be read, and written where need be.
+    pub store_ok: bool,
+    pub suspected_theft: bool,
+    /// How many classes wait for the operator.
+    pub classes_in_doubt: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +49,7 @@ impl Report {
             storage_used_bytes: 0,
             transports: Vec::new(),
             counters: node.counters().clone(),
+            issuer: None,
         }
     }
 }

@@ -1,4 +1,4 @@
-//! `issuer init`, `join` and `keygen`: the commands that make a directory or a key.
+//! `issuer init`, `join`, `move`, `resume` and `keygen`: the commands that set up a directory or make a key.
 
 use std::io::{Write, stdout};
 use std::path::PathBuf;
@@ -8,10 +8,11 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::MIN_MTU;
 use driftcast_core::statement::PublicKey;
-use driftcast_issuer::{Issuer, IssuerError, Paths, Proposal, Setup, keys};
+use driftcast_issuer::{Doubt, Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
 use driftcast_store::RealDisk;
 
-use super::{Place, can_publish, entropy, now, public_key, read_keys, roots};
+use super::{CustodyArgs, Place, can_publish, entropy, now, public_key, read_keys, roots};
+use crate::daemon::control;
 use crate::files;
 
 #[derive(Debug, Args)]
@@ -26,6 +27,10 @@ struct NewPlace {
     /// The smallest frame on any of the fleet's links; a release cannot cross a smaller one
     #[arg(long, value_name = "BYTES", default_value_t = MIN_MTU)]
     mtu: usize,
+
+    /// Keep the state in a bucket that several machines share, reached as the AWS_* variables say
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    state: Option<String>,
 }
 
 impl NewPlace {
@@ -61,6 +66,9 @@ pub struct InitArgs {
     /// How many root keys must sign each root
     #[arg(long, value_name = "COUNT", default_value_t = 1)]
     threshold: u8,
+
+    #[command(flatten)]
+    custody: CustodyArgs,
 }
 
 impl InitArgs {
@@ -72,6 +80,8 @@ impl InitArgs {
             new_root_keys: self.new_root_keys.unwrap_or(self.root_key.is_empty().into()),
             root_keys: self.root_key,
             threshold: self.threshold,
+            custody: self.custody.chosen().unwrap_or_default(),
+            store: self.place.state.as_deref().map(store::connect).transpose()?,
         };
         match Issuer::init(Arc::new(RealDisk), &paths, &setup, now(), &mut entropy)?.trust() {
             Err(IssuerError::NoRoot(_)) => {
@@ -102,18 +112,56 @@ pub struct JoinArgs {
 
 impl JoinArgs {
     pub fn run(self) -> Result<()> {
-        let (trust, keys) = (files::read_trust(&self.trust)?, read_keys(&self.key)?);
-        Issuer::join(Arc::new(RealDisk), &self.place.paths()?, self.place.mtu, &trust, &keys)?;
-        writeln!(stdout(), "joined fleet {} at epoch {}", trust.fleet(), trust.epoch())?;
-        if !can_publish(trust.root(), &keys) {
-            eprintln!(
-                "note: nothing can be published from here until `driftcast issuer rotate`. First make sure that \
-                 devices show no later epoch than {}: two roots of one epoch split the fleet for good. \
-                 `driftcast issuer run` learns later roots from any device.",
-                trust.epoch()
-            );
+        let (file, keys) = (files::read_trust_file(&self.trust)?, read_keys(&self.key)?);
+        let joining = match &self.place.state {
+            Some(address) => Joining::Sharing(store::connect(address)?),
+            None => Joining::Alone { mtu: self.place.mtu },
+        };
+        let status = Issuer::join(Arc::new(RealDisk), &self.place.paths()?, joining, &file, &keys)?.status()?;
+        writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
+        if status.doubt == Doubt::Open {
+            eprintln!("note: nothing is signed here until `driftcast issuer run` has heard a gateway");
+        }
+        if !can_publish(status.trust.root(), &keys) {
+            eprintln!("note: nothing can be published here until a release key is added, or made by a rotation");
         }
         Ok(())
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct MoveArgs {
+    #[command(flatten)]
+    place: Place,
+
+    /// Where to keep the state from now on, reached as the AWS_* variables say
+    #[arg(long, value_name = "s3://BUCKET/PREFIX")]
+    state: String,
+}
+
+impl MoveArgs {
+    pub fn run(self) -> Result<()> {
+        let issuer = self.place.open()?;
+        let is_running = control::is_listening(&issuer.paths().relay().data);
+        ensure!(!is_running, "stop `driftcast issuer run` first, and start it again with the AWS_* variables");
+        let moved = issuer.move_to(store::connect(&self.state)?)?;
+        writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
+        super::status::warn(&moved)
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct ResumeArgs {
+    #[command(flatten)]
+    place: Place,
+}
+
+impl ResumeArgs {
+    pub fn run(self) -> Result<()> {
+        let issuer = self.place.open()?;
+        issuer.resume()?;
+        writeln!(stdout(), "resumed; make sure that no other copy of this issuer is ever used")?;
+        super::status::warn(&issuer)
     }
 }
 
@@ -121,11 +169,16 @@ impl JoinArgs {
 pub struct KeygenArgs {
     /// Where to write the secret key; it must not exist
     key_file: PathBuf,
+
+    #[command(flatten)]
+    custody: CustodyArgs,
 }
 
 impl KeygenArgs {
     pub fn run(self) -> Result<()> {
-        let key = keys::generate(&mut entropy);
+        // A key that a token has made would be left there without a file.
+        ensure!(!self.key_file.exists(), "{} already exists", self.key_file.display());
+        let key = self.custody.chosen().unwrap_or_default().generate("key", &mut entropy)?;
         keys::write(&RealDisk, &self.key_file, &key)?;
         Ok(writeln!(stdout(), "{}", hex::encode(PublicKey::from(&key).0))?)
     }

@@ -1,23 +1,25 @@
 //! The `driftcast issuer` commands.
 
+mod export;
 mod init;
+mod log;
 mod publish;
-mod report;
 mod roots;
 mod run;
+mod status;
 
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Subcommand};
-use driftcast_core::Timestamp;
 use driftcast_core::statement::{PublicKey, RootBody};
-use driftcast_issuer::keys::Key;
-use driftcast_issuer::{Issuer, keys};
+use driftcast_core::{ClassName, Timestamp};
+use driftcast_issuer::keys::{Custody, Key};
+use driftcast_issuer::{Issuer, IssuerError, keys};
 use driftcast_store::RealDisk;
 
 #[derive(Debug, Subcommand)]
@@ -26,17 +28,21 @@ pub enum Command {
     Init(init::InitArgs),
     /// Sign a file as the next version of a class, whether or not `run` is running
     Publish(publish::PublishArgs),
+    /// Publish the bundle of one of a class's recent versions again, as a new version
+    Rollback(publish::RollbackArgs),
+    /// End a class: devices remove its bundle, and free its slot and storage
+    Retire(publish::RetireArgs),
     /// Send what is published, and a heartbeat every minute, until stopped
     Run(run::RunArgs),
     /// List what was published
-    Log(report::LogArgs),
-    /// Show the keys in force, and whether each class is known to be current
-    Status(report::StatusArgs),
+    Log(log::LogArgs),
+    /// Show the keys in force, and whether each class is current; fails if a theft is suspected
+    Status(status::StatusArgs),
     /// Write every class's newest release to a file, for `driftcast device import`
-    Export(publish::ExportArgs),
+    Export(export::ExportArgs),
     /// Replace the issuer's online keys, and sign each class's newest release again
     Rotate(roots::RotateArgs),
-    /// Rotate after a theft: overrule, urgently, whatever a stolen key signed
+    /// Rotate after a theft, and name the classes in which devices may hold what a stolen key signed
     Revoke(roots::RevokeArgs),
     /// Make a secret key for a root holder or a delegate, and print its public key
     Keygen(init::KeygenArgs),
@@ -46,6 +52,10 @@ pub enum Command {
     Accept(roots::AcceptArgs),
     /// Make an issuer directory for an existing fleet, from its trust.json and keys
     Join(init::JoinArgs),
+    /// Move the issuer's state to a bucket, so that other machines can join it
+    Move(init::MoveArgs),
+    /// Declare that a moved or restored directory has all that was ever signed, and go on as before
+    Resume(init::ResumeArgs),
 }
 
 impl Command {
@@ -53,6 +63,8 @@ impl Command {
         match self {
             Self::Init(args) => args.run(),
             Self::Publish(args) => args.run(),
+            Self::Rollback(args) => args.run(),
+            Self::Retire(args) => args.run(),
             Self::Run(args) => args.run(),
             Self::Log(args) => args.run(),
             Self::Status(args) => args.run(),
@@ -63,6 +75,8 @@ impl Command {
             Self::Sign(args) => args.run(),
             Self::Accept(args) => args.run(),
             Self::Join(args) => args.run(),
+            Self::Move(args) => args.run(),
+            Self::Resume(args) => args.run(),
         }?;
         Ok(ExitCode::SUCCESS)
     }
@@ -83,7 +97,10 @@ impl Place {
             "{} belongs to user {owner}; run this as that user, for example with `runuser -u NAME --`",
             self.issuer.display()
         );
-        Issuer::open(Arc::new(RealDisk), &self.issuer).or_else(|error| self.refuse_device().and(Err(error.into())))
+        let issuer = Issuer::open(Arc::new(RealDisk), &self.issuer);
+        let issuer = issuer.or_else(|error| self.refuse_device().and(Err(error.into())))?;
+        let (system, dir) = (rustix::system::uname(), std::path::absolute(&self.issuer)?);
+        Ok(issuer.on_machine(format!("{}:{}", system.nodename().to_string_lossy(), dir.display())))
     }
 
     fn refuse_device(&self) -> Result<()> {
@@ -94,6 +111,58 @@ impl Place {
         );
         Ok(())
     }
+}
+
+/// An issuer, for a command that can do without its shared store.
+#[derive(Debug, Args)]
+struct Reach {
+    #[command(flatten)]
+    place: Place,
+
+    /// While the shared store is out, go by what this machine last saw of it
+    #[arg(long)]
+    without_store: bool,
+}
+
+impl Reach {
+    fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
+        let issuer = self.place.open()?;
+        command(&if self.without_store { issuer.without_store() } else { issuer }).map_err(|error| {
+            match error.downcast_ref() {
+                Some(IssuerError::Unavailable { .. } | IssuerError::NoState(_)) => {
+                    anyhow!("{error}\nIf this cannot wait for the store, pass --without-store")
+                }
+                _ => error,
+            }
+        })
+    }
+}
+
+/// How new keys are protected.
+#[derive(Debug, Args)]
+struct CustodyArgs {
+    /// Encrypt new keys with a passphrase, from DRIFTCAST_PASSPHRASE_FILE, DRIFTCAST_PASSPHRASE or the terminal
+    #[arg(long)]
+    passphrase: bool,
+
+    /// Make new keys in the PKCS#11 token that this URI names
+    #[arg(long, value_name = "URI", conflicts_with = "passphrase")]
+    token: Option<String>,
+}
+
+impl CustodyArgs {
+    fn chosen(self) -> Option<Custody> {
+        self.token.map(Custody::Token).or(self.passphrase.then_some(Custody::Passphrase))
+    }
+}
+
+fn list(classes: &[ClassName]) -> String {
+    classes.iter().map(ClassName::as_str).collect::<Vec<_>>().join(", ")
+}
+
+fn date(unix_ms: i64) -> String {
+    let since = Duration::from_millis(unix_ms.clamp(0, Timestamp(u64::MAX).unix_ms()) as u64);
+    humantime::format_rfc3339_seconds(UNIX_EPOCH + since).to_string()
 }
 
 fn now() -> Timestamp {

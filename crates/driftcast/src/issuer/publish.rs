@@ -1,6 +1,5 @@
-//! `issuer publish` and `export`.
+//! `issuer publish`, `rollback` and `retire`: the commands by which the operator decides what a class holds.
 
-use std::collections::BTreeSet;
 use std::io::{IsTerminal, Read, Write, stderr, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -8,111 +7,174 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Version};
-use driftcast_issuer::{Follows, IssuerError, Publication, Record, Stage, keys};
-use driftcast_store::RealDisk;
+use driftcast_issuer::guard::{self, Allow, Candidate};
+use driftcast_issuer::{Content, Decision, Follows, Issuer, Record, Stage};
 
-use super::report::{doubts, list};
-use super::{Place, now};
+use super::{Reach, list, now};
 use crate::files;
 
 /// The slowest link that Driftcast is built for.
 const SLOW_LINK_BPS: u64 = 4000;
 /// A version further ahead than this comes from a clock that was set back, which waiting would not mend.
 const LONGEST_LEAD_CS: u64 = 500;
-/// Spares a large bundle a second reading.
-const MAX_KEY_FILE_BYTES: usize = 4096;
 
+/// What the three commands share.
 #[derive(Debug, Args)]
-pub struct PublishArgs {
+struct DecisionArgs {
     #[command(flatten)]
-    place: Place,
+    reach: Reach,
 
-    /// The class: 1 to 32 letters, digits, dots, dashes or underscores; a new name makes a new class
+    /// The class: 1 to 32 letters, digits, dots, dashes or underscores
     class: ClassName,
-
-    /// The bundle, of 100 MB at most
-    file: PathBuf,
 
     /// Send it ahead of everything that is not urgent
     #[arg(long)]
     urgent: bool,
 
-    /// Sign the content of a gzip file, so that later versions can travel as small patches
+    /// Show what it would cost devices, and sign nothing
     #[arg(long)]
-    decompress: bool,
+    dry_run: bool,
+
+    /// Sign although this issuer has lost state and has not heard the fleet; no other copy of it may be in use
+    #[arg(long, conflicts_with = "dry_run")]
+    unheard: bool,
 
     /// Print JSON, for programs
     #[arg(long)]
     json: bool,
 }
 
-impl PublishArgs {
-    pub fn run(self) -> Result<()> {
-        let issuer = self.place.open()?;
-        anyhow::ensure!(
-            self.file.exists() || !Path::new(self.class.as_str()).is_file(),
-            "there is no file {}, but there is a file {}; the class comes first, then the file",
-            self.file.display(),
-            self.class
-        );
-        let bundle = self.read().with_context(|| format!("bundle {}", self.file.display()))?;
-        let is_gzip = !self.decompress && bundle.starts_with(&files::GZIP_START);
+impl DecisionArgs {
+    /// Takes a place in line before `content` is called, since reading and checking a bundle may take long.
+    fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Record> {
+        if self.unheard {
+            issuer.override_doubt(now())?;
+        }
+        let ticket = (!self.dry_run).then(|| issuer.begin(&self.class)).transpose()?;
+        let decision = Decision { content: content()?, urgent: self.urgent, now: now() };
         let progress = |stage| {
             if !self.json || stderr().is_terminal() {
                 eprintln!("{}...", doing(stage));
             }
         };
-        let bundle = Bytes::from(bundle);
-        let Publication { record, follows, .. } = loop {
-            match issuer.publish_with_progress(&self.class, bundle.clone(), self.urgent, now(), &progress) {
-                // The clock is right, but a rotation came after it was read.
-                Err(IssuerError::ClockBehind) if issuer.trust()?.root().issued <= now() => {}
-                outcome => break outcome?,
-            }
-        };
-        wait_for_clock(record.version);
-        match follows {
+        let Some(ticket) = ticket else { return Ok(issuer.rehearse(&self.class, &decision, &progress)?) };
+        let publication = issuer.decide(ticket, &decision, &progress)?;
+        wait_for_clock(publication.record.version);
+        match publication.follows {
             Follows::Own => {}
-            Follows::Heard(version) => eprintln!(
-                "note: this replaces version {version}, which was signed elsewhere. Unless a delegate signed that, or \
-                 this issuer before it lost state, a key was stolen: run `driftcast issuer revoke`."
-            ),
+            Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
             Follows::Unknown => eprintln!(
-                "note: this issuer does not know the last version of {}. If that is higher, because the clock is \
-                 behind or a key was stolen, devices will refuse this one. `driftcast issuer status` says so once \
-                 `issuer run` has heard it.",
+                "note: this issuer does not know the last version of {}, so this one is whole and urgent",
                 self.class
             ),
         }
-        // A patch shows that the class is not new. The release is out by now, so an unreadable log is no failure.
-        if record.patch_bytes.is_none() {
-            let earlier =
-                issuer.history().unwrap_or_default().into_iter().filter(|other| other.version < record.version);
-            let known: BTreeSet<_> = earlier.map(|other| other.class).collect();
-            if !known.is_empty() && !known.contains(&self.class) {
-                eprintln!("note: {} is a new class here; the others are {}", self.class, list(&Vec::from_iter(known)));
-            }
-        }
-        if record.bundle_bytes == 0 {
-            eprintln!("note: {} is empty, so devices will activate an empty bundle", self.file.display());
-        }
-        if is_gzip {
+        if self.reach.without_store && issuer.shared_address().is_some() {
             eprintln!(
-                "note: {} is gzip, which hides what changed, so every version may cost each device the whole {}. \
-                 With --decompress, devices get the content instead, and later versions travel as small patches.",
-                self.file.display(),
-                airtime(record.whole_bytes),
+                "note: only this machine has this release. Its `driftcast issuer run` sends it, and copies it to the \
+                 store once that is back. Without one, use `issuer export` now and `issuer status` then."
             );
         }
-        let text = if self.json { serde_json::to_string(&record)? } else { summary(&record) };
+        Ok(publication.record)
+    }
+
+    fn report(&self, record: &Record) -> Result<()> {
+        let text = if self.json { serde_json::to_string(record)? } else { summary(record, self.dry_run) };
         Ok(writeln!(stdout(), "{text}")?)
+    }
+
+    fn run(&self, content: Content) -> Result<()> {
+        self.reach.with_issuer(|issuer| self.report(&self.decide(issuer, || Ok(content))?))
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct RollbackArgs {
+    #[command(flatten)]
+    decision: DecisionArgs,
+
+    /// One of the class's last 16 versions, from `issuer log`
+    version: u64,
+}
+
+impl RollbackArgs {
+    pub fn run(self) -> Result<()> {
+        self.decision.run(Content::Earlier(Version(self.version)))
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct RetireArgs {
+    #[command(flatten)]
+    decision: DecisionArgs,
+}
+
+impl RetireArgs {
+    pub fn run(self) -> Result<()> {
+        self.decision.run(Content::Nothing)
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct PublishArgs {
+    #[command(flatten)]
+    decision: DecisionArgs,
+
+    /// The bundle, of 100 MB at most
+    file: PathBuf,
+
+    /// Sign the content of a gzip file, and not the file itself
+    #[arg(long)]
+    decompress: bool,
+
+    /// Publish a bundle that holds a private key, although anyone in range can read it
+    #[arg(long)]
+    allow_private_key: bool,
+
+    /// Publish a bundle that is empty, or over 90% smaller than the last
+    #[arg(long)]
+    allow_shrink: bool,
+
+    /// Make a new class whose name differs from another's only in case, punctuation or a final "s"
+    #[arg(long)]
+    allow_similar_class: bool,
+}
+
+impl PublishArgs {
+    pub fn run(self) -> Result<()> {
+        self.decision.reach.with_issuer(|issuer| self.publish(issuer))
+    }
+
+    fn publish(&self, issuer: &Issuer) -> Result<()> {
+        let class = &self.decision.class;
+        anyhow::ensure!(
+            self.file.exists() || !Path::new(class.as_str()).is_file(),
+            "there is no file {}, but there is a file {class}; the class comes first, then the file",
+            self.file.display(),
+        );
+        let (mut bundle, mut classes) = (Bytes::new(), Vec::new());
+        let record = self.decision.decide(issuer, || {
+            let named = || format!("bundle {}", self.file.display());
+            bundle = self.read().with_context(named)?.into();
+            let known = issuer.classes()?;
+            let previous_len = known.iter().find(|known| known.class == *class).and_then(|known| known.bundle_bytes);
+            classes = known.into_iter().map(|known| known.class).collect();
+            let allow = Allow {
+                private_key: self.allow_private_key,
+                shrink: self.allow_shrink,
+                similar_class: self.allow_similar_class,
+            };
+            let candidate = Candidate { class, bundle: &bundle, previous_len, classes: &classes };
+            guard::check(&candidate, allow).with_context(named)?;
+            Ok(Content::Bundle(bundle.clone()))
+        })?;
+        if !classes.is_empty() && !classes.contains(class) {
+            eprintln!("note: {class} is a new class here; the others are {}", list(&classes));
+        }
+        self.decision.report(&record)
     }
 
     fn read(&self) -> Result<Vec<u8>> {
         let bytes = files::read(&self.file, MAX_BUNDLE_BYTES)?;
-        let is_key =
-            bytes.len() <= MAX_KEY_FILE_BYTES && self.file.is_file() && keys::read(&RealDisk, &self.file).is_ok();
-        anyhow::ensure!(!is_key, "it is a secret key, and anyone in range can read a bundle");
         if !self.decompress {
             return Ok(bytes);
         }
@@ -134,19 +196,22 @@ fn doing(stage: Stage) -> &'static str {
     }
 }
 
-fn summary(record: &Record) -> String {
+fn summary(record: &Record, is_dry_run: bool) -> String {
     let Record { class, version, bundle_bytes, .. } = record;
     let urgent = if record.urgent { ", urgent" } else { "" };
+    let headline = match (is_dry_run, record.retires) {
+        (true, true) => return format!("would retire {class}{urgent}"),
+        (false, true) => return format!("retired {class}, as version {version}{urgent}"),
+        (true, false) => format!("would publish {class}{urgent}"),
+        (false, false) => format!("published {class} version {version}{urgent}"),
+    };
     let patch = match record.patch_bytes {
         None => "none; every device fetches the whole".into(),
-        Some(0) => "none needed; the bytes are those of the previous version".into(),
+        Some(0) => "none needed; devices have these bytes already".into(),
         Some(bytes) => airtime(bytes),
     };
     let (sha256, whole) = (hex::encode(record.sha256), airtime(record.whole_bytes));
-    format!(
-        "published {class} version {version}{urgent}\n  \
-         sha256  {sha256}\n  bundle  {bundle_bytes} bytes\n  whole   {whole}\n  patch   {patch}"
-    )
+    format!("{headline}\n  sha256  {sha256}\n  bundle  {bundle_bytes} bytes\n  whole   {whole}\n  patch   {patch}")
 }
 
 /// Over 100 publications a second push the counter ahead of the clock. An issuer that then lost all of its state
@@ -165,32 +230,6 @@ fn airtime(bytes: u64) -> String {
         seconds => format!("{:.1} h", seconds / 3600.0),
     };
     format!("{bytes} bytes ({time} at {} kbps)", SLOW_LINK_BPS / 1000)
-}
-
-#[derive(Debug, Args)]
-pub struct ExportArgs {
-    #[command(flatten)]
-    place: Place,
-
-    /// The file to write
-    parcel: PathBuf,
-}
-
-impl ExportArgs {
-    pub fn run(self) -> Result<()> {
-        let issuer = self.place.open()?;
-        let mut parcel = issuer.export()?;
-        match issuer.heartbeat(now()) {
-            // A delegate has no heartbeat key.
-            Err(IssuerError::NoKey { .. }) => {}
-            heartbeat => parcel.statements.push(heartbeat?),
-        }
-        doubts(&issuer)?.iter().for_each(|doubt| eprintln!("warning: {doubt}"));
-        let (bytes, path) = (parcel.to_bytes(), self.parcel.display());
-        let len = bytes.len();
-        files::write_parcel(&self.parcel, bytes)?;
-        Ok(writeln!(stdout(), "wrote {len} bytes to {path}")?)
-    }
 }
 
 #[cfg(test)]

@@ -3,14 +3,14 @@
 use std::io::{Write, stdout};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::statement::{PublicKey, ReleaseKey};
 use driftcast_issuer::{Change, Issuer, Proposal};
 use driftcast_store::RealDisk;
 
-use super::report::{describe_root, list};
-use super::{Place, entropy, now, public_key, read_keys};
+use super::status::describe_root;
+use super::{CustodyArgs, Place, entropy, list, now, public_key, read_keys};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -40,14 +40,21 @@ pub struct RotateArgs {
     /// Change the proof of work on each statement
     #[arg(long, value_name = "BITS")]
     new_stamp_bits: Option<u8>,
+
+    /// Go on although this issuer has lost state and has not heard the fleet; no device may show a later epoch
+    #[arg(long)]
+    unheard: bool,
+
+    #[command(flatten)]
+    custody: CustodyArgs,
 }
 
 impl RotateArgs {
     pub fn run(self) -> Result<()> {
-        self.rotate(false)
+        self.rotate(false, "the keys have not changed")
     }
 
-    fn rotate(self, after_theft: bool) -> Result<()> {
+    fn rotate(self, overrule: bool, otherwise: &str) -> Result<()> {
         let issuer = self.place.open()?;
         let (keys, trust) = (read_keys(&self.key)?, issuer.trust()?);
         for (path, key) in self.key.iter().zip(keys.iter().map(PublicKey::from)) {
@@ -55,7 +62,9 @@ impl RotateArgs {
             ensure!(is_root, "{} is not one of the old or new root keys; `issuer status` lists them", path.display());
         }
         let change = Change {
-            after_theft,
+            overrule,
+            unheard: self.unheard,
+            custody: self.custody.chosen(),
             remove: self.remove,
             delegate: self.delegate,
             add_root_keys: self.add_root_key,
@@ -67,13 +76,10 @@ impl RotateArgs {
             return accept(&issuer, &proposal);
         }
         ask_for_signatures(&proposal, &issuer.paths().proposal())?;
-        if after_theft {
-            eprintln!("warning: nothing is revoked yet, and the stolen key still works");
-        }
         if keys.is_empty() && trust.root().threshold == 1 {
             eprintln!("note: if the root key is at hand, run this again with --key FILE instead");
         }
-        Ok(())
+        bail!("signatures are missing, so {otherwise}")
     }
 }
 
@@ -81,11 +87,22 @@ impl RotateArgs {
 pub struct RevokeArgs {
     #[command(flatten)]
     rotation: RotateArgs,
+
+    /// Put every class back to its last line in `issuer log`, urgently; check first that the log lacks no release
+    #[arg(long)]
+    overrule: bool,
 }
 
 impl RevokeArgs {
     pub fn run(self) -> Result<()> {
-        self.rotation.rotate(true)
+        self.rotation.rotate(self.overrule, "nothing is revoked, and the stolen key still works")?;
+        if !self.overrule {
+            eprintln!(
+                "note: the old keys are revoked, but a device that has a later release from them keeps it. If the \
+                 thief may have signed one that was not heard here, publish each class again or roll it back."
+            );
+        }
+        Ok(())
     }
 }
 
@@ -107,6 +124,9 @@ impl SignArgs {
             None => writeln!(stdout(), "a new fleet")?,
         }
         writeln!(stdout(), "proposed {}", describe_root(proposal.body()))?;
+        if proposal.overrules() {
+            writeln!(stdout(), "it overrules whatever the old keys signed elsewhere")?;
+        }
         for (path, key) in self.key.iter().zip(&keys) {
             ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", path.display());
         }
@@ -144,7 +164,22 @@ fn accept(issuer: &Issuer, proposal: &Proposal) -> Result<()> {
         let classes = list(&rotation.left_behind);
         writeln!(out, "publish these again, as their newest releases may not be the ones held here: {classes}")?;
     }
-    Ok(writeln!(out, "give {} to new devices", issuer.paths().trust().display())?)
+    writeln!(out, "give {} to new devices", issuer.paths().trust().display())?;
+    if issuer.shared_address().is_some() {
+        writeln!(
+            out,
+            "copy the release and heartbeat keys in {} to the other machines",
+            issuer.paths().keys().display()
+        )?;
+    }
+    ensure!(
+        rotation.disputed.is_empty(),
+        "the keys have changed, but these classes are disputed: {}. Devices hold releases of them that are not in \
+         this issuer's log, and it cannot tell a thief's from one that it has forgotten. Say what each should hold, \
+         with `driftcast issuer publish --urgent`, `rollback --urgent` or `retire`",
+        list(&rotation.disputed)
+    );
+    Ok(())
 }
 
 /// Says what a proposal needs next.

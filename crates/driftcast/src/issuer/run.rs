@@ -1,27 +1,31 @@
-//! `issuer run`: an ordinary relay that takes no class, fed from the issuer's directory.
+//! `issuer run`: an ordinary relay that takes no class, fed from the issuer's store.
 
 use std::sync::Arc;
 use std::sync::mpsc::RecvTimeoutError;
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
 use driftcast_core::parcel::Parcel;
-use driftcast_issuer::{Feed, HEARTBEAT_PERIOD_US, Heard, Issuer, IssuerError, RETRY_US, relay_config};
+use driftcast_issuer::{Doubt, Feed, Heard, IssuerError, relay_config};
 use driftcast_store::{RealDisk, Store};
 use tracing::{info, warn};
 
 use super::Place;
-use super::report::doubts;
-use crate::daemon::{Clock, Handle, Setup};
+use super::status::{doubts, is_in_doubt, is_suspect};
+use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, Served, hooks::HookArgs};
 
 /// Each look is one read of a small file.
 const NEWS_PERIOD: Duration = Duration::from_millis(25);
+/// Each look at a bucket is one conditional request, which is billed.
+const SHARED_NEWS_PERIOD: Duration = Duration::from_millis(200);
 /// A look that fails has checked every signature in the directory.
 const TROUBLE_PERIOD: Duration = Duration::from_millis(500);
+/// How often the relay is asked what it has heard, when no event says so. It tells of no heartbeat.
+const LISTEN_PERIOD: Duration = Duration::from_secs(10);
 const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
@@ -39,7 +43,8 @@ pub struct RunArgs {
 impl RunArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
-        let (paths, trust, links) = (issuer.paths().relay(), issuer.trust()?, self.links.specs()?);
+        // An outage of the store must not stop the relaying of what this machine has.
+        let (paths, trust, links) = (issuer.paths().relay(), issuer.without_store().trust()?, self.links.specs()?);
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let setup = Setup { paths, trust, config: relay_config(), links };
@@ -47,8 +52,9 @@ impl RunArgs {
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
+        let news_period = issuer.shared_address().map_or(NEWS_PERIOD, |_| SHARED_NEWS_PERIOD);
         let (feed, mut clock) = (Arc::new(Feed::new(issuer)), Clock::default());
-        supply("news", NEWS_PERIOD, &feed, daemon.handle(), Feed::news)?;
+        supply("news", news_period, &feed, daemon.handle(), Feed::news)?;
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
         listen(feed, daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
@@ -73,10 +79,14 @@ fn supply(
             match outcome {
                 Ok(None) => {}
                 Ok(Some(_)) => last_trouble.clear(),
-                Err(error) if error.to_string() == last_trouble => {}
                 Err(error) => {
-                    warn!("no {name} can be sent for now: {error}");
-                    last_trouble = error.to_string();
+                    // The words of an outage change with every attempt.
+                    let is_outage = matches!(error.downcast_ref(), Some(IssuerError::Unavailable { .. }));
+                    let trouble = if is_outage { "outage".into() } else { error.to_string() };
+                    if trouble != last_trouble {
+                        warn!("no {name} can be sent for now: {error}");
+                    }
+                    last_trouble = trouble;
                 }
             }
             thread::sleep(pause);
@@ -85,20 +95,25 @@ fn supply(
     Ok(())
 }
 
-/// Tells the issuer what its relay learns, and the operator each new doubt about a class.
+/// Tells the issuer what its relay learns, the operator each new doubt about a class, and the metrics how things stand.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
-    let events = relay.subscribe();
-    let mut told = Vec::new();
-    let mut tell = move |issuer: &Issuer| -> Result<()> {
-        let doubts = doubts(issuer)?;
+    let (events, mut told) = (relay.subscribe(), Vec::new());
+    // Returns whether the issuer is waiting to hear the fleet.
+    let mut hear = move |feed: &Feed| -> Result<bool> {
+        let heard = feed.hear(&relay.with_node(|node, _| Heard::of(node))?);
+        let status = feed.issuer().status();
+        let store_ok = heard.is_ok() && status.is_ok();
+        let status = status.or_else(|_| feed.issuer().without_store().status())?;
+        let classes = status.classes.iter();
+        relay.tell_of_issuer(IssuerReport {
+            store_ok,
+            suspected_theft: classes.clone().any(is_suspect),
+            classes_in_doubt: classes.filter(|report| is_in_doubt(report)).count(),
+        });
+        let doubts = doubts(&status);
         doubts.iter().filter(|doubt| !told.contains(*doubt)).for_each(|doubt| warn!("{doubt}"));
         told = doubts;
-        Ok(())
-    };
-    tell(feed.issuer())?;
-    let mut hear = move |feed: &Feed| -> Result<()> {
-        feed.hear(&relay.with_node(|node, _| Heard::of(node))?)?;
-        tell(feed.issuer())
+        Ok(heard.map(|()| status.doubt == Doubt::Open)?)
     };
     thread::Builder::new().name("listen".into()).spawn(move || {
         let mut was_recorded = true;
@@ -108,9 +123,11 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
                 warn!("what the relay heard is not recorded yet: {error}");
             }
             was_recorded = outcome.is_ok();
-            let patience = Duration::from_micros(if was_recorded { HEARTBEAT_PERIOD_US } else { RETRY_US });
+            let patience = if outcome.unwrap_or(true) { TROUBLE_PERIOD } else { LISTEN_PERIOD };
             // A timeout counts as a change, which retries a failure and notices damage in the relay's store.
-            let mut waits = std::iter::repeat_with(|| events.recv_timeout(patience));
+            let due = Instant::now() + patience;
+            let mut waits =
+                std::iter::repeat_with(|| events.recv_timeout(due.saturating_duration_since(Instant::now())));
             let change = waits.find(|wait| wait.as_deref().map_or(true, Heard::changes_with));
             if let Some(Err(RecvTimeoutError::Disconnected)) = change {
                 return;

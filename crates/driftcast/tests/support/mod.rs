@@ -108,7 +108,8 @@ impl Fleet {
     pub fn publish_with(&self, class: &str, bundle: &[u8], flags: &[&str]) -> u64 {
         let file = self.path(format!("{class}.bundle"));
         fs::write(&file, bundle).unwrap();
-        let printed = succeeds(self.issuer("publish").arg(class).arg(file).arg("--json").args(flags));
+        let printed =
+            succeeds(self.issuer("publish").arg(class).arg(file).args(["--json", "--allow-shrink"]).args(flags));
         serde_json::from_str::<Value>(&printed).unwrap()["version"].as_u64().unwrap()
     }
 

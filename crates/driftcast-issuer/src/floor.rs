@@ -1,0 +1,72 @@
+//! The floor: this machine's copy of the newest state that it has seen, kept outside the issuer's directory.
+//!
+//! It mends a directory that was restored or damaged, and stands in for a shared store that is out. Each of its two
+//! files names the identity that the file system gave it, so a floor that was itself copied or restored is noticed.
+
+use std::io;
+use std::path::Path;
+
+use driftcast_store::disk::{if_present, temp_path};
+use driftcast_store::{Access, Disk};
+use serde::{Deserialize, Serialize};
+
+use crate::error::At;
+use crate::state::{self, Found, State};
+use crate::{Paths, Result};
+
+#[derive(Serialize, Deserialize)]
+struct File<S> {
+    identity: Option<String>,
+    state: S,
+}
+
+pub(crate) struct Floor {
+    pub state: Found<State>,
+    /// It is not the file that was written, so the original may have gone on since.
+    pub is_copy: bool,
+    /// Both files hold the state.
+    pub is_whole: bool,
+}
+
+/// The caller holds the directory's lock.
+pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
+    // A process that was killed may have left a rename that can be seen but is not durable.
+    if_present(disk.sync_dir(&paths.floor)).at(&paths.floor)?;
+    let [first, second] = paths.floor_copies().map(|path| match disk.read_if_present(&path) {
+        Ok(bytes) => Ok(Ok((state::decode::<File<State>>(bytes.as_ref(), &path)?, path))),
+        Err(error) => Ok(Err(error).at(path)),
+    });
+    let [first, second]: [Result<Result<_>>; 2] = [first, second];
+    let (first, second) = (first?, second?);
+    let is_whole =
+        matches!((&first, &second), (Ok((Found::Intact(a), _)), Ok((Found::Intact(b), _))) if a.state == b.state);
+    let (found, path) = match first? {
+        (Found::Nothing, _) => second?,
+        first => first,
+    };
+    Ok(match found {
+        Found::Intact(File { identity, state }) => {
+            let is_copy = identity.zip(disk.identity(&path).at(&path)?).is_some_and(|(then, now)| then != now);
+            Floor { state: Found::Intact(state), is_copy, is_whole }
+        }
+        Found::Format1(body) => Floor { state: Found::Format1(body), is_copy: false, is_whole },
+        Found::Nothing => Floor { state: Found::Nothing, is_copy: false, is_whole },
+    })
+}
+
+/// The caller holds the directory's lock.
+pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State) -> Result<()> {
+    disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
+    for path in paths.floor_copies() {
+        let temp = temp_path(&path);
+        let placed = stage(disk, &temp, state).and_then(|()| disk.rename(&temp, &path));
+        placed.inspect_err(|_| drop(disk.remove(&temp))).at(path)?;
+    }
+    disk.sync_dir(&paths.floor).at(&paths.floor)
+}
+
+fn stage(disk: &dyn Disk, temp: &Path, state: &State) -> io::Result<()> {
+    disk.write(temp, Default::default(), Access::Public)?;
+    disk.append(temp, state::encode(&File { identity: disk.identity(temp)?, state }))?;
+    disk.sync_file(temp)
+}

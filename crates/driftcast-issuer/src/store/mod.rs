@@ -1,0 +1,62 @@
+//! Where an issuer's public state is kept: one head that changes by compare-and-swap, and files that never change.
+//!
+//! A writer saves its files first and then swaps the head, which is the commit. Nobody holds a lock in between, so a
+//! writer that dies or is paused holds up no other.
+
+#[cfg(feature = "s3")]
+mod bucket;
+mod directory;
+
+use std::sync::Arc;
+
+use driftcast_core::Bytes;
+
+#[cfg(feature = "s3")]
+pub use bucket::Bucket;
+pub use directory::Directory;
+
+use crate::Result;
+
+/// The head as it was read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Head {
+    /// What it holds.
+    pub bytes: Bytes,
+    /// The store's own name for this content, if it has one.
+    pub tag: Option<String>,
+}
+
+/// A place for the issuer's state. File names are relative paths, separated by `/`.
+pub trait Store: Send + Sync {
+    /// Where it is, for messages and for the issuer's settings.
+    fn address(&self) -> String;
+
+    /// Reads the head afresh. `None` if there is none yet.
+    fn head(&self) -> Result<Option<Head>>;
+
+    /// Replaces the head durably, if it is still `old`.
+    ///
+    /// Only `Ok(true)` is certain. After anything else the write may have been made, as when its reply was lost and
+    /// a second try found the head changed.
+    fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool>;
+
+    /// A whole file, or `None` if there is none.
+    fn get(&self, name: &str) -> Result<Option<Bytes>>;
+
+    /// Saves files durably. A name is never given two contents.
+    fn put(&self, files: &[(String, Bytes)]) -> Result<()>;
+
+    /// The names of the files in `dir`, each starting with `dir`.
+    fn list(&self, dir: &str) -> Result<Vec<String>>;
+
+    /// Removes those of `names` that exist.
+    fn remove(&self, names: &[String]) -> Result<()>;
+}
+
+/// Connects to `s3://BUCKET/PREFIX`, as the `AWS_*` variables say. Nothing is sent until the store is used.
+pub fn connect(address: &str) -> Result<Arc<dyn Store>> {
+    #[cfg(feature = "s3")]
+    return Ok(Arc::new(Bucket::new(address, object_store::aws::AmazonS3Builder::from_env())?));
+    #[cfg(not(feature = "s3"))]
+    Err(crate::IssuerError::BadAddress { address: address.into(), cause: "this build lacks the `s3` feature".into() })
+}

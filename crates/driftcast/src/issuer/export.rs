@@ -1,0 +1,92 @@
+//! `issuer export`.
+
+use std::io::{Write, stdout};
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Args;
+use driftcast_core::node::Node;
+use driftcast_core::parcel::Parcel;
+use driftcast_core::sha256;
+use driftcast_core::statement::Trust;
+use driftcast_issuer::{Issuer, IssuerError, Standing, relay_config};
+use driftcast_store::{RealDisk, Store, settle};
+
+use super::{Reach, now, status};
+use crate::daemon::Clock;
+use crate::daemon::control::{self, Request};
+use crate::files;
+
+const RELAY_PATIENCE: Duration = Duration::from_secs(300);
+
+#[derive(Debug, Args)]
+pub struct ExportArgs {
+    #[command(flatten)]
+    reach: Reach,
+
+    /// The file to write
+    parcel: PathBuf,
+}
+
+impl ExportArgs {
+    pub fn run(self) -> Result<()> {
+        self.reach.with_issuer(|issuer| self.export(issuer))
+    }
+
+    fn export(&self, issuer: &Issuer) -> Result<()> {
+        let mut parcel = issuer.export()?;
+        add_delegated(issuer, &mut parcel)?;
+        match issuer.heartbeat(now()) {
+            // A delegate has no heartbeat key.
+            Err(IssuerError::NoKey { .. } | IssuerError::NothingToConfirm) => {}
+            heartbeat => parcel.statements.push(heartbeat?),
+        }
+        status::warn(issuer)?;
+        let (bytes, path) = (parcel.to_bytes(), self.parcel.display());
+        let len = bytes.len();
+        files::write_parcel(&self.parcel, bytes)?;
+        Ok(writeln!(stdout(), "wrote {len} bytes to {path}")?)
+    }
+}
+
+/// Adds the releases of other keys, which only the issuer's relay holds.
+fn add_delegated(issuer: &Issuer, parcel: &mut Parcel) -> Result<()> {
+    let mut status = issuer.status()?;
+    status.classes.retain(|report| report.standing == Standing::Delegated);
+    if status.classes.is_empty() {
+        return Ok(());
+    }
+    let held = relayed(issuer, &status.trust).context("cannot read the delegated classes from the issuer's relay")?;
+    let releases: Vec<_> = held.statements.iter().filter_map(|held| status.trust.verify_release(held).ok()).collect();
+    let payloads: Vec<_> = held.payloads.iter().map(|payload| (sha256(&payload.bytes), payload)).collect();
+    for report in status.classes {
+        let release =
+            releases.iter().find(|release| release.class == report.class && release.version >= report.version);
+        let specs: Vec<_> = release.iter().flat_map(|release| release.payloads()).collect();
+        let found = specs.iter().filter_map(|spec| payloads.iter().find(|(hash, _)| spec.matches(hash)));
+        let found: Vec<_> = found.map(|(_, payload)| (*payload).clone()).collect();
+        if release.is_none() || found.len() < specs.len() {
+            eprintln!("warning: `driftcast issuer run` has not fetched all of {} yet", report.class);
+        }
+        parcel.statements.extend(release.map(|release| release.statement().clone()));
+        parcel.payloads.extend(found);
+    }
+    Ok(())
+}
+
+/// All that the relay holds, whether or not it runs.
+fn relayed(issuer: &Issuer, trust: &Trust) -> Result<Parcel> {
+    let (paths, config, now) = (issuer.paths().relay(), relay_config(), Clock::default().now());
+    if let Some(bytes) = control::call(&paths.data, Request::Export, RELAY_PATIENCE)? {
+        return Ok(Parcel::from_bytes(&bytes)?);
+    }
+    if !paths.data.exists() {
+        return Ok(Parcel::default());
+    }
+    let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, trust, config.storage_cap_bytes)?;
+    let mut node = Node::restore(config, recovered, getrandom::u64()?, now);
+    settle(&mut node, &store, now);
+    Ok(node.export().open(&store).load()?)
+}

@@ -1,0 +1,164 @@
+//! `issuer status`, and the warnings that other commands share with it.
+
+use std::io::{Write, stdout};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use clap::Args;
+use driftcast_core::statement::RootBody;
+use driftcast_issuer::{ClassReport, Doubt, Issuer, Proposal, Standing, Status, keys};
+use driftcast_store::{Disk, RealDisk};
+
+use super::{Reach, can_publish, date, list};
+use crate::daemon::Report;
+use crate::daemon::control::{self, Request};
+
+const RELAY_PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Debug, Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    reach: Reach,
+
+    /// Print JSON, for programs
+    #[arg(long)]
+    json: bool,
+}
+
+impl StatusArgs {
+    pub fn run(self) -> Result<()> {
+        self.reach.with_issuer(|issuer| self.print(issuer))
+    }
+
+    fn print(&self, issuer: &Issuer) -> Result<()> {
+        let (status, mut out) = (issuer.status()?, stdout().lock());
+        let Status { trust, doubt, classes } = &status;
+        if let Err(error) = issuer.finish() {
+            eprintln!("warning: the issuer's files cannot be brought up to date, so signing may fail: {error}");
+        }
+        if let Some(trouble) = relay_trouble(issuer) {
+            eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
+        }
+        for warning in key_warnings(issuer, trust.root()).chain(describe_doubt(*doubt)) {
+            eprintln!("warning: {warning}");
+        }
+        let theft = describe_theft(&status);
+        if self.json {
+            let json = serde_json::json!({
+                "fleet": trust.fleet().to_string(),
+                "epoch": trust.epoch(),
+                "state": issuer.shared_address(),
+                "doubt": doubt,
+                "suspected_theft": theft.is_some(),
+                "classes": classes,
+            });
+            writeln!(out, "{json}")?;
+        } else {
+            let kept = issuer.shared_address().map(|address| format!(", with its state in {address}"));
+            writeln!(out, "fleet {}{}\n{}", trust.fleet(), kept.unwrap_or_default(), describe_root(trust.root()))?;
+            classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
+        }
+        ensure!(theft.is_none(), "{}", theft.unwrap_or_default());
+        Ok(())
+    }
+}
+
+fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String> {
+    let (dir, proposal) = (issuer.paths().keys(), issuer.paths().proposal());
+    let files = RealDisk.walk(&dir).unwrap_or_default();
+    let held: Vec<_> = files.iter().filter_map(|(path, _)| keys::read(&RealDisk, path).ok()).collect();
+    let keyless = (!can_publish(root, &held)).then(|| {
+        format!(
+            "{} has no release key of epoch {}, so nothing can be published; restore it, or run `driftcast issuer rotate`",
+            dir.display(),
+            root.epoch
+        )
+    });
+    let is_waiting = Proposal::read(&RealDisk, &proposal).is_ok_and(|next| next.body().epoch > root.epoch);
+    let waiting = is_waiting.then(|| {
+        format!("a rotation is unfinished: {} waits for `driftcast issuer sign` and `accept`", proposal.display())
+    });
+    keyless.into_iter().chain(waiting)
+}
+
+/// `None` also if no daemon answers.
+fn relay_trouble(issuer: &Issuer) -> Option<String> {
+    let answer = control::call(&issuer.paths().relay().data, Request::Status, RELAY_PATIENCE).ok()??;
+    serde_json::from_slice::<Report>(&answer).ok()?.status.storage_trouble
+}
+
+/// A sentence for each reason why devices may not have what this issuer takes them to have.
+pub(super) fn doubts(status: &Status) -> Vec<String> {
+    let classes = status.classes.iter().filter(|report| is_in_doubt(report)).map(describe_class);
+    describe_doubt(status.doubt).into_iter().chain(classes).chain(describe_theft(status)).collect()
+}
+
+pub(super) fn warn(issuer: &Issuer) -> Result<()> {
+    doubts(&issuer.status()?).iter().for_each(|doubt| eprintln!("warning: {doubt}"));
+    Ok(())
+}
+
+/// Whether the class needs the operator.
+pub(super) fn is_in_doubt(report: &ClassReport) -> bool {
+    !matches!(report.standing, Standing::Current | Standing::Ended | Standing::Delegated)
+}
+
+/// Whether the issuer's key signed a release of the class elsewhere, and the key still works or the release stands.
+pub(super) fn is_suspect(report: &ClassReport) -> bool {
+    report.suspected_theft.is_some() || report.standing == Standing::Overtaken
+}
+
+fn describe_theft(status: &Status) -> Option<String> {
+    let suspects = || status.classes.iter().filter(|report| is_suspect(report));
+    let classes: Vec<_> = suspects().map(|report| report.class.clone()).collect();
+    let remedy = match suspects().any(|report| report.suspected_theft.is_some()) {
+        true => "Run `driftcast issuer revoke`",
+        false => "The key is revoked; now publish, roll back or retire each class",
+    };
+    let sign = "this issuer's key signed releases that are not in its log";
+    (!classes.is_empty()).then(|| format!("suspected theft: {sign}, of {}. {remedy}", list(&classes)))
+}
+
+fn describe_doubt(doubt: Doubt) -> Option<String> {
+    let text = "this issuer was rebuilt, restored or copied, so it confirms nothing, and refuses to sign until \
+                `driftcast issuer run` has heard a gateway. If it was only moved, run `driftcast issuer resume`";
+    (doubt == Doubt::Open).then(|| text.into())
+}
+
+fn describe_class(report: &ClassReport) -> String {
+    let standing = match (report.standing, report.own_version) {
+        (Standing::Current, _) if report.vouched => "current".into(),
+        (Standing::Current, _) => "the last published here; another key for the class may have published since".into(),
+        (Standing::Ended, _) => "retired".into(),
+        (Standing::Delegated, _) => "published by another key that the root lists".into(),
+        (Standing::Behind, _) => {
+            "this issuer has lost that release, and cannot send it; publish the class again".into()
+        }
+        (Standing::Overtaken, Some(own)) => format!(
+            "signed elsewhere, so devices refuse version {own}, the last published here; publish the class again or \
+             roll it back"
+        ),
+        (Standing::Overtaken, None) => "signed elsewhere; publish the class or retire it".into(),
+        (Standing::Retired, _) => "signed with keys that a later root has replaced, so devices with that root refuse \
+                                   it; publish the class again, after a rotation if the new keys are not here"
+            .into(),
+        (Standing::Unsent, _) => "signed, but not sent until the floor can record it; make room".into(),
+        (Standing::Unknown, _) => "a later version may exist, so it is not confirmed; publish the class again".into(),
+    };
+    format!("{} version {}: {standing}", report.class, report.version)
+}
+
+pub(super) fn describe_root(root: &RootBody) -> String {
+    let RootBody { epoch, threshold, stamp_bits, .. } = root;
+    let (issued, holders) = (date(root.issued.unix_ms()), root.root_keys.len());
+    let mut lines = vec![format!(
+        "epoch {epoch} of {issued}: {threshold} of {holders} root keys must sign; stamps of {stamp_bits} bits"
+    )];
+    lines.extend(root.root_keys.iter().map(|key| format!("  root       {}", hex::encode(key.0))));
+    lines.extend(root.release_keys.iter().map(|listed| {
+        let classes = if listed.classes.is_empty() { "all classes".into() } else { list(&listed.classes) };
+        format!("  release    {}  {classes}", hex::encode(listed.key.0))
+    }));
+    lines.push(format!("  heartbeat  {}", hex::encode(root.heartbeat_key.0)));
+    lines.join("\n")
+}
