@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 from itertools import accumulate, pairwise
 from typing import Any
 
-from .air import STAMP_BITS
+from .air import BUDGET_BYTES, STAMP_BITS
 from .record import ISSUER, Event, group
 
 # Signed times are in centiseconds.
@@ -183,7 +183,7 @@ def unsaved_budgets(history: History) -> Iterator[Event]:
 
 
 def budgets_never_refill(history: History) -> Faults:
-    """No run lasts the day after which bytes come back."""
+    """Bytes come back with time alone, at less than the whole budget a day."""
     losses = [fault for fault in history.of["fault"] if fault["name"] in LOSE_BUDGET]
     losses += unsaved_budgets(history)
     for node, reads in group(history.of["budget"], "node").items():
@@ -192,7 +192,8 @@ def budgets_never_refill(history: History) -> Faults:
         ends = [read["t1"] for read in reads]
         for second in (read for read in reads if ends[0] < read["t0"]):
             first = reads[bisect_left(ends, second["t0"]) - 1]
-            if first["left_bytes"] < second["left_bytes"]:
+            refill_bytes = BUDGET_BYTES * (second["t1"] - first["t0"] + CLOCK_STEP_S) / 86_400
+            if first["left_bytes"] + refill_bytes < second["left_bytes"]:
                 between = [one for one in excuses + flips if first["t0"] < one["t1"] and one["t0"] < second["t1"]]
                 # One changed byte leaves the other copy.
                 if len(between) < 2 and not any(one in excuses for one in between):

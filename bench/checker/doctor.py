@@ -53,7 +53,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}]
     yield claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": 2_000_001})]
     budget = history.of["budget"][-1]
-    refill = at(2, budget | {"left_bytes": budget["left_bytes"] + 1})
+    refill = at(2, budget | {"left_bytes": budget["left_bytes"] + 100_000})
     full = {"kind": "data-full", "node": budget["node"], "has_budget": True, "upgraded": True}
     yield claims.budgets_never_refill, "more is left", [refill]
     yield claims.budgets_never_refill, "more is left", [at(1, full), refill]

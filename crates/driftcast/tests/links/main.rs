@@ -1,19 +1,21 @@
 //! Each kind of link, on real sockets and terminals.
 
+mod budgets;
+mod kiss;
+mod namespaces;
 mod program;
+mod rigs;
 #[path = "../support/mod.rs"]
 mod support;
+mod udp;
 
 use std::fs::File;
-use std::io::{Read, Write};
 use std::net::{SocketAddr, UdpSocket};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use driftcast::link::kiss::{Decoded, Decoder};
-use driftcast_core::wire::{Part, parts};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use support::{Air, Device, Fleet, Tap, address, group, noise, udp, udp_at, wait_until};
 
@@ -26,6 +28,10 @@ fn pair(len: usize) -> (Fleet, Device, Device, Vec<u8>) {
     fleet.publish("maps", &bundle);
     let (holder, truck) = (fleet.holder("holder", "maps", &bundle), fleet.device("truck"));
     (fleet, holder, truck, bundle)
+}
+
+fn wait_for_problem(device: &Device, words: &str) {
+    wait_until(words, || device.status()["transports"][0]["problem"].as_str().is_some_and(|text| text.contains(words)));
 }
 
 fn free_port() -> u16 {
@@ -162,30 +168,6 @@ fn the_rate_covers_all_of_a_links_peers_together() {
     assert!(sent_bits >= 1_600_000 && u128::from(sent_bits) <= started.elapsed().as_micros() + 20_000);
 }
 
-#[test]
-fn a_daily_budget_holds_across_crashes() {
-    let (fleet, bundle) = (Fleet::new(), noise(1_000_000, 1));
-    fleet.publish_with("maps", &bundle, &["--urgent"]);
-    let (holder, truck) = (fleet.holder("holder", "maps", &bundle), fleet.device("truck"));
-    let (holder_at, truck_at, carried) = (address(), address(), Arc::new(AtomicU64::new(0)));
-    let billed = carried.clone();
-    let tap = Tap::between(holder_at, truck_at, move |from, frame| {
-        billed.fetch_add(if from == holder_at { frame.len() as u64 + 28 } else { 0 }, Ordering::SeqCst);
-        true
-    });
-    let _truck = truck.start(&[udp(truck_at, &[tap.at])]);
-    let link = [udp_at(1_000_000, holder_at, &[tap.at]) + "&budget=300000"];
-    let mut left_bytes = 300_000;
-    for _ in 0..5 {
-        let _killed = holder.start(&link);
-        assert!(holder.link_count("budget_left_bytes") <= left_bytes + 3_000);
-        wait_until("the budget holds data back", || holder.status()["transports"][0]["problem"].is_string());
-        left_bytes = holder.link_count("budget_left_bytes");
-    }
-    // At most three tenths of a day's budget can go at once.
-    assert!((45_000..=90_000).contains(&carried.load(Ordering::SeqCst)), "{carried:?}");
-}
-
 /// A pseudo-terminal whose far end appears at `link`, as a modem does when it is plugged in.
 fn plug_in(link: &Path) -> File {
     let master = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
@@ -194,64 +176,4 @@ fn plug_in(link: &Path) -> File {
     let _ = std::fs::remove_file(link);
     std::os::unix::fs::symlink(ptsname(&master, Vec::new()).unwrap().to_str().unwrap(), link).unwrap();
     master.into()
-}
-
-/// Copies bytes until the line closes, and changes, drops or adds about one in 2,000.
-fn noisy_line(from: &File, to: &File, seed: u64) {
-    let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
-    std::thread::spawn(move || {
-        let (mut bytes, mut dice) = ([0; 512], fastrand::Rng::with_seed(seed));
-        while let Ok(len @ 1..) = from.read(&mut bytes) {
-            let garble = |&byte: &u8| match dice.u32(..8_000) {
-                0 => vec![],
-                1 => vec![byte ^ 1 << dice.u8(..8)],
-                2 => vec![byte, 0xC0],
-                3 => vec![0xDB, dice.u8(..), byte],
-                _ => vec![byte],
-            };
-            let _ = to.write_all(&bytes[..len].iter().flat_map(garble).collect::<Vec<_>>());
-        }
-    });
-}
-
-#[test]
-fn a_bundle_crosses_a_noisy_serial_line_whose_modems_are_plugged_in_late_and_twice() {
-    let (fleet, holder, truck, bundle) = pair(100_000);
-    let ports = [fleet.path("tty-a"), fleet.path("tty-b")];
-    let link = |port: &Path| [format!("serial://{}?baud=921600", port.display())];
-    let _daemons = [holder.start(&link(&ports[0])), truck.start(&link(&ports[1]))];
-    let both_are = |up: bool| [&holder, &truck].iter().all(|device| device.status()["transports"][0]["up"] == up);
-    assert!(both_are(false));
-
-    let first = ports.each_ref().map(|port| plug_in(port));
-    wait_until("the ports are open", || both_are(true));
-    // The kernel may give a terminal's number to another test, so the names go first.
-    ports.iter().for_each(|port| std::fs::remove_file(port).unwrap());
-    drop(first);
-    wait_until("the ports are closed", || both_are(false));
-
-    let [a, b] = ports.each_ref().map(|port| plug_in(port));
-    wait_until("the ports are open again", || both_are(true));
-    noisy_line(&a, &b, 1);
-    noisy_line(&b, &a, 2);
-    truck.wait_for("maps", &bundle);
-    assert!(truck.link_count("dropped_frames") > 0);
-}
-
-#[test]
-fn no_frame_is_too_short_for_a_modem_that_expects_ax25() {
-    let fleet = Fleet::new();
-    let (mut modem, truck) = (plug_in(&fleet.path("tty")), fleet.device("truck"));
-    let _daemon = truck.start(&[format!("serial://{}?baud=921600", fleet.path("tty").display())]);
-    let (mut decoder, mut frames, mut line) = (Decoder::new(256), Vec::new(), [0; 512]);
-    while frames.len() < 3 {
-        let len = modem.read(&mut line).unwrap();
-        decoder.feed(&line[..len], |decoded| match decoded {
-            Decoded::Frame(frame) => frames.push(frame.to_vec()),
-            other => panic!("{other:?}"),
-        });
-    }
-    for frame in frames {
-        assert!(frame.len() >= 15 && matches!(parts(&frame).last(), Some(Part::Offer(_))), "{frame:?}");
-    }
 }

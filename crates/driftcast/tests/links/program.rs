@@ -9,8 +9,8 @@ use driftcast::link::program::Message;
 use rustix::process::Signal;
 use socket2::{Domain, SockAddr, Socket, Type};
 
-use crate::support::{DEADLINE, Device, Fleet, Process, fails, wait_until};
-use crate::{pair, plug_in};
+use crate::support::{DEADLINE, Fleet, Process, fails, wait_until};
+use crate::{pair, plug_in, wait_for_problem};
 
 fn link(socket: &Path) -> [String; 1] {
     [format!("unix://{}", socket.display())]
@@ -45,10 +45,6 @@ fn carry(from: &Socket, to: &Socket) {
             let _ = to.send(&message);
         }
     });
-}
-
-fn wait_for_problem(device: &Device, words: &str) {
-    wait_until(words, || device.status()["transports"][0]["problem"].as_str().is_some_and(|text| text.contains(words)));
 }
 
 #[test]

@@ -1,61 +1,10 @@
 //! Interfaces that are absent, flap, change address or are narrow, in network namespaces.
 
-mod support;
-
 use std::process::Command;
 
-use support::{Device, Fleet, Process, address, noise, succeeds, wait_until};
-
-/// A machine with no interfaces, until a test gives it some.
-struct Host(String);
-
-impl Host {
-    fn new() -> Self {
-        let name = format!("driftcast-{}-{}", std::process::id(), address().port());
-        succeeds(Command::new("ip").args(["netns", "add", &name]));
-        Self(name)
-    }
-
-    fn ip(&self, commands: &str) {
-        for command in commands.split(';') {
-            succeeds(Command::new("ip").args(["-n", &self.0]).args(command.split_whitespace()));
-        }
-    }
-
-    /// Both ends are called `name`, and are up.
-    fn cable(&self, other: &Self, name: &str) {
-        self.ip(&format!("link add name {name} type veth peer name {name} netns {}", other.0));
-        [self, other].iter().for_each(|host| host.ip(&format!("link set dev {name} up")));
-    }
-
-    fn inside(&self, command: &Command) -> Command {
-        let mut inside = Command::new("ip");
-        inside.args(["netns", "exec", &self.0]).arg(command.get_program()).args(command.get_args());
-        inside
-    }
-
-    fn start(&self, device: &Device, link: &str) -> Process {
-        device.start_as(&mut self.inside(&device.run_command(&[link])))
-    }
-
-    fn start_issuer(&self, fleet: &Fleet, link: &str) -> Process {
-        Process::spawn(&mut self.inside(fleet.issuer("run").args(["--link", link])), fleet.path("issuer.log"))
-    }
-
-    /// The fragments that this host has made or received, over IPv4 and IPv6.
-    fn fragments(&self) -> u64 {
-        let names = ["IpFragCreates", "IpReasmReqds", "Ip6FragCreates", "Ip6ReasmReqds"];
-        let json = succeeds(&mut self.inside(Command::new("nstat").args(["-asz", "--json"]).args(names)));
-        let counters: serde_json::Value = serde_json::from_str(&json).unwrap();
-        names.iter().map(|name| counters["kernel"][name].as_u64().unwrap()).sum()
-    }
-}
-
-impl Drop for Host {
-    fn drop(&mut self) {
-        let _ = Command::new("ip").args(["netns", "delete", &self.0]).status();
-    }
-}
+use crate::rigs::Host;
+use crate::support::{Fleet, noise, succeeds, wait_until};
+use crate::{pair, wait_for_problem};
 
 /// Starts with no interface at all, and delivers a new version after each upset. `addresses` are
 /// the issuer's, the truck's, and the one that the truck moves to.
@@ -138,4 +87,43 @@ fn a_narrow_hop_further_on_shrinks_frames_and_never_fragments_them() {
         [depot.start_issuer(&fleet, "udp://0.0.0.0:7400"), cab.start(&truck, "udp://0.0.0.0:0?peer=192.0.2.9:7400")];
     truck.wait_for("maps", &bundle);
     assert_eq!([&depot, &router, &cab].map(Host::fragments), [0; 3]);
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn trucks_with_no_address_in_common_meet_over_ipv6_and_an_ipv4_group_says_that_it_cannot() {
+    let (fleet, holder, _, bundle) = pair(20_000);
+    for (number, addresses) in [None, Some(["10.0.0.1"; 2]), Some(["10.0.0.1", "10.0.7.1"])].into_iter().enumerate() {
+        let (truck, hosts) = (fleet.device(&format!("truck-{number}")), [Host::new(), Host::new()]);
+        hosts[0].cable(&hosts[1], "radio");
+        for (host, address) in hosts.iter().zip(addresses.into_iter().flatten()) {
+            host.ip(&format!("address add {address}/24 dev radio"));
+            succeeds(&mut host.inside(Command::new("sysctl").arg("net.ipv4.conf.all.rp_filter=1")));
+        }
+        let start = |group| {
+            let link = format!("multicast://{group}:7400?interface=radio");
+            [hosts[0].start(&holder, &link), hosts[1].start(&truck, &link)]
+        };
+        let deaf = start("239.255.74.1");
+        wait_for_problem(&truck, "an IPv6 group");
+        drop(deaf);
+        let _daemons = start("[ff02::7400]");
+        truck.wait_for("maps", &bundle);
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn at_most_a_few_frames_wait_for_a_radio_that_is_slower_than_the_links_rate() {
+    let ((_fleet, holder, truck, bundle), depot, cab) = (pair(400_000), Host::new(), Host::new());
+    depot.cable(&cab, "radio");
+    depot.throttle("radio", "1mbit", 1_000_000);
+    let link = "multicast://[ff02::7400]:7400?interface=radio";
+    let (_daemons, mut most_frames) = ([depot.start(&holder, link), cab.start(&truck, link)], 0);
+    wait_until("the truck has the bundle", || {
+        most_frames = most_frames.max(depot.queued_frames("radio"));
+        truck.active("maps").as_ref() == Some(&bundle)
+    });
+    // Short frames, and the kernel's own, can wait beside the two full ones.
+    assert!((1..=5).contains(&most_frames), "{most_frames}");
 }
