@@ -49,9 +49,10 @@ debian_job=$!
 once python python numpy==2.4.6 cryptography==51.0.1 ruff==0.17.8 mypy==2.5.0 &
 python_job=$!
 once opa conda opa=1.17
+once seaweedfs conda seaweedfs=4.18
 once rust conda rust=1.94 rust-std-aarch64-unknown-linux-gnu=1.94
 wait "$debian_job"
 wait "$python_job"
 once promtool promtool
 mkdir -p "$tools/bin"
-ln -sf "$tools/opa/bin/opa" "$tools/promtool/usr/bin/promtool" "$tools/bin"
+ln -sf "$tools/opa/bin/opa" "$tools/seaweedfs/bin/weed" "$tools/promtool/usr/bin/promtool" "$tools/bin"

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use driftcast_core::node::{Config, Event, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{Heartbeat, Release, Trust};
-use driftcast_core::{Now, Timestamp, Uptime, Version};
+use driftcast_core::{Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
 use crate::{Cursor, Issuer, IssuerError, Result};
@@ -60,7 +60,6 @@ pub struct Feed {
     issuer: Issuer,
     cursor: Mutex<Cursor>,
     heartbeat_at: Mutex<Uptime>,
-    heard_heartbeat: AtomicU64,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
     damaged_files: AtomicU64,
@@ -73,7 +72,6 @@ impl Feed {
             issuer,
             cursor: Mutex::default(),
             heartbeat_at: Mutex::default(),
-            heard_heartbeat: 0.into(),
             heard_epoch: 0.into(),
             damaged_files: 0.into(),
         }
@@ -120,8 +118,7 @@ impl Feed {
         if !self.take_turn(now) {
             return Ok(None);
         }
-        let heard = Version(self.heard_heartbeat.load(Ordering::Relaxed));
-        let heartbeat = self.issuer.heartbeat_above(heard, Timestamp::from_unix_ms(now.wall_ms));
+        let heartbeat = self.issuer.heartbeat(Timestamp::from_unix_ms(now.wall_ms));
         match heartbeat.inspect_err(|error| self.retry_soon(now, error)) {
             Err(IssuerError::NothingToConfirm) => Ok(None),
             heartbeat => Ok(Some(Parcel { statements: vec![heartbeat?], payloads: Vec::new() })),
@@ -130,8 +127,6 @@ impl Feed {
 
     /// Passes on to [`Issuer::adopt`] what the node knows.
     pub fn hear(&self, heard: &Heard) -> Result<()> {
-        self.heard_heartbeat
-            .fetch_max(heard.heartbeat.as_ref().map_or(0, |heartbeat| heartbeat.counter.0), Ordering::Relaxed);
         if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
             *locked(&self.heartbeat_at) = Uptime::default();

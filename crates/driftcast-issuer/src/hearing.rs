@@ -20,6 +20,10 @@ impl Issuer {
             if state.memory.doubt == Doubt::Open && heartbeat.is_some_and(|heartbeat| catches_up(state, heartbeat)) {
                 state.memory.doubt = Doubt::None;
             }
+            // The next heartbeat must outrank this one, which must also not pass for news after a later loss.
+            if let Some(heartbeat) = heartbeat.filter(|_| state.memory.doubt != Doubt::Open) {
+                state.heartbeat = state.heartbeat.max(heartbeat.counter);
+            }
             Ok(())
         };
         self.transact(adopt).map_err(IssuerError::into_cause)

@@ -171,15 +171,10 @@ impl Issuer {
     /// The store is read afresh, so this fails while a shared store is out. It also fails if the issuer has forgotten
     /// something and can vouch for no class: such a heartbeat would only displace a better one.
     pub fn heartbeat(&self, now: Timestamp) -> Result<Statement> {
-        self.heartbeat_above(Version::NONE, now)
-    }
-
-    /// A heartbeat that also outranks the counter `heard`.
-    pub(crate) fn heartbeat_above(&self, heard: Version, now: Timestamp) -> Result<Statement> {
         let mut drafted = None;
         let committed = self.transact(|state| {
             drafted = None;
-            drafted = Some(self.draft_heartbeat(state, heard, now)?);
+            drafted = Some(self.draft_heartbeat(state, now)?);
             Ok(())
         });
         let (ledger, body, key) = match (committed.map_err(IssuerError::into_cause), drafted) {
@@ -194,12 +189,7 @@ impl Issuer {
         stamp(Unstamped::heartbeat(&body, &ledger.trust, &key, self.mtu)?, ledger.trust.root().stamp_bits)
     }
 
-    fn draft_heartbeat(
-        &self,
-        state: &mut State,
-        heard: Version,
-        now: Timestamp,
-    ) -> Result<(Ledger, HeartbeatBody, Key)> {
+    fn draft_heartbeat(&self, state: &mut State, now: Timestamp) -> Result<(Ledger, HeartbeatBody, Key)> {
         let mut ledger = self.verify(state.clone())?;
         let epoch = ledger.trust.epoch();
         let no_key = || IssuerError::NoKey { dir: self.paths.keys(), what: "heartbeats".into(), epoch };
@@ -209,8 +199,8 @@ impl Issuer {
         if self.is_cut_off || (newest.is_empty() && state.memory.era > 0) {
             return Err(IssuerError::NothingToConfirm);
         }
-        let last = [state.heartbeat, heard].into_iter().filter(|last| last.epoch() == epoch);
-        let counter = Version::new(epoch, last.map(|last| last.counter() + 1).fold(now.0, u64::max));
+        let last = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
+        let counter = Version::new(epoch, now.0.max(last + 1));
         (state.heartbeat, ledger.state.heartbeat) = (counter, counter);
         Ok((ledger, HeartbeatBody { counter, time: now, newest }, key))
     }

@@ -110,7 +110,10 @@ impl Issuer {
 
     /// Takes a place in line. Call it as soon as a publication is asked for, before its bundle is read.
     pub fn begin(&self, class: &ClassName) -> Result<Ticket> {
+        let mut given_before = None;
         let take = |state: &mut State| {
+            // Taking a ticket may itself be slow, and another publication may begin and end meanwhile.
+            refuse_superseded(state, class, *given_before.get_or_insert(state.tickets) + 1)?;
             self.admit(&self.verify(state.clone())?, class)?;
             state.tickets += 1;
             Ok(Ticket { class: class.clone(), number: state.tickets })
@@ -126,9 +129,7 @@ impl Issuer {
             if let Some(draft) = draft.as_ref().filter(|draft| state.log.recent().contains(&draft.publication.record)) {
                 return Ok(draft.publication.clone());
             }
-            if let Some(later) = state.entries.get(class).filter(|entry| entry.ticket >= ticket.number) {
-                return Err(IssuerError::Superseded { class: class.clone(), by: later.mark.decision });
-            }
+            refuse_superseded(state, class, ticket.number)?;
             let ledger = self.verify(state.clone())?;
             let (key, plan) = (self.admit(&ledger, class)?, plan(&ledger, class, decision.now)?);
             let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
@@ -280,6 +281,13 @@ impl Issuer {
             }
         }
         self.shared().into_iter().chain([&self.local as _]).try_for_each(|store| store.remove(&unnamed))
+    }
+}
+
+fn refuse_superseded(state: &State, class: &ClassName, ticket: u64) -> Result<()> {
+    match state.entries.get(class).filter(|entry| entry.ticket >= ticket) {
+        Some(later) => Err(IssuerError::Superseded { class: class.clone(), by: later.mark.decision }),
+        None => Ok(()),
     }
 }
 

@@ -226,6 +226,10 @@ fn a_wiped_issuer_has_heard_the_fleet_once_it_has_a_heartbeat_and_all_that_it_li
     assert_eq!((report.standing, report.suspected_theft, report.vouched), (Standing::Behind, None, false));
     let next = rig.publish("list", &v2).version;
     assert!(next > ahead.version && next.counter() < ahead.version.counter() + 100);
+
+    rig.disk.remove_tree(&rig.paths.floor);
+    rig.issuer.adopt(&trust, &[], Some(&heartbeat)).unwrap();
+    assert_eq!(rig.issuer.status().unwrap().doubt, Doubt::Open, "its relay has had that heartbeat since before");
 }
 
 #[test]

@@ -1,0 +1,141 @@
+//! A real S3 server on loopback, and a proxy in front of it that can fail any request.
+
+use std::io::{self, BufRead, BufReader, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::process::Command;
+use std::sync::{Arc, Mutex};
+use std::{fs, thread};
+
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::support::{Process, address, driftcast, wait_until};
+
+const SERVICES: [&str; 4] = ["master", "volume", "filer", "s3"];
+const ACCESS_KEY: &str = "driftcast";
+const SECRET_KEY: &str = "only-for-tests";
+
+/// SeaweedFS, which makes a bucket when it is first written to.
+pub struct Server {
+    pub at: SocketAddr,
+    /// Keeps its port numbers from being given to another server.
+    held: [TcpListener; 8],
+    _process: Process,
+    _dir: TempDir,
+}
+
+impl Server {
+    pub fn start() -> Self {
+        let (dir, host) = (tempfile::tempdir().unwrap(), address().ip());
+        let identity = json!({
+            "name": "issuer",
+            "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}],
+            "actions": ["Admin", "Read", "Write", "List"],
+        });
+        fs::write(dir.path().join("s3.json"), json!({"identities": [identity]}).to_string()).unwrap();
+        let mut command = Command::new("weed");
+        command.current_dir(&dir).args(["-logtostderr", "server", "-dir=.", "-s3", "-s3.config=s3.json"]);
+        command.args(["-master.telemetry=false", "-s3.port.iceberg=0", "-volume.minFreeSpace=0", "-volume.max=100"]);
+        command.args(["-master.volumeSizeLimitMB=64", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
+        command.arg(format!("-ip={host}"));
+        // The server names sockets in `/tmp` after its ports, so they must differ from any other test's.
+        let held = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let ports = held.each_ref().map(|listener| listener.local_addr().unwrap().port());
+        for (service, pair) in SERVICES.iter().zip(ports.chunks(2)) {
+            command.args([format!("-{service}.port={}", pair[0]), format!("-{service}.port.grpc={}", pair[1])]);
+        }
+        let (mut process, at) = (Process::spawn(&mut command, dir.path().join("log")), (host, ports[6]).into());
+        wait_until("the S3 server takes a write", || {
+            assert!(process.is_alive(), "the S3 server has exited");
+            let mut init = client(at);
+            init.args(["issuer", "init", "--stamp-bits", "1", "--state", &format!("s3://fleet/{}", address().port())]);
+            init.arg(tempfile::tempdir_in(&dir).unwrap().keep().join("ready")).output().unwrap().status.success()
+        });
+        Self { at, held, _process: process, _dir: dir }
+    }
+}
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        for (service, pair) in SERVICES.iter().zip(self.held.chunks(2)) {
+            let _ =
+                fs::remove_file(format!("/tmp/seaweedfs-{service}-grpc-{}.sock", pair[1].local_addr().unwrap().port()));
+        }
+    }
+}
+
+/// `driftcast`, with an endpoint and keys and no other variable, so it never looks for any on the network.
+pub fn client(endpoint: SocketAddr) -> Command {
+    let mut command = driftcast();
+    command.env_clear().env("RAYON_NUM_THREADS", "2").env("AWS_ENDPOINT_URL", format!("http://{endpoint}"));
+    command.env("AWS_ACCESS_KEY_ID", ACCESS_KEY).env("AWS_SECRET_ACCESS_KEY", SECRET_KEY);
+    command
+}
+
+/// What becomes of one request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Pass,
+    /// The connection is cut before the server sees it.
+    Cut,
+    /// The server acts on it, and then the connection is cut.
+    LoseReply,
+    /// The server acts on it, and the client is told of an internal error, which it takes as leave to try again.
+    ReportFailure,
+    /// A write whose condition is false seems to succeed.
+    IgnoreCondition,
+}
+
+type Rule = Arc<dyn Fn(&str) -> Fate + Send + Sync>;
+
+/// One machine's way to the server.
+pub struct Proxy {
+    pub at: SocketAddr,
+    rule: Arc<Mutex<Rule>>,
+}
+
+impl Proxy {
+    pub fn to(server: &Server) -> Self {
+        let (at, server) = (address(), server.at);
+        let proxy = Self { at, rule: Arc::new(Mutex::new(Arc::new(|_| Fate::Pass))) };
+        let (listener, rule) = (TcpListener::bind(at).unwrap(), proxy.rule.clone());
+        thread::spawn(move || {
+            for client in listener.incoming().flatten() {
+                let rule = rule.clone();
+                thread::spawn(move || forward(client, server, &rule));
+            }
+        });
+        proxy
+    }
+
+    /// `rule` is given each request's first line, and may block to hold the request back.
+    pub fn set(&self, rule: impl Fn(&str) -> Fate + Send + Sync + 'static) {
+        *self.rule.lock().unwrap() = Arc::new(rule);
+    }
+}
+
+/// Carries one request, and has both sides close their connections after it.
+fn forward(mut client: TcpStream, server: SocketAddr, rule: &Mutex<Rule>) -> io::Result<()> {
+    let (mut reader, mut head) = (BufReader::new(&client), String::new());
+    while reader.read_line(&mut head)? > "\r\n".len() {}
+    let Some((line, headers)) = head.split_once("\r\n") else { return Ok(()) };
+    let body_len = headers.lines().find_map(|header| header.strip_prefix("content-length: ")?.parse().ok());
+    let mut body = vec![0; body_len.unwrap_or(0)];
+    reader.read_exact(&mut body)?;
+
+    let rule = rule.lock().unwrap().clone();
+    let fate = rule(line);
+    if fate == Fate::Cut {
+        return Ok(());
+    }
+    let (mut server, mut reply) = (TcpStream::connect(server)?, Vec::new());
+    server.write_all(&[format!("{line}\r\nconnection: close\r\n{headers}").as_bytes(), &body].concat())?;
+    server.read_to_end(&mut reply)?;
+    let empty = |status| format!("HTTP/1.1 {status}\r\netag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+    match fate {
+        Fate::LoseReply => Ok(()),
+        Fate::ReportFailure => client.write_all(empty("500 Internal Server Error").as_bytes()),
+        Fate::IgnoreCondition if reply.starts_with(b"HTTP/1.1 412") => client.write_all(empty("200 OK").as_bytes()),
+        _ => client.write_all(&reply),
+    }
+}
