@@ -1,5 +1,5 @@
-//! An issuer directory that an earlier build wrote. Every later build must open it, so never write it again: add
-//! another beside it. Its keys are public and belong to no fleet.
+//! An issuer directory that the last release of format 1 wrote, with a device of its fleet. Every later build must open
+//! it, so never write it again: add another beside it. Its keys are public and belong to no real fleet.
 
 mod support;
 

@@ -131,5 +131,5 @@ fn an_issuer_with_any_file_of_a_newer_format_is_refused_and_left_alone() {
     is_refused(ISSUER, "issuer/trust.json", newer_json, &all);
     is_refused(ISSUER, "issuer/log.jsonl", |log| [log, b"\n", NEWER_JSON, b"\n", log].concat(), &all);
     is_refused(ISSUER, "signed-root", newer_envelope, &["issuer accept issuer signed-root", "issuer sign signed-root"]);
-    is_refused(ISSUER, "issuer/keys/release-4dfd34e2afeb8b20.key", newer_json, &all[..4]);
+    is_refused(ISSUER, "issuer/keys/release-c34115820b75e311.key", newer_json, &all[..4]);
 }
