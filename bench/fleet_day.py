@@ -29,23 +29,26 @@ def reschedule(plan: cases.Plan, first_s: float, second_s: float) -> None:
         (plan.folder / entry[1]["file"]).unlink()
 
 
+def count(plan: cases.Plan, prefix: str) -> int:
+    return next(int(table["count"]) for _, table in plan.tables if table.get("prefix") == prefix)
+
+
 def wire_second_issuer(plan: cases.Plan) -> None:
-    """Gives the second machine its own wire to each gateway."""
+    """Gives the second machine three gateways of its own, since the first one's share its machine."""
     plan.tables.append((f"[links.{SECOND_WIRES}]", cases.LINKS["backhaul"]))
-    for start, end, link, _, devices, _ in list(plan.rows):
-        if link == "backhaul" and "issuer" in devices:
-            plan.meet(start, end - start, SECOND_WIRES, devices)
+    for quarter in (1, 2, 3):
+        plan.meet(0, plan.duration, SECOND_WIRES, f"issuer r{count(plan, 'r') * quarter // 4}")
 
 
 def choose_daemons(plan: cases.Plan, machines: int) -> list[str]:
-    counts = {table["prefix"]: table["count"] for title, table in plan.tables if title == "[[devices]]"}
+    counts = {prefix: count(plan, prefix) for prefix in "rt"}
     troubled = {name for _, table in plan.tables for name in table.get("devices", "").split()}
     contact: Counter[str] = Counter()
     for start, end, _, _, devices, _ in plan.rows:
         contact.update({name: round(end - start) for name in devices.split() if name not in troubled})
     chosen: dict[tuple[str, int], str] = {}
     for name, _ in contact.most_common():
-        if name[0] in "rt":
+        if name[0] in counts:
             chosen.setdefault((name[0], int(name[1:]) * machines // counts[name[0]]), name)
     return sorted(chosen.values())
 
@@ -55,7 +58,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path)
     parser.add_argument("--machines", type=int, required=True)
     parser.add_argument("--minutes", type=float, default=20)
-    parser.add_argument("--revocations", type=float, nargs=2, default=[60, 180], metavar="SECONDS")
+    parser.add_argument("--revocations", type=float, nargs=2, default=[60, 150], metavar="SECONDS")
     parser.add_argument("--issuers", type=int, choices=[1, 2], default=2)
     parser.add_argument("--seed", type=int, default=1)
     args = parser.parse_args()

@@ -143,7 +143,7 @@ fn cut(scenario: &Scenario, row: &Contact, placement: &Placement, splits: &[Spli
             continue;
         }
         let span = span.start.max(row.start_us)..span.end.min(row.end_us);
-        parts.push(part(done_us..span.start));
+        parts.extend((done_us < span.start).then(|| part(done_us..span.start)));
         done_us = span.end;
         // A device that is on no side is on every one. Otherwise only the row's own sides can have a part.
         let is_on_all = row.devices.iter().any(|device| side_of(device).is_none());
@@ -151,7 +151,14 @@ fn cut(scenario: &Scenario, row: &Contact, placement: &Placement, splits: &[Spli
             let mut part = part(span.clone());
             part.devices.retain(|device| side_of(device).is_none_or(|own| own == side));
             part.channel_name = part.channel_name.map(|name| format!("{name} (side of host {side})"));
-            parts.extend((part.devices.len() >= if is_named { 1 } else { 2 }).then_some(part));
+            // Each host that goes down or comes back begins another split, which changes few rows.
+            let goes_on = |last: &&mut Contact| {
+                (last.end_us, &last.devices, &last.channel_name) == (part.start_us, &part.devices, &part.channel_name)
+            };
+            match parts.iter_mut().rfind(goes_on) {
+                Some(last) => last.end_us = part.end_us,
+                None => parts.extend((part.devices.len() >= if is_named { 1 } else { 2 }).then_some(part)),
+            }
         }
     }
     parts.push(part(done_us..row.end_us));

@@ -89,10 +89,16 @@ impl Installer<'_> {
     fn daemon(&self, id: DeviceId, root: PathBuf) -> Result<Daemon> {
         let links = (0..self.setup.scenario.links.len()).filter(|&link| self.placement.host_on(id, link) == self.me);
         let program = Program::new(self.setup.clone(), id, &self.args.daemon()?, root, links.collect())?;
-        let events = match self.contents {
-            Contents::Preinstalled => program.install(self.schedule.of(id))?,
-            Contents::Wiped | Contents::Kept => Vec::new(),
-        };
+        let (mut events, state) = (Vec::new(), self.args.issuer_state.as_deref());
+        match (self.contents, id) {
+            (Contents::Preinstalled, DeviceId::ISSUER) if self.me == 0 => {
+                events = program.install(self.schedule.of(id))?;
+                state.map_or(Ok(()), |state| program.share(state))?;
+            }
+            (Contents::Preinstalled | Contents::Wiped, DeviceId::ISSUER) => program.join(state)?,
+            (Contents::Preinstalled, _) => events = program.install(self.schedule.of(id))?,
+            (Contents::Wiped | Contents::Kept, _) => {}
+        }
         Ok(Daemon::new(self.setup.clone(), program, self.schedule.of(id), events))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use driftcast_store::{Access, Disk, RealDisk, Wait};
@@ -27,6 +28,9 @@ use crate::memo::SharedMemo;
 use crate::record::{Event, EventKind};
 use crate::scenario::{DeviceId, Scenario, seconds};
 use crate::schedule::Schedule;
+
+/// A host that joins in mid-run opens its stores in this time, so that it does not begin behind.
+const JOIN_LEAD: Duration = Duration::from_secs(2);
 
 /// The budget of the cache of pure work, which pays only as far as there are devices to share it. The cache may hold
 /// three or four times its budget.
@@ -94,7 +98,8 @@ pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets,
     let run = describe(&roll)?;
     RealDisk.replace(&marker, serde_json::to_vec(&run)?.into(), Access::Public)?;
     let clock = run.clock();
-    let now_us = clock.now_us();
+    let now_us =
+        Some(clock.now_us()).filter(|&now_us| now_us > 0).map_or(0, |now_us| now_us + clock.span_us(JOIN_LEAD));
     ensure!(now_us < scenario.duration_us, "the run is over");
     match (args.child, now_us) {
         (Some(_), _) => {}
@@ -112,7 +117,7 @@ pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets,
     let workers = Workers::new(slots.len(), sender.clone())?;
     let plan = Plan { hosts: roll.hosts, me, neighbours: air.neighbours(), issuer_machines, mtu: args.mtu.into() };
     let network = Network::start(sockets, plan, &run, clock, sender.clone(), tutor);
-    thread::sleep(clock.until(0));
+    thread::sleep(clock.until(now_us));
     log.add(Line::Began { run, at_us: now_us, wiped: contents == Contents::Wiped });
 
     for (slot, Slot { id, occupant, .. }) in slots.iter_mut().enumerate() {

@@ -105,6 +105,8 @@ impl Operator {
         let (about, file) = (&self.setup.scenario.bundles[bundle], tempfile::NamedTempFile::new()?);
         fs::write(&file, self.setup.scenario.read_bundle(bundle)?)?;
         let mut words: Vec<&OsStr> = vec![about.class.as_ref(), file.path().as_ref(), "--json".as_ref()];
+        // A scenario means what it lists.
+        words.extend(["--allow-private-key", "--allow-shrink", "--allow-similar-class"].map(OsStr::new));
         words.extend(about.urgent.then_some(OsStr::new("--urgent")));
         Ok(serde_json::from_slice(&self.program.ask_issuer("publish", &words)?)?)
     }

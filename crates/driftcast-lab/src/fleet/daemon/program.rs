@@ -1,13 +1,15 @@
 //! One daemon's files, and the `driftcast` commands that run on them.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use driftcast_core::ClassName;
+use driftcast_core::{ClassName, MIN_MTU};
 use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, FakeDisk, Paths, RealDisk};
 use serde::de::DeserializeOwned;
@@ -16,6 +18,9 @@ use crate::harness::{Device, FakeDrive, Setup, device_paths, issuer_paths, read_
 use crate::record::Event;
 use crate::scenario::DeviceId;
 use crate::schedule::Itinerary;
+
+/// Machines are launched in any order, so the first may take this long to share its state.
+const JOIN_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Program {
     pub id: DeviceId,
@@ -57,6 +62,31 @@ impl Program {
         device.install()?;
         write_tree(&RealDisk, &self.root, &read_tree(&disk, Path::new(FakeDrive::ROOT), |_| true)?)?;
         Ok(device.take_events())
+    }
+
+    /// Moves the issuer's state to where other machines can share it.
+    pub fn share(&self, state: &str) -> Result<()> {
+        self.ask_issuer("move", &["--state".as_ref(), state.as_ref()]).map(drop)
+    }
+
+    /// Makes an issuer's directory from nothing but the keys, once the first machine has shared its state.
+    pub fn join(&self, state: Option<&str>) -> Result<()> {
+        let (keys, kept) = (tempfile::tempdir()?, issuer_paths(Path::new("")).keys());
+        let mtu = self.setup.scenario.smallest_mtu().unwrap_or(MIN_MTU).to_string();
+        let mut words: Vec<OsString> = vec!["--trust".into(), self.trust().into(), "--mtu".into(), mtu.into()];
+        words.extend(state.into_iter().flat_map(|state| ["--state".into(), state.into()]));
+        for (path, bytes) in &self.setup.issuer_files {
+            let Ok(name) = path.strip_prefix(&kept) else { continue };
+            RealDisk.write(&keys.path().join(name), bytes.clone(), Access::Private)?;
+            words.extend(["--key".into(), keys.path().join(name).into()]);
+        }
+        let (words, began): (Vec<_>, _) = (words.iter().map(OsString::as_os_str).collect(), Instant::now());
+        loop {
+            match self.wipe().and_then(|()| self.ask_issuer("join", &words)) {
+                Err(_) if began.elapsed() < JOIN_PATIENCE => thread::sleep(Duration::from_millis(500)),
+                joined => return joined.map(drop),
+            }
+        }
     }
 
     pub fn wipe(&self) -> Result<()> {
