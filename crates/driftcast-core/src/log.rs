@@ -1,11 +1,15 @@
 //! A class's patch log: one patch after another, each behind its length.
 //!
-//! A version's *position* is the length of the log at that version.
+//! A version's *position* is where the step that made it ends.
 
 use bytes::Bytes;
 
+use crate::encoding;
 use crate::patch::{self, PatchError};
-use crate::{MAX_BUNDLE_BYTES, encoding};
+
+/// How many earlier checkpoints of a class a device keeps if it has room. A step may start from any version since the
+/// oldest of them.
+pub const FORMER_CHECKPOINTS: usize = 2;
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -32,14 +36,17 @@ pub fn patches(mut steps: &[u8]) -> impl Iterator<Item = Result<&[u8], ReplayErr
     })
 }
 
+/// Where each step starts, up to the first that is cut short.
+pub(crate) fn boundaries(steps: &[u8]) -> impl Iterator<Item = usize> {
+    let mut rest = steps;
+    std::iter::from_fn(move || {
+        let start = steps.len() - rest.len();
+        encoding::take::<&[u8]>(&mut rest).map(|_| start)
+    })
+}
+
 /// Applies `steps` to `base`. The result may be `max_len` long at most; versions passed through, which no
 /// release here describes, are held to the limit for any bundle.
 pub fn replay(base: Bytes, steps: &[u8], max_len: u64) -> Result<Bytes, ReplayError> {
-    let mut bundle = base;
-    let mut patches = patches(steps).peekable();
-    while let Some(patch) = patches.next() {
-        let limit = if patches.peek().is_some() { MAX_BUNDLE_BYTES } else { max_len };
-        bundle = patch::apply(&bundle, patch?, limit as _)?.into();
-    }
-    Ok(bundle)
+    Ok(patch::apply_all(base, &patches(steps).collect::<Result<Vec<_>, _>>()?, max_len as usize)?)
 }

@@ -1,168 +1,151 @@
-//! From a bundle and the previous release's payloads to the next release's payloads. Nothing here signs or writes.
+//! From a bundle and a class's recent releases to the next release's payloads. Nothing here signs or writes.
 
-use std::ops::Range;
+mod material;
 
-use driftcast_core::payload::{Coder, PayloadSpec};
-use driftcast_core::statement::{Checkpoint, Delivery, Release};
-use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, log, patch, sha256};
-use rayon::prelude::*;
+use driftcast_core::log::{self, FORMER_CHECKPOINTS};
+use driftcast_core::payload::PayloadSpec;
+use driftcast_core::statement::{Delivery, Release};
+use driftcast_core::{Bytes, Timestamp, patch, sha256};
 
+use self::material::Material;
 use crate::Stage;
-use crate::layout::{Layout, Whole};
+use crate::layout;
 
-/// The files of a class's recent releases. `None` is a file that is missing or damaged.
+/// A device needs an earlier version's files to start from it, and one with little room may not have kept them. So a
+/// change that costs no more than this, even for a device that missed what it undoes, is an ordinary step.
+const CHEAP_BYTES: u64 = 700;
+/// A step up to this size goes inside the release's statement.
+const TAIL_MAX_BYTES: usize = 128;
+/// A typical device lacks the steps of this long before a release, or else one step of the usual size.
+const RECENT_MS: i64 = 1_800_000;
+const USUAL_STEPS: usize = 4;
+
+/// A payload with its bytes and its crown's.
+pub(crate) type Added = (PayloadSpec, [Bytes; 2]);
+
+/// The files of a class's recent releases. Any may be missing or damaged.
 pub(crate) trait Shelf: Sync {
     fn payload(&self, spec: &PayloadSpec) -> Option<Bytes>;
     fn bundle(&self, sha256: &[u8; 32]) -> Option<Bytes>;
 }
 
-/// Builds on the first of `recent`, or starts the log again. `None` if the result does not rebuild the bundle.
-pub(crate) fn build(
-    recent: &[Release],
-    restart_position: u64,
-    bundle: &Bytes,
-    shelf: &dyn Shelf,
-    mtu: usize,
-    progress: &dyn Fn(Stage),
-) -> Option<Built> {
-    let previous = Material::of(recent, shelf).and_then(|material| Some((material, bundle_of(&recent[0], shelf)?)));
-    let (material, patch_bytes) = match &previous {
-        Some((material, old)) => material.advance(old, bundle, progress),
-        None => (Material::whole(bundle, restart_position, progress), None),
-    };
-    let coded: Vec<_> = previous.iter().flat_map(|_| recent[0].payloads()).copied().collect();
-    progress(Stage::Coding);
-    let (built, is_right) = rayon::join(|| material.code(&coded, mtu), || material.leads_to(bundle, previous.as_ref()));
-    is_right.then_some(Built { patch_bytes, ..built })
-}
-
-/// A release's bundle, from the shelf or from its payloads.
-pub(crate) fn bundle_of(release: &Release, shelf: &dyn Shelf) -> Option<Bytes> {
-    let rebuilt = || Material::of(std::slice::from_ref(release), shelf)?.rebuild();
-    shelf.bundle(&release.sha256).or_else(|| rebuilt().filter(|bundle| sha256(bundle) == release.sha256))
-}
-
-/// A release before coding: its shape, its compressed checkpoint, and the log from `layout.log_start` on.
-#[derive(Clone)]
-pub(crate) struct Material {
-    layout: Layout,
-    checkpoint: Bytes,
-    log: Bytes,
+/// What a release is built on.
+pub(crate) struct Site<'a> {
+    /// Newest first. It is empty if the log must restart.
+    pub recent: &'a [Release],
+    /// Where the log restarts if it must, or if the newest release's payloads are lost.
+    pub restart_position: u64,
+    pub shelf: &'a dyn Shelf,
+    pub mtu: usize,
+    pub now: Timestamp,
 }
 
 /// The payloads of a release, ready to be signed for.
 pub(crate) struct Built {
     pub delivery: Delivery,
+    /// The payloads that the release which it starts from did not have.
+    pub added: Vec<Added>,
+    /// What a device with the previous version fetches, if it can patch.
     pub patch_bytes: Option<u64>,
-    /// The payloads that the previous release did not have, each with its bytes and its crown's.
-    pub added: Vec<(PayloadSpec, [Bytes; 2])>,
 }
 
-impl Material {
-    /// A log that starts afresh at `position`.
-    pub fn whole(bundle: &Bytes, position: u64, progress: &dyn Fn(Stage)) -> Self {
-        let checkpoint = compress(bundle, progress);
-        let whole = Whole { bundle_bytes: bundle.len() as u64, compressed_bytes: checkpoint.len() as u64 };
-        Self { layout: Layout::fresh(position, whole), checkpoint, log: Bytes::new() }
-    }
-
-    /// What the first of `recent` was built from, or `None` if a payload is missing or damaged.
-    fn of(recent: &[Release], shelf: &dyn Shelf) -> Option<Self> {
-        let (release, read) = (recent.first()?, |spec: &PayloadSpec| shelf.payload(spec));
-        let checkpointed = recent.iter().rfind(|earlier| earlier.checkpoint == release.checkpoint)?;
-        let segments = release.segments.iter().map(&read).collect::<Option<Vec<_>>>()?;
-        let step_sizes = |segment: &Bytes| -> Option<Vec<u64>> {
-            log::patches(segment).map(|patch| Some(log::encode_step(patch.ok()?).len() as u64)).collect()
-        };
-        let Checkpoint { position, payload } = release.checkpoint;
-        let layout = Layout {
-            checkpoint_position: position,
-            checkpoint: Whole { bundle_bytes: checkpointed.len, compressed_bytes: payload.len },
-            log_start: release.log_start,
-            segments: segments.iter().map(step_sizes).collect::<Option<_>>()?,
-        };
-        Some(Self { layout, checkpoint: read(&payload)?, log: segments.concat().into() })
-    }
-
-    /// The bundle, as a new device would arrive at it.
-    pub fn rebuild(&self) -> Option<Bytes> {
-        let checkpoint = patch::decompress(&self.checkpoint, MAX_BUNDLE_BYTES as _).ok()?;
-        log::replay(checkpoint.into(), &self.since(self.layout.checkpoint_position), MAX_BUNDLE_BYTES).ok()
-    }
-
-    /// Whether both a new device and one that holds `previous` arrive at `bundle`.
-    ///
-    /// The steps of `previous` were replayed before it was signed, and cost milliseconds each, so where this
-    /// release has the same checkpoint and the same steps, only the added one is replayed.
-    pub fn leads_to(&self, bundle: &Bytes, previous: Option<&(Self, Bytes)>) -> bool {
-        let rebuilds = || self.rebuild().as_ref() == Some(bundle);
-        let Some((before, old)) = previous.filter(|(before, _)| self.layout.log_start <= before.layout.position())
-        else {
-            return rebuilds();
-        };
-        let (step, checkpoint_position) = (self.since(before.layout.position()), self.layout.checkpoint_position);
-        let extends = (checkpoint_position, &self.checkpoint)
-            == (before.layout.checkpoint_position, &before.checkpoint)
-            && self.since(checkpoint_position) == [before.since(checkpoint_position), step.clone()].concat();
-        log::replay(old.clone(), &step, bundle.len() as u64).is_ok_and(|patched| patched == bundle)
-            && (extends || rebuilds())
-    }
-
-    /// Goes on from `old` to `bundle`, and gives the step's size if devices can patch.
-    pub fn advance(&self, old: &Bytes, bundle: &Bytes, progress: &dyn Fn(Stage)) -> (Self, Option<u64>) {
-        progress(Stage::Comparing);
-        if old == bundle {
-            return (self.clone(), Some(0));
-        }
-        let step = log::encode_step(&patch::diff(old, bundle));
-        let mut compressed = None;
-        let layout = self.layout.append(step.len() as u64, bundle.len() as u64, || {
-            compressed.insert(compress(bundle, progress)).len() as u64
-        });
-        let is_new = layout.checkpoint_position != self.layout.checkpoint_position;
-        let checkpoint = compressed.filter(|_| is_new).unwrap_or_else(|| self.checkpoint.clone());
-        if layout.segments.is_empty() {
-            return (Self { layout, checkpoint, log: Bytes::new() }, None);
-        }
-        let log = Bytes::from([&self.log[..], &step].concat());
-        let log = log.slice((layout.log_start - self.layout.log_start) as usize..);
-        (Self { layout, checkpoint, log }, Some(step.len() as u64))
-    }
-
-    /// Codes each payload that is not among `coded` already.
-    pub fn code(&self, coded: &[PayloadSpec], mtu: usize) -> Built {
-        let segments = self.layout.ranges().into_iter().enumerate();
-        let mut payloads: Vec<_> =
-            segments.map(|(index, range)| (self.stretch(range), self.layout.typical_need_bytes(index))).collect();
-        payloads.push((self.checkpoint.clone(), self.checkpoint.len() as u64));
-
-        let code = |(bytes, need_bytes): (Bytes, u64)| {
-            let hash = sha256(&bytes);
-            if let Some(spec) = coded.iter().find(|spec| spec.matches(&hash)) {
-                return (*spec, None);
-            }
-            let coder = Coder::new(bytes.clone(), mtu, need_bytes);
-            let (spec, crown) = coder.finish(coder.batches().into_par_iter().map(|b| coder.index(b)).collect());
-            (spec, Some((spec, [bytes, crown.to_bytes().into()])))
-        };
-        let (mut specs, added): (Vec<_>, Vec<_>) = payloads.into_par_iter().map(code).unzip();
-        let payload = specs.pop().expect("the checkpoint was added last");
-        let checkpoint = Checkpoint { position: self.layout.checkpoint_position, payload };
-        let delivery = Delivery { checkpoint, log_start: self.layout.log_start, segments: specs };
-        Built { delivery, patch_bytes: None, added: added.into_iter().flatten().collect() }
-    }
-
-    fn since(&self, position: u64) -> Bytes {
-        self.stretch(position..self.layout.position())
-    }
-
-    fn stretch(&self, range: Range<u64>) -> Bytes {
-        let offset = |position: u64| (position - self.layout.log_start) as usize;
-        self.log.slice(offset(range.start)..offset(range.end))
-    }
+/// A recent release, and the step from it to the new bundle. The step is empty if they are the same.
+struct Start<'a> {
+    release: &'a Release,
+    material: Material,
+    old: Bytes,
+    step: Bytes,
 }
 
-fn compress(bundle: &[u8], progress: &dyn Fn(Stage)) -> Bytes {
-    progress(Stage::Compressing);
-    patch::compress(bundle).into()
+/// The payloads that lead to `bundle`, or `None` if a device would not arrive at it.
+pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<Built> {
+    progress(Stage::Comparing);
+    let start = site.choose_start(bundle);
+    let material = match &start {
+        Some(start) if start.step.is_empty() => start.material.clone(),
+        Some(start) => start.material.advance(start.step.clone(), bundle, progress),
+        None => Material::whole(bundle, site.restart_position, progress),
+    };
+    let earlier = start.as_ref().map(|start| &start.release.delivery);
+    let start = start.as_ref().filter(|start| start.step.is_empty() || !material.layout.segments.is_empty());
+    // The earlier steps were replayed before they were signed, and cost milliseconds each.
+    let arrives = || {
+        let patches = |start: &Start<'_>| {
+            log::replay(start.old.clone(), &start.step, bundle.len() as u64).is_ok_and(|patched| patched == bundle)
+        };
+        start.is_none_or(patches)
+            && (start.is_some_and(|start| material.extends(&start.material))
+                || material.rebuild().as_ref() == Some(bundle))
+    };
+    progress(Stage::Coding);
+    let ((mut delivery, added), arrives) = rayon::join(|| material.code(earlier, site.mtu), arrives);
+    if let Some(Start { step, .. }) = start {
+        delivery.tail = if step.len() <= TAIL_MAX_BYTES { step.to_vec() } else { Vec::new() };
+        delivery.recent_bytes = Some(if step.is_empty() { 0 } else { site.recent_bytes(&material) });
+    }
+    arrives.then(|| Built { delivery, added, patch_bytes: start.map(|start| start.step.len() as u64) })
+}
+
+/// A release's bundle: the saved one, or else what its payloads give.
+pub(crate) fn bundle_of(release: &Release, shelf: &dyn Shelf) -> Option<Bytes> {
+    let is_intact = |bundle: &Bytes| sha256(bundle) == release.sha256;
+    let rebuilt = || Material::of(release, release.len, shelf)?.rebuild().filter(is_intact);
+    shelf.bundle(&release.sha256).filter(is_intact).or_else(rebuilt)
+}
+
+impl<'a> Site<'a> {
+    /// The previous release, unless starting from an earlier one costs the fleet much less.
+    fn choose_start(&self, bundle: &Bytes) -> Option<Start<'a>> {
+        let (previous, hash) = (self.recent.first()?, sha256(bundle));
+        // What a device at an earlier release lacks of the previous one.
+        let missed = |earlier: &Release| match previous.offset_of(earlier.tip()) {
+            Some(offset) => previous.log_len() - offset,
+            None => previous.whole().map(|spec| spec.len).sum::<u64>().max(CHEAP_BYTES + 1),
+        };
+        let earlier = &self.within_reach()[1..];
+        let same = earlier.iter().find(|release| release.sha256 == hash && previous.sha256 != hash);
+        if let Some(start) = same.filter(|same| missed(same) > CHEAP_BYTES).and_then(|same| self.start(same, bundle)) {
+            return Some(start);
+        }
+        let forward = self.start(previous, bundle)?;
+        let step_bytes = forward.step.len() as u64;
+        // Comparing takes time, so only one other is tried: one of much the same size, or the last but one.
+        let distance = |release: &&Release| release.len.abs_diff(bundle.len() as u64);
+        let nearest = earlier.iter().min_by_key(distance).filter(|near| 2 * distance(near) < distance(&previous));
+        let before = earlier.first().filter(|_| step_bytes > previous.checkpoint.payload.len / 8);
+        let is_dear = |other: &&Release| step_bytes > 0 && step_bytes + missed(other) > CHEAP_BYTES;
+        let other = same.or(nearest).or(before).filter(is_dear).and_then(|other| self.start(other, bundle));
+        // If half of the fleet has missed the versions in between, the forward step must cost twice as much.
+        let saves = |other: &Start<'_>| 2 * other.step.len() as u64 <= step_bytes + missed(other.release) / 2;
+        let is_patch = |other: &Start<'_>| 2 * other.step.len() as u64 <= other.release.checkpoint.payload.len;
+        Some(other.filter(saves).filter(is_patch).unwrap_or(forward))
+    }
+
+    /// The recent releases whose checkpoints devices still keep.
+    fn within_reach(&self) -> &'a [Release] {
+        let runs = self.recent.chunk_by(|a, b| a.checkpoint == b.checkpoint);
+        &self.recent[..runs.take(1 + FORMER_CHECKPOINTS).map(<[Release]>::len).sum()]
+    }
+
+    fn start(&self, release: &'a Release, bundle: &Bytes) -> Option<Start<'a>> {
+        // No release says how long its checkpoint's version is, but those that share it were made from that version.
+        let sharing = self.recent.iter().filter(|other| other.checkpoint == release.checkpoint);
+        let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
+        material.layout.position = self.recent.iter().map(|other| other.position()).max()?;
+        let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };
+        let step = if old == bundle { Bytes::new() } else { log::encode_step(&patch::diff(&old, bundle)).into() };
+        Some(Start { release, material, old, step })
+    }
+
+    fn recent_bytes(&self, material: &Material) -> u64 {
+        let steps = material.layout.steps().rev();
+        let is_old = |release: &&Release| self.now.unix_ms() - release.issued.unix_ms() > RECENT_MS;
+        let held = self.recent.iter().find(is_old).map(|release| release.tip());
+        let usual = steps.clone().take(USUAL_STEPS);
+        let usual_bytes = layout::bytes(usual.clone()) / usual.count().max(1) as u64;
+        // If the log itself is as young, the checkpoint may still be on its way.
+        let whole_bytes =
+            if held < Some(material.layout.log_start) { material.layout.checkpoint.compressed_bytes } else { 0 };
+        layout::bytes(steps.take_while(|step| Some(step.end) > held)).max(usual_bytes) + whole_bytes
+    }
 }

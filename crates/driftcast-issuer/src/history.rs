@@ -48,7 +48,6 @@ pub struct Record {
 
 impl Record {
     pub(crate) fn new(body: &ReleaseBody, patch_bytes: Option<u64>, key: PublicKey, issuer: &Issuer) -> Self {
-        let later = body.log().filter(|(range, _)| range.end > body.checkpoint.position);
         Self {
             class: body.class.clone(),
             version: body.version,
@@ -58,7 +57,7 @@ impl Record {
             resigned: false,
             retires: body.retires,
             bundle_bytes: body.len,
-            whole_bytes: body.checkpoint.payload.len + later.map(|(_, segment)| segment.len).sum::<u64>(),
+            whole_bytes: body.whole().map(|spec| spec.len).sum(),
             patch_bytes,
             key: Some(hex::encode(key.0)),
             machine: issuer.machine.clone(),

@@ -1,22 +1,28 @@
 //! The patch-log policy: where a class's log is cut into segments, and when it gets a new checkpoint.
 //!
 //! This is arithmetic on sizes alone. Devices follow whatever a release says, so the policy can change freely.
+//! The last segment is the *stream*: it grows at each publication, and serves every device that lacks any of it.
 
 use std::ops::Range;
 
-/// The open segment is recoded at every publication, and solved by every device that is a little behind.
-const OPEN_MAX_BYTES: u64 = 8 * 1024;
-const OPEN_MAX_STEPS: usize = 24;
-/// A merge discards the partial downloads of both halves, so only small segments merge.
-const MERGED_MAX_BYTES: u64 = 128 * 1024;
-/// The most that a release may name.
-const MAX_SEGMENTS: usize = 12;
-/// Steps may add this share to what a new device fetches before a checkpoint replaces them.
-const CHECKPOINT_SHARE: u64 = 8;
+use driftcast_core::statement::{Gap, MAX_GAPS, MAX_SEGMENTS};
+
+/// Every device stores the stream again and builds its tree at each publication.
+const STREAM_MAX_BYTES: u64 = 128 * 1024;
+/// A step above this size is a segment of its own.
+const LARGE_STEP_BYTES: u64 = STREAM_MAX_BYTES / 2;
+/// A checkpoint up to this size goes in front of the stream, and leaves room there for the log that may follow it.
+pub(crate) const SMALL_CHECKPOINT_BYTES: u64 = 75 * 1024;
+/// Each segment costs 30 bytes in every repeat of a release, so old ones are joined up to this size.
+const MERGED_MAX_BYTES: u64 = 512 * 1024;
+/// Steps of this many bytes, or this share of the checkpoint if that is more, earn a new one.
 const CHECKPOINT_MIN_BYTES: u64 = 4 * 1024;
+const CHECKPOINT_SHARE: u64 = 3;
 /// However small a step is, a new device writes out the whole bundle for it, and may first study the old one.
 const REPLAY_MAX_BYTES: u64 = 512_000_000;
 const REPLAY_MAX_STEPS: u64 = 64;
+/// A device that is further behind than this takes the checkpoint.
+const HISTORY_MAX_STEPS: usize = 1024;
 
 /// The sizes of a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,88 +31,156 @@ pub struct Whole {
     pub compressed_bytes: u64,
 }
 
-/// The shape of one release: its checkpoint, and the size of each step in each segment.
+/// A step's positions in the log. Its end is the position of the version that it makes.
+pub type Step = Range<u64>;
+
+/// The shape of one release: its checkpoint, and the steps in each segment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub checkpoint_position: u64,
     pub checkpoint: Whole,
     pub log_start: u64,
-    /// Oldest first; the last is the open one. None is empty.
-    pub segments: Vec<Vec<u64>>,
+    /// Oldest first. None is empty.
+    pub segments: Vec<Vec<Step>>,
+    /// Where the next step goes. It lies past the last one if later steps were undone.
+    pub position: u64,
 }
 
 impl Layout {
     /// A checkpoint with no way to patch to it.
     pub fn fresh(position: u64, checkpoint: Whole) -> Self {
-        Self { checkpoint_position: position, checkpoint, log_start: position, segments: Vec::new() }
+        Self { checkpoint_position: position, checkpoint, log_start: position, segments: Vec::new(), position }
     }
 
-    /// The log's length at this release.
-    pub fn position(&self) -> u64 {
-        self.log_start + self.steps().sum::<u64>()
+    pub fn steps(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
+        self.segments.iter().flatten()
     }
 
-    /// Where each segment lies in the log.
-    pub fn ranges(&self) -> Vec<Range<u64>> {
-        let mut end = self.log_start;
-        let range = |steps: &Vec<u64>| {
-            let start = end;
-            end += bytes(steps);
-            start..end
-        };
-        self.segments.iter().map(range).collect()
+    /// Wherever a step does not start at the end of the one before.
+    pub fn gaps(&self) -> Vec<Gap> {
+        let (mut gaps, mut offset, mut end) = (Vec::new(), 0, self.log_start);
+        for step in self.steps().chain([&(self.position..self.position)]) {
+            gaps.extend((step.start > end).then(|| Gap { offset, len: step.start - end }));
+            (offset, end) = (offset + step.end - step.start, step.end);
+        }
+        gaps
     }
 
-    /// How much of a segment a device typically lacks, which decides its symbol size.
-    pub fn typical_need_bytes(&self, segment: usize) -> u64 {
-        let steps = &self.segments[segment];
-        if segment + 1 == self.segments.len() { steps.iter().rev().take(3).sum() } else { bytes(steps) }
+    /// The last segment, unless that is one large step.
+    pub fn stream(&self) -> Option<&[Step]> {
+        self.segments.last().map(Vec::as_slice).filter(|steps| steps.len() > 1 || bytes(*steps) <= LARGE_STEP_BYTES)
     }
 
-    /// The layout after one more step. `compress` gives the new bundle's compressed size, and is called
-    /// only when that matters, since it takes seconds for a large bundle.
-    pub fn append(&self, step_bytes: u64, bundle_bytes: u64, compress: impl FnOnce() -> u64) -> Self {
+    /// Whether the checkpoint goes in front of the stream. A listener must solve for all that it lacks of the stream,
+    /// so this holds only if every device that can patch has been at the checkpoint's version.
+    pub fn opens_with_checkpoint(&self) -> bool {
+        self.is_small()
+            && (self.log_start, self.segments.len()) == (self.checkpoint_position, 1)
+            && self.checkpoint.compressed_bytes + bytes(self.steps()) <= STREAM_MAX_BYTES
+            && self.stream().is_some()
+    }
+
+    /// The layout after one more step. `compress` gives the sizes of the version at a position, and is called only when
+    /// they matter, since it takes seconds for a large bundle.
+    pub fn append(&self, step_bytes: u64, bundle_bytes: u64, mut compress: impl FnMut(u64) -> Whole) -> Self {
         let mut next = self.clone();
         next.push(step_bytes);
-        next.merge();
-        let wants_checkpoint = next.wants_checkpoint(bundle_bytes);
-        if wants_checkpoint || step_bytes > self.checkpoint.compressed_bytes / CHECKPOINT_SHARE {
-            let whole = Whole { bundle_bytes, compressed_bytes: compress() };
+        // Deleting costs a patch almost nothing, but a new device would fetch all that was deleted.
+        let has_shrunk = bundle_bytes < self.checkpoint.bundle_bytes - self.checkpoint.bundle_bytes / 3;
+        if has_shrunk || step_bytes > self.checkpoint.compressed_bytes / CHECKPOINT_SHARE {
+            let whole = compress(next.position);
             if step_bytes * 5 >= whole.compressed_bytes * 4 {
                 // One byte that no segment covers, so no device mistakes the old version for this one.
-                return Self::fresh(self.position() + 1, whole);
-            }
-            if wants_checkpoint {
-                (next.checkpoint_position, next.checkpoint) = (next.position(), whole);
+                return Self::fresh(self.position + 1, whole);
             }
         }
+        if has_shrunk || next.has_outgrown_statement() || (!next.is_small() && next.is_overdue(bundle_bytes, 1)) {
+            (next.checkpoint_position, next.checkpoint) = (next.position, compress(next.position));
+        } else if next.is_small() && next.is_overdue(bundle_bytes, 2) {
+            next.move_small_checkpoint(bundle_bytes, compress);
+        }
+        next.cut();
+        next.merge();
         next.forget();
         next
     }
 
-    fn steps(&self) -> impl DoubleEndedIterator<Item = u64> {
-        self.segments.iter().flatten().copied()
+    fn is_small(&self) -> bool {
+        self.checkpoint.compressed_bytes <= SMALL_CHECKPOINT_BYTES
     }
 
-    /// Adds a step to the open segment, and seals the older half of that for as long as it is too large.
+    fn since_checkpoint(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
+        self.steps().filter(|step| step.end > self.checkpoint_position)
+    }
+
     fn push(&mut self, step_bytes: u64) {
-        let mut open = self.segments.pop().unwrap_or_default();
-        open.push(step_bytes);
-        while open.len() > OPEN_MAX_STEPS || (open.len() > 1 && bytes(&open) > OPEN_MAX_BYTES) {
-            let imbalance = |&cut: &usize| bytes(&open[..cut]).abs_diff(bytes(&open[cut..]));
-            let cut = (1..open.len()).min_by_key(imbalance).unwrap_or(1);
-            self.segments.push(open.drain(..cut).collect());
+        if self.stream().is_none() || step_bytes > LARGE_STEP_BYTES {
+            self.segments.push(Vec::new());
         }
-        self.segments.push(open);
+        let step = self.position..self.position + step_bytes;
+        self.position = step.end;
+        self.segments.last_mut().expect("there is a stream, or one was just begun").push(step);
     }
 
-    /// Joins small sealed neighbours, but not across the checkpoint: a new device needs nothing before it.
+    /// Whether so many steps, with so many bytes, cost a new device over `times` what a checkpoint may leave it.
+    fn exceeds(&self, (steps, step_bytes): (u64, u64), bundle_bytes: u64, times: u64) -> bool {
+        step_bytes > times * CHECKPOINT_MIN_BYTES.max(self.checkpoint.compressed_bytes / CHECKPOINT_SHARE)
+            || steps > times * REPLAY_MAX_STEPS
+            || steps * bundle_bytes > times * REPLAY_MAX_BYTES
+    }
+
+    fn is_overdue(&self, bundle_bytes: u64, times: u64) -> bool {
+        self.exceeds((self.since_checkpoint().count() as u64, bytes(self.since_checkpoint())), bundle_bytes, times)
+    }
+
+    /// Whether what follows the checkpoint leaves no room for one more gap, or for the segments of a cut.
+    fn has_outgrown_statement(&self) -> bool {
+        let is_since = |steps: &&Vec<Step>| steps.iter().any(|step| step.end > self.checkpoint_position);
+        let before = bytes(self.steps()) - bytes(self.since_checkpoint());
+        self.segments.iter().filter(is_since).count() >= MAX_SEGMENTS - 2
+            || self.gaps().iter().filter(|gap| gap.offset >= before).count() >= MAX_GAPS
+    }
+
+    /// Moves the checkpoint halfway to the newest version, and drops the log before it if it can stay in the stream.
+    /// Devices that are past it make it from what they have.
+    fn move_small_checkpoint(&mut self, bundle_bytes: u64, compress: impl FnOnce(u64) -> Whole) {
+        let since: Vec<_> = self.since_checkpoint().cloned().collect();
+        let is_short =
+            |first: &usize| !self.exceeds(((since.len() - first) as u64, bytes(&since[*first..])), bundle_bytes, 1);
+        let first = (0..since.len()).find(is_short).unwrap_or(since.len() - 1);
+        let Some(position) = since[..first].last().map(|step| step.end) else { return };
+        (self.checkpoint_position, self.checkpoint) = (position, compress(position));
+        let mixed = Self { log_start: position, segments: vec![since[first..].to_vec()], ..self.clone() };
+        if mixed.opens_with_checkpoint() {
+            *self = mixed;
+        }
+    }
+
+    /// Seals the older half of the stream for as long as it is too large, or has too much that a new device would
+    /// fetch for nothing.
+    fn cut(&mut self) {
+        let unneeded_max = CHECKPOINT_MIN_BYTES.max(self.checkpoint.compressed_bytes / 2);
+        while let Some(stream) = self.stream().filter(|steps| steps.len() > 1) {
+            let unneeded = bytes(stream.iter().filter(|step| step.end <= self.checkpoint_position));
+            if bytes(stream) <= STREAM_MAX_BYTES && unneeded <= unneeded_max {
+                return;
+            }
+            let imbalance = |&cut: &usize| bytes(&stream[..cut]).abs_diff(bytes(&stream[cut..]));
+            let cut = (1..stream.len()).min_by_key(imbalance).unwrap_or(1);
+            let halves = [stream[..cut].to_vec(), stream[cut..].to_vec()];
+            self.segments.pop();
+            self.segments.extend(halves);
+        }
+    }
+
+    /// Joins sealed neighbours before the checkpoint. A device that has both makes the joined one itself.
     fn merge(&mut self) {
+        let most_bytes = MERGED_MAX_BYTES.min(self.checkpoint.compressed_bytes / 2);
         let mut left = 0;
         while left + 2 < self.segments.len() {
-            let ranges = self.ranges();
-            let (start, end) = (ranges[left].start, ranges[left + 1].end);
-            if end - start <= MERGED_MAX_BYTES && !(start + 1..end).contains(&self.checkpoint_position) {
+            let pair = || self.segments[left..left + 2].iter().flatten();
+            let is_history = pair().all(|step| step.end <= self.checkpoint_position);
+            if is_history && bytes(pair()) <= most_bytes && pair().count() <= HISTORY_MAX_STEPS / 2 {
                 let right = self.segments.remove(left + 1);
                 self.segments[left].extend(right);
             } else {
@@ -115,35 +189,29 @@ impl Layout {
         }
     }
 
-    fn wants_checkpoint(&self, bundle_bytes: u64) -> bool {
-        let since_bytes = self.position() - self.checkpoint_position;
-        let mut counted_bytes = 0;
-        let is_since = |step: &u64| {
-            counted_bytes += step;
-            counted_bytes <= since_bytes
-        };
-        let since_steps = self.steps().rev().take_while(is_since).count() as u64;
-        let since_segments = self.ranges().iter().filter(|range| range.end > self.checkpoint_position).count();
-        let Whole { bundle_bytes: old_bundle_bytes, compressed_bytes } = self.checkpoint;
-        since_bytes > CHECKPOINT_MIN_BYTES.max(compressed_bytes / CHECKPOINT_SHARE)
-            || since_segments > MAX_SEGMENTS
-            || since_steps > REPLAY_MAX_STEPS
-            || since_steps * bundle_bytes > REPLAY_MAX_BYTES
-            // Deleting costs a patch almost nothing, but a new device would fetch all that was deleted.
-            || bundle_bytes < old_bundle_bytes - old_bundle_bytes / CHECKPOINT_SHARE
-    }
-
-    /// Drops history from before the checkpoint that costs more than the checkpoint, or that has no room.
+    /// Drops the segments whose devices are better off with the checkpoint, or for which a statement has no room.
     fn forget(&mut self) {
-        let too_old =
-            |layout: &Self| layout.checkpoint_position - layout.log_start >= layout.checkpoint.compressed_bytes;
-        while self.log_start < self.checkpoint_position && (too_old(self) || self.segments.len() > MAX_SEGMENTS) {
-            self.log_start += self.segments[0].remove(0);
-            self.segments.retain(|steps| !steps.is_empty());
+        while let Some(end) = self.segments.first().and_then(|steps| steps.last()).map(|step| step.end) {
+            let later = || self.steps().filter(|step| step.end > end);
+            let history_bytes = bytes(later().filter(|step| step.end <= self.checkpoint_position));
+            let is_dear = history_bytes >= self.checkpoint.compressed_bytes || later().count() >= HISTORY_MAX_STEPS;
+            let has_room = self.segments.len() <= MAX_SEGMENTS && self.gaps().len() < MAX_GAPS;
+            if has_room && !is_dear {
+                return;
+            }
+            if end <= self.checkpoint_position {
+                self.log_start = end;
+                self.segments.remove(0);
+            } else if self.log_start < self.checkpoint_position {
+                self.log_start = self.checkpoint_position;
+                self.segments[0].retain(|step| step.end > self.checkpoint_position);
+            } else {
+                return;
+            }
         }
     }
 }
 
-fn bytes(steps: &[u64]) -> u64 {
-    steps.iter().sum()
+pub(crate) fn bytes<'a>(steps: impl IntoIterator<Item = &'a Step>) -> u64 {
+    steps.into_iter().map(|step| step.end - step.start).sum()
 }

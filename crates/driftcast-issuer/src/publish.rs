@@ -3,7 +3,7 @@
 use driftcast_core::statement::{Release, ReleaseBody, Trust, Unstamped};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
-use crate::build::{self, Built};
+use crate::build::{self, Built, Site};
 use crate::keys::Key;
 use crate::ledger::{self, Ledger};
 use crate::marks::{self, Mark, Source};
@@ -243,7 +243,8 @@ impl Issuer {
             Content::Nothing => (Bytes::new(), true),
         };
         let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
-        let built = build::build(recent, plan.restart_position, &bundle, shelf, self.mtu, progress);
+        let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: self.mtu, now: decision.now };
+        let built = build::build(&site, &bundle, progress);
         shelf.check()?;
         let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;
         let body = ReleaseBody {

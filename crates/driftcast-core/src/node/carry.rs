@@ -1,6 +1,6 @@
 //! What a node can pass on in a file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::catalog::Catalog;
 use super::holding::Holding;
@@ -23,7 +23,9 @@ impl Export {
             statements.extend(older.chain(&class.newest).map(|release| release.statement().clone()));
         }
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
-        let whole = holdings.values().filter(|holding| holding.gather().is_none());
+        let releases = catalog.classes.values().flat_map(|class| class.releases());
+        let named: BTreeSet<_> = releases.flat_map(|release| release.payloads()).map(|spec| spec.id).collect();
+        let whole = holdings.values().filter(|holding| holding.gather().is_none() && named.contains(&holding.spec.id));
         Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
     }
 

@@ -71,10 +71,9 @@ impl Catalog {
                 class.bounds.push(release.clone());
             }
             if is_upheld && class.would_take(release.version, release.urgent, now, || false) {
-                class.take(release, now);
-            } else if class.active.is_none() {
-                class.spare = Some(release);
+                class.take(release.clone(), now);
             }
+            class.history.remember(release);
         }
         catalog.refresh();
         catalog
@@ -97,9 +96,7 @@ impl Catalog {
     /// Gives up the heartbeat, and every release that the new root does not uphold and that is not active.
     pub fn rotated(&mut self) {
         for class in self.classes.values_mut() {
-            // A release that is signed again names the same payloads.
-            let newest = class.newest.take_if(|newest| !self.trust.upholds(newest));
-            class.spare = newest.filter(|newest| Some(newest) != class.active.as_ref()).or(class.spare.take());
+            class.newest.take_if(|newest| !self.trust.upholds(newest));
             class.fallback.take_if(|(fallback, _)| !self.trust.upholds(fallback));
             if class.newest.is_none() {
                 class.newest = class.fallback.take().map(|(fallback, _)| fallback);

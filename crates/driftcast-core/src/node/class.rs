@@ -2,7 +2,10 @@
 
 use super::Config;
 use super::dates::Dates;
+use super::history::History;
+use super::job::Waypoint;
 use super::turns::Turn;
+use crate::payload::PayloadId;
 use crate::statement::{Head, Release};
 use crate::{ClassName, Timestamp, Uptime, Version};
 
@@ -25,8 +28,7 @@ pub struct Class {
     pub newest: Option<Release>,
     /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
     pub fallback: Option<(Release, Uptime)>,
-    /// An outdated release that is not active, kept because its payloads save fetching the next one's.
-    pub spare: Option<Release>,
+    pub history: History,
     /// In a class that is only relayed, as all are at the issuer: a release that contradicts the newest, for which some
     /// device refuses that. It is shown to the driver, and is neither fetched nor passed on.
     pub rival: Option<Release>,
@@ -43,13 +45,16 @@ pub struct Work {
     /// Whether a bundle is being assembled or activated.
     pub busy: bool,
     pub retry_at: Uptime,
-    /// Patching this active version gave the wrong bytes, so its log is not the issuer's.
+    /// Patching to this release gave the wrong bytes, so only its own checkpoint is trusted.
     pub unpatchable: Version,
     /// This release's own payloads do not give the bundle that it describes.
     pub broken: Version,
     /// How many bytes over the cap fetching the newest release would take.
     pub short_bytes: u64,
     pub turn: Turn,
+    /// The checkpoints that the device has failed to make by itself, which must be fetched.
+    pub unmade: Vec<PayloadId>,
+    pub waypoint: Option<Waypoint>,
 }
 
 impl Class {
@@ -63,7 +68,7 @@ impl Class {
             active: None,
             newest: None,
             fallback: None,
-            spare: None,
+            history: History::default(),
             rival: None,
             confirmed: None,
             dates: Dates::default(),
@@ -110,7 +115,12 @@ impl Class {
     }
 
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
-        self.newest.iter().chain(self.fallback()).chain(&self.active).chain(&self.spare)
+        self.newest.iter().chain(self.fallback()).chain(&self.active)
+    }
+
+    /// [`Self::releases`], and then the former ones whose payloads are kept.
+    pub fn known_releases(&self) -> impl Iterator<Item = &Release> {
+        self.releases().chain(self.history.releases())
     }
 
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
@@ -143,9 +153,7 @@ impl Class {
             }
         } else if let Some(old) = self.newest.replace(release) {
             self.rival = None;
-            if !self.takes {
-                self.spare.get_or_insert(old);
-            } else if self.lacks_urgent(old.urgent) {
+            if self.lacks_urgent(old.urgent) {
                 self.fallback.get_or_insert((old, now));
             }
         }
@@ -158,7 +166,6 @@ impl Class {
         self.fallback
             .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
         self.spurned.retain(|(version, _)| *version > release.version);
-        self.spare = None;
         self.bounds = vec![release.clone()];
         self.active = Some(release);
     }

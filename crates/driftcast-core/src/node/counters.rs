@@ -29,6 +29,7 @@ counters! {
         symbols_accepted: "Symbols verified and kept",
         solves: "Attempts to solve a block",
         failed_solves: "Solves that needed more symbols",
+        unmade_checkpoints: "Checkpoints that could not be made from their bundle, and had to be fetched",
         activations: "Bundles activated",
         evictions: "Payloads removed because they were superseded or did not fit",
         damaged_files: "Stored bundles, payloads and journals found damaged",

@@ -6,7 +6,8 @@ use super::Event;
 use super::catalog::Class;
 use super::gather::Stage;
 use super::holding::Stock;
-use super::job::{Assemble, Assembled, Done, Fault, Installed, Outcome, Sealed, Solved, Source, Task, first_task};
+use super::job::{Assemble, Assembled, Done, Fault, Installed, Outcome, Sealed, Solved, Task, Waypoint, first_task};
+use super::routes::Origin;
 use super::state::State;
 use super::work::Blocked;
 use crate::payload::{Nodes, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Tree};
@@ -99,12 +100,15 @@ impl State {
                 let spec = holding.spec;
                 self.queue(Task::Diagnose(spec));
             }
-            Outcome::Assembled(job, result) => self.assembled(job, result),
+            Outcome::Assembled(job, result) => self.assembled(uptime, job, result),
             Outcome::Recompressed(id, made) => {
                 let gather = self.gather_mut(id).filter(|gather| gather.stage == Stage::Finishing)?;
                 gather.offer(made.as_slice());
                 gather.stage = Stage::Collecting;
                 self.plan_is_stale = true;
+                if made.is_none() {
+                    self.note_unmade(id);
+                }
             }
             Outcome::Installed(release, result) => self.installed(now, release, result),
             Outcome::Withdrawn(class, result) => {
@@ -214,24 +218,47 @@ impl State {
         self.plan_is_stale = true;
     }
 
-    fn assembled(&mut self, job: Assemble, result: Assembled) {
-        let class = self.class_of(&job.release);
+    fn assembled(&mut self, now: Uptime, job: Assemble, result: Assembled) {
+        let (release, lacks_checkpoint) = (&job.release, !self.is_whole(job.release.checkpoint.payload.id));
+        let class = self.class_of(release);
         class.work.busy = false;
-        match (result, &job.base) {
-            (Assembled::Bundle { bundle, at_checkpoint }, _) => {
-                // It may have been superseded while the job ran.
-                if class.targets().any(|target| *target == job.release) {
+        match result {
+            Assembled::Bundle(bundle) => {
+                // It may have been superseded while the job ran, and then the next release goes on from it.
+                let is_target = class.targets().any(|target| target == release);
+                if !is_target || (lacks_checkpoint && release.checkpoint.position == release.tip()) {
+                    class.work.waypoint =
+                        Some(Waypoint { position: release.tip(), bytes: bundle.bytes().clone(), is_far: false });
+                }
+                if is_target {
                     class.work.busy = true;
-                    self.files.passed.extend(at_checkpoint.map(|bytes| (job.release.class.id(), bytes)));
                     return self.queue(first_task(bundle));
                 }
             }
-            (Assembled::PayloadDamaged(id), _) => self.give_up(id),
-            (Assembled::BaseDamaged, Some(base)) => self.withdraw(base),
-            (_, Some(base)) => class.work.unpatchable = base.version,
-            (_, None) => self.note_broken(&job.release),
+            Assembled::Paused(waypoint) => class.work.waypoint = Some(waypoint),
+            Assembled::Unread(spec) => self.give_up(spec.id),
+            Assembled::BaseDamaged(base) => self.withdraw(&base),
+            Assembled::BaseUnreadable(error) => {
+                class.work.retry_at = now + RETRY_US;
+                self.store_failed(now, &error);
+            }
+            Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
+            Assembled::WrongBytes => (class.work.unpatchable, class.work.waypoint) = (release.version, None),
         }
         self.plan_is_stale = true;
+    }
+
+    fn note_unmade(&mut self, id: PayloadId) {
+        self.counters.unmade_checkpoints += 1;
+        for class in self.catalog.classes.values_mut() {
+            let checkpoints: Vec<_> = class.releases().map(|release| release.checkpoint.payload.id).collect();
+            if checkpoints.contains(&id) {
+                class.work.unmade.retain(|other| checkpoints.contains(other));
+                class.work.unmade.push(id);
+                let message = format!("this device cannot make the checkpoint of {}, and will fetch it", class.name);
+                self.events.push_back(Event::Trouble { message });
+            }
+        }
     }
 
     fn note_broken(&mut self, release: &Release) {
@@ -272,7 +299,6 @@ impl State {
                 }
             }
         }
-        self.files.passed.remove(&release.class.id());
         self.plan_is_stale = true;
     }
 
@@ -290,15 +316,11 @@ impl State {
             Event::Activated { class, version }
         });
         self.replan(now);
-        if let Some(bytes) = self.files.passed.remove(&release.class.id()) {
-            self.recompress(&release.checkpoint.payload, Source::Passed(bytes));
-        }
     }
 
     fn withdraw(&mut self, release: &Release) {
         let class = self.class_of(release);
-        if let Some(damaged) = class.active.take_if(|active| active == release) {
-            class.spare = Some(damaged);
+        if class.active.take_if(|active| active == release).is_some() {
             self.counters.damaged_files += 1;
             self.queue(Task::Withdraw(release.class.clone()));
             self.plan_is_stale = true;

@@ -5,8 +5,9 @@ use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 
-use super::job::{Prefix, Seal, Solve, Solved, Stretch};
+use super::job::{Seal, Solve, Solved, Stretch};
 use super::journal::Journal;
+use super::prefix::Prefix;
 use crate::Uptime;
 use crate::memo;
 use crate::parcel::Candidate;
@@ -68,6 +69,8 @@ struct Block {
     /// How many more symbols have been kept, and are now only in the journal.
     spilled: u32,
     known_symbols: u32,
+    /// How many symbols a failed solve of the linear codec has shown to be needed in all.
+    least_symbols: u32,
     /// Present once a solve has failed. From then on only symbols that raise the rank are kept.
     sieve: Option<Box<Sieve>>,
     /// The solve that is running.
@@ -108,8 +111,12 @@ impl Block {
         match &self.sieve {
             _ if self.is_done(geometry) => 0,
             Some(sieve) => sieve.lacking().max(self.is_stuck.into()),
-            None => (geometry.block_symbols - self.known_symbols).saturating_sub(self.count() as u32),
+            None => self.full_count(geometry).saturating_sub(self.count() as u32),
         }
+    }
+
+    fn full_count(&self, geometry: &Geometry) -> u32 {
+        (geometry.block_symbols - self.known_symbols).max(self.least_symbols)
     }
 
     fn count(&self) -> usize {
@@ -191,7 +198,7 @@ impl Gather {
         }
         let block = &mut self.blocks[number as usize];
         let spare = SPARE_SYMBOLS + if from_journal { geometry.block_symbols } else { 0 };
-        let room = (geometry.block_symbols - block.known_symbols + spare) as usize;
+        let room = (block.full_count(&geometry) + spare) as usize;
         if self.is_full || block.is_done(&geometry) || (block.sieve.is_none() && block.count() >= room) {
             return Intake::Unwanted;
         }
@@ -246,9 +253,9 @@ impl Gather {
     pub fn set_prefix(&mut self, prefix: Prefix) {
         self.prefix = if self.distrusts_prefix { Prefix::default() } else { prefix };
         for (number, block) in (0..).zip(&mut self.blocks) {
-            let known_symbols = self.geometry.known_symbols(number, self.prefix.len());
+            let known_symbols = self.prefix.known_symbols(&self.spec, number);
             if std::mem::replace(&mut block.known_symbols, known_symbols) != known_symbols {
-                (block.sieve, block.ticket, block.is_stuck) = (None, None, false);
+                (block.sieve, block.ticket, block.is_stuck, block.least_symbols) = (None, None, false, 0);
                 // A result that was spilled may have rested on bytes that are no longer known.
                 block.is_solved = block.solved.is_some();
                 if block.spilled == 0 {
@@ -303,6 +310,7 @@ impl Gather {
         block.ticket = None;
         match result {
             Solved::Bytes(bytes) => (block.is_solved, block.solved, block.sieve) = (true, Some(bytes), None),
+            Solved::Takes(symbols) => block.least_symbols = symbols,
             Solved::PrefixUnreadable => self.start_again_without_prefix(),
             Solved::JournalUnreadable(_) => {}
             Solved::JournalDamaged => self.forget_block(number),

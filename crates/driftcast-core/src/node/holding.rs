@@ -1,5 +1,6 @@
 //! The payloads that a node has, whole or in part, and the way from the one to the other.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::gather::{Gather, Intake, Stage};
@@ -9,11 +10,18 @@ use crate::payload::{Branch, Crown, Node, Nodes, PayloadId, PayloadSpec, ProofEr
 use crate::storage::Key;
 use crate::{Blob, Uptime};
 
+/// A minted sheaf lasts minutes on a slow link, and only minting renews a lease.
+const LEASE_US: u64 = 900_000_000;
+
+pub type Holdings = BTreeMap<PayloadId, Holding>;
+
 pub struct Holding {
     pub spec: PayloadSpec,
     pub stock: Stock,
     /// Once it is whole, the [`Gather::touched`] of what it was solved from. Neighbours may have heard those too.
     pub received: u64,
+    /// Until when it is kept for a neighbour who is fetching it, even if its release is superseded.
+    pub leased_until: Uptime,
 }
 
 pub enum Stock {
@@ -25,6 +33,15 @@ pub enum Stock {
 }
 
 impl Holding {
+    pub fn new(spec: PayloadSpec, stock: Stock, received: u64) -> Self {
+        Self { spec, stock, received, leased_until: Uptime::default() }
+    }
+
+    /// Notes that a neighbour is being served from it.
+    pub fn lease(&mut self, now: Uptime) {
+        self.leased_until = now + LEASE_US;
+    }
+
     pub fn gather(&self) -> Option<&Gather> {
         if let Stock::Partial(gather) = &self.stock { Some(gather) } else { None }
     }
@@ -81,13 +98,13 @@ impl State {
             let mut gather = Gather::new(&spec);
             gather.last_useful_at = now;
             self.counters.damaged_files += u64::from(!gather.replay_journal(bytes));
-            self.holdings.insert(id, Holding { spec, stock: Stock::Partial(gather.into()), received: 0 });
+            self.holdings.insert(id, Holding::new(spec, Stock::Partial(gather.into()), 0));
             self.review_memory();
         }
     }
 
     fn find_spec(&self, id: PayloadId) -> Option<PayloadSpec> {
-        let releases = self.catalog.classes.values().flat_map(|class| class.releases());
+        let releases = self.catalog.classes.values().flat_map(|class| class.known_releases());
         releases.flat_map(|release| release.payloads()).find(|spec| spec.id == id).copied()
     }
 
@@ -98,7 +115,7 @@ impl State {
             tree.keep_paths_only(std::iter::empty());
             Stock::Unindexed(tree)
         });
-        self.holdings.insert(spec.id, Holding { spec, stock, received });
+        self.holdings.insert(spec.id, Holding::new(spec, stock, received));
         self.plan_is_stale = true;
     }
 

@@ -15,14 +15,20 @@ mod dates;
 mod finish;
 mod gate;
 mod gather;
+mod history;
 mod holding;
 mod job;
 mod journal;
+mod library;
 mod link;
+mod listener;
 mod mints;
 mod notes;
 mod plan;
+mod prefix;
 mod receive;
+mod room;
+mod routes;
 mod setbacks;
 mod spill;
 mod state;
@@ -30,7 +36,7 @@ mod status;
 mod turns;
 mod work;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub use admit::ImportReport;
 pub use carry::Export;
@@ -43,6 +49,7 @@ pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 
 use self::link::Link;
+use self::listener::Listener;
 use self::state::State;
 use crate::parcel::OpenParcel;
 use crate::statement::{Heartbeat, Release, Trust};
@@ -103,13 +110,15 @@ pub enum Event {
 pub struct Node {
     state: State,
     links: Vec<Option<Link>>,
+    listeners: BTreeMap<LinkId, Listener>,
     stirred: BTreeSet<LinkId>,
 }
 
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        Self { state: State::restore(config, recovered, seed, now), links: Vec::new(), stirred: BTreeSet::new() }
+        let (links, listeners, stirred) = Default::default();
+        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred }
     }
 
     /// The id of a removed link may be given out again.
@@ -119,11 +128,13 @@ impl Node {
             self.links.len() - 1
         });
         let id = LinkId(place as u32);
+        self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         self.links[place] = Some(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         id
     }
 
     pub fn remove_link(&mut self, link: LinkId) {
+        self.listeners.remove(&link);
         if let Some(place) = self.links.get_mut(link.0 as usize) {
             *place = None;
         }
@@ -133,7 +144,10 @@ impl Node {
     pub fn receive(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
         let Some(Some(link)) = self.links.get_mut(link.0 as usize) else { return Traffic::Ordinary };
         link.count_received(now.uptime, frame);
-        let traffic = receive::take_in(&mut self.state, link, now, frame);
+        let traffic = match self.listeners.get_mut(&link.id()) {
+            Some(listener) => listener.take_in(&mut self.state, link, now, frame),
+            None => receive::take_in(&mut self.state, link, now, frame),
+        };
         self.settle(now);
         traffic
     }
@@ -217,6 +231,9 @@ impl Node {
                 if let (Some(Some(waiting)), Some(sheaf)) = (self.links.get_mut(link.0 as usize), &sheaf) {
                     waiting.minted(id, sheaf);
                     self.stirred.insert(link);
+                    if let Some(holding) = self.state.holdings.get_mut(&id).filter(|_| waiting.takes_requests()) {
+                        holding.lease(now.uptime);
+                    }
                 }
             }
             if sheaf.is_none() {

@@ -72,8 +72,6 @@ pub struct Files {
     pub sync_at: Option<Uptime>,
     /// When a bar or a rejection in [`Setbacks`] runs out.
     pub setback_ends_at: Option<Uptime>,
-    /// The bundle that a class's checkpoint holds, while the patches that passed through it are being activated.
-    pub passed: BTreeMap<crate::ClassId, bytes::Bytes>,
     /// The failure that has been reported, until a change succeeds again.
     pub trouble: Option<String>,
     /// The most that the current plan can have on disk.

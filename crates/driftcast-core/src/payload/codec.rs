@@ -1,6 +1,7 @@
 //! Minting and solving. Every call into `raptorq` that could panic has its sizes fixed by a [`Geometry`].
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use raptorq::{EncodingPacket, ObjectTransmissionInformation, SourceBlockDecoder, SourceBlockEncoder};
@@ -49,11 +50,11 @@ impl Encoder {
 }
 
 /// 256 neighbouring symbols, and the subtree over them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Sheaf {
     index: u32,
-    symbols: Vec<u8>,
-    heap: Vec<Node>,
+    symbols: Bytes,
+    heap: Arc<[Node]>,
 }
 
 impl Sheaf {
@@ -85,7 +86,7 @@ impl Sheaf {
             leaves.push(salt.hash(0, leaf, &symbol));
             symbols.extend_from_slice(&symbol);
         }
-        Self { index, symbols, heap: salt.build(0, first, &leaves) }
+        Self { index, symbols: symbols.into(), heap: salt.build(0, first, &leaves).into() }
     }
 
     pub fn index(&self) -> u32 {
@@ -119,11 +120,9 @@ pub struct Coder {
 }
 
 impl Coder {
-    /// Chooses the symbol size for a fleet whose smallest frames are `mtu` bytes, and whose devices will mostly
-    /// lack the last `typical_need_bytes` of the payload.
-    pub fn new(bytes: Bytes, mtu: usize, typical_need_bytes: u64) -> Self {
-        let len = bytes.len() as u64;
-        let symbol_size = Geometry::choose(len, mtu, typical_need_bytes.min(len)).symbol_size;
+    /// Codes with RaptorQ, for a fleet whose smallest frames are `mtu` bytes.
+    pub fn new(bytes: Bytes, mtu: usize) -> Self {
+        let symbol_size = Geometry::choose(bytes.len() as u64, mtu).symbol_size;
         Self::with_symbol_size(bytes, symbol_size as u16)
     }
 

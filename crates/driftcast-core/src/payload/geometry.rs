@@ -15,6 +15,15 @@ const MAX_BLOCK_SYMBOLS: u64 = 1024;
 const EXPANSION: u32 = 16;
 /// Every device builds a linear payload's whole tree at each release, at a cost of its length for each leaf.
 const MAX_LINEAR_HEIGHT: u8 = 12;
+/// Smaller symbols would make a solve slow, and larger ones would pad a small step.
+const MIN_LINEAR_SYMBOL_BYTES: u64 = 160;
+const MAX_LINEAR_SYMBOL_BYTES: u64 = 400;
+/// A frame's header with two nodes, and with a whole path.
+const LEAN_FRAME_BYTES: u64 = 8 + 2 * NODE_BYTES as u64;
+const WHOLE_FRAME_BYTES: u64 = 8 + MAX_LINEAR_HEIGHT as u64 * NODE_BYTES as u64;
+/// What a symbol costs beside its bytes: a lean frame's header, and a typical link's own.
+const SYMBOL_COST_BYTES: u64 = 64;
+const RESIZING_GAIN: f64 = 1.12;
 
 /// Zeros are put in *front* of the payload to fill the blocks, so that its last `n` bytes, which are what a
 /// device lacks of a patch log, lie in as few symbols as can be.
@@ -44,8 +53,8 @@ impl Geometry {
         Self { len, symbol_size: symbol_size.into(), blocks: blocks as u32, block_symbols, block_height }
     }
 
-    /// The shape that crosses links of `mtu` bytes fastest, for receivers that lack about `need` bytes.
-    pub(super) fn choose(len: u64, mtu: usize, need: u64) -> Self {
+    /// The shape that crosses links of `mtu` bytes fastest.
+    pub(super) fn choose(len: u64, mtu: usize) -> Self {
         let mtu = mtu.clamp(MIN_MTU, MAX_SYMBOL_BYTES);
         let with_nodes = |nodes: &dyn Fn(&Self) -> usize| {
             let shapes = (1..mtu as u16).rev().map(|size| Self::new(len, size));
@@ -53,13 +62,35 @@ impl Geometry {
         };
         let lean = with_nodes(&|_| 1).expect("the smallest MTU has room for a symbol and one node");
         // A frame with its whole path is useful at once. A lean one needs anchors, and the first may be lost.
-        let frames = |shape: &Self| need.div_ceil(shape.symbol_size as u64);
+        let frames = |shape: &Self| len.div_ceil(shape.symbol_size as u64);
         let best = with_nodes(&|shape| shape.depth().into())
             .filter(|whole| whole.symbol_size * 5 >= mtu * 4 || frames(whole) <= frames(&lean) * 9 / 8 + 1)
             .unwrap_or(lean);
         // Even the symbols out, so that frames carry no padding.
         let symbols = u64::from(best.blocks * best.block_symbols);
         Self::new(len, len.div_ceil(symbols).max(1) as u16)
+    }
+
+    /// The symbol size for a linear payload on links of `mtu` bytes, whose listeners mostly lack one of `steps`.
+    ///
+    /// Leaves of another size are no use with those that listeners have, so `current` stays unless it is much worse.
+    pub fn linear_symbol_size(mtu: usize, steps: &[u64], current: Option<u16>) -> u16 {
+        let mtu = mtu.clamp(MIN_MTU, MAX_SYMBOL_BYTES) as u64;
+        // A short frame has one symbol and two nodes. A long one has room for a few symbols and their whole path.
+        let (lean, long) = (mtu - LEAN_FRAME_BYTES, mtu - WHOLE_FRAME_BYTES);
+        let largest =
+            if lean <= MAX_LINEAR_SYMBOL_BYTES { lean } else { long / long.div_ceil(MAX_LINEAR_SYMBOL_BYTES) };
+        // Airtime for each byte that is lacked: by those who are one step behind, and by those who are far behind.
+        let cost = |size: &u64| {
+            let symbols: u64 = steps.iter().map(|step| step.div_ceil(*size)).sum();
+            let near = symbols as f64 / steps.iter().sum::<u64>().max(1) as f64;
+            (near + 1.0 / *size as f64) * (size + SYMBOL_COST_BYTES) as f64
+        };
+        let sizes = (MIN_LINEAR_SYMBOL_BYTES..largest).step_by(16).chain([largest]);
+        let best = sizes.min_by(|a, b| cost(a).total_cmp(&cost(b))).unwrap_or(largest);
+        let allowed = MIN_LINEAR_SYMBOL_BYTES..=largest;
+        let stays = |size: &u64| allowed.contains(size) && cost(size) <= cost(&best) * RESIZING_GAIN;
+        current.map(u64::from).filter(stays).unwrap_or(best) as u16
     }
 
     /// The most that a frame with one symbol spends on other things than the symbol and its proof:

@@ -67,10 +67,9 @@ impl Encoder {
 pub struct Equations<'a> {
     pub spec: PayloadSpec,
     /// The payload up to the first byte that is lacked.
-    pub known: &'a [u8],
-    pub leaves: &'a [u32],
-    /// The leaves' symbols, end to end.
-    pub symbols: &'a [u8],
+    pub known: Vec<u8>,
+    /// With their leaves.
+    pub symbols: Vec<(u32, &'a [u8])>,
 }
 
 /// One leaf, with the known bytes taken out of it.
@@ -84,12 +83,12 @@ struct Equation {
 impl Equations<'_> {
     fn reduce(&self) -> impl Iterator<Item = Equation> {
         let (geometry, digest) = (self.spec.geometry(), self.spec.digest);
-        let known = Encoder::new(&geometry, digest, self.known);
+        let known = Encoder::new(&geometry, digest, &self.known);
         let start = geometry.block_bytes() - geometry.len as usize + self.known.len();
-        self.leaves.iter().zip(self.symbols.chunks_exact(geometry.symbol_size)).map(move |(leaf, symbol)| Equation {
+        self.symbols.iter().map(move |(leaf, symbol)| Equation {
             start,
             coefficients: coefficients(&digest, *leaf, geometry.block_symbols).collect(),
-            sum: known.leaf(*leaf).iter().zip(symbol).map(|(known, sent)| known ^ sent).collect(),
+            sum: known.leaf(*leaf).iter().zip(*symbol).map(|(known, sent)| known ^ sent).collect(),
         })
     }
 }
@@ -155,22 +154,21 @@ mod tests {
     use crate::payload::{CODEC_LINEAR, digest};
 
     /// A release whose payload is `log[range]`, and `count` of its leaves.
-    fn heard(log: &[u8], range: Range<usize>, size: usize, count: u32) -> (PayloadSpec, Vec<u32>, Vec<u8>) {
+    fn heard(log: &[u8], range: Range<usize>, size: usize, count: u32) -> (PayloadSpec, Vec<Vec<u8>>) {
         let (bytes, size) = (&log[range], size as u16);
         let digest = digest(&crate::sha256(bytes), size);
         let spec = PayloadSpec::from((CODEC_LINEAR, bytes.len() as u64, size, digest, [0; 12]));
         let encoder = Encoder::new(&spec.geometry(), digest, bytes);
-        (spec, (0..count).collect(), (0..count).flat_map(|leaf| encoder.leaf(leaf)).collect())
+        (spec, (0..count).map(|leaf| encoder.leaf(leaf)).collect())
     }
 
     /// The listener has `known` bytes of the log. Each release is where it starts and ends, and how many leaves came.
     fn listen(log: &[u8], known: usize, size: usize, releases: &[(Range<usize>, u32)]) -> Result<Vec<u8>, u32> {
         let all: Vec<_> = releases.iter().map(|(range, count)| heard(log, range.clone(), size, *count)).collect();
-        let equations = all.iter().zip(releases).map(|((spec, leaves, symbols), (range, _))| Equations {
+        let equations = all.iter().zip(releases).map(|((spec, symbols), (range, _))| Equations {
             spec: *spec,
-            known: &log[range.start..known],
-            leaves,
-            symbols,
+            known: log[range.start..known].to_vec(),
+            symbols: (0..).zip(symbols.iter().map(Vec::as_slice)).collect(),
         });
         solve(log.len() - known, size, &equations.collect::<Vec<_>>())
     }

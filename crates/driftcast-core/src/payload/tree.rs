@@ -145,6 +145,12 @@ impl Tree {
             && branch.proof.len() == branch.span.proof_bytes()
     }
 
+    /// Whether a branch ends at nodes that are not trusted yet. It takes no hash.
+    pub(crate) fn is_unanchored(&self, branch: &Branch<'_>) -> bool {
+        let top = branch.span.top;
+        self.fits(branch) && branch.span.at(top).any(|index| self.node(top, index).is_none())
+    }
+
     /// Checks a branch, hashing no higher than the first level that is already trusted, and then trusts its nodes.
     pub fn verify(&mut self, branch: &Branch<'_>) -> Result<(), ProofError> {
         if !self.fits(branch) {

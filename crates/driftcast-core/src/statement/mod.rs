@@ -13,7 +13,7 @@ mod root;
 mod trust;
 mod trust_file;
 
-pub use delivery::{Checkpoint, Delivery, MAX_SEGMENTS};
+pub use delivery::{Checkpoint, Delivery, Gap, MAX_GAPS, MAX_SEGMENTS};
 pub use ed25519_dalek::SigningKey;
 pub(crate) use envelope::meets;
 pub use envelope::{Assembly, Head, Kind, Signer, Statement, Unstamped};

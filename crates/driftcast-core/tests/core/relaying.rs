@@ -129,37 +129,6 @@ fn progress_adds_up_across_restarts_even_with_a_damaged_journal() {
     fetch(&mut Device::new(&signer, 5, radio(1400)).holding(&published), &mut device, &published, 0.0, 2.5);
 }
 
-#[test]
-fn one_stream_costs_each_lag_only_its_own_steps() {
-    let mut signer = Signer::new(256, 4);
-    let mut versions = vec![signer.whole("policy", &noise(0, 100_000), false)];
-    for seed in 1..=16 {
-        versions.push(signer.step("policy", &edited(versions[versions.len() - 1].bundle.clone(), seed), true));
-    }
-    let beam = |kind| LinkConfig { kind, rate_bps: 4000, ..radio(256) };
-    for lag in [1, 4, 16] {
-        let mut sender = Device::new(&signer, 1, beam(LinkKind::SendOnly)).holding(&versions[16]);
-        let mut truck = Device::new(&signer, 2, beam(LinkKind::ReceiveOnly)).holding(&versions[16 - lag]);
-        meet(&mut [&mut sender], 0.0, 100.0, |_| false);
-        fetch(&mut sender, &mut truck, &versions[16], 0.1, 10.0 + 5.0 * lag as f64);
-        let symbol_size = u64::from(versions[16].payloads[1].0.symbol_size);
-        assert!(truck.node.counters().symbols_accepted * symbol_size <= 430 * lag as u64 + 2 * symbol_size);
-    }
-}
-
-/// What a beam sends first, for a bundle whose symbols are too large to go with a whole path.
-fn lean_beam(mtu: usize, len: usize, frames: usize) -> (Device, Vec<Vec<u8>>) {
-    let mut signer = Signer::new(mtu, 4);
-    let beam = |kind| LinkConfig { kind, rate_bps: 4000, ..radio(mtu) };
-    let published = signer.whole("policy", &noise(0, len), true);
-    let mut sender = Device::new(&signer, 1, beam(LinkKind::SendOnly)).holding(&published);
-    let speak = |_| {
-        sender.pass(SECOND);
-        sender.speak().unwrap()
-    };
-    (Device::new(&signer, 2, beam(LinkKind::ReceiveOnly)), (0..frames).map(speak).collect())
-}
-
 /// A letter for each part: `R` for a release's head, `A` for an anchor and `s` for symbols.
 fn letters(frame: &[u8]) -> String {
     let letter = |part| match part {
@@ -169,26 +138,6 @@ fn letters(frame: &[u8]) -> String {
         _ => '?',
     };
     wire::parts(frame).map(letter).collect()
-}
-
-#[test]
-fn an_anchor_shares_the_frame_of_its_release_and_serves_a_newcomer() {
-    let (mut truck, frames) = lean_beam(340, 3000, 40);
-    let frames: Vec<_> = frames[10..].iter().skip_while(|frame| letters(frame) != "RA").collect();
-    let symbols = frames[1..].iter().take_while(|frame| letters(frame) == "s").count();
-    assert!(symbols >= 2);
-    frames[..=symbols].iter().for_each(|frame| truck.hear(frame));
-    assert_eq!(truck.node.counters().symbols_accepted, symbols as u64);
-}
-
-#[test]
-fn repeating_a_release_brings_no_anchor_forward() {
-    let sent: String = lean_beam(256, 50_000, 1000).1.iter().map(|frame| letters(frame)).collect();
-    assert!((60..80).contains(&sent.matches("RA").count()), "{sent}");
-    assert!(!sent.contains("Rs"), "{sent}");
-    let runs: Vec<_> = sent.split(['R', 'A']).filter(|run| !run.is_empty()).collect();
-    // The end of the first sheaf may cut one run short, and the end of the sample another.
-    assert!(runs.iter().filter(|run| run.len() != 8).count() <= 2, "{sent}");
 }
 
 #[test]
@@ -220,7 +169,7 @@ fn a_device_that_only_ever_patched_brings_a_new_neighbour_up_to_date() {
     let second = signer.step("policy", &edited(first.bundle.clone(), 1), false);
     let mut truck = Device::new(&signer, 1, radio(1400)).holding(&first);
     fetch(&mut Device::new(&signer, 2, radio(1400)).holding(&second), &mut truck, &second, 0.2, 1.0);
-    assert!(truck.node.counters().symbols_accepted <= 2);
+    assert!(truck.node.counters().symbols_accepted <= 4);
     fetch(&mut truck, &mut Device::new(&signer, 3, radio(1400)), &second, 0.2, 2.0);
 }
 

@@ -6,7 +6,9 @@ use std::sync::Mutex;
 
 use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
-use driftcast_core::payload::{Coder, Crown, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
+use driftcast_core::payload::{
+    CODEC_LINEAR, Coder, Crown, Geometry, MAX_LINEAR_BYTES, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span,
+};
 use driftcast_core::statement::*;
 use driftcast_core::storage::{Draft, Key, Recovered, Storage, StorageError, VerifiedBundle};
 use driftcast_core::{Bytes, ClassName, Now, Timestamp, Uptime, Version, log, patch, sha256, wire};
@@ -69,7 +71,7 @@ impl Signer {
     /// A release that is a checkpoint alone.
     pub fn whole(&mut self, class: &str, bundle: &[u8], urgent: bool) -> Published {
         let position = self.last.get(class).map_or(0, |last| last.release.position() + 1);
-        let checkpoint = self.code(patch::compress(bundle), u64::MAX);
+        let checkpoint = self.code(patch::compress(bundle));
         self.sign(class, bundle, urgent, (position, position), vec![checkpoint])
     }
 
@@ -78,7 +80,7 @@ impl Signer {
         let last = self.last[class].clone();
         let step = log::encode_step(&patch::diff(&last.bundle, bundle));
         let so_far = last.payloads.get(1).map_or(&[][..], |segment| &segment.1);
-        let segment = self.code([so_far, &step].concat(), step.len() as u64);
+        let segment = self.stream([so_far, &step].concat());
         self.sign(
             class,
             bundle,
@@ -93,12 +95,21 @@ impl Signer {
         let last = self.last[class].clone();
         let step = log::encode_step(&patch::diff(&last.bundle, bundle));
         let (start, len) = (last.release.position(), step.len() as u64);
-        let payloads = vec![self.code(patch::compress(bundle), u64::MAX), self.code(step, len)];
+        let payloads = vec![self.code(patch::compress(bundle)), self.stream(step)];
         self.sign(class, bundle, false, (start, start + len), payloads)
     }
 
-    fn code(&self, bytes: Vec<u8>, need: u64) -> (PayloadSpec, Bytes, Crown) {
-        let (spec, crown) = Coder::new(bytes.clone().into(), self.mtu, need).run();
+    fn stream(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, Crown) {
+        if bytes.len() as u64 > MAX_LINEAR_BYTES / 2 {
+            return self.code(bytes);
+        }
+        let symbol_size = Geometry::linear_symbol_size(self.mtu, &[], None);
+        let (spec, crown) = Coder::with_codec(CODEC_LINEAR, bytes.clone().into(), symbol_size).run();
+        (spec, bytes.into(), crown)
+    }
+
+    fn code(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, Crown) {
+        let (spec, crown) = Coder::new(bytes.clone().into(), self.mtu).run();
         (spec, bytes.into(), crown)
     }
 
@@ -122,11 +133,11 @@ impl Signer {
             sha256: sha256(bundle),
             repeats: None,
             retires: false,
-            delivery: Delivery {
-                checkpoint: Checkpoint { position, payload: payloads[0].0 },
+            delivery: Delivery::new(
+                Checkpoint { position, payload: payloads[0].0 },
                 log_start,
-                segments: payloads[1..].iter().map(|payload| payload.0).collect(),
-            },
+                payloads[1..].iter().map(|payload| payload.0).collect(),
+            ),
         };
         self.sign_body(body, bundle, payloads)
     }

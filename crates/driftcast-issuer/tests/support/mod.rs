@@ -156,7 +156,8 @@ pub fn exported(issuer: &Issuer, name: &str) -> Option<(Release, Bytes)> {
 /// What a device that has `base` at `position` makes of `release`.
 pub fn patched(parcel: &Parcel, release: &Release, base: Bytes, position: u64) -> Bytes {
     let steps = release.segments.iter().map(|spec| payload(parcel, spec)).collect::<Vec<_>>().concat();
-    log::replay(base, &steps[(position - release.log_start) as usize..], release.len).unwrap()
+    let lacked = release.log_len() - release.offset_of(position).unwrap();
+    log::replay(base, &steps[steps.len() - lacked as usize..], release.len).unwrap()
 }
 
 fn payload(parcel: &Parcel, spec: &PayloadSpec) -> Bytes {

@@ -105,8 +105,10 @@ impl Catalogue {
             if history.last().is_some_and(|last| last.version >= release.version) {
                 continue;
             }
-            let behind = history.last().map_or(0, |last| last.position());
-            let segments = release.log().map(|(range, spec)| (spec, behind.saturating_sub(range.start)));
+            let behind = history.last().and_then(|last| release.offset_of(last.tip())).unwrap_or(0);
+            let segments = release
+                .stretches()
+                .map(|(offsets, spec)| (spec, spec.len.saturating_sub(offsets.end.saturating_sub(behind))));
             for (spec, known_bytes) in segments.chain([(&release.checkpoint.payload, 0)]) {
                 let carried = payloads.iter().find(|(hash, _)| spec.matches(hash));
                 if let Some((_, payload)) = carried.filter(|_| targets.iter().all(|target| target.spec != *spec)) {

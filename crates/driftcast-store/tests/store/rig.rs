@@ -52,7 +52,7 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         sha256: sha256(&bytes),
         repeats: None,
         retires: false,
-        delivery: Delivery { checkpoint: Checkpoint { position: 0, payload }, log_start: 0, segments: vec![] },
+        delivery: Delivery::new(Checkpoint { position: 0, payload }, 0, vec![]),
     };
     let statement = Unstamped::release(&body, trust, &key(), MTU).unwrap().stamp(0);
     VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes).unwrap()

@@ -1,119 +1,174 @@
-//! Jobs that turn payloads into a bundle, and a bundle back into a checkpoint.
+//! Jobs that turn payloads into a bundle, and a version back into a checkpoint.
 
 use bytes::Bytes;
 
 use super::payload::is_payload;
-use crate::memo;
-use crate::payload::{PayloadId, PayloadSpec};
+use crate::node::prefix::{Loaded, Pieces};
+use crate::node::routes::Origin;
+use crate::payload::PayloadSpec;
 use crate::statement::Release;
-use crate::storage::{Key, Storage, VerifiedBundle};
-use crate::{ClassName, MAX_BUNDLE_BYTES, encoding, log, patch};
+use crate::storage::{Storage, StorageError, VerifiedBundle};
+use crate::{MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
+
+/// One job writes about this much, so that a long replay can be overtaken and loses nothing to a new release.
+const SLICE_BYTES: u64 = 128_000_000;
+/// With more than this left to write before the checkpoint's version, a fast link brings the checkpoint sooner.
+const SLOW_REPLAY_BYTES: u64 = 256_000_000;
+
+/// A version to start from.
+pub enum Start {
+    Active(Release),
+    /// A checkpoint.
+    Compressed(Pieces),
+    Bytes(Bytes),
+}
+
+/// A version, and the steps to apply to it.
+pub struct Recipe {
+    pub start: Start,
+    pub steps: Pieces,
+}
+
+/// A version on the way to a release. Nothing vouches for its bytes but the hash of what is made from them.
+#[derive(Clone)]
+pub struct Waypoint {
+    pub position: u64,
+    pub bytes: Bytes,
+    /// Whether so many steps are left that the checkpoint is worth fetching meanwhile.
+    pub is_far: bool,
+}
 
 pub struct Assemble {
     pub release: Release,
-    /// The active release to patch, or `None` to start from the checkpoint.
-    pub base: Option<Release>,
-    /// Whether to hand back the checkpoint's version, if the patches pass through it.
-    pub keeps_checkpoint: bool,
+    pub origin: Origin,
+    pub recipe: Recipe,
+    /// Whether the job may stop at a [`Waypoint`] when it has done its share.
+    pub may_pause: bool,
+    /// Whether to stop at the checkpoint's version, so that the device can make the checkpoint itself.
+    pub pauses_at_checkpoint: bool,
 }
 
 pub enum Assembled {
-    Bundle {
-        bundle: VerifiedBundle,
-        at_checkpoint: Option<Bytes>,
-    },
-    PayloadDamaged(PayloadId),
-    BaseDamaged,
+    Bundle(VerifiedBundle),
+    Paused(Waypoint),
+    /// A payload could not be read, or what was read is not the payload.
+    Unread(PayloadSpec),
+    BaseDamaged(Release),
+    BaseUnreadable(StorageError),
     /// Everything read was sound, yet the result is not the bundle.
     WrongBytes,
 }
 
-impl Assemble {
-    /// The position in `release`'s log from which `base` can be patched, if there is one.
-    pub fn start(base: &Release, release: &Release) -> Option<u64> {
-        if base.sha256 == release.sha256 {
-            return Some(release.position());
-        }
-        Some(base.position()).filter(|position| (release.log_start..release.position()).contains(position))
+/// What a recipe names, as it was read.
+struct Inputs {
+    start: Vec<Bytes>,
+    is_compressed: bool,
+    steps: Vec<Bytes>,
+    payloads: Vec<Loaded>,
+}
+
+impl Recipe {
+    /// The payloads that it reads.
+    pub fn sources(&self) -> impl Iterator<Item = &PayloadSpec> {
+        let checkpoint = if let Start::Compressed(pieces) = &self.start { Some(pieces) } else { None };
+        self.steps.sources().chain(checkpoint.into_iter().flat_map(Pieces::sources))
     }
 
+    /// The version compressed, or `None` if that does not give `checkpoint`.
+    pub fn compress(&self, checkpoint: &PayloadSpec, storage: &dyn Storage) -> Option<Bytes> {
+        let inputs = self.read(storage).ok()?;
+        let bundle = inputs.replay(inputs.steps.iter().map(Bytes::len).sum(), MAX_BUNDLE_BYTES)?;
+        let is_right = |bytes: &[u8]| checkpoint.matches(&sha256(bytes));
+        let reproduce = || patch::reproduce(&bundle, is_right).map(|bytes| memo::share(bytes.into()));
+        Option::clone(&memo::recall(&encoding::encode(&("reproduce", checkpoint)), &[&bundle], reproduce))
+    }
+
+    fn read(&self, storage: &dyn Storage) -> Result<Inputs, Assembled> {
+        let mut payloads = self.steps.load(storage).map_err(Assembled::Unread)?;
+        let steps = payloads.iter().map(Loaded::piece).collect();
+        let start = match &self.start {
+            Start::Active(base) => vec![storage.read_active(&base.class).map_err(|error| match error {
+                StorageError::Missing => Assembled::BaseDamaged(base.clone()),
+                error => Assembled::BaseUnreadable(error),
+            })?],
+            Start::Bytes(bytes) => vec![bytes.clone()],
+            Start::Compressed(pieces) => {
+                let loaded = pieces.load(storage).map_err(Assembled::Unread)?;
+                let start = loaded.iter().map(Loaded::piece).collect();
+                payloads.extend(loaded);
+                start
+            }
+        };
+        Ok(Inputs { start, is_compressed: matches!(self.start, Start::Compressed(_)), steps, payloads })
+    }
+}
+
+impl Inputs {
+    /// The version after the first `log_bytes` of the steps, which may be `max_len` long at most.
+    fn replay(&self, log_bytes: usize, max_len: u64) -> Option<Bytes> {
+        let replay = || -> Option<Bytes> {
+            let mut bundle = if let [only] = &self.start[..] { only.clone() } else { self.start.concat().into() };
+            if self.is_compressed {
+                let limit = if log_bytes == 0 { max_len } else { MAX_BUNDLE_BYTES };
+                bundle = patch::decompress_shared(&bundle, limit as usize).ok()?;
+            }
+            Some(memo::share(log::replay(bundle, &self.steps.concat()[..log_bytes], max_len).ok()?))
+        };
+        let name = encoding::encode(&("replay", self.is_compressed, self.start.len(), log_bytes, max_len));
+        Option::clone(&memo::recall(&name, &self.start.iter().chain(&self.steps).collect::<Vec<_>>(), replay))
+    }
+}
+
+impl Assemble {
     /// The checkpoint, if that alone gives the bundle.
     pub fn plain_checkpoint(&self) -> Option<&PayloadSpec> {
-        let checkpoint = &self.release.checkpoint;
-        (self.base.is_none() && checkpoint.position == self.release.position()).then_some(&checkpoint.payload)
+        let checkpoint = &self.release.checkpoint.payload;
+        let is_plain = self.origin == Origin::Checkpoint && self.recipe.steps.len() == 0;
+        (is_plain && self.recipe.sources().eq([checkpoint])).then_some(checkpoint)
     }
 
     pub fn run(&self, storage: &dyn Storage) -> Assembled {
-        let release = &self.release;
-        let from =
-            self.base.as_ref().and_then(|base| Self::start(base, release)).unwrap_or(release.checkpoint.position);
-        let segments: Vec<_> = release.log().filter(|(place, _)| place.end > from).collect();
-        let skipped = segments.first().map_or(0, |(place, _)| from - place.start);
-        let specs: Vec<&PayloadSpec> = segments.into_iter().map(|(_, spec)| spec).collect();
-        // A read that fails once must not be taken for a release that can never be built.
-        let read = |spec: &PayloadSpec| storage.read(&Key::Payload(spec.id), None).map_err(|_| spec.id);
-        let checkpoint = self.base.is_none().then_some(&release.checkpoint.payload);
-        let inputs = match specs.iter().copied().chain(checkpoint).map(read).collect::<Result<Vec<_>, _>>() {
+        let inputs = match self.recipe.read(storage) {
             Ok(inputs) => inputs,
-            Err(id) => return Assembled::PayloadDamaged(id),
+            Err(failure) => return failure,
         };
-        let (log, whole) = inputs.split_at(specs.len());
-        let start = whole.first().cloned().or_else(|| storage.read_active(&release.class).ok());
-        if let Some((bundle, at_checkpoint)) = start.and_then(|start| self.build(from, skipped, start, log)) {
-            return Assembled::Bundle { bundle, at_checkpoint };
+        if let Some(assembled) = self.build(&inputs) {
+            return assembled;
         }
         // Only now is it worth hashing the inputs. Not their files: a damaged one may have been repaired meanwhile.
-        let mut used = specs.into_iter().chain(checkpoint).zip(&inputs);
-        if let Some((damaged, _)) = used.find(|(spec, bytes)| !is_payload(spec, bytes)) {
-            Assembled::PayloadDamaged(damaged.id)
-        } else if self.base.as_ref().is_some_and(|base| super::active_is_damaged(base, storage)) {
-            Assembled::BaseDamaged
-        } else {
-            Assembled::WrongBytes
+        if let Some(damaged) = inputs.payloads.iter().find(|loaded| !is_payload(&loaded.spec, &loaded.bytes)) {
+            return Assembled::Unread(damaged.spec);
+        }
+        match &self.recipe.start {
+            Start::Active(base) if super::active_is_damaged(base, storage) => Assembled::BaseDamaged(base.clone()),
+            Start::Active(base) if memo::sha256(&inputs.start[0]) != base.sha256 => {
+                Assembled::BaseUnreadable(StorageError::Io(format!("a read of {} went wrong", base.class)))
+            }
+            _ => Assembled::WrongBytes,
         }
     }
 
-    fn build(
-        &self,
-        from: u64,
-        skipped: u64,
-        start: Bytes,
-        segments: &[Bytes],
-    ) -> Option<(VerifiedBundle, Option<Bytes>)> {
-        let release = &self.release;
-        let (len, is_compressed) = (release.len, self.base.is_none());
-        let pause = release.checkpoint.position.checked_sub(from).filter(|_| self.keeps_checkpoint && !is_compressed);
-        let replay = || -> Option<(Bytes, Option<Bytes>)> {
-            let log = segments.concat();
-            let (before, after) = log.get(skipped as usize..)?.split_at_checked(pause.unwrap_or(0) as usize)?;
-            let limit = |rest: &[u8]| if rest.is_empty() { len } else { MAX_BUNDLE_BYTES };
-            let mut bundle = start.clone();
-            if is_compressed {
-                bundle = patch::decompress_shared(&start, limit(after) as usize).ok()?;
-            }
-            let paused = log::replay(bundle, before, limit(after)).ok()?;
-            let at_checkpoint = pause.map(|_| memo::share(paused.clone()));
-            Some((memo::share(log::replay(paused, after, len).ok()?), at_checkpoint))
+    fn build(&self, inputs: &Inputs) -> Option<Assembled> {
+        let (release, log) = (&self.release, inputs.steps.concat());
+        // For each version on the way but the last: how much of the log leads to it, and its offset in the release.
+        let mut stops = Vec::new();
+        for start in log::boundaries(&log) {
+            stops.push((start, release.log_len().checked_sub((log.len() - start) as u64)));
+        }
+        let checkpoint = release.checkpoint_offset();
+        let is_stop = |&(steps, (_, offset)): &(usize, &(usize, Option<u64>))| {
+            let has_done_its_share = self.may_pause && steps > 0 && steps as u64 * release.len >= SLICE_BYTES;
+            offset.is_some_and(|offset| has_done_its_share || (self.pauses_at_checkpoint && offset == checkpoint))
         };
-        let name = encoding::encode(&("assemble", len, is_compressed, skipped, pause));
-        let inputs: Vec<&Bytes> = segments.iter().chain([&start]).collect();
-        let (bytes, at_checkpoint) = Option::clone(&memo::recall(&name, &inputs, replay))?;
-        Some((VerifiedBundle::check(release.clone(), bytes)?, at_checkpoint))
-    }
-}
-
-/// The bundle that a checkpoint holds.
-pub enum Source {
-    Active(ClassName),
-    Passed(Bytes),
-}
-
-impl Source {
-    pub fn compress(self, storage: &dyn Storage) -> Option<Bytes> {
-        let bundle = match self {
-            Self::Active(class) => storage.read_active(&class).ok()?,
-            Self::Passed(bytes) => bytes,
+        let Some((steps, &(log_bytes, Some(offset)))) = stops.iter().enumerate().find(is_stop) else {
+            return VerifiedBundle::check(release.clone(), inputs.replay(log.len(), release.len)?)
+                .map(Assembled::Bundle);
         };
-        Some(Bytes::clone(&memo::recall(b"compress", &[&bundle], || memo::share(patch::compress(&bundle).into()))))
+        let steps_to_checkpoint = stops[steps..].iter().filter(|(_, offset)| *offset < Some(checkpoint)).count();
+        Some(Assembled::Paused(Waypoint {
+            position: release.position_at(offset),
+            bytes: inputs.replay(log_bytes, MAX_BUNDLE_BYTES)?,
+            is_far: steps_to_checkpoint as u64 * release.len > SLOW_REPLAY_BYTES,
+        }))
     }
 }

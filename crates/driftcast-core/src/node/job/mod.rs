@@ -11,10 +11,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use self::assemble::{Assemble, Assembled, Source};
+pub use self::assemble::{Assemble, Assembled, Recipe, Start, Waypoint};
 pub use self::draft::WHOLE_BYTES;
 pub use self::install::{Installed, Stage, first_task};
-pub use self::payload::{Fault, Prefix, Solve, Solved};
+pub use self::payload::{Fault, Solve, Solved};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::queue::{Queue, Urgency};
 pub use self::seal::{Seal, Sealed, Stretch};
@@ -106,7 +106,7 @@ pub enum Task {
     Assemble(Assemble),
     Recompress {
         spec: PayloadSpec,
-        source: Source,
+        recipe: Recipe,
     },
     Stage(Box<Stage>),
     Vet(VerifiedBundle),
@@ -201,7 +201,7 @@ impl Task {
     fn lane(&self) -> Lane {
         match (self, self.measure()) {
             (Self::Vet(_), _) => Lane::Outside,
-            (Self::Diagnose(_), _) | (_, (JobKind::Index, ..SMALL_BYTES)) => Lane::Compute,
+            (Self::Diagnose(_), _) | (_, (JobKind::Index | JobKind::Recompress, ..SMALL_BYTES)) => Lane::Compute,
             (_, (JobKind::Write | JobKind::Remove | JobKind::Seal | JobKind::Activate, _)) => Lane::Disk,
             (_, (JobKind::Solve | JobKind::Mint | JobKind::Assemble, _)) => Lane::Compute,
             (_, (JobKind::Index | JobKind::Recompress | JobKind::Check, _)) => Lane::Background,
@@ -306,8 +306,8 @@ impl Task {
             Self::Mint { spec, sheaf, kin } => mint(&spec, sheaf, kin, None, storage),
             Self::MintSolved { spec, sheaf, kin, block } => mint(&spec, sheaf, kin, Some(block), storage),
             Self::Assemble(job) => assemble(job, storage),
-            Self::Recompress { spec, source } => {
-                let made = source.compress(storage).map(|bytes| ParcelPayload { bytes, crown: None }.into());
+            Self::Recompress { spec, recipe } => {
+                let made = recipe.compress(&spec, storage).map(|bytes| ParcelPayload { bytes, crown: None }.into());
                 Outcome::Recompressed(spec.id, made)
             }
             Self::Stage(stage) => Outcome::Installed(stage.release.clone(), stage.run(storage)),
@@ -340,10 +340,8 @@ fn assemble(job: Assemble, storage: &dyn Storage) -> Outcome {
         return Outcome::Installed(job.release, started);
     }
     let result = job.run(storage);
-    if let Assembled::PayloadDamaged(id) = result
-        && let Some(spec) = job.release.payloads().find(|spec| spec.id == id).copied()
-    {
-        return Outcome::Installed(job.release.clone(), Installed::Unread(id, payload::diagnose(&spec, storage)));
+    if let Assembled::Unread(spec) = result {
+        return Outcome::Installed(job.release, Installed::Unread(spec.id, payload::diagnose(&spec, storage)));
     }
     Outcome::Assembled(job, result)
 }

@@ -10,38 +10,10 @@ use super::Outcome;
 use crate::encoding;
 use crate::memo;
 use crate::node::journal;
+use crate::node::prefix::Prefix;
 use crate::payload::rank::{Rows, Sieve};
-use crate::payload::{self, Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
+use crate::payload::{self, Crown, Node, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
 use crate::storage::{Key, Storage, StorageError};
-
-/// The first bytes of a payload, as stretches of payloads that are in the store.
-#[derive(Clone, Debug, Default)]
-pub struct Prefix(Vec<(PayloadId, Range<u64>)>);
-
-impl Prefix {
-    pub fn push(&mut self, source: PayloadId, range: Range<u64>) {
-        self.0.push((source, range));
-    }
-
-    pub fn len(&self) -> u64 {
-        self.0.iter().map(|(_, range)| range.end - range.start).sum()
-    }
-
-    /// Appends the bytes in `wanted`, which must lie within the prefix.
-    pub fn read(&self, wanted: Range<u64>, storage: &dyn Storage, out: &mut Vec<u8>) -> Option<()> {
-        let (mut at, full_len) = (0, out.len() as u64 + wanted.end - wanted.start);
-        for (source, range) in &self.0 {
-            let len = range.end - range.start;
-            let (start, end) = (wanted.start.max(at), wanted.end.min(at + len));
-            if start < end {
-                let range = range.start + start - at..range.start + end - at;
-                out.extend_from_slice(&storage.read(&Key::Payload(*source), Some(range)).ok()?);
-            }
-            at += len;
-        }
-        (out.len() as u64 == full_len).then_some(())
-    }
-}
 
 pub struct Solve {
     pub spec: PayloadSpec,
@@ -62,6 +34,8 @@ pub enum Solved {
         sieve: Box<Sieve>,
         useful: Vec<u32>,
     },
+    /// The linear codec takes this many symbols in all, at least.
+    Takes(u32),
     PrefixUnreadable,
     JournalUnreadable(StorageError),
     /// Some of the spilled symbols are missing or damaged.
@@ -70,9 +44,17 @@ pub enum Solved {
 
 impl Solve {
     pub fn run(&self, storage: &dyn Storage) -> Solved {
+        if self.spec.codec == payload::CODEC_LINEAR {
+            let symbols = self.symbols.iter().map(|(leaf, symbol)| (*leaf, &symbol[..]));
+            return match self.prefix.solve_linear(&self.spec, symbols, storage) {
+                Some(Ok(bytes)) => Solved::Bytes(memo::share(bytes)),
+                Some(Err(more)) => Solved::Takes(self.symbols.len() as u32 + more),
+                None => Solved::PrefixUnreadable,
+            };
+        }
         let geometry = self.spec.geometry();
         let (size, share) = (geometry.symbol_size, geometry.bytes_of(self.block));
-        let known_symbols = geometry.known_symbols(self.block, self.prefix.len());
+        let known_symbols = self.prefix.known_symbols(&self.spec, self.block);
         let known_bytes = known_symbols as usize * size;
         let mut known = vec![0; known_bytes.min(geometry.block_bytes() - (share.end - share.start) as usize)];
         let from_prefix = share.start..share.start + (known_bytes - known.len()) as u64;
@@ -177,7 +159,7 @@ pub fn mint(
     let share = geometry.bytes_of(geometry.block_of(sheaf << SHEAF_HEIGHT));
     let bytes = solved.or_else(|| storage.read(&Key::Payload(spec.id), Some(share)).ok())?;
     let name = encoding::encode(&("mint", spec, sheaf));
-    let minted = Option::clone(&memo::recall(&name, &[&bytes], || Sheaf::mint(spec, sheaf, &bytes).map(Arc::new)))?;
+    let minted = Arc::new(Option::clone(&memo::recall(&name, &[&bytes], || Sheaf::mint(spec, sheaf, &bytes)))?);
     if kin.count == 1 {
         return Some((minted, Vec::new()));
     }

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::draft::{Drafting, STEP_BYTES, WHOLE_BYTES};
-use super::payload::{Prefix, Solve, Solved, open_crown};
+use super::payload::{Solve, Solved, open_crown};
+use crate::node::prefix::Prefix;
 use crate::parcel::Candidate;
 use crate::payload::{Crown, PayloadSpec};
 use crate::storage::{Draft, Key, Storage, StorageError};

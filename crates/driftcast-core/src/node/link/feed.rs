@@ -7,7 +7,7 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use super::spool::{Run, Spool, Written};
-use super::{Effects, LinkConfig, LinkId, LinkKind, View};
+use super::{Effects, LinkConfig, LinkId, View};
 use crate::node::Counters;
 use crate::payload::{Branch, Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf};
 
@@ -15,8 +15,6 @@ use crate::payload::{Branch, Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, 
 const AHEAD_US: u64 = 20_000;
 const MAX_BATCHES: usize = 24;
 const ORIGIN_DRAWS: usize = 6;
-/// Blind senders change block this often, since a listener may stay for only a few frames.
-const BLIND_VISIT_LEAVES: u32 = 64;
 
 struct Batch {
     leaves: Range<u32>,
@@ -27,9 +25,8 @@ pub struct Feed {
     pub spec: PayloadSpec,
     geometry: Geometry,
     link: LinkId,
-    is_blind: bool,
     ahead_leaves: u32,
-    /// Symbols asked for and not yet sent, by block. A blind feed ignores it.
+    /// Symbols asked for and not yet sent, by block.
     pub owed: BTreeMap<u32, u32>,
     /// The next leaf of each block, within the block. All start at one random place and go round from there, so
     /// no symbol is repeated before all have been sent.
@@ -56,7 +53,6 @@ impl Feed {
             spec: *spec,
             geometry,
             link,
-            is_blind: config.kind == LinkKind::SendOnly,
             ahead_leaves: (config.bytes_in(AHEAD_US).max(4 * config.mtu as u64) / geometry.symbol_size as u64)
                 .min(1 << 20) as u32,
             owed: BTreeMap::new(),
@@ -71,7 +67,7 @@ impl Feed {
     }
 
     fn owed(&self, block: u32) -> u32 {
-        if self.is_blind { u32::MAX } else { self.owed.get(&block).copied().unwrap_or(0) }
+        self.owed.get(&block).copied().unwrap_or(0)
     }
 
     fn wanted_of(&self, batch: &Batch) -> u32 {
@@ -143,9 +139,6 @@ impl Feed {
 
     /// The next block in turn that is owed more than has been ordered for it.
     fn short_block(&self) -> Option<u32> {
-        if self.is_blind {
-            return Some(self.next_block);
-        }
         let ordered = |block: u32| -> usize {
             let batches = self.batches.iter().filter(|batch| self.geometry.block_of(batch.leaves.start) == block);
             batches.map(|batch| batch.leaves.len()).sum()
@@ -158,8 +151,7 @@ impl Feed {
     fn next_leaves(&mut self, view: View<'_>, block: u32) -> Option<Range<u32>> {
         let (holding, base) = (view.holdings.get(&self.spec.id)?, self.geometry.leaves_of(block).start);
         let cursor = self.cursors.entry(block).or_insert(self.origin);
-        let visit = if self.is_blind && self.geometry.blocks > 1 { BLIND_VISIT_LEAVES } else { SHEAF_LEAVES };
-        let leaves = base + *cursor..base + (*cursor / visit + 1) * visit;
+        let leaves = base + *cursor..base + (*cursor / SHEAF_LEAVES + 1) * SHEAF_LEAVES;
         holding.kin(leaves.start >> SHEAF_HEIGHT)?;
         *cursor = (leaves.end - base) % self.geometry.block_leaves();
         Some(leaves)
@@ -167,16 +159,7 @@ impl Feed {
 
     fn run_of(&self, batch: &Batch) -> Run {
         let (leaves, limit) = (batch.leaves.clone(), self.wanted_of(batch));
-        Run { id: self.spec.id, geometry: self.geometry, leaves, limit, is_blind: self.is_blind }
-    }
-
-    /// See [`Spool::add_anchor`].
-    pub fn add_anchor(&mut self, view: View<'_>, effects: &mut Effects<'_>, mtu: usize, frame: &mut Vec<u8>) {
-        let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return };
-        let Some(sheaf) = self.batches[place].sheaf.as_deref() else { return };
-        let before = frame.len();
-        self.spool.add_anchor(&self.run_of(&self.batches[place]), &(sheaf, holding), mtu, frame);
-        effects.counters.sent_proof_bytes += (frame.len() - before) as u64;
+        Run { id: self.spec.id, geometry: self.geometry, leaves, limit }
     }
 
     /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the feed can go on.

@@ -13,7 +13,6 @@ mod offer;
 mod pacer;
 mod prompt;
 mod serve;
-mod shares;
 mod spool;
 mod talk;
 mod view;
@@ -82,6 +81,10 @@ impl Link {
 
     pub fn measure(&mut self, _: Path) {}
 
+    pub fn takes_requests(&self) -> bool {
+        matches!(self.config.kind, LinkKind::Shared | LinkKind::Wire)
+    }
+
     pub fn is_urgent_only(&self) -> bool {
         !self.config.permits(self.allowance, Traffic::Ordinary)
     }
@@ -98,7 +101,7 @@ impl Link {
     pub fn send_at(&self) -> Option<Uptime> {
         let due_at = match &self.role {
             Role::Talk(talk) => talk.send_at(),
-            Role::Carousel(carousel) => carousel.send_at()?,
+            Role::Carousel(carousel) => carousel.send_at(Traffic::of(self.is_urgent_only()))?,
             Role::Listen => return None,
         };
         self.config.permits(self.allowance, Traffic::Urgent).then(|| due_at.max(self.pacer.free_at()))
@@ -107,11 +110,12 @@ impl Link {
     pub fn poll(&mut self, state: &mut State, now: Uptime, out: &mut Vec<u8>) -> Option<Traffic> {
         self.send_at().filter(|at| *at <= now)?;
         let (is_quiet, urgent_only) = (self.quiet_lead_us(now).is_some(), self.is_urgent_only());
+        let mut traffic = Traffic::of(urgent_only);
         match &mut self.role {
             Role::Talk(talk) => talk.poll(state, now, urgent_only, out),
             Role::Carousel(carousel) => {
                 let (view, mut effects) = state.for_links();
-                carousel.poll(view, &mut effects, now, out);
+                traffic = carousel.poll(view, &mut effects, now, traffic, out);
             }
             Role::Listen => {}
         }
@@ -123,7 +127,7 @@ impl Link {
         if !is_quiet {
             self.pacer.sent(&self.config, now, out.len());
         }
-        Some(Traffic::of(urgent_only))
+        Some(traffic)
     }
 
     pub fn quiet_lead_us(&self, now: Uptime) -> Option<u64> {

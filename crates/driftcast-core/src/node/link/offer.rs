@@ -56,7 +56,7 @@ pub fn lacked<'a>(catalog: &'a Catalog, offer: &Offer, mut answer: impl FnMut(&'
     }
     for lacking in offer.lacking.iter().take(MAX_LACKING) {
         if let Some(class) = catalog.classes.get(&lacking.class)
-            && let Some(held) = class.active.as_ref().or(class.spare.as_ref())
+            && let Some(held) = class.active.as_ref().or(class.history.releases().next())
             && catalog.trust.upholds(held)
             && held.version < class.newest_version()
             && held.urgent > lacking.active

@@ -381,7 +381,7 @@ fn forward(
     // A failed solve may have thrown symbols out since the list was made.
     let limit =
         next.clone().take(mtu / gather.geometry.symbol_size).take_while(|leaf| gather.symbol(*leaf).is_some()).count();
-    let run = Run { id, geometry: gather.geometry, leaves: next.clone(), limit: limit as u32, is_blind: false };
+    let run = Run { id, geometry: gather.geometry, leaves: next.clone(), limit: limit as u32 };
     let written = (limit > 0).then(|| spool.write(&run, &gather.tree, mtu - out.len(), out))?;
     next.start += finish_frame(written, &mut state.counters, out, |leaves, out| {
         leaves.filter_map(|leaf| gather.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));

@@ -11,9 +11,8 @@ use crate::wire;
 
 /// A frame can be checked by anyone who got one of this many frames before it.
 const LOSSES_SURVIVED: usize = 8;
-/// One frame in this many has a whole path, for those who have just tuned in: where they ask, and where they cannot.
+/// One frame in this many has a whole path, for those who have just tuned in.
 const WHOLE_PATH_EVERY: u32 = 8;
-const BLIND_WHOLE_PATH_EVERY: u32 = 4;
 /// An anchor is sent after this many frames, and covers twice as many, so that losing one costs nothing.
 pub const ANCHOR_EVERY: u32 = 8;
 const LEAN_HEIGHT: usize = 2;
@@ -27,10 +26,6 @@ pub struct Spool {
     anchored: Range<u32>,
     /// What is left to send of an anchor that takes several frames, highest last.
     anchors: Vec<Span>,
-    /// The frames of symbols in each of a one-way link's cycles.
-    cycle_frames: Option<u32>,
-    /// What is left of them. A cycle that runs on to the next anchor shortens the one after.
-    cycle_left: i32,
 }
 
 /// What a stream has ready.
@@ -41,8 +36,6 @@ pub struct Run {
     pub leaves: Range<u32>,
     /// How many of them are wanted.
     pub limit: u32,
-    /// Whether receivers may tune in at any moment and leave after a few frames.
-    pub is_blind: bool,
 }
 
 impl Run {
@@ -72,36 +65,6 @@ impl Spool {
         (self.anchored, self.since_whole) = (0..0, WHOLE_PATH_EVERY);
     }
 
-    /// Restarts, for about `frames` frames of symbols.
-    pub fn start_cycle(&mut self, frames: u32) {
-        self.restart();
-        (self.cycle_frames, self.cycle_left) = (Some(frames), self.cycle_left + frames as i32);
-    }
-
-    /// A cycle ends only where an anchor is due anyway, since the next must start with one.
-    pub fn is_cycle_over(&self) -> bool {
-        let next_is_covered = self.recent.front().is_some_and(|last| self.anchored.contains(&(last + 1)));
-        self.cycle_left <= 0 && !(next_is_covered && self.since_whole < self.anchor_every())
-    }
-
-    fn anchor_every(&self) -> u32 {
-        self.cycle_frames.map_or(ANCHOR_EVERY, |frames| frames.min(ANCHOR_EVERY))
-    }
-
-    /// After a restart, adds the anchor to a frame that is going out anyway, if one is needed and it fits.
-    pub fn add_anchor(&mut self, run: &Run, tree: &impl Nodes, mtu: usize, frame: &mut Vec<u8>) {
-        let Some(height) = run.lean_top(mtu) else { return };
-        self.plan_anchor(run, height, mtu);
-        let mut part = Vec::new();
-        if let [span] = self.anchors[..]
-            && wire::write_nodes(&mut part, run.id, &span, tree).is_some()
-            && frame.len() + part.len() <= mtu
-        {
-            frame.extend(part);
-            self.anchors.clear();
-        }
-    }
-
     /// Appends one part of at most `room` bytes.
     pub fn write(&mut self, run: &Run, tree: &impl Nodes, room: usize, out: &mut Vec<u8>) -> Written {
         let (first, depth, size) = (run.leaves.start, run.geometry.depth(), run.geometry.symbol_size);
@@ -111,17 +74,15 @@ impl Spool {
         let path_bytes = usize::from(depth) * NODE_BYTES;
         let lean_top = run.lean_top(room);
         if let Some(height) = lean_top {
-            if self.since_whole >= self.anchor_every() || !self.anchored.contains(&first) {
+            if self.since_whole >= ANCHOR_EVERY || !self.anchored.contains(&first) {
                 self.plan_anchor(run, height, room);
             }
             if let Some(span) = self.anchors.pop() {
                 return wire::write_nodes(out, run.id, &span, tree).map_or(Written::TooLarge, |()| Written::Anchor);
             }
         }
-        let is_whole = self.recent.len() < LOSSES_SURVIVED
-            || self.since_whole + 1 >= if run.is_blind { BLIND_WHOLE_PATH_EVERY } else { WHOLE_PATH_EVERY }
-            || path_bytes * 11 <= room
-            || (run.is_blind && depth <= 10);
+        let is_whole =
+            self.recent.len() < LOSSES_SURVIVED || self.since_whole + 1 >= WHOLE_PATH_EVERY || path_bytes * 11 <= room;
         let top = |last: u32| {
             let meeting_height = |old: &u32| 32 - ((old ^ first) | (old ^ last)).leading_zeros();
             let by_recent = || self.recent.iter().map(meeting_height).max().unwrap_or(0).saturating_sub(1) as u8;
@@ -139,7 +100,6 @@ impl Spool {
             return Written::TooLarge;
         }
         self.since_whole = if span.top == depth { 0 } else { self.since_whole + 1 };
-        self.cycle_left -= i32::from(self.cycle_frames.is_some());
         self.recent.truncate(LOSSES_SURVIVED - 1);
         self.recent.push_front(first + span.count - 1);
         Written::Symbols(first..first + span.count)
@@ -147,7 +107,7 @@ impl Spool {
 
     fn plan_anchor(&mut self, run: &Run, mut height: u8, room: usize) {
         let per_frame = (room / run.geometry.symbol_size) as u32;
-        let end = run.leaves.start + 2 * self.anchor_every() * per_frame;
+        let end = run.leaves.start + 2 * ANCHOR_EVERY * per_frame;
         self.anchored = run.leaves.start..run.leaves.end.min(end);
         (self.since_whole, self.anchors) = (0, Vec::new());
         loop {

@@ -1,0 +1,121 @@
+//! Superseded releases whose payloads are still worth their room.
+//!
+//! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
+//! what a slow neighbour is in the middle of fetching. None of them is ever activated or announced.
+
+use std::collections::BTreeSet;
+
+use super::holding::Holdings;
+use super::library::{self, Index};
+use crate::Uptime;
+use crate::log::FORMER_CHECKPOINTS;
+use crate::payload::{PayloadId, PayloadSpec};
+use crate::statement::Release;
+
+/// A listener on a slow link may hear a few symbols each of this many releases before it has enough.
+const MAX_RELEASES: usize = 64;
+const MAX_LEASED: usize = 2;
+
+/// One class's former releases, newest first.
+#[derive(Default)]
+pub struct History {
+    /// The catalog's releases when it was last looked at.
+    current: Vec<Release>,
+    former: Vec<Former>,
+}
+
+struct Former {
+    release: Release,
+    /// Its held payloads that have something which no newer one has.
+    kept: Vec<PayloadSpec>,
+}
+
+impl History {
+    /// Adds a release that the store had at the start.
+    pub fn remember(&mut self, release: Release) {
+        self.former.push(Former { release, kept: Vec::new() });
+    }
+
+    pub fn releases(&self) -> impl Iterator<Item = &Release> {
+        self.former.iter().map(|former| &former.release)
+    }
+
+    /// The payloads to keep if there is room, best first.
+    pub fn kept(&self) -> impl Iterator<Item = &PayloadSpec> {
+        self.former.iter().flat_map(|former| &former.kept)
+    }
+
+    /// Takes over the releases that the catalog has given up, and forgets those that no longer add anything.
+    /// `end` is the newest release's position.
+    pub fn review(&mut self, current: Vec<Release>, end: Option<u64>, holdings: &Holdings, now: Uptime) {
+        let mut releases = std::mem::replace(&mut self.current, current);
+        releases.extend(self.former.drain(..).map(|former| former.release));
+        // A log only grows, so a release that lies beyond the newest is of a log that the issuer has abandoned.
+        releases.retain(|release| !self.current.contains(release) && end.is_none_or(|end| release.position() <= end));
+        if releases.is_empty() {
+            return;
+        }
+        releases.sort_by_key(|release| std::cmp::Reverse(release.version));
+        releases.dedup();
+
+        let mut cover = Cover { holdings, index: Index::default(), seen: BTreeSet::new() };
+        self.current.iter().for_each(|release| drop(cover.add(release)));
+        let leased = leased(&releases, &cover, now);
+        let mut checkpoints = 0;
+        for release in releases {
+            let mut kept = cover.add(&release);
+            let checkpoint = &release.checkpoint.payload;
+            checkpoints += usize::from(kept.contains(checkpoint) && cover.is_whole(checkpoint));
+            if leased.contains(&release) {
+                kept = release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect();
+            } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
+                continue;
+            }
+            self.former.extend((!kept.is_empty()).then_some(Former { release, kept }));
+        }
+    }
+}
+
+/// For each of the payloads that have been asked for longest, the newest release that names it. The oldest go first, so
+/// that in a storm of releases a transfer that has begun can end.
+fn leased(releases: &[Release], current: &Cover<'_>, now: Uptime) -> Vec<Release> {
+    let mut seen = current.seen.clone();
+    let is_leased = |spec: &PayloadSpec| current.holdings.get(&spec.id).is_some_and(|held| held.leased_until > now);
+    let mut has_lease = |release: &&Release| {
+        let own: Vec<_> = release.payloads().filter(|spec| seen.insert(spec.id)).collect();
+        own.into_iter().any(is_leased)
+    };
+    let all: Vec<_> = releases.iter().filter(|release| has_lease(release)).collect();
+    all.into_iter().rev().take(MAX_LEASED).cloned().collect()
+}
+
+/// The payloads that have been looked at so far.
+struct Cover<'a> {
+    holdings: &'a Holdings,
+    index: Index,
+    seen: BTreeSet<PayloadId>,
+}
+
+impl Cover<'_> {
+    fn is_whole(&self, spec: &PayloadSpec) -> bool {
+        self.holdings.get(&spec.id).is_some_and(|holding| holding.gather().is_none())
+    }
+
+    /// Returns the release's payloads of which something is held that was not covered before.
+    fn add(&mut self, release: &Release) -> Vec<PayloadSpec> {
+        let mut new = Vec::new();
+        for (spec, contents) in library::contents(release).collect::<Vec<_>>().into_iter().rev() {
+            let Some(holding) = self.holdings.get(&spec.id).filter(|_| self.seen.insert(spec.id)) else { continue };
+            if self.index.find_all(&contents).is_some() {
+                continue;
+            }
+            match holding.gather() {
+                None => self.index.add(spec, &contents),
+                Some(gather) if gather.touched == 0 => continue,
+                Some(_) => {}
+            }
+            new.push(*spec);
+        }
+        new
+    }
+}

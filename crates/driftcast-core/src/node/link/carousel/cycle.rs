@@ -1,0 +1,156 @@
+//! How a beam cuts one payload into frames.
+//!
+//! A listener may tune in at any moment, so the payload goes out in *cycles* that each stand alone: an *anchor*, which
+//! proves a few nodes of the tree up to the root, and then symbols with short proofs that end at those nodes. Each
+//! anchor also covers the cycle before it, for listeners who missed that one's anchor and have kept its frames.
+
+use std::ops::Range;
+
+use crate::node::link::LinkConfig;
+use crate::payload::{Geometry, SHEAF_LEAVES, Span};
+use crate::wire;
+
+/// A listener keeps a few cycles' frames, and loses part of a cycle at each end of its stay.
+const MAX_CYCLE_FRAMES: f64 = 16.0;
+/// A cycle is sent in one go. However small a payload's share, its cycle may hold up the others for this long.
+const SHORT_CYCLE_US: u64 = 3_000_000;
+/// What a frame of symbols spends on its header and a short proof.
+const FRAME_BYTES: usize = 30;
+/// What a typical anchor takes.
+const ANCHOR_BYTES: usize = 110;
+/// Repeats of a statement of `s` bytes, `g` bytes apart, cost a listener who needs `n` bytes a wait of `g / 2` and a
+/// share of `s / g` of its time. Their sum is least at `g = sqrt(2ns)`, and this factor allows for loss.
+const GAP_FACTOR: f64 = 3.0;
+/// Whole paths do not depend on any other frame, which is worth this much more airtime.
+const WHOLE_PATH_PREMIUM: f64 = 1.04;
+
+/// One part of a cycle.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Part {
+    Anchor(Span),
+    Symbols(Span),
+}
+
+/// The shape of one payload's cycles.
+#[derive(Clone, Copy, Debug)]
+pub struct Rhythm {
+    geometry: Geometry,
+    mtu: usize,
+    /// The height at which the symbols' proofs end. At the root's there are no anchors.
+    top: u8,
+    frame_leaves: u32,
+    cycle_leaves: u32,
+    /// One cycle in this many starts with the release's statement.
+    pub cycles_per_statement: u32,
+}
+
+/// Who listens to a payload, and how much of the beam it has.
+pub struct Audience {
+    pub need_bytes: u64,
+    pub share: f64,
+    /// The length of each frame of the statement that listeners need first.
+    pub statement_frames: Vec<usize>,
+}
+
+impl Rhythm {
+    /// The shape that serves `audience` soonest, or `None` if no symbol fits a frame.
+    pub fn choose(geometry: Geometry, config: &LinkConfig, audience: &Audience) -> Option<Self> {
+        let (size, need_bytes) = (geometry.symbol_size, audience.need_bytes as f64);
+        let frame_cost = (config.frame_overhead + FRAME_BYTES) as f64;
+        // A longer frame spends less on overhead, and a shorter one is sooner begun and sooner ended.
+        let most_leaves = (config.mtu.saturating_sub(FRAME_BYTES) / size).clamp(1, wire::MAX_RUN as usize) as u32;
+        let frame_leaves = (((need_bytes * frame_cost).sqrt() / size as f64).round() as u32).clamp(1, most_leaves);
+        let frame_bytes = frame_leaves as usize * size;
+        let statement_bytes: usize = audience.statement_frames.iter().map(|len| len + config.frame_overhead).sum();
+        let need_frames = (need_bytes / frame_bytes as f64).ceil();
+        let statement_frames = (statement_bytes + ANCHOR_BYTES) as f64 / (frame_bytes as f64 + frame_cost);
+        let gap_frames = (GAP_FACTOR * need_frames * statement_frames).sqrt().round().clamp(2.0, MAX_CYCLE_FRAMES);
+        let short_frames = (SHORT_CYCLE_US / config.airtime_us(frame_bytes + FRAME_BYTES)).max(1) as f64;
+        let most_frames = gap_frames.min(short_frames.max(MAX_CYCLE_FRAMES * audience.share).round());
+
+        let shapes = (0..=geometry.depth()).flat_map(|top| {
+            // A shorter cycle has a shorter anchor, which may be the only one that fits.
+            [1.0, 2.0, 4.0].map(|parts: f64| {
+                let cycle_frames = (most_frames / parts).ceil();
+                let cycles_per_statement = (gap_frames / cycle_frames).round() as u32;
+                let cycle_leaves = (cycle_frames as u32 * frame_leaves).min(SHEAF_LEAVES);
+                Self { geometry, mtu: config.mtu, top, frame_leaves, cycle_leaves, cycles_per_statement }
+            })
+        });
+        let costed = shapes.filter_map(|shape| Some((shape, shape.cost(config, audience, gap_frames)?)));
+        costed.min_by(|(_, a), (_, b)| a.total_cmp(b)).map(|(shape, _)| shape)
+    }
+
+    /// The parts of the cycle that starts at leaf `first` of `visit`, and ends with it at the latest.
+    pub fn cycle(&self, first: u32, visit: &Range<u32>) -> Option<Vec<Part>> {
+        let end = visit.end.min(first + self.cycle_leaves);
+        let covered = first.saturating_sub(self.cycle_leaves).max(visit.start)..end;
+        let mut parts = self.anchor(covered)?;
+        let mut next = first;
+        while next < end {
+            let spans =
+                (1..=self.frame_leaves.min(end - next)).rev().map(|count| Span::leaves(next..next + count, self.top));
+            let span = spans.into_iter().find(|span| self.size(Part::Symbols(*span)) <= self.mtu)?;
+            next += span.count;
+            parts.push(Part::Symbols(span));
+        }
+        Some(parts)
+    }
+
+    /// Rounds a leaf down to where a frame's proof is shortest.
+    pub fn align(&self, leaf: u32) -> u32 {
+        leaf - leaf % self.frame_leaves
+    }
+
+    /// Whether `part` may join a frame that has `len` bytes. Symbols never join a statement, which is repeated for
+    /// listeners who need little and would wait for the longer frame.
+    pub fn joins(&self, part: Part, len: usize, has_statement: bool) -> bool {
+        len + self.size(part) <= self.mtu && !(has_statement && matches!(part, Part::Symbols(_)))
+    }
+
+    fn size(&self, part: Part) -> usize {
+        match part {
+            Part::Anchor(span) => wire::nodes_size(&span),
+            Part::Symbols(span) => wire::symbols_overhead(&span) + span.count as usize * self.geometry.symbol_size,
+        }
+    }
+
+    /// The nodes over `leaves` with their path, highest first if one frame cannot hold it.
+    fn anchor(&self, leaves: Range<u32>) -> Option<Vec<Part>> {
+        let (depth, mut height, mut parts) = (self.geometry.depth(), self.top, Vec::new());
+        while height < depth {
+            let nodes = Span::leaves(leaves.clone(), height).at(height);
+            let spans = (height + 1..=depth).rev().map(|top| Span {
+                height,
+                first: nodes.start,
+                count: nodes.len() as u32,
+                top,
+            });
+            let fits = |span: &Span| span.count <= wire::MAX_RUN && wire::nodes_size(span) <= self.mtu;
+            let span = spans.into_iter().find(fits)?;
+            parts.insert(0, Part::Anchor(span));
+            height = span.top;
+        }
+        Some(parts)
+    }
+
+    /// The airtime for each symbol, over the payload's last sheaf, whose leaves have the longest numbers.
+    fn cost(&self, config: &LinkConfig, audience: &Audience, gap_frames: f64) -> Option<f64> {
+        let sheaf = self.geometry.leaves() - SHEAF_LEAVES..self.geometry.leaves();
+        let mut bytes = 0;
+        for (number, first) in (0..).zip(sheaf.clone().step_by(self.cycle_leaves as usize)) {
+            let mut has_statement = number % self.cycles_per_statement == 0;
+            let mut open = audience.statement_frames.last().copied().filter(|_| has_statement);
+            for part in self.cycle(first, &sheaf)? {
+                let joined = open.filter(|len| self.joins(part, *len, has_statement));
+                bytes += self.size(part) + if joined.is_some() { 0 } else { config.frame_overhead };
+                has_statement &= joined.is_some();
+                open = matches!(part, Part::Anchor(_)).then(|| joined.unwrap_or(0) + self.size(part));
+            }
+        }
+        // Every shape repeats the statement about as often, so that only adds a constant.
+        let statement_bytes = audience.statement_frames.iter().sum::<usize>() as f64;
+        let cost = bytes as f64 / f64::from(SHEAF_LEAVES) + statement_bytes / gap_frames / f64::from(self.frame_leaves);
+        Some(if self.top == self.geometry.depth() { cost / WHOLE_PATH_PREMIUM } else { cost })
+    }
+}

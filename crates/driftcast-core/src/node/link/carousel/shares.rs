@@ -1,0 +1,226 @@
+//! With no requests to go by, a one-way link shares its airtime by who is likely to be waiting for what.
+//!
+//! The shares are a weighted max-min fair allocation with floors and caps, found by water-filling. A floor is what a
+//! listener needs to finish within the promised ten minutes, and floors are admitted cheapest first.
+
+use crate::node::link::{LinkConfig, Traffic, View};
+use crate::payload::PayloadSpec;
+use crate::statement::{Release, Statement};
+use crate::{Timestamp, Version};
+
+const MINUTE_MS: f64 = 60_000.0;
+const HOUR_MS: f64 = 60.0 * MINUTE_MS;
+/// The contact after which a device is promised the latest version.
+const DEADLINE_MS: f64 = 10.0 * MINUTE_MS;
+/// To be sure of the deadline, a payload needs this many times its airtime: for proofs, statements and loss.
+const DEADLINE_AIRTIMES: f64 = 2.0;
+/// How much more a new urgent release weighs than an ordinary one. That halves in its first hour.
+const URGENT_WEIGHT: f64 = 100.0;
+/// An ordinary release's weight halves in this time, and never falls below a tenth.
+const FADING_MS: f64 = 6.0 * HOUR_MS;
+/// For this long a release is urgent traffic, and a root is young.
+const URGENT_MS: f64 = 6.0 * HOUR_MS;
+/// For this long after an urgent release, most of a fleet still lacks it.
+const RUSH_MS: f64 = 30.0 * MINUTE_MS;
+/// The most that floors may take between them: in that rush, while the release is urgent, and otherwise. Those of
+/// releases younger than the deadline always have the last.
+const RUSH_FLOORS: f64 = 0.04;
+const URGENT_FLOORS: f64 = 1.0 / 3.0;
+const CALM_FLOORS: f64 = 0.8;
+/// Below this size a payload's cost is mostly its statement and its proof.
+const SMALL_BYTES: u64 = 1000;
+/// The share of a class's listeners that is taken to have no version, if others can patch.
+const NEWCOMERS: f64 = 0.1;
+/// A stream that opens with its checkpoint is paced for listeners who need at least one part in this many of it.
+const OPENING_PARTS: u64 = 16;
+/// Sending a whole payload more often than this would only hold up the others.
+const URGENT_REPEAT_MS: f64 = 125.0;
+const ORDINARY_REPEAT_MS: f64 = 2000.0;
+/// A device can use nothing until it has every root, in order. These are the shares of a young one, and of them all.
+const YOUNG_ROOT: f64 = 0.1;
+const YOUNG_ROOTS: f64 = 0.3;
+/// Older roots come round this often, if that takes no more than this share between them.
+const OLD_ROOT_MS: f64 = MINUTE_MS;
+const OLD_ROOTS: f64 = 0.1;
+
+/// Something that the beam repeats.
+pub struct Item {
+    pub statement: Statement,
+    pub payload: Option<PayloadSpec>,
+    /// How much of the payload a typical listener lacks.
+    pub need_bytes: u64,
+    pub traffic: Traffic,
+    pub share: f64,
+}
+
+/// One item's case for airtime.
+#[derive(Clone, Copy, Debug)]
+struct Demand {
+    weight: f64,
+    floor: f64,
+    cap: f64,
+}
+
+/// A floor that an item asks for.
+struct Claim {
+    place: usize,
+    share: f64,
+    /// Whether it is for those who have been listening since the release, and whose ten minutes are now running.
+    is_due: bool,
+}
+
+/// Ages count up to the newest heartbeat, so the schedule depends neither on this device's clock nor on any other date.
+pub fn schedule(view: View<'_>, config: &LinkConfig) -> Vec<Item> {
+    let now = view.catalog.signed_time();
+    let age_ms = |time: Timestamp| (now.unix_ms() - time.unix_ms()).max(0) as f64;
+    let airtime_ms = |bytes: u64| (bytes as f64 / config.mtu as f64 + 1.0) * config.airtime_us(config.mtu) as f64 / 1e3;
+    let (mut items, mut demands, mut claims, mut floors) = (Vec::new(), Vec::new(), Vec::new(), CALM_FLOORS);
+    for release in releases(view) {
+        // A release that is signed again keeps its issue time, but not its counter.
+        let urgent_ms = age_ms(Timestamp(release.urgent.counter()).min(release.issued));
+        let urgent_ms = if release.urgent == Version::NONE { f64::INFINITY } else { urgent_ms };
+        let (traffic, age_ms) = (Traffic::of(urgent_ms < URGENT_MS), age_ms(release.issued));
+        if traffic == Traffic::Urgent {
+            floors = floors.min(if urgent_ms < RUSH_MS { RUSH_FLOORS } else { URGENT_FLOORS });
+        }
+        let weight = (1.0 + age_ms / FADING_MS).recip().max(0.1) + URGENT_WEIGHT / (1.0 + urgent_ms / HOUR_MS);
+        let repeat_ms = if traffic == Traffic::Urgent { URGENT_REPEAT_MS } else { ORDINARY_REPEAT_MS };
+        for Interest { payload, recent_bytes, need_bytes, audience } in interests(view, release) {
+            let (place, len) = (items.len(), payload.map_or(0, |spec| spec.len));
+            let share = |bytes| DEADLINE_AIRTIMES * airtime_ms(bytes) / DEADLINE_MS;
+            claims.extend((recent_bytes > 0).then(|| Claim {
+                place,
+                share: share(recent_bytes),
+                is_due: age_ms < DEADLINE_MS,
+            }));
+            claims.push(Claim { place, share: share(len), is_due: false });
+            // Only small payloads can be finished in a short listen.
+            let weight = weight * audience / (need_bytes.max(SMALL_BYTES) as f64).sqrt();
+            demands.push(Demand { weight, floor: 0.0, cap: airtime_ms(len) / repeat_ms });
+            items.push(Item { statement: release.statement().clone(), payload, need_bytes, traffic, share: 0.0 });
+        }
+    }
+    admit(claims, floors, &mut demands);
+    items.iter_mut().zip(fill(&demands)).for_each(|(item, share)| item.share = share);
+
+    // Oldest first, since a device can take them only in that order, and equal shares are sent in turn.
+    let (trust, roots) = (&view.catalog.trust, &view.catalog.trust.roots()[1..]);
+    let is_young = |epoch: &u32| trust.root_at(*epoch).is_ok_and(|root| age_ms(root.issued) < URGENT_MS);
+    let young = (2..=trust.epoch()).rev().take_while(is_young).count();
+    let old = roots.len() - young;
+    items.extend(roots.iter().enumerate().map(|(place, root)| {
+        let airtime_us: u64 = root.pieces().iter().map(|piece| config.airtime_us(piece.len())).sum();
+        let timely = (airtime_us as f64 / 1e3 / OLD_ROOT_MS).min(OLD_ROOTS / old as f64);
+        let share = if place < old { timely } else { YOUNG_ROOT.min(YOUNG_ROOTS / young as f64) };
+        Item { statement: root.clone(), payload: None, need_bytes: 0, traffic: Traffic::of(place >= old), share }
+    }));
+    items
+}
+
+/// Each class's newest release, and the active one of a relay that does not have the newest yet.
+fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
+    view.catalog.classes.values().flat_map(|class| {
+        let is_in_force =
+            |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
+        class.newest.iter().chain(class.active.iter().filter(is_in_force))
+    })
+}
+
+/// Who waits for one of a release's payloads, or for its statement alone.
+struct Interest {
+    payload: Option<PayloadSpec>,
+    /// How much of it is lacked by a device that was up to date shortly before the release.
+    recent_bytes: u64,
+    need_bytes: u64,
+    /// The share of the class's listeners that needs it.
+    audience: f64,
+}
+
+fn interests(view: View<'_>, release: &Release) -> Vec<Interest> {
+    let last_len = release.segments.last().map(|last| last.len);
+    let mut recent_left = release.recent_bytes.or(last_len).unwrap_or(release.checkpoint.payload.len);
+    let mut interests = Vec::new();
+    let count = release.segments.len() + usize::from(!release.opens_with_checkpoint);
+    for (back, spec) in release.payloads().take(count).enumerate() {
+        let recent_bytes = recent_left.min(spec.len);
+        recent_left -= recent_bytes;
+        let (need_bytes, audience) = match back {
+            0 if release.opens_with_checkpoint => {
+                (recent_bytes.min(release.log_len()).max(spec.len / OPENING_PARTS), 1.0)
+            }
+            0 => (recent_bytes, 1.0),
+            _ if back == release.segments.len() => (spec.len, NEWCOMERS),
+            // Each older segment is needed by fewer devices.
+            _ => (spec.len, if recent_bytes > 0 { 1.0 } else { (1.0 + back as f64).powi(-3) }),
+        };
+        let is_sent = view.is_whole(spec.id) && release.len > 0;
+        interests.extend(is_sent.then_some(Interest { payload: Some(*spec), recent_bytes, need_bytes, audience }));
+    }
+    // An empty bundle needs no payload, and nor does a return to a version that devices have.
+    if interests.is_empty() || release.recent_bytes == Some(0) {
+        let audience = if release.len == 0 || !interests.is_empty() { 1.0 } else { NEWCOMERS };
+        interests.push(Interest { payload: None, recent_bytes: 1, need_bytes: 0, audience });
+    }
+    interests
+}
+
+/// Grants the claims that fit within `budget`. One that does not fit would miss the deadline anyway.
+fn admit(mut claims: Vec<Claim>, budget: f64, demands: &mut [Demand]) {
+    claims.sort_by(|a, b| b.is_due.cmp(&a.is_due).then(a.share.total_cmp(&b.share)));
+    let mut granted = 0.0;
+    for Claim { place, share, is_due } in claims {
+        let more = (share - demands[place].floor).max(0.0);
+        if granted + more <= if is_due { CALM_FLOORS } else { budget } {
+            granted += more;
+            demands[place].floor += more;
+        }
+    }
+}
+
+/// Shares that add up to 1, each its weight times one common level, held between its floor and its cap.
+fn fill(demands: &[Demand]) -> Vec<f64> {
+    let shares =
+        |level: f64| demands.iter().map(move |demand| (level * demand.weight).min(demand.cap).max(demand.floor));
+    let (mut low, mut high) = (0.0, demands.iter().map(|demand| demand.weight.recip()).fold(0.0, f64::max));
+    for _ in 0..f64::MANTISSA_DIGITS {
+        let level = f64::midpoint(low, high);
+        *if shares(level).sum::<f64>() < 1.0 { &mut low } else { &mut high } = level;
+    }
+    // On a fast link every item may be at its cap.
+    let total: f64 = shares(high).sum();
+    shares(high).map(|share| share / total).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn shares_keep_their_floors_and_otherwise_follow_their_weights(
+            drawn in prop::collection::vec((1e-5..10.0, 0.0..0.08, 0.08..2.0), 1..10),
+        ) {
+            let demands: Vec<_> = drawn.iter().map(|&(weight, floor, cap)| Demand { weight, floor, cap }).collect();
+            let shares = fill(&demands);
+            prop_assert!((shares.iter().sum::<f64>() - 1.0).abs() < 1e-9);
+            let has_spare = demands.iter().map(|demand| demand.cap).sum::<f64>() < 1.0;
+            for (a, share) in demands.iter().zip(&shares) {
+                prop_assert!(*share >= a.floor - 1e-6 && (has_spare || *share <= a.cap + 1e-6));
+                // Nothing below its cap has less for its weight than anything above its floor.
+                for (b, other) in demands.iter().zip(&shares).filter(|(b, other)| **other > b.floor + 1e-6) {
+                    prop_assert!(*share >= a.cap - 1e-6 || share / a.weight >= other / b.weight * (1.0 - 1e-6));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn floors_go_to_running_deadlines_first_and_then_to_the_cheapest() {
+        let mut demands = [Demand { weight: 1.0, floor: 0.0, cap: 1.0 }; 4];
+        let claims = [(0, 0.25, false), (1, 0.125, true), (2, 0.125, false), (3, 0.875, true), (1, 0.1875, false)];
+        admit(claims.map(|(place, share, is_due)| Claim { place, share, is_due }).into(), 1.0 / 3.0, &mut demands);
+        assert_eq!(demands.map(|demand| demand.floor), [0.0, 0.1875, 0.125, 0.0]);
+    }
+}

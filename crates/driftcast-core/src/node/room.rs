@@ -1,0 +1,238 @@
+//! Decides which payloads get the room under the storage cap, and which of them to ask for.
+
+use std::collections::BTreeMap;
+
+use super::catalog::Class;
+use super::gather::Stage;
+use super::job::Recipe;
+use super::journal::Journal;
+use super::library::Library;
+use super::routes::{self, Origin, Route};
+use super::setbacks::Setbacks;
+use crate::ClassId;
+use crate::payload::{CODEC_LINEAR, Crown, NODE_BYTES, PayloadId, PayloadSpec};
+use crate::statement::Release;
+
+/// A payload to ask neighbours for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Wanted {
+    pub id: PayloadId,
+    /// It leads to an urgent version that the device lacks.
+    pub urgent: bool,
+    /// It leads to a version that the device will activate. If not, it is only carried for others.
+    pub taken: bool,
+    /// Set if it lies on a dearer route, which is worth asking for only once no neighbour gives this other payload.
+    pub instead_of: Option<PayloadId>,
+}
+
+/// The payloads admitted so far, and the room that they take.
+pub struct Room<'a> {
+    libraries: &'a BTreeMap<ClassId, Library<'a>>,
+    setbacks: &'a Setbacks,
+    cap_bytes: u64,
+    /// Those that are whole or have room to become so.
+    pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
+    /// Partial ones that stay as they are, with the room that each takes.
+    pub frozen: BTreeMap<PayloadId, u64>,
+    pub wanted: Vec<Wanted>,
+    lasting_bytes: u64,
+    /// Changes to the store happen one at a time, so only the largest file on its way in counts twice.
+    passing_bytes: u64,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(
+        libraries: &'a BTreeMap<ClassId, Library<'a>>,
+        setbacks: &'a Setbacks,
+        cap_bytes: u64,
+        used_bytes: u64,
+    ) -> Self {
+        let (admitted, frozen, wanted) = Default::default();
+        Self { libraries, setbacks, cap_bytes, admitted, frozen, wanted, lasting_bytes: used_bytes, passing_bytes: 0 }
+    }
+
+    /// The most that what has been admitted can have on disk.
+    pub fn planned_bytes(&self) -> u64 {
+        self.lasting_bytes + self.passing_bytes
+    }
+
+    /// Admits the way to a release and asks for it, or says by how many bytes it does not fit.
+    pub fn admit_route(&mut self, id: ClassId, class: &Class, route: &Route) -> Result<(), u64> {
+        let (library, release) = (&self.libraries[&id], &route.release);
+        let mut payloads = route.payloads.clone();
+        // Neighbours may have dropped a former checkpoint, so fetching one must leave room for the release's own.
+        if route.origin == Origin::FormerCheckpoint
+            && !route.payloads.iter().all(|spec| library.is_whole(spec) || release.segments.contains(spec))
+        {
+            payloads.extend(release.whole().filter(|spec| !route.payloads.contains(spec)));
+        }
+        self.admit(id, &payloads, (class.active.as_ref().map_or(0, |active| active.len), release.len))?;
+        for spec in &route.payloads {
+            self.want(
+                id,
+                class,
+                release,
+                Wanted { id: spec.id, urgent: class.lacks_urgent(release.urgent), taken: true, instead_of: None },
+            );
+        }
+        Ok(())
+    }
+
+    /// Admits the other ways to a chosen release, if there is room. A neighbour that came by the checkpoint may lack the
+    /// patch, and one that came by the patch may lack the checkpoint.
+    pub fn admit_detours(&mut self, id: ClassId, class: &Class, chosen: &Route) {
+        let (library, release) = (&self.libraries[&id], &chosen.release);
+        let is_far = class.work.waypoint.as_ref().is_some_and(|waypoint| waypoint.is_far);
+        for detour in
+            routes::routes(library, class, release).iter().filter(|route| route.origin != Origin::FormerCheckpoint)
+        {
+            let is_avoided = |spec: &&PayloadSpec| library.lacked_bytes(spec) > 0 && !detour.payloads.contains(spec);
+            let instead_of = chosen.payloads.iter().find(is_avoided).map(|spec| spec.id);
+            // The checkpoint races a long replay, on airtime that nothing urgent wants.
+            let is_racing = is_far && detour.origin == Origin::Checkpoint;
+            if (instead_of.is_some() || is_racing)
+                && !detour.payloads.iter().any(|spec| self.setbacks.is_barred(spec.id))
+                && self.admit(id, &detour.payloads, (0, 0)).is_ok()
+            {
+                let urgent = instead_of.is_some() && class.lacks_urgent(release.urgent);
+                for spec in &detour.payloads {
+                    self.want(id, class, release, Wanted { id: spec.id, urgent, taken: true, instead_of });
+                }
+            }
+        }
+    }
+
+    /// Admits what the device holds, makes or fetches for its neighbours' sake: one class's segments, or its checkpoints.
+    pub fn admit_for_others(&mut self, id: ClassId, class: &Class, checkpoints: bool, is_behind: bool) {
+        let library = &self.libraries[&id];
+        for release in class.releases() {
+            let (is_newest, is_active) =
+                (class.newest.as_ref() == Some(release), class.active.as_ref() == Some(release));
+            // Once it is up to date it may be able to make the newest release's other payloads by itself.
+            let fetches = is_newest && !is_behind;
+            for spec in release.payloads().filter(|spec| (**spec == release.checkpoint.payload) == checkpoints) {
+                // Whoever has a version active must be able to serve it, even if it knows of a later one.
+                let is_made =
+                    || library.lacked_bytes(spec) == 0 || (checkpoints && remaking(library, class, release).is_some());
+                let holding = library.holdings.get(&spec.id);
+                let is_started = holding
+                    .is_some_and(|held| is_newest || held.gather().is_some_and(|gather| gather.tried_recompressing));
+                if !(fetches || is_started || library.is_whole(spec) || (is_active && is_made()))
+                    || self.setbacks.is_barred(spec.id)
+                    || self.admit(id, &[*spec], (0, 0)).is_err()
+                {
+                    continue;
+                }
+                // A stream that opens with the checkpoint brings that too.
+                if fetches && !(checkpoints && release.opens_with_checkpoint) {
+                    self.want(
+                        id,
+                        class,
+                        release,
+                        Wanted { id: spec.id, urgent: false, taken: false, instead_of: None },
+                    );
+                } else {
+                    self.keep_sources(id, class, release, spec);
+                }
+            }
+        }
+    }
+
+    /// Gives the room that is left to the payloads of a class's former releases.
+    pub fn admit_history(&mut self, id: ClassId, class: &Class) {
+        // After a rotation, the release that is signed again names the payloads that were being fetched.
+        let may_count = |spec: &&PayloadSpec| spec.codec == CODEC_LINEAR || class.newest.is_none();
+        let library = &self.libraries[&id];
+        for spec in class.history.kept().filter(|spec| library.is_whole(spec) || may_count(spec)) {
+            self.keep(id, spec);
+        }
+    }
+
+    /// Admits all of `payloads` and a bundle of `new_len` that replaces one of `old_len`, or says by how many
+    /// bytes they do not fit.
+    fn admit(&mut self, class: ClassId, payloads: &[PayloadSpec], (old_len, new_len): (u64, u64)) -> Result<(), u64> {
+        let mut lasting = self.lasting_bytes + new_len.saturating_sub(old_len);
+        let (mut passing, mut staged) = (self.passing_bytes, new_len.min(old_len));
+        for spec in payloads.iter().filter(|spec| !self.admitted.contains_key(&spec.id)) {
+            let is_whole = self.libraries[&class].is_whole(spec);
+            lasting += Crown::stored_bytes(spec) + if is_whole { spec.len } else { Journal::room(spec) };
+            lasting -= self.frozen.get(&spec.id).unwrap_or(&0);
+            if !is_whole {
+                passing = passing.max(spec.len);
+                // The journal has made way for its payload by the time that the bundle is staged.
+                staged = staged.saturating_sub(Journal::room(spec) - spec.len);
+            }
+        }
+        let passing = passing.max(staged);
+        if lasting + passing > self.cap_bytes {
+            return Err(lasting + passing - self.cap_bytes);
+        }
+        (self.lasting_bytes, self.passing_bytes) = (lasting, passing);
+        for spec in payloads {
+            self.frozen.remove(&spec.id);
+            self.admitted.entry(spec.id).or_insert((*spec, class));
+        }
+        Ok(())
+    }
+
+    /// Keeps a payload as it is, if there is room.
+    fn keep(&mut self, class: ClassId, spec: &PayloadSpec) {
+        let Some(holding) = self.libraries[&class].holdings.get(&spec.id) else { return };
+        let Some(gather) = holding.gather() else {
+            // If it does not fit, it is evicted, and its bytes are fetched instead.
+            let _ = self.admit(class, &[*spec], (0, 0));
+            return;
+        };
+        let record_bytes = u64::from(spec.symbol_size) + u64::from(gather.geometry.depth() + 1) * NODE_BYTES as u64;
+        let kept_bytes = || gather.kept(0..gather.geometry.leaves()).count() as u64 * record_bytes;
+        let bytes = Journal::room(spec).min(if gather.has_spilled() { u64::MAX } else { kept_bytes() });
+        let is_known = self.admitted.contains_key(&spec.id) || self.frozen.contains_key(&spec.id);
+        if !is_known && self.planned_bytes() + bytes <= self.cap_bytes {
+            self.lasting_bytes += bytes;
+            self.frozen.insert(spec.id, bytes);
+        }
+    }
+
+    /// Keeps what saves fetching a partial payload of `release`. Returns whether that is still being worked out, so
+    /// that a request would be for bytes which the device is about to have.
+    fn keep_sources(&mut self, id: ClassId, class: &Class, release: &Release, spec: &PayloadSpec) -> bool {
+        let (library, checkpoint) = (&self.libraries[&id], &release.checkpoint.payload);
+        if library.is_whole(spec) {
+            return false;
+        }
+        library.prefix(spec).sources().for_each(|source| self.keep(id, source));
+        if spec != checkpoint && !(release.opens_with_checkpoint && release.segments.first() == Some(spec)) {
+            return false;
+        }
+        let gather = library.holdings.get(&checkpoint.id).and_then(|holding| holding.gather());
+        let is_running = gather.is_some_and(|gather| gather.tried_recompressing && gather.stage == Stage::Finishing);
+        let recipe = routes::to_checkpoint(library, class, release)
+            .filter(|_| is_running || remaking(library, class, release).is_some());
+        let is_remade = (is_running
+            || recipe.is_some()
+            || (spec != checkpoint && gather.is_some_and(|gather| gather.candidate.is_some())))
+            && self.admit(id, &[*checkpoint], (0, 0)).is_ok();
+        recipe.iter().flat_map(Recipe::sources).filter(|_| is_remade).for_each(|source| self.keep(id, source));
+        is_remade
+    }
+
+    fn want(&mut self, id: ClassId, class: &Class, release: &Release, wanted: Wanted) {
+        let spec = self.admitted[&wanted.id].0;
+        let is_new = !self.libraries[&id].is_whole(&spec) && self.wanted.iter().all(|other| other.id != wanted.id);
+        if is_new && !self.keep_sources(id, class, release, &spec) {
+            self.wanted.push(wanted);
+        }
+    }
+}
+
+/// How to make a release's checkpoint instead of fetching it, unless there is no need or that has been tried.
+pub fn remaking(library: &Library<'_>, class: &Class, release: &Release) -> Option<Recipe> {
+    let spec = &release.checkpoint.payload;
+    let is_untried = library.holdings.get(&spec.id).is_none_or(|holding| {
+        holding.gather().is_some_and(|gather| !gather.tried_recompressing && gather.candidate.is_none())
+    });
+    // A device that only relays a class may have no memory for its bundles.
+    let is_untried = is_untried && !class.work.unmade.contains(&spec.id);
+    let is_worth_it = (class.takes || release.opens_with_checkpoint) && is_untried && library.lacked_bytes(spec) > 0;
+    is_worth_it.then(|| routes::to_checkpoint(library, class, release))?
+}

@@ -1,0 +1,110 @@
+//! The ways from what a device has to the bundle of a release.
+
+use bytes::Bytes;
+
+use super::catalog::Class;
+use super::job::{Recipe, Start};
+use super::library::{self, Library, Source};
+use super::prefix::{Piece, Pieces};
+use crate::payload::PayloadSpec;
+use crate::statement::Release;
+
+/// One way to a release: a version to start from, and the payloads that lead on from it.
+pub struct Route {
+    pub release: Release,
+    pub origin: Origin,
+    pub recipe: Recipe,
+    pub payloads: Vec<PayloadSpec>,
+    /// What has still to cross a link.
+    pub transfer_bytes: u64,
+}
+
+/// What a route starts from, in the order of preference between equal ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// A version that an earlier job has left in memory, or the empty bundle.
+    Waypoint,
+    Active,
+    /// The release's own checkpoint, which needs nothing else to be right.
+    Checkpoint,
+    /// Another release's checkpoint, which the device has or has begun to fetch.
+    FormerCheckpoint,
+}
+
+/// The ways to `release`, cheapest first. There is always one.
+pub fn routes(library: &Library<'_>, class: &Class, release: &Release) -> Vec<Route> {
+    let route = |(origin, mut recipe, from): (Origin, Recipe, u64)| {
+        for (offsets, spec) in release.stretches().filter(|(offsets, _)| offsets.end > from) {
+            recipe.steps.push(Piece::Stored(*spec, spec.len - (offsets.end - offsets.start.max(from))..spec.len));
+        }
+        let mut payloads: Vec<_> = Vec::new();
+        recipe.sources().for_each(|spec| payloads.extend((!payloads.contains(spec)).then_some(*spec)));
+        let transfer_bytes = payloads.iter().map(|spec| library.lacked_bytes(spec)).sum();
+        Route { release: release.clone(), origin, recipe, payloads, transfer_bytes }
+    };
+    let mut routes: Vec<_> = starts(library, class, release).map(route).collect();
+    routes.sort_by_key(|route| (route.transfer_bytes, route.recipe.steps.len(), route.origin));
+    routes
+}
+
+/// How to make the version of `release`'s checkpoint from what is here, if that can be done.
+pub fn to_checkpoint(library: &Library<'_>, class: &Class, release: &Release) -> Option<Recipe> {
+    let to = release.checkpoint_offset();
+    let complete = |(origin, mut recipe, from): (Origin, Recipe, u64)| {
+        let steps = library.index.find_all(&library::steps(release, from..to).collect::<Vec<_>>())?;
+        recipe.steps.extend(steps);
+        let is_here = from <= to && recipe.sources().all(|spec| library.is_whole(spec));
+        (is_here && origin != Origin::Checkpoint).then_some((origin, recipe))
+    };
+    // The active bundle may be replaced before the job runs.
+    let ways = starts(library, class, release).filter_map(complete);
+    ways.min_by_key(|(origin, recipe)| (*origin == Origin::Active, recipe.steps.len())).map(|(_, recipe)| recipe)
+}
+
+/// Each version that is at hand and that `release` descends from, with its offset in the release's log.
+fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Iterator<Item = (Origin, Recipe, u64)> {
+    let bare = |start| Recipe { start, steps: Pieces::default() };
+    let own = (Origin::Checkpoint, bare(checkpoint(library, release)), release.checkpoint_offset());
+    let waypoint = class.work.waypoint.iter().filter_map(|waypoint| {
+        Some((Origin::Waypoint, bare(Start::Bytes(waypoint.bytes.clone())), release.offset_of(waypoint.position)?))
+    });
+    let active = class.active.iter().filter_map(|active| {
+        let from = if active.sha256 == release.sha256 { release.log_len() } else { release.offset_of(active.tip())? };
+        (from < release.log_len() || active.sha256 == release.sha256)
+            .then(|| (Origin::Active, bare(Start::Active(active.clone())), from))
+    });
+    let empty = (release.len == 0).then(|| (Origin::Waypoint, bare(Start::Bytes(Bytes::new())), release.log_len()));
+    let has_begun = |spec: &PayloadSpec| {
+        library.holdings.get(&spec.id).is_some_and(|holding| holding.gather().is_none_or(|gather| gather.touched != 0))
+    };
+    let others = library.releases.iter().filter(|other| other.checkpoint.payload != release.checkpoint.payload);
+    let former = others.filter_map(|other| {
+        let (steps, from) = match release.offset_of(other.checkpoint.position) {
+            Some(from) => (Pieces::default(), from),
+            // The other release's own steps must lead to where this one's begin.
+            None => {
+                let to = other.offset_of(release.log_start).filter(|to| *to > other.checkpoint_offset())?;
+                (
+                    library
+                        .index
+                        .find_all(&library::steps(other, other.checkpoint_offset()..to).collect::<Vec<_>>())?,
+                    0,
+                )
+            }
+        };
+        let recipe = Recipe { start: checkpoint(library, other), steps };
+        let is_at_hand = recipe.sources().all(has_begun);
+        is_at_hand.then_some((Origin::FormerCheckpoint, recipe, from))
+    });
+    let is_patchable = class.work.unpatchable != release.version;
+    let patched: Vec<_> = waypoint.chain(empty).chain(active).chain(former).filter(|_| is_patchable).collect();
+    patched.into_iter().chain([own])
+}
+
+/// A release's checkpoint, from wherever it is held, or else from the payload that a new device fetches.
+fn checkpoint(library: &Library<'_>, release: &Release) -> Start {
+    let spec = release.checkpoint.payload;
+    let fetched = release.segments.first().filter(|_| release.opens_with_checkpoint).unwrap_or(&spec);
+    let held = library.index.find_all(&[(Source::Checkpoint(spec.id), 0..spec.len)]).filter(|held| held.len() > 0);
+    Start::Compressed(held.unwrap_or_else(|| Piece::Stored(*fetched, 0..spec.len).into()))
+}

@@ -1,0 +1,167 @@
+//! One-way links: what a listener makes of whatever stretch of the beam it hears.
+
+use driftcast_core::node::{Allowance, LinkConfig, LinkKind, Traffic};
+use driftcast_core::wire::{self, Part};
+
+use crate::rig::*;
+
+fn beam(kind: LinkKind, mtu: usize) -> LinkConfig {
+    LinkConfig { kind, rate_bps: 4000, ..radio(mtu) }
+}
+
+fn sender(signer: &Signer, published: &Published) -> Device {
+    Device::new(signer, 1, beam(LinkKind::SendOnly, signer.mtu)).holding(published)
+}
+
+fn listener(signer: &Signer) -> Device {
+    Device::new(signer, 2, beam(LinkKind::ReceiveOnly, signer.mtu))
+}
+
+fn frames(sender: &mut Device) -> impl Iterator<Item = Vec<u8>> {
+    let speak = || {
+        sender.pass(3 * SECOND);
+        sender.speak()
+    };
+    std::iter::repeat_with(speak).take(100_000).flatten()
+}
+
+/// A list of 300 KB, and then `count` versions that each add 400 bytes to it.
+fn versions(signer: &mut Signer, count: u64) -> Vec<Published> {
+    let mut versions = vec![signer.whole("policy", &noise(0, 300_000), false)];
+    for seed in 1..=count {
+        let bundle = [versions[versions.len() - 1].bundle.clone(), noise(seed, 400)].concat();
+        versions.push(signer.step("policy", &bundle, true));
+    }
+    versions
+}
+
+fn has_statement(frame: &[u8]) -> bool {
+    wire::parts(frame).any(|part| matches!(part, Part::Head(_)))
+}
+
+fn is_of(frame: &[u8], published: &Published, payload: usize) -> bool {
+    wire::parts(frame)
+        .any(|part| matches!(part, Part::Branch { tag, .. } if tag == published.payloads[payload].0.id.tag()))
+}
+
+#[test]
+fn one_stream_costs_each_lag_only_its_own_steps() {
+    let mut signer = Signer::new(256, 4);
+    let versions = versions(&mut signer, 16);
+    let (newest, symbol_size) = (&versions[16], u64::from(versions[16].payloads[1].0.symbol_size));
+    for lag in [1, 4, 16] {
+        let mut truck = listener(&signer).holding(&versions[16 - lag]);
+        truck.hear_statement(newest.release.statement());
+        let mut sender = sender(&signer, newest);
+        for frame in frames(&mut sender).filter(|frame| is_of(frame, newest, 1)).take(100) {
+            truck.hear(&frame);
+        }
+        let lacked_bytes = newest.release.position() - versions[16 - lag].release.position();
+        assert!(truck.has(newest));
+        assert_eq!(truck.node.counters().symbols_accepted, lacked_bytes.div_ceil(symbol_size));
+    }
+}
+
+#[test]
+fn a_listener_that_hears_too_little_of_each_release_catches_up_across_restarts() {
+    let mut signer = Signer::new(340, 4);
+    let versions = versions(&mut signer, 30);
+    let mut truck = listener(&signer).holding(&versions[0]);
+    // It starts 20 steps behind, and hears 8 frames of each release, which is about 4 steps' worth.
+    let caught_up = versions[20..].iter().position(|published| {
+        frames(&mut sender(&signer, published)).take(8).for_each(|frame| truck.hear(&frame));
+        truck.pass(10 * SECOND);
+        truck.restart();
+        truck.has(published)
+    });
+    assert!(matches!(caught_up, Some(4..=7)), "{caught_up:?}");
+    let symbol_keys =
+        truck.files().objects.keys().filter(|key| matches!(key, driftcast_core::storage::Key::Journal(_))).count();
+    assert_eq!(symbol_keys, 0);
+}
+
+#[test]
+fn symbols_that_come_before_their_statement_count_once_it_comes() {
+    let mut signer = Signer::new(340, 4);
+    let versions = versions(&mut signer, 1);
+    let sent: Vec<_> =
+        frames(&mut sender(&signer, &versions[1])).filter(|frame| is_of(frame, &versions[1], 1)).take(20).collect();
+    let cycle = sent.iter().rposition(|frame| has_statement(frame)).unwrap();
+    for junk in [0, 64] {
+        let mut truck = listener(&signer).holding(&versions[0]);
+        let changes = truck.files().changes;
+        sent[cycle - 2..cycle].iter().for_each(|frame| truck.hear(frame));
+        for seed in 0..junk {
+            let mut forged = sent[cycle - 1].clone();
+            forged.splice(forged.len() - 8.., noise(seed, 8));
+            truck.hear(&forged);
+        }
+        truck.pass(10 * SECOND);
+        assert_eq!((truck.files().changes, truck.node.counters().symbols_accepted), (changes, 0));
+        truck.hear(&sent[cycle]);
+        // Junk pushes out what was waiting, and is itself refused.
+        assert_eq!(truck.has(&versions[1]), junk == 0);
+        assert_eq!(truck.node.counters().refused.forged_symbols, junk);
+    }
+}
+
+#[test]
+fn every_payload_crosses_beams_of_every_size_from_any_start() {
+    let mut signer = Signer::new(200, 4);
+    for len in [1, 150, 3000, 400_000] {
+        let published = signer.whole("policy", &noise(len as u64, len), true);
+        for mtu in [200, 256, 340, 1400] {
+            let mut sender = Device::new(&signer, mtu as u64, beam(LinkKind::SendOnly, mtu)).holding(&published);
+            let (mut truck, mut bytes) = (listener(&signer), 0);
+            for frame in frames(&mut sender).skip(7) {
+                truck.hear(&frame);
+                bytes += frame.len();
+                if truck.has(&published) {
+                    break;
+                }
+            }
+            assert!(truck.has(&published) && bytes < len * 8 / 5 + 6 * mtu, "{bytes} bytes for {len} at {mtu}");
+        }
+    }
+}
+
+#[test]
+fn a_small_step_goes_in_short_frames() {
+    let mut signer = Signer::new(1400, 4);
+    let versions = versions(&mut signer, 1);
+    let sent: Vec<_> =
+        frames(&mut sender(&signer, &versions[1])).filter(|frame| is_of(frame, &versions[1], 1)).take(50).collect();
+    assert!(sent.iter().all(|frame| frame.len() < 500));
+}
+
+#[test]
+fn a_beam_that_is_short_of_budget_sends_only_what_is_urgent() {
+    let mut signer = Signer::new(340, 4);
+    let (urgent, ordinary) =
+        (signer.whole("urgent", &noise(1, 3000), true), signer.whole("maps", &noise(2, 3000), false));
+    let mut sender = sender(&signer, &ordinary);
+    sender.node.allow(sender.link, Allowance { ordinary_bytes: 0, urgent_bytes: 100_000 });
+    assert_eq!(frames(&mut sender).next(), None);
+    assert_eq!(sender.node.send_at(sender.link), None);
+
+    let mut sender = sender.holding(&urgent);
+    let sent: Vec<_> = frames(&mut sender).take(200).collect();
+    assert!(sent.iter().any(|frame| is_of(frame, &urgent, 0)) && !sent.iter().any(|frame| is_of(frame, &ordinary, 0)));
+    sender.pass(SECOND);
+    assert_eq!(sender.node.poll_traffic(sender.now, sender.link, &mut Vec::new()), Some(Traffic::Urgent));
+
+    sender.node.allow(sender.link, Allowance::UNLIMITED);
+    assert!(frames(&mut sender).take(200).any(|frame| is_of(&frame, &ordinary, 0)));
+}
+
+#[test]
+fn a_release_with_a_wrong_date_takes_nothing_from_an_urgent_one() {
+    let mut signer = Signer::new(340, 4);
+    let urgent = signer.whole("urgent", &noise(1, 20_000), true);
+    let heartbeat = signer.heartbeat(START_MS);
+    signer.time.0 += 24 * 360_000;
+    let mut sender = sender(&signer, &urgent).holding(&signer.whole("maps", &noise(2, 3000), false));
+    sender.hear_statement(&heartbeat);
+    let count = frames(&mut sender).take(1000).filter(|frame| is_of(frame, &urgent, 0)).count();
+    assert!(count > 850, "{count} frames of 1000");
+}

@@ -1,0 +1,152 @@
+//! A release before coding: its shape, and the bytes of its checkpoint and its steps.
+
+use std::collections::BTreeMap;
+
+use driftcast_core::payload::{CODEC_LINEAR, Coder, Geometry, PayloadSpec};
+use driftcast_core::statement::{Checkpoint, Delivery};
+use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, log, patch, sha256};
+use rayon::prelude::*;
+
+use super::{Added, Shelf};
+use crate::Stage;
+use crate::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
+
+/// A checkpoint under this size is a few frames, so a listener loses little if it has to start again.
+const TINY_CHECKPOINT_BYTES: u64 = 4 * 1024;
+/// How many of the last steps the stream's symbol size is fitted to.
+const FITTED_STEPS: usize = 8;
+
+#[derive(Clone)]
+pub struct Material {
+    pub layout: Layout,
+    checkpoint: Bytes,
+    /// By the position at which each starts.
+    steps: BTreeMap<u64, Bytes>,
+}
+
+impl Material {
+    /// A log that starts afresh at `position`.
+    pub fn whole(bundle: &Bytes, position: u64, progress: &dyn Fn(Stage)) -> Self {
+        let (whole, checkpoint) = compress(bundle, progress);
+        Self { layout: Layout::fresh(position, whole), checkpoint, steps: BTreeMap::new() }
+    }
+
+    /// What `delivery` was built from, or `None` if a payload is missing or damaged.
+    pub fn of(delivery: &Delivery, checkpoint_bundle_bytes: u64, shelf: &dyn Shelf) -> Option<Self> {
+        let read = |spec: &PayloadSpec| shelf.payload(spec).filter(|bytes| spec.matches(&sha256(bytes)));
+        let (mut segments, mut steps) = (Vec::new(), BTreeMap::new());
+        for (offsets, spec) in delivery.stretches() {
+            let (bytes, mut offset) = (read(spec)?, offsets.start);
+            let mut segment = Vec::new();
+            for patch in log::patches(&bytes[(spec.len - (offsets.end - offsets.start)) as usize..]) {
+                let step = log::encode_step(patch.ok()?);
+                let place = delivery.positions(offset..offset + step.len() as u64).next()?;
+                offset += step.len() as u64;
+                steps.insert(place.start, step.into());
+                segment.push(place);
+            }
+            segments.extend(Some(segment).filter(|segment| !segment.is_empty()));
+        }
+        let Checkpoint { position, payload } = delivery.checkpoint;
+        let layout = Layout {
+            checkpoint_position: position,
+            checkpoint: Whole { bundle_bytes: checkpoint_bundle_bytes, compressed_bytes: payload.len },
+            log_start: delivery.log_start,
+            segments,
+            position: delivery.position(),
+        };
+        Some(Self { layout, checkpoint: read(&payload)?, steps })
+    }
+
+    /// The bundle, as a new device would arrive at it.
+    pub fn rebuild(&self) -> Option<Bytes> {
+        self.version_at(self.layout.position)
+    }
+
+    /// Whether a new device would take the same way through this release as through `earlier`, for as far as that goes.
+    pub fn extends(&self, earlier: &Self) -> bool {
+        let since = |material: &Self| material.between(material.layout.checkpoint_position, earlier.layout.position);
+        self.checkpoint == earlier.checkpoint && since(self) == since(earlier)
+    }
+
+    /// Adds `step`, which leads to `bundle`. The result has no segments if patching is not worth it.
+    pub fn advance(&self, step: Bytes, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
+        let (step_bytes, mut compressed) = (step.len() as u64, BTreeMap::new());
+        let layout = self.layout.append(step_bytes, bundle.len() as u64, |position| {
+            // A version that cannot be rebuilt gives a release that fails its last check.
+            let version =
+                || if position > self.layout.position { Some(bundle.clone()) } else { self.version_at(position) };
+            compressed.entry(position).or_insert_with(|| compress(&version().unwrap_or_default(), progress)).0
+        });
+        let position =
+            if layout.segments.is_empty() { self.layout.position + step_bytes } else { layout.checkpoint_position };
+        let checkpoint = compressed.remove(&position).map_or_else(|| self.checkpoint.clone(), |(_, bytes)| bytes);
+        let mut steps = self.steps.clone();
+        steps.insert(self.layout.position, step);
+        Self { layout, checkpoint, steps }
+    }
+
+    /// Codes each payload that `earlier` does not have already.
+    pub fn code(&self, earlier: Option<&Delivery>, mtu: usize) -> (Delivery, Vec<Added>) {
+        let (layout, opens_with_checkpoint) = (&self.layout, self.layout.opens_with_checkpoint());
+        let is_linear = (TINY_CHECKPOINT_BYTES..=SMALL_CHECKPOINT_BYTES).contains(&(self.checkpoint.len() as u64));
+        let stream_symbol_size = layout.stream().map(|stream| self.symbol_size(stream, earlier, mtu));
+        let segment = |(place, steps): (usize, &Vec<Step>)| {
+            let opening = if opens_with_checkpoint { &self.checkpoint[..] } else { &[] };
+            let bytes = Bytes::from([opening, &self.join(steps)].concat());
+            (bytes, stream_symbol_size.filter(|_| place + 1 == layout.segments.len()))
+        };
+        let mut payloads: Vec<_> = layout.segments.iter().enumerate().map(segment).collect();
+        payloads.push((self.checkpoint.clone(), is_linear.then(|| Geometry::linear_symbol_size(mtu, &[], None))));
+
+        let code = |(bytes, linear_symbol_size): (Bytes, Option<u16>)| {
+            let hash = sha256(&bytes);
+            if let Some(spec) = earlier.into_iter().flat_map(Delivery::payloads).find(|spec| spec.matches(&hash)) {
+                return (*spec, None);
+            }
+            let coder = match linear_symbol_size {
+                Some(symbol_size) => Coder::with_codec(CODEC_LINEAR, bytes.clone(), symbol_size),
+                None => Coder::new(bytes.clone(), mtu),
+            };
+            let (spec, crown) = coder.finish(coder.batches().into_par_iter().map(|batch| coder.index(batch)).collect());
+            (spec, Some((spec, [bytes, crown.to_bytes().into()])))
+        };
+        let (mut segments, added): (Vec<_>, Vec<_>) = payloads.into_par_iter().map(code).unzip();
+        let payload = segments.pop().expect("the checkpoint was added last");
+        let checkpoint = Checkpoint { position: layout.checkpoint_position, payload };
+        let delivery = Delivery {
+            opens_with_checkpoint,
+            gaps: layout.gaps(),
+            ..Delivery::new(checkpoint, layout.log_start, segments)
+        };
+        (delivery, added.into_iter().flatten().collect())
+    }
+
+    /// Listeners keep their symbols from one release to the next only while the size stays the same.
+    fn symbol_size(&self, stream: &[Step], earlier: Option<&Delivery>, mtu: usize) -> u16 {
+        // A stream that opens with the checkpoint goes on from that payload, and its newcomers need full frames.
+        let fitted = if self.layout.opens_with_checkpoint() { 0 } else { FITTED_STEPS };
+        let steps: Vec<_> = stream.iter().rev().take(fitted).map(|step| layout::bytes([step])).collect();
+        let last = earlier.and_then(|earlier| earlier.segments.last()).filter(|spec| spec.codec == CODEC_LINEAR);
+        Geometry::linear_symbol_size(mtu, &steps, last.map(|spec| spec.symbol_size))
+    }
+
+    fn version_at(&self, position: u64) -> Option<Bytes> {
+        let checkpoint = patch::decompress(&self.checkpoint, MAX_BUNDLE_BYTES as _).ok()?;
+        log::replay(checkpoint.into(), &self.between(self.layout.checkpoint_position, position), MAX_BUNDLE_BYTES).ok()
+    }
+
+    fn between(&self, from: u64, to: u64) -> Vec<u8> {
+        self.join(self.layout.steps().filter(|step| from < step.end && step.end <= to))
+    }
+
+    fn join<'a>(&self, steps: impl IntoIterator<Item = &'a Step>) -> Vec<u8> {
+        steps.into_iter().map(|step| &self.steps[&step.start][..]).collect::<Vec<_>>().concat()
+    }
+}
+
+fn compress(bundle: &[u8], progress: &dyn Fn(Stage)) -> (Whole, Bytes) {
+    progress(Stage::Compressing);
+    let compressed = Bytes::from(patch::compress(bundle));
+    (Whole { bundle_bytes: bundle.len() as u64, compressed_bytes: compressed.len() as u64 }, compressed)
+}
