@@ -155,6 +155,15 @@ fn a_beam_that_is_short_of_budget_sends_only_what_is_urgent() {
 }
 
 #[test]
+fn a_statement_whose_payload_is_missing_does_not_fill_a_fast_beam() {
+    let mut signer = Signer::new(1400, 4);
+    let mut sender = Device::new(&signer, 1, LinkConfig { kind: LinkKind::SendOnly, ..radio(1400) });
+    sender.hear_statement(signer.whole("policy", &noise(1, 3000), true).release.statement());
+    meet(&mut [&mut sender], 0.0, 2.0, |_| false);
+    assert!((1..=9).contains(&sender.node.status(sender.now).links[0].sent_frames));
+}
+
+#[test]
 fn a_release_with_a_wrong_date_takes_nothing_from_an_urgent_one() {
     let mut signer = Signer::new(340, 4);
     let urgent = signer.whole("urgent", &noise(1, 20_000), true);

@@ -24,6 +24,8 @@ use crate::{Uptime, wire};
 /// The heartbeat is repeated after this many times its own airtime, and at most once a second.
 const HEARTBEAT_AIRTIMES: u64 = 200;
 const HEARTBEAT_US: u64 = 1_000_000;
+/// A statement that has no symbols is repeated no sooner than this, even if the beam has nothing else.
+const STATEMENT_US: u64 = 250_000;
 
 /// One payload with the statement that makes it usable, or a statement alone.
 struct Programme {
@@ -32,11 +34,14 @@ struct Programme {
     flow: Flow,
     /// How many cycles have been sent with this statement.
     cycles: u32,
+    rests_until: Uptime,
 }
 
 impl Programme {
-    fn is_ready(&self, allowed: Traffic) -> bool {
-        self.item.traffic >= allowed && self.symbols.as_ref().is_none_or(|(rotation, _)| rotation.is_ready())
+    /// When it next has something to send.
+    fn due_at(&self, allowed: Traffic) -> Option<Uptime> {
+        let is_minted = self.symbols.as_ref().is_none_or(|(rotation, _)| rotation.is_ready());
+        (self.item.traffic >= allowed && is_minted).then_some(self.rests_until)
     }
 }
 
@@ -47,17 +52,17 @@ pub struct Carousel {
     programmes: Vec<Programme>,
     queue: FairQueue,
     is_stale: bool,
-    /// The rest of the cycle being sent.
-    frames: VecDeque<Vec<u8>>,
-    traffic: Traffic,
+    /// The rest of the cycle being sent, and of an ordinary one that has had to wait for it or for the budget.
+    urgent_frames: VecDeque<Vec<u8>>,
+    ordinary_frames: VecDeque<Vec<u8>>,
     heartbeat_at: Option<Uptime>,
 }
 
 impl Carousel {
     pub fn new(link: LinkId, config: LinkConfig, seed: u64) -> Self {
-        let (programmes, queue, frames, heartbeat_at) = Default::default();
-        let (rng, traffic) = (Rng::with_seed(seed), Traffic::Ordinary);
-        Self { link, config, rng, programmes, queue, is_stale: true, frames, traffic, heartbeat_at }
+        let (programmes, queue, urgent_frames, ordinary_frames, heartbeat_at) = Default::default();
+        let rng = Rng::with_seed(seed);
+        Self { link, config, rng, programmes, queue, is_stale: true, urgent_frames, ordinary_frames, heartbeat_at }
     }
 
     pub fn stir(&mut self) {
@@ -71,10 +76,11 @@ impl Carousel {
 
     /// `allowed` is the least traffic that the link's budget has room for.
     pub fn send_at(&self, allowed: Traffic) -> Option<Uptime> {
-        let is_ready = self.is_stale
-            || (!self.frames.is_empty() && self.traffic >= allowed)
-            || self.programmes.iter().any(|programme| programme.is_ready(allowed));
-        if is_ready { Some(Uptime(0)) } else { self.heartbeat_at.filter(|_| allowed == Traffic::Ordinary) }
+        if self.is_stale || self.queued(allowed).is_some() {
+            return Some(Uptime(0));
+        }
+        let programmes = self.programmes.iter().filter_map(|programme| programme.due_at(allowed));
+        programmes.chain(self.heartbeat_at.filter(|_| allowed == Traffic::Ordinary)).min()
     }
 
     /// Replaces `out` with the next frame if there is one, and says what it is for.
@@ -90,46 +96,53 @@ impl Carousel {
             self.reschedule(view, effects);
             self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
         }
-        if self.traffic < allowed {
-            self.frames.clear();
-        }
-        if self.frames.is_empty() && allowed == Traffic::Ordinary && self.heartbeat_at.is_some_and(|at| at <= now) {
+        if self.queued(allowed).is_none()
+            && allowed == Traffic::Ordinary
+            && self.heartbeat_at.is_some_and(|at| at <= now)
+        {
             self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|heartbeat| {
-                (self.frames, self.traffic) =
-                    (frames_of(effects.counters, heartbeat.statement(), self.config.mtu), allowed);
-                now + HEARTBEAT_US.max(HEARTBEAT_AIRTIMES * self.queued_airtime_us())
+                self.ordinary_frames = frames_of(effects.counters, heartbeat.statement(), self.config.mtu);
+                now + HEARTBEAT_US.max(HEARTBEAT_AIRTIMES * airtime_us(&self.config, &self.ordinary_frames))
             });
         }
-        if self.frames.is_empty() {
-            self.next_cycle(view, effects, allowed);
+        if self.queued(allowed).is_none() {
+            self.next_cycle(view, effects, now, allowed);
         }
-        *out = self.frames.pop_front().unwrap_or_default();
-        self.traffic
+        let traffic = self.queued(allowed).unwrap_or(allowed);
+        *out = self.frames(traffic).pop_front().unwrap_or_default();
+        traffic
     }
 
-    fn next_cycle(&mut self, view: View<'_>, effects: &mut Effects<'_>, allowed: Traffic) {
-        let ready = self.programmes.iter().enumerate().filter(|(_, programme)| programme.is_ready(allowed));
-        let Some(place) =
-            self.queue.next(ready.map(|(place, programme)| (place, programme.flow, programme.item.share)))
+    fn frames(&mut self, traffic: Traffic) -> &mut VecDeque<Vec<u8>> {
+        if traffic == Traffic::Urgent { &mut self.urgent_frames } else { &mut self.ordinary_frames }
+    }
+
+    /// The traffic of the frame that is next, if one is waiting and allowed.
+    fn queued(&self, allowed: Traffic) -> Option<Traffic> {
+        let has_ordinary = allowed == Traffic::Ordinary && !self.ordinary_frames.is_empty();
+        (has_ordinary || !self.urgent_frames.is_empty()).then(|| Traffic::of(!self.urgent_frames.is_empty()))
+    }
+
+    fn next_cycle(&mut self, view: View<'_>, effects: &mut Effects<'_>, now: Uptime, allowed: Traffic) {
+        let is_due = |(_, programme): &(usize, &Programme)| programme.due_at(allowed).is_some_and(|at| at <= now);
+        let due = self.programmes.iter().enumerate().filter(is_due);
+        let Some(place) = self.queue.next(due.map(|(place, programme)| (place, programme.flow, programme.item.share)))
         else {
             return;
         };
-        let Programme { item, symbols, cycles, .. } = &mut self.programmes[place];
+        let Programme { item, symbols, flow, cycles, rests_until } = &mut self.programmes[place];
+        let mut frames = VecDeque::new();
         if symbols.as_ref().is_none_or(|(_, rhythm)| *cycles % rhythm.cycles_per_statement == 0) {
-            self.frames = frames_of(effects.counters, &item.statement, self.config.mtu);
+            frames = frames_of(effects.counters, &item.statement, self.config.mtu);
         }
-        if let Some((rotation, rhythm)) = symbols
-            && let Some(holding) = view.holdings.get(&rotation.spec.id)
-        {
-            rotation.write(rhythm, holding, effects, &mut self.frames);
+        match symbols.as_mut().zip(item.payload.and_then(|spec| view.holdings.get(&spec.id))) {
+            Some(((rotation, rhythm), holding)) => rotation.write(rhythm, holding, effects, &mut frames),
+            None => *rests_until = now + STATEMENT_US,
         }
-        (*cycles, self.traffic) = (cycles.wrapping_add(1), item.traffic);
-        let (airtime_us, programme) = (self.queued_airtime_us().max(1), &mut self.programmes[place]);
-        self.queue.charge(&mut programme.flow, programme.item.share, airtime_us as f64);
-    }
-
-    fn queued_airtime_us(&self) -> u64 {
-        self.frames.iter().map(|frame| self.config.airtime_us(frame.len())).sum()
+        *cycles = cycles.wrapping_add(1);
+        self.queue.charge(flow, item.share, airtime_us(&self.config, &frames).max(1) as f64);
+        let traffic = item.traffic;
+        *self.frames(traffic) = frames;
     }
 
     fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
@@ -142,7 +155,8 @@ impl Carousel {
             let kept = old.iter().position(is_same).map(|place| old.swap_remove(place));
             let is_news = kept.as_ref().is_none_or(|kept| kept.item.statement != item.statement);
             if is_news && item.traffic == Traffic::Urgent {
-                self.frames.clear();
+                self.urgent_frames.clear();
+                self.ordinary_frames.clear();
             }
             match self.programme(item, kept, view, effects) {
                 Some(programme) => self.programmes.push(programme),
@@ -160,18 +174,25 @@ impl Carousel {
         effects: &mut Effects<'_>,
     ) -> Option<Programme> {
         let statement_frames = wire::statement_frames(&item.statement, self.config.mtu)?.iter().map(Vec::len).collect();
-        let (flow, cycles) = match &kept {
-            Some(kept) => (kept.flow, if kept.item.statement == item.statement { kept.cycles } else { 0 }),
+        let (flow, cycles, rests_until) = match &kept {
+            Some(kept) if kept.item.statement == item.statement => (kept.flow, kept.cycles, kept.rests_until),
+            Some(kept) => (kept.flow, 0, Uptime(0)),
             None => Default::default(),
         };
-        let Some(spec) = &item.payload else { return Some(Programme { item, symbols: None, flow, cycles }) };
+        let Some(spec) = &item.payload else {
+            return Some(Programme { item, symbols: None, flow, cycles, rests_until });
+        };
         let audience = Audience { need_bytes: item.need_bytes, share: item.share, statement_frames };
         let rhythm = Rhythm::choose(spec.geometry(), &self.config, &audience)?;
         let new = || Rotation::new(spec, self.link, &self.config, &mut self.rng);
         let mut rotation = kept.and_then(|kept| kept.symbols).map_or_else(new, |(rotation, _)| rotation);
         rotation.refill(view.holdings.get(&spec.id)?, effects);
-        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles })
+        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, rests_until })
     }
+}
+
+fn airtime_us(config: &LinkConfig, frames: &VecDeque<Vec<u8>>) -> u64 {
+    frames.iter().map(|frame| config.airtime_us(frame.len())).sum()
 }
 
 /// Counts the statement as sent. There are no frames if it is too large for the link.
