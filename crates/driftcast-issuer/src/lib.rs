@@ -42,6 +42,7 @@
 //!
 //! The `s3` feature adds `store::Bucket`.
 
+pub mod advice;
 mod build;
 mod error;
 mod feed;

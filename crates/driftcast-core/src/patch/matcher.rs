@@ -12,7 +12,7 @@ const DENSE_ENTRIES: usize = 1 << 21;
 const MAX_STRIDE: usize = 8;
 /// A token bucket rations the thorough search: it starts with this many tries, and gains one for every few bytes.
 const FIRST_TRIES: usize = 1 << 20;
-const BYTES_PER_TRY: usize = 4;
+const BYTES_PER_TRY: usize = 16;
 /// A second bucket rations the shallow search's looks at the index. When it is empty, the search hurries.
 const FIRST_LOOKS: usize = 1 << 22;
 const BYTES_PER_LOOK: usize = 3;

@@ -29,7 +29,7 @@ mod wrap;
 use bytes::Bytes;
 
 pub use stream::decompress_reader;
-pub use wrap::{Obstacle, obstacle};
+pub use wrap::{Obstacle, content, obstacle};
 
 const FORM_STORED: u8 = 0;
 const FORM_ZSTD: u8 = 1;
@@ -136,9 +136,13 @@ pub fn reproduce(bytes: &[u8], mut is_right: impl FnMut(&[u8]) -> bool) -> Optio
 /// About the most memory that [`reproduce`] takes beside a bundle of `len` bytes, its result included.
 /// `checkpoint_len` is the length of the checkpoint that is sought.
 pub fn memory_to_reproduce(len: usize, checkpoint_len: usize) -> usize {
+    if checkpoint_len > len {
+        // It is stored, which only the quick compressor's tables and its attempt are needed to find out.
+        return checkpoint_len + codec::model_bytes(len) / 4;
+    }
     // Any small bundle may be compressed, and so hold far more than its length.
     let unwrapped = wrap::MAX_CHECKPOINT_CONTENT_BYTES.min(len.saturating_mul(wrap::TYPICAL_RATIO));
-    unwrapped + codec::model_bytes(len.max(unwrapped)) + 2 * checkpoint_len
+    unwrapped + codec::model_bytes(len.max(unwrapped)) + checkpoint_len
 }
 
 /// Reverses [`compress`], producing at most `max_len` bytes.

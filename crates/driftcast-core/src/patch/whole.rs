@@ -59,7 +59,7 @@ pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
     shorter(quick, [header, compress_quickly(&bytes[head_len..])].concat())
 }
 
-/// Compresses `bytes` with zstd at 20 MB a second or more, adding one byte at worst.
+/// Compresses `bytes` with the best of three quick settings of zstd, adding one byte at worst.
 pub(super) fn compress_quickly(bytes: &[u8]) -> Vec<u8> {
     let settings = quick_settings(middle(bytes, QUICK_PROBE_BYTES));
     let long_repeats = [WindowLog(WINDOW_LOG), EnableLongDistanceMatching(true)];

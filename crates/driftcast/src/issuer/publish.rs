@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
-use driftcast_issuer::{Content, Decision, Follows, Issuer, Record, Stage};
+use driftcast_issuer::{Content, Decision, Follows, Issuer, Record, Stage, advice};
 
 use super::{Reach, list, now};
 use crate::files;
@@ -151,12 +151,14 @@ impl PublishArgs {
             "there is no file {}, but there is a file {class}; the class comes first, then the file",
             self.file.display(),
         );
-        let (mut bundle, mut classes) = (Bytes::new(), Vec::new());
+        let (mut bundle, mut previous, mut classes) = (Bytes::new(), None, Vec::new());
         let record = self.decision.decide(issuer, || {
             let named = || format!("bundle {}", self.file.display());
             bundle = self.read().with_context(named)?.into();
             let known = issuer.classes()?;
-            let previous_len = known.iter().find(|known| known.class == *class).and_then(|known| known.bundle_bytes);
+            let newest = known.iter().find(|known| known.class == *class);
+            let previous_len = newest.and_then(|newest| newest.bundle_bytes);
+            previous = newest.map(|newest| newest.version);
             classes = known.into_iter().map(|known| known.class).collect();
             let allow = Allow {
                 private_key: self.allow_private_key,
@@ -169,6 +171,12 @@ impl PublishArgs {
         })?;
         if !classes.is_empty() && !classes.contains(class) {
             eprintln!("note: {class} is a new class here; the others are {}", list(&classes));
+        }
+        // The release is out by now, so an earlier bundle that cannot be read is no failure.
+        if advice::is_large(record.patch_bytes.unwrap_or(record.whole_bytes))
+            && let Some(Ok(old)) = previous.map(|version| issuer.bundle(class, Some(version)))
+        {
+            eprintln!("note: this change is large because {}", advice::why_large(&old, &bundle));
         }
         self.decision.report(&record)
     }

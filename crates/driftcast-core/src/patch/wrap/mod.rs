@@ -11,6 +11,8 @@ mod pieces;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Cow;
+
 use super::{FORM_WRAPPED, PatchError, apply_plain, differ, memory_to_apply, take, whole};
 use crate::{MAX_BUNDLE_BYTES, encoding};
 use library::Settings;
@@ -27,8 +29,10 @@ fn max_content_bytes(len: usize) -> usize {
     len.saturating_mul(8).clamp(32 << 20, MAX_BUNDLE_BYTES as usize)
 }
 
-/// No unwrapped version is longer: it is the bundle, the content, and what it takes to wrap that.
-const MAX_UNWRAPPED_BYTES: usize = 2 * MAX_BUNDLE_BYTES as usize;
+/// No unwrapped version is longer: it is the bundle's plain bytes, the content, and the recipes.
+fn max_unwrapped_bytes(len: usize) -> usize {
+    len.saturating_add(2 * max_content_bytes(len))
+}
 
 /// The memory that wrapping and unwrapping take beside the versions: hash chains, and one block's tokens.
 const WORK_BYTES: usize = 2 << 20;
@@ -107,10 +111,11 @@ pub(super) fn memory(mut body: &[u8]) -> Result<usize, PatchError> {
 /// Applies wrapped patches in turn, and wraps only the last result.
 pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec<u8>, PatchError> {
     let (mut pieces, mut settings) = (unwrap_old(old).pieces, Settings::None);
-    for mut patch in patches.iter().copied() {
+    for (index, mut patch) in patches.iter().copied().enumerate() {
         let (_form, _memory): (u8, usize) = take(&mut patch)?;
         settings = Settings::read(&mut patch)?;
-        pieces = apply_plain(&pieces, patch, MAX_UNWRAPPED_BYTES)?;
+        let len = if index + 1 == patches.len() { max_len } else { MAX_BUNDLE_BYTES as usize };
+        pieces = apply_plain(&pieces, patch, max_unwrapped_bytes(len))?;
     }
     if settings == Settings::None {
         return pieces::wrap(&pieces, max_len, max_content_bytes(max_len));
@@ -118,6 +123,12 @@ pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec
     let content = pieces::wrap(&pieces, library::MAX_CONTENT_BYTES, max_content_bytes(max_len))?;
     drop(pieces);
     settings.encode(&content, max_len)
+}
+
+/// What the differ sees of `bundle`: its bytes with every wrapper undone, and a few bytes that redo each.
+pub fn content(bundle: &[u8]) -> Cow<'_, [u8]> {
+    let unwrapped = unwrap_old(bundle);
+    if unwrapped.had_wrapper { unwrapped.pieces.into() } else { bundle.into() }
 }
 
 /// Why a bundle's wrapper hides its changes from the differ.
