@@ -15,7 +15,9 @@ use containers::{MAX_DEPTH, MAX_UNPACKED_BYTES};
 /// A bundle that is about to be published, and what the issuer has published before.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate<'a> {
+    /// The class under which it would be published.
     pub class: &'a ClassName,
+    /// The bytes that would be signed.
     pub bundle: &'a [u8],
     /// The length of the class's newest bundle, if the issuer knows one.
     pub previous_len: Option<u64>,
@@ -26,13 +28,16 @@ pub struct Candidate<'a> {
 /// The refusals that the operator has waived.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Allow {
+    /// This also spares the search for keys.
     pub private_key: bool,
     /// This also allows an empty bundle.
     pub shrink: bool,
+    /// Allows a new class whose name is nearly that of another.
     pub similar_class: bool,
 }
 
 impl Allow {
+    /// Waives every refusal.
     pub const ALL: Self = Self { private_key: true, shrink: true, similar_class: true };
 }
 

@@ -42,6 +42,7 @@ pub enum KeyError {
 /// Where the secret half of a key is kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub enum Custody {
+    /// In a JSON file, protected by its mode alone.
     #[default]
     Plain,
     /// In encrypted PKCS#8.
@@ -83,6 +84,7 @@ enum Secret {
 }
 
 impl Key {
+    /// The key by which a root lists it.
     pub fn public(&self) -> PublicKey {
         PublicKey(self.public.to_bytes())
     }

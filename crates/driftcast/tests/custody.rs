@@ -1,0 +1,99 @@
+//! Keys with a passphrase, and keys in a real PKCS#11 module, through the commands that an operator runs.
+
+mod support;
+
+use std::process::Command;
+
+use support::{driftcast, succeeds};
+
+/// Runs `script` in an empty directory. `refused CAUSE COMMAND...` expects a failure that names its cause, and
+/// `delivers TEXT` publishes that and expects a device to activate it.
+fn holds(script: &str) {
+    let prelude = r#"
+        exec 9>&2; BASH_XTRACEFD=9
+        dc() { "$0" "$@"; }
+        refused() { cause=$1; shift; if "$@" 2>said; then exit 1; fi; grep -F "$cause" said || { cat said >&2; exit 1; }; }
+        lacks() { if grep -r "$@"; then exit 1; fi; }
+        delivers() {
+            echo "$1" >list; dc issuer publish issuer list list; dc issuer export issuer parcel
+            [ -d truck ] || dc device init truck --trust issuer/trust.json
+            dc device import truck parcel; cmp list truck/active/list
+        }
+    "#;
+    let dir = tempfile::tempdir().unwrap();
+    let mut bash = Command::new("bash");
+    succeeds(bash.args(["-exc", &[prelude, script].concat()]).arg(driftcast().get_program()).current_dir(&dir));
+}
+
+#[test]
+#[ignore = "needs openssl"]
+fn keys_with_a_passphrase_sign_only_with_it_and_stay_encrypted_through_a_rotation() {
+    holds(
+        r#"refused DRIFTCAST_PASSPHRASE_FILE dc issuer init issuer --stamp-bits 8 --passphrase
+        DRIFTCAST_PASSPHRASE= refused "is empty" dc issuer init issuer --stamp-bits 8 --passphrase
+        printf '\xef\xbb\xbfcorrect horse\r\n' >phrase
+        DRIFTCAST_PASSPHRASE_FILE=phrase dc issuer init issuer --stamp-bits 8 --passphrase
+        mv issuer/keys/root-*.key root.key; echo 'deny 1' >list
+        dc issuer status issuer
+        refused DRIFTCAST_PASSPHRASE_FILE dc issuer publish issuer list list
+        DRIFTCAST_PASSPHRASE=wrong refused "passphrase is wrong" dc issuer publish issuer list list
+
+        export DRIFTCAST_PASSPHRASE='correct horse'
+        delivers 'deny 17'
+        dc issuer rotate issuer --key root.key; delivers 'deny 18'
+        for key in root.key issuer/keys/*; do
+            diff <(openssl pkey -in $key -passin env:DRIFTCAST_PASSPHRASE -pubout) <(tail -n 3 $key)
+        done
+
+        openssl genpkey -algorithm ed25519 -aes256 -pass env:DRIFTCAST_PASSPHRASE -out theirs.pem
+        public=$(openssl pkey -in theirs.pem -passin env:DRIFTCAST_PASSPHRASE -pubout -outform der | tail -c 32 | od -An -tx1 -v)
+        dc issuer init other --stamp-bits 8 --root-key "$(tr -d ' \n' <<<"$public")" || true
+        dc issuer sign other/next-root --key theirs.pem; dc issuer accept other other/next-root"#,
+    );
+}
+
+const TOKEN: &str = r#"
+    export SOFTHSM2_CONF=$PWD/softhsm.conf; mkdir tokens; echo "directories.tokendir = $PWD/tokens" >softhsm.conf
+    softhsm2-util --init-token --free --label 'our fleet' --pin 246810 --so-pin 135791
+    module=module-path=/usr/lib/softhsm/libsofthsm2.so; token="pkcs11:token=our%20fleet?$module"
+"#;
+
+#[test]
+#[ignore = "needs softhsm2"]
+fn every_role_signs_in_a_token_and_no_secret_reaches_a_file() {
+    let script = r#"
+        refused "0 tokens match" dc issuer init issuer --token "pkcs11:token=other?$module"
+        refused /none.so dc issuer init issuer --token 'pkcs11:?module-path=/none.so'
+        refused "URI is malformed" dc issuer init issuer --token 'pkcs11:token=a b?pin-value=246810'; lacks 246810 said
+        dc issuer init issuer --stamp-bits 8 --token "$token&pin-value=246810"
+        root=$(jq -r .uri issuer/keys/root-*.key); rm issuer/keys/root-*.key; echo 'deny 1' >list
+        dc issuer status issuer
+        refused DRIFTCAST_PIN_FILE dc issuer publish issuer list list
+        DRIFTCAST_PIN=000000 refused "PIN is wrong" dc issuer publish issuer list list
+
+        export DRIFTCAST_PIN=246810
+        delivers 'deny 17'
+        refused "3 Ed25519 keys match" dc issuer rotate issuer --key "$token"
+        maps=$(dc issuer keygen maps.key --token "$token")
+        dc issuer rotate issuer --key "$root" --delegate "$maps=maps"; delivers 'deny 18'
+        dc issuer join office --trust issuer/trust.json --key "$(jq -r .uri maps.key)"
+        dc issuer publish office maps list; dc issuer export office parcel
+        dc device import truck parcel; cmp list truck/active/maps
+        lacks -e secret -e 246810 maps.key issuer/keys office/keys
+
+        mv tokens gone; mkdir tokens
+        refused "0 tokens match" dc issuer publish issuer list maps.key
+        rmdir tokens; mv gone tokens; delivers 'deny 19'"#;
+    holds(&[TOKEN, script].concat());
+}
+
+#[test]
+#[ignore = "needs softhsm2"]
+fn a_rotation_moves_plain_keys_into_a_token() {
+    let script = r#"
+        dc issuer init issuer --stamp-bits 8; mv issuer/keys/root-*.key root.key; delivers 'deny 17'
+        echo 246810 >pin
+        dc issuer rotate issuer --key root.key --token "$token&pin-source=file:$PWD/pin"
+        lacks secret issuer/keys; delivers 'deny 18'"#;
+    holds(&[TOKEN, script].concat());
+}
