@@ -4,13 +4,15 @@
     python3 bench/patch_corpus.py DIR
     cargo run --release -p driftcast-core --example patch_sizes -- DIR/*
 
-Needs numpy and cryptography.
+Needs numpy and cryptography. The example needs bsdiff and zstd.
 """
 
 import datetime
 import io
 import itertools
+import json
 import random
+import sqlite3
 import sys
 import tarfile
 from collections.abc import Iterable, Iterator
@@ -88,11 +90,44 @@ def archives(texts: Iterator[bytes]) -> Iterator[bytes]:
         yield out.getvalue()
 
 
+def database(rows: list[tuple[str, int]]) -> bytes:
+    """A fresh export, in which each row's number is its place in the list."""
+    db = sqlite3.connect(":memory:")
+    db.executescript("create table t (name text, code int); create index a on t (name); create index b on t (code)")
+    db.executemany("insert into t values (?, ?)", rows)
+    db.commit()
+    return db.serialize()
+
+
+def reshaped(rng: random.Random, text: bytes) -> dict[str, Iterable[bytes]]:
+    """Pairs of versions in which every record moves or changes a little, or all records look alike."""
+    table = [(rng.randbytes(rng.randint(3, 7)).hex(), rng.getrandbits(20)) for _ in range(80_000)]
+    alike = [b'{"id":%d,"role":"driver","allow":true},\n' % number for number in range(130_000)]
+    binary = [rng.randbytes(16) for _ in range(250_000)]
+
+    def lines(form: str, rows: list[tuple[str, int]]) -> bytes:
+        return "".join(form.format(number, *row) + "\n" for number, row in enumerate(rows)).encode()
+
+    return {
+        "rows-removed": [b"".join(alike), b"".join(row for row in alike if rng.random() > 2e-4)],
+        "rows-renumbered": [lines("{0},{1}", table), lines("{0},{1}", table[7:])],
+        "rows-sorted": [lines("{1},{2}", table), lines("{1},{2}", sorted(table))],
+        "column-added": [lines("{1},{2}", table), lines("{1},{2},allow,depot-7", table)],
+        "column-removed": [lines("{1},{0},{2}", table), lines("{1},{2}", table)],
+        "sqlite-rebuilt": [database(table), database(table[3:500] + table[510:])],
+        "records-shuffled": [b"".join(binary), b"".join(sorted(binary))],
+        "records-reversed": [b"".join(binary), b"".join(reversed(binary))],
+        "flags-flipped": [b"".join(binary), b"".join(bytes([record[0] ^ 1]) + record[1:] for record in binary)],
+        "text-crlf": [text, text.replace(b"\n", b"\r\n")],
+        "text-minified": [text, json.dumps(json.loads(text), separators=(",", ":")).encode()],
+    }
+
+
 def main() -> None:
     rng, numbers = random.Random(1), np.random.default_rng(1)
     kev = history("cisa-kev")
     real: dict[str, Iterable[bytes]] = {"uefi-dbx": history("uefi-dbx"), "cisa-kev": kev}
-    made = {
+    made: dict[str, Iterable[bytes]] = {
         "hex-400k-20": id_lists(numbers, 400 * KB, 20),
         "hex-8m-20": id_lists(numbers, 8 * MB, 20),
         "hex-1500k-200": id_lists(numbers, 1500 * KB, 200),
@@ -107,6 +142,7 @@ def main() -> None:
         "noise-8m-5pc": noise(numbers, 8 * MB, 0.05),
         "noise-8m-new": noise(numbers, 8 * MB),
     }
+    made |= reshaped(random.Random(2), kev[0])
     for name, versions in (real | {name: itertools.islice(v, VERSIONS) for name, v in made.items()}).items():
         folder = Path(sys.argv[1]) / name
         folder.mkdir(parents=True, exist_ok=True)

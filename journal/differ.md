@@ -78,3 +78,69 @@ kinds of list (bytes, and milliseconds for the `zstd` command):
 Higher levels make hex *larger* until the optimal parser starts to price matches, and that parser needs only a tiny window
 there. So inputs over 1 MiB try three settings on 256 KiB and take the best: 3,635,804 B in about 0.3 s for the hex list, and
 108,664 B in 33 ms for the catalogue. Smaller inputs always get the thorough parser.
+
+## Removing the cliffs
+
+The choice above was wrong about one thing: a best-of does gain. It had been judged on histories that suit exact copies.
+Three faults showed the rest: 31 s for 80 MB with a bit flipped in every 40 bytes, 8.5 KB against zstd's 0.9 KB for rows
+removed from repetitive JSON, and 235 KB against bsdiff's 53 KB for a rebuilt SQLite file. I wrote about 90 pairs of
+versions, and compared each with the better of `bsdiff` and `zstd -19 --patch-from`. Thirteen of them were written after the
+first design ran, to break it, and two did. `bench/patch_corpus.py` keeps one of each kind.
+
+The first three changes went in together, so their figures are against the rivals and not against each other.
+
+| Change | Case | Before | After | Better rival |
+|---|---|---|---|---|
+| Index sorted by offset, searched nearest first, with windows that straddle the last mismatch | 20 rows out of 8 MB of JSON | 8,500 | 67 | 270 |
+| Copies with fixes, as in bsdiff, by sum or by exclusive or | rebuilt SQLite | | 17,303 | 18,951 |
+| | a bit in every 40 bytes | | 59 | 15,745 |
+| A zstd frame with the old version as prefix | 8-byte records shuffled | | 670,898 | 702,569 |
+| A direct search for 6 bytes just past the last copy | a column removed | 152,081 | 3,051 | 4,526 |
+| | a column added | 181,172 | 8,985 | 8,674 |
+| A step's three numbers in one column, not three | 12-byte records padded | 7,395 | 2,981 | 4,406 |
+| Guess that the drift changes as it last did | records reversed | 31,178 | 3,200 | 4,542 |
+
+The worst ratio is now 1.16, for a SQLite file whose row numbers all move. Small patches did not change: 415 bytes for 20
+ids in 8 MB, where it was 412.
+
+**Time.** The search used to turn shallow for good after a million tries, and its stride grew to 64 at 80 MB. Now token
+buckets ration the thorough search and the looks at the index, and the stride stops at 8. CPU seconds to diff 80 MB:
+
+| Case | First design | Shallow search spares the index; cheap zstd over 40 MB | Second bucket; a quarter of the tries |
+|---|---|---|---|
+| a bit in every 40 bytes | 8.8 | 6.1 | 3.6 |
+| unrelated noise | 7.5 | 3.7 | |
+| lines shuffled | 42 | 26 | |
+| two letters at random | 102 | 50 | 40, of which 22 is the compression that format 1 also does |
+
+The price is time on large patches: 2 to 6 s for 8 MB that shares little, where it was about 1 s. The rival forms run on a
+thread each. Such a patch is over a megabyte, and takes far longer to send.
+
+**What failed.** Guessing that the next copy *starts* as far on as the last did: one chance byte at the end of a copy throws it
+off, and the drift has no such fault. Pricing literals by the new version alone: an added constant column makes them look
+cheap, and the copies were dropped (181 KB again). A suffix array was not tried, since bsdiff's time on unrelated files is
+the cliff to avoid.
+
+## Smaller checkpoints
+
+Checkpoints grew by up to 40% on passing 1 MiB, where the thorough parser became too slow. KB and CPU milliseconds:
+
+| Input | Format 1 | zstd, optimal | bzip2 | xz -1 | xz -6 | best PPMd | **now** |
+|---|---|---|---|---|---|---|---|
+| CISA catalogue, 1.2 MB | 107 / 33 | 96 / 703 | 87 / 134 | 112 / 38 | 98 / 295 | 71 / 98 | 72 / 204 |
+| names in JSON, 1.3 MB | 453 / 79 | 441 / 610 | 380 / 91 | 455 / 127 | 427 / 685 | 348 / 178 | 349 / 225 |
+| log, 8 MB | 1,248 / 201 | 1,106 / 4,190 | 933 / 655 | 1,292 / 571 | 972 / 7,423 | 732 / 395 | 732 / 660 |
+| counted rows, 8 MB | 116 / 64 | 80 / 1,771 | 147 / 424 | 31 / 79 | 59 / 3,038 | 144 / 149 | 32 / 295 |
+| DER CRL, 4 MB | 2,245 / 157 | 2,077 / 2,190 | 2,026 / 311 | 2,196 / 626 | 2,052 / 2,397 | 1,943 / 954 | 2,094 / 937 |
+| SQLite, 3.6 MB | 1,806 / 97 | 1,662 / 1,781 | 1,645 / 235 | 1,613 / 683 | 1,454 / 1,653 | 1,526 / 970 | 1,638 / 814 |
+| hex ids, 8 MB | 3,635 / 293 | 3,596 / 6,484 | 4,082 / 588 | 4,195 / 2,152 | 3,844 / 11,320 | 3,792 / 240 | 3,636 / 434 |
+
+I expected the answer to be better zstd settings. PPMd is both smaller and quicker than zstd's optimal parser on text, and
+its time follows its output: about 12 ns a byte read and 450 ns a byte written. So the budget is counted in those units,
+the slow codec stops when it is spent, and zstd takes the rest. Any rule that picks one codec by size has a cliff, and this
+has none. The most that a checkpoint took in format 1 was about 0.5 s, at 1 MiB; the most now is about 1 s, or 1.7 s inside
+gzip. Expanding is no longer free: up to 0.7 s, where zstd took 20 ms. bzip2 is the runner-up, and loses 10% to 27% on text.
+
+Wrapped checkpoints save 14% on a PEM CRL, 25% to 46% on gzip, and 81% on a zip of small members. Halving PPMd's 16 MiB costs 15% on
+the catalogue and nothing elsewhere, so it stays. With the daemon's allocator settings, remaking a checkpoint peaked at 26 MB
+beside the bundle.

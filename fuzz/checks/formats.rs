@@ -144,6 +144,7 @@ pub fn patches(data: &[u8]) {
     assert_eq!(patch::decompress(&whole, new.len()).as_ref(), Ok(&new));
 
     for bytes in [&edited(&step, &damage), &edited(&whole, &damage), data] {
+        patch::memory_to_apply(old.len(), bytes, max_len);
         for output in [patch::apply(&old, bytes, max_len), patch::decompress(bytes, max_len)] {
             assert!(output.map_or(0, |output| output.len()) <= max_len);
         }

@@ -10,12 +10,14 @@ mod frames;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
 mod support;
+mod wrappers;
 
 use arbitrary::{Arbitrary, Unstructured};
 pub use cookies::cookies;
 pub use files::{device_files, issuer_files};
 pub use formats::{links, parcels, patches, statements};
 pub use frames::frames;
+pub use wrappers::wrappers;
 
 #[derive(Arbitrary, Debug)]
 enum Edit {

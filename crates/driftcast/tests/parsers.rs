@@ -49,6 +49,11 @@ fn patches_round_trip_and_damaged_ones_stay_within_their_limit() {
 }
 
 #[test]
+fn wrappers_round_trip_and_damaged_recipes_stay_within_their_limit() {
+    holds("wrappers", checks::wrappers);
+}
+
+#[test]
 fn a_device_recovers_from_any_damage_to_its_files() {
     holds("device_files", checks::device_files);
 }
