@@ -198,17 +198,24 @@ def check_symbol(frame: Reader, payload: Payload) -> None:
 
 def check_beacon(frame: Reader, root: Root, release: Release) -> None:
     require(frame.u8() == 0x01, "part")
-    _nonce, digest = frame.take(2), frame.take(4)
-    require((frame.uint(), frame.uint()) == (root.epoch, 0), "epoch or heartbeat")
-    require((frame.u8(), frame.option(lambda: frame.take(4)), frame.u8()) == (1, None, 0), "page")
-    start = frame.at
-    require(frame.versions() == [(release.class_id, release.version)], "inventory")
-    require(digest == h(frame.data[start : frame.at], 4), "digest")
-    require(frame.items(lambda: (frame.take(4), frame.uint(), frame.uint())) == [(release.class_id, 0, 0)], "lack")
-    payload = release.checkpoint
-    require((frame.u8(), frame.take(4), frame.u8(), frame.u8()) == (0x02, payload.id[:4], 1, 0), "want")
-    require((frame.uint(), frame.items(frame.uint)) == (0, [payload.source_symbols]), "needs")
-    require((frame.take(8), frame.uint(), frame.items(frame.uint)) == (bytes(8), 0, [1 << payload.block_height]), "map")
+    advert = Reader(frame.take(frame.uint()))
+    _nonce, digest = advert.take(2), advert.take(4)
+    require((advert.uint(), advert.uint()) == (root.epoch, 0), "epoch or heartbeat")
+    require((advert.u8(), advert.option(lambda: advert.take(4)), advert.u8(), advert.uint()) == (1, None, 0, 0), "page")
+    start = advert.at
+    require(advert.versions() == [(release.class_id, release.version)], "inventory")
+    require(digest == h(advert.data[start : advert.at], 4), "digest")
+    require(advert.items(lambda: (advert.take(4), advert.uint(), advert.uint())) == [(release.class_id, 0, 0)], "lack")
+    advert.end()
+    require(frame.u8() == 0x02, "part")
+    request, payload = Reader(frame.take(frame.uint())), release.checkpoint
+    require((request.take(4), request.uint()) == (payload.id[:4], 2), "tag or priority")
+    require((request.items(request.u8), request.u8(), request.u8() > 0) == ([], 1, True), "senders")
+    first_block, needs = request.uint(), request.items(request.uint)
+    require(first_block == 0 and len(needs) == 1 and needs[0] >= payload.source_symbols, "needs")
+    require((request.take(8), request.uint(), request.uint()) == (bytes(8), 0, 1 << payload.block_height), "map")
+    require(request.uint() == 0, "stretches")
+    request.end()
     frame.end()
 
 
@@ -237,7 +244,7 @@ def main(path: str) -> None:
     require(retirement.fields == {3: b""} and retirement.version > repeat.version > release.version, "retirement")
     check_heartbeat(Statement(vectors.pop("heartbeat frame"), HEARTBEAT), root, release)
     check_symbol(Reader(*vectors.pop("symbol frame, leaf 5")), release.checkpoint)
-    check_beacon(Reader(*vectors.pop("offer and want")), root, release)
+    check_beacon(Reader(*vectors.pop("advert and request")), root, release)
     for name, (vector,) in vectors.items():
         check_counting(name, vector)
     print("the vectors agree with docs/protocol.md")

@@ -2,7 +2,7 @@
 
 use arbitrary::Arbitrary;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind};
-use driftcast_core::wire::{Part, Want};
+use driftcast_core::wire::{LeafMap, Part, Priority, Request};
 
 use super::scene::{Referee, SCENE};
 use super::support::station::{RADIO, Station};
@@ -33,15 +33,15 @@ enum Step {
         edits: Vec<Edit>,
     },
     /// Chance would never find a payload's tag.
-    Want {
+    Request {
         link: u8,
         payload: u8,
         urgent: bool,
-        insistence: u8,
+        senders: Vec<u8>,
         block: u32,
         needs: Vec<u16>,
         window: u32,
-        runs: Vec<u32>,
+        stretches: Vec<(u32, Vec<u8>)>,
     },
     Send {
         milliseconds: u16,
@@ -66,10 +66,13 @@ pub fn frames(data: &[u8]) {
                 (0..count.into()).for_each(|next| receive(link, &pick(&SCENE.frames, first.wrapping_add(next))[..]));
             }
             Step::Edited { link, frame, edits } => receive(link, &edited(&pick(&SCENE.frames, frame)[..], &edits)),
-            Step::Want { link, payload, urgent, insistence, block, needs, window, runs } => {
+            Step::Request { link, payload, urgent, senders, block, needs, window, stretches } => {
                 let payloads: Vec<_> = SCENE.releases.iter().flat_map(|release| release.payloads()).collect();
                 let (tag, mut frame) = (pick(&payloads, payload).id.tag(), Vec::new());
-                Want { tag, urgent, insistence, first_block: block, needs, touched: [insistence; 8], window, runs }
+                let priority = if urgent { Priority::Urgent } else { Priority::Carried };
+                let map = LeafMap { start: window, len: block.rotate_left(16), stretches };
+                let (is_open, window_slots, touched) = (payload < 200, payload, [link; 8]);
+                Request { tag, priority, senders, is_open, window_slots, first_block: block, needs, touched, map }
                     .write(&mut frame);
                 receive(link, &frame);
             }

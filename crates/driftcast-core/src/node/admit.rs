@@ -43,7 +43,7 @@ impl State {
         if self.gate.is_open(now) {
             self.check(now, head, mark);
         } else {
-            self.gate.enter_draw(link, head.bytes, &mut self.rng, &mut self.counters.refused);
+            self.gate.enter_draw(link, head.bytes, mark, &mut self.rng, &mut self.counters.refused);
             self.set_alarm(self.gate.next_turn_at());
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{LinkId, Refusals};
 use crate::Uptime;
@@ -12,6 +12,8 @@ use crate::Uptime;
 const CHECK_US: u64 = 4000;
 const BURST_CHECKS: u64 = 32;
 const MAX_KNOWN_BAD: usize = 1024;
+/// A head's count is forgotten when up to twice this many others have come since it last did.
+const MAX_COUNTED: usize = 7168;
 
 /// The unpredictable end of a head's stamp.
 pub type Mark = [u8; 8];
@@ -20,12 +22,23 @@ pub type Mark = [u8; 8];
 pub struct Gate {
     /// When the checks made so far will have been paid for.
     paid_at: Uptime,
-    /// For each link, one head drawn evenly from those that came since its last turn, and how many came.
-    /// A flood on one link therefore cannot crowd out another.
-    waiting: BTreeMap<LinkId, (Vec<u8>, u32)>,
+    /// One head for each link, so a flood on one link cannot crowd out another.
+    waiting: BTreeMap<LinkId, Draw>,
+    /// How often each head has come without being checked, in this generation and the one before.
+    counts: [FxHashMap<Mark, u32>; 2],
     last_turn: LinkId,
     bad: FxHashSet<Mark>,
     bad_in_order: VecDeque<Mark>,
+}
+
+/// Of the heads that a link has brought since its last turn, the one that has come most often. A genuine head is
+/// repeated until it is taken. To stay ahead of it, a forger must repeat each forgery as often, and so runs out.
+#[derive(Default)]
+struct Draw {
+    head: Vec<u8>,
+    count: u32,
+    /// How many have that count. One is drawn evenly, by reservoir sampling.
+    ties: u32,
 }
 
 impl Gate {
@@ -56,15 +69,27 @@ impl Gate {
     }
 
     pub fn charge(&mut self, now: Uptime, checks: u64) {
+        if self.paid_at <= now {
+            self.counts = Default::default();
+        }
         self.paid_at = self.paid_at.max(now) + checks * CHECK_US;
     }
 
-    pub fn enter_draw(&mut self, link: LinkId, head: &[u8], rng: &mut Rng, refused: &mut Refusals) {
-        let (drawn, count) = self.waiting.entry(link).or_default();
-        refused.over_check_budget += u64::from(*count > 0);
+    pub fn enter_draw(&mut self, link: LinkId, head: &[u8], mark: Mark, rng: &mut Rng, refused: &mut Refusals) {
+        if self.counts[0].len() >= MAX_COUNTED {
+            self.counts.swap(0, 1);
+            self.counts[0].clear();
+        }
+        let [counts, earlier] = &mut self.counts;
+        let count = counts.entry(mark).or_insert_with(|| earlier.get(&mark).copied().unwrap_or(0));
         *count = count.saturating_add(1);
-        if rng.u32(..*count) == 0 {
-            head.clone_into(drawn);
+        let draw = self.waiting.entry(link).or_default();
+        refused.over_check_budget += u64::from(draw.count > 0);
+        if *count >= draw.count {
+            (draw.ties, draw.count) = (if *count > draw.count { 1 } else { draw.ties.saturating_add(1) }, *count);
+            if rng.u32(..draw.ties) == 0 {
+                head.clone_into(&mut draw.head);
+            }
         }
     }
 
@@ -77,7 +102,7 @@ impl Gate {
         self.next_turn_at().filter(|at| *at <= now)?;
         let mut links = self.waiting.keys().filter(|link| **link > self.last_turn).chain(self.waiting.keys());
         self.last_turn = *links.next()?;
-        self.waiting.remove(&self.last_turn).map(|(head, _)| head)
+        self.waiting.remove(&self.last_turn).map(|draw| draw.head)
     }
 
     fn opens_at(&self) -> Uptime {

@@ -34,7 +34,7 @@ pub struct Gather {
     distrusts_prefix: bool,
     pub journal: Journal,
     pub last_useful_at: Uptime,
-    /// See [`crate::wire::Want::touched`].
+    /// See [`crate::wire::Request::touched`].
     pub touched: u64,
     pub stage: Stage,
     /// The whole payload, from a parcel or from recompressing.

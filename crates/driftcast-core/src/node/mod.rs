@@ -112,13 +112,14 @@ pub struct Node {
     links: Vec<Option<Link>>,
     listeners: BTreeMap<LinkId, Listener>,
     stirred: BTreeSet<LinkId>,
+    seed: u64,
 }
 
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
         let (links, listeners, stirred) = Default::default();
-        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred }
+        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred, seed }
     }
 
     /// The id of a removed link may be given out again.
@@ -129,7 +130,8 @@ impl Node {
         });
         let id = LinkId(place as u32);
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
-        self.links[place] = Some(Link::new(id, config, self.state.rng.u64(..), now.uptime));
+        let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), self.seed, now.uptime));
+        link.on_change(self.state.for_links(), now.uptime, &state::News::default());
         id
     }
 
@@ -148,6 +150,7 @@ impl Node {
             Some(listener) => listener.take_in(&mut self.state, link, now, frame),
             None => receive::take_in(&mut self.state, link, now, frame),
         };
+        self.state.news.iter_mut().for_each(|news| news.link = Some(link.id()));
         self.settle(now);
         traffic
     }
@@ -174,7 +177,7 @@ impl Node {
 
     /// Whether the link has something urgent to send now, for a driver whose links share one medium.
     pub fn is_urgent_due(&self, now: Now, link: LinkId) -> bool {
-        self.link(link).is_some_and(|link| link.is_urgent_only() && link.send_at().is_some_and(|at| at <= now.uptime))
+        self.link(link).is_some_and(|link| link.is_urgent_due(now.uptime))
     }
 
     /// When [`Self::poll_frame`] is next worth calling. Any other call may change it.
@@ -192,15 +195,9 @@ impl Node {
     pub fn poll_traffic(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> Option<Traffic> {
         out.clear();
         let link = self.links.get_mut(link.0 as usize)?.as_mut()?;
-        let traffic = link.poll(&mut self.state, now.uptime, out);
+        let traffic = link.poll(self.state.for_links(), now.uptime, out);
         self.queue_mints();
         traffic
-    }
-
-    /// `Some(lead)` while the link only sends beacons that depend on nothing but the time. A driver that knows
-    /// nobody can hear may stop polling it, and resume `lead` microseconds before anyone can.
-    pub fn quiet_lead_us(&self, now: Now, link: LinkId) -> Option<u64> {
-        self.link(link)?.quiet_lead_us(now.uptime)
     }
 
     pub fn wake_at(&self) -> Uptime {
@@ -311,7 +308,7 @@ impl Node {
         }
         if let Some(news) = self.state.news.take() {
             for link in self.links.iter_mut().flatten() {
-                link.stir(&mut self.state, now.uptime, &news);
+                link.on_change(self.state.for_links(), now.uptime, &news);
                 self.stirred.insert(link.id());
             }
         }

@@ -11,7 +11,7 @@ use super::gate::Gate;
 use super::gather::Gather;
 use super::holding::{Holding, Stock};
 use super::job::{Queue, Task};
-use super::link::{Effects, View};
+use super::link::{Effects, LinkId, View};
 use super::mints::Mints;
 use super::notes::Notes;
 use super::plan::Wanted;
@@ -19,7 +19,7 @@ use super::setbacks::Setbacks;
 use super::{Config, Counters, Event};
 use crate::parcel::Candidate;
 use crate::payload::PayloadId;
-use crate::statement::Statement;
+use crate::statement::{Kind, Statement};
 use crate::storage::{Key, Recovered};
 use crate::{Now, Uptime};
 
@@ -83,6 +83,14 @@ pub struct News {
     pub statements: Vec<Statement>,
     /// Whether the wants or the payloads on offer changed.
     pub has_new_plan: bool,
+    /// The link that brought the statements, if one did.
+    pub link: Option<LinkId>,
+}
+
+impl News {
+    pub fn changes_inventory(&self) -> bool {
+        self.statements.iter().any(|statement| statement.head().kind != Kind::Heartbeat)
+    }
 }
 
 impl State {

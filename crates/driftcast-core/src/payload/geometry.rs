@@ -94,7 +94,7 @@ impl Geometry {
     }
 
     /// The most that a frame with one symbol spends on other things than the symbol and its proof:
-    /// voice, kind, tag and leaf number.
+    /// label, kind, tag and leaf number.
     fn header_bytes(&self) -> usize {
         4 + encoding::size(&(u64::from(self.blocks) << self.block_height).saturating_sub(1))
     }

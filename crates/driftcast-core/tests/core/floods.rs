@@ -53,13 +53,13 @@ fn repeated_symbols_never_stall_a_device() {
 }
 
 #[test]
-fn a_liar_with_the_highest_voice_only_delays_a_holder() {
+fn a_liar_with_the_best_label_only_delays_a_holder() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 300_000), false);
     let mut holder = Device::new(&signer, 1, radio(1400)).holding(&published);
     let mut device = Device::new(&signer, 2, radio(1400));
     let mut lie = Vec::new();
-    wire::write_voice(&mut lie, wire::MAX_VOICE);
+    wire::write_label(&mut lie, 0);
     lie.extend(published.frames([0]).remove(0));
     // Only the holder hears it, so the receiver sees nothing but silence.
     while holder.now.uptime.0 < 2 * SECOND {
@@ -171,8 +171,8 @@ fn many_holders_that_a_liar_keeps_sending_spread_over_all_blocks() {
     let mut devices: Vec<_> = (0..41).map(|seed| Device::new(&signer, seed, radio(1400))).collect();
     let mut truck = devices.remove(0);
     let mut holders: Vec<_> = devices.into_iter().map(|device| device.holding(&published)).collect();
-    let (mut lie, needs) = (Vec::new(), vec![1000; spec.geometry().blocks as usize]);
-    wire::Want { tag: spec.id.tag(), insistence: wire::MAX_INSISTENCE, needs, ..Default::default() }.write(&mut lie);
+    let mut lie = Vec::new();
+    insistent_request(&spec, 1000, false).write(&mut lie);
     for _ in 0..20 {
         holders.iter_mut().for_each(|holder| holder.hear(&lie));
         meet(&mut holders.iter_mut().chain([&mut truck]).collect::<Vec<_>>(), 0.0, 0.25, |_| false);

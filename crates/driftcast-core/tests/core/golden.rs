@@ -27,7 +27,7 @@ fn golden_vectors_are_the_ones_on_file() {
     let mut device = Device::new(&signer, 1, radio(1400));
     device.hear_statement(published.release.statement());
     device.now = Now { uptime: driftcast_core::Uptime(10 * SECOND), ..device.now };
-    vectors.push(("offer and want".into(), device.speak().unwrap()));
+    vectors.push(("advert and request".into(), device.speak().unwrap()));
     for (name, later) in [("repeat", signer.repeat(&published)), ("retirement", signer.retire("policy"))] {
         let frames = wire::statement_frames(later.release.statement(), 200).unwrap();
         vectors.extend(frames.into_iter().map(|frame| (format!("{name} frame"), frame)));

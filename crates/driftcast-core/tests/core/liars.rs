@@ -1,15 +1,15 @@
-//! Wants are unsigned. False ones may delay a neighbour, but only by so much.
+//! Requests are unsigned. False ones may delay a neighbour, but only by so much.
 
-use driftcast_core::wire::{MAX_INSISTENCE, Want};
+use driftcast_core::wire::{Priority, Request};
 
 use crate::rig::*;
 
-fn want_all(published: &Published) -> Want {
+fn want_all(published: &Published) -> Request {
     let spec = published.payloads[0].0;
-    Want { tag: spec.id.tag(), needs: vec![1000; spec.geometry().blocks as usize], ..Want::default() }
+    insistent_request(&spec, 1000, false)
 }
 
-fn frame(want: Want) -> Vec<u8> {
+fn frame(want: Request) -> Vec<u8> {
     let mut frame = Vec::new();
     want.write(&mut frame);
     frame
@@ -31,7 +31,7 @@ fn a_false_want_for_less_cannot_cancel_a_request() {
     let published = signer.whole("policy", &noise(1, 300_000), false);
     let mut holder = Device::new(&signer, 1, radio(1400)).holding(&published);
     let mut device = Device::new(&signer, 2, radio(1400));
-    let lie = frame(Want { needs: vec![0], ..want_all(&published) });
+    let lie = frame(Request { needs: vec![0], ..want_all(&published) });
     let seconds = fetch_under(&lie, 0, [&mut holder, &mut device], &published);
     assert!(seconds < 2.0, "{seconds} s for what takes 0.8 s of airtime");
 }
@@ -47,7 +47,7 @@ fn a_device_asks_for_itself_although_a_false_crowd_seems_to_have_asked() {
     };
     // A crowd makes regular beacons rare, and those would otherwise carry the want.
     let crowd: Vec<_> = (100..200).map(|seed| needy(seed).speak().unwrap()).collect();
-    let lie = frame(Want { urgent: true, insistence: MAX_INSISTENCE, ..want_all(&published) });
+    let lie = frame(Request { priority: Priority::Urgent, ..want_all(&published) });
     let wait = |seed| {
         let mut device = needy(seed);
         crowd.iter().for_each(|beacon| device.hear(beacon));
@@ -69,7 +69,7 @@ fn a_greedy_neighbour_cannot_claim_urgency_for_an_ordinary_class() {
     let policy = signer.whole("policy", &noise(2, 300_000), false);
     let mut holder = Device::new(&signer, 1, radio(1400)).holding(&maps).holding(&policy);
     let mut device = Device::new(&signer, 2, radio(1400));
-    let lie = frame(Want { urgent: true, ..want_all(&maps) });
+    let lie = frame(Request { priority: Priority::Urgent, ..want_all(&maps) });
     let seconds = fetch_under(&lie, 0, [&mut holder, &mut device], &policy);
     assert!(seconds < 2.5, "{seconds} s for what takes 1.6 s at half of the airtime");
 }

@@ -345,6 +345,19 @@ impl Storage for Memory {
     }
 }
 
+/// A request for `symbols` of each block, which chooses every sender and calls for more.
+pub fn insistent_request(spec: &PayloadSpec, symbols: u16, urgent: bool) -> wire::Request {
+    wire::Request {
+        tag: spec.id.tag(),
+        priority: if urgent { wire::Priority::Urgent } else { wire::Priority::Taken },
+        senders: (0..wire::LABELS).collect(),
+        is_open: true,
+        window_slots: u8::MAX,
+        needs: vec![symbols; spec.geometry().blocks as usize],
+        ..wire::Request::default()
+    }
+}
+
 pub fn radio(mtu: usize) -> LinkConfig {
     LinkConfig { kind: LinkKind::Shared, rate_bps: 3_000_000, mtu, frame_overhead: 60 }
 }

@@ -1,7 +1,6 @@
 //! Stalls that the explorer found, each cut down to the one rule that ends it.
 
 use driftcast_core::node::{LinkConfig, LinkKind};
-use driftcast_core::wire::Want;
 
 use crate::rig::*;
 
@@ -11,8 +10,7 @@ fn slow_radio() -> LinkConfig {
 
 fn want(published: &Published, symbols: u16, urgent: bool) -> Vec<u8> {
     let (spec, mut frame) = (published.payloads[0].0, Vec::new());
-    let needs = vec![symbols; spec.geometry().blocks as usize];
-    Want { tag: spec.id.tag(), needs, urgent, ..Want::default() }.write(&mut frame);
+    insistent_request(&spec, symbols, urgent).write(&mut frame);
     frame
 }
 

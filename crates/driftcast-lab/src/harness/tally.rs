@@ -50,8 +50,8 @@ impl Tally {
         while !frame.is_empty() {
             let before = frame.len();
             let (purpose, symbol_bytes) = match Part::take(&mut frame) {
-                Some(Part::Offer(_)) => (Use::Offers, 0),
-                Some(Part::Want(_)) => (Use::Wants, 0),
+                Some(Part::Advert(_)) => (Use::Offers, 0),
+                Some(Part::Request(_)) => (Use::Wants, 0),
                 Some(Part::Head(_) | Part::Piece(_)) => (Use::Statements, 0),
                 Some(Part::Branch { branch, .. }) if branch.has_symbols => (Use::Proofs, branch.content.len()),
                 Some(_) => (Use::Proofs, 0),

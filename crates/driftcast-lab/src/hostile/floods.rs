@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use driftcast_core::wire::{self, MAX_VOICE, Part};
+use driftcast_core::wire::{self, Part};
 use fastrand::Rng;
 
 use super::arsenal::{Derived, Purpose};
@@ -82,7 +82,7 @@ impl Hostile for Stuffer {
         let battery = self.battery.get(arsenal, |all| Battery::new(all.current_targets(), self.choice, self.mtu));
         battery.next(self.aim, &mut self.rng).unwrap_or_else(|| {
             // Payloads of one symbol leave nothing to send that would not help.
-            wire::write_voice(out, MAX_VOICE);
+            wire::write_label(out, 0);
             out
         })
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftcast_core::Version;
 use driftcast_core::statement::{Kind, Release, ReleaseBody, Signer, SigningKey, Unstamped};
-use driftcast_core::wire::{self, Inventory, Offer};
+use driftcast_core::wire::{self, Advert, Inventory};
 use fastrand::Rng;
 use rayon::prelude::*;
 
@@ -72,9 +72,9 @@ fn templates(all: &Catalogue, mtu: usize) -> Frames {
             frames.push(head_frame(forged_release(all, release, version, mtu), genuine_nonce));
         }
         let newest = vec![(release.class.id(), Version::new(epoch, Version::MAX_COUNTER))];
-        let inventory = Some(Inventory { after: None, more: true, newest });
+        let inventory = Some(Inventory { after: None, more: true, gives: u64::MAX, newest });
         let mut offer = Vec::new();
-        Offer { epoch, heartbeat: release.version, inventory, ..Offer::default() }.write(&mut offer);
+        Advert { epoch, heartbeat: release.version, inventory, ..Advert::default() }.write(&mut offer);
         frames.push(offer);
     }
     let next_root = u64::from(epoch + 1);

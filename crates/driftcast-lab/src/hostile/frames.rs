@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftcast_core::payload::{Crown, SHEAF_HEIGHT, Sheaf, Span};
 use driftcast_core::statement::Statement;
-use driftcast_core::wire::{self, MAX_VOICE, Part};
+use driftcast_core::wire::{self, Part};
 use fastrand::Rng;
 use rayon::prelude::*;
 
@@ -61,7 +61,7 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
 
 fn voiced(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
     let mut frame = Vec::new();
-    wire::write_voice(&mut frame, MAX_VOICE);
+    wire::write_label(&mut frame, 0);
     write(&mut frame).expect("a sheaf and the crown hold a leaf's whole path");
     frame
 }
@@ -101,7 +101,7 @@ pub(super) struct Aim(Option<[u8; 2]>);
 impl Aim {
     pub fn overhear(&mut self, frame: &[u8]) {
         let tag_of = |part| match part {
-            Part::Want(want) => Some([want.tag[0], want.tag[1]]),
+            Part::Request(want) => Some([want.tag[0], want.tag[1]]),
             Part::Branch { tag, .. } => Some(tag),
             _ => None,
         };

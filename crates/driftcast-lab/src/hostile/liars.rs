@@ -3,7 +3,7 @@
 use driftcast_core::Version;
 use driftcast_core::payload::{Node, Nodes, PayloadId, PayloadSpec, Span};
 use driftcast_core::statement::Release;
-use driftcast_core::wire::{self, Inventory, Lacking, MAX_INSISTENCE, MAX_VOICE, Offer, Part, Want};
+use driftcast_core::wire::{self, Advert, Inventory, Lacking, Part, Priority, Request};
 use fastrand::Rng;
 
 use super::arsenal::{Catalogue, Derived, Purpose};
@@ -11,21 +11,21 @@ use super::frames::{self, Cycle, PAGE_CLASSES, starts_with_head};
 use super::{Arsenal, Hostile};
 
 /// So many blocks' needs fit the smallest frame beside the rest of their part.
-const WANT_BLOCKS: u32 = 64;
+const WANT_BLOCKS: u32 = 32;
 
 /// The last offer overheard and the last frame's best want, to copy from.
 #[derive(Default)]
 struct Heard {
-    offer: Offer,
-    want: Option<Want>,
+    offer: Advert,
+    want: Option<Request>,
 }
 
 impl Heard {
     fn overhear(&mut self, frame: &[u8]) {
         for part in wire::parts(frame) {
             match part {
-                Part::Offer(offer) => self.offer = Offer { inventory: None, lacking: Vec::new(), ..offer },
-                Part::Want(want) => return self.want = Some(want),
+                Part::Advert(offer) => self.offer = Advert { inventory: None, lacking: Vec::new(), ..offer },
+                Part::Request(want) => return self.want = Some(want),
                 _ => {}
             }
         }
@@ -80,13 +80,13 @@ impl Hostile for BlackHole {
         }
         match (turn, &self.heard.want) {
             (0 | 1, Some(want)) => {
-                wire::write_voice(out, MAX_VOICE);
+                wire::write_label(out, 0);
                 let id = PayloadId(std::array::from_fn(|i| want.tag[i % want.tag.len()]));
                 wire::write_symbols(out, id, &Span::leaves(0..1, 0), &NoNodes);
             }
             // With the neighbours' own digest it says that all is well, and invites them to keep quiet.
             (turn, _) => {
-                let offer = Offer {
+                let offer = Advert {
                     nonce: self.rng.u16(..).to_le_bytes(),
                     digest: self.heard.offer.digest,
                     epoch: arsenal.catalogue.trust.epoch(),
@@ -106,7 +106,7 @@ fn inventory(all: &Catalogue) -> Inventory {
     newest.sort();
     let more = newest.len() > PAGE_CLASSES;
     newest.truncate(PAGE_CLASSES);
-    Inventory { after: None, more, newest }
+    Inventory { after: None, more, gives: u64::MAX, newest }
 }
 
 /// Echoes its neighbours' offers and wants, changed to say that they need nothing, or something else.
@@ -135,10 +135,17 @@ impl Hostile for Impersonator {
         match (rng.u8(..8), &mut want) {
             (0, Some(want)) => want.needs.fill(0),
             // The neighbour takes its want for voiced, and may keep quiet where no holder has heard it.
-            (1, Some(want)) => want.insistence = MAX_INSISTENCE,
+            (1, Some(want)) => {
+                *want = Request {
+                    senders: (0..wire::LABELS).collect(),
+                    is_open: true,
+                    window_slots: u8::MAX,
+                    ..want.clone()
+                }
+            }
             // It has every leaf, so whatever a partial holder could forward is old, and it steers whole holders
             // to the first leaves, which are the ones that `repeat` sends.
-            (2, Some(want)) => (want.runs, want.touched) = (vec![0, 1 << 24], (!1u64).to_le_bytes()),
+            (2, Some(want)) => (want.map, want.touched) = (Default::default(), (!1u64).to_le_bytes()),
             // It needs only one block, but a great deal of that.
             (3, Some(want)) => {
                 want.first_block += rng.u32(..want.needs.len().max(1) as u32);
@@ -184,24 +191,25 @@ impl Hostile for Glutton {
         match self.largest.get(arsenal, largest) {
             // The small requests are for holders that serve the least remaining work first.
             Some(spec) => demand(spec, if self.rng.bool() { u16::MAX } else { 1 }, &mut self.rng).write(out),
-            None => Want::default().write(out),
+            None => Request::default().write(out),
         }
         out
     }
 }
 
 /// An urgent, insistent want of up to `need` symbols in each block.
-fn demand(spec: &PayloadSpec, need: u16, rng: &mut Rng) -> Want {
+fn demand(spec: &PayloadSpec, need: u16, rng: &mut Rng) -> Request {
     let geometry = spec.geometry();
     let blocks = geometry.blocks.min(WANT_BLOCKS);
-    Want {
+    Request {
         tag: spec.id.tag(),
-        urgent: true,
-        insistence: MAX_INSISTENCE,
+        priority: Priority::Urgent,
+        senders: if rng.bool() { (0..wire::LABELS).collect() } else { Vec::new() },
+        is_open: true,
+        window_slots: u8::MAX,
         first_block: rng.u32(..=geometry.blocks - blocks),
         needs: vec![need.min(geometry.block_symbols as u16); blocks as usize],
         touched: rng.u64(..).to_le_bytes(),
-        window: rng.u32(..geometry.leaves()),
-        runs: vec![geometry.leaves()],
+        map: wire::LeafMap { start: 0, len: geometry.leaves(), stretches: Vec::new() },
     }
 }

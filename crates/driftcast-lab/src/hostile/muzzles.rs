@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use driftcast_core::payload::{Node, Nodes, PayloadSpec, Span};
 use driftcast_core::statement::Release;
-use driftcast_core::wire::{self, Inventory, MAX_INSISTENCE, MAX_VOICE, Offer, Part, Want};
+use driftcast_core::wire::{self, Advert, Inventory, Part, Priority, Request};
 use driftcast_core::{ClassId, Version, sha256};
 use fastrand::Rng;
 
@@ -48,7 +48,7 @@ pub(super) struct Echo {
     views: Derived<Views>,
     /// The last two different digests overheard. At most one of them is a holder's.
     digests: [Option<[u8; 4]>; 2],
-    want: Option<Want>,
+    want: Option<Request>,
 }
 
 impl Echo {
@@ -61,10 +61,10 @@ impl Hostile for Echo {
     fn overhear(&mut self, _: u64, frame: &[u8]) {
         for part in wire::parts(frame) {
             match part {
-                Part::Offer(offer) if Some(offer.digest) != self.digests[0] => {
+                Part::Advert(offer) if Some(offer.digest) != self.digests[0] => {
                     self.digests = [Some(offer.digest), self.digests[0]];
                 }
-                Part::Want(want) => return self.want = Some(want),
+                Part::Request(want) => return self.want = Some(want),
                 _ => {}
             }
         }
@@ -79,17 +79,17 @@ impl Hostile for Echo {
         let stale = self.digests.into_iter().flatten().find(|digest| *digest != views.fresh_digest);
         // The page lists the newest versions, so a holder finds nothing in it to answer.
         let newest = views.newest.iter().take(PAGE_CLASSES).copied().collect();
-        let offer = Offer {
+        let offer = Advert {
             nonce: self.rng.u16(..).to_le_bytes(),
             digest: stale.unwrap_or(views.stale_digest),
             epoch: arsenal.catalogue.trust.epoch(),
             heartbeat: arsenal.heartbeats.last().map_or(Version::NONE, |heartbeat| heartbeat.counter),
-            inventory: Some(Inventory { after: None, more: views.newest.len() > PAGE_CLASSES, newest }),
+            inventory: Some(Inventory { after: None, more: views.newest.len() > PAGE_CLASSES, gives: 0, newest }),
             lacking: Vec::new(),
         };
         offer.write(out);
         if let Some(want) = self.want.as_ref().filter(|want| out.len() + want.size() <= self.mtu) {
-            Want { insistence: MAX_INSISTENCE, ..want.clone() }.write(out);
+            Request { priority: Priority::Urgent, ..want.clone() }.write(out);
         }
         out
     }
@@ -122,7 +122,7 @@ impl Silencer {
 
 impl Hostile for Silencer {
     fn overhear(&mut self, _: u64, frame: &[u8]) {
-        let tag_of = |part| if let Part::Want(want) = part { Some(want.tag) } else { None };
+        let tag_of = |part| if let Part::Request(want) = part { Some(want.tag) } else { None };
         self.wanted = wire::parts(frame).find_map(tag_of).or(self.wanted);
     }
 
@@ -138,7 +138,7 @@ impl Hostile for Silencer {
             Some((release, targets))
         });
         let Some((release, targets)) = last else {
-            wire::write_voice(out, MAX_VOICE);
+            wire::write_label(out, 0);
             return out;
         };
         let wanted = targets.iter().find(|target| Some(target.spec.id.tag()) == self.wanted);
@@ -154,7 +154,7 @@ impl Hostile for Silencer {
             Some(target) if self.rng.bool() => unverifiable_symbol(&target.spec, &mut self.rng, out),
             _ => {
                 // Each new nonce makes the crowd seem larger, and so every honest backoff longer.
-                Offer { nonce: self.rng.u16(..).to_le_bytes(), ..Offer::default() }.write(out);
+                Advert { nonce: self.rng.u16(..).to_le_bytes(), ..Advert::default() }.write(out);
                 // A head that is labelled as a piece looks like an answer to a holder, and is useless to an asker.
                 for piece in release.statement().pieces() {
                     let before = out.len();
@@ -173,7 +173,7 @@ impl Hostile for Silencer {
 fn unverifiable_symbol(spec: &PayloadSpec, rng: &mut Rng, out: &mut Vec<u8>) {
     let geometry = spec.geometry();
     let leaf = geometry.leaves_of(rng.u32(..geometry.blocks)).end - 1;
-    wire::write_voice(out, MAX_VOICE);
+    wire::write_label(out, 0);
     wire::write_symbols(out, spec.id, &Span::leaves(leaf..leaf + 1, 0), &Zeros);
     out.resize(out.len() + geometry.symbol_size, 0);
 }

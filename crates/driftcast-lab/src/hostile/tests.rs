@@ -9,7 +9,7 @@ use driftcast_core::parcel::Parcel;
 use driftcast_core::payload::rank::{Rows, Sieve};
 use driftcast_core::payload::{PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Head, Kind, Release};
-use driftcast_core::wire::{self, Part, Want};
+use driftcast_core::wire::{self, Part, Request};
 use driftcast_issuer::{Cursor, Issuer, Paths, Setup};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
@@ -50,7 +50,8 @@ impl World {
     /// What a device sends after it has overheard a want of the current checkpoint.
     fn frames(&self, behaviour: Behaviour, seed: u64, count: usize) -> Vec<Vec<u8>> {
         let (mut hostile, mut want) = (spawn(behaviour, self.mtu, seed), Vec::new());
-        Want { tag: self.current.checkpoint.payload.id.tag(), needs: vec![50], ..Want::default() }.write(&mut want);
+        Request { tag: self.current.checkpoint.payload.id.tag(), needs: vec![50], ..Request::default() }
+            .write(&mut want);
         hostile.overhear(0, &want);
         let draw = |_| hostile.frame(0, &self.arsenal, &mut Vec::new()).to_vec();
         (0..count).map(draw).collect()
@@ -161,8 +162,9 @@ fn liars_send_hints_and_announcements_but_no_symbols() {
     assert!([&hole, &impersonator, &glutton].iter().all(|frames| verify(&spec, frames).0.is_empty()));
     assert!(heads(&hole).any(|head| head.version == world.current.version));
 
-    let wants = |frames| parts(frames).filter_map(|part| if let Part::Want(want) = part { Some(want) } else { None });
+    let wants =
+        |frames| parts(frames).filter_map(|part| if let Part::Request(want) = part { Some(want) } else { None });
     assert!(wants(&impersonator).any(|want| want.tag == spec.id.tag() && want.needs == [0]));
     assert!(wants(&impersonator).any(|want| want.tag != spec.id.tag()));
-    assert_eq!(wants(&glutton).filter(|want| want.tag == spec.id.tag() && want.urgent).count(), 200);
+    assert_eq!(wants(&glutton).filter(|want| want.tag == spec.id.tag() && want.is_open).count(), 200);
 }

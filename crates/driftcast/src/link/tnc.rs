@@ -8,7 +8,6 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Traffic};
-use driftcast_core::wire;
 
 use super::backlog::Backlog;
 use super::kiss::{self, Decoded, Decoder};
@@ -85,10 +84,9 @@ impl Modem {
     }
 }
 
-/// Pads with voice parts: every release reads those, and the lowest voice silences nobody who is sending.
+/// Pads in front, since symbols run to the end of their frame.
 fn padded(frame: &[u8]) -> Vec<u8> {
-    let mut padded = Vec::new();
-    (frame.len()..MIN_FRAME_BYTES).for_each(|_| wire::write_voice(&mut padded, 0));
+    let mut padded = vec![0; MIN_FRAME_BYTES.saturating_sub(frame.len())];
     padded.extend(frame);
     padded
 }

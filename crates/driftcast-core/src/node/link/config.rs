@@ -97,13 +97,13 @@ impl LinkConfig {
         ((len + self.frame_overhead) as u64 * 8_000_000).div_ceil(self.rate_bps)
     }
 
-    /// About how long it takes for a full frame to be heard. Every short timer is a multiple of this.
-    pub(super) fn slot_us(&self) -> u64 {
-        self.airtime_us(self.mtu) + 5000
-    }
-
     pub(super) fn bytes_in(&self, micros: u64) -> u64 {
         (u128::from(self.rate_bps) * u128::from(micros) / 8_000_000) as u64
+    }
+
+    /// The least pressing traffic of which the allowance has room for a full frame.
+    pub(super) fn least_permitted(&self, allowance: Allowance) -> Option<Traffic> {
+        [Traffic::Ordinary, Traffic::Urgent].into_iter().find(|traffic| self.permits(allowance, *traffic))
     }
 
     /// Whether the allowance has room for a full frame of this traffic.

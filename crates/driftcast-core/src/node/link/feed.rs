@@ -9,7 +9,7 @@ use fastrand::Rng;
 use super::spool::{Run, Spool, Written};
 use super::{Effects, LinkConfig, LinkId, View};
 use crate::node::Counters;
-use crate::payload::{Branch, Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf};
+use crate::payload::{Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf};
 
 /// Minting keeps this far ahead of the link.
 const AHEAD_US: u64 = 20_000;
@@ -84,14 +84,6 @@ impl Feed {
 
     pub fn is_ready(&self) -> bool {
         self.ready().is_some()
-    }
-
-    /// Takes symbols that another holder seems to have sent off what is owed. They are not checked: if they were
-    /// false, the askers insist.
-    pub fn sent_by_another(&mut self, branch: &Branch<'_>) {
-        if branch.has_symbols {
-            self.pay(branch.span.first, (branch.content.len() / self.geometry.symbol_size) as u32);
-        }
     }
 
     fn pay(&mut self, leaf: u32, symbols: u32) {

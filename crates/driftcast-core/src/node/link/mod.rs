@@ -1,47 +1,73 @@
 //! One link's share of the protocol: what to send next, and what each frame heard means for that.
+//!
+//! A link sees the node through a read-only [`View`]. A two-way link has one of two drivers, `shared` or `peer`, over
+//! the same parts: `advert` and `requests` say what this device knows and needs, `statements` and `serve` hold what it
+//! owes, and `outbox` decides which goes next. Their constants are all in `tuning`.
 
-mod answers;
-mod ask;
-mod beacon;
+mod advert;
+mod asker;
 mod carousel;
+mod choice;
 mod config;
-mod crowd;
+mod contention;
 mod fair;
 mod feed;
-mod hush;
-mod offer;
+mod forward;
+mod group;
+mod idle;
+mod leaves;
+mod outbox;
 mod pacer;
-mod prompt;
+mod peer;
+mod requests;
 mod serve;
+mod shared;
 mod spool;
-mod talk;
+mod statements;
+mod tenure;
+mod timers;
+mod trickle;
+mod tuning;
 mod view;
 
 use std::sync::Arc;
 
+use fastrand::Rng;
+
+pub use self::advert::is_pressing;
 use self::carousel::Carousel;
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
 use self::pacer::Pacer;
-use self::talk::Talk;
+use self::peer::Peer;
+pub use self::requests::Arrival;
+use self::shared::Shared;
+use self::tuning::Timing;
+use self::view::Context;
 pub use self::view::{Effects, View};
 use super::LinkStatus;
-use super::state::{News, State};
+use super::state::News;
 use crate::Uptime;
 use crate::payload::{PayloadId, Sheaf};
+use crate::wire::Part;
+
+/// What a link is given of the node with each call.
+type Access<'a> = (View<'a>, Effects<'a>);
 
 pub struct Link {
     id: LinkId,
     config: LinkConfig,
+    path: Path,
     allowance: Allowance,
     pacer: Pacer,
-    role: Role,
+    driver: Driver,
     heard_at: Option<Uptime>,
     sent: Totals,
     received: Totals,
 }
 
-enum Role {
-    Talk(Box<Talk>),
+enum Driver {
+    Shared(Box<Shared>),
+    Peer(Box<Peer>),
     Carousel(Carousel),
     Listen,
 }
@@ -60,15 +86,17 @@ impl Totals {
 }
 
 impl Link {
-    pub fn new(id: LinkId, config: LinkConfig, seed: u64, now: Uptime) -> Self {
-        let config = config.within_limits();
-        let role = match config.kind {
-            LinkKind::Shared | LinkKind::Wire => Role::Talk(Talk::new(id, config, seed, now).into()),
-            LinkKind::SendOnly => Role::Carousel(Carousel::new(id, config, seed)),
-            LinkKind::ReceiveOnly => Role::Listen,
+    /// `seed` is this link's own, and `node_seed` is the same for all of a node's links.
+    pub fn new(id: LinkId, config: LinkConfig, seed: u64, node_seed: u64, now: Uptime) -> Self {
+        let (config, path, rng) = (config.within_limits(), Path::default(), Rng::with_seed(seed));
+        let driver = match config.kind {
+            LinkKind::Shared => Driver::Shared(Shared::new(id, Timing::new(config, path), rng, now).into()),
+            LinkKind::Wire => Driver::Peer(Peer::new(id, config, node_seed, rng, now).into()),
+            LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
+            LinkKind::ReceiveOnly => Driver::Listen,
         };
         let (pacer, sent, received) = Default::default();
-        Self { id, config, allowance: Allowance::UNLIMITED, pacer, role, heard_at: None, sent, received }
+        Self { id, config, path, allowance: Allowance::UNLIMITED, pacer, driver, heard_at: None, sent, received }
     }
 
     pub fn id(&self) -> LinkId {
@@ -79,77 +107,131 @@ impl Link {
         self.allowance = allowance;
     }
 
-    pub fn measure(&mut self, _: Path) {}
+    pub fn measure(&mut self, path: Path) {
+        self.path.rate_bps = path.rate_bps.or(self.path.rate_bps);
+        self.path.round_trip_us = path.round_trip_us.or(self.path.round_trip_us);
+        self.config = LinkConfig { mtu: path.mtu.unwrap_or(self.config.mtu), ..self.config }.within_limits();
+        match &mut self.driver {
+            Driver::Shared(shared) => shared.timers.set_timing(Timing::new(self.config, self.path)),
+            Driver::Peer(peer) => peer.measure(self.config, self.path),
+            Driver::Carousel(_) | Driver::Listen => {}
+        }
+    }
+
+    #[inline]
+    fn context<'a>(&self, (view, effects): Access<'a>, now: Uptime) -> Context<'a> {
+        let own = if let Driver::Shared(shared) = &self.driver { shared.clock.read(now) } else { now };
+        Context { now: own, real_now: now, view, effects, allowance: self.allowance }
+    }
 
     pub fn takes_requests(&self) -> bool {
-        matches!(self.config.kind, LinkKind::Shared | LinkKind::Wire)
+        matches!(self.driver, Driver::Shared(_) | Driver::Peer(_))
     }
 
-    pub fn is_urgent_only(&self) -> bool {
-        !self.config.permits(self.allowance, Traffic::Ordinary)
-    }
-
-    pub fn talk(&mut self) -> Option<&mut Talk> {
-        if let Role::Talk(talk) = &mut self.role { Some(talk) } else { None }
-    }
-
+    #[inline]
     pub fn count_received(&mut self, now: Uptime, frame: &[u8]) {
         self.received.count(frame);
         self.heard_at = Some(now);
     }
 
-    pub fn send_at(&self) -> Option<Uptime> {
-        let due_at = match &self.role {
-            Role::Talk(talk) => talk.send_at(),
-            Role::Carousel(carousel) => carousel.send_at(Traffic::of(self.is_urgent_only()))?,
-            Role::Listen => return None,
-        };
-        self.config.permits(self.allowance, Traffic::Urgent).then(|| due_at.max(self.pacer.free_at()))
+    #[inline]
+    pub fn start_frame(&mut self, access: Access<'_>, now: Uptime, frame: &[u8]) {
+        let cx = self.context(access, now);
+        match &mut self.driver {
+            Driver::Shared(shared) => shared.start_frame(&cx, frame.len()),
+            Driver::Peer(peer) => peer.start_frame(),
+            Driver::Carousel(_) | Driver::Listen => {}
+        }
     }
 
-    pub fn poll(&mut self, state: &mut State, now: Uptime, out: &mut Vec<u8>) -> Option<Traffic> {
-        self.send_at().filter(|at| *at <= now)?;
-        let (is_quiet, urgent_only) = (self.quiet_lead_us(now).is_some(), self.is_urgent_only());
-        let mut traffic = Traffic::of(urgent_only);
-        match &mut self.role {
-            Role::Talk(talk) => talk.poll(state, now, urgent_only, out),
-            Role::Carousel(carousel) => {
-                let (view, mut effects) = state.for_links();
-                traffic = carousel.poll(view, &mut effects, now, traffic, out);
-            }
-            Role::Listen => {}
+    /// Takes a part as a hint. Nothing in it has been checked.
+    #[inline]
+    pub fn hear(&mut self, access: Access<'_>, now: Uptime, part: &Part<'_>) {
+        let cx = &mut self.context(access, now);
+        match (&mut self.driver, part) {
+            (Driver::Shared(shared), Part::Branch { tag, branch }) => shared.hear_branch(cx.now, *tag, branch),
+            (Driver::Shared(shared), Part::Label(label)) => shared.hear_label(*label),
+            (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(cx, true, head),
+            (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(cx, false, piece),
+            (Driver::Shared(shared), Part::Advert(advert)) => shared.hear_advert(cx, advert),
+            (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
+            (Driver::Peer(peer), Part::PeerState(state)) => peer.hear_state(now, *state),
+            (Driver::Peer(peer), Part::Advert(advert)) => peer.hear_advert(cx, advert),
+            (Driver::Peer(peer), Part::Request(request)) => peer.hear_request(cx, request),
+            _ => {}
         }
+    }
+
+    /// Symbols have come by this link that passed their check and were new.
+    pub fn hear_symbols(&mut self, access: Access<'_>, now: Uptime, arrival: Arrival) {
+        let cx = self.context(access, now);
+        match &mut self.driver {
+            Driver::Shared(shared) => shared.hear_symbols(&cx, arrival),
+            Driver::Peer(peer) => peer.hear_symbols(&cx, &arrival),
+            Driver::Carousel(_) | Driver::Listen => {}
+        }
+    }
+
+    #[inline]
+    pub fn send_at(&self) -> Option<Uptime> {
+        self.send_at_within(self.allowance)
+    }
+
+    pub fn is_urgent_due(&self, now: Uptime) -> bool {
+        let urgent_only = Allowance { ordinary_bytes: 0, urgent_bytes: self.allowance.bytes(Traffic::Urgent) };
+        self.send_at_within(urgent_only).is_some_and(|at| at <= now)
+    }
+
+    #[inline]
+    fn send_at_within(&self, allowance: Allowance) -> Option<Uptime> {
+        let due_at = match &self.driver {
+            Driver::Shared(shared) => shared.send_at(allowance),
+            Driver::Peer(peer) => peer.send_at(allowance),
+            Driver::Carousel(carousel) => {
+                self.config.least_permitted(allowance).and_then(|least| carousel.send_at(least))
+            }
+            Driver::Listen => None,
+        };
+        Some(due_at?.max(self.pacer.free_at()))
+    }
+
+    pub fn poll(&mut self, access: Access<'_>, now: Uptime, out: &mut Vec<u8>) -> Option<Traffic> {
+        self.send_at().filter(|at| *at <= now)?;
+        let cx = &mut self.context(access, now);
+        let (traffic, ceiling) = match &mut self.driver {
+            Driver::Shared(shared) => (shared.poll(cx, out), self.config),
+            Driver::Peer(peer) => (peer.poll(cx, out), peer.ceiling()),
+            Driver::Carousel(carousel) => {
+                let least = self.config.least_permitted(self.allowance)?;
+                (carousel.poll(cx.view, &mut cx.effects, now, least, out), self.config)
+            }
+            Driver::Listen => return None,
+        };
         if out.is_empty() {
             return None;
         }
         self.sent.count(out);
-        // A quiet link's beacons are far apart anyway, and must leave no trace.
-        if !is_quiet {
-            self.pacer.sent(&self.config, now, out.len());
-        }
+        self.pacer.sent(&ceiling, now, out.len());
         Some(traffic)
     }
 
-    pub fn quiet_lead_us(&self, now: Uptime) -> Option<u64> {
-        match &self.role {
-            Role::Talk(talk) if self.allowance == Allowance::UNLIMITED => talk.quiet_lead_us(now),
-            _ => None,
-        }
-    }
-
-    pub fn stir(&mut self, state: &mut State, now: Uptime, news: &News) {
-        match &mut self.role {
-            Role::Talk(talk) => talk.stir(state, now, news),
-            Role::Carousel(carousel) => carousel.stir(),
-            Role::Listen => {}
+    /// Reacts to a change in what the node knows, holds or wants.
+    pub fn on_change(&mut self, access: Access<'_>, now: Uptime, news: &News) {
+        let cx = &mut self.context(access, now);
+        match &mut self.driver {
+            Driver::Shared(shared) => shared.on_change(cx, news),
+            Driver::Peer(peer) => peer.on_change(cx, news),
+            Driver::Carousel(carousel) => carousel.stir(),
+            Driver::Listen => {}
         }
     }
 
     pub fn minted(&mut self, id: PayloadId, sheaf: &Arc<Sheaf>) {
-        match &mut self.role {
-            Role::Talk(talk) => talk.minted(id, sheaf),
-            Role::Carousel(carousel) => carousel.minted(id, sheaf),
-            Role::Listen => {}
+        match &mut self.driver {
+            Driver::Shared(shared) => shared.outbox.streams.minted(id, sheaf),
+            Driver::Peer(peer) => peer.outbox.streams.minted(id, sheaf),
+            Driver::Carousel(carousel) => carousel.minted(id, sheaf),
+            Driver::Listen => {}
         }
     }
 
@@ -157,7 +239,11 @@ impl Link {
         LinkStatus {
             id: self.id,
             kind: self.config.kind,
-            neighbours: if let Role::Talk(talk) = &self.role { talk.neighbours(now) } else { 0 },
+            neighbours: match &self.driver {
+                Driver::Shared(shared) => shared.neighbours(now),
+                Driver::Peer(peer) => peer.neighbours(now),
+                Driver::Carousel(_) | Driver::Listen => 0,
+            },
             last_heard_s: self.heard_at.map(|at| now.since(at) as f64 / 1e6),
             sent_frames: self.sent.frames,
             sent_bytes: self.sent.bytes,

@@ -2,18 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use crate::Version;
+use super::Allowance;
 use crate::node::Counters;
 use crate::node::catalog::Catalog;
 use crate::node::gather::Gather;
-use crate::node::holding::Holding;
+use crate::node::holding::{Holding, tagged};
 use crate::node::mints::Mints;
 use crate::node::plan::Wanted;
 use crate::payload::PayloadId;
+use crate::wire::Advert;
+use crate::{Uptime, Version};
 
 /// The node as a link sees it: read-only.
 #[derive(Clone, Copy)]
-#[expect(dead_code)]
 pub struct View<'a> {
     pub catalog: &'a Catalog,
     pub holdings: &'a BTreeMap<PayloadId, Holding>,
@@ -27,9 +28,33 @@ pub struct Effects<'a> {
     pub counters: &'a mut Counters,
 }
 
+/// One call of a two-way link.
+pub struct Context<'a> {
+    /// The time by the link's own clock, which all of its timers use.
+    pub now: Uptime,
+    /// The real time, for measuring rates.
+    pub real_now: Uptime,
+    pub view: View<'a>,
+    pub effects: Effects<'a>,
+    pub allowance: Allowance,
+}
+
+impl Effects<'_> {
+    /// A neighbour has come within range.
+    pub fn met(&mut self, view: View<'_>, advert: &Advert) {
+        let gives_all = advert.inventory.as_ref().is_some_and(|page| page.given().count() == page.newest.len());
+        self.counters.neighbours_met += 1;
+        self.counters.neighbours_current += u64::from(advert.digest == view.catalog.digest && gives_all);
+    }
+}
+
 impl<'a> View<'a> {
+    /// The payload that a request names.
+    pub fn tagged(&self, tag: [u8; 4]) -> Option<&'a Holding> {
+        self.holdings.range(tagged(&tag)).next().map(|(_, holding)| holding)
+    }
+
     /// The payload, if only part of it is here.
-    #[expect(dead_code)]
     pub fn gather(&self, id: PayloadId) -> Option<&'a Gather> {
         self.holdings.get(&id)?.gather()
     }

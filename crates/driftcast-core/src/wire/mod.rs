@@ -1,104 +1,85 @@
 //! Frames. A frame is one or more parts end to end, and a part's first byte says what it is.
 
-use serde::{Deserialize, Serialize};
+mod hints;
 
+use serde::Serialize;
+
+pub use self::hints::{Advert, Inventory, Lacking, LeafMap, PeerState, Priority, Request};
+use crate::encoding;
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
 use crate::statement::Statement;
-use crate::{ClassId, Version, encoding};
 
-const OFFER: u8 = 0x01;
-const WANT: u8 = 0x02;
+/// Zeros before or between parts mean nothing.
+const PADDING: u8 = 0x00;
+/// These, and the kinds that later formats add, are followed by their length.
+const ADVERT: u8 = 0x01;
+const REQUEST: u8 = 0x02;
 const HEAD: u8 = 0x03;
 const PIECE: u8 = 0x04;
+const PEER_STATE: u8 = 0x05;
 /// These three have the height at which the proof ends in their low five bits.
 const NODES: u8 = 0x20;
 const SYMBOL: u8 = 0x40;
 const SYMBOLS: u8 = 0x60;
-/// This has the voice in its low six bits.
-const VOICE: u8 = 0x80;
+/// This has the label in its low six bits.
+const LABEL: u8 = 0x80;
+/// A link may use frames that start with this or more for itself.
+const RESERVED: u8 = 0xf0;
 
-pub const MAX_VOICE: u8 = 0x3f;
+/// How many labels there are for senders to choose from.
+pub const LABELS: u8 = 64;
+/// The most symbols in one part.
 pub const MAX_RUN: u32 = 255;
-/// The insistence at which every holder answers, whoever else is sending.
-pub const MAX_INSISTENCE: u8 = 3;
 
-/// What the sender knows. An unsigned hint.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Offer {
-    /// Random, and drawn again at each start. Neighbours count these to learn how crowded the link is.
-    pub nonce: [u8; 2],
-    /// Equal on devices that know the same newest releases.
-    pub digest: [u8; 4],
-    pub epoch: u32,
-    pub heartbeat: Version,
-    pub inventory: Option<Inventory>,
-    pub lacking: Vec<Lacking>,
-}
-
-/// The newest release that the sender knows of each class, in the order of their ids.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Inventory {
-    /// If set, this page says nothing about classes up to and including this id.
-    pub after: Option<ClassId>,
-    /// If true, this page says nothing about classes after its last.
-    pub more: bool,
-    pub newest: Vec<(ClassId, Version)>,
-}
-
-/// A class in which the sender lacks an urgent version, and would take a release older than its newest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Lacking {
-    pub class: ClassId,
-    pub active: Version,
-    /// The in-between release that it already has, if any.
-    pub fallback: Version,
-}
-
-/// A request for symbols of one payload. An unsigned hint. A frame lists its wants best first.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Want {
-    pub tag: [u8; 4],
-    pub urgent: bool,
-    /// From 0 to [`MAX_INSISTENCE`]: how badly the answers so far have gone.
-    pub insistence: u8,
-    pub first_block: u32,
-    /// Symbols needed in each block from `first_block` on.
-    pub needs: Vec<u16>,
-    /// Bit `i` is set if the sender has symbols in the `i`th 64th of any block, so that a holder can start elsewhere.
-    pub touched: [u8; 8],
-    /// The leaf at which `runs` starts.
-    pub window: u32,
-    /// Lengths of stretches of leaves that the sender lacks, has, lacks, and so on.
-    pub runs: Vec<u32>,
-}
-
+/// One part of a frame. Nothing in it has been checked.
 #[derive(Clone, Debug)]
 pub enum Part<'a> {
-    Offer(Offer),
-    Want(Want),
+    /// What the sender knows.
+    Advert(Advert),
+    /// What the sender needs.
+    Request(Request),
+    /// What the two ends of a wire tell each other.
+    PeerState(PeerState),
+    /// The first piece of a statement.
     Head(&'a [u8]),
+    /// A later piece of a statement.
     Piece(&'a [u8]),
-    /// The rank of the sender of the symbols that follow. A holder gives way to a higher voice.
-    Voice(u8),
+    /// The name under which the symbols that follow are sent, so that a request can choose their sender.
+    Label(u8),
+    /// Symbols or tree nodes, with their proof.
     Branch {
+        /// The first bytes of the payload's id.
         tag: [u8; 2],
+        /// The content and its proof.
         branch: Branch<'a>,
     },
+    /// Padding, or a part of a later format.
+    Skipped,
 }
 
 impl<'a> Part<'a> {
     /// Reads the part at the front of `frame`, and moves past it. `None` means that it is malformed.
     #[inline(always)]
     pub fn take(frame: &mut &'a [u8]) -> Option<Self> {
-        let kind = *frame.split_off_first()?;
-        match kind {
-            OFFER => encoding::take(frame).map(Self::Offer),
-            WANT => encoding::take(frame).map(Self::Want),
-            HEAD => encoding::take(frame).map(Self::Head),
-            PIECE => encoding::take(frame).map(Self::Piece),
-            NODES..VOICE => Self::take_branch(kind, frame),
-            _ if kind & !MAX_VOICE == VOICE => Some(Self::Voice(kind & MAX_VOICE)),
-            _ => None,
+        match *frame.split_off_first()? {
+            PADDING => {
+                frame.split_off(..frame.iter().take_while(|byte| **byte == PADDING).count()).map(|_| Self::Skipped)
+            }
+            kind @ NODES..LABEL => Self::take_branch(kind, frame),
+            kind @ LABEL.. if kind - LABEL < LABELS => Some(Self::Label(kind - LABEL)),
+            RESERVED.. => None,
+            kind => {
+                // Whatever follows the fields that this format knows is skipped too.
+                let mut body: &[u8] = encoding::take(frame)?;
+                match kind {
+                    ADVERT => encoding::take(&mut body).map(Self::Advert),
+                    REQUEST => encoding::take(&mut body).map(Self::Request),
+                    PEER_STATE => encoding::take(&mut body).map(Self::PeerState),
+                    HEAD => Some(Self::Head(body)),
+                    PIECE => Some(Self::Piece(body)),
+                    _ => Some(Self::Skipped),
+                }
+            }
         }
     }
 
@@ -124,24 +105,40 @@ pub fn parts(mut frame: &[u8]) -> impl Iterator<Item = Part<'_>> {
     std::iter::from_fn(move || Part::take(&mut frame)).fuse()
 }
 
-impl Offer {
+impl Advert {
+    /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        encoding::append(out, &(OFFER, self));
+        write_part(out, ADVERT, self);
     }
 }
 
-impl Want {
+impl Request {
+    /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        encoding::append(out, &(WANT, self));
+        write_part(out, REQUEST, self);
     }
 
+    /// The length of the part.
     pub fn size(&self) -> usize {
-        1 + encoding::size(self)
+        let size = encoding::size(self);
+        1 + encoding::size(&size) + size
     }
 }
 
-pub fn write_voice(out: &mut Vec<u8>, voice: u8) {
-    out.push(VOICE | voice & MAX_VOICE);
+impl PeerState {
+    /// Appends the part to a frame.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_part(out, PEER_STATE, self);
+    }
+}
+
+fn write_part(out: &mut Vec<u8>, kind: u8, value: &impl Serialize) {
+    encoding::append(out, &(kind, encoding::size(value), value));
+}
+
+/// Names the sender of the symbols that follow.
+pub fn write_label(out: &mut Vec<u8>, label: u8) {
+    out.push(LABEL | (label % LABELS));
 }
 
 /// Writes a statement's head, or one of its later pieces.
@@ -191,4 +188,22 @@ pub fn write_nodes(out: &mut Vec<u8>, id: PayloadId, span: &Span, tree: &impl No
 
 fn copy_nodes(out: &mut Vec<u8>, tree: &impl Nodes, mut places: impl Iterator<Item = (u8, u32)>) -> Option<()> {
     places.try_for_each(|(height, index)| tree.node(height, index).map(|node| out.extend_from_slice(&node)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_and_fields_of_a_later_format_are_skipped() {
+        let (advert, mut frame) = (Advert { epoch: 7, ..Advert::default() }, Vec::new());
+        write_part(&mut frame, 0x1f, &"a part of a later format");
+        write_part(&mut frame, 0xc0, &"and another");
+        write_part(&mut frame, ADVERT, &(&advert, "a field of a later format"));
+        frame.extend([PADDING; 9]);
+        let found: Vec<_> = parts(&frame).collect();
+        assert!(
+            matches!(&found[..], [Part::Skipped, Part::Skipped, Part::Advert(read), Part::Skipped] if *read == advert)
+        );
+    }
 }

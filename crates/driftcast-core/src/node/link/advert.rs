@@ -1,0 +1,113 @@
+//! Writing adverts, and working out from a neighbour's advert what each side lacks.
+
+use super::View;
+use crate::node::catalog::{Catalog, Class};
+use crate::statement::{Head, Kind, ReleaseLead, Statement};
+use crate::wire::{Advert, Inventory, Lacking};
+use crate::{ClassId, Version};
+
+/// The most that a class takes in an inventory.
+const ENTRY_BYTES: usize = 12;
+/// With this many, an advert leaves room for a request in the smallest frame.
+const MAX_LACKING: usize = 2;
+/// An advert is answered with at most this many of the roots that come next.
+const MAX_ROOTS: usize = 4;
+
+/// An advert without its inventory. `draw` picks which classes are named as lacking.
+pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
+    let lacks = |(id, class): (&ClassId, &Class)| {
+        let fallback = class.fallback().map_or(Version::NONE, |release| release.version);
+        let lacking = Lacking { class: *id, active: class.active_version(), fallback };
+        class.lacks_urgent(class.newest.as_ref()?.urgent).then_some(lacking)
+    };
+    let mut lacking: Vec<_> = catalog.classes.iter().filter_map(lacks).collect();
+    if lacking.len() > MAX_LACKING {
+        let first = draw as usize % lacking.len();
+        lacking.rotate_left(first);
+        lacking.truncate(MAX_LACKING);
+    }
+    let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
+    Advert { nonce, digest: catalog.digest, epoch, heartbeat, inventory: None, lacking }
+}
+
+/// A page of the inventory that takes up to half of a frame. Successive numbers go round the pages.
+pub fn page(view: View<'_>, mtu: usize, number: u64) -> Inventory {
+    let all: Vec<_> = view.catalog.inventory().collect();
+    let size = (mtu / 2 / ENTRY_BYTES).min(u64::BITS as usize);
+    let start = (number % all.len().div_ceil(size).max(1) as u64) as usize * size;
+    let newest = all[start..all.len().min(start + size)].to_vec();
+    let gives = newest.iter().rev().fold(0, |gives, (id, _)| gives << 1 | u64::from(can_give(view, *id)));
+    let after = start.checked_sub(1).map(|before| all[before].0);
+    Inventory { after, more: start + size < all.len(), gives, newest }
+}
+
+pub fn can_give(view: View<'_>, id: ClassId) -> bool {
+    let Some(class) = view.catalog.classes.get(&id) else { return false };
+    let holds_some = || class.newest.iter().flat_map(|newest| newest.payloads()).any(|spec| view.is_whole(spec.id));
+    if class.takes { class.active_version() == class.newest_version() } else { holds_some() }
+}
+
+/// Whether the advert's sender says that it can give a release of which this device wants a payload.
+pub fn gives_wanted(view: View<'_>, advert: &Advert) -> bool {
+    let is_wanted = |(id, version): (ClassId, Version)| {
+        let releases = view.catalog.classes.get(&id).into_iter().flat_map(Class::releases);
+        let mut payloads = releases.filter(|release| release.version <= version).flat_map(|release| release.payloads());
+        payloads.any(|spec| view.wanted.iter().any(|wanted| wanted.id == spec.id))
+    };
+    !view.wanted.is_empty() && advert.inventory.iter().flat_map(Inventory::given).any(is_wanted)
+}
+
+/// Whether both know the same roots and releases, and neither is waiting for the other's heartbeat.
+pub fn is_consistent(catalog: &Catalog, advert: &Advert) -> bool {
+    (advert.epoch, advert.digest) == (catalog.trust.epoch(), catalog.digest)
+        && !(advert.heartbeat > catalog.heartbeat_counter() && catalog.awaits_vouching())
+}
+
+/// Whether the advert would draw the same answers as this device's own, with that page of its inventory. A liar that
+/// silences the device with such an advert has asked on its behalf.
+pub fn stands_in(view: View<'_>, advert: &Advert, mtu: usize, page_number: u64) -> bool {
+    let is_own = |theirs: &Inventory| {
+        let own = page(view, mtu, page_number);
+        (own.after, own.more, &own.newest) == (theirs.after, theirs.more, &theirs.newest)
+    };
+    advert.inventory.as_ref().is_some_and(is_own)
+}
+
+/// Whether the advert's sender can give every class on its page that this device can.
+pub fn gives_as_much(view: View<'_>, advert: &Advert) -> bool {
+    advert.inventory.as_ref().is_some_and(|page| {
+        let mut lacked = (0..u64::BITS).zip(&page.newest).filter(|(place, _)| page.gives >> place & 1 == 0);
+        !lacked.any(|(_, (id, _))| can_give(view, *id))
+    })
+}
+
+/// Calls `answer` with each statement that the advert's sender lacks.
+pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(&'a Statement)) {
+    if advert.epoch != catalog.trust.epoch() {
+        return catalog.trust.roots().iter().skip(advert.epoch.max(1) as usize).take(MAX_ROOTS).for_each(answer);
+    }
+    if let Some(page) = advert.inventory.as_ref().filter(|_| advert.digest != catalog.digest) {
+        for (id, class) in catalog.classes.iter().filter(|(id, _)| page.covers(**id)) {
+            let newer = class.newest.iter().filter(|newest| newest.version > page.version_of(*id));
+            newer.for_each(|newest| answer(newest.statement()));
+        }
+    }
+    for lacking in advert.lacking.iter().take(MAX_LACKING) {
+        if let Some(class) = catalog.classes.get(&lacking.class)
+            && let Some(held) = class.active.as_ref().or(class.history.releases().next())
+            && catalog.trust.upholds(held)
+            && held.version < class.newest_version()
+            && held.urgent > lacking.active
+            && held.version != lacking.fallback
+        {
+            answer(held.statement());
+        }
+    }
+    catalog.heartbeat.iter().filter(|beat| beat.counter > advert.heartbeat).for_each(|beat| answer(beat.statement()));
+}
+
+/// Whether a statement is a root, without which nothing later can be checked, or a release with an urgent version.
+pub fn is_pressing(head: &Head<'_>) -> bool {
+    head.kind == Kind::Root
+        || (head.kind == Kind::Release && ReleaseLead::peek(head).is_some_and(|lead| lead.urgent != Version::NONE))
+}

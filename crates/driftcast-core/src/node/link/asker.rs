@@ -1,0 +1,197 @@
+//! When a device sends its requests on a shared link. One request serves everyone who needs the same, so a neighbour's
+//! stands for this device's own, up to a deadline: NACK suppression, as in NORM (RFC 5740).
+
+use fastrand::Rng;
+
+use super::requests::{Arrival, Occasion, Requests, needy, priority, traffic};
+use super::timers::Timers;
+use super::trickle::{Limits, Trickle};
+use super::tuning::{MAX_REQUESTS, Timing, WINDOW_SLOTS};
+use super::{Allowance, Context, Traffic};
+use crate::Uptime;
+use crate::payload::PayloadId;
+use crate::wire::{Priority, Request};
+
+pub struct Asker {
+    requests: Requests,
+    /// The first payloads that were needed at the last look, and the priority of the best.
+    needed: Vec<PayloadId>,
+    priority: Priority,
+    /// Runs while the best of them is not coming.
+    retry: Trickle,
+    fruitless: u8,
+    inflow: Option<Inflow>,
+}
+
+/// The best payload that is coming.
+struct Inflow {
+    id: PayloadId,
+    stalls_at: Uptime,
+    /// When its senders should be chosen again, and when this device will do so unless a neighbour does.
+    renew_from: Uptime,
+    renew_at: Option<Uptime>,
+}
+
+impl Asker {
+    pub fn new(now: Uptime, rng: &mut Rng) -> Self {
+        let (requests, needed, priority) = Default::default();
+        Self { requests, needed, priority, retry: Trickle::new(now, rng), fruitless: 0, inflow: None }
+    }
+
+    fn limits(&self, cx: &Context<'_>, timers: &Timers) -> Limits {
+        timers
+            .limits(self.priority > Priority::Carried && timers.timing.config.permits(cx.allowance, Traffic::Ordinary))
+    }
+
+    /// The device is alone. Its beacons carry its requests.
+    pub fn rest(&mut self) {
+        (self.inflow, self.fruitless) = (None, 0);
+    }
+
+    /// The device has come into company.
+    pub fn start_afresh(&mut self, cx: &Context<'_>, timers: &mut Timers) {
+        (self.requests, self.needed) = Default::default();
+        self.rest();
+        self.on_change(cx, timers);
+    }
+
+    /// Asks soon if something new is needed.
+    pub fn on_change(&mut self, cx: &Context<'_>, timers: &mut Timers) {
+        self.requests.forget_finished(cx.view);
+        let needed: Vec<_> = needy(cx.view).take(MAX_REQUESTS).map(|(wanted, _)| wanted.id).collect();
+        self.priority = needy(cx.view).next().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
+        self.inflow.take_if(|inflow| cx.view.gather(inflow.id).is_none());
+        if needed.first() != self.needed.first() || needed.iter().any(|id| !self.needed.contains(id)) {
+            self.retry.reset(cx.now);
+            self.fruitless = 0;
+        }
+        self.needed = needed;
+        self.prompt(cx.now, timers);
+    }
+
+    fn prompt(&mut self, now: Uptime, timers: &mut Timers) {
+        if self.needed.first().is_some_and(|best| self.inflow.as_ref().is_none_or(|inflow| inflow.id != *best)) {
+            self.retry.prompt(now, |rounds| timers.backoff_us(rounds));
+        }
+    }
+
+    /// A neighbour has come that says it can give what is needed.
+    pub fn hurry(&mut self, now: Uptime, timers: &mut Timers) {
+        if self.retry.due_at().is_some() && self.retry.rounds() > 1 {
+            self.retry.hurry(now, timers.backoff_us(0));
+        }
+    }
+
+    pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival, timers: &mut Timers) {
+        let (now, id) = (cx.now, arrival.id);
+        let has_changed = self.requests.note(cx, &timers.timing, timers.timing.beacon_us, &arrival);
+        let place = |id| cx.view.wanted.iter().position(|wanted| wanted.id == id).unwrap_or(usize::MAX);
+        self.inflow.take_if(|inflow| inflow.id != id && (inflow.stalls_at <= now || place(id) < place(inflow.id)));
+        let inflow = self.inflow.get_or_insert(Inflow { id, stalls_at: now, renew_from: now, renew_at: None });
+        let Some(stalls_at) =
+            self.requests.get(id).and_then(|transfer| transfer.stalls_at(&timers.timing)).filter(|_| inflow.id == id)
+        else {
+            return;
+        };
+        (inflow.stalls_at, self.fruitless) = (stalls_at, 0);
+        if has_changed || inflow.renew_from <= now {
+            inflow.renew_at.get_or_insert_with(|| now + timers.backoff_us(0));
+        }
+        if self.needed.first() == Some(&id) {
+            self.retry.reset(now);
+        }
+    }
+
+    /// Takes a neighbour's request for this device's own, if it asks for as much of the same senders.
+    /// Returns whether this device needs that payload.
+    pub fn overhear(&mut self, cx: &Context<'_>, request: &Request, timers: &mut Timers) -> bool {
+        let is_needed = self.needed.iter().any(|id| id.tag() == request.tag);
+        if is_needed {
+            self.consider(cx, request, timers);
+        }
+        is_needed
+    }
+
+    fn consider(&mut self, cx: &Context<'_>, request: &Request, timers: &mut Timers) {
+        let (now, timing) = (cx.now, timers.timing);
+        let inflow = self.inflow.as_ref().map(|inflow| inflow.id);
+        let Some(id) = inflow.iter().chain(self.needed.first()).copied().find(|id| id.tag() == request.tag) else {
+            return;
+        };
+        let Some(gather) = cx.view.gather(id) else { return };
+        let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
+        let theirs = (request.first_block..gather.geometry.blocks).zip(&request.needs);
+        let covered: u64 = theirs.map(|(block, need)| u64::from(gather.need(block).min((*need).into()))).sum();
+        let needed: u64 = (0..gather.geometry.blocks).map(|block| u64::from(gather.need(block))).sum();
+        if covered
+            < needed.min(timing.config.bytes_in(window_us.max(timing.round_us())) / gather.geometry.symbol_size as u64)
+        {
+            return;
+        }
+        if let (Some(inflow), Some(transfer)) =
+            (self.inflow.as_mut().filter(|inflow| inflow.id == id), self.requests.get(id))
+        {
+            if transfer.choice.is_renewed_by(&request.senders) {
+                inflow.renewed(now, &timing, request);
+            }
+        } else if (request.is_open || self.fruitless == 0) && request.priority >= self.priority {
+            let rounds = self.retry.rounds();
+            if self.retry.suppress(now, self.limits(cx, timers)) {
+                self.fruitless = self.fruitless.saturating_add(self.retry.rounds() - rounds);
+                self.prompt(now, timers);
+            }
+        }
+    }
+
+    #[inline]
+    pub fn due_at(&self, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
+        let inflow_at =
+            self.inflow.as_ref().map(|inflow| inflow.renew_at.map_or(inflow.stalls_at, |at| at.min(inflow.stalls_at)));
+        let due_at = self.retry.due_at().into_iter().chain(inflow_at).min();
+        due_at.filter(|_| timing.config.permits(allowance, traffic(self.priority)))
+    }
+
+    /// Notices a stall.
+    pub fn poll(&mut self, cx: &Context<'_>, timers: &mut Timers) {
+        if self.inflow.take_if(|inflow| inflow.stalls_at <= cx.now).is_some() {
+            self.retry.reset(cx.now);
+            self.on_change(cx, timers);
+        }
+    }
+
+    pub fn is_retrying(&self, now: Uptime) -> bool {
+        self.retry.is_due(now)
+    }
+
+    /// Appends the requests to an advert.
+    pub fn write(&mut self, cx: &Context<'_>, timers: &mut Timers, in_company: bool, out: &mut Vec<u8>) -> Traffic {
+        let (now, timing) = (cx.now, timers.timing);
+        let (fruitless, draw) = (if in_company { self.fruitless } else { u8::MAX }, timers.rng.u64(..));
+        let occasion =
+            Occasion { now, timing: &timing, allowance: cx.allowance, fruitless, draw, others: Some(timers.others()) };
+        let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
+        requests.iter().for_each(|request| request.write(out));
+        if let Some(inflow) = &mut self.inflow {
+            inflow.renew_at = None;
+            let id = inflow.id;
+            requests
+                .iter()
+                .filter(|request| request.tag == id.tag())
+                .for_each(|request| inflow.renewed(now, &timing, request));
+        }
+        if self.retry.due_at().is_some() {
+            self.retry.fire(now, self.limits(cx, timers));
+            self.fruitless = self.fruitless.saturating_add(1);
+            self.on_change(cx, timers);
+        }
+        Traffic::of(in_company && requests.iter().any(|request| request.priority == Priority::Urgent))
+    }
+}
+
+impl Inflow {
+    /// Two more requests can be lost before the window ends.
+    fn renewed(&mut self, now: Uptime, timing: &Timing, request: &Request) {
+        let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
+        (self.renew_from, self.renew_at) = (now + (window_us / 3).max(2 * timing.slot_us), None);
+    }
+}

@@ -1,0 +1,91 @@
+//! Passes on the verified symbols of a payload that is not whole here, so that a line of devices is a pipeline.
+//!
+//! Such a sender cannot make up for a loss with a fresh symbol. It sends each of its own once, as it arrives, and again
+//! when an asker's map shows that it was lost: selective repeat.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::feed::finish_frame;
+use super::leaves::LeafSet;
+use super::spool::{Run, Spool};
+use crate::Uptime;
+use crate::node::Counters;
+use crate::node::gather::Gather;
+use crate::payload::PayloadId;
+use crate::wire::{LeafMap, MAX_RUN};
+
+/// More frames than this are taken to have left the air.
+const MAX_IN_FLIGHT: usize = 4096;
+
+#[derive(Default)]
+pub struct Forwarder {
+    /// Symbols asked for and not yet sent, by block.
+    pub owed: BTreeMap<u32, u32>,
+    /// The leaves that are here and that an asker lacks.
+    lacked: BTreeSet<u32>,
+    /// The leaves that were here at the last look, and when the last of them came.
+    known: LeafSet,
+    known_at: Option<Uptime>,
+    in_flight: VecDeque<(Uptime, u32)>,
+    pub spool: Spool,
+}
+
+impl Forwarder {
+    /// Takes an asker's map, which shows nothing that was sent after `as_of`.
+    pub fn hear(&mut self, gather: &Gather, map: &LeafMap, as_of: Uptime) {
+        if self.known_at.is_none() {
+            gather.kept(0..gather.geometry.leaves()).for_each(|leaf| _ = self.known.insert(leaf));
+            self.known_at = Some(gather.last_useful_at);
+        }
+        while self.in_flight.pop_front_if(|(at, _)| *at < as_of).is_some() {}
+        let skipped: BTreeSet<u32> = map.useless().chain(self.in_flight.iter().map(|(_, leaf)| *leaf)).collect();
+        let end = map.range().end.min(gather.geometry.leaves());
+        self.lacked.extend(gather.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf)));
+    }
+
+    /// Queues the symbols that have come since the last look.
+    pub fn refill(&mut self, gather: &Gather) {
+        if self.known_at.replace(gather.last_useful_at) != Some(gather.last_useful_at) {
+            let blocks = self.owed.keys().map(|block| gather.geometry.leaves_of(*block));
+            self.lacked.extend(blocks.flat_map(|leaves| gather.kept(leaves)).filter(|leaf| self.known.insert(*leaf)));
+        }
+        // A failed solve throws useless symbols out, and a large payload's leave memory.
+        while let Some(leaf) = self.next(gather).filter(|leaf| gather.symbol(*leaf).is_none()) {
+            self.lacked.remove(&leaf);
+        }
+    }
+
+    /// The next leaf to send.
+    pub fn next(&self, gather: &Gather) -> Option<u32> {
+        let mut blocks = self.owed.iter().filter(|(_, owed)| **owed > 0);
+        blocks.find_map(|(block, _)| self.lacked.range(gather.geometry.leaves_of(*block)).next().copied())
+    }
+
+    /// Appends one part, to make a frame of at most `mtu` bytes. Returns `None` if nothing fits.
+    pub fn write(
+        &mut self,
+        now: Uptime,
+        id: PayloadId,
+        gather: &Gather,
+        mtu: usize,
+        counters: &mut Counters,
+        out: &mut Vec<u8>,
+    ) -> Option<()> {
+        let (geometry, first) = (gather.geometry, self.next(gather)?);
+        let (block, is_lacked) =
+            (geometry.block_of(first), |leaf: &u32| self.lacked.contains(leaf) && gather.symbol(*leaf).is_some());
+        let count = (first..geometry.leaves_of(block).end).take(MAX_RUN as usize).take_while(is_lacked).count() as u32;
+        let run = Run { id, geometry, leaves: first..first + count, limit: count.min(self.owed[&block]) };
+        let written = (count > 0).then(|| self.spool.write(&run, &gather.tree, mtu - out.len(), out))?;
+        let sent = finish_frame(written, counters, out, |leaves, out| {
+            leaves.filter_map(|leaf| gather.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));
+        })?;
+        for leaf in first..first + sent {
+            self.lacked.remove(&leaf);
+            self.in_flight.push_back((now, leaf));
+        }
+        self.in_flight.drain(..self.in_flight.len().saturating_sub(MAX_IN_FLIGHT));
+        self.owed.entry(block).and_modify(|owed| *owed -= sent.min(*owed));
+        Some(())
+    }
+}

@@ -1,0 +1,120 @@
+//! The one queue that decides what a two-way link sends next. Frames are made only when their turn comes, so nothing
+//! waits behind a decision that has gone stale.
+
+use super::fair::{FairQueue, Flow};
+use super::requests::traffic;
+use super::serve::{Stream, Streams};
+use super::statements::Statements;
+use super::timers::Timers;
+use super::tuning::{Timing, weight};
+use super::{Allowance, Context, LinkId, Traffic};
+use crate::Uptime;
+
+pub struct Outbox {
+    pub statements: Statements,
+    pub streams: Streams,
+    /// By priority: no symbols are sent before this.
+    pub held_until: [Uptime; 3],
+    /// The end of the gap that contention has opened.
+    pub paced_until: Uptime,
+    queue: FairQueue,
+    report: Flow,
+    /// Other statements, and pressing ones.
+    statement_flows: [Flow; 2],
+}
+
+#[derive(Clone, Copy)]
+enum Turn {
+    Report,
+    Statements { pressing: bool },
+    Stream(usize),
+}
+
+/// What the queue decided.
+pub enum Next {
+    Nothing,
+    /// The driver writes its advert and requests, and then calls [`Outbox::charge_report`].
+    Report,
+    Statements(Traffic),
+    Symbols(Traffic),
+}
+
+impl Outbox {
+    pub fn new(link: LinkId, seed: u64) -> Self {
+        let (statements, held_until, paced_until, queue, report, statement_flows) = Default::default();
+        Self { statements, streams: Streams::new(link, seed), held_until, paced_until, queue, report, statement_flows }
+    }
+
+    /// When the stream's priority is next let through. `None` while the budget holds it back.
+    fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
+        let priority = stream.priority(timing);
+        timing.config.permits(allowance, traffic(priority)).then_some(self.held_until[priority as usize])
+    }
+
+    fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
+        Some(stream.send_at(self.paced_until, timing)?.max(self.free_at(stream, timing, allowance)?))
+    }
+
+    fn statements_at(&self, pressing: bool, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
+        self.statements.due_at(pressing).filter(|_| timing.config.permits(allowance, Traffic::of(pressing)))
+    }
+
+    #[inline]
+    pub fn send_at(&self, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
+        let statements =
+            [true, false].into_iter().filter_map(|pressing| self.statements_at(pressing, timing, allowance));
+        statements.chain(self.streams.all.iter().filter_map(|stream| self.stream_at(stream, timing, allowance))).min()
+    }
+
+    /// Decides whose turn it is, and writes the frame unless it is the report's.
+    pub fn poll(&mut self, cx: &mut Context<'_>, timers: &mut Timers, has_report: bool, out: &mut Vec<u8>) -> Next {
+        let (now, timing, allowance) = (cx.now, timers.timing, cx.allowance);
+        self.streams.all.retain(|stream| stream.lapses_at > now);
+        for place in 0..self.streams.all.len() {
+            let Some(free_at) = self.free_at(&self.streams.all[place], &timing, allowance).filter(|at| *at <= now)
+            else {
+                continue;
+            };
+            let stream = &mut self.streams.all[place];
+            stream.refill(cx, &timing);
+            let (is_ready, is_forwarding) = (stream.is_ready(), stream.is_forwarding());
+            stream.tenure.iter_mut().for_each(|tenure| tenure.poll(now, is_ready, free_at, is_forwarding, timers));
+        }
+        let statements = [(true, weight::PRESSING), (false, weight::STATEMENT)].into_iter();
+        let statements = statements
+            .filter(|(pressing, _)| self.statements_at(*pressing, &timing, allowance).is_some_and(|at| at <= now))
+            .map(|(pressing, weight)| {
+                (Turn::Statements { pressing }, self.statement_flows[usize::from(pressing)], weight)
+            });
+        let may_send = |stream: &Stream| self.stream_at(stream, &timing, allowance).is_some_and(|at| at <= now);
+        let streams = self.streams.weighted(&timing, may_send);
+        let streams = streams.map(|(place, weight)| (Turn::Stream(place), self.streams.all[place].flow, weight));
+        let ready =
+            statements.chain(has_report.then_some((Turn::Report, self.report, weight::PRESSING))).chain(streams);
+        let cost = |out: &[u8]| (out.len() + timing.config.frame_overhead) as f64;
+        match self.queue.next(ready.map(|(turn, flow, weight)| ((turn, weight), flow, weight))) {
+            None => Next::Nothing,
+            Some((Turn::Report, _)) => Next::Report,
+            Some((Turn::Statements { pressing }, weight)) => {
+                self.statements.write(now, pressing, timers, cx.effects.counters, out);
+                self.queue.charge(&mut self.statement_flows[usize::from(pressing)], weight, cost(out));
+                Next::Statements(Traffic::of(pressing))
+            }
+            Some((Turn::Stream(place), weight)) => {
+                let stream = &mut self.streams.all[place];
+                let traffic = traffic(stream.priority(&timing));
+                if stream.write(cx, &timing, out) {
+                    self.queue.charge(&mut stream.flow, weight, cost(out));
+                } else {
+                    self.streams.all.remove(place);
+                }
+                Next::Symbols(traffic)
+            }
+        }
+    }
+
+    pub fn charge_report(&mut self, cx: &mut Context<'_>, timing: &Timing, len: usize) {
+        cx.effects.counters.sent_control_bytes += len as u64;
+        self.queue.charge(&mut self.report, weight::PRESSING, (len + timing.config.frame_overhead) as f64);
+    }
+}

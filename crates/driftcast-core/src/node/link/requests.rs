@@ -1,0 +1,249 @@
+//! The receiving side of transfers: what has come of each payload on this link, and the requests for the rest.
+
+use std::collections::BTreeMap;
+
+use super::choice::Choice;
+use super::tuning::{MAX_REQUESTS, PARTIAL_LABEL, REQUEST_BYTES, Timing, WINDOW_GAIN, WINDOW_SLOTS};
+use super::{Allowance, Context, Traffic, View};
+use crate::Uptime;
+use crate::node::gather::{Gather, Stage};
+use crate::node::plan::Wanted;
+use crate::payload::{Branch, PayloadId};
+use crate::wire::{LeafMap, Priority, Request};
+
+/// A request without its needs and map, at most.
+const FIXED_BYTES: usize = 32;
+/// The share of symbols that is taken to be lost until it has been measured.
+const ASSUMED_LOSS: f64 = 0.2;
+
+/// Verified symbols that were new.
+pub struct Arrival {
+    pub id: PayloadId,
+    pub priority: Priority,
+    pub label: Option<u8>,
+    pub leaves: std::ops::Range<u32>,
+    pub bytes: u64,
+}
+
+impl Arrival {
+    /// `kept` of the branch's symbols were new.
+    pub fn new(view: View<'_>, id: PayloadId, branch: &Branch<'_>, kept: u32) -> Self {
+        let priority = view.wanted.iter().find(|wanted| wanted.id == id).map_or(Priority::Carried, priority);
+        let bytes = branch.content.len() as u64 * u64::from(kept) / u64::from(branch.span.count);
+        Self { id, priority, label: None, leaves: branch.span.at(0), bytes }
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        traffic(self.priority)
+    }
+}
+
+#[derive(Default)]
+pub struct Requests {
+    transfers: BTreeMap<PayloadId, Transfer>,
+}
+
+/// How one payload is coming along.
+#[derive(Default)]
+pub struct Transfer {
+    pub choice: Choice,
+    useful_at: Option<Uptime>,
+    /// The mean time between frames of useful symbols.
+    gap_us: u64,
+    /// The airtime of useful frames, less a share of the time that they took to come.
+    earned_us: u64,
+    first_block: u32,
+    /// Where the next map starts.
+    map_from: u32,
+}
+
+/// What a frame of requests depends on.
+pub struct Occasion<'a> {
+    pub now: Uptime,
+    pub timing: &'a Timing,
+    pub allowance: Allowance,
+    /// How many rounds of requests have brought nothing.
+    pub fruitless: u8,
+    pub draw: u64,
+    /// How many neighbours seem to share the link, or `None` on a wire.
+    pub others: Option<u32>,
+}
+
+pub fn priority(wanted: &Wanted) -> Priority {
+    match wanted {
+        Wanted { urgent: true, .. } => Priority::Urgent,
+        Wanted { taken: true, .. } => Priority::Taken,
+        _ => Priority::Carried,
+    }
+}
+
+pub fn traffic(priority: Priority) -> Traffic {
+    Traffic::of(priority == Priority::Urgent)
+}
+
+/// The payloads that still need symbols, best first.
+pub fn needy(view: View<'_>) -> impl Iterator<Item = (&Wanted, &Gather)> {
+    view.wanted.iter().filter_map(move |wanted| {
+        let gather = view.gather(wanted.id).filter(|gather| gather.stage == Stage::Collecting)?;
+        (0..gather.geometry.blocks).any(|block| gather.need(block) > 0).then_some((wanted, gather))
+    })
+}
+
+impl Transfer {
+    /// When its senders will have been silent for too long.
+    pub fn stalls_at(&self, timing: &Timing) -> Option<Uptime> {
+        Some(self.useful_at? + timing.answer_us().max(4 * self.gap_us))
+    }
+
+    fn is_flowing(&self, now: Uptime, timing: &Timing) -> bool {
+        self.stalls_at(timing).is_some_and(|at| now < at)
+    }
+
+    /// The window grows while most of what is sent arrives and shrinks when little does, as TCP's does. So senders that
+    /// jam each other fall silent.
+    pub fn window_slots(&self, timing: &Timing) -> u8 {
+        ((timing.answer_us() + WINDOW_GAIN * self.earned_us) / timing.slot_us + 1).min(WINDOW_SLOTS.into()) as u8
+    }
+}
+
+impl Requests {
+    pub fn get(&self, id: PayloadId) -> Option<&Transfer> {
+        self.transfers.get(&id)
+    }
+
+    pub fn forget_finished(&mut self, view: View<'_>) {
+        self.transfers.retain(|id, _| view.gather(*id).is_some());
+    }
+
+    /// A gap of over `longest_gap_us` is a pause, and not the pace. Returns whether the choice of senders changed.
+    pub fn note(&mut self, cx: &Context<'_>, timing: &Timing, longest_gap_us: u64, arrival: &Arrival) -> bool {
+        let (now, transfer) = (cx.now, self.transfers.entry(arrival.id).or_default());
+        let gap_us = transfer.useful_at.map_or(0, |at| now.since(at)).min(longest_gap_us);
+        (transfer.useful_at, transfer.gap_us) = (Some(now), (7 * transfer.gap_us + gap_us) / 8);
+        let hear = |label| transfer.choice.hear(cx.real_now, timing, label, arrival.leaves.clone(), arrival.bytes);
+        let has_changed = arrival.label.is_some_and(hear);
+        let earned_us = transfer.earned_us + timing.config.airtime_us(arrival.bytes as usize);
+        let earned_us = earned_us.saturating_sub(gap_us.min(timing.answer_us()) / WINDOW_GAIN);
+        transfer.earned_us = earned_us.min(u64::from(WINDOW_SLOTS) * timing.slot_us / WINDOW_GAIN);
+        has_changed
+    }
+
+    /// The requests to send, in at most `room` bytes.
+    pub fn compose(&mut self, view: View<'_>, occasion: &Occasion<'_>, mut room: usize) -> Vec<Request> {
+        let Occasion { now, timing, allowance, fruitless, draw, others } = *occasion;
+        let is_flowing = |id| self.get(id).is_some_and(|transfer| transfer.is_flowing(now, timing));
+        // A dearer route is worth asking for once the cheaper one has had its chance.
+        let is_worth_asking = |(wanted, _): &(&Wanted, _)| {
+            timing.config.permits(allowance, traffic(priority(wanted)))
+                && wanted
+                    .instead_of
+                    .is_none_or(|better| !is_flowing(better) && (fruitless >= 3 || is_flowing(wanted.id)))
+        };
+        let mut payloads: Vec<_> = needy(view).filter(is_worth_asking).collect();
+        let flowing = payloads.iter().position(|(wanted, _)| is_flowing(wanted.id));
+        // On a shared link a lesser payload would only take the air from the one that is coming.
+        if let Some(place) = flowing.filter(|_| others.is_some()) {
+            payloads.truncate(place + 1);
+        }
+        // The best are in every frame, and the others take turns in the last place.
+        let count = (room / (2 * FIXED_BYTES)).clamp(2, MAX_REQUESTS).min(payloads.len());
+        if let Some(rest) = payloads.get_mut(count.saturating_sub(1)..).filter(|rest| !rest.is_empty()) {
+            let by_turn = (draw >> 8) as usize % rest.len();
+            rest.rotate_left(flowing.and_then(|place| place.checked_sub(count - 1)).unwrap_or(by_turn));
+        }
+        let (mut requests, mut left) = (Vec::new(), allowance);
+        for (place, (wanted, gather)) in payloads.into_iter().take(count).enumerate() {
+            let transfer = self.transfers.entry(wanted.id).or_default();
+            let budget_bytes = left.bytes(traffic(priority(wanted)));
+            let request = transfer.request(wanted, gather, occasion, room / (count - place).min(2), budget_bytes);
+            let asked_bytes = request.needs.iter().map(|need| u64::from(*need)).sum::<u64>() * timing.config.mtu as u64;
+            if asked_bytes > 0 && request.size() <= room {
+                room -= request.size();
+                left.ordinary_bytes = left.ordinary_bytes.saturating_sub(asked_bytes);
+                requests.push(request);
+            }
+        }
+        requests
+    }
+}
+
+impl Transfer {
+    fn request(
+        &mut self,
+        wanted: &Wanted,
+        gather: &Gather,
+        occasion: &Occasion<'_>,
+        room: usize,
+        budget_bytes: u64,
+    ) -> Request {
+        let Occasion { now, timing, fruitless, draw, others, .. } = *occasion;
+        let (geometry, is_flowing) = (gather.geometry, self.is_flowing(now, timing));
+        let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| gather.need(*block) > 0).collect();
+        let span =
+            (REQUEST_BYTES / geometry.block_bytes()).max(2).min(room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;
+        // A neighbour that has only part of the payload may have none of the first blocks, so the request roams
+        // until something comes. It stays put every other time, so that blocks tend to be finished in order.
+        if !is_flowing {
+            let roams =
+                fruitless > 0 && draw >> 16 & 1 == 1 && unfinished[unfinished.len() - 1] - unfinished[0] >= span;
+            self.first_block = if roams { unfinished[(draw >> 17) as usize % unfinished.len()] } else { 0 };
+        }
+        let first_block = *unfinished.iter().find(|block| **block >= self.first_block).unwrap_or(&unfinished[0]);
+        let end_block = unfinished.iter().rfind(|block| **block < first_block + span).unwrap_or(&first_block) + 1;
+
+        // On a shared link a loss costs a backoff as well as a round trip, so the request allows for it.
+        let (factor, extra) = others.map_or((1.0, 1.0), |others| {
+            let factor = 1.0 / self.choice.delivery().unwrap_or(1.0 - ASSUMED_LOSS);
+            (factor.min(2.0), 1.0 + f64::from(others.max(1)).ln())
+        });
+        let frame_symbols = (timing.config.mtu / geometry.symbol_size).max(1) as u64;
+        let mut affordable =
+            (budget_bytes / (timing.config.mtu + timing.config.frame_overhead) as u64).saturating_mul(frame_symbols);
+        let need = |block| {
+            let need = gather.need(block);
+            let asked = if need == 0 { 0 } else { affordable.min((f64::from(need) * factor + extra) as u64) };
+            affordable -= asked;
+            asked as u16
+        };
+        let mut request = Request {
+            tag: wanted.id.tag(),
+            priority: priority(wanted),
+            first_block,
+            needs: (first_block..end_block).map(need).collect(),
+            touched: gather.touched.to_le_bytes(),
+            ..Request::default()
+        };
+        if others.is_some() {
+            if !is_flowing && fruitless > 0 {
+                self.choice.stalled();
+                self.earned_us /= 2;
+            }
+            // A sender that has stopped is asked twice more, and then only volunteers are.
+            if is_flowing || fruitless < 3 {
+                request.senders = self.choice.chosen().take(room.saturating_sub(request.size() + 8)).collect();
+            }
+            request.is_open = request.senders.is_empty()
+                || (!is_flowing && fruitless > 0)
+                || (self.choice.wants_more() && request.priority > Priority::Carried);
+            request.window_slots = self.window_slots(timing);
+        }
+        if request.senders.iter().any(|label| *label >= PARTIAL_LABEL) || request.senders.is_empty() {
+            let leaves = geometry.leaves_of(first_block).start..geometry.leaves_of(end_block - 1).end;
+            let range = if leaves.contains(&self.map_from) { self.map_from } else { leaves.start }..leaves.end;
+            let map_room = room.saturating_sub(request.size() + 8).min(timing.config.mtu / 4);
+            request.map = LeafMap::new(range.clone(), useless(gather, range), map_room);
+            self.map_from = request.map.range().end;
+        }
+        request
+    }
+}
+
+/// The leaves of unfinished blocks that have been kept or would add nothing.
+fn useless(gather: &Gather, range: std::ops::Range<u32>) -> impl Iterator<Item = u32> {
+    let stretch = move |from: u32| {
+        let start = gather.end_of_stretch(from, range.end, false);
+        (start < range.end).then(|| start..gather.end_of_stretch(start, range.end, true))
+    };
+    let stretches = std::iter::successors(stretch(range.start), move |last| stretch(last.end));
+    stretches.flatten().filter(|leaf| gather.need(gather.geometry.block_of(*leaf)) > 0)
+}

@@ -1,0 +1,192 @@
+//! The statements that a link owes its neighbours, each on a timer of its own.
+
+use super::advert::is_pressing;
+use super::timers::Timers;
+use super::trickle::Trickle;
+use super::tuning::MAX_STATEMENTS;
+use crate::node::Counters;
+use crate::statement::{Kind, Statement};
+use crate::{Uptime, wire};
+
+#[derive(Default)]
+pub struct Statements {
+    owed: Vec<Owed>,
+    /// The statement that is going out in several frames, and its next piece.
+    sending: Option<(Statement, usize)>,
+    /// The earliest timer of the pressing statements, and of the others.
+    due_at: [Option<Uptime>; 2],
+}
+
+struct Owed {
+    statement: Statement,
+    is_pressing: bool,
+    timer: Trickle,
+    /// How often it is yet to be sent unasked.
+    pushes: u8,
+    /// Whether a neighbour has asked for it in this round.
+    is_asked: bool,
+    /// When this device last sent it.
+    aired_at: Option<Uptime>,
+    asked_at: Uptime,
+    /// How many of its pieces a neighbour has just sent, in order.
+    overheard: usize,
+}
+
+impl Owed {
+    /// Ends a round, and begins the next if it is to be sent unasked again.
+    fn go_on(&mut self, now: Uptime, timers: &mut Timers) {
+        (self.pushes, self.is_asked) = (self.pushes.saturating_sub(1), false);
+        if self.pushes > 0 {
+            self.asked_at = now;
+            self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+        }
+    }
+}
+
+impl Statements {
+    /// When a pressing statement, or one of the others, is next due.
+    pub fn due_at(&self, pressing: bool) -> Option<Uptime> {
+        match &self.sending {
+            Some((statement, _)) => (is_pressing(&statement.head()) == pressing).then_some(Uptime(0)),
+            None => self.due_at[usize::from(!pressing)],
+        }
+    }
+
+    /// A neighbour lacked the statement at `as_of`. Whatever was sent after that may yet reach it.
+    pub fn owe(
+        &mut self,
+        now: Uptime,
+        as_of: Uptime,
+        statement: &Statement,
+        timers: &mut Timers,
+        counters: &mut Counters,
+    ) {
+        let owed = self.entry(now, statement, timers, counters);
+        // Only this device's own answer is sure to be on its way.
+        if owed.aired_at.is_none_or(|at| at < as_of) {
+            owed.is_asked = true;
+            owed.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+            self.refresh();
+        }
+    }
+
+    /// Sends the statement unasked, `times` times.
+    pub fn push(
+        &mut self,
+        now: Uptime,
+        statement: &Statement,
+        times: u8,
+        timers: &mut Timers,
+        counters: &mut Counters,
+    ) {
+        let owed = self.entry(now, statement, timers, counters);
+        owed.pushes = times;
+        owed.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+        self.refresh();
+    }
+
+    /// Only what is still on its way need be remembered once the neighbours have left, or a peer has reported anew.
+    pub fn forget_all_but_those_sent_since(&mut self, since: Uptime) {
+        self.owed.retain(|owed| owed.aired_at > Some(since));
+        self.refresh();
+    }
+
+    fn entry(&mut self, now: Uptime, statement: &Statement, timers: &mut Timers, counters: &mut Counters) -> &mut Owed {
+        let lull_us = 2 * timers.limits(false).max_us;
+        self.owed.retain(|owed| owed.timer.due_at().is_some() || now.since(owed.asked_at) < lull_us);
+        let place = self.owed.iter().position(|owed| owed.statement == *statement).unwrap_or_else(|| {
+            if self.owed.len() == MAX_STATEMENTS {
+                self.owed.sort_by_key(|owed| (!owed.is_pressing, owed.timer.due_at().is_none()));
+                counters.refused.answer_evicted += u64::from(self.owed.pop().is_some());
+            }
+            self.owed.push(Owed {
+                statement: statement.clone(),
+                is_pressing: is_pressing(&statement.head()),
+                timer: Trickle::new(now, &mut timers.rng),
+                pushes: 0,
+                is_asked: false,
+                aired_at: None,
+                asked_at: now,
+                overheard: 0,
+            });
+            self.owed.len() - 1
+        });
+        let owed = &mut self.owed[place];
+        // The floor counts only while somebody keeps asking.
+        if owed.timer.due_at().is_none() && now.since(owed.asked_at) > 2 * timers.limits(owed.is_pressing).max_us {
+            owed.timer.reset(now);
+        }
+        owed.asked_at = now;
+        owed
+    }
+
+    /// A neighbour has sent a piece. Only all of a statement, each piece as its own kind of part, stands for an answer.
+    pub fn overhear(&mut self, now: Uptime, is_head: bool, piece: &[u8], timers: &mut Timers) {
+        let is_next = |owed: &&mut Owed| {
+            let place = if is_head { 0 } else { owed.overheard.max(1) };
+            (is_head || owed.overheard > 0) && owed.statement.pieces().get(place).is_some_and(|own| own == piece)
+        };
+        let Some(owed) = self.owed.iter_mut().find(is_next) else { return };
+        owed.overheard = if is_head { 1 } else { owed.overheard + 1 };
+        if owed.overheard == owed.statement.pieces().len() {
+            owed.overheard = 0;
+            let (limits, was_due) = (timers.limits(owed.is_pressing), owed.timer.due_at().is_some());
+            if owed.is_asked {
+                owed.timer.suppress(now, limits);
+            } else {
+                owed.timer.skip(now, limits);
+            }
+            if was_due && owed.timer.due_at().is_none() {
+                owed.go_on(now, timers);
+                self.refresh();
+            }
+        }
+    }
+
+    /// Fills the frame with statements that are due: roots in order, then releases, then the heartbeat.
+    pub fn write(
+        &mut self,
+        now: Uptime,
+        pressing: bool,
+        timers: &mut Timers,
+        counters: &mut Counters,
+        out: &mut Vec<u8>,
+    ) {
+        loop {
+            let before = out.len();
+            if self.sending.is_none() {
+                let order = |owed: &&mut Owed| {
+                    let head = owed.statement.head();
+                    (head.kind, if head.kind == Kind::Root { head.version.0 } else { !head.version.0 })
+                };
+                let due = self.owed.iter_mut().filter(|owed| owed.is_pressing == pressing && owed.timer.is_due(now));
+                let Some(owed) = due.min_by_key(order) else { break };
+                owed.timer.fire(now, timers.limits(pressing));
+                owed.aired_at = Some(now);
+                owed.go_on(now, timers);
+                self.sending = Some((owed.statement.clone(), 0));
+            }
+            let Some((statement, next)) = &mut self.sending else { break };
+            wire::write_piece(out, *next == 0, &statement.pieces()[*next]);
+            if out.len() > timers.timing.config.mtu {
+                out.truncate(before);
+                if before > 0 {
+                    break;
+                }
+                counters.refused.too_large_for_link += 1;
+                *next = usize::MAX - 1;
+            }
+            counters.sent_statement_bytes += (out.len() - before) as u64;
+            *next += 1;
+            self.sending.take_if(|(statement, next)| *next >= statement.pieces().len());
+        }
+        self.refresh();
+    }
+
+    fn refresh(&mut self) {
+        let earliest = |pressing| {
+            self.owed.iter().filter(|owed| owed.is_pressing == pressing).filter_map(|owed| owed.timer.due_at()).min()
+        };
+        self.due_at = [true, false].map(earliest);
+    }
+}

@@ -1,0 +1,113 @@
+//! What the timers of one link draw on: its timing, its group and its random numbers.
+
+use std::ops::Range;
+
+use fastrand::Rng;
+
+use super::group::{Group, backoff_us};
+use super::trickle::Limits;
+use super::tuning::{LONGEST_SILENCE_US, Timing};
+use crate::Uptime;
+
+/// Backoffs double this many times.
+const MOST_DOUBLINGS: u8 = 3;
+
+pub struct Timers {
+    pub timing: Timing,
+    pub rng: Rng,
+    group: Group,
+    /// The neighbours that can give all that this device can.
+    equals: Group,
+    /// Whether what the device knows and holds came by another link, so that its neighbours here may well lack it.
+    pub is_source: bool,
+    /// For what somebody is waiting for, and for what can wait.
+    pub pressing: Limits,
+    pub routine: Limits,
+    /// One bit for each label that has been heard since this device last drew one.
+    pub labels_heard: u64,
+}
+
+impl Timers {
+    pub fn new(timing: Timing, rng: Rng) -> Self {
+        Self {
+            timing,
+            rng,
+            group: Group::default(),
+            equals: Group::default(),
+            is_source: true,
+            pressing: timing.pressing(0),
+            routine: timing.routine(0),
+            labels_heard: 0,
+        }
+    }
+
+    pub fn set_timing(&mut self, timing: Timing) {
+        (self.timing, self.pressing, self.routine) =
+            (timing, timing.pressing(self.others()), timing.routine(self.others()));
+    }
+
+    pub fn limits(&self, is_pressing: bool) -> Limits {
+        if is_pressing { self.pressing } else { self.routine }
+    }
+
+    pub fn others(&self) -> u32 {
+        self.group.others()
+    }
+
+    /// Returns whether the neighbour seems to be new.
+    pub fn hear_nonce(&mut self, now: Uptime, nonce: [u8; 2]) -> bool {
+        let others = self.others();
+        let is_new = self.group.hear(now, self.timing.longest_floor_us(), nonce);
+        if self.others() != others {
+            self.set_timing(self.timing);
+        }
+        is_new
+    }
+
+    pub fn hear_equal(&mut self, now: Uptime, nonce: [u8; 2]) {
+        self.equals.hear(now, self.timing.longest_floor_us(), nonce);
+    }
+
+    pub fn forget_equals(&mut self) {
+        self.equals = Group::default();
+    }
+
+    pub fn forget_group(&mut self) {
+        (self.group, self.equals, self.labels_heard) = Default::default();
+        self.is_source = true;
+        self.set_timing(self.timing);
+    }
+
+    /// The wait before a question that any neighbour might also ask.
+    pub fn backoff_us(&mut self, rounds: u8) -> u64 {
+        self.backoff_among(self.others(), rounds)
+    }
+
+    /// The wait before an answer. Only those who can give it compete, so the one holder in a crowd need not wait long.
+    /// It still allows for a few that have not been heard yet.
+    pub fn answer_backoff_us(&mut self, rounds: u8) -> u64 {
+        let rivals =
+            if self.is_source { self.equals.others().max(self.others().isqrt().isqrt()) } else { self.others() };
+        self.backoff_among(rivals, rounds)
+    }
+
+    /// Neighbours that cannot hear each other cannot count each other either, so rounds after the first add a binary
+    /// exponential backoff.
+    fn backoff_among(&mut self, rivals: u32, rounds: u8) -> u64 {
+        let spread_us = ((1 << rounds.min(MOST_DOUBLINGS)) - 1) * self.timing.slot_us / 2;
+        backoff_us(rivals, &self.timing, &mut self.rng) + self.rng.u64(..=spread_us.min(self.pressing.max_us / 4))
+    }
+
+    /// The longest that verified senders keep a holder from volunteering. Even if every neighbour is a holder, their
+    /// probes then take a small share of the link.
+    pub fn longest_yield_us(&self) -> u64 {
+        (u64::from(self.others() + 1) * self.timing.round_us() / 2).min(LONGEST_SILENCE_US / 2)
+    }
+
+    /// A label that is not in use, if there is one.
+    pub fn draw_label(&mut self, labels: Range<u8>) -> u8 {
+        let heard = std::mem::take(&mut self.labels_heard);
+        let unused: Vec<u8> = labels.clone().filter(|label| heard >> label & 1 == 0).collect();
+        self.rng.choice(unused).unwrap_or_else(|| self.rng.u8(labels))
+    }
+}

@@ -1,0 +1,176 @@
+//! Trickle (RFC 6206), with a deadline.
+//!
+//! A timer is *prompted* by a reason to send, and goes off after a backoff. Hearing a neighbour say the same
+//! *suppresses* it. Either ends a round, and the pause between rounds doubles until something verified resets it.
+//!
+//! Both prompts and suppression can be forged. So each timer has a *floor*: once that long has passed since it last
+//! went off or was reset, nothing suppresses it. A lack of progress lowers the load, as the floor doubles too.
+
+use fastrand::Rng;
+
+use crate::Uptime;
+
+const LEAST_JITTER: f64 = 0.125;
+
+/// The bounds of a [`Trickle`], in microseconds. They may change between calls, as the link and the group do.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// The first and the longest pause between rounds.
+    pub min_us: u64,
+    pub max_us: u64,
+    /// The first and the longest floor.
+    pub floor_us: u64,
+    pub max_floor_us: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Trickle {
+    due_at: Option<Uptime>,
+    paused_until: Uptime,
+    rounds: u8,
+    floor_from: Uptime,
+    /// How often it has gone off at its deadline since it was reset.
+    forced: u8,
+    /// The share of the floor that this timer waits. It spreads the deadlines of neighbours that were reset by the same frame.
+    jitter: f64,
+}
+
+fn doubled(first_us: u64, times: u8, most_us: u64) -> u64 {
+    first_us.saturating_mul(1 << times.min(32)).min(most_us)
+}
+
+impl Trickle {
+    pub fn new(now: Uptime, rng: &mut Rng) -> Self {
+        let jitter = LEAST_JITTER + (1.0 - LEAST_JITTER) * rng.f64();
+        Self { due_at: None, paused_until: now, rounds: 0, floor_from: now, forced: 0, jitter }
+    }
+
+    pub fn due_at(&self) -> Option<Uptime> {
+        self.due_at
+    }
+
+    pub fn is_due(&self, now: Uptime) -> bool {
+        self.due_at.is_some_and(|at| at <= now)
+    }
+
+    /// How many rounds have ended since it was reset.
+    pub fn rounds(&self) -> u8 {
+        self.rounds
+    }
+
+    /// From then on nothing suppresses it.
+    pub fn deadline(&self, limits: Limits) -> Uptime {
+        self.floor_from + self.floor_us(limits)
+    }
+
+    pub fn floor_us(&self, limits: Limits) -> u64 {
+        (doubled(limits.floor_us, self.forced, limits.max_floor_us) as f64 * self.jitter) as u64
+    }
+
+    /// Goes straight to the longest floor.
+    pub fn relax(&mut self) {
+        self.forced = u8::MAX;
+    }
+
+    /// Starts afresh. Only something verified, or this device's own doing, may call for it.
+    pub fn reset(&mut self, now: Uptime) {
+        *self = Self { due_at: None, paused_until: now, rounds: 0, floor_from: now, forced: 0, ..*self };
+    }
+
+    /// Ends the pause and starts the doubling again. It never puts anything off, and leaves the deadline where it is.
+    pub fn hurry(&mut self, now: Uptime, backoff_us: u64) {
+        (self.rounds, self.paused_until) = (0, self.paused_until.min(now));
+        self.due_at = self.due_at.map(|at| at.min(now + backoff_us));
+    }
+
+    /// Sets it to go off after the pause and a backoff, unless it is set already. The backoff is told the rounds so far.
+    pub fn prompt(&mut self, now: Uptime, backoff_us: impl FnOnce(u8) -> u64) {
+        self.due_at.get_or_insert_with(|| now.max(self.paused_until) + backoff_us(self.rounds));
+    }
+
+    /// Puts off a timer that is set, for a reason of this device's own.
+    pub fn defer(&mut self, until: Uptime) {
+        self.due_at = self.due_at.map(|at| at.max(until));
+    }
+
+    /// Ends the round without sending, unless the deadline has passed. Returns whether it did.
+    pub fn suppress(&mut self, now: Uptime, limits: Limits) -> bool {
+        let is_suppressed = self.due_at.is_some() && now < self.deadline(limits);
+        if is_suppressed {
+            // Many hints within one pause are one round.
+            self.rounds = self.rounds.saturating_add(u8::from(self.paused_until <= now));
+            self.end_round(now, limits);
+        }
+        is_suppressed
+    }
+
+    /// Ends the round without sending, whatever the deadline: for something that nobody has asked for.
+    pub fn skip(&mut self, now: Uptime, limits: Limits) {
+        self.floor_from = now;
+        self.suppress(now, limits);
+    }
+
+    /// Ends the round by sending.
+    pub fn fire(&mut self, now: Uptime, limits: Limits) {
+        self.forced = self.forced.saturating_add(u8::from(now >= self.deadline(limits)));
+        (self.floor_from, self.rounds) = (now, self.rounds.saturating_add(1));
+        self.end_round(now, limits);
+    }
+
+    fn end_round(&mut self, now: Uptime, limits: Limits) {
+        self.due_at = None;
+        self.paused_until = now + doubled(limits.min_us, self.rounds.saturating_sub(1), limits.max_us);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::{any, prop, prop_assert, proptest};
+
+    use super::*;
+
+    const LIMITS: Limits = Limits { min_us: 30, max_us: 250, floor_us: 400, max_floor_us: 3000 };
+    const BACKOFF_US: u64 = 100;
+
+    /// Runs a timer whose owner always has a reason to send, while a liar suppresses it whenever `lies` says.
+    fn sends(lies: &[bool], backoffs: &[u64], seed: u64) -> Vec<u64> {
+        let (mut timer, mut backoffs, mut sent) =
+            (Trickle::new(Uptime(0), &mut Rng::with_seed(seed)), backoffs.iter().cycle(), vec![0]);
+        for (now, lie) in (0..20_000).map(Uptime).zip(lies.iter().cycle()) {
+            if *lie {
+                timer.suppress(now, LIMITS);
+            }
+            timer.prompt(now, |_| *backoffs.next().unwrap());
+            if timer.is_due(now) {
+                timer.fire(now, LIMITS);
+                sent.push(now.0);
+            }
+        }
+        sent
+    }
+
+    proptest! {
+        #[test]
+        fn no_hint_delays_a_send_past_its_deadline_or_hurries_it_before_its_pause(
+            lies in prop::collection::vec(any::<bool>(), 1..300),
+            backoffs in prop::collection::vec(0..=BACKOFF_US, 1..20),
+            seed: u64,
+        ) {
+            let sent = sends(&lies, &backoffs, seed);
+            let slack_us = LIMITS.max_us + BACKOFF_US + 1;
+            prop_assert!(sent[1] <= LIMITS.floor_us + slack_us);
+            prop_assert!(sent[sent.len() - 1] + LIMITS.max_floor_us + slack_us >= 20_000);
+            for (round, pair) in (0..).zip(sent[1..].windows(2)) {
+                prop_assert!(pair[1] - pair[0] <= LIMITS.max_floor_us + slack_us);
+                prop_assert!(pair[1] - pair[0] >= doubled(LIMITS.min_us, round, LIMITS.max_us));
+            }
+        }
+    }
+
+    #[test]
+    fn a_timer_that_is_always_suppressed_sends_ever_less_often_down_to_its_floor() {
+        let sent = sends(&[true], &[BACKOFF_US], 1);
+        let gaps: Vec<u64> = sent.windows(2).map(|pair| pair[1] - pair[0]).collect();
+        assert!(gaps.is_sorted() && gaps[0] < 800 && gaps[gaps.len() - 1] >= LIMITS.max_floor_us / 8, "{gaps:?}");
+    }
+}

@@ -1,0 +1,159 @@
+//! Every tuning constant of the two-way relay, and the timers that follow from them.
+//!
+//! Two units scale them with the link. A *slot* is about how long a full frame takes to be heard. A *beacon* is the gap
+//! between the adverts of a device that is alone. At 3 Mbit/s they are 8.9 ms and 125 ms. A device may use other
+//! values and still work with the rest.
+
+use super::trickle::Limits;
+use super::{Allowance, LinkConfig, Path};
+
+/// The least time from the end of a frame to its being acted on, where no round trip has been measured.
+const LATENCY_US: u64 = 5000;
+/// The shortest beacon. It is the delay before two passing trucks notice each other.
+const BEACON_US: u64 = 125_000;
+/// A beacon is also at least this many times the airtime of [`REPORT_BYTES`].
+const BEACON_AIRTIMES: u64 = 100;
+/// The adverts of a device that is alone take one part in this many of the airtime.
+const LONE_AIRTIMES: u64 = 210;
+/// A typical advert with its requests.
+const REPORT_BYTES: usize = 64;
+/// After this many beacons without a frame a device is alone, and a request that is not repeated has lapsed.
+const PATIENCE_BEACONS: u64 = 16;
+/// The first floor is this many times the airtime of a report from each neighbour.
+const FLOOR_AIRTIMES: u64 = 2;
+/// No floor is longer than this many beacons, or than [`LONGEST_SILENCE_US`].
+const LONGEST_FLOOR_BEACONS: u64 = 96;
+/// A fifth of the ten minutes in which the latest version is promised. An idle wire also speaks this often.
+pub const LONGEST_SILENCE_US: u64 = 120_000_000;
+/// A device that is being ignored tries at least this often, if the link can carry that.
+const LONGEST_RETRY_US: u64 = 2_000_000;
+/// A slow wire keeps that pace for this many unanswered reports, which outlasts a long burst of loss.
+pub const QUICK_RETRIES: u8 = 48;
+/// An answer takes a slot, and the question up to one; the third is for jitter.
+const ANSWER_SLOTS: u64 = 3;
+/// How often an advert or an urgent statement is repeated after the last reason for it.
+pub const REPEATS: u8 = 4;
+/// Each slot of a backoff is about twice as likely as the one before. Longer steps mean fewer duplicate answers.
+pub const BACKOFF_SLOTS: f64 = 1.4;
+/// No backoff is longer than this, or two slots, however large a liar makes the group seem.
+pub const LONGEST_BACKOFF_US: u64 = 1_000_000;
+
+/// A device draws a new nonce this often, so that a listener cannot know it again at another place.
+pub const NONCE_US: u64 = 60_000_000;
+
+/// A volunteer sends an answer of up to this many frames whole.
+const SHORT_FRAMES: u64 = 16;
+/// Of a longer one it sends this many, and then waits to be chosen.
+pub const PROBE_FRAMES: u64 = 2;
+/// An asker judges its senders once in this many slots.
+const ROUND_SLOTS: u8 = 16;
+/// The longest window: how long a sender goes on after its askers have left or been jammed.
+pub const WINDOW_SLOTS: u8 = 128;
+/// An asker grants this many times the airtime that was of use to it, so a sender must deliver one frame in so many.
+pub const WINDOW_GAIN: u64 = 4;
+/// An asker whose senders fill less than this share of the link calls for more.
+pub const FULL_SHARE: f64 = 0.7;
+/// One that gets less than this share of what they send takes them to be colliding, and calls for no more.
+pub const CLEAN_SHARE: f64 = 0.6;
+/// A holder keeps quiet for another sender for up to this many times the airtime that it has verified of others.
+pub const SILENCE_PER_AIRTIME: u64 = 3;
+/// A device sends while it is receiving only if it has at most this many neighbours, as in a line.
+pub const LINE_NEIGHBOURS: u32 = 4;
+/// A device that is receiving leaves at most this many turns to others after each frame of symbols.
+pub const YIELDED_TURNS: u32 = 24;
+/// Labels from here up are for senders that have only part of a payload. Askers prefer lower ones.
+pub const PARTIAL_LABEL: u8 = 48;
+
+/// One request covers about this much, which is also the most that it can set flowing.
+pub const REQUEST_BYTES: usize = 4_000_000;
+/// The most requests in a frame.
+pub const MAX_REQUESTS: usize = 4;
+/// The most payloads that one link serves at once. The least pressing gives way.
+pub const MAX_STREAMS: usize = 16;
+/// The most statements that one link owes or remembers having sent. The least pressing gives way.
+pub const MAX_STATEMENTS: usize = 96;
+/// A stream that has sent its payload this many times over without a pause may be feeding a liar.
+pub const WORN_REPEATS: u64 = 3;
+
+/// Weights in a link's fair queue. Each is also a floor: nothing that is owed is starved.
+pub mod weight {
+    /// Adverts, requests, roots and urgent releases, whose timers keep them rare.
+    pub const PRESSING: f64 = 256.0;
+    /// Other statements.
+    pub const STATEMENT: f64 = 8.0;
+    /// Symbols, by the priority of the request.
+    pub const URGENT: f64 = 2.0;
+    pub const TAKEN: f64 = 1.0;
+    pub const CARRIED: f64 = 0.01;
+    /// The factor for the one stream that should finish first.
+    pub const FIRST: f64 = 32.0;
+}
+
+/// One link's timers, in microseconds.
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    pub config: LinkConfig,
+    pub slot_us: u64,
+    pub beacon_us: u64,
+}
+
+impl Timing {
+    pub fn new(config: LinkConfig, path: Path) -> Self {
+        let rate_bps = path.rate_bps.map_or(config.rate_bps, |measured| measured.clamp(1, config.rate_bps));
+        let config = LinkConfig { rate_bps, ..config };
+        let slot_us = config.airtime_us(config.mtu) + LATENCY_US.max(path.round_trip_us.unwrap_or(0) / 2);
+        let beacon_us = (BEACON_AIRTIMES * config.airtime_us(REPORT_BYTES)).max(2 * ANSWER_SLOTS * slot_us);
+        Self { config, slot_us, beacon_us: beacon_us.max(BEACON_US) }
+    }
+
+    /// How long an answer may take before it counts as lost.
+    pub fn answer_us(&self) -> u64 {
+        ANSWER_SLOTS * self.slot_us
+    }
+
+    /// The gap after an advert of `len` bytes that nobody seems to hear.
+    pub fn lone_gap_us(&self, len: usize) -> u64 {
+        self.beacon_us.max(LONE_AIRTIMES * self.config.airtime_us(len))
+    }
+
+    pub fn round_us(&self) -> u64 {
+        u64::from(ROUND_SLOTS) * self.slot_us
+    }
+
+    pub fn patience_us(&self) -> u64 {
+        PATIENCE_BEACONS * self.beacon_us
+    }
+
+    pub fn longest_floor_us(&self) -> u64 {
+        (LONGEST_FLOOR_BEACONS * self.beacon_us).min(LONGEST_SILENCE_US)
+    }
+
+    pub fn longest_retry_us(&self) -> u64 {
+        LONGEST_RETRY_US.max(self.answer_us()).max(self.beacon_us / 3)
+    }
+
+    /// A report is short, so it can go while a budget has too little left for symbols.
+    pub fn permits_report(&self, allowance: Allowance) -> bool {
+        allowance.ordinary_bytes >= (crate::MIN_MTU + self.config.frame_overhead) as u64
+    }
+
+    pub fn short_bytes(&self) -> u64 {
+        (SHORT_FRAMES * self.config.mtu as u64).max(self.config.bytes_in(self.answer_us()))
+    }
+
+    /// The timer of something that somebody is waiting for. Its first floor is one that `others` devices could all keep.
+    pub fn pressing(&self, others: u32) -> Limits {
+        let max_us = (2 * self.beacon_us).min(self.longest_retry_us());
+        let floor_us = max_us.max(FLOOR_AIRTIMES * u64::from(others) * self.config.airtime_us(REPORT_BYTES));
+        let max_floor_us = self.longest_floor_us();
+        Limits { min_us: self.answer_us(), max_us, floor_us: floor_us.min(max_floor_us), max_floor_us }
+    }
+
+    /// The timer of something that can wait.
+    pub fn routine(&self, others: u32) -> Limits {
+        let max_floor_us = self.longest_floor_us();
+        let max_us = self.patience_us().min(max_floor_us / 4).max(self.answer_us());
+        let floor_us = (u64::from(others) * self.beacon_us).clamp(max_us.min(max_floor_us), max_floor_us);
+        Limits { min_us: self.answer_us(), max_us, floor_us, max_floor_us }
+    }
+}

@@ -1,0 +1,198 @@
+//! The unsigned parts of a frame. Anyone can forge them, so they may only add to what a device sends, or postpone it
+//! up to a deadline.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClassId, Version};
+
+/// What the sender knows, and what it can give.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advert {
+    /// Random, and drawn again every minute or so. Neighbours count these to learn how crowded the link is.
+    pub nonce: [u8; 2],
+    /// Equal on devices that know the same newest releases.
+    pub digest: [u8; 4],
+    /// The epoch of the newest root.
+    pub epoch: u32,
+    /// The counter of the newest heartbeat.
+    pub heartbeat: Version,
+    /// What the digest stands for, or a page of it.
+    pub inventory: Option<Inventory>,
+    /// Classes in which the sender would take an older release than its newest.
+    pub lacking: Vec<Lacking>,
+}
+
+/// The newest release that the sender knows of each class, in the order of their ids.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inventory {
+    /// If set, this page says nothing about classes up to and including this id.
+    pub after: Option<ClassId>,
+    /// If true, this page says nothing about classes after its last.
+    pub more: bool,
+    /// Bit `i` is set if the sender can give the bundle of entry `i`, and has not only heard of it.
+    pub gives: u64,
+    /// At most 64 entries.
+    pub newest: Vec<(ClassId, Version)>,
+}
+
+/// A class in which the sender lacks an urgent version, and would take a release older than its newest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lacking {
+    /// The class.
+    pub class: ClassId,
+    /// The version that is active.
+    pub active: Version,
+    /// The in-between release that it already has, if any.
+    pub fallback: Version,
+}
+
+/// Why a device wants a payload, least pressing first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Priority {
+    /// It would only hold it for others.
+    #[default]
+    Carried,
+    /// It leads to a bundle that the device takes.
+    Taken,
+    /// It leads to an urgent version that the device lacks.
+    Urgent,
+}
+
+/// A request for symbols of one payload. A frame lists its requests best first.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Request {
+    /// The first bytes of the payload's id.
+    pub tag: [u8; 4],
+    /// Why the sender wants it.
+    pub priority: Priority,
+    /// On a shared link: the labels of the senders that the asker chooses.
+    pub senders: Vec<u8>,
+    /// On a shared link: whether others should volunteer too.
+    pub is_open: bool,
+    /// On a shared link: for how many slots a chosen sender may go on before it is chosen again.
+    pub window_slots: u8,
+    /// The block that `needs` starts at.
+    pub first_block: u32,
+    /// Symbols to send of each block.
+    pub needs: Vec<u16>,
+    /// Bit `i` is set if the sender has symbols in the `i`th 64th of any block, so that a holder can start elsewhere.
+    pub touched: [u8; 8],
+    /// For neighbours that have only part of the payload, and must pick among the symbols that they have.
+    pub map: LeafMap,
+}
+
+/// Which leaves of a range are of no use to an asker. It lacks all the others in that range.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeafMap {
+    /// The first leaf of the range.
+    pub start: u32,
+    /// The length of the range.
+    pub len: u32,
+    /// From `start` on: a number of leaves that it lacks, and then one bit for each leaf, lowest first, set if it has it.
+    pub stretches: Vec<(u32, Vec<u8>)>,
+}
+
+/// What the two ends of a wire tell each other about it. Times are microseconds on each end's own clock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PeerState {
+    /// When this frame was made.
+    pub stamp: u64,
+    /// The last stamp heard, plus the time since. What was sent before then has arrived or is lost.
+    pub echo: Option<u64>,
+    /// Whether the sender has news or doubts, and is waiting for an advert.
+    pub wants_reply: bool,
+    /// The most that the sender wants to be sent, in bits a second.
+    pub rate_bps: u64,
+    /// The largest frame that the sender wants to be sent.
+    pub mtu: u32,
+}
+
+impl Inventory {
+    /// Whether the page speaks of a class. One that it speaks of and does not list has no version.
+    pub fn covers(&self, class: ClassId) -> bool {
+        Some(class) > self.after && (!self.more || self.newest.last().is_some_and(|(last, _)| class <= *last))
+    }
+
+    /// The version listed for a class.
+    pub fn version_of(&self, class: ClassId) -> Version {
+        self.newest.iter().find(|(id, _)| *id == class).map_or(Version::NONE, |(_, version)| *version)
+    }
+
+    /// The entries that the sender can give.
+    pub fn given(&self) -> impl Iterator<Item = (ClassId, Version)> {
+        (0..u64::BITS).zip(&self.newest).filter(|(place, _)| self.gives >> place & 1 == 1).map(|(_, entry)| *entry)
+    }
+}
+
+impl LeafMap {
+    /// A new stretch costs about as much as this many bits.
+    const GAP_LEAVES: u32 = 32;
+    /// The most that a stretch takes beside its bits.
+    const STRETCH_BYTES: usize = 6;
+
+    /// As much of `range` as fits in about `room` bytes. `useless` must be in order, and within the range.
+    pub fn new(range: Range<u32>, useless: impl Iterator<Item = u32>, mut room: usize) -> Self {
+        let mut map = Self { start: range.start, len: range.end - range.start, stretches: Vec::new() };
+        let mut end = range.start;
+        for leaf in useless {
+            if map.stretches.is_empty() || leaf >= end + Self::GAP_LEAVES {
+                room = room.saturating_sub(Self::STRETCH_BYTES);
+                map.stretches.push((leaf - end, Vec::new()));
+                end = leaf;
+            }
+            let (_, bits) = map.stretches.last_mut().expect("one was just pushed");
+            let more = (leaf + 1).saturating_sub(end).div_ceil(8);
+            let Some(left) = room.checked_sub(more as usize) else {
+                map.len = leaf - range.start;
+                map.stretches.pop_if(|(_, bits)| bits.is_empty());
+                break;
+            };
+            bits.resize(bits.len() + more as usize, 0);
+            (room, end) = (left, end + 8 * more);
+            let place = 8 * bits.len() - (end - leaf) as usize;
+            bits[place / 8] |= 1 << (place % 8);
+        }
+        map
+    }
+
+    /// The leaves that the map speaks of.
+    pub fn range(&self) -> Range<u32> {
+        self.start..self.start.saturating_add(self.len)
+    }
+
+    /// The leaves that are of no use, in order.
+    pub fn useless(&self) -> impl Iterator<Item = u32> {
+        let placed = self.stretches.iter().scan(self.start, |end, (gap, bits)| {
+            let first = end.checked_add(*gap)?;
+            *end = first.checked_add(8 * bits.len() as u32)?;
+            Some((first..*end, bits))
+        });
+        placed.flat_map(|(leaves, bits)| {
+            leaves.enumerate().filter(|(place, _)| bits[place / 8] >> (place % 8) & 1 == 1).map(|(_, leaf)| leaf)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn a_map_fits_its_room_and_is_exact_as_far_as_it_goes(
+            gaps in prop::collection::vec(prop_oneof![4 => 1..4u32, 1 => 1..3000u32], 0..600),
+            start in 0..100_000u32,
+            room in 0..300usize,
+        ) {
+            let useless: Vec<u32> = gaps.iter().scan(start, |leaf, gap| { *leaf += gap; Some(*leaf - 1) }).collect();
+            let map = LeafMap::new(start..1 << 24, useless.iter().copied(), room);
+            prop_assert!(crate::encoding::size(&map.stretches) <= room + 1);
+            let covered: Vec<u32> = useless.iter().copied().filter(|leaf| map.range().contains(leaf)).collect();
+            prop_assert_eq!(map.useless().collect::<Vec<_>>(), covered);
+        }
+    }
+}
