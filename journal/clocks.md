@@ -78,7 +78,9 @@ set. The first start is the exception, because our own test machines have neithe
 clock.
 
 **Misdated releases.** A flag "dated in the future" would stick wrongly whenever the device's clock was the wrong one. The
-node keeps the uptime at which it first heard each date, and judges afresh by the current clock; only the result is saved.
+node keeps the uptime at which it first heard each date, and judges afresh by the current clock. I first saved only the
+result. The history explorer then restarted a device while a fast issuer's heartbeat was hiding the error, and the age came
+out 3 s low once the issuer was corrected. Now the moment itself is saved, by the kept time.
 
 **Freshness without a floor.** The released rule took any date after the start, if the clock was within 1 s of every signed
 time. A tolerance of a minute would have cured the clock that is 5 s slow, and let in a replay dated 30 s ahead. A statement

@@ -6,11 +6,11 @@ use std::path::{Path, PathBuf};
 
 use driftcast_core::ClassName;
 use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Key, Recovered};
+use driftcast_core::storage::{Key, Recovered, Storage};
 
 use crate::disk::{Disk, Entry, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
-use crate::floor::{FloorRecord, Found};
+use crate::floor::{FloorRecord, Found, Mark};
 use crate::locked;
 use crate::open::copy_roots;
 use crate::paths::{Paths, key_of};
@@ -48,6 +48,13 @@ impl Store {
                     release.class.as_str(),
                     release.version.0
                 ));
+                // The node takes what is listed to be in the cache, and an old floor is noticed only by that copy.
+                if is_writable && !recovered.releases.contains(&release) {
+                    let _ = self.write(
+                        &Key::Release(release.class.clone(), release.version),
+                        release.statement().to_bytes().into(),
+                    );
+                }
                 add_release(&mut recovered, release);
             }
         }
@@ -61,8 +68,11 @@ impl Store {
         releases.sort_by_key(|release| release.version);
         for release in &releases {
             let (class, path) = (&release.class, self.paths.active(&release.class));
-            let is_ahead =
-                floor.bound(class).is_none_or(|bound| bound.sha256 != release.sha256 && bound.admits(release));
+            // The same bytes may have had two versions. The cache always has the active one's release.
+            let is_cached = |bound: &Mark| releases.iter().any(|it| it.class == *class && it.version == bound.version);
+            let is_ahead = floor
+                .bound(class)
+                .is_none_or(|bound| bound.admits(release) && (bound.sha256 != release.sha256 || !is_cached(bound)));
             let has_its_length =
                 || files.iter().any(|(listed, entry)| *listed == path && entry.len_bytes == release.len);
             if release.retires || !is_ahead || !has_its_length() || !holds(&self.disk, &path, release) {

@@ -18,8 +18,7 @@ const CHECKSUM_BYTES: usize = 8;
 pub struct Summed<T> {
     #[serde(flatten)]
     body: T,
-    /// The first release wrote none.
-    checksum: Option<String>,
+    checksum: String,
 }
 
 impl<T: DeserializeOwned> Summed<T> {
@@ -48,10 +47,10 @@ impl<T: Serialize> Summed<T> {
 
     /// `None` if it is damaged.
     pub fn intact(self) -> Option<T> {
-        (self.checksum.is_none() || self.checksum == checksum(&self.body)).then_some(self.body)
+        (self.checksum == checksum(&self.body)).then_some(self.body)
     }
 }
 
-fn checksum(body: &impl Serialize) -> Option<String> {
-    postcard::to_stdvec(body).ok().map(|bytes| hex::encode(&sha256(&bytes)[..CHECKSUM_BYTES]))
+fn checksum(body: &impl Serialize) -> String {
+    hex::encode(&sha256(&postcard::to_stdvec(body).unwrap_or_default())[..CHECKSUM_BYTES])
 }

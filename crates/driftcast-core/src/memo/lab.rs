@@ -47,7 +47,7 @@ pub trait Memo: Send + Sync {
         head.work()
     }
 
-    /// The result of a signature's `check`. It may be skipped if it has failed before on the same `inputs`.
+    /// The result of a signature's `check`. It may be skipped if it has been made before on the same `inputs`.
     fn passes(&self, _inputs: &[&[u8]], check: &dyn Fn() -> bool) -> bool {
         check()
     }

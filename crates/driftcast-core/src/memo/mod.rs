@@ -54,7 +54,7 @@ pub(crate) fn work(head: &Head<'_>) -> [u8; 32] {
     head.work()
 }
 
-/// The result of a signature's `check`, which must depend only on `inputs`. Only failures are ever remembered.
+/// The result of a signature's `check`, which must depend only on `inputs`.
 #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
 pub(crate) fn passes(inputs: &[&[u8]], check: impl Fn() -> bool) -> bool {
     #[cfg(feature = "lab")]

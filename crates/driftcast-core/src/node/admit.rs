@@ -224,7 +224,7 @@ impl State {
         self.counters.refused.fallback_evicted +=
             u64::from(class.fallback.is_some() && release.version < class.newest_version());
         class.take(release.clone(), now);
-        if class.dates.issued_ms(release.issued, &self.clock) != Some(release.issued.unix_ms()) {
+        if class.dates.early(&self.clock).iter().any(|(issued, _)| *issued == release.issued) {
             // Once its date has passed, nothing else would show that it came early.
             self.save_notes(now);
         }

@@ -2,25 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use super::clock::{Clock, SKEW_MS};
+use super::clock::{Clock, JITTER_MS, SKEW_MS, millis};
 use crate::{Timestamp, Uptime};
 
-/// For each issue time among a class's releases, when it was first heard. A release is at least as old as that, and one
-/// that came before its own date stays misdated after the date has passed.
+/// For each issue time among a class's releases, the uptime in milliseconds at which it was first heard. A release is at
+/// least as old as that, and one that came before its own date stays misdated after the date has passed.
 #[derive(Debug, Default)]
-pub struct Dates(BTreeMap<Timestamp, Heard>);
-
-#[derive(Clone, Copy, Debug)]
-struct Heard {
-    /// In this run. What was stored counts as heard at the start.
-    at: Uptime,
-    /// How long before its date it came, as far as earlier runs found.
-    early_ms: i64,
-}
+pub struct Dates(BTreeMap<Timestamp, i64>);
 
 impl Dates {
+    /// What was stored counts as heard at the start, unless [`Self::restore`] knows better.
     pub fn hear(&mut self, issued: Timestamp, now: Uptime) {
-        self.0.entry(issued).or_insert(Heard { at: now, early_ms: 0 });
+        self.0.entry(issued).or_insert(millis(now));
     }
 
     pub fn retain(&mut self, is_held: impl Fn(Timestamp) -> bool) {
@@ -29,29 +22,27 @@ impl Dates {
 
     /// Whether a release with this issue time was signed after the node started.
     pub fn is_fresh(&self, issued: Timestamp, clock: &Clock) -> bool {
-        self.0.get(&issued).is_some_and(|heard| clock.is_fresh(issued, heard.at))
+        self.0.get(&issued).is_some_and(|heard_ms| clock.is_fresh(issued, *heard_ms))
     }
 
     /// The latest that a release can have been issued, or `None` if its date is plainly wrong.
     pub fn issued_ms(&self, issued: Timestamp, clock: &Clock) -> Option<i64> {
-        let early_ms = self.early_ms(issued, clock);
-        (early_ms <= SKEW_MS).then(|| issued.unix_ms() - early_ms)
+        let heard_ms = self.0.get(&issued).and_then(|heard_ms| clock.time_ms(*heard_ms)).unwrap_or(i64::MAX);
+        (issued.unix_ms() - SKEW_MS <= heard_ms).then(|| issued.unix_ms().min(heard_ms))
     }
 
-    fn early_ms(&self, issued: Timestamp, clock: &Clock) -> i64 {
-        let Some(heard) = self.0.get(&issued) else { return 0 };
-        clock.time_ms(heard.at).map_or(0, |heard_ms| issued.unix_ms() - heard_ms).max(heard.early_ms)
+    /// The issue times that came early by the device's own clock, each with that clock's reading. Whether the device's
+    /// clock or the issuer's was wrong may show only after a restart.
+    pub fn early(&self, clock: &Clock) -> Vec<(Timestamp, Timestamp)> {
+        let heard =
+            self.0.iter().map(|(issued, heard_ms)| (*issued, Timestamp::from_unix_ms(clock.kept_ms() + heard_ms)));
+        heard.filter(|(issued, heard)| issued.unix_ms() > heard.unix_ms() + JITTER_MS).collect()
     }
 
-    /// The issue times that came early, and by how many milliseconds, to be given to [`Self::restore`].
-    pub fn saved(&self, clock: &Clock) -> Vec<(Timestamp, u32)> {
-        let early = |issued: &Timestamp| (*issued, self.early_ms(*issued, clock).try_into().unwrap_or(u32::MAX));
-        self.0.keys().map(early).filter(|(_, early_ms)| *early_ms > 0).collect()
-    }
-
-    pub fn restore(&mut self, saved: Vec<(Timestamp, u32)>) {
-        for (issued, early_ms) in saved {
-            self.0.entry(issued).and_modify(|heard| heard.early_ms = early_ms.into());
+    /// Takes back what [`Self::early`] gave.
+    pub fn restore(&mut self, early: Vec<(Timestamp, Timestamp)>, clock: &Clock) {
+        for (issued, heard) in early {
+            self.0.entry(issued).and_modify(|heard_ms| *heard_ms = (heard.unix_ms() - clock.kept_ms()).min(*heard_ms));
         }
     }
 }

@@ -18,12 +18,12 @@ pub struct Notes {
     pub clock: Option<SavedClock>,
     heartbeat: Option<Statement>,
     confirmed: Confirmed,
-    early: Vec<(ClassId, Vec<(Timestamp, u32)>)>,
+    early: Vec<(ClassId, Vec<(Timestamp, Timestamp)>)>,
 }
 
 impl Notes {
     pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Self {
-        let early = catalog.classes.iter().map(|(id, class)| (*id, class.dates.saved(clock)));
+        let early = catalog.classes.iter().map(|(id, class)| (*id, class.dates.early(clock)));
         Self {
             clock: Some(clock.saved(now)),
             heartbeat: catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
@@ -33,12 +33,12 @@ impl Notes {
     }
 
     /// Gives a restored catalog everything but the clock.
-    pub fn remind(self, catalog: &mut Catalog) {
+    pub fn remind(self, catalog: &mut Catalog, clock: &Clock) {
         for (id, confirmed) in self.confirmed {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
         }
         for (id, dates) in self.early {
-            catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates));
+            catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
         }
         let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
         catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == catalog.trust.epoch());

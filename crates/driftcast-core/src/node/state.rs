@@ -105,7 +105,7 @@ impl State {
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
         let clock = Clock::new(notes.clock, boot, now);
         let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
-        notes.remind(&mut catalog);
+        notes.remind(&mut catalog, &clock);
         let scrub_at = now.uptime + SCRUB_US;
         let jobs = Queue::new(config.job_memory_bytes());
         let mut state = Self {

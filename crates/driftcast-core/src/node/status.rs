@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::catalog::Class;
-use super::clock::{Clock, ClockTrust};
+use super::clock::{Clock, ClockTrust, millis};
 use super::state::State;
 use super::{LinkId, LinkKind};
 use crate::statement::Release;
@@ -116,7 +116,7 @@ impl State {
     pub fn status(&self, now: Now, links: Vec<LinkStatus>) -> Status {
         let mut clock = self.clock;
         clock.observe(now);
-        let ages = Ages { clock, time_ms: clock.time_ms(now.uptime) };
+        let ages = Ages { clock, time_ms: clock.time_ms(millis(now.uptime)) };
         let classes = self.catalog.classes.values().filter(|class| class.takes || class.releases().next().is_some());
         Status {
             fleet: self.catalog.trust.fleet().to_string(),

@@ -229,24 +229,8 @@ impl Draw {
                 let (at_s, action) = (pair[0], self.rng.pick(Action::ALL));
                 let for_s = round(self.rng.f64().powi(3) * (pair[1] - at_s - FAULT_GAP_S));
                 let from_s = (action == Action::OldDisk).then(|| round(self.rng.f64() * at_s));
-                let by_s = (action == Action::ClockStep).then(|| self.clock_step(&device));
+                let by_s = (action == Action::ClockStep).then(|| self.clock_step());
                 self.plan.spec.faults.push(FaultSpec { at_s, devices: device.clone(), action, for_s, from_s, by_s });
-            }
-        }
-        // Without its floor an issuer has only its clock to keep versions rising, so that must not go back past
-        // anything that it has signed. What fell due while it was down is signed at its return.
-        let Spec { faults, bundles, rotations, .. } = &mut self.plan.spec;
-        if let Some(wipe) = faults.iter().rfind(|fault| fault.devices == ISSUER && fault.action == Action::Wipe) {
-            // A thief's version, once heard, also puts the issuer's versions ahead of its clock.
-            for rotation in rotations.iter_mut() {
-                rotation.stolen_s.take_if(|stolen_s| *stolen_s < wipe.at_s);
-            }
-            let mut settled_s = 0.0;
-            for fault in faults.iter_mut().filter(|fault| fault.devices == ISSUER) {
-                let earlier = signings(bundles, rotations).filter(|at_s| *at_s <= fault.at_s);
-                let slack_s = fault.at_s - earlier.fold(settled_s, f64::max) - FAULT_GAP_S;
-                fault.by_s = fault.by_s.map(|by_s| by_s.max(-slack_s.max(0.0)));
-                settled_s = fault.at_s + fault.for_s;
             }
         }
     }
@@ -259,10 +243,8 @@ impl Draw {
         if self.rng.one_in(2) && soon_after < self.plan.storm_s { soon_after } else { self.storm_time() }
     }
 
-    fn clock_step(&mut self, device: &str) -> f64 {
-        let by_s = self.rng.pick([2.0, 90.0, 86_400.0, 59.0 * YEAR_S]);
-        // An issuer whose clock is ahead dates its releases too late, and no device could then know their age.
-        if device == ISSUER || self.rng.one_in(2) { -by_s } else { by_s }
+    fn clock_step(&mut self) -> f64 {
+        self.rng.pick([2.0, 90.0, 86_400.0, 59.0 * YEAR_S]) * self.rng.pick([-1.0, 1.0])
     }
 
     /// An issuer that has lost its files may have forgotten an urgent version, so it signs the next one as urgent.

@@ -2,6 +2,7 @@
 
 mod draw;
 mod everything;
+pub mod history;
 mod pairs;
 mod plan;
 
@@ -23,10 +24,14 @@ pub struct Args {
     /// Cut each failing scenario down to what its failure needs, and save it in this folder for `sim`.
     #[arg(long)]
     out: Option<PathBuf>,
+    /// Draw histories of clock faults, restores, rebuilds and copies of the issuer, in place of simulated fleets.
+    #[arg(long, conflicts_with = "out")]
+    histories: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    let failures = explore(args.seeds.range()?, args.seeds.threads()?, &|seed, failure| {
+    let (seeds, threads) = (args.seeds.range()?, args.seeds.threads()?);
+    let save = |seed, failure: &Failure| {
         say(describe(seed, failure));
         let Some(out) = &args.out else { return };
         let Some((plan, failure)) = first_failure(seed) else { return };
@@ -35,7 +40,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             Ok(path) => say(format!("seed {seed}, cut down in {}: {failure}", path.display())),
             Err(error) => eprintln!("seed {seed}: {error:#}"),
         }
-    });
+    };
+    let failures = match args.histories {
+        true => histories(seeds, threads, &|seed, failure| say(format!("seed {seed}: {failure}"))),
+        false => explore(seeds, threads, &save),
+    };
     say(format!("{} of {} seeds failed", failures.len(), args.seeds.count));
     Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
@@ -57,7 +66,20 @@ pub fn describe(seed: u64, failure: &Failure) -> String {
 
 /// Checks every seed, telling `found` of each failure as it happens. Returns them all, by seed.
 pub fn explore(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) + Sync)) -> Vec<(u64, Failure)> {
-    let check =
-        |seed| first_failure(seed).map(|(_, failure)| (seed, failure)).inspect(|(_, failure)| found(seed, failure));
+    check_all(seeds, threads, &|seed| first_failure(seed).map(|(_, failure)| failure), found)
+}
+
+/// As [`explore`], for the [`history`] that each seed stands for. A failure names the steps that it needs.
+pub fn histories(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) + Sync)) -> Vec<(u64, Failure)> {
+    check_all(seeds, threads, &history::failure, found)
+}
+
+fn check_all(
+    seeds: Range<u64>,
+    threads: usize,
+    check: &(dyn Fn(u64) -> Option<Failure> + Sync),
+    found: &(dyn Fn(u64, &Failure) + Sync),
+) -> Vec<(u64, Failure)> {
+    let check = |seed| check(seed).map(|failure| (seed, failure)).inspect(|(_, failure)| found(seed, failure));
     seeds::map(seeds, threads, check).into_iter().flatten().collect()
 }

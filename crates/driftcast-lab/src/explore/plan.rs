@@ -50,6 +50,8 @@ impl fmt::Display for Failure {
     }
 }
 
+impl std::error::Error for Failure {}
+
 impl Plan {
     pub fn scenario(&self) -> Result<Scenario> {
         let mut meetings: Vec<&Meeting> = self.meetings.iter().collect();

@@ -48,6 +48,7 @@ struct State {
     /// Whether they fail for want of power.
     unplugged: bool,
     splitter: Option<Arc<dyn Splitter>>,
+    identity: Option<u64>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,12 +72,18 @@ impl FakeDisk {
             failing: 0..0,
             unplugged: false,
             splitter: None,
+            identity: None,
         })))
     }
 
     /// Saves memory, and changes nothing that a user of the disk can see.
     pub fn split_with(&self, splitter: Arc<dyn Splitter>) {
         locked(&self.0).splitter = Some(splitter);
+    }
+
+    /// Gives every file this [`Disk::identity`]. A change makes them all look like copies.
+    pub fn set_identity(&self, identity: u64) {
+        locked(&self.0).identity = Some(identity);
     }
 
     /// Loses, reorders and tears whatever is unsynced, frees all locks, and turns the disk back on.
@@ -217,6 +224,10 @@ impl FakeDisk {
 }
 
 impl Disk for FakeDisk {
+    fn identity(&self, _: &Path) -> io::Result<Option<String>> {
+        Ok(locked(&self.0).identity.map(|identity| identity.to_string()))
+    }
+
     fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let file = self.begin()?.file(path)?;
         Ok(locked(&file).read(range))

@@ -35,6 +35,15 @@ fn an_old_floor_is_raised_to_the_signed_data() {
 }
 
 #[test]
+fn an_old_floor_is_raised_although_the_class_has_come_back_to_the_same_bytes() {
+    let (device, again) = (Device::holding(0, &[&bundle("list", 1)]), signed(&TRUST, "list", 3, content("list", 1)));
+    let old_floor = device.disk.snapshot(&device.paths.floor);
+    activate(&device.start().0, &again).unwrap();
+    device.disk.restore(&old_floor);
+    assert!(device.start().0.activate(&bundle("list", 2)).is_err());
+}
+
+#[test]
 fn a_lost_floor_brings_back_neither_a_revoked_key_nor_a_version_below_the_data() {
     let (device, newer) = after_rotation(|device, _| device.disk.remove_tree(&device.paths.floor));
     for _ in 0..2 {

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Boot, Now, Timestamp, Uptime};
 
 /// Clocks that are both right may differ by this much.
-const JITTER_MS: i64 = 1000;
+pub const JITTER_MS: i64 = 1000;
 /// Clocks that differ by more than this disagree.
 pub const SKEW_MS: i64 = 60_000;
 /// Two heartbeats must be heard this far apart to show that they keep pace with the uptime.
@@ -77,7 +77,7 @@ pub struct Clock {
     pacer: Option<(i64, Uptime)>,
 }
 
-fn millis(uptime: Uptime) -> i64 {
+pub fn millis(uptime: Uptime) -> i64 {
     (uptime.0 / 1000) as i64
 }
 
@@ -155,7 +155,7 @@ impl Clock {
         self.signed = Some((earlier_ms.map_or(heard_ms, |earlier_ms| earlier_ms.max(heard_ms)), time));
 
         let is_live = paced_ms.is_some() && heard_ms - self.own_ms() <= WILD_MS;
-        self.is_fresh(time, now) || (is_live && self.is_after_start(time))
+        self.is_fresh(time, millis(now)) || (is_live && self.is_after_start(time))
     }
 
     /// The offset of the earlier heartbeat with which this one keeps pace, if there is one.
@@ -168,10 +168,10 @@ impl Clock {
         (apart_ms >= PACE_MS && gap_ms <= SKEW_MS.min(apart_ms / 4)).then_some(earlier_ms)
     }
 
-    /// Whether a statement that is dated `time`, and was first `heard` then, was signed after the node started. One
-    /// that came before its own date may be of any age.
-    pub fn is_fresh(&self, time: Timestamp, heard: Uptime) -> bool {
-        self.is_after_start(time) && time.unix_ms() <= self.own_ms() + millis(heard) + JITTER_MS
+    /// Whether a statement that is dated `time`, and was first heard at that uptime, was signed after the node started.
+    /// One that came before its own date may be of any age.
+    pub fn is_fresh(&self, time: Timestamp, heard_ms: i64) -> bool {
+        self.is_after_start(time) && time.unix_ms() <= self.own_ms() + heard_ms + JITTER_MS
     }
 
     /// Whether a date lies after the start of the node, as far as the clock can tell.
@@ -193,9 +193,14 @@ impl Clock {
         }
     }
 
-    /// The time at an uptime of this boot, in milliseconds since 1970, unless it is unknown.
-    pub fn time_ms(&self, at: Uptime) -> Option<i64> {
-        matches!(self.trust(), ClockTrust::Synchronised | ClockTrust::Kept).then(|| self.latest_ms() + millis(at))
+    /// The time at an uptime, which is negative before this boot, in milliseconds since 1970, unless it is unknown.
+    pub fn time_ms(&self, uptime_ms: i64) -> Option<i64> {
+        matches!(self.trust(), ClockTrust::Synchronised | ClockTrust::Kept).then(|| self.latest_ms() + uptime_ms)
+    }
+
+    /// The kept time less the uptime.
+    pub fn kept_ms(&self) -> i64 {
+        self.kept_ms
     }
 
     fn own_ms(&self) -> i64 {

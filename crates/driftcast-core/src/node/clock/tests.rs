@@ -118,7 +118,7 @@ impl World {
     }
 
     fn time_ms(&self) -> Option<i64> {
-        self.clock.time_ms(self.now.uptime)
+        self.clock.time_ms(millis(self.now.uptime))
     }
 }
 

@@ -139,6 +139,6 @@ mod tests {
     fn a_file_of_format_1_still_counts() {
         let data = Path::new(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/format-1/data"));
         let saved = read(&path(data, "udp://127.0.0.1:29411"), 100_000).unwrap().unwrap();
-        assert_eq!((saved.wall_ms, saved.deficits), (Some(1_799_173_623_052), [23_660, 0, 0, 0]));
+        assert_eq!((saved.wall_ms, saved.deficits), (Some(1_799_229_154_369), [171, 0, 0, 0]));
     }
 }

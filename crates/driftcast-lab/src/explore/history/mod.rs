@@ -1,0 +1,193 @@
+//! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer and overlapping publications.
+//!
+//! This is model-based testing. Each step is drawn without regard to the others, so no combination is left out. The real
+//! issuer, store and node carry it out, and an [`oracle`] that knows the true time and order judges them. Machines meet by
+//! exchanging parcels: links add nothing to these faults, and the simulator's seeds cover them.
+
+mod device;
+mod machine;
+mod oracle;
+mod signatures;
+mod site;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use driftcast_core::lab::{self, Memo};
+use fastrand::Rng;
+
+use self::signatures::Signatures;
+use self::world::World;
+use super::Failure;
+
+const CLASSES: [&str; 2] = ["list", "maps"];
+const DEVICES: usize = 3;
+/// The issuer, and a copy of it.
+const SITES: usize = 2;
+const SECOND_MS: i64 = 1000;
+const DAY_MS: i64 = 86_400 * SECOND_MS;
+
+/// One thing that happens to the fleet. One that cannot, as on a copy that has not been made, does nothing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Pass {
+        ms: i64,
+    },
+    /// Publishes new bytes, or with `again` those of the class's last publication but one.
+    Publish {
+        site: usize,
+        class: usize,
+        urgent: bool,
+        again: bool,
+    },
+    /// Starts a slow publication, which commits at the site's next [`Step::Finish`].
+    Begin {
+        site: usize,
+        class: usize,
+    },
+    Finish {
+        site: usize,
+    },
+    Rotate {
+        site: usize,
+    },
+    /// The operator stops every other copy, and has this one sign without having heard the fleet.
+    TakeOver {
+        site: usize,
+    },
+    Meet(Who, Who),
+    /// A hostile or stale relay hands over something that was once passed on.
+    Replay {
+        to: Who,
+        parcel: usize,
+    },
+    /// Leaves the wall clock wrong by this much.
+    SetClock {
+        of: Who,
+        error_ms: i64,
+    },
+    Synchronise(Who),
+    PowerCut(Who),
+    BackUp(Who),
+    Restore(Who, Parts, Level),
+    Lose(Who, Parts),
+    /// Puts a copy of the first site on the second machine.
+    Copy(Level),
+    /// Makes a site anew from its keys and a trust file, the first one or the newest.
+    Rebuild {
+        site: usize,
+        from_old_trust: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Who {
+    Site(usize),
+    Device(usize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Parts {
+    Data,
+    Floor,
+    Both,
+}
+
+/// Whether files are copied, or the blocks under them, which no program can notice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Level {
+    Files,
+    Blocks,
+}
+
+/// The steps that a seed stands for.
+pub fn draw(seed: u64) -> Vec<Step> {
+    let mut rng = Rng::with_seed(seed);
+    // Swarm testing: a history that leaves some kinds of fault out goes deeper into the others, with fewer excuses.
+    let faults: Vec<u8> = (0..8).filter(|_| rng.bool()).collect();
+    let draw_step = |_| match faults.get(rng.usize(..faults.len() * 3 + 1)) {
+        Some(kind) => fault(*kind, &mut rng),
+        None => routine(&mut rng),
+    };
+    (0..20 + seed % 61).map(draw_step).collect()
+}
+
+fn who(rng: &mut Rng) -> Who {
+    if rng.u8(..3) == 0 { Who::Site(site(rng)) } else { Who::Device(rng.usize(..DEVICES)) }
+}
+
+fn site(rng: &mut Rng) -> usize {
+    usize::from(rng.u8(..4) == 0)
+}
+
+fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
+    choices[rng.usize(..choices.len())]
+}
+
+fn routine(rng: &mut Rng) -> Step {
+    let (site, class) = (site(rng), rng.usize(..CLASSES.len()));
+    match rng.u8(..20) {
+        0..3 => Step::Pass { ms: pick(rng, &[3 * SECOND_MS, 61 * SECOND_MS, 61 * SECOND_MS, 3 * DAY_MS]) },
+        3..7 => Step::Publish { site, class, urgent: rng.bool(), again: rng.u8(..6) == 0 },
+        7 => Step::Rotate { site },
+        8..12 => Step::Meet(Who::Site(site), Who::Device(rng.usize(..DEVICES))),
+        12..15 => Step::Meet(who(rng), who(rng)),
+        15..17 => Step::Replay { to: who(rng), parcel: rng.usize(..1000) },
+        17 => Step::PowerCut(who(rng)),
+        _ => Step::BackUp(who(rng)),
+    }
+}
+
+fn fault(kind: u8, rng: &mut Rng) -> Step {
+    let (site, device) = (site(rng), Who::Device(rng.usize(..DEVICES)));
+    let (parts, level) =
+        (pick(rng, &[Parts::Data, Parts::Floor, Parts::Both]), pick(rng, &[Level::Files, Level::Blocks]));
+    let error_ms = pick(rng, &[0, 5 * SECOND_MS, 90 * SECOND_MS, 2 * DAY_MS, 18_000 * DAY_MS]) * pick(rng, &[-1, 1]);
+    let of = if kind.is_multiple_of(2) { device } else { Who::Site(site) };
+    match (kind, rng.u8(..4)) {
+        (0 | 1, 0) => Step::Synchronise(of),
+        (0 | 1, _) => Step::SetClock { of, error_ms },
+        (2 | 3, 0) => Step::BackUp(of),
+        (2 | 3, _) => Step::Restore(of, parts, level),
+        (4, _) => Step::Lose(device, parts),
+        (5, 0) => Step::Lose(of, Parts::Floor),
+        (5, 1) => Step::Rebuild { site, from_old_trust: rng.bool() },
+        (5, _) => Step::TakeOver { site },
+        (6, 0 | 1) => Step::Begin { site, class: rng.usize(..CLASSES.len()) },
+        (6, _) => Step::Finish { site },
+        _ => Step::Copy(level),
+    }
+}
+
+/// Runs the steps, and then a calm in which the operator sets the clocks and publishes each class once more.
+pub fn check(steps: &[Step]) -> Option<Failure> {
+    let run = || {
+        let mut world = World::new()?;
+        steps.iter().try_for_each(|step| world.take(*step))?;
+        world.calm()
+    };
+    let memo: Arc<dyn Memo> = Arc::new(Signatures::default());
+    match catch_unwind(AssertUnwindSafe(|| lab::with(&memo, run))) {
+        Ok(outcome) => outcome.err().map(|error| {
+            error.downcast().unwrap_or_else(|error| Failure { kind: "error".into(), detail: format!("{error:#}") })
+        }),
+        Err(_) => Some(Failure { kind: "panic".into(), detail: "its message is above".into() }),
+    }
+}
+
+/// The seed's failure, if it has one, with only the steps that it needs.
+pub fn failure(seed: u64) -> Option<Failure> {
+    let mut steps = draw(seed);
+    let mut failure = check(&steps)?;
+    let mut count = usize::MAX;
+    while std::mem::replace(&mut count, steps.len()) > steps.len() {
+        for place in (0..steps.len()).rev() {
+            let fewer = [&steps[..place], &steps[place + 1..]].concat();
+            if let Some(found) = check(&fewer).filter(|found| found.kind == failure.kind) {
+                (steps, failure) = (fewer, found);
+            }
+        }
+    }
+    Some(Failure { detail: format!("{}, after {steps:?}", failure.detail), ..failure })
+}

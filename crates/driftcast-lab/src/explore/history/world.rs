@@ -1,0 +1,252 @@
+//! Carries out a history's steps.
+
+use anyhow::Result;
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{Trust, TrustFile};
+use driftcast_core::{Bytes, ClassName};
+use driftcast_issuer::{Change, Doubt};
+use fastrand::Rng;
+
+use super::device::Device;
+use super::oracle::{Oracle, require};
+use super::site::{Site, unless_refused};
+use super::{CLASSES, DEVICES, Level, SECOND_MS, SITES, Step, Who};
+
+const START_MS: i64 = 1_800_000_000_000;
+/// Each step takes this long, which is more than right clocks differ by.
+const STEP_MS: i64 = 2 * SECOND_MS;
+
+pub(super) struct World {
+    true_ms: i64,
+    sites: [Option<Site>; SITES],
+    devices: Vec<Device>,
+    oracle: Oracle,
+    first_trust: TrustFile,
+    /// The longest chain of roots that was ever made.
+    newest_trust: Trust,
+    /// Whether two issuers that could not know of each other have each made a root for one epoch.
+    is_forked: bool,
+    /// Whether every issuer's clock and memory have been sound, so that a fresh statement names the newest version.
+    is_issuer_sound: bool,
+    passed_on: Vec<Parcel>,
+    bundles: usize,
+    rng: Rng,
+}
+
+fn class(number: usize) -> Result<ClassName> {
+    Ok(CLASSES[number].parse()?)
+}
+
+impl World {
+    pub fn new() -> Result<Self> {
+        let mut rng = Rng::with_seed(0);
+        let site = Site::found(START_MS, &mut || std::array::from_fn(|_| rng.u8(..)))?;
+        let first_trust = site.trust_file()?;
+        let devices = (0..DEVICES).map(|number| Device::enrol(number, first_trust.trust.clone(), START_MS));
+        Ok(Self {
+            true_ms: START_MS,
+            sites: [Some(site), None],
+            devices: devices.collect::<Result<_>>()?,
+            oracle: Oracle::default(),
+            newest_trust: first_trust.trust.clone(),
+            first_trust,
+            is_forked: false,
+            is_issuer_sound: true,
+            passed_on: Vec::new(),
+            bundles: 0,
+            rng,
+        })
+    }
+
+    /// Takes a step, lets every machine act on it, and audits the devices.
+    pub fn take(&mut self, step: Step) -> Result<()> {
+        self.true_ms += STEP_MS;
+        match step {
+            Step::Pass { ms } => self.true_ms += ms,
+            Step::Meet(one, other) => {
+                (0..2).try_for_each(|_| self.give(one, other).and_then(|()| self.give(other, one)))?
+            }
+            Step::Replay { to, parcel } => {
+                let parcel = self.passed_on.get(parcel % self.passed_on.len().max(1)).cloned();
+                self.receive(to, parcel.unwrap_or_default())?;
+            }
+            Step::SetClock { of: Who::Device(number), .. }
+            | Step::Synchronise(Who::Device(number))
+            | Step::PowerCut(Who::Device(number))
+            | Step::BackUp(Who::Device(number))
+            | Step::Restore(Who::Device(number), ..)
+            | Step::Lose(Who::Device(number), _) => self.befall_device(number, step)?,
+            Step::Copy(level) => {
+                self.sites[1] = self.sites[0].as_ref().map(|site| site.copy(level, self.true_ms)).transpose()?;
+                self.is_issuer_sound = false;
+            }
+            Step::SetClock { of: Who::Site(number), .. }
+            | Step::Synchronise(Who::Site(number))
+            | Step::PowerCut(Who::Site(number))
+            | Step::BackUp(Who::Site(number))
+            | Step::Restore(Who::Site(number), ..)
+            | Step::Lose(Who::Site(number), _)
+            | Step::Rebuild { site: number, .. }
+            | Step::Publish { site: number, .. }
+            | Step::Begin { site: number, .. }
+            | Step::Finish { site: number }
+            | Step::Rotate { site: number }
+            | Step::TakeOver { site: number } => {
+                self.sites[number] = self.sites[number].take().map(|site| self.befall_site(site, step)).transpose()?;
+            }
+        }
+        for site in self.sites.iter_mut().flatten() {
+            site.confer(self.true_ms, &mut self.oracle)?;
+        }
+        (0..DEVICES).try_for_each(|number| self.audit(number))
+    }
+
+    fn audit(&mut self, number: usize) -> Result<()> {
+        let device = &mut self.devices[number];
+        // Without its floor, a device has only clocks and the issuer's word to tell the newest version by.
+        if device.is_floorless && (device.has_erred || !self.is_issuer_sound) {
+            device.forget();
+        }
+        device.machine.work(self.true_ms);
+        device.audit(self.true_ms, &self.oracle)
+    }
+
+    fn befall_device(&mut self, number: usize, step: Step) -> Result<()> {
+        let (device, true_ms) = (&mut self.devices[number], self.true_ms);
+        match step {
+            Step::SetClock { error_ms, .. } => {
+                (device.machine.clock_error_ms, device.machine.is_synchronised) = (error_ms, false);
+                device.has_erred = true;
+            }
+            Step::Synchronise(_) => {
+                (device.machine.clock_error_ms, device.machine.is_synchronised) = (0, true);
+                device.has_the_time = true;
+            }
+            Step::BackUp(_) => device.machine.backup = Some(device.machine.back_up()),
+            Step::Lose(_, parts) => device.restore(None, parts, true_ms)?,
+            Step::Restore(_, parts, _) if device.machine.backup.is_some() => {
+                device.restore(device.machine.backup.clone().as_ref(), parts, true_ms)?;
+            }
+            _ => device.restart(true_ms)?,
+        }
+        Ok(())
+    }
+
+    fn befall_site(&mut self, mut site: Site, step: Step) -> Result<Site> {
+        let true_ms = self.true_ms;
+        self.is_issuer_sound &=
+            !matches!(step, Step::SetClock { .. } | Step::Restore(..) | Step::Lose(..) | Step::Rebuild { .. });
+        match step {
+            Step::SetClock { error_ms, .. } => site.machine.clock_error_ms = error_ms,
+            Step::Synchronise(_) => site.machine.clock_error_ms = 0,
+            Step::BackUp(_) => site.machine.backup = Some(site.machine.back_up()),
+            Step::Lose(_, parts) => return site.restore(None, parts, Level::Files, true_ms),
+            Step::Restore(_, parts, level) if site.machine.backup.is_some() => {
+                let backup = site.machine.backup.clone();
+                return site.restore(backup.as_ref(), parts, level, true_ms);
+            }
+            Step::Rebuild { from_old_trust, .. } => {
+                let file = if from_old_trust { self.first_trust.clone() } else { site.trust_file()? };
+                return site.rebuild(&file, true_ms);
+            }
+            Step::Publish { class: number, urgent, again, .. } => {
+                let class = class(number)?;
+                let mut earlier = self.oracle.publications.iter().rev().filter(|it| it.release.class == class);
+                let bundle = earlier.nth(1).filter(|_| again).map(|it| it.bundle.clone());
+                let bundle = bundle.unwrap_or_else(|| self.new_bundle());
+                site.publish(&class, (bundle, urgent), true_ms, &mut self.oracle)?;
+            }
+            Step::Begin { class: number, .. } => site.begin(&class(number)?)?,
+            Step::Finish { .. } => site.finish(self.new_bundle(), true_ms, &mut self.oracle)?,
+            Step::Rotate { .. } => self.rotate(&site, false)?,
+            Step::TakeOver { .. } => {
+                self.sites = Default::default();
+                // The operator's word covers the roots too: there is no later one than this issuer has.
+                if site.issuer().trust()?.continues(&self.newest_trust) {
+                    site.take_over(true_ms, &self.oracle)?;
+                }
+            }
+            _ => return site.restart(true_ms),
+        }
+        Ok(site)
+    }
+
+    fn new_bundle(&mut self) -> Bytes {
+        self.bundles += 1;
+        format!("deny truck {}\n", self.bundles).into()
+    }
+
+    fn rotate(&mut self, site: &Site, unheard: bool) -> Result<()> {
+        let (issuer, now, change) = (site.issuer(), site.date(self.true_ms), Change { unheard, ..Change::default() });
+        let proposal = issuer.propose(&change, &[], now, &mut || std::array::from_fn(|_| self.rng.u8(..)));
+        let Some(rotation) = unless_refused(proposal.and_then(|proposal| issuer.accept(&proposal, now)))? else {
+            return Ok(());
+        };
+        require(unheard || !site.must_hear(), "unheard", || "an issuer that had forgotten rotated at once".into())?;
+        self.is_forked |= !rotation.trust.continues(&self.newest_trust);
+        self.newest_trust = rotation.trust;
+        self.oracle.repeats.extend(site.trust_file()?.newest);
+        Ok(())
+    }
+
+    fn give(&mut self, from: Who, to: Who) -> Result<()> {
+        let parcel = match from {
+            Who::Device(number) => self.devices[number].machine.export()?,
+            Who::Site(number) => self.sites[number].as_ref().map_or(Ok(Parcel::default()), |it| it.machine.export())?,
+        };
+        self.passed_on.push(parcel.clone());
+        if from == to { Ok(()) } else { self.receive(to, parcel) }
+    }
+
+    fn receive(&mut self, to: Who, parcel: Parcel) -> Result<()> {
+        match to {
+            Who::Device(number) => {
+                self.devices[number].machine.import(self.true_ms, parcel);
+                self.audit(number)
+            }
+            Who::Site(number) => {
+                self.sites[number].iter_mut().filter(|_| !parcel.statements.is_empty()).try_for_each(|site| {
+                    site.has_met_someone();
+                    site.machine.import(self.true_ms, parcel.clone());
+                    site.confer(self.true_ms, &mut self.oracle)
+                })
+            }
+        }
+    }
+
+    /// One issuer is left, every clock is set, and the operator does as the issuer says until each class is published.
+    pub fn calm(&mut self) -> Result<()> {
+        let number = usize::from(self.sites[0].is_none());
+        let everyone = || (0..DEVICES).map(Who::Device).chain([Who::Site(number)]);
+        let meet_all = || everyone().chain(everyone()).map(move |device| Step::Meet(Who::Site(number), device));
+        if self.is_forked {
+            return Ok(());
+        }
+        everyone().try_for_each(|who| self.take(Step::Synchronise(who)))?;
+        if number == 0 && self.sites[1].is_some() {
+            self.take(Step::Meet(Who::Site(0), Who::Site(1)))?;
+            self.sites[1] = None;
+        }
+        meet_all().try_for_each(|step| self.take(step))?;
+
+        let Some(mut site) = self.sites[number].take() else { return Ok(()) };
+        site.take_over(self.true_ms, &self.oracle)?;
+        if site.lacks_keys(&class(0)?, self.true_ms) {
+            self.rotate(&site, site.issuer().status()?.doubt != Doubt::None)?;
+        }
+        let first = self.oracle.publications.len();
+        for number in 0..CLASSES.len() {
+            site.publish(&class(number)?, (self.new_bundle(), true), self.true_ms, &mut self.oracle)?;
+        }
+        self.sites[number] = Some(site);
+        require(self.oracle.publications.len() == first + CLASSES.len(), "convergence", || {
+            "the issuer is stuck".into()
+        })?;
+        for _ in 0..2 {
+            [Step::Pass { ms: 60 * SECOND_MS }].into_iter().chain(meet_all()).try_for_each(|step| self.take(step))?;
+        }
+        self.devices
+            .iter()
+            .try_for_each(|device| device.check_settled(self.true_ms, &self.oracle.publications[first..]))
+    }
+}

@@ -1,0 +1,52 @@
+//! Clock faults, restores, rebuilds, copies of the issuer and overlapping publications, in any order.
+
+use driftcast_lab::explore::histories;
+use driftcast_lab::explore::history::Step::*;
+use driftcast_lab::explore::history::{Level, Parts, Step, Who, check};
+
+const ISSUER: Who = Who::Site(0);
+const TRUCK: Who = Who::Device(0);
+const MEET: Step = Meet(ISSUER, TRUCK);
+const PUBLISH: Step = Publish { site: 0, class: 0, urgent: true, again: false };
+
+#[track_caller]
+fn holds(steps: &[Step]) {
+    assert_eq!(check(steps).map(|failure| failure.to_string()), None);
+}
+
+#[test]
+fn random_histories_keep_the_promises() {
+    let failures = histories(0..300, 8, &|_, _| {});
+    let report: Vec<_> = failures.iter().map(|(seed, failure)| format!("seed {seed}: {failure}")).collect();
+    assert!(report.is_empty(), "{}", report.join("\n"));
+}
+
+#[test]
+fn a_restored_issuer_that_rotates_undoes_no_revocation() {
+    let restore = Restore(ISSUER, Parts::Both, Level::Blocks);
+    holds(&[PUBLISH, BackUp(ISSUER), PUBLISH, MEET, restore, Rotate { site: 0 }, MEET]);
+}
+
+#[test]
+fn a_release_from_a_fast_issuer_keeps_its_age_through_a_restart_and_the_issuers_correction() {
+    holds(&[
+        SetClock { of: ISSUER, error_ms: 5000 },
+        PUBLISH,
+        MEET,
+        PowerCut(TRUCK),
+        Synchronise(ISSUER),
+        Publish { site: 0, class: 1, urgent: false, again: false },
+        MEET,
+    ]);
+}
+
+#[test]
+fn an_old_floor_is_noticed_after_the_data_was_restored_and_fetched_again() {
+    let [data, floor] = [Parts::Data, Parts::Floor].map(|parts| Restore(TRUCK, parts, Level::Files));
+    holds(&[PUBLISH, MEET, BackUp(TRUCK), PUBLISH, MEET, data, MEET, floor, Replay { to: TRUCK, parcel: 0 }]);
+}
+
+#[test]
+fn an_issuer_does_not_take_its_own_relays_old_heartbeat_for_having_heard_the_fleet() {
+    holds(&[MEET, Rebuild { site: 0, from_old_trust: true }, MEET, Lose(ISSUER, Parts::Floor), PUBLISH]);
+}
