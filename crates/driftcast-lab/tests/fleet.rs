@@ -3,15 +3,15 @@
 use std::fs;
 use std::net::{TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output};
+use std::process::{Child, Command, Output, Stdio};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use bytes::Bytes;
 use driftcast_lab::explore::everything_at_once;
 use driftcast_lab::harness::device_paths;
-use driftcast_lab::record::{self, EventKind};
-use driftcast_lab::scenario::{Action, Scenario};
+use driftcast_lab::record::{self, Digest, EventKind};
+use driftcast_lab::scenario::{Action, DeviceId, Scenario};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -254,6 +254,55 @@ fn real_daemons_and_a_real_issuer_take_part_through_floods_and_faults() {
         assert_eq!(count(has_counts), 1, "{events:?}");
     }
     assert!(yard.events("t6").contains(&EventKind::Started { active: Default::default() }));
+}
+
+/// SeaweedFS on loopback, and its S3 endpoint. It makes a bucket when that is first written to.
+fn start_store(yard: &Yard) -> (Host, String) {
+    let identity = r#"{"name": "a", "credentials": [{"accessKey": "a", "secretKey": "b"}], "actions": ["Admin"]}"#;
+    fs::create_dir(yard.path("store")).unwrap();
+    fs::write(yard.path("store/s3.json"), format!(r#"{{"identities": [{identity}]}}"#)).unwrap();
+    let flags = "-logtostderr server -dir=. -ip=127.0.0.1 -s3 -s3.config=s3.json -s3.port.iceberg=0 -volume.max=100 \
+        -volume.minFreeSpace=0 -master.volumeSizeLimitMB=64 -filer.localSocket=filer.sock -s3.localSocket=s3.sock";
+    let (addresses, mut command) = (free_addresses(8), Command::new("weed"));
+    let ports: Vec<_> = addresses.lines().filter_map(|address| address.rsplit(':').next()).collect();
+    let names =
+        ["s3", "master", "volume", "filer"].map(|service| [".port", ".port.grpc"].map(|s| service.to_owned() + s));
+    command
+        .args(flags.split(' '))
+        .args(names.concat().iter().zip(&ports).map(|(name, port)| format!("-{name}={port}")));
+    let store = command.current_dir(yard.path("store")).stderr(Stdio::null()).stdout(Stdio::null()).spawn().unwrap();
+    (Host(store), format!("http://127.0.0.1:{}", ports[0]))
+}
+
+#[test]
+#[ignore = "needs weed, python3 with numpy, and the driftcast program, which `cargo test --workspace` builds"]
+fn the_second_issuer_publishes_and_delivers_when_the_first_one_s_machine_is_dead() {
+    let yard = Yard::new(45).with(r#"fleet.issuers = [[], ["v2v"]]"#);
+    let text = fs::read_to_string(yard.path("scenario.toml")).unwrap();
+    fs::write(yard.path("scenario.toml"), text.replace("at_s = 2", "at_s = 5").replace("at_s = 8", "at_s = 30"))
+        .unwrap();
+    let (_store, endpoint) = start_store(&yard);
+    fs::write(yard.path("hosts"), free_addresses(2)).unwrap();
+    let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 60;
+    let start = |index: usize| {
+        let words = format!("fleet scenario.toml --out out --hosts hosts --index {index} --start-at {start_at}");
+        let mut command = yard.lab(&format!("{words} --issuer-state s3://fleet/issuer"));
+        let variables = [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")];
+        Host(command.env_clear().env("PATH", "/usr/bin:/bin").envs(variables).spawn().unwrap())
+    };
+    let [first, mut second] = [0, 1].map(start);
+    let has = |host, text| yard.first_log(host).is_some_and(|log| fs::read_to_string(log).unwrap().contains(text));
+    wait_for("the first publication", || has(0, r#""bundle":1"#));
+    drop(first);
+    assert!(second.0.wait().unwrap().success());
+    assert!(has(1, r#""bundle":2"#) && !has(0, r#""bundle":2"#));
+    succeed(&mut yard.lab("merge scenario.toml out"));
+    yard.assert_the_referee_agrees();
+    assert!(Scenario::load(&yard.path("out/as-run.toml")).unwrap().faults(DeviceId::ISSUER).is_empty());
+    let latest = Digest(driftcast_core::sha256(&yard.latest("rules")));
+    assert!(
+        yard.events("t7").iter().any(|kind| matches!(kind, EventKind::Activated { sha256, .. } if *sha256 == latest))
+    );
 }
 
 /// The beam is always sending, and loses nothing, so a frame that a truck heard only in part would exceed the limit.

@@ -73,12 +73,15 @@ impl Operator {
         let class = &self.setup.scenario.bundles[bundle].class;
         let (mut is_ours, mut has_complained) = (false, false);
         loop {
-            let mut attempt = || match self.logged(class)?.into_iter().nth(place) {
-                None if !self.peers.hears_a_lower_host(self.began_us) => {
-                    is_ours = true;
-                    self.publish(bundle).map(Some)
+            let mut attempt = || {
+                // At the moment itself nobody can have published it, and reading the log would make the release late.
+                let is_the_moment = !is_ours && self.clock.now_us() < at_us + self.clock.span_us(RETRY_EVERY);
+                let logged = if is_the_moment { None } else { self.logged(class)?.into_iter().nth(place) };
+                if logged.is_some() || self.peers.hears_a_lower_host(self.began_us) {
+                    return Ok(logged);
                 }
-                logged => Ok(logged),
+                is_ours = true;
+                self.publish(bundle).map(Some)
             };
             match attempt() {
                 Ok(Some(Logged { class, version, sha256 })) => {

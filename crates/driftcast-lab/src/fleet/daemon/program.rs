@@ -19,8 +19,8 @@ use crate::record::Event;
 use crate::scenario::DeviceId;
 use crate::schedule::Itinerary;
 
-/// Machines are launched in any order, so the first may take this long to share its state.
-const JOIN_PATIENCE: Duration = Duration::from_secs(120);
+/// The store and the issuer's machines are launched in any order, so each waits this long for the others.
+const STORE_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Program {
     pub id: DeviceId,
@@ -66,7 +66,7 @@ impl Program {
 
     /// Moves the issuer's state to where other machines can share it.
     pub fn share(&self, state: &str) -> Result<()> {
-        self.ask_issuer("move", &["--state".as_ref(), state.as_ref()]).map(drop)
+        patiently(|| self.ask_issuer("move", &["--state".as_ref(), state.as_ref()]))
     }
 
     /// Makes an issuer's directory from nothing but the keys, once the first machine has shared its state.
@@ -80,13 +80,8 @@ impl Program {
             RealDisk.write(&keys.path().join(name), bytes.clone(), Access::Private)?;
             words.extend(["--key".into(), keys.path().join(name).into()]);
         }
-        let (words, began): (Vec<_>, _) = (words.iter().map(OsString::as_os_str).collect(), Instant::now());
-        loop {
-            match self.wipe().and_then(|()| self.ask_issuer("join", &words)) {
-                Err(_) if began.elapsed() < JOIN_PATIENCE => thread::sleep(Duration::from_millis(500)),
-                joined => return joined.map(drop),
-            }
-        }
+        let words: Vec<_> = words.iter().map(OsString::as_os_str).collect();
+        patiently(|| self.wipe().and_then(|()| self.ask_issuer("join", &words)))
     }
 
     pub fn wipe(&self) -> Result<()> {
@@ -133,6 +128,16 @@ impl Program {
     /// Configuration, which a wipe leaves.
     pub fn trust(&self) -> PathBuf {
         self.root.with_added_extension("trust.json")
+    }
+}
+
+fn patiently(attempt: impl Fn() -> Result<Vec<u8>>) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        match attempt() {
+            Err(_) if began.elapsed() < STORE_PATIENCE => thread::sleep(Duration::from_millis(500)),
+            outcome => return outcome.map(drop),
+        }
     }
 }
 
