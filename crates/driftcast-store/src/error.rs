@@ -7,7 +7,9 @@ use driftcast_core::statement::FleetId;
 
 use crate::sealed::FORMAT;
 
+/// Why a store cannot be used.
 #[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each variant's message explains it and its fields")]
 pub enum StoreError {
     #[error("{dir} is in use by another driftcast process; stop that one first")]
     InUse { dir: PathBuf },

@@ -21,6 +21,7 @@ pub struct Inspection {
     /// What a node would start from. `active` lists only bundles that a program can read right
     /// now: a class in the floor that is missing from it is recovering.
     pub state: Recovered,
+    /// What counts against the cap.
     pub used_bytes: u64,
 }
 

@@ -1,4 +1,44 @@
-//! Crash-safe state for Driftcast, over a small [`Disk`] trait that a fake disk can implement.
+//! A Driftcast device's files, kept safe across crashes, power cuts, full disks and restored backups.
+//!
+//! A [`Store`] is the [`Storage`](driftcast_core::storage::Storage) on which a node's jobs run. It makes a bundle
+//! active atomically and durably, and keeps the *floor*: the highest version that was ever active in each class,
+//! below which it refuses to go. [`inspect`] reads a store without changing it, even while its daemon runs. All file
+//! access goes through the small [`Disk`] trait. The `fake-disks` feature adds disks that lose power and fail.
+//!
+//! # Example
+//!
+//! This is an import into a device with no daemon: open the store, give a node the parcel, and run its jobs.
+//!
+//! ```
+//! use std::sync::Arc;
+//!
+//! use driftcast_core::node::{Config, Node};
+//! use driftcast_core::parcel::Parcel;
+//! use driftcast_core::statement::Trust;
+//! use driftcast_core::{Now, Uptime};
+//! use driftcast_store::{Paths, RealDisk, Store, inspect, settle};
+//!
+//! # fn main() -> Result<(), Box<dyn std::error::Error>> {
+//! # let (folder, fixtures) = (tempfile::tempdir()?, std::path::Path::new("../driftcast/tests/fixtures/format-1"));
+//! # let (data_dir, trust_file, stick) = (folder.path().join("data"), fixtures.join("trust.json"), fixtures.join("parcel"));
+//! let (paths, trust) = (Paths::beside(data_dir), Trust::from_json(&std::fs::read_to_string(trust_file)?)?);
+//! Store::enrol(&RealDisk, &paths, &trust)?;
+//!
+//! let config = Config { storage_cap_bytes: 256_000_000, ..Config::default() };
+//! let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
+//! // No clock blocks a newer release, so one that has never been set will do.
+//! let now = Now { uptime: Uptime(0), wall_ms: 0, wall_trusted: false };
+//! let mut node = Node::restore(config, recovered, 1, now);
+//! node.import(now, Parcel::from_bytes(&std::fs::read(stick)?)?);
+//! settle(&mut node, &store, now);
+//!
+//! let active = &inspect(&RealDisk, &paths)?.state.active[0];
+//! assert_eq!(std::fs::read(paths.active(&active.class))?.len() as u64, active.len);
+//! # Ok(())
+//! # }
+//! ```
+
+#![deny(missing_docs)]
 
 pub mod disk;
 mod error;

@@ -16,6 +16,7 @@ use crate::locked;
 /// File lengths under the data directory and the floor, temporary files included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Usage {
+    /// What is used now.
     pub used_bytes: u64,
     /// The most used at once since the store was opened.
     pub peak_bytes: u64,

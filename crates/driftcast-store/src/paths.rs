@@ -10,6 +10,7 @@ use crate::disk::temp_path;
 /// A device's two directories.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Paths {
+    /// Holds the active bundles and the cache.
     pub data: PathBuf,
     /// Outside `data`, so that restoring a backup of that cannot lower it.
     pub floor: PathBuf,
@@ -31,6 +32,7 @@ impl Paths {
         self.active_dir().join(class.as_str())
     }
 
+    /// The directory of [`Self::active`].
     pub fn active_dir(&self) -> PathBuf {
         self.data.join("active")
     }

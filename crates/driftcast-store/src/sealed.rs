@@ -18,12 +18,17 @@ const READ_ATTEMPTS: usize = 3;
 
 /// What reading a sealed file found.
 pub enum Sealed {
+    /// Its body.
     Intact(Bytes),
+    /// There is no such file.
     Missing,
+    /// Its checksum is wrong.
     Damaged,
+    /// Reading it failed, which says nothing about its contents.
     Unreadable(std::io::Error),
 }
 
+/// Puts `body` in an envelope of the store's format.
 pub fn seal(body: &[u8]) -> Bytes {
     seal_as(FORMAT, body)
 }
@@ -33,6 +38,7 @@ pub fn seal_as(format: u32, body: &[u8]) -> Bytes {
     [header(format, body).as_bytes(), body].concat().into()
 }
 
+/// Reads a file that [`seal`] made, and refuses one of another format.
 pub fn read(disk: &dyn Disk, path: &Path) -> Result<Sealed, StoreError> {
     Ok(match read_patiently(disk, path).map(|bytes| bytes.as_ref().map(unseal)) {
         Ok(Some(Some((FORMAT, body)))) => Sealed::Intact(body),

@@ -54,6 +54,7 @@ pub(crate) struct State {
 }
 
 impl Store {
+    /// How much it holds, and has written.
     pub fn usage(&self) -> Usage {
         self.disk.usage()
     }

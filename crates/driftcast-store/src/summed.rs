@@ -36,6 +36,7 @@ impl<T: DeserializeOwned> Summed<T> {
 }
 
 impl<T: Serialize> Summed<T> {
+    /// Adds the checksum.
     pub fn new(body: T) -> Self {
         Self { checksum: checksum(&body), body }
     }

@@ -43,6 +43,7 @@ pub fn read_trust(path: &Path) -> Result<Trust> {
     Ok(read_trust_file(path)?.trust)
 }
 
+/// As [`read_trust`], with the versions that the file lists.
 pub fn read_trust_file(path: &Path) -> Result<TrustFile> {
     let parse = |text: String| TrustFile::from_json(&text).map_err(|error| anyhow!("{error}"));
     read_text(path, MAX_TRUST_BYTES).and_then(parse).with_context(|| format!("trust file {}", path.display()))

@@ -15,7 +15,7 @@ use crate::payload::rank::Sieve;
 use crate::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
 
 /// Symbols kept beyond a block's need while its first solve runs.
-pub const SPARE_SYMBOLS: u32 = 16;
+const SPARE_SYMBOLS: u32 = 16;
 const SPARE_NODES: usize = 50_000;
 /// What a symbol in memory costs beyond its bytes: its place in its block, and its share of the tree.
 const SYMBOL_OVERHEAD_BYTES: u64 = 128;
@@ -299,10 +299,6 @@ impl Gather {
         }
     }
 
-    pub fn is_solving(&self) -> bool {
-        self.blocks.iter().any(|block| block.ticket.is_some())
-    }
-
     pub fn end_solve(&mut self, number: u32, ticket: u64, result: Solved) {
         let Some(block) = self.blocks.get_mut(number as usize).filter(|block| block.ticket == Some(ticket)) else {
             return;
@@ -370,10 +366,13 @@ impl Gather {
 
     /// Drops from memory what the journal can give back, solved blocks first, until at most `target_bytes` are held.
     pub fn spill_to(&mut self, target_bytes: u64) {
-        if self.spec.len <= RESIDENT_BYTES || self.stage == Stage::Finishing {
+        if self.spec.len <= RESIDENT_BYTES {
             return;
         }
-        let (geometry, unsaved, mut held_bytes) = (self.geometry, self.journal.unsaved(), self.held_bytes());
+        // The job that is storing the payload has the solved blocks, so symbols need not wait for the journal.
+        let is_sealing = self.stage == Stage::Finishing && self.blocks.iter().all(|block| block.is_solved);
+        let unsaved = if is_sealing { Default::default() } else { self.journal.unsaved() };
+        let (geometry, mut held_bytes) = (self.geometry, self.held_bytes());
         let mut blocks: Vec<_> = self.blocks.iter_mut().filter(|block| block.ticket.is_none()).collect();
         blocks.sort_by_key(|block| !block.is_solved);
         let mut has_dropped = false;
@@ -387,7 +386,7 @@ impl Gather {
                 has_dropped = true;
             }
             // The result is worth more than the symbols while they must stay.
-            block.solved.take_if(|_| block.slots.is_empty());
+            block.solved.take_if(|_| block.slots.is_empty() && !is_sealing);
             (block.spilled, block.is_stuck) = (block.spilled + (count - block.slots.len()) as u32, is_stuck);
             held_bytes -= before_bytes - block.held_bytes(&geometry);
         }

@@ -1,7 +1,8 @@
 //! Keeps a partial payload's symbols across restarts, and those that there is no memory for.
 //!
-//! A journal is a series of records, each a length and then a symbols part with its whole path. Records stand
-//! alone, and are read back through the same check as frames.
+//! A journal is a series of records, each a length and then a symbols part. In each write, a block's first record has
+//! its whole path, and each later one only as much as joins it to the one before. Records are read back through the
+//! same check as frames.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,11 +11,11 @@ use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
 use super::finish::RETRY_US;
-use super::gather::{Gather, SPARE_SYMBOLS, Stage};
+use super::gather::{Gather, Stage};
 use super::job::{Fault, Task, WHOLE_BYTES};
 use super::spill::REVIEW_BYTES;
 use super::state::State;
-use crate::payload::{Branch, NODE_BYTES, PayloadId, PayloadSpec, Span, Tree};
+use crate::payload::{Branch, PayloadId, PayloadSpec, Span, Tree};
 use crate::storage::{Key, Storage, StorageError};
 use crate::wire::{self, Part};
 use crate::{Blob, Uptime, encoding};
@@ -31,8 +32,6 @@ const FULL_BATCH_WAIT_US: u64 = 200_000;
 const LARGEST_BATCH_BYTES: usize = 1_000_000;
 /// No record is longer: a part's most symbols, of the largest size, with their path.
 const MAX_RECORD_BYTES: usize = 400_000;
-/// A record's length, kind, tag, first leaf and count.
-const MAX_HEADER_BYTES: u64 = 11;
 
 #[derive(Default)]
 pub struct Journal {
@@ -61,17 +60,10 @@ struct Batch {
 }
 
 impl Journal {
-    /// The most that a payload's journal may take. Symbols beyond that stay in memory only, so a payload that is too
-    /// large for that gets room for a whole path with every symbol.
+    /// The room that a payload's journal is given. Symbols beyond that stay in memory only, unless the payload is too
+    /// large for that; its journal then goes on for as long as the store has room.
     pub fn room(spec: &PayloadSpec) -> u64 {
-        let usual_bytes = spec.len + spec.len / 4 + 4096;
-        if spec.len <= WHOLE_BYTES {
-            return usual_bytes;
-        }
-        let geometry = spec.geometry();
-        let record_bytes =
-            MAX_HEADER_BYTES + (usize::from(geometry.depth()) * NODE_BYTES + geometry.symbol_size) as u64;
-        usual_bytes.max(u64::from(geometry.blocks * (geometry.block_symbols + SPARE_SYMBOLS)) * record_bytes)
+        spec.len + spec.len / 4 + 4096
     }
 
     pub fn note(&mut self, leaf: u32) {
@@ -99,8 +91,6 @@ impl Journal {
     pub fn forget_block(&mut self, block: u32) {
         self.stretches.remove(&block);
         self.batch.iter_mut().for_each(|batch| batch.records.retain(|(other, _)| *other != block));
-        // The records that are given up take no part in the count, so that those which replace them have room.
-        self.bytes = self.stretches.values().flatten().map(|stretch| stretch.len() as u64).sum();
     }
 
     fn place(&mut self, block: u32, record: Range<u32>) {
@@ -200,22 +190,24 @@ impl Gather {
             let mut at = 0;
             while at < window.len().min(MAX_RECORD_BYTES) {
                 let record = first_record(&window[at..], &spec);
+                // Spilling prunes the tree, so it waits for a record that rests on no earlier one.
+                if self.grown_bytes >= REVIEW_BYTES
+                    && record.is_some_and(|(branch, _)| branch.span.top == self.geometry.depth())
+                {
+                    self.grown_bytes = 0;
+                    self.keep_within_bound();
+                }
                 let Some((branch, len)) = record.filter(|(branch, _)| self.tree.verify(branch).is_ok()) else {
                     (self.journal.is_torn, at) = (true, at + 1);
                     continue;
                 };
                 self.take_in(&branch, true);
+                self.journal.unwritten.clear();
                 let from = start as u32 + at as u32;
                 self.journal.place(self.geometry.block_of(branch.span.first), from..from + len as u32);
                 at += len;
             }
             start += at as u64;
-            self.journal.unwritten.clear();
-            self.keep_within_bound();
-        }
-        if self.has_spilled() {
-            // It will not be written afresh, so damage must not use up the room.
-            self.journal.bytes = self.journal.stretches.values().flatten().map(|stretch| stretch.len() as u64).sum();
         }
         !self.journal.is_torn
     }
@@ -255,20 +247,23 @@ impl Gather {
         leaves.sort_unstable();
         leaves.dedup();
         let (mut out, mut record, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        let mut last_leaf = None;
         for run in runs(&leaves, self.geometry.block_leaves()) {
             record.clear();
-            let proof = wire::write_symbols(
-                &mut record,
-                spec.id,
-                &Span::leaves(run.clone(), self.geometry.depth()),
-                &self.tree,
-            );
+            let block = self.geometry.block_of(run.start);
+            // The last record's proof has made the ancestor that the two share trusted.
+            let shared_height = |last: u32| (last ^ (run.end - 1)).ilog2() as u8 + 1;
+            let top = last_leaf.filter(|last| self.geometry.block_of(*last) == block).map(shared_height);
+            let span = Span::leaves(run.clone(), top.unwrap_or(self.geometry.depth()));
+            let is_proved = wire::write_symbols(&mut record, spec.id, &span, &self.tree).is_some();
             run.clone().filter_map(|leaf| self.symbol(leaf)).for_each(|symbol| record.extend_from_slice(symbol));
-            if proof.is_some() && self.journal.bytes + (out.len() + record.len() + 4) as u64 <= Journal::room(&spec) {
+            let fits = self.journal.bytes + (out.len() + record.len() + 4) as u64 <= Journal::room(&spec);
+            if is_proved && (fits || spec.len > WHOLE_BYTES) {
+                last_leaf = Some(run.end - 1);
                 let start = out.len() as u32;
                 encoding::append(&mut out, &record.len());
                 out.extend_from_slice(&record);
-                records.push((self.geometry.block_of(run.start), start..out.len() as u32));
+                records.push((block, start..out.len() as u32));
             } else {
                 *left_out += run.len() as u64;
                 self.journal.left_out.extend(run);

@@ -42,7 +42,7 @@ pub use admit::ImportReport;
 pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Refusals};
-pub use job::{Done, Job, JobKind, Lane};
+pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
 pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
@@ -208,11 +208,6 @@ impl Node {
     pub fn wake(&mut self, now: Now) {
         self.state.wake(now);
         self.settle(now);
-    }
-
-    /// How many [`Lane::Compute`] jobs the driver can run at once. It is two unless this is called.
-    pub fn set_compute_workers(&mut self, workers: usize) {
-        self.state.jobs.compute_workers = workers.max(1);
     }
 
     /// The next job, most pressing first. A job is given out only when its lane has a free worker, so start it at once.

@@ -56,10 +56,8 @@ impl State {
     }
 
     pub fn review_memory(&mut self) {
-        for id in spill::review(&mut self.holdings, &Urgent { catalog: &self.catalog, wanted: &self.wanted }) {
-            self.remove_files(id);
-            self.plan_is_stale = true;
-        }
+        let urgency = Urgent { catalog: &self.catalog, wanted: &self.wanted };
+        spill::review(&mut self.holdings, self.jobs.memory_in_use().0, &urgency);
     }
 
     /// Evicts cache so that blocked work can go on, and says whether there was any to evict.

@@ -22,6 +22,7 @@ pub struct FakeDisk(Arc<Mutex<State>>);
 
 /// Cuts what is written to a path into pieces that other disks may hold too. The pieces must join into the same bytes.
 pub trait Splitter: Send + Sync {
+    /// The same bytes, in pieces.
     fn split(&self, path: &Path, bytes: Bytes) -> Vec<Bytes>;
 }
 
@@ -58,6 +59,7 @@ enum Node {
 }
 
 impl FakeDisk {
+    /// An empty disk. `seed` decides what each power cut and failure does.
     pub fn new(seed: u64) -> Self {
         Self(Arc::new(Mutex::new(State {
             names: BTreeMap::new(),
@@ -208,6 +210,7 @@ impl FakeDisk {
         locked(&self.0).syncs
     }
 
+    /// The lengths of all files together.
     pub fn used_bytes(&self) -> u64 {
         locked(&self.0).used_bytes
     }

@@ -48,6 +48,7 @@ pub trait Disk: Send + Sync {
     /// After a failure the unsynced bytes may be gone for good, even if a later sync succeeds.
     fn sync_file(&self, path: &Path) -> io::Result<()>;
 
+    /// Makes the names in a directory durable.
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
 
     /// Moves a file, replacing `to` atomically. Durable once the directory of `to` is synced.
@@ -151,6 +152,7 @@ pub enum Access {
 /// What [`Disk::lock`] does when someone else holds the lock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wait {
+    /// Block.
     UntilFree,
     /// Fail with `WouldBlock`.
     No,
@@ -159,9 +161,11 @@ pub enum Wait {
 /// One name in a directory.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
+    /// Without the directory.
     pub name: String,
     /// Zero for a directory.
     pub len_bytes: u64,
+    /// Whether it is a directory.
     pub is_dir: bool,
 }
 
@@ -181,6 +185,7 @@ pub struct Lock {
 }
 
 impl Lock {
+    /// A lock that lasts as long as `guard`.
     pub fn new(guard: impl Any + Send + Sync) -> Self {
         Self { _guard: Box::new(guard) }
     }

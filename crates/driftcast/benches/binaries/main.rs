@@ -1,11 +1,12 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
-//! The parts are `transfer`, `footprint`, `junk`, `publish` and `week`. Every bundle that arrives is
+//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish` and `week`. Every bundle that arrives is
 //! compared with the one that was published. The exit code is 1 if a target is missed.
 
 mod footprint;
 mod junk;
 mod publish;
+mod small;
 #[path = "../../tests/support/mod.rs"]
 mod support;
 mod transfer;
@@ -87,6 +88,7 @@ fn main() -> ExitCode {
     let parts = [
         ("transfer", transfer::measure as fn(&mut Sheet)),
         ("footprint", footprint::measure),
+        ("small", small::measure),
         ("junk", junk::measure),
         ("publish", publish::measure),
         ("week", week::measure),

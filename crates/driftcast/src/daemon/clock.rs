@@ -13,6 +13,7 @@ use super::sys;
 /// Asking the kernel about NTP is a system call, and the answer changes slowly.
 const TRUST_CHECK_US: u64 = 1_000_000;
 
+/// Reads this machine's clocks for a node.
 #[derive(Default)]
 pub struct Clock {
     wall_trusted: bool,

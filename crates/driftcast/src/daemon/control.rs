@@ -41,6 +41,7 @@ const EXPORT_SILENCE_LIMIT: Duration = Duration::from_secs(300);
 const SUCCESS: u8 = b'+';
 const FAILURE: u8 = b'-';
 
+/// What a client can ask.
 #[derive(Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Request {

@@ -18,6 +18,7 @@ const ANSWER_LIMIT: Duration = Duration::from_secs(5);
 /// Checking a parcel's signatures, or storing its bundles, on a slow device.
 const PARCEL_LIMIT: Duration = Duration::from_secs(120);
 
+/// Reaches a running daemon from any thread.
 #[derive(Clone)]
 pub struct Handle {
     requests: Sender<Request>,
@@ -37,6 +38,7 @@ impl Handle {
         self.ask(ANSWER_LIMIT, |relay, now| action(&mut relay.node, now))
     }
 
+    /// What `device status` shows. Unlike the command, it does not hash the active bundles.
     pub fn report(&self) -> Result<Report> {
         let report = self.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
         Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer: *locked(&self.issuer), ..report })
@@ -88,6 +90,7 @@ impl Handle {
         self.tell(|relay, now| relay.node.scrub(now));
     }
 
+    /// Has [`super::Daemon::run`] save what it has fetched, and return.
     pub fn stop(&self) {
         self.waker.ask_to_stop();
     }

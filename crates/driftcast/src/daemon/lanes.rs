@@ -9,19 +9,18 @@ use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Instant;
 
-use driftcast_core::node::{Done, Job, JobKind, Lane};
+use driftcast_core::node::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 use driftcast_core::storage::Storage;
 use tracing::debug;
 
 use super::{Waker, sys};
 
-/// Eight measured slower than four, and each keeps scratch space.
-const MAX_COMPUTE_THREADS: usize = 4;
-/// Even on one core, a long patch must not keep a short, urgent job from starting.
-const MIN_COMPUTE_THREADS: usize = 2;
 /// About a third of a normal thread's share. A restarted holder serves nothing until this lane has
 /// checked its payloads, and at 19 a busy machine can put that off for seconds.
 const BACKGROUND_NICENESS: i32 = 5;
+
+/// A job of this size gets fresh pages, so the heap's free ones are given back first, to keep the peak low.
+const LARGE_JOB_BYTES: u64 = 4_000_000;
 
 type Outcome = (Lane, JobKind, thread::Result<Done>);
 
@@ -31,7 +30,6 @@ pub struct Lanes {
     background: Sender<Job>,
     worker: Worker,
     outcomes: Receiver<Outcome>,
-    pub compute_threads: usize,
     /// Disk and compute jobs that have not come back. A stop waits for these.
     pub foreground_jobs: usize,
     /// Trees that are being built. A stop waits a little for these too.
@@ -58,15 +56,12 @@ impl Lanes {
             }
             io::Result::Ok(jobs)
         };
-        let cores = thread::available_parallelism().map_or(1, usize::from);
-        let compute_threads = cores.clamp(MIN_COMPUTE_THREADS, MAX_COMPUTE_THREADS);
         Ok(Self {
             disk: lane(Lane::Disk, "disk", 1)?,
-            compute: lane(Lane::Compute, "compute", compute_threads)?,
+            compute: lane(Lane::Compute, "compute", COMPUTE_WORKERS)?,
             background: lane(Lane::Background, "background", 1)?,
             worker,
             outcomes,
-            compute_threads,
             foreground_jobs: 0,
             index_jobs: 0,
         })
@@ -114,6 +109,9 @@ impl Worker {
         let next = || queue.lock().ok()?.recv().ok();
         while let Some(job) = next() {
             let (lane, kind, bytes, started) = (job.lane(), job.kind(), job.bytes(), Instant::now());
+            if bytes >= LARGE_JOB_BYTES && matches!(kind, JobKind::Seal | JobKind::Assemble) {
+                sys::release_free_memory();
+            }
             let outcome = catch_unwind(AssertUnwindSafe(|| job.run(&*self.storage)));
             debug!("{kind:?} of {bytes} bytes took {:.1?}", started.elapsed());
             if self.done.send((lane, kind, outcome)).is_err() {

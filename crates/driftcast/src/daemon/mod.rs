@@ -8,7 +8,7 @@ mod lanes;
 mod memory;
 mod relay;
 mod report;
-pub mod retry;
+pub(crate) mod retry;
 mod sentry;
 mod sys;
 mod wait;
@@ -31,10 +31,15 @@ pub use wait::Waker;
 
 use crate::link::{Link, LinkSpec};
 
+/// What a daemon starts with.
 pub struct Setup {
+    /// Where its files are.
     pub paths: Paths,
+    /// The fleet's roots, from the issuer's trust file.
     pub trust: Trust,
+    /// Which classes it takes, and the room that it has.
     pub config: Config,
+    /// The links that it relays on, written as for `--link`.
     pub links: Vec<LinkSpec>,
 }
 
@@ -64,16 +69,16 @@ impl Daemon {
         let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
-        let mut node = clock.start_node(config, recovered, getrandom::u64()?);
+        let node = clock.start_node(config, recovered, getrandom::u64()?);
 
         let (requests, inbox) = channel();
         let lanes = lanes::Lanes::start(store.clone(), &waker).context("cannot start threads")?;
-        node.set_compute_workers(lanes.compute_threads);
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
         Ok(Self { relay, handle, paths })
     }
 
+    /// A way for other threads to reach the node, once [`Self::run`] has begun.
     pub fn handle(&self) -> Handle {
         self.handle.clone()
     }
@@ -84,6 +89,7 @@ impl Daemon {
     }
 
     /// Relays until [`Handle::stop`], and then saves what has been fetched.
+    /// The directory stays locked until every [`Handle`] has been dropped and the last job has ended.
     pub fn run(self) -> Result<()> {
         // On a full disk there may be no room for the socket, and relaying matters more.
         let (data, handle) = (self.paths.data.clone(), self.handle());

@@ -6,9 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::link::TransportReport;
 
+/// A device's state.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
+    /// Whether a daemon gave the report.
     pub daemon: DaemonState,
+    /// What the node knows.
     #[serde(flatten)]
     pub status: Status,
     /// What counts against the storage cap.
@@ -27,21 +30,26 @@ pub struct Report {
 pub struct IssuerReport {
     /// Whether its store could be read, and written where need be.
     pub store_ok: bool,
+    /// Whether the issuer's key has signed a release that is not in its log.
     pub suspected_theft: bool,
     /// How many classes wait for the operator.
     pub classes_in_doubt: usize,
 }
 
+/// Where a report came from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum DaemonState {
+    /// The daemon answered.
     Running,
+    /// No daemon runs, so the report comes from the disk.
     Stopped,
     /// It is there but did not answer, so the report comes from the disk.
     Unresponsive,
 }
 
 impl Report {
+    /// The node's own part of a report.
     pub fn of(node: &Node, now: Now, daemon: DaemonState) -> Self {
         Self {
             daemon,

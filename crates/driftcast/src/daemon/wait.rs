@@ -24,6 +24,7 @@ struct Bell {
 }
 
 impl Waker {
+    /// Ends the thread's sleep.
     pub fn wake(&self) {
         // A full buffer means that the thread has plenty of wake-ups waiting.
         let _ = (&self.0.ringer).write(&[0]);

@@ -1,6 +1,7 @@
 //! What programs and people on a device see of the real daemon: the API, hooks, status and systemd.
 
 mod api;
+mod checks;
 mod hooks;
 mod host;
 mod outside;

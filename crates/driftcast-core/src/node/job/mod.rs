@@ -15,8 +15,8 @@ pub use self::assemble::{Assemble, Assembled, Recipe, Start, Waypoint};
 pub use self::draft::WHOLE_BYTES;
 pub use self::install::{Installed, Stage, first_task};
 pub use self::payload::{Fault, Solve, Solved};
+pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
-pub use self::queue::{Queue, Urgency};
 pub use self::seal::{Seal, Sealed, Stretch};
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf, Span};
@@ -233,9 +233,6 @@ impl Task {
 
     fn memory(&self) -> Memory {
         match self {
-            Self::Solve(Solve { spec, .. }) | Self::Mint { spec, .. } => {
-                Memory::Block(spec.geometry().block_bytes() as u64)
-            }
             Self::Seal(seal) => Memory::Plain(seal.step_bytes()),
             Self::Assemble(assemble) => match assemble.plain_checkpoint() {
                 Some(_) if assemble.release.len > WHOLE_BYTES => Memory::Plain(WHOLE_BYTES),

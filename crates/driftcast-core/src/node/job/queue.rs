@@ -10,12 +10,9 @@ use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::storage::Key;
 
-/// As on four cores, of which the disk and background lanes have one each.
-const DEFAULT_COMPUTE_WORKERS: usize = 2;
-/// A solve holds several times its block. Small blocks may take every worker, and large ones wait their turn.
-const MAX_BLOCK_BYTES: u64 = 4_000_000;
-/// What ordinary jobs that need no patching may hold between them: one payload and its bundle.
-const MAX_PLAIN_BYTES: u64 = 2 * WHOLE_BYTES;
+/// How many [`Lane::Compute`] jobs run at once. With one, a long patch would keep an urgent job from starting, and
+/// each further one keeps a block's scratch space.
+pub const COMPUTE_WORKERS: usize = 2;
 /// Work on a payload or bundle of this size takes milliseconds, and must not wait behind work that takes seconds.
 pub const SMALL_BYTES: u64 = 128 * 1024;
 
@@ -47,9 +44,8 @@ pub struct Load {
 /// The memory that a job needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Memory {
+    /// A block's worth at most.
     Little,
-    /// It works on one block of this size.
-    Block(u64),
     /// It needs this much, which is bounded whatever the size of the bundle.
     Plain(u64),
     /// It needs this much to patch or compress a bundle, which only the device's limit bounds.
@@ -61,7 +57,6 @@ pub enum Memory {
 pub struct Queue {
     waiting: VecDeque<Task>,
     running: Vec<Load>,
-    pub compute_workers: usize,
     /// What all jobs together may hold.
     memory_bytes: u64,
     /// Whether the last look found nothing to start, and nothing has changed since.
@@ -71,7 +66,7 @@ pub struct Queue {
 impl Queue {
     pub fn new(memory_bytes: u64) -> Self {
         let (waiting, running) = Default::default();
-        Self { waiting, running, compute_workers: DEFAULT_COMPUTE_WORKERS, memory_bytes, is_blocked: false }
+        Self { waiting, running, memory_bytes, is_blocked: false }
     }
 
     pub fn push(&mut self, task: Task) {
@@ -112,13 +107,12 @@ impl Queue {
         if self.is_blocked {
             return None;
         }
-        let held_bytes: u64 = self.waiting.iter().filter_map(|task| task.memory().held_bytes()).sum();
+        let in_use = self.memory_in_use();
         let startable = self.waiting.iter().enumerate().filter_map(|(place, task)| {
             let lane = Some(task.lane()).filter(|lane| self.has_worker(*lane))?;
             let priority = priority(task, urgency);
             let load = Load { lane, is_urgent: priority == Priority::Urgent, memory: task.memory() };
-            (self.has_memory(load, held_bytes) && !self.awaits_urgent(lane, priority))
-                .then_some((priority, place, load))
+            (self.has_memory(load, in_use) && !self.awaits_urgent(lane, priority)).then_some((priority, place, load))
         });
         let best = startable.min_by_key(|(priority, place, _)| (*priority, *place));
         self.is_blocked = best.is_none();
@@ -130,7 +124,7 @@ impl Queue {
     fn has_worker(&self, lane: Lane) -> bool {
         let workers = match lane {
             Lane::Disk | Lane::Background => 1,
-            Lane::Compute => self.compute_workers,
+            Lane::Compute => COMPUTE_WORKERS,
             Lane::Outside => usize::MAX,
         };
         self.running.iter().filter(|running| running.lane == lane).count() < workers
@@ -142,31 +136,26 @@ impl Queue {
         lane == Lane::Disk && priority > Priority::Urgent && self.running.iter().any(is_coming)
     }
 
+    /// What jobs hold that need no patching, and what the others hold.
+    pub fn memory_in_use(&self) -> (u64, u64) {
+        let held = self.waiting.iter().map(Task::memory).filter(|memory| matches!(memory, Memory::Held(_)));
+        let add = |(plain, patching), memory| match memory {
+            Memory::Little => (plain, patching),
+            Memory::Plain(bytes) | Memory::Held(bytes) => (plain + bytes, patching),
+            Memory::Patching(bytes) => (plain, patching + bytes),
+        };
+        held.chain(self.running.iter().map(|running| running.memory)).fold((0, 0), add)
+    }
+
     /// A job that is too large for its bound may still run alone.
-    fn has_memory(&self, load: Load, held_bytes: u64) -> bool {
-        let (mut blocks, mut plain, mut patching) = (0, held_bytes, 0);
-        for running in &self.running {
-            match running.memory {
-                Memory::Little => {}
-                Memory::Block(bytes) => blocks += bytes,
-                Memory::Plain(bytes) | Memory::Held(bytes) => plain += bytes,
-                Memory::Patching(bytes) => patching += bytes,
-            }
-        }
+    fn has_memory(&self, load: Load, (plain, patching): (u64, u64)) -> bool {
         let fits = |used: u64, bytes: u64, bound: u64| used == 0 || used.saturating_add(bytes) <= bound;
         match load.memory {
             Memory::Little | Memory::Held(_) => true,
-            Memory::Block(bytes) => load.is_urgent || fits(blocks, bytes, MAX_BLOCK_BYTES),
-            Memory::Plain(bytes) | Memory::Patching(bytes) if bytes <= SMALL_BYTES => true,
-            Memory::Plain(bytes) if !load.is_urgent && !fits(plain, bytes, MAX_PLAIN_BYTES) => false,
+            Memory::Plain(bytes) | Memory::Patching(bytes) if bytes <= 4 * SMALL_BYTES => true,
+            Memory::Plain(bytes) if !load.is_urgent && !fits(plain, bytes, WHOLE_BYTES) => false,
             Memory::Plain(bytes) | Memory::Patching(bytes) => fits(plain + patching, bytes, self.memory_bytes),
         }
-    }
-}
-
-impl Memory {
-    fn held_bytes(self) -> Option<u64> {
-        if let Self::Held(bytes) = self { Some(bytes) } else { None }
     }
 }
 

@@ -12,6 +12,12 @@ type Column<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);
 const DEVICE: &[Column<Overview>] = &[
     ("epoch", "The epoch of the fleet's keys", |all| Some(all.report.status.epoch.into())),
     ("clock_ok", "0 if the clock is known to be wrong", |all| Some(all.report.status.clock_ok.into())),
+    ("needs_upgrade", "1 if a signed statement needs a newer program", |all| {
+        Some(all.report.status.needs_upgrade.is_some().into())
+    }),
+    ("storage_trouble", "1 while the disk refuses reads or writes", |all| {
+        Some(all.report.status.storage_trouble.is_some().into())
+    }),
     ("heartbeat_age_seconds", "Age of the newest heartbeat", |all| all.report.status.heartbeat_age_s),
     ("neighbours", "Neighbours heard lately, on all links", |all| Some(all.neighbours().into())),
     ("storage_used_bytes", "Bytes that count against the cap", |all| Some(all.report.storage_used_bytes as f64)),
@@ -30,6 +36,9 @@ const CLASS: &[Column<ClassStatus>] = &[
     ("bundle_current", "1 if no newer version is known", |class| Some((class.state == ClassState::Current).into())),
     ("bundle_rejected", "1 if the newest version failed its check", |class| {
         Some((class.state == ClassState::Rejected).into())
+    }),
+    ("bundle_disputed", "1 if the device keeps a version against the issuer's word", |class| {
+        Some((class.state == ClassState::Disputed).into())
     }),
     ("bundle_version", "The active version", |class| Some(class.version?.0 as f64)),
     ("bundle_age_seconds", "Time since the active version was issued", |class| class.age_s),

@@ -1,0 +1,39 @@
+//! The daemon as a library. This is a program of its own, so that no other test touches its signals.
+
+mod support;
+
+use driftcast::daemon::{Daemon, Setup};
+use driftcast::files::read_trust;
+use driftcast_core::node::Config;
+use driftcast_store::Paths;
+use support::{Fleet, address, udp, wait_until};
+
+/// The signals that this process catches or ignores, apart from the C library's own.
+fn dispositions() -> Vec<u64> {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let masks = status.lines().filter_map(|line| line.strip_prefix("SigCgt:").or(line.strip_prefix("SigIgn:")));
+    masks.map(|mask| u64::from_str_radix(mask.trim(), 16).unwrap() & 0x7fff_ffff).collect()
+}
+
+#[test]
+fn an_embedded_daemon_leaves_signals_alone_and_can_be_stopped_and_started_again() {
+    let (fleet, issuer_at, truck_at) = (Fleet::new(), address(), address());
+    let (truck, _issuer) = (fleet.device("truck"), fleet.start_issuer(&[udp(issuer_at, &[])]));
+    let before = dispositions();
+    for bundle in [b"one", b"two"] {
+        let (mut opened, trust) = (None, read_trust(&fleet.trust()).unwrap());
+        wait_until("the last daemon has let go of the directory", || {
+            let (paths, links) = (Paths::beside(&truck.data), vec![udp(truck_at, &[issuer_at]).parse().unwrap()]);
+            opened = Daemon::open(Setup { paths, trust: trust.clone(), config: Config::default(), links }).ok();
+            opened.is_some()
+        });
+        let daemon = opened.unwrap();
+        let (handle, relay) = (daemon.handle(), std::thread::spawn(|| daemon.run()));
+        fleet.publish("crl", bundle);
+        truck.wait_for("crl", bundle);
+        assert_eq!(truck.status()["daemon"], "running");
+        assert_eq!(dispositions(), before);
+        handle.stop();
+        relay.join().unwrap().unwrap();
+    }
+}

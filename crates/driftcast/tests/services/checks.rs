@@ -1,0 +1,119 @@
+//! Checks: a bundle that fails one never becomes active, and everyone is told why.
+
+use std::fs;
+
+use serde_json::Value;
+
+use crate::rig::Rig;
+use crate::support::{Device, Fleet, address, fails, noise, succeeds, udp, wait_until};
+
+/// Returns the note.
+fn rejection(device: &Device, version: u64) -> String {
+    let mut class = Value::Null;
+    wait_until("the bundle is rejected", || {
+        class = device.status()["classes"]["policy"].take();
+        class["state"] == "rejected" && class["newest_version"] == version
+    });
+    class["note"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_rejected_bundle_leaves_the_last_good_one_is_reported_everywhere_and_is_still_relayed() {
+    let (rig, onward) = (Rig::new(), address());
+    let link = format!("--link={}", udp(onward, &[]));
+    let flags = [r#"--check=policy=sh -c 'grep -q good || { printf "line 1:\n\033 no good" >&2; exit 3; }'"#, &link];
+    let daemon = rig.start(&flags);
+    let good = rig.deliver("policy", b"good one");
+    let bad = rig.fleet.publish_with("policy", b"bad one!", &["--urgent"]);
+    assert_eq!(rejection(&rig.device, bad), "sh ended with exit status: 3: line 1: no good");
+    assert_eq!(rig.device.status()["classes"]["policy"]["version"], good);
+    assert_eq!(rig.device.active("policy").unwrap(), b"good one");
+    assert_eq!(rig.metric("driftcast_bundle_rejected{class=\"policy\"}"), Some(1.0));
+    let van = rig.fleet.device("van");
+    let _van = van.start(&[udp(address(), &[onward])]);
+    van.wait_for("policy", b"bad one!");
+
+    daemon.stop();
+    fails(rig.device.command("status").args(["--max-age", "1d"]), "policy: the newest version is rejected: sh ended");
+    let _daemon = rig.start(&flags);
+    assert_eq!(rig.device.status()["classes"]["policy"]["state"], "rejected");
+    rig.deliver("policy", b"good two");
+    succeeds(rig.device.command("status").args(["--max-age", "1d"]));
+    assert_eq!(fs::read_dir(rig.device.data.join("staged")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_check_that_hangs_is_killed_and_holds_up_neither_another_class_nor_a_stop() {
+    let rig = Rig::new();
+    let hang = "--check=policy=sh -c 'echo $$ >pid; exec sleep 300'";
+    let daemon = rig.start(&[hang, "--check-timeout=1h"]);
+    let version = rig.fleet.publish("policy", b"one");
+    let pid = || fs::read_to_string(rig.fleet.path("pid")).unwrap_or_default();
+    wait_until("the check has begun", || pid().ends_with('\n'));
+    rig.deliver("crl", b"two");
+    daemon.stop();
+    let stat = format!("/proc/{}/stat", pid().trim());
+    wait_until("the check is gone", || !fs::read_to_string(&stat).is_ok_and(|stat| !stat.contains(") Z ")));
+    assert_eq!(rig.device.status()["classes"]["policy"]["state"], "fetching");
+
+    let _daemon = rig.start(&[hang, "--check-timeout=1"]);
+    assert_eq!(rejection(&rig.device, version), "sh timed out after 1s");
+}
+
+#[test]
+fn a_check_that_failed_for_a_passing_reason_is_run_again() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&["--check=policy=test -e mended"]);
+    let bundle = noise(9_000_000, 1);
+    rejection(&rig.device, rig.fleet.publish("policy", &bundle));
+    fs::write(rig.fleet.path("mended"), "").unwrap();
+    rig.device.wait_for("policy", &bundle);
+}
+
+#[test]
+fn a_check_cannot_change_what_becomes_active() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&[r#"--check=policy=sh -c 'printf two >"$DRIFTCAST_FILE"'"#]);
+    assert_eq!(rejection(&rig.device, rig.fleet.publish("policy", b"one")), "the bundle changed while it was checked");
+    assert_eq!(rig.device.active("policy"), None);
+}
+
+#[test]
+fn an_import_into_a_stopped_device_is_checked_too_and_a_missing_program_is_noticed() {
+    let fleet = Fleet::new();
+    let (device, parcel) = (fleet.unenrolled("truck"), fleet.path("parcel"));
+    let with_trust = |verb: &str, check: &str| {
+        let mut command = device.command(verb);
+        command.arg("--trust").arg(&device.trust).arg(check);
+        command
+    };
+    succeeds(&mut with_trust("init", "--check=policy=grep -q good"));
+    for (bundle, said) in [(b"good one", "is active"), (b"bad one!", "is not active: grep ended with exit status: 1")] {
+        fleet.publish("policy", bundle);
+        succeeds(fleet.issuer("export").arg(&parcel));
+        assert!(succeeds(device.command("import").arg(&parcel)).contains(said));
+        assert_eq!(device.active("policy").unwrap(), b"good one");
+    }
+    fails(&mut with_trust("check", "--check=policy=no-such-program"), "the check of policy cannot run");
+}
+
+#[test]
+#[ignore = "needs opa"]
+fn opa_keeps_a_bundle_that_does_not_compile_from_becoming_active() {
+    let (rig, manual) = (Rig::new(), include_str!("../../../../docs/monitoring.md"));
+    let setting = manual.lines().find_map(|line| line.strip_prefix("check = ['''")?.strip_suffix("''']")).unwrap();
+    let _daemon = rig.start(&["--check", setting]);
+    let publish = |rule: &str| {
+        fs::write(rig.fleet.path("door.rego"), format!("package door\n{rule}\n")).unwrap();
+        // `opa build` would refuse the broken one, as a pipeline that skips it does not.
+        let mut tar = std::process::Command::new("tar");
+        succeeds(tar.args(["-czf", "built.tar.gz", "door.rego"]).current_dir(rig.fleet.path("")));
+        let bundle = fs::read(rig.fleet.path("built.tar.gz")).unwrap();
+        (rig.fleet.publish("policy", &bundle), bundle)
+    };
+    let (_, good) = publish("open := count(data.revoked) == 0");
+    rig.device.wait_for("policy", &good);
+    let (version, _) = publish("open := cuont(data.revoked) == 0");
+    assert!(rejection(&rig.device, version).contains("undefined function cuont"));
+    assert_eq!(rig.device.active("policy"), Some(good));
+}
