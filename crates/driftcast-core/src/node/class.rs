@@ -51,6 +51,8 @@ pub struct Work {
     pub broken: Version,
     /// How many bytes over the cap fetching the newest release would take.
     pub short_bytes: u64,
+    /// How much memory beyond the limit making the newest release would take.
+    pub short_memory_bytes: u64,
     pub turn: Turn,
     /// The checkpoints that the device has failed to make by itself, which must be fetched.
     pub unmade: Vec<PayloadId>,

@@ -242,6 +242,7 @@ impl State {
                 class.work.retry_at = now + RETRY_US;
                 self.store_failed(now, &error);
             }
+            Assembled::NeedsMemory(bytes) => self.setbacks.note_memory(release, job.origin, bytes),
             Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
             Assembled::WrongBytes => (class.work.unpatchable, class.work.waypoint) = (release.version, None),
         }
@@ -305,7 +306,6 @@ impl State {
     fn activated(&mut self, now: Now, release: Release) {
         self.class_of(&release).activated(release.clone());
         self.catalog.refresh();
-        self.setbacks.forget_rejections(&release);
         self.counters.activations += 1;
         self.files.trouble.take_if(|_| self.retry_at.is_none());
         self.sync_by(now.uptime + SYNC_DELAY_US);

@@ -19,7 +19,7 @@ use crate::parcel::Candidate;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 use crate::storage::Key;
-use crate::{ClassId, Now};
+use crate::{ClassId, Now, patch};
 
 /// Left free for the floor, the notes and the store's own small files.
 const RESERVED_BYTES: u64 = 128 * 1024;
@@ -30,6 +30,8 @@ struct Plan {
     chosen: Vec<(ClassId, Route)>,
     /// By how many bytes each class's newest release does not fit.
     short: BTreeMap<ClassId, u64>,
+    /// The same, where it is memory that they do not fit.
+    short_of_memory: BTreeMap<ClassId, u64>,
     /// The classes in which one release got room and the other did not.
     contested: Vec<ClassId>,
     admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
@@ -42,6 +44,10 @@ impl State {
     pub fn replan(&mut self, now: Now) {
         self.plan_is_stale = false;
         self.jobs.reconsider();
+        let classes = &self.catalog.classes;
+        self.setbacks.retain_releases(|id, version| {
+            classes.get(&id).is_some_and(|class| class.targets().any(|target| target.version == version))
+        });
         for class in self.catalog.classes.values_mut() {
             let (current, end) =
                 (class.releases().cloned().collect(), class.newest.as_ref().map(|newest| newest.position()));
@@ -56,9 +62,16 @@ impl State {
             plan.contested.iter().for_each(|id| self.take_turns(now.uptime, *id));
             plan = self.plan(&plan.contested);
         }
-        let Plan { mut chosen, short, admitted, frozen, wanted, planned_bytes, .. } = plan;
+        let Plan { mut chosen, short, short_of_memory, admitted, frozen, wanted, planned_bytes, .. } = plan;
         (self.wanted, self.files.planned_bytes) = (wanted, planned_bytes);
         for (id, class) in &mut self.catalog.classes {
+            let short_bytes = short_of_memory.get(id).copied().unwrap_or(0);
+            if std::mem::replace(&mut class.work.short_memory_bytes, short_bytes) == 0 && short_bytes > 0 {
+                let (name, version) = (&class.name, class.newest_version());
+                let message =
+                    format!("{name} version {version} needs {short_bytes} bytes more memory than the limit leaves");
+                self.events.push_back(Event::Trouble { message });
+            }
             let short_bytes = short.get(id).copied().unwrap_or(0);
             if std::mem::replace(&mut class.work.short_bytes, short_bytes) == 0 && short_bytes > 0 {
                 let (name, version) = (&class.name, class.newest_version());
@@ -104,9 +117,16 @@ impl State {
         let mut room = Room::new(&libraries, &self.setbacks, self.config.storage_cap_bytes, used_bytes);
 
         let (mut plan, mut refused) = (Plan::default(), Vec::new());
-        for (id, routes) in self.targets(&libraries, contested) {
+        for (id, mut routes) in self.targets(&libraries, contested) {
             let class = &classes[&id];
             let (is_newest, mut short_bytes) = (routes[0].release.version == class.newest_version(), u64::MAX);
+            let over_bytes =
+                |route: &Route| self.setbacks.memory_bytes(route).saturating_sub(self.config.job_memory_bytes());
+            if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
+                plan.short_of_memory.extend(is_newest.then_some((id, least_bytes)));
+                continue;
+            }
+            routes.retain(|route| over_bytes(route) == 0);
             let fits = |route: &Route| {
                 room.admit_route(id, class, route).inspect_err(|by| short_bytes = short_bytes.min(*by)).is_ok()
             };
@@ -128,7 +148,8 @@ impl State {
         for (takes, checkpoints) in [(true, false), (true, true), (false, false), (false, true)] {
             for (id, class) in classes.iter().filter(|(_, class)| class.takes == takes) {
                 // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
-                let is_behind = class.targets().any(|target| self.catalog.vouches_for(class, target));
+                let is_behind = !plan.short_of_memory.contains_key(id)
+                    && class.targets().any(|target| self.catalog.vouches_for(class, target));
                 room.admit_for_others(*id, class, checkpoints, is_behind);
             }
         }
@@ -189,20 +210,34 @@ impl State {
         let class = &self.catalog.classes[&class];
         let library = Library::of(class, &self.holdings);
         let is_named = |release: &&Release| release.checkpoint.payload == *spec;
-        let recipe = class.releases().filter(is_named).find_map(|release| room::remaking(&library, class, release));
+        let remaking = |release: &Release| {
+            let recipe = room::remaking(&library, class, release)?;
+            let compressing_bytes = patch::memory_to_reproduce(release.len as usize, spec.len as usize) as u64;
+            Some((recipe.least_memory_bytes(release.len) + release.len + compressing_bytes, recipe))
+        };
+        let recipe = class.releases().filter(is_named).find_map(remaking);
         let prefix = library.prefix(spec);
         let new = || Holding::new(*spec, Stock::Partial(Gather::new(spec).into()), 0);
         let Some(gather) = self.holdings.entry(spec.id).or_insert_with(new).gather_mut() else { return };
         gather.set_prefix(prefix);
         gather.offer(offered);
-        if let Some(recipe) = recipe.filter(|_| gather.stage == Stage::Collecting && gather.candidate.is_none()) {
+        if let Some((memory_bytes, recipe)) =
+            recipe.filter(|_| gather.stage == Stage::Collecting && gather.candidate.is_none())
+        {
             (gather.tried_recompressing, gather.stage) = (true, Stage::Finishing);
-            self.queue(Task::Recompress { spec: *spec, recipe });
+            let fits = memory_bytes <= self.config.job_memory_bytes();
+            self.queue(Task::Recompress {
+                spec: *spec,
+                recipe: fits.then_some(recipe),
+                memory_bytes: if fits { memory_bytes } else { 0 },
+            });
         }
         self.advance(now.uptime, spec.id);
     }
 
     fn assemble_if_ready(&mut self, now: Now, id: ClassId, route: Route) {
+        // Patches may need more than their lengths show, and with a fair share most jobs need not be run twice.
+        let memory_bytes = self.setbacks.memory_bytes(&route).max(self.config.job_memory_bytes() / 8);
         let (class, Route { release, origin, recipe, payloads, .. }) = (&self.catalog.classes[&id], route);
         if class.work.busy
             || self.setbacks.rejection(&release).is_some_and(|rejection| rejection.retry_at > now.uptime)
@@ -221,6 +256,6 @@ impl State {
         let lacks_checkpoint = !self.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
         let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;
         self.catalog.classes.entry(id).and_modify(|class| class.work.busy = true);
-        self.queue(Task::Assemble(Assemble { release, origin, recipe, may_pause, pauses_at_checkpoint }));
+        self.queue(Task::Assemble(Assemble { release, origin, recipe, may_pause, pauses_at_checkpoint, memory_bytes }));
     }
 }

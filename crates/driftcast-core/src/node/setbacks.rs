@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::finish::RETRY_US;
+use super::routes::{Origin, Route};
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::{ClassId, Uptime, Version};
@@ -21,6 +22,8 @@ pub struct Setbacks {
     /// With the time at which each may be fetched again.
     barred: BTreeMap<PayloadId, Uptime>,
     rejections: BTreeMap<(ClassId, Version), Rejection>,
+    /// What each way to a release has turned out to need, once its patches were read.
+    memory_bytes: BTreeMap<(ClassId, Version, Origin), u64>,
 }
 
 /// A run of failed reads.
@@ -67,11 +70,6 @@ impl Setbacks {
         let earlier = self.rejections.get(&key).map(|earlier| earlier.pause_us);
         let pause_us = earlier.map_or(FIRST_RECHECK_US, |pause_us| (2 * pause_us).min(SLOWEST_RECHECK_US));
         self.rejections.insert(key, Rejection { reason, retry_at: now + pause_us, pause_us });
-        // Only a class's newest release and one in between can be tried again.
-        if self.rejections.keys().filter(|(class, _)| *class == key.0).count() > 2 {
-            let others = self.rejections.keys().filter(|other| other.0 == key.0 && **other != key);
-            others.copied().min().map(|oldest| self.rejections.remove(&oldest));
-        }
         earlier.is_none()
     }
 
@@ -79,9 +77,20 @@ impl Setbacks {
         self.rejections.get(&(release.class.id(), release.version))
     }
 
-    /// Call it when a release has become active.
-    pub fn forget_rejections(&mut self, active: &Release) {
-        self.rejections.retain(|(class, version), _| *class != active.class.id() || *version > active.version);
+    pub fn note_memory(&mut self, release: &Release, origin: Origin, bytes: u64) {
+        self.memory_bytes.insert((release.class.id(), release.version, origin), bytes);
+    }
+
+    /// The memory that a route needs, as far as is known.
+    pub fn memory_bytes(&self, route: &Route) -> u64 {
+        let found = self.memory_bytes.get(&(route.release.class.id(), route.release.version, route.origin));
+        found.copied().unwrap_or(0).max(route.recipe.least_memory_bytes(route.release.len))
+    }
+
+    /// Forgets the releases that the device would no longer activate.
+    pub fn retain_releases(&mut self, is_target: impl Fn(ClassId, Version) -> bool) {
+        self.rejections.retain(|(class, version), _| is_target(*class, *version));
+        self.memory_bytes.retain(|(class, version, _), _| is_target(*class, *version));
     }
 
     /// Lifts the bars that have run out, and returns when the plan should next be made for a bar or a recheck.

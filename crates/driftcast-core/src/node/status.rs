@@ -43,7 +43,7 @@ pub enum ClassState {
     Recovering,
     /// The floor was lost, and no fresh statement has vouched for a version yet.
     Waiting,
-    /// The newest version does not fit under the storage cap.
+    /// The newest version does not fit under the storage cap, or in memory.
     NoRoom,
     /// The newest version failed the operator's check.
     Rejected,
@@ -160,7 +160,7 @@ impl State {
             None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
             _ if dispute.is_some() => ClassState::Disputed,
             _ if rejection.is_some() => ClassState::Rejected,
-            _ if class.work.short_bytes > 0 => ClassState::NoRoom,
+            _ if class.work.short_bytes > 0 || class.work.short_memory_bytes > 0 => ClassState::NoRoom,
             _ if is_unvouched => ClassState::Waiting,
             _ if newest > class.active_version() => ClassState::Fetching,
             Some(_) => ClassState::Current,
@@ -169,6 +169,8 @@ impl State {
         };
         let note = if let Some(rejection) = rejection {
             Some(rejection.reason.clone())
+        } else if let short_bytes @ 1.. = class.work.short_memory_bytes {
+            Some(format!("the newest version needs {short_bytes} bytes more memory than the limit leaves"))
         } else if class.work.short_bytes > 0 {
             Some(format!("the newest version needs {} bytes more than the storage cap leaves", class.work.short_bytes))
         } else if dispute.is_some() {

@@ -149,3 +149,40 @@ fn a_full_disk_gives_up_cache_for_the_devices_own_updates_and_takes_it_back_late
         assert!(device.holding(&maps).files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id)));
     }
 }
+
+#[test]
+fn a_patch_that_needs_too_much_memory_gives_way_to_the_checkpoint_or_is_reported_and_blocks_nothing() {
+    let mut signer = Signer::new(1400, 0);
+    let mut maps = noise(1, LARGE_BYTES);
+    let first = signer.whole("maps", &maps, false);
+    let config = Config { memory_bytes: 48_000_000, ..Config::default() };
+    let mut device = Device::with_config(&signer, 1, radio(1400), config).holding(&first);
+    assert!(device.has(&first));
+
+    maps[7] ^= 1;
+    let second = signer.step_and_checkpoint("maps", &maps);
+    let mut holder = Device::new(&signer, 2, radio(1400)).holding(&second);
+    fetch(&mut holder, &mut device, &second, 0.0, 120.0);
+    assert!(device.node.counters().symbols_accepted > 6_000, "it came by the checkpoint");
+
+    maps[8] ^= 1;
+    let (third, urgent) = (signer.step("maps", &maps, false), signer.whole("list", b"DENY 17", true));
+    let device = device.holding(&third).holding(&urgent);
+    let status = device.status("maps");
+    assert!(device.has(&second) && device.has(&urgent) && status.state == ClassState::NoRoom);
+    assert!(status.note.unwrap().contains("more memory"));
+    assert!(device.files().objects.contains_key(&Key::Payload(third.payloads[1].0.id)), "it is still relayed");
+}
+
+#[test]
+fn a_small_patch_of_a_compressed_bundle_is_judged_by_what_it_expands_to() {
+    let mut signer = Signer::new(1400, 0);
+    let mut text = noise(1, 1_000_000).iter().map(|byte| b'a' + byte % 16).collect::<Vec<_>>().repeat(10);
+    let first = signer.whole("rules", &zstd::bulk::compress(&text, 3).unwrap(), false);
+    text.splice(..0, *b"a new rule");
+    let second = signer.step("rules", &zstd::bulk::compress(&text, 3).unwrap(), false);
+    for (memory_bytes, state) in [(40_000_000, ClassState::NoRoom), (200_000_000, ClassState::Current)] {
+        let device = Device::with_config(&signer, 1, radio(1400), Config { memory_bytes, ..Config::default() });
+        assert_eq!(device.holding(&first).holding(&second).status("rules").state, state);
+    }
+}

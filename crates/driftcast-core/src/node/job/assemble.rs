@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 
+use super::draft::{STEP_BYTES, WHOLE_BYTES};
 use super::payload::is_payload;
 use crate::node::prefix::{Loaded, Pieces};
 use crate::node::routes::Origin;
@@ -46,6 +47,8 @@ pub struct Assemble {
     pub may_pause: bool,
     /// Whether to stop at the checkpoint's version, so that the device can make the checkpoint itself.
     pub pauses_at_checkpoint: bool,
+    /// The most memory that the job may use.
+    pub memory_bytes: u64,
 }
 
 pub enum Assembled {
@@ -55,6 +58,8 @@ pub enum Assembled {
     Unread(PayloadSpec),
     BaseDamaged(Release),
     BaseUnreadable(StorageError),
+    /// Its patches need this much memory, which is more than it was given.
+    NeedsMemory(u64),
     /// Everything read was sound, yet the result is not the bundle.
     WrongBytes,
 }
@@ -72,6 +77,19 @@ impl Recipe {
     pub fn sources(&self) -> impl Iterator<Item = &PayloadSpec> {
         let checkpoint = if let Start::Compressed(pieces) = &self.start { Some(pieces) } else { None };
         self.steps.sources().chain(checkpoint.into_iter().flat_map(Pieces::sources))
+    }
+
+    /// The least memory that making a bundle of `len` bytes takes, as far as lengths tell.
+    pub fn least_memory_bytes(&self, len: u64) -> u64 {
+        let patching_bytes = if self.steps.len() > 0 { len + 3 * self.steps.len() } else { 0 };
+        match &self.start {
+            Start::Active(base) => base.len + patching_bytes,
+            Start::Bytes(bytes) => bytes.len() as u64 + patching_bytes,
+            Start::Compressed(_) if patching_bytes == 0 && len > WHOLE_BYTES && self.sources().count() == 1 => {
+                STEP_BYTES
+            }
+            Start::Compressed(pieces) => pieces.len() + len + patching_bytes,
+        }
     }
 
     /// The version compressed, or `None` if that does not give `checkpoint`.
@@ -104,6 +122,25 @@ impl Recipe {
 }
 
 impl Inputs {
+    /// About the most memory that [`Self::replay`] takes with these inputs, for versions of about `len` bytes.
+    fn memory_bytes(&self, len: u64) -> u64 {
+        let measure = || {
+            let (log, max_len) = (self.steps.concat(), MAX_BUNDLE_BYTES as usize);
+            let start_bytes: usize = self.start.iter().map(Bytes::len).sum();
+            let old_len = if self.is_compressed { len as usize } else { start_bytes };
+            let first = self.start.first().filter(|_| self.is_compressed);
+            let expanding = first.map(|checkpoint| patch::memory_to_apply(0, checkpoint, max_len));
+            let patching = log::patches(&log).flatten().enumerate().map(|(step, patch)| {
+                // The start is counted once below, and each later step has another version to read from.
+                let read_bytes = if step > 0 || self.is_compressed { old_len.max(len as usize) } else { 0 };
+                read_bytes + patch::memory_to_apply(old_len, patch, max_len).max(len as usize)
+            });
+            (start_bytes + 3 * log.len() + patching.chain(expanding).max().unwrap_or(0)) as u64
+        };
+        let name = encoding::encode(&("memory", self.is_compressed, self.start.len(), len));
+        *memo::recall(&name, &self.start.iter().chain(&self.steps).collect::<Vec<_>>(), measure)
+    }
+
     /// The version after the first `log_bytes` of the steps, which may be `max_len` long at most.
     fn replay(&self, log_bytes: usize, max_len: u64) -> Option<Bytes> {
         let replay = || -> Option<Bytes> {
@@ -132,7 +169,8 @@ impl Assemble {
             Ok(inputs) => inputs,
             Err(failure) => return failure,
         };
-        if let Some(assembled) = self.build(&inputs) {
+        let needed_bytes = inputs.memory_bytes(self.release.len);
+        if let Some(assembled) = (needed_bytes <= self.memory_bytes).then(|| self.build(&inputs)).flatten() {
             return assembled;
         }
         // Only now is it worth hashing the inputs. Not their files: a damaged one may have been repaired meanwhile.
@@ -144,6 +182,7 @@ impl Assemble {
             Start::Active(base) if memo::sha256(&inputs.start[0]) != base.sha256 => {
                 Assembled::BaseUnreadable(StorageError::Io(format!("a read of {} went wrong", base.class)))
             }
+            _ if needed_bytes > self.memory_bytes => Assembled::NeedsMemory(needed_bytes),
             _ => Assembled::WrongBytes,
         }
     }

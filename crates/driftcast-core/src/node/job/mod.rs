@@ -106,7 +106,9 @@ pub enum Task {
     Assemble(Assemble),
     Recompress {
         spec: PayloadSpec,
-        recipe: Recipe,
+        /// `None` if there is not the memory for it, so that the checkpoint is fetched as after any other failure.
+        recipe: Option<Recipe>,
+        memory_bytes: u64,
     },
     Stage(Box<Stage>),
     Vet(VerifiedBundle),
@@ -237,9 +239,9 @@ impl Task {
             Self::Assemble(assemble) => match assemble.plain_checkpoint() {
                 Some(_) if assemble.release.len > WHOLE_BYTES => Memory::Plain(WHOLE_BYTES),
                 Some(checkpoint) => Memory::Plain(checkpoint.len + assemble.release.len),
-                None => Memory::Patching(2 * assemble.release.len),
+                None => Memory::Patching(assemble.memory_bytes),
             },
-            Self::Recompress { spec, .. } => Memory::Patching(3 * spec.len),
+            Self::Recompress { memory_bytes, .. } => Memory::Patching(*memory_bytes),
             Self::Stage(stage) => stage.memory(),
             Self::Activate(bundle) => Memory::Held(bundle.bytes().len() as u64),
             _ => Memory::Little,
@@ -303,8 +305,10 @@ impl Task {
             Self::Mint { spec, sheaf, kin } => mint(&spec, sheaf, kin, None, storage),
             Self::MintSolved { spec, sheaf, kin, block } => mint(&spec, sheaf, kin, Some(block), storage),
             Self::Assemble(job) => assemble(job, storage),
-            Self::Recompress { spec, recipe } => {
-                let made = recipe.compress(&spec, storage).map(|bytes| ParcelPayload { bytes, crown: None }.into());
+            Self::Recompress { spec, recipe, .. } => {
+                let made = recipe
+                    .and_then(|recipe| recipe.compress(&spec, storage))
+                    .map(|bytes| ParcelPayload { bytes, crown: None }.into());
                 Outcome::Recompressed(spec.id, made)
             }
             Self::Stage(stage) => Outcome::Installed(stage.release.clone(), stage.run(storage)),

@@ -139,10 +139,10 @@ impl Queue {
     /// What jobs hold that need no patching, and what the others hold.
     pub fn memory_in_use(&self) -> (u64, u64) {
         let held = self.waiting.iter().map(Task::memory).filter(|memory| matches!(memory, Memory::Held(_)));
-        let add = |(plain, patching), memory| match memory {
+        let add = |(plain, patching): (u64, u64), memory| match memory {
             Memory::Little => (plain, patching),
             Memory::Plain(bytes) | Memory::Held(bytes) => (plain + bytes, patching),
-            Memory::Patching(bytes) => (plain, patching + bytes),
+            Memory::Patching(bytes) => (plain, patching.saturating_add(bytes)),
         };
         held.chain(self.running.iter().map(|running| running.memory)).fold((0, 0), add)
     }
@@ -154,7 +154,9 @@ impl Queue {
             Memory::Little | Memory::Held(_) => true,
             Memory::Plain(bytes) | Memory::Patching(bytes) if bytes <= 4 * SMALL_BYTES => true,
             Memory::Plain(bytes) if !load.is_urgent && !fits(plain, bytes, WHOLE_BYTES) => false,
-            Memory::Plain(bytes) | Memory::Patching(bytes) => fits(plain + patching, bytes, self.memory_bytes),
+            Memory::Plain(bytes) | Memory::Patching(bytes) => {
+                fits(plain.saturating_add(patching), bytes, self.memory_bytes)
+            }
         }
     }
 }
