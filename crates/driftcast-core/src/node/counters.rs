@@ -1,15 +1,19 @@
 //! What a node has done and refused. Refusals are counted, as logging them would let a flood fill the disk.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
+use crate::ClassName;
+
 macro_rules! counters {
-    ($(#[$doc:meta])* $name:ident { $($field:ident: $help:literal,)* } $($nested:ident: $kind:ty)?) => {
+    ($(#[$doc:meta])* $name:ident { $($field:ident: $help:literal,)* } $($(#[$help_of:meta])* $nested:ident: $kind:ty,)*) => {
         $(#[$doc])*
         #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
         #[serde(default)]
         pub struct $name {
             $(#[doc = $help] pub $field: u64,)*
-            $(pub $nested: $kind,)?
+            $($(#[$help_of])* pub $nested: $kind,)*
         }
 
         impl $name {
@@ -41,7 +45,18 @@ counters! {
         sent_proof_bytes: "Bytes of proofs and symbol headers sent",
         sent_symbol_bytes: "Bytes of symbols sent",
     }
-    refused: Refusals
+    /// What was dropped, by reason.
+    refused: Refusals,
+    /// For each class that has a release, how many of the neighbours met had it.
+    coverage: BTreeMap<ClassName, Coverage>,
+}
+
+counters! {
+    /// A sample of the fleet for one class, from what neighbours say as they come within range. It names none of them.
+    Coverage {
+        met: "Neighbours that said which version of the class they had",
+        current: "Those of them that had the newest version known here",
+    }
 }
 
 counters! {

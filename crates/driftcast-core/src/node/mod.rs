@@ -41,7 +41,7 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use admit::ImportReport;
 pub use carry::Export;
 pub use clock::ClockTrust;
-pub use counters::{Counters, Refusals};
+pub use counters::{Counters, Coverage, Refusals};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;

@@ -177,12 +177,14 @@ fn a_patch_that_needs_too_much_memory_gives_way_to_the_checkpoint_or_is_reported
 #[test]
 fn a_small_patch_of_a_compressed_bundle_is_judged_by_what_it_expands_to() {
     let mut signer = Signer::new(1400, 0);
-    let mut text = noise(1, 1_000_000).iter().map(|byte| b'a' + byte % 16).collect::<Vec<_>>().repeat(10);
+    let mut text = noise(1, 6_000_000).iter().map(|byte| b'a' + byte % 16).collect::<Vec<_>>();
     let first = signer.whole("rules", &zstd::bulk::compress(&text, 3).unwrap(), false);
-    text.splice(..0, *b"a new rule");
+    text.splice(1_000..1_000, *b"a new rule");
     let second = signer.step("rules", &zstd::bulk::compress(&text, 3).unwrap(), false);
-    for (memory_bytes, state) in [(40_000_000, ClassState::NoRoom), (200_000_000, ClassState::Current)] {
+    for (memory_bytes, state) in [(44_000_000, ClassState::NoRoom), (200_000_000, ClassState::Current)] {
         let device = Device::with_config(&signer, 1, radio(1400), Config { memory_bytes, ..Config::default() });
-        assert_eq!(device.holding(&first).holding(&second).status("rules").state, state);
+        let device = device.holding(&first).holding(&second);
+        assert_eq!(device.status("rules").state, state, "{:?}", second.payloads[1].0);
+        assert!(device.has(&first) || device.has(&second));
     }
 }

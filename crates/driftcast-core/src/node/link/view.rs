@@ -45,6 +45,14 @@ impl Effects<'_> {
         let gives_all = advert.inventory.as_ref().is_some_and(|page| page.given().count() == page.newest.len());
         self.counters.neighbours_met += 1;
         self.counters.neighbours_current += u64::from(advert.digest == view.catalog.digest && gives_all);
+        let Some(page) = &advert.inventory else { return };
+        for (id, class) in view.catalog.classes.iter().filter(|(id, _)| page.covers(**id)) {
+            if let Some(newest) = class.newest.as_ref().filter(|newest| !newest.retires) {
+                let coverage = self.counters.coverage.entry(class.name.clone()).or_default();
+                coverage.met += 1;
+                coverage.current += u64::from(page.given().any(|given| given.0 == *id && given.1 >= newest.version));
+            }
+        }
     }
 }
 

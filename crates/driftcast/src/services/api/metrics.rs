@@ -1,6 +1,6 @@
 //! `/metrics`: a device's status in Prometheus's text format, built afresh for each request.
 
-use driftcast_core::node::{ClassState, ClassStatus};
+use driftcast_core::node::{ClassState, ClassStatus, Coverage};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
 use crate::link::TransportReport;
@@ -88,6 +88,21 @@ pub fn render(overview: &Overview) -> Result<String> {
     for (name, help, count) in report.counters.iter() {
         page.add(&format!("{name}_total"), help, [], [([], count as f64)])?;
     }
+    let coverage = |count: fn(&Coverage) -> u64| {
+        report.counters.coverage.iter().map(move |(class, coverage)| ([class.as_str()], count(coverage) as f64))
+    };
+    page.add(
+        "coverage_met_total",
+        "Neighbours that came within range and spoke of the class",
+        ["class"],
+        coverage(|all| all.met),
+    )?;
+    page.add(
+        "coverage_current_total",
+        "Those of them that had its newest version",
+        ["class"],
+        coverage(|all| all.current),
+    )?;
     let refusals = report.counters.refused.iter().map(|(reason, _, count)| ([reason], count as f64));
     page.add("refused_total", "Frames, statements and symbols that were dropped, by reason", ["reason"], refusals)?;
     TextEncoder::new().encode_to_string(&page.0.gather())
