@@ -4,6 +4,7 @@ pub mod explore;
 pub mod fleet;
 pub mod harness;
 pub mod hostile;
+pub mod liar;
 pub mod link;
 pub mod memo;
 pub mod record;

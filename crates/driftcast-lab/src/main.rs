@@ -29,6 +29,7 @@ enum Command {
     /// Check safety and convergence in random small fleets, each drawn from a seed.
     Explore(driftcast_lab::explore::Args),
     Survey(driftcast_lab::survey::Args),
+    Liar(driftcast_lab::liar::Args),
     Score(driftcast_lab::score::Args),
     Report(driftcast_lab::report::Args),
 }
@@ -42,6 +43,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Sim(args) => driftcast_lab::sim::command::run(args),
         Command::Explore(args) => driftcast_lab::explore::run(args),
         Command::Survey(args) => driftcast_lab::survey::run(&args),
+        Command::Liar(args) => driftcast_lab::liar::run(&args),
         Command::Score(args) => driftcast_lab::score::run(args),
         Command::Report(args) => driftcast_lab::report::run(args).map(|()| ExitCode::SUCCESS),
     }

@@ -156,7 +156,12 @@ impl Draw {
         self.plan.spec.devices.extend((count > 0).then_some(group));
         for name in (0..count).map(|number| format!("h{number}")) {
             let (behaviour, ratio) = (self.rng.pick(Behaviour::ALL), self.rng.pick([None, Some(1), Some(5), Some(50)]));
-            self.plan.spec.hostile.push(HostileSpec { devices: name.clone(), behaviour, ratio });
+            self.plan.spec.hostile.push(HostileSpec {
+                devices: name.clone(),
+                behaviour,
+                ratio,
+                ..HostileSpec::default()
+            });
             self.hostile.push(name);
         }
         // Stamps this cheap also let some ordinary forgeries through to the signature check.

@@ -44,6 +44,7 @@ pub fn spec(scenario: &Scenario, placement: &Placement, outages: &Outages) -> Sp
             devices: names(scenario, &unscored),
             behaviour: Behaviour::Replay,
             ratio: None,
+            ..HostileSpec::default()
         });
     }
     spec

@@ -56,7 +56,7 @@ impl Floods {
                 flood,
                 ratio: table.ratio.unwrap_or(1),
                 table_seed: scenario.seed_for(DeviceId::ISSUER, "volley", flood.table as u64),
-                hostile: hostile::spawn(table.behaviour, mtu, seed),
+                hostile: hostile::spawn_for(table, mtu, seed),
                 learner: setup.knowledge.learner(now_us),
                 frame: Vec::new(),
                 earned_at_us: None,

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::payload::{Coder, Crown, PayloadSpec};
 use driftcast_core::statement::{Heartbeat, Kind, Release, Trust};
-use driftcast_core::{ClassName, sha256};
+use driftcast_core::{ClassId, ClassName, Version, sha256};
 use rayon::ThreadPoolBuilder;
 
 use super::choice::Choice;
@@ -32,6 +32,8 @@ pub(super) struct Catalogue {
     pub trust: Trust,
     /// Each class's releases, oldest first.
     pub classes: BTreeMap<ClassName, Vec<Release>>,
+    /// Each class's newest version, in the order of their ids.
+    pub inventory: Vec<(ClassId, Version)>,
     /// The payloads that those releases name.
     pub targets: Vec<Arc<Target>>,
     pub stamped_count: u32,
@@ -45,7 +47,6 @@ pub(super) struct Catalogue {
 pub(super) enum Purpose {
     Forgeries,
     OldStatements,
-    NewStatements,
 }
 
 /// A payload that hostile devices can mint symbols of.
@@ -68,6 +69,7 @@ impl Arsenal {
         let catalogue = Catalogue {
             trust: trust.clone(),
             classes: BTreeMap::new(),
+            inventory: Vec::new(),
             targets: Vec::new(),
             stamped_count: count,
             stamped: Arc::default(),
@@ -125,7 +127,10 @@ impl Catalogue {
         }
         targets.retain(|target| classes.values().flatten().any(|release| target.is_in(release)));
         let (stamped_count, stamped) = (self.stamped_count, self.stamped.clone());
-        Self { trust, classes, targets, stamped_count, stamped, prepared: Cache::default() }
+        let newest = classes.values().filter_map(|history| history.last());
+        let mut inventory: Vec<_> = newest.map(|release| (release.class.id(), release.version)).collect();
+        inventory.sort();
+        Self { trust, classes, inventory, targets, stamped_count, stamped, prepared: Cache::default() }
     }
 
     /// Each class's newest release.
@@ -149,11 +154,6 @@ impl Catalogue {
 }
 
 impl Target {
-    /// How much of it a device that is one version behind lacks.
-    pub fn lacked_bytes(&self) -> u64 {
-        self.spec.len - self.known_bytes
-    }
-
     pub fn is_in(&self, release: &Release) -> bool {
         release.payloads().any(|spec| *spec == self.spec)
     }

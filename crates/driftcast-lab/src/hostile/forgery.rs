@@ -42,13 +42,16 @@ impl Hostile for Forger {
         self.least_stock > 0
     }
 
-    fn frame<'a>(&'a mut self, _: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
+    fn frame<'a>(&'a mut self, now_us: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
         let (cheap, stamped) = self.stocks.get(arsenal, |all| {
             let cheap = all.prepared.get((Purpose::Forgeries, self.mtu), || templates(all, self.mtu));
             (cheap, stamped_stock(all, all.stamped_count.max(self.least_stock), self.mtu))
         });
         if self.rng.u8(..8) > 0 && !stamped.is_empty() {
-            return &stamped[self.rng.usize(..stamped.len())];
+            // A node checks the head that has come most often, so most frames of one instant are the same. The others
+            // keep its checks rationed.
+            let place = if self.rng.u8(..4) == 0 { self.rng.u64(..) } else { Rng::with_seed(now_us).u64(..) };
+            return &stamped[(place % stamped.len() as u64) as usize];
         }
         out.extend_from_slice(&cheap[self.rng.usize(..cheap.len())]);
         if starts_with_head(out) {
@@ -85,7 +88,7 @@ fn templates(all: &Catalogue, mtu: usize) -> Frames {
     frames
 }
 
-/// Their versions are so high that no genuine release makes them stale. A frame holds as many as fit.
+/// Their versions are so high that no genuine release makes them stale. A frame repeats one as often as fits.
 fn stamped_stock(all: &Catalogue, count: u32, mtu: usize) -> Arc<Frames> {
     // Each class's first release, so that the stock does not depend on which catalogue asks for it first.
     let (releases, epoch): (Vec<_>, _) = (all.classes.values().map(|history| &history[0]).collect(), all.trust.epoch());
@@ -97,11 +100,10 @@ fn stamped_stock(all: &Catalogue, count: u32, mtu: usize) -> Arc<Frames> {
             let version = Version::new(epoch, Version::MAX_COUNTER - u64::from(n));
             let forgery = forged_release(all, releases[n as usize % releases.len()], version, mtu);
             let nonce = forgery.search(all.trust.root().stamp_bits, 0..=u32::MAX)?;
-            Some(head_frame(forgery, nonce))
+            let head = head_frame(forgery, nonce);
+            Some(head.repeat((mtu / head.len()).max(1)))
         };
-        let heads: Frames = apart(count as usize, || (0..count).into_par_iter().filter_map(stamp).collect());
-        let longest = heads.iter().map(Vec::len).max().unwrap_or(mtu);
-        heads.chunks((mtu / longest).max(1)).map(<[_]>::concat).collect()
+        apart(count as usize, || (0..count).into_par_iter().filter_map(stamp).collect())
     })
 }
 

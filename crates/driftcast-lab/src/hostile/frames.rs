@@ -12,8 +12,6 @@ use super::arsenal::{Target, apart};
 use super::choice::Choice;
 
 const READ_AHEAD: usize = 16;
-/// So many classes' versions fit the smallest frame beside the rest of their part.
-pub(super) const PAGE_CLASSES: usize = 8;
 
 pub(super) type Frames = Vec<Vec<u8>>;
 
@@ -21,8 +19,7 @@ pub(super) fn of_statements<'a>(statements: impl Iterator<Item = &'a Statement>,
     statements.filter_map(|statement| wire::statement_frames(statement, mtu)).flatten().collect()
 }
 
-/// One frame for each leaf, with as much of its path as fits. Each claims the highest voice, so that honest
-/// holders who believe it give way.
+/// One frame for each leaf, with as much of its path as fits. Each has the first label, which askers prefer.
 pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, with_anchors: bool) -> Frames {
     let (spec, geometry) = (&target.spec, target.spec.geometry());
     let highest = |height, first, size: &dyn Fn(&Span) -> usize| {
@@ -44,10 +41,10 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
             };
             let anchors: Vec<Span> = std::iter::successors(above(&span), above).collect();
             for anchor in anchors.iter().rev().filter(|anchor| with_anchors && !anchored.contains(*anchor)) {
-                frames.push(voiced(|out| wire::write_nodes(out, spec.id, anchor, &tree)));
+                frames.push(labelled(|out| wire::write_nodes(out, spec.id, anchor, &tree)));
             }
             anchored = anchors;
-            frames.push(voiced(|out| {
+            frames.push(labelled(|out| {
                 wire::write_symbols(out, spec.id, &span, &tree)?;
                 out.extend_from_slice(sheaf.symbols(leaf..leaf + 1));
                 Some(())
@@ -59,7 +56,7 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
     apart(by_sheaf.len(), || by_sheaf.into_par_iter().flat_map_iter(of_sheaf).collect())
 }
 
-fn voiced(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
+fn labelled(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
     let mut frame = Vec::new();
     wire::write_label(&mut frame, 0);
     write(&mut frame).expect("a sheaf and the crown hold a leaf's whole path");
@@ -99,6 +96,14 @@ impl Cycle {
 pub(super) struct Aim(Option<[u8; 2]>);
 
 impl Aim {
+    pub fn at(tag: [u8; 4]) -> Self {
+        Self(Some([tag[0], tag[1]]))
+    }
+
+    pub fn is_at(self, target: &Target) -> bool {
+        Some(target.spec.id.tag()) == self.0
+    }
+
     pub fn overhear(&mut self, frame: &[u8]) {
         let tag_of = |part| match part {
             Part::Request(want) => Some([want.tag[0], want.tag[1]]),
@@ -127,7 +132,7 @@ impl Battery {
     /// Seven frames in eight are of the payload aimed at. `None` if no payload has a frame.
     pub fn next(&mut self, aim: Aim, rng: &mut Rng) -> Option<&[u8]> {
         if self.aimed.0 != aim {
-            self.aimed = (aim, self.targets.iter().position(|(target, _)| Some(target.spec.id.tag()) == aim.0));
+            self.aimed = (aim, self.targets.iter().position(|(target, _)| aim.is_at(target)));
         }
         let count = self.targets.len();
         let aimed = aim.0.filter(|_| rng.u8(..8) > 0).and(self.aimed.1);

@@ -9,14 +9,20 @@ mod floods;
 mod forgery;
 mod frames;
 mod liars;
-mod muzzles;
+mod lies;
+mod mimic;
+mod script;
 #[cfg(test)]
 mod tests;
 
 pub use arsenal::Arsenal;
 use fastrand::Rng;
 
-use crate::scenario::Behaviour;
+use self::liars::Liar;
+pub use self::liars::known_scripts;
+pub use self::lies::{Edit, Source};
+pub use self::script::{Cue, Lie, Rule};
+use crate::scenario::{Behaviour, HostileSpec};
 
 /// The least that `forge-stamped` has in stock, which is far more than a node can remember having refused.
 pub const STAMPED_STOCK: u32 = 20_000;
@@ -34,8 +40,21 @@ pub trait Hostile: Send {
         false
     }
 
+    /// When it next has a frame, if it competes for airtime.
+    fn send_at_us(&self) -> u64 {
+        0
+    }
+
     /// The next frame, of at most the link's MTU: a prepared one as it is, or one written into the empty `out`.
     fn frame<'a>(&'a mut self, now_us: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8];
+}
+
+/// [`spawn`], with the table's script if it has one.
+pub fn spawn_for(table: &HostileSpec, mtu: usize, seed: u64) -> Box<dyn Hostile> {
+    match table.behaviour {
+        Behaviour::Scripted => Box::new(script::Scripted::new(&table.script, mtu, Rng::with_seed(seed))),
+        behaviour => spawn(behaviour, mtu, seed),
+    }
 }
 
 /// A hostile sender on a link of `mtu` bytes. It does no work until it is asked for a frame.
@@ -48,10 +67,11 @@ pub fn spawn(behaviour: Behaviour, mtu: usize, seed: u64) -> Box<dyn Hostile> {
         Behaviour::Replay => Box::new(floods::Replayer::new(mtu, rng)),
         Behaviour::Repeat => Box::new(floods::Stuffer::new(choice::Choice::Few, mtu, rng)),
         Behaviour::Dependent => Box::new(floods::Stuffer::new(choice::Choice::Dependent, mtu, rng)),
-        Behaviour::BlackHole => Box::new(liars::BlackHole::new(mtu, rng)),
-        Behaviour::Impersonate => Box::new(liars::Impersonator::new(mtu, rng)),
-        Behaviour::Echo => Box::new(muzzles::Echo::new(mtu, rng)),
-        Behaviour::Silencer => Box::new(muzzles::Silencer::new(mtu, rng)),
-        Behaviour::Greedy => Box::new(liars::Glutton::new(rng)),
+        Behaviour::BlackHole => Box::new(Liar::new(liars::BLACK_HOLE, false, mtu, rng)),
+        Behaviour::Impersonate => Box::new(Liar::new(liars::IMPERSONATE, false, mtu, rng)),
+        Behaviour::Greedy => Box::new(Liar::new(liars::GREEDY, false, mtu, rng)),
+        Behaviour::Echo => Box::new(Liar::new(liars::ECHO, true, mtu, rng)),
+        Behaviour::Silencer => Box::new(Liar::new(liars::SILENCER, true, mtu, rng)),
+        Behaviour::Scripted => Box::new(script::Scripted::new(&[], mtu, rng)),
     }
 }

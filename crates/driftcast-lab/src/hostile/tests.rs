@@ -53,7 +53,7 @@ impl World {
         Request { tag: self.current.checkpoint.payload.id.tag(), needs: vec![50], ..Request::default() }
             .write(&mut want);
         hostile.overhear(0, &want);
-        let draw = |_| hostile.frame(0, &self.arsenal, &mut Vec::new()).to_vec();
+        let draw = |number| hostile.frame(number as u64 * 1000, &self.arsenal, &mut Vec::new()).to_vec();
         (0..count).map(draw).collect()
     }
 }
@@ -165,6 +165,6 @@ fn liars_send_hints_and_announcements_but_no_symbols() {
     let wants =
         |frames| parts(frames).filter_map(|part| if let Part::Request(want) = part { Some(want) } else { None });
     assert!(wants(&impersonator).any(|want| want.tag == spec.id.tag() && want.needs == [0]));
-    assert!(wants(&impersonator).any(|want| want.tag != spec.id.tag()));
+    assert!(wants(&impersonator).any(|want| want.needs == [u16::MAX]));
     assert_eq!(wants(&glutton).filter(|want| want.tag == spec.id.tag() && want.is_open).count(), 200);
 }

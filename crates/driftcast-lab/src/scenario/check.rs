@@ -167,6 +167,10 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
 
 fn add_hostile(scenario: &mut Scenario, table: usize, spec: &HostileSpec) -> Result<()> {
     ensure!(spec.ratio != Some(0), "ratio must be at least 1");
+    ensure!(spec.airtime.is_none_or(|it| it > 0.0 && it <= 1.0), "airtime must be more than 0, and at most 1");
+    ensure!(spec.airtime.is_none() || spec.ratio.is_none(), "frames that have a ratio take no airtime");
+    let is_scripted = spec.behaviour == Behaviour::Scripted;
+    ensure!(is_scripted != spec.script.is_empty(), "the behaviour `scripted` needs a script, and no other takes one");
     for device in scenario.roster.select(&spec.devices)? {
         ensure!(device != DeviceId::ISSUER, "the issuer cannot be hostile");
         let tables = scenario.hostile_tables.entry(device).or_default();

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::hostile::Rule;
 use crate::link::Access;
 
 /// The whole file. Times are seconds from the start of the run, and paths are relative to the file.
@@ -126,17 +127,23 @@ pub struct RotationSpec {
     pub stolen_s: Option<f64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct HostileSpec {
     pub devices: String,
     pub behaviour: Behaviour,
     /// Hostile frames for each genuine one, free of airtime. Without it the devices compete for airtime.
     pub ratio: Option<u32>,
+    /// The most of the time for which each device sends, if it competes for airtime. The default is all.
+    pub airtime: Option<f64>,
+    /// What `scripted` does.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub script: Vec<Rule>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Behaviour {
+    #[default]
     Junk,
     ForgeRelease,
     Replay,
@@ -148,9 +155,11 @@ pub enum Behaviour {
     Echo,
     Silencer,
     ForgeStamped,
+    Scripted,
 }
 
 impl Behaviour {
+    /// All that need no script.
     pub const ALL: [Self; 11] = [
         Self::Junk,
         Self::ForgeRelease,

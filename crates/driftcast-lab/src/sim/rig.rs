@@ -59,7 +59,7 @@ impl Rig {
     }
 
     pub fn hostile(mut self, devices: &str, behaviour: Behaviour, ratio: Option<u32>) -> Self {
-        self.spec.hostile.push(HostileSpec { devices: devices.into(), behaviour, ratio });
+        self.spec.hostile.push(HostileSpec { devices: devices.into(), behaviour, ratio, ..HostileSpec::default() });
         self
     }
 

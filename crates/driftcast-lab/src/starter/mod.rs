@@ -132,6 +132,7 @@ impl Draft {
                 devices: names.join(" "),
                 behaviour,
                 ratio: Some(if lies { 1 } else { 50 }),
+                ..HostileSpec::default()
             });
         }
     }

@@ -148,7 +148,7 @@ impl Draft {
             }
             let name = serde_json::json!(behaviour).as_str().unwrap_or_default().to_owned();
             self.traits.insert(ratio.map_or(name.clone(), |ratio| format!("{name}*{ratio}")));
-            self.spec.hostile.push(HostileSpec { devices: liar, behaviour, ratio });
+            self.spec.hostile.push(HostileSpec { devices: liar, behaviour, ratio, ..HostileSpec::default() });
             // A stock of forgeries is minted for each run.
             if behaviour == Behaviour::ForgeStamped {
                 self.spec.stamp_bits = Some(8);
