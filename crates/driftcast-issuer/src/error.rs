@@ -9,7 +9,7 @@ use driftcast_store::StoreError;
 
 /// Why the issuer refused or failed. Each message names the cause, and the remedy if there is one.
 #[derive(Debug, thiserror::Error)]
-#[expect(missing_docs, reason = "each variant's message describes it")]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum IssuerError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },

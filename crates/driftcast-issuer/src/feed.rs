@@ -58,6 +58,8 @@ impl Heard {
 /// One for each start of the relay node.
 pub struct Feed {
     issuer: Issuer,
+    /// The era of doubt, if any, in which the node started without a heartbeat.
+    blank_in: Option<u32>,
     cursor: Mutex<Cursor>,
     heartbeat_at: Mutex<Uptime>,
     /// 0 until the node is first heard.
@@ -70,11 +72,18 @@ impl Feed {
     pub fn new(issuer: Issuer) -> Self {
         Self {
             issuer,
+            blank_in: None,
             cursor: Mutex::default(),
             heartbeat_at: Mutex::default(),
             heard_epoch: 0.into(),
             damaged_files: 0.into(),
         }
+    }
+
+    /// As [`Self::new`], for a driver that has not opened the node's store yet. If the issuer is in doubt, the node will
+    /// start without its saved heartbeat, so the issuer can tell that it has heard a fleet which has nothing new.
+    pub fn before_node(issuer: Issuer) -> Self {
+        Self { blank_in: issuer.blank_relay(), ..Self::new(issuer) }
     }
 
     /// The issuer that it reads.
@@ -135,7 +144,7 @@ impl Feed {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
             *locked(&self.cursor) = Cursor::default();
         }
-        self.issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())
+        self.issuer.adopt_since(self.blank_in, &heard.trust, &heard.releases, heard.heartbeat.as_deref())
     }
 
     fn retry_soon(&self, now: Now, error: &IssuerError) {

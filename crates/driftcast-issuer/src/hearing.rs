@@ -1,23 +1,43 @@
 //! What an issuer learns from its fleet, and the ways in which it stops doubting its own memory.
 
-use driftcast_core::statement::{HeartbeatBody, Listing, Release, ReleaseKey, Trust};
-use driftcast_core::{Timestamp, Version};
+use std::cmp::Ordering;
 
-use crate::ledger::signed_roots;
+use driftcast_core::statement::{HeartbeatBody, Listing, Release, ReleaseKey, Trust};
+use driftcast_core::storage::{Key, Storage};
+use driftcast_core::{Timestamp, Version};
+use driftcast_store::Store;
+
+use crate::ledger::{Ledger, signed_roots};
 use crate::marks::{self, Heard, Mark, Source};
 use crate::state::{Doubt, State};
-use crate::{Issuer, IssuerError, Result};
+use crate::{Issuer, IssuerError, Result, relay_config};
 
 impl Issuer {
     /// Takes note of the statements that a node of this fleet has verified, so that later versions outrank them.
     /// What follows from that shows in [`Self::status`].
     pub fn adopt(&self, trust: &Trust, releases: &[Release], heartbeat: Option<&HeartbeatBody>) -> Result<()> {
+        self.adopt_since(None, trust, releases, heartbeat)
+    }
+
+    /// If the node began without a heartbeat in the era `blank_in`, then even this issuer's last one is from the fleet.
+    pub(crate) fn adopt_since(
+        &self,
+        blank_in: Option<u32>,
+        trust: &Trust,
+        releases: &[Release],
+        heartbeat: Option<&HeartbeatBody>,
+    ) -> Result<()> {
         let adopt = |state: &mut State| {
             state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(self.paths.relay().data))?;
             for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
                 self.hear(state, trust, release)?;
             }
-            if state.memory.doubt == Doubt::Open && heartbeat.is_some_and(|heartbeat| catches_up(state, heartbeat)) {
+            let is_from_fleet = |heartbeat: &&HeartbeatBody| match heartbeat.counter.cmp(&state.heartbeat) {
+                Ordering::Equal => blank_in == Some(state.memory.era),
+                order => order.is_gt(),
+            };
+            let has_caught_up = heartbeat.filter(is_from_fleet).is_some_and(|heartbeat| knows_all_of(state, heartbeat));
+            if state.memory.doubt == Doubt::Open && has_caught_up {
                 state.memory.doubt = Doubt::None;
             }
             // The next heartbeat must outrank this one, which must also not pass for news after a later loss.
@@ -27,6 +47,17 @@ impl Issuer {
             Ok(())
         };
         self.transact(adopt).map_err(IssuerError::into_cause)
+    }
+
+    /// Has the stopped relay of an issuer in doubt forget its saved heartbeat, and returns the era if it did.
+    pub(crate) fn blank_relay(&self) -> Option<u32> {
+        let Ledger { state, trust, .. } = self.without_store().read().ok()?;
+        if state.memory.doubt != Doubt::Open {
+            return None;
+        }
+        let (store, _) =
+            Store::open(self.disk.clone(), &self.paths.relay(), &trust, relay_config().storage_cap_bytes).ok()?;
+        store.remove(&Key::Notes).ok().map(|()| state.memory.era)
     }
 
     fn hear(&self, state: &mut State, trust: &Trust, release: &Release) -> Result<()> {
@@ -89,12 +120,10 @@ impl Issuer {
     }
 }
 
-/// Whether `heartbeat` came from the fleet and not from this issuer's own relay, and the state has all that it lists.
-fn catches_up(state: &State, heartbeat: &HeartbeatBody) -> bool {
+/// Whether `heartbeat` is of the newest epoch, and the state has all that it lists.
+fn knows_all_of(state: &State, heartbeat: &HeartbeatBody) -> bool {
     let is_known = |listing: &Listing| {
         state.classes().any(|(class, newest)| class.id() == listing.class && newest.version >= listing.version)
     };
-    heartbeat.counter > state.heartbeat
-        && heartbeat.counter.epoch() as usize == state.roots.len()
-        && heartbeat.newest.iter().all(is_known)
+    heartbeat.counter.epoch() as usize == state.roots.len() && heartbeat.newest.iter().all(is_known)
 }

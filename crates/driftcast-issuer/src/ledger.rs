@@ -239,20 +239,32 @@ impl Issuer {
 
     /// Brings the trust file up to the ledger, so that devices which are enrolled from it start at its releases.
     pub(crate) fn hand_out(&self, ledger: &Ledger) -> Result<()> {
-        let newest = ledger.releases.values().filter(|release| ledger.trust.upholds(release)).cloned().collect();
-        let (json, path) = (TrustFile { trust: ledger.trust.clone(), newest }.to_json(), self.paths.trust());
-        let _lock = self.lock()?;
-        let old = self.disk.read_if_present(&path).at(&path)?.unwrap_or_default();
-        if old == json {
+        let (path, trust, _lock) = (self.paths.trust(), &ledger.trust, self.lock()?);
+        let json = |newest: &BTreeMap<ClassName, Release>| {
+            let newest = newest.values().filter(|release| trust.upholds(release)).cloned().collect();
+            TrustFile { trust: trust.clone(), newest }.to_json()
+        };
+        let (old, mut newest) =
+            (self.disk.read_if_present(&path).at(&path)?.unwrap_or_default(), ledger.releases.clone());
+        if old == json(&newest) {
             return Ok(());
         }
-        // Another process may have written it since the ledger was read.
-        let mut known = ledger.state.clone();
-        self.take_in(&mut known, Some(old))?;
-        if known != ledger.state {
-            return Ok(());
+        // The file may know more: another process may have written it, or it outlived the rest of the state.
+        if let Ok(file) = TrustFile::from_json(&String::from_utf8_lossy(&old)) {
+            if file.trust.epoch() > trust.epoch() {
+                return Ok(());
+            }
+            for release in file.newest {
+                let own = newest.get(&release.class).map(|own| Mark::from(&**own).rank());
+                if Some(Mark::from(&*release).rank()) > own {
+                    newest.insert(release.class.clone(), release);
+                }
+            }
         }
-        self.disk.replace(&path, json.into(), Access::Public).at(path)
+        match json(&newest) {
+            same if old == same => Ok(()),
+            new => self.disk.replace(&path, new.into(), Access::Public).at(path),
+        }
     }
 
     /// Guards the floor, the trust file and a directory's head. It is never held while a shared store is asked.

@@ -265,24 +265,6 @@ impl Issuer {
         let statement = stamp(Unstamped::release(body, trust, key, self.mtu)?, trust.root().stamp_bits)?;
         Ok(trust.verify_release(&statement)?)
     }
-
-    /// Brings the trust file up to date, and removes the files that no recent release of `class` names.
-    fn tidy(&self, class: &ClassName) -> Result<()> {
-        let ledger = self.ledger()?;
-        let open = |class| Shelf::open(self, &ledger.trust, class, ledger.state.entries.get(class));
-        let (shelf, ticket) = (open(class)?, ledger.state.entries.get(class).map_or(0, |entry| entry.ticket));
-        for store in self.shared().into_iter().chain([&self.local as _]) {
-            shelf.sweep(store, ticket)?;
-        }
-        let mut unnamed = crate::store::Store::list(&self.local, "payloads")?;
-        for class in ledger.state.entries.keys() {
-            if !unnamed.is_empty() {
-                let named: Vec<_> = open(class)?.stored_names().collect();
-                unnamed.retain(|name| !named.contains(name));
-            }
-        }
-        self.shared().into_iter().chain([&self.local as _]).try_for_each(|store| store.remove(&unnamed))
-    }
 }
 
 fn refuse_superseded(state: &State, class: &ClassName, ticket: u64) -> Result<()> {

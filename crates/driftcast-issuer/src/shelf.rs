@@ -3,7 +3,7 @@
 //! A file's name has the ticket of the publication that saved it. Once a later ticket has committed, no publication
 //! with an earlier one can, so an earlier file that nothing names is garbage for good and anyone may remove it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -23,7 +23,8 @@ pub const KEPT_VERSIONS: usize = 16;
 const KEPT_BYTES: u64 = 256_000_000;
 /// The ticket of the files that format 1 wrote, which all classes share.
 pub(crate) const FORMAT_1_TICKET: u64 = 0;
-const EARLIER: &str = "earlier";
+/// How the name of the list of earlier releases ends.
+const EARLIER: &str = ".earlier";
 
 /// The ticket under which each of a class's files was saved, by its name without the ticket.
 pub(crate) type Files = BTreeMap<String, u64>;
@@ -67,6 +68,8 @@ pub(crate) struct Shelf<'a> {
     files: Files,
     /// Newest first.
     pub releases: Vec<Release>,
+    /// Whether `files` has those of the earlier releases too.
+    is_complete: bool,
     /// The first failure of the store, which a build takes for a missing file.
     failure: Mutex<Option<IssuerError>>,
 }
@@ -75,13 +78,16 @@ impl<'a> Shelf<'a> {
     /// Only the entry's own files.
     pub fn of_newest(issuer: &'a Issuer, class: &'a ClassName, entry: Option<&Entry>) -> Self {
         let files = entry.map(|entry| entry.files.clone()).unwrap_or_default();
-        Self { issuer, class, files, releases: Vec::new(), failure: Mutex::default() }
+        Self { issuer, class, files, releases: Vec::new(), is_complete: false, failure: Mutex::default() }
     }
 
     /// The entry's release and those before it, as far as their list is intact.
     pub fn open(issuer: &'a Issuer, trust: &Trust, class: &'a ClassName, entry: Option<&Entry>) -> Result<Self> {
         let mut shelf = Self::of_newest(issuer, class, entry);
-        let list = shelf.read(EARLIER, |list| sealed::unseal(list).is_some())?;
+        let name = shelf.files.keys().find(|name| name.ends_with(EARLIER));
+        let list = name.map(|name| shelf.read(name, |list| sealed::unseal(list).is_some())).transpose()?;
+        shelf.is_complete = list != Some(None);
+        let list = list.flatten();
         let earlier: Earlier = state::decode(list.as_ref(), Path::new(&dir_of(class)))?.intact().unwrap_or_default();
         // The store is not trusted with what a rollback will sign, so each release is verified again.
         for signed in entry.map(|entry| &entry.release).into_iter().chain(&earlier.releases) {
@@ -147,7 +153,9 @@ impl<'a> Shelf<'a> {
             files: kept.iter().flat_map(|release| names_of(release)).filter_map(held).collect(),
         };
         let payloads = payloads.iter().flat_map(|(spec, bytes)| payload_names(spec).into_iter().zip(bytes.clone()));
-        let others = [(bundle_name(&body.sha256), bundle.clone()), (EARLIER.into(), state::encode(&earlier))];
+        let list = state::encode(&earlier);
+        let list_name = hex::encode(&sha256(&list)[..8]) + EARLIER;
+        let others = [(bundle_name(&body.sha256), bundle.clone()), (list_name, list)];
         let added: BTreeMap<_, _> = payloads.chain(others).collect();
 
         let stored = added.iter().map(|(name, bytes)| (stored_name(self.class, name, ticket), bytes.clone()));
@@ -155,12 +163,19 @@ impl<'a> Shelf<'a> {
         Ok(names_of(body).filter_map(held).chain(added.into_keys().map(|name| (name, ticket))).collect())
     }
 
+    /// Whether the file `stored` may belong to this shelf. A later publication may have removed the list of earlier
+    /// releases while it still names their files, so without the list nothing can be ruled out.
+    pub fn may_name(&self, stored: &str) -> bool {
+        let file = stored.rsplit('/').next().unwrap_or(stored);
+        let name = file.split_once('-').map_or(file, |(_ticket, name)| name);
+        !self.is_complete || self.locate(name).is_some_and(|located| located == stored)
+    }
+
     /// Removes from `store` the class's files that are not on this shelf, up to those of `ticket`.
     pub fn sweep(&self, store: &dyn Store, ticket: u64) -> Result<()> {
-        let named: BTreeSet<_> = self.stored_names().collect();
         let ticket_of = |name: &str| name.rsplit('/').next()?.split_once('-')?.0.parse::<u64>().ok();
         let mut garbage = store.list(&dir_of(self.class))?;
-        garbage.retain(|name| !named.contains(name) && ticket_of(name).is_some_and(|saved| saved <= ticket));
+        garbage.retain(|name| ticket_of(name).is_some_and(|saved| saved <= ticket) && !self.may_name(name));
         store.remove(&garbage)
     }
 }
@@ -198,6 +213,24 @@ impl Issuer {
             Some(shared) => rayon::join(|| shared.put(files), || self.local.put(files)).0,
             None => self.local.put(files),
         }
+    }
+
+    /// Brings the trust file up to date, and removes the files that no recent release of `class` names.
+    pub(crate) fn tidy(&self, class: &ClassName) -> Result<()> {
+        let ledger = self.ledger()?;
+        let open = |class| Shelf::open(self, &ledger.trust, class, ledger.state.entries.get(class));
+        let (shelf, ticket) = (open(class)?, ledger.state.entries.get(class).map_or(0, |entry| entry.ticket));
+        let stores = || self.shared().into_iter().chain([&self.local as _]);
+        stores().try_for_each(|store| shelf.sweep(store, ticket))?;
+
+        let mut of_format_1 = self.local.list("payloads")?;
+        for class in ledger.state.entries.keys() {
+            if !of_format_1.is_empty() {
+                let shelf = open(class)?;
+                of_format_1.retain(|name| !shelf.may_name(name));
+            }
+        }
+        stores().try_for_each(|store| store.remove(&of_format_1))
     }
 
     /// Copies to `store` those of a class's files that this directory has.

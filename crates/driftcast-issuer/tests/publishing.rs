@@ -266,3 +266,14 @@ fn the_feed_hands_over_each_release_once_and_a_heartbeat_after_it_and_every_minu
     assert_eq!(feed.due_at(), Uptime(2 + HEARTBEAT_PERIOD_US));
     assert_eq!(drain(2 + HEARTBEAT_PERIOD_US), [(1, 0)]);
 }
+
+#[test]
+fn the_trust_file_keeps_a_release_that_the_issuer_has_forgotten() {
+    let (rig, [v1]) = (Rig::new(1), versions());
+    let forgotten = rig.publish("list", &v1);
+    rig.wipe();
+    rig.override_doubt();
+    let newest = [forgotten, rig.publish("maps", &v1)];
+    let text = String::from_utf8(rig.disk.peek(&rig.paths.trust()).unwrap().into()).unwrap();
+    assert_eq!(TrustFile::from_json(&text).unwrap().newest, newest);
+}

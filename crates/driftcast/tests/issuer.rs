@@ -320,3 +320,26 @@ fn an_issuer_rebuilt_from_before_a_rotation_makes_no_second_root() {
     fleet.publish("list", b"wanted");
     device.wait_for("list", b"wanted");
 }
+
+#[test]
+fn a_restored_copy_that_lacks_nothing_signs_again_once_a_device_has_told_it_so() {
+    let (fleet, at) = (Fleet::new(), address());
+    fleet.publish("list", b"first");
+    let device = fleet.device("device");
+    let (issuer, daemon) = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
+    wait_until("a heartbeat arrives", || !device.status()["heartbeat_age_s"].is_null());
+    issuer.stop();
+    daemon.stop();
+    succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+    succeeds(device.command("import").arg(fleet.path("parcel")));
+    fs::rename(fleet.path("issuer.floor"), fleet.path("saved")).unwrap();
+    copy(&fleet.path("saved"), &fleet.path("issuer.floor"));
+
+    let issuer = fleet.start_issuer(&[udp(at, &[])]);
+    wait_until("the issuer warns", || issuer.log().contains("rebuilt, restored or copied"));
+    fails(fleet.issuer("publish").arg("list").arg(file(&fleet, b"second")), "hear a gateway first");
+    let _daemon = device.start(&[udp(address(), &[at])]);
+    wait_until_it_has_heard(&fleet);
+    fleet.publish("list", b"second");
+    device.wait_for("list", b"second");
+}

@@ -47,13 +47,14 @@ impl RunArgs {
         let (paths, trust, links) = (issuer.paths().relay(), issuer.without_store().trust()?, self.links.specs()?);
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
+        let feed = Arc::new(Feed::before_node(issuer));
         let setup = Setup { paths, trust, config: relay_config(), links };
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
-        let news_period = issuer.shared_address().map_or(NEWS_PERIOD, |_| SHARED_NEWS_PERIOD);
-        let (feed, mut clock) = (Arc::new(Feed::new(issuer)), Clock::default());
+        let news_period = feed.issuer().shared_address().map_or(NEWS_PERIOD, |_| SHARED_NEWS_PERIOD);
+        let mut clock = Clock::default();
         supply("news", news_period, &feed, daemon.handle(), Feed::news)?;
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
         listen(feed, daemon.handle())?;
