@@ -198,7 +198,7 @@ fn a_theft_fails_status_and_shows_in_the_metrics_until_the_keys_change_and_the_o
     let shows = |theft: u8| {
         let page =
             ureq::get(format!("http://{api}/metrics")).call().and_then(|mut page| page.body_mut().read_to_string());
-        page.is_ok_and(|page| page.contains(&format!("driftcast_issuer_suspected_theft {theft}")))
+        page.is_ok_and(|page| page.lines().any(|line| line == format!("driftcast_issuer_suspected_theft {theft}")))
     };
     wait_until("the metrics show no theft", || shows(0));
     let _daemon = device.start(&[udp(address(), &[at])]);
