@@ -61,6 +61,7 @@ pub struct Feed {
     /// The era of doubt, if any, in which the node started without a heartbeat.
     blank_in: Option<u32>,
     cursor: Mutex<Cursor>,
+    cache_cursor: Mutex<Cursor>,
     heartbeat_at: Mutex<Uptime>,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
@@ -74,6 +75,7 @@ impl Feed {
             issuer,
             blank_in: None,
             cursor: Mutex::default(),
+            cache_cursor: Mutex::default(),
             heartbeat_at: Mutex::default(),
             heard_epoch: 0.into(),
             damaged_files: 0.into(),
@@ -122,6 +124,12 @@ impl Feed {
         Ok(news)
     }
 
+    /// What this machine has of a shared store, and what it has published without it. A store that is out may take
+    /// seconds to fail, so a driver with one calls this on a thread of its own. It may repeat [`Self::news`].
+    pub fn cached_news(&self) -> Option<Parcel> {
+        self.issuer.cached_news(&mut locked(&self.cache_cursor))
+    }
+
     /// A heartbeat, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
     pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
         if !self.take_turn(now) {
@@ -142,6 +150,7 @@ impl Feed {
         }
         if self.damaged_files.swap(heard.damaged_files, Ordering::Relaxed) != heard.damaged_files {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
+            *locked(&self.cache_cursor) = Cursor::default();
             *locked(&self.cursor) = Cursor::default();
         }
         self.issuer.adopt_since(self.blank_in, &heard.trust, &heard.releases, heard.heartbeat.as_deref())

@@ -6,7 +6,6 @@ use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, ClassName};
 
-use crate::error::At;
 use crate::ledger::Ledger;
 use crate::shelf::{self, Shelf};
 use crate::store::Head;
@@ -17,7 +16,7 @@ use crate::{Issuer, IssuerError, Result, files};
 pub struct Cursor {
     /// The store's head when all that it holds had been handed over.
     head: Option<Head>,
-    /// Likewise the floor, which is ahead of a shared store after a publication without it.
+    /// Likewise the floor, for [`Issuer::cached_news`].
     floor: Option<Bytes>,
     epoch: u32,
     releases: BTreeMap<ClassName, Release>,
@@ -46,20 +45,8 @@ impl Issuer {
     /// What `cursor` has not seen yet. With no news, this costs one read of the store's head.
     ///
     /// A damaged payload is left out: the relay has its own copy or fetches one, and a publication replaces it.
-    /// While the floor cannot be written or a shared store is out, this gives all that may be sent, and from then on
-    /// that failure.
+    /// While the floor cannot be written, this gives all that may be sent, and from then on that failure.
     pub fn news(&self, cursor: &mut Cursor) -> Result<Option<Parcel>> {
-        if self.remote.is_some() {
-            let [path, _] = self.paths.floor_copies();
-            let floor = self.disk.read_if_present(&path).at(path)?;
-            // This comes first, since a store that is out may take seconds to fail.
-            if floor.is_some() && floor != std::mem::replace(&mut cursor.floor, floor.clone()) {
-                cursor.head = None;
-                if let Some(parcel) = self.cached_news(cursor) {
-                    return Ok(Some(parcel));
-                }
-            }
-        }
         let head = self.store().head()?;
         if head.is_some() && head == cursor.head {
             return Ok(None);
@@ -77,8 +64,12 @@ impl Issuer {
         if parcel == Parcel::default() { finished.map(|()| None) } else { Ok(Some(parcel)) }
     }
 
-    /// The news that the floor and the cache hold in full.
-    fn cached_news(&self, cursor: &mut Cursor) -> Option<Parcel> {
+    /// The news that the floor and the cache hold in full. It never waits for a shared store.
+    pub(crate) fn cached_news(&self, cursor: &mut Cursor) -> Option<Parcel> {
+        let floor = self.disk.read(&self.paths.floor_copies()[0]).ok()?;
+        if cursor.floor.replace(floor.clone()) == Some(floor) {
+            return None;
+        }
         let alone = self.without_store();
         let (mut ledger, mut next) = (alone.read().ok()?, cursor.clone());
         ledger.releases.retain(|class, release| {

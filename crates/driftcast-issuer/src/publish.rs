@@ -20,6 +20,8 @@ const MAX_NAMES: usize = 256;
 pub struct Ticket {
     class: ClassName,
     number: u64,
+    /// The first ticket that had not been given out when it began. Whoever has that or a higher one may have begun later.
+    first_rival: u64,
 }
 
 /// What a class is to hold.
@@ -110,26 +112,28 @@ impl Issuer {
 
     /// Takes a place in line. Call it as soon as a publication is asked for, before its bundle is read.
     pub fn begin(&self, class: &ClassName) -> Result<Ticket> {
-        let mut given_before = None;
+        let mut first_rival = None;
         let take = |state: &mut State| {
-            // Taking a ticket may itself be slow, and another publication may begin and end meanwhile.
-            refuse_superseded(state, class, *given_before.get_or_insert(state.tickets) + 1)?;
+            let first_rival = *first_rival.get_or_insert(state.tickets + 1);
             self.admit(&self.verify(state.clone())?, class)?;
             state.tickets += 1;
-            Ok(Ticket { class: class.clone(), number: state.tickets })
+            Ok(Ticket { class: class.clone(), number: state.tickets, first_rival })
         };
         self.transact(take).map_err(IssuerError::into_cause)
     }
 
     /// Signs and commits the next version of the ticket's class. Any number of threads, processes and machines may do
-    /// so at once. It fails with [`IssuerError::Superseded`] if one with a later ticket of the class commits first.
+    /// so at once. It fails with [`IssuerError::Superseded`] if one of the class that began later commits first.
+    /// Of two whose calls of [`Self::begin`] overlap, either may count as the later.
     pub fn decide(&self, ticket: Ticket, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
         let (class, mut draft) = (&ticket.class, None::<Draft>);
         let publication = self.transact(|state| {
             if let Some(draft) = draft.as_ref().filter(|draft| state.log.recent().contains(&draft.publication.record)) {
                 return Ok(draft.publication.clone());
             }
-            refuse_superseded(state, class, ticket.number)?;
+            if let Some(later) = state.entries.get(class).filter(|entry| entry.ticket >= ticket.first_rival) {
+                return Err(IssuerError::Superseded { class: class.clone(), by: later.mark.decision });
+            }
             let ledger = self.verify(state.clone())?;
             let (key, plan) = (self.admit(&ledger, class)?, plan(&ledger, class, decision.now)?);
             let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
@@ -264,13 +268,6 @@ impl Issuer {
     pub(crate) fn sign(&self, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
         let statement = stamp(Unstamped::release(body, trust, key, self.mtu)?, trust.root().stamp_bits)?;
         Ok(trust.verify_release(&statement)?)
-    }
-}
-
-fn refuse_superseded(state: &State, class: &ClassName, ticket: u64) -> Result<()> {
-    match state.entries.get(class).filter(|entry| entry.ticket >= ticket) {
-        Some(later) => Err(IssuerError::Superseded { class: class.clone(), by: later.mark.decision }),
-        None => Ok(()),
     }
 }
 

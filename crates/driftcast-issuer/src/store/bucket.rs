@@ -13,6 +13,8 @@ use object_store::{
     ClientConfigKey, Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
 };
 use tokio::runtime::Runtime;
+use tokio::time::error::Elapsed;
+use tokio::time::timeout;
 
 use super::{Head, Store};
 use crate::{IssuerError, Result};
@@ -46,10 +48,10 @@ impl Bucket {
         if bucket.is_empty() || !bucket.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte)) {
             return Err(bad(&"a bucket's name has only letters, digits, dots, dashes and underscores"));
         }
-        let timeout = (AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", FILES_LIMIT.as_secs()));
+        let patience = (AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), format!("{}s", FILES_LIMIT.as_secs()));
         let builder = builder
             .with_bucket_name(bucket)
-            .with_config(timeout.0, timeout.1)
+            .with_config(patience.0, patience.1)
             .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() });
         // Other S3 clients take an `http://` endpoint as meant.
         let endpoints = [AmazonS3ConfigKey::S3Endpoint, AmazonS3ConfigKey::Endpoint];
@@ -71,7 +73,17 @@ impl Bucket {
     }
 
     fn run<T>(&self, limit: Duration, work: impl Future<Output = object_store::Result<T>>) -> Result<T> {
-        let cause = match self.runtime.block_on(async { tokio::time::timeout(limit, work).await }) {
+        self.outcome(limit, self.runtime.block_on(async { timeout(limit, work).await }))
+    }
+
+    /// For work that is safe to repeat. A connection may die without a word, so silence gets a second try.
+    fn run_twice<T>(&self, limit: Duration, work: impl AsyncFn() -> object_store::Result<T>) -> Result<T> {
+        let attempt = || self.runtime.block_on(async { timeout(limit, work()).await });
+        self.outcome(2 * limit, attempt().or_else(|_| attempt()))
+    }
+
+    fn outcome<T>(&self, limit: Duration, timed: std::result::Result<object_store::Result<T>, Elapsed>) -> Result<T> {
+        let cause = match timed {
             Ok(Ok(done)) => return Ok(done),
             Ok(Err(error)) => error.to_string(),
             Err(_) => format!("no answer in {} s", limit.as_secs()),
@@ -114,14 +126,13 @@ impl Store for Bucket {
     fn head(&self) -> Result<Option<Head>> {
         let last = locked(&self.last_head).clone();
         let options = GetOptions::new().with_if_none_match(last.as_ref().and_then(|head| head.tag.clone()));
-        let head = self.run(HEAD_LIMIT, async {
-            match self.client.get_opts(&self.path(HEAD), options).await {
+        let head =
+            self.run_twice(HEAD_LIMIT, async || match self.client.get_opts(&self.path(HEAD), options.clone()).await {
                 Ok(found) => Ok(Some(Head { tag: found.meta.e_tag.clone(), bytes: found.bytes().await? })),
-                Err(Error::NotModified { .. }) => Ok(last),
+                Err(Error::NotModified { .. }) => Ok(last.clone()),
                 Err(Error::NotFound { .. }) => Ok(None),
                 Err(error) => Err(error),
-            }
-        })?;
+            })?;
         locked(&self.last_head).clone_from(&head);
         Ok(head)
     }
@@ -133,11 +144,9 @@ impl Store for Bucket {
 
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
         // A server that says nothing is given up on soon, and one that is sending has time.
-        let found = self.run(HEAD_LIMIT, async {
-            match self.client.get(&self.path(name)).await {
-                Err(Error::NotFound { .. }) => Ok(None),
-                found => found.map(Some),
-            }
+        let found = self.run_twice(HEAD_LIMIT, async || match self.client.get(&self.path(name)).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some),
         })?;
         found.map(|found| self.run(FILES_LIMIT, found.bytes())).transpose()
     }
@@ -149,7 +158,9 @@ impl Store for Bucket {
         };
         let total_bytes: usize = files.iter().map(|(_, bytes)| bytes.len()).sum();
         let limit = HEAD_LIMIT + FILES_LIMIT.mul_f64(total_bytes as f64 / driftcast_core::MAX_BUNDLE_BYTES as f64);
-        self.run(limit, stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect())
+        self.run_twice(limit, async || {
+            stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
+        })
     }
 
     fn list(&self, dir: &str) -> Result<Vec<String>> {

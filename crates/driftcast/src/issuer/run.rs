@@ -53,9 +53,11 @@ impl RunArgs {
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
-        let news_period = feed.issuer().shared_address().map_or(NEWS_PERIOD, |_| SHARED_NEWS_PERIOD);
-        let mut clock = Clock::default();
-        supply("news", news_period, &feed, daemon.handle(), Feed::news)?;
+        let (is_shared, mut clock) = (feed.issuer().shared_address().is_some(), Clock::default());
+        supply("news", if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD }, &feed, daemon.handle(), Feed::news)?;
+        if is_shared {
+            supply("cached news", NEWS_PERIOD, &feed, daemon.handle(), |feed| Ok(feed.cached_news()))?;
+        }
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
         listen(feed, daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());

@@ -193,8 +193,12 @@ fn an_outage_stops_publishing_and_confirming_but_not_relaying_or_a_publication_w
     let first = Machine::first(&fleet, &server);
     let (second, gateway) = (first.add(&fleet, &server, "second"), fleet.device("gateway"));
     second.publish("list", &list(0));
+    second.proxy.set(|_| {
+        thread::sleep(support::DEADLINE);
+        Fate::Cut
+    });
+    fails(&mut second.publishing("list", &list(1)), "s3://fleet/issuer is unavailable: no answer");
     second.proxy.set(|_| Fate::Cut);
-    fails(&mut second.publishing("list", &list(1)), "s3://fleet/issuer is unavailable");
     fails(&mut second.command("status"), "--without-store");
     assert_eq!(second.heartbeat(&["--without-store"]), None);
 
