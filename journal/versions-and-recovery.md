@@ -75,3 +75,6 @@ meanwhile.
 - A directory restored together with its floor looks intact until the relay hears something newer.
 - With no floor and a clock that has gone back, a new version may be lower than the fleet's. The issuer refuses to sign
   if the clock is behind the newest root's date, and otherwise learns of it only by hearing the higher version.
+
+The floor's marks, the order of writes and the rules for an unsure issuer were later replaced: see `issuer-state.md` and
+`issuer-doubt.md`.

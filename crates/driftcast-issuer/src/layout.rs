@@ -27,7 +27,9 @@ const HISTORY_MAX_STEPS: usize = 1024;
 /// The sizes of a checkpoint.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Whole {
+    /// Its size on a device.
     pub bundle_bytes: u64,
+    /// Its size on the air.
     pub compressed_bytes: u64,
 }
 
@@ -37,8 +39,11 @@ pub type Step = Range<u64>;
 /// The shape of one release: its checkpoint, and the steps in each segment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Layout {
+    /// The position of the version that the checkpoint holds.
     pub checkpoint_position: u64,
+    /// The checkpoint's sizes.
     pub checkpoint: Whole,
+    /// Where the first segment starts.
     pub log_start: u64,
     /// Oldest first. None is empty.
     pub segments: Vec<Vec<Step>>,
@@ -52,6 +57,7 @@ impl Layout {
         Self { checkpoint_position: position, checkpoint, log_start: position, segments: Vec::new(), position }
     }
 
+    /// Every step, oldest first.
     pub fn steps(&self) -> impl DoubleEndedIterator<Item = &Step> + Clone {
         self.segments.iter().flatten()
     }

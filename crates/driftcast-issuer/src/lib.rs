@@ -42,6 +42,8 @@
 //!
 //! The `s3` feature adds `store::Bucket`.
 
+#![deny(missing_docs)]
+
 pub mod advice;
 mod build;
 mod error;

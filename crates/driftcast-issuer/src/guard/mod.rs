@@ -43,6 +43,7 @@ impl Allow {
 
 /// Why a publication looks like a mistake.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum Refusal {
     #[error(
         "the bundle holds a private key ({form}{}), and anyone in range can read a bundle; \

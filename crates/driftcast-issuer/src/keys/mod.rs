@@ -24,6 +24,7 @@ const EXPECTED: &str = "a Driftcast secret key";
 
 /// Why a key could not be made, opened or used.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum KeyError {
     #[error("a {what} is needed, and there is no terminal to ask at; set {variable}_FILE or {variable}")]
     NoSecret { what: String, variable: &'static str },

@@ -47,11 +47,13 @@ struct DecisionArgs {
 impl DecisionArgs {
     /// Takes a place in line before `content` is called, since reading and checking a bundle may take long.
     fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Record> {
+        // A release that was dated after a slow store's answer would look younger than it is.
+        let now = now();
         if self.unheard {
-            issuer.override_doubt(now())?;
+            issuer.override_doubt(now)?;
         }
         let ticket = (!self.dry_run).then(|| issuer.begin(&self.class)).transpose()?;
-        let decision = Decision { content: content()?, urgent: self.urgent, now: now() };
+        let decision = Decision { content: content()?, urgent: self.urgent, now };
         let progress = |stage| {
             if !self.json || stderr().is_terminal() {
                 eprintln!("{}...", doing(stage));

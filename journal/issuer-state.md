@@ -1,0 +1,80 @@
+# The issuer's state: one head, swapped atomically
+
+## The problem
+
+The issuer was one directory behind one lock. Losing that machine stopped every revocation. A copy of the directory
+confirmed superseded policy, and a standby sent its first revocation whole. Inside the one machine, a slow publication
+that began first could commit last and undo an urgent one. Each was reproduced on the real binary.
+
+## Options for sharing
+
+| option | a machine dies while publishing | what we would write |
+|---|---|---|
+| a primary with a lease, and promotion | nobody publishes until the lease ends, and a paused primary needs fencing | leases, fencing and promotion, all resting on clocks |
+| Raft among the issuers | an election; a CI runner cannot be a voter | membership, and three machines at least |
+| one head in a compare-and-swap store (chosen) | nothing happens: it held no lock | a retry loop |
+
+Only the last was built. The others fail the requirement that any machine with a key publishes at once, so no timing
+could have saved them. A directory is the same store with a file lock around the swap, so every test of the directory
+runs the code that a bucket runs.
+
+## The floor became a copy of the state
+
+The old floor held marks (spent, pending, published, heard), written before and after the catalog, and five standings
+were inferred from how the two disagreed. Now the floor holds the whole state, and two copies join by taking each
+class's later decision. That one merge is also
+
+- the repair of a restored or damaged directory, which no longer forgets a release's statement or its line of the log;
+- the cache from which a daemon starts while the bucket is out;
+- the outbox of `publish --without-store`, which reaches the bucket when that machine next does;
+- the sign that a bucket was set back, since the floor's write count is then ahead.
+
+A version is no longer spent before it is signed. A statement leaves the process only through the swap, so one that
+lost its race was never seen. The price is a state of about 2 KB a class and 25 KB of log, written whole.
+
+## Which publication began later
+
+| rule | fault |
+|---|---|
+| the last to commit wins (before) | the slow one undoes the urgent one |
+| fail if the class changed at all since the start | an urgent one fails because an earlier routine one finished |
+| compare start times | two machines' clocks decide whether a revocation stands |
+| a ticket from the store, as in Lamport's bakery (chosen) | one more write for each publication |
+
+The first version compared ticket numbers alone. The test that stalls a publisher at each request failed once on a
+loaded machine. Its output was lost, but reading the code showed a hole that fits: a publisher that stalls while taking
+its ticket gets a later one than a publication that began meanwhile. So a publication now also fails against any ticket
+given out after its first read. Two that start within one request of each other may then both count as the earlier,
+and the second to commit fails with a message. That is the safe side.
+
+Tickets also make garbage collection safe without a lock or a grace period. Files named by content alone can be removed
+by one machine just as another publishes the same bytes again. Each name now has its ticket, and a ticket below the
+committed one can never commit.
+
+## What the S3 client does
+
+Read from `object_store` 0.13's source:
+
+- It sends a conditional write again after a 5xx or a broken request. If the first had been applied, the second gets
+  412. So "the condition failed" does not mean "not written", and every change looks for its own work before it tries
+  again. The test proxy applies a write and then reports 500, or cuts the reply.
+- Its default retries last three minutes. We allow three retries and 5 s for the head, and try a silent read twice.
+- It checks nothing about the server. Before its first swap, each process makes two writes whose conditions are false.
+
+## What went wrong
+
+- Sweeping read the list of a class's earlier releases after the head. A later publication could remove that list in
+  between, and the sweep then took live files for garbage. Found by reading, not by a test.
+- A machine that had lost its floor and was started during an outage doubted everything, and the merge would have spread
+  that doubt to a bucket that had forgotten nothing.
+- Releases were first dated after the ticket was taken. With a slow store, devices understated their age by 2.1 s.
+- SeaweedFS listens for seconds before it takes a write, and names sockets in `/tmp` after its ports. Tests wait for a
+  real write, and hold their port numbers.
+
+## What is not solved
+
+- Whoever can write to the bucket can hide or stall publications, though not forge one. A rollback verifies the old
+  release's signature before it trusts the bundle.
+- If only one machine is cut off and publishes without the store, the others confirm the older version until they hear
+  the new one, and then report a suspected theft until that machine is back.
+- The log's `machine` is what the machine said. Only the key is proved.
