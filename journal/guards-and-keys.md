@@ -14,6 +14,10 @@ The options were weighed, and only the last was built. Its tests use 41 files wi
 tools. The first pattern for PKCS#8 was "version 0 or 1, then an RSA algorithm". Debian's CA bundle failed it: so starts a
 certificate whose serial is 1, and any version 2 CRL. The pattern now needs the enclosing sequence and a *key's* algorithm.
 
+Of 39,890 files that it was not tuned to (Go's source, Debian's programs and documents), it refused 17. Ten are Go's test
+data and tests. Of the others, six are source, documents or programs with a sample key, and `softhsm2-util` is probably a false
+alarm.
+
 A file that cannot be searched within the limits is refused, not passed. Passing would make a large archive the way round
 the guard, by accident.
 

@@ -36,7 +36,8 @@ One step of the CISA catalogue, whose own patch is 96 bytes:
 | 7-Zip, Zopfli | 3,975; 4,926 | **over the 3 KB target** |
 
 7-Zip and Zopfli price each match by the statistics of its block, so an insertion changes choices far away. Only their own
-code could predict that. They still cost 3% to 4% of the file, and `publish` names the cause when a patch is large.
+code could predict that. I diffed the recipe's parts alone to see whether modelling their tables would do: the tables are
+599 bytes for 7-Zip and 215 for Zopfli, and the changed matches 2,877 and 4,500, so it would not. They still cost 3% to 4% of the file, and `publish` names the cause when a patch is large.
 
 Tables had to be predicted too: blocks end after a fixed count of tokens, so one insertion changes every later table.
 

@@ -60,8 +60,11 @@ pub enum PatchError {
 /// Makes a patch that turns `old` into `new`, in time and memory linear in their sizes.
 pub fn diff(old: &[u8], new: &[u8]) -> Vec<u8> {
     match wrap::diff(old, new) {
+        Some(wrap::Patch { bytes, is_unrivalled: true }) => bytes,
         // Unwrapping costs every device time, so it has to save something worth having.
-        Some(wrapped) => differ::diff_within(old, new, wrapped.len() + wrapped.len() / 32 + 8).unwrap_or(wrapped),
+        Some(wrap::Patch { bytes, .. }) => {
+            differ::diff_within(old, new, bytes.len() + bytes.len() / 32 + 8).unwrap_or(bytes)
+        }
         None => differ::diff(old, new),
     }
 }

@@ -4,6 +4,7 @@
 
 use std::sync::LazyLock;
 
+use rayon::prelude::*;
 use regex::bytes::Regex;
 
 /// The length of a DER value.
@@ -60,7 +61,7 @@ pub(super) fn find(bytes: &[u8]) -> Option<&'static str> {
     let holds = |pattern: &Regex| {
         pattern.captures_iter(bytes).any(|found| found.iter().skip(1).flatten().all(|body| is_varied(body.as_bytes())))
     };
-    let in_pattern = PATTERNS.iter().find(|(_, pattern)| holds(pattern)).map(|(form, _)| *form);
+    let in_pattern = PATTERNS.par_iter().find_first(|(_, pattern)| holds(pattern)).map(|(form, _)| *form);
     let mut starts = (0..bytes.len()).step_by(TAR_BLOCK_BYTES);
     in_pattern.or_else(|| starts.any(|start| is_openpgp_secret(&bytes[start..])).then_some("OpenPGP"))
 }

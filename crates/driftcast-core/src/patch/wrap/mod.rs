@@ -40,22 +40,32 @@ const WORK_BYTES: usize = 2 << 20;
 /// A bundle with its wrappers undone.
 struct Unwrapped {
     pieces: Vec<u8>,
-    /// Whether any wrapper was found.
-    had_wrapper: bool,
+    /// How much of the bundle was wrapped.
+    wrapped_bytes: usize,
 }
 
 /// `content` is what [`library::decode`] found in `bundle`.
 fn unwrap(bundle: &[u8], content: Option<&[u8]>) -> Unwrapped {
     let found = pieces::unwrap(content.unwrap_or(bundle), max_content_bytes(bundle.len()));
-    Unwrapped { had_wrapper: content.is_some() || found.wrapped_bytes > 0, pieces: found.pieces }
+    Unwrapped {
+        wrapped_bytes: if content.is_some() { bundle.len() } else { found.wrapped_bytes },
+        pieces: found.pieces,
+    }
 }
 
 fn unwrap_old(old: &[u8]) -> Unwrapped {
     unwrap(old, library::decode(old).as_deref())
 }
 
+/// A patch that works inside wrappers.
+pub(super) struct Patch {
+    pub bytes: Vec<u8>,
+    /// Whether it is so short, and so much is wrapped, that a search for a plain patch would be wasted.
+    pub is_unrivalled: bool,
+}
+
 /// A patch between the unwrapped versions, if either has a wrapper and the patch has been seen to give `new`.
-pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Patch> {
     let content = library::decode(new);
     if content.is_none() && library::decode(old).is_none() && !pieces::has_wrapper(old) && !pieces::has_wrapper(new) {
         return None;
@@ -65,9 +75,10 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
         None => (Settings::None, 0),
     };
     let (from, to) = (unwrap_old(old), unwrap(new, content.as_deref()));
-    if !from.had_wrapper && !to.had_wrapper {
+    if from.wrapped_bytes + to.wrapped_bytes == 0 {
         return None;
     }
+    let is_mostly_wrapped = to.wrapped_bytes > new.len() / 2;
     let (from, to) = (from.pieces, to.pieces);
     let inner = differ::diff(&from, &to);
     let stages = [
@@ -76,8 +87,9 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
         2 * to.len() + library_bytes + new.len(),
     ];
     drop((from, to));
-    let patch = seal(stages.into_iter().max()?, settings, &inner);
-    apply(old, &[&patch], new.len()).is_ok_and(|result| result == new).then_some(patch)
+    let bytes = seal(stages.into_iter().max()?, settings, &inner);
+    let is_unrivalled = is_mostly_wrapped && bytes.len() < new.len() / 1024;
+    apply(old, &[&bytes], new.len()).is_ok_and(|result| result == new).then_some(Patch { bytes, is_unrivalled })
 }
 
 /// A checkpoint of the unwrapped bundle, if that is worth a device's time.
@@ -128,7 +140,7 @@ pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec
 /// What the differ sees of `bundle`: its bytes with every wrapper undone, and a few bytes that redo each.
 pub fn content(bundle: &[u8]) -> Cow<'_, [u8]> {
     let unwrapped = unwrap_old(bundle);
-    if unwrapped.had_wrapper { unwrapped.pieces.into() } else { bundle.into() }
+    if unwrapped.wrapped_bytes > 0 { unwrapped.pieces.into() } else { bundle.into() }
 }
 
 /// Why a bundle's wrapper hides its changes from the differ.
