@@ -4,8 +4,10 @@
 //! when just the last frame should be waiting, and the answer corrects the estimate as in a phase-locked loop.
 
 use driftcast_core::Uptime;
+use driftcast_core::node::Path;
 
-/// While answers agree with the estimate, queries grow this many times rarer, down to one in this many frames.
+/// The frames between queries: at first, their growth while answers agree with the estimate, and at most.
+const FIRST_QUERY_GAP_FRAMES: u32 = 2;
 const QUERY_GAP_GROWTH: u32 = 4;
 const MAX_QUERY_GAP_FRAMES: u32 = 16;
 /// A modem that has left this many queries in a row unanswered is paced by the link's rate alone.
@@ -14,8 +16,9 @@ const ANSWER_WITHIN_US: u64 = 2_000_000;
 /// A modem that is behind is asked again after half a frame, and then ever more rarely, within these limits.
 const FIRST_RECHECK_US: u64 = 10_000;
 const LAST_RECHECK_US: u64 = 2_000_000;
-/// About how long a modem listens to a clear channel before it sends.
+/// With KISS's usual settings, about how long a modem listens to a clear channel, and then sends a preamble.
 const CHANNEL_ACCESS_US: u64 = 500_000;
+const KEY_UP_US: u64 = 300_000;
 const MIN_RATE_BPS: f64 = 100.0;
 
 pub struct Backlog {
@@ -47,7 +50,7 @@ impl Backlog {
             starts_at: now,
             ends_at: now,
             streamed_frames: 0,
-            query_gap_frames: 2,
+            query_gap_frames: FIRST_QUERY_GAP_FRAMES,
             ask_at: first_rate_bps.map(|_| now),
             recheck_us: None,
             unanswered: 0,
@@ -55,9 +58,12 @@ impl Backlog {
         }
     }
 
-    /// The air rate, if the modem answers queries.
-    pub fn rate_bps(&self) -> Option<u64> {
-        self.has_answered.then_some(self.rate_bps as u64)
+    /// What the node should know of the radio, if the modem answers queries. Each way, a frame waits for the channel,
+    /// for the transmitter and for the frame before it.
+    pub fn path(&self) -> Option<Path> {
+        let round_trip_us = 2 * (CHANNEL_ACCESS_US + KEY_UP_US + self.airtime_us(self.longest_bytes));
+        let path = Path { rate_bps: Some(self.rate_bps as u64), round_trip_us: Some(round_trip_us), mtu: None };
+        self.has_answered.then_some(path)
     }
 
     /// When the modem can take a frame; `None` until it has answered, or failed to.
@@ -79,6 +85,9 @@ impl Backlog {
         self.starts_at = self.ends_at.max(now);
         self.ends_at = self.starts_at + self.airtime_us(self.last_bytes);
         self.streamed_frames = if self.starts_at > now { self.streamed_frames + 1 } else { 0 };
+        if self.streamed_frames == 0 {
+            self.query_gap_frames = FIRST_QUERY_GAP_FRAMES;
+        }
         self.ask_at = match self.streamed_frames {
             // Another station may hold the channel, and then even a lone frame waits.
             0 => Some(self.ends_at + CHANNEL_ACCESS_US),

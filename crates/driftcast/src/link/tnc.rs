@@ -7,7 +7,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Traffic};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
 
 use super::backlog::Backlog;
 use super::kiss::{self, Decoded, Decoder};
@@ -70,7 +70,7 @@ impl Modem {
         });
         if let Some(bytes) = queued_bytes {
             self.backlog.take_answer(wiring.now.uptime, bytes);
-            wiring.measure(self.link, Path { rate_bps: self.backlog.rate_bps(), ..Path::default() });
+            wiring.measure(self.link, self.backlog.path().unwrap_or_default());
         }
         Ok(())
     }
@@ -127,7 +127,7 @@ impl Transport for Tnc {
 
     fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8], traffic: Traffic) {
         self.with_modem(wiring, |modem, wiring| {
-            let frame = if modem.backlog.rate_bps().is_some() { [&AX25_HEADER, frame].concat() } else { padded(frame) };
+            let frame = if modem.backlog.path().is_some() { [&AX25_HEADER, frame].concat() } else { padded(frame) };
             let mut encoded = Vec::new();
             kiss::encode(&frame, &mut encoded);
             if wiring.charge(encoded.len(), traffic) {

@@ -25,7 +25,8 @@ fn a_beam_that_repeats_the_last_revocation_keeps_enough_for_the_next() {
     fleet.publish_with("list", &noise(2_000, 1), &["--urgent"]);
     let outpost = fleet.device("outpost");
     let _outpost = outpost.start(&[format!("udp://{outpost_at}?direction=receive")]);
-    let _beam = fleet.start_issuer(&[udp(address(), &[outpost_at]) + "&direction=send&mtu=300&budget=1MB"]);
+    let _beam =
+        fleet.start_issuer(&[udp_at(200_000, address(), &[outpost_at]) + "&direction=send&mtu=300&budget=600kB"]);
     outpost.wait_for("list", &noise(2_000, 1));
     wait_for_problem(&relay_of(&fleet), "holding back all data");
     revocation_reaches(&fleet, &outpost, 3_000);

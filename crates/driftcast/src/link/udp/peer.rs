@@ -4,7 +4,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Traffic};
 
 use super::flow::Flow;
 use super::port::Port;
@@ -18,6 +18,7 @@ const LEASE_US: u64 = 300_000_000;
 const KEEPALIVE_US: u64 = 50_000_000;
 /// A configured peer is reported once it has left polls unanswered for this long.
 const SILENT_AFTER_US: u64 = 120_000_000;
+const LONGEST_ROUND_TRIP_US: u64 = 90_000_000;
 const ECHO_GAP_US: u64 = 100_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -153,9 +154,15 @@ impl Peer {
             }
             Control::Challenge(cookie) if now >= self.next_echo => {
                 self.next_echo = now + ECHO_GAP_US;
-                // The report then arrives before the peer's first frame, so the node starts with the round trip.
+                // The node's greeting goes with the echo, which saves a round trip. Any of our polls may have drawn
+                // the challenge, so the node starts with the longest that it can have taken.
+                let round_trip_us = flow.unanswered_since().map(|since| now.since(since).min(LONGEST_ROUND_TRIP_US));
                 for control in [Control::Echo(cookie), flow.poll(now)] {
                     self.send_control(wiring, port, control, Traffic::Ordinary);
+                }
+                if self.link.is_none() {
+                    let link = self.open(wiring);
+                    wiring.measure(link, Path { round_trip_us, ..Path::default() });
                 }
             }
             Control::Challenge(_) => wiring.counts().dropped_frames += 1,
