@@ -13,12 +13,16 @@ const MAX_QUERY_GAP_FRAMES: u32 = 16;
 /// A modem that has left this many queries in a row unanswered is paced by the link's rate alone.
 const MAX_UNANSWERED: u32 = 3;
 const ANSWER_WITHIN_US: u64 = 2_000_000;
-/// A modem that is behind is asked again after half a frame, and then ever more rarely, within these limits.
+/// A modem that is behind is asked again within these limits.
 const FIRST_RECHECK_US: u64 = 10_000;
 const LAST_RECHECK_US: u64 = 2_000_000;
 /// With KISS's usual settings, about how long a modem listens to a clear channel, and then sends a preamble.
 const CHANNEL_ACCESS_US: u64 = 500_000;
 const KEY_UP_US: u64 = 300_000;
+/// A radio hears nothing while it sends, and nobody else can speak. So on a two-way link it pauses after this long and
+/// this many frames, as AX.25 does after a window.
+const BURST_US: u64 = 4_000_000;
+const BURST_FRAMES: u64 = 7;
 const MIN_RATE_BPS: f64 = 100.0;
 
 pub struct Backlog {
@@ -29,6 +33,11 @@ pub struct Backlog {
     starts_at: Uptime,
     ends_at: Uptime,
     longest_bytes: u64,
+    /// Whether the last frame had to wait for the one before.
+    is_streaming: bool,
+    was_behind: bool,
+    /// When the transmitter was last idle; `None` on a beam, which never pauses.
+    burst_from: Option<Uptime>,
     /// The frames since the last answer, while each has had to wait for the one before.
     streamed_frames: u32,
     query_gap_frames: u32,
@@ -41,7 +50,7 @@ pub struct Backlog {
 
 impl Backlog {
     /// With no `first_rate_bps`, the modem is never asked.
-    pub fn new(now: Uptime, first_rate_bps: Option<u64>, ceiling_bps: u64) -> Self {
+    pub fn new(now: Uptime, first_rate_bps: Option<u64>, ceiling_bps: u64, is_two_way: bool) -> Self {
         Self {
             rate_bps: first_rate_bps.unwrap_or(ceiling_bps).min(ceiling_bps) as f64,
             ceiling_bps: ceiling_bps as f64,
@@ -49,6 +58,9 @@ impl Backlog {
             longest_bytes: 0,
             starts_at: now,
             ends_at: now,
+            is_streaming: false,
+            was_behind: false,
+            burst_from: is_two_way.then_some(now),
             streamed_frames: 0,
             query_gap_frames: FIRST_QUERY_GAP_FRAMES,
             ask_at: first_rate_bps.map(|_| now),
@@ -69,7 +81,10 @@ impl Backlog {
     /// When the modem can take a frame; `None` until it has answered, or failed to.
     pub fn ready_at(&self) -> Option<Uptime> {
         let is_awaited = if self.has_answered { self.unanswered > 0 } else { self.unanswered == 1 };
-        (self.recheck_us.is_none() && !is_awaited).then_some(self.starts_at)
+        let burst_us = BURST_US.max(self.airtime_us(BURST_FRAMES * self.longest_bytes));
+        let must_pause = self.burst_from.is_some_and(|from| self.ends_at.since(from) > burst_us);
+        let at = if must_pause { self.ends_at + CHANNEL_ACCESS_US } else { self.starts_at };
+        (self.recheck_us.is_none() && !is_awaited).then_some(at)
     }
 
     pub fn ask_at(&self) -> Option<Uptime> {
@@ -84,9 +99,11 @@ impl Backlog {
         self.longest_bytes = self.longest_bytes.max(self.last_bytes);
         self.starts_at = self.ends_at.max(now);
         self.ends_at = self.starts_at + self.airtime_us(self.last_bytes);
-        self.streamed_frames = if self.starts_at > now { self.streamed_frames + 1 } else { 0 };
-        if self.streamed_frames == 0 {
-            self.query_gap_frames = FIRST_QUERY_GAP_FRAMES;
+        self.is_streaming = self.starts_at > now;
+        self.streamed_frames += 1;
+        if !self.is_streaming {
+            (self.streamed_frames, self.query_gap_frames, self.was_behind) = (0, FIRST_QUERY_GAP_FRAMES, false);
+            self.burst_from = self.burst_from.and(Some(now));
         }
         self.ask_at = match self.streamed_frames {
             // Another station may hold the channel, and then even a lone frame waits.
@@ -112,36 +129,45 @@ impl Backlog {
     /// Takes the modem's count of the bytes that it has yet to start sending.
     pub fn take_answer(&mut self, now: Uptime, queued_bytes: u64) {
         (self.has_answered, self.unanswered, self.ask_at) = (true, 0, None);
-        let (frames, frame_bytes) = (f64::from(std::mem::take(&mut self.streamed_frames)), self.longest_bytes as f64);
-        let expected_bytes = if frames > 0.0 { self.last_bytes } else { 0 };
-        if queued_bytes > expected_bytes {
-            if frames > 0.0 {
-                // Half a frame's lag is enough to leave a whole one waiting.
-                self.scale_rate(
-                    frames / (frames + ((queued_bytes - expected_bytes) as f64 / frame_bytes - 0.5).max(0.0)),
-                );
-            }
-            // One frame too many needs only a pause, and the next query shows whether that was enough.
-            if frames > 0.0 && queued_bytes - expected_bytes <= self.longest_bytes {
-                self.starts_at = now + self.airtime_us(queued_bytes - expected_bytes + self.longest_bytes / 2);
-                self.ends_at = self.starts_at + self.airtime_us(self.last_bytes);
-                self.query_gap_frames = (2 * self.query_gap_frames).min(MAX_QUERY_GAP_FRAMES);
-                return;
-            }
-            let recheck_us = self.recheck_us.map_or(self.airtime_us(self.longest_bytes) / 2, |last_us| 2 * last_us);
-            let recheck_us = recheck_us.clamp(FIRST_RECHECK_US, LAST_RECHECK_US);
-            let ahead_us = self.airtime_us(queued_bytes.saturating_sub(self.last_bytes).min(4 * self.last_bytes));
-            (self.recheck_us, self.ask_at) = (Some(recheck_us), Some(now + recheck_us.max(ahead_us)));
-            self.query_gap_frames = self.query_gap_frames.div_ceil(2);
-        } else if self.recheck_us.take().is_some() {
-            (self.starts_at, self.ends_at) = (now, now + self.airtime_us(self.last_bytes));
-        } else if queued_bytes == 0 && frames > 0.0 && self.rate_bps < self.ceiling_bps {
-            self.scale_rate(1.0 + 1.0 / frames);
-            (self.starts_at, self.ends_at) = (now, now + self.airtime_us(self.last_bytes) / 2);
-            self.query_gap_frames = self.query_gap_frames.div_ceil(2);
-        } else if frames > 0.0 {
-            self.query_gap_frames = (self.query_gap_frames * QUERY_GAP_GROWTH).min(MAX_QUERY_GAP_FRAMES);
+        let frames = f64::from(std::mem::take(&mut self.streamed_frames));
+        let expected_bytes = if self.is_streaming { self.last_bytes } else { 0 };
+        let excess_bytes = queued_bytes.saturating_sub(expected_bytes);
+        let was_held = self.recheck_us.is_some();
+        if frames > 0.0 {
+            self.correct_rate(frames, queued_bytes, excess_bytes);
         }
+        if excess_bytes > if self.is_streaming && !was_held { self.longest_bytes } else { 0 } {
+            // A stream is looked at before the modem can run dry, since it would then have to win the channel again.
+            let soon_us = self.airtime_us(excess_bytes.clamp(self.longest_bytes / 2, 4 * self.longest_bytes));
+            let recheck_us = self.recheck_us.filter(|_| !self.is_streaming).map_or(soon_us, |last_us| 2 * last_us);
+            let recheck_us = recheck_us.clamp(FIRST_RECHECK_US, LAST_RECHECK_US);
+            (self.recheck_us, self.ask_at) = (Some(recheck_us), Some(now + recheck_us));
+        } else if was_held || excess_bytes > 0 || (queued_bytes == 0 && frames > 0.0) {
+            // Whatever is on the air is taken to be half sent.
+            let ahead_bytes = if queued_bytes == 0 { 0 } else { excess_bytes + self.longest_bytes / 2 };
+            self.starts_at = now + self.airtime_us(ahead_bytes);
+            self.ends_at = self.starts_at + self.airtime_us(self.last_bytes / if queued_bytes == 0 { 2 } else { 1 });
+            self.recheck_us = None;
+        }
+    }
+
+    fn correct_rate(&mut self, frames: f64, queued_bytes: u64, excess_bytes: u64) {
+        // A modem falls behind once whenever it waits for the channel, but again and again only if it is slower.
+        let is_slower = std::mem::replace(&mut self.was_behind, excess_bytes > 0) && excess_bytes > 0;
+        let is_faster = queued_bytes == 0 && self.rate_bps < self.ceiling_bps;
+        if is_slower {
+            // Half a frame's lag is enough to leave a whole one waiting.
+            let lag_frames = (excess_bytes as f64 / self.longest_bytes as f64 - 0.5).max(0.0);
+            self.scale_rate(frames / (frames + lag_frames));
+        } else if is_faster {
+            self.scale_rate(1.0 + 1.0 / frames);
+        }
+        self.query_gap_frames = match excess_bytes {
+            0 if !is_faster => self.query_gap_frames * QUERY_GAP_GROWTH,
+            bytes if bytes <= self.longest_bytes && !is_slower && !is_faster => self.query_gap_frames * 2,
+            _ => self.query_gap_frames / 2,
+        }
+        .clamp(FIRST_QUERY_GAP_FRAMES, MAX_QUERY_GAP_FRAMES);
     }
 
     fn scale_rate(&mut self, factor: f64) {
@@ -161,9 +187,9 @@ mod tests {
 
     /// Streams to a modem for ten minutes. Returns the share of its airtime that was used, the most frames that waited
     /// in it, and the queries for each frame.
-    fn stream(air_bps: u64, busy_s: std::ops::Range<u64>) -> (f64, usize, f64) {
+    fn stream(air_bps: u64, busy_s: std::ops::Range<u64>, is_two_way: bool) -> (f64, usize, f64) {
         let (mut backlog, airtime_us) =
-            (Backlog::new(Uptime(0), Some(1_200), 100_000), FRAME_BYTES * 8_000_000 / air_bps);
+            (Backlog::new(Uptime(0), Some(1_200), 100_000, is_two_way), FRAME_BYTES * 8_000_000 / air_bps);
         let (mut starts_us, mut most_waiting, mut queries) = (Vec::<u64>::new(), 0, 0);
         for now in (0..600_000).map(|ms| Uptime(ms * 1_000)) {
             let waiting = starts_us.iter().rev().take_while(|&&at| at > now.0).count();
@@ -188,20 +214,28 @@ mod tests {
     #[test]
     fn any_air_rate_is_found_and_filled_with_a_short_queue() {
         for air_bps in [300, 1_150, 1_200, 2_400, 9_600, 38_400] {
-            let (used, most_waiting, queries) = stream(air_bps, 0..0);
+            let (used, most_waiting, queries) = stream(air_bps, 0..0, false);
             assert!(used > 0.9 && most_waiting <= 5 && queries < 0.3, "{air_bps}: {used} {most_waiting} {queries}");
         }
     }
 
     #[test]
     fn a_channel_that_another_station_holds_stops_the_writing() {
-        let (used, most_waiting, _) = stream(9_600, 100..160);
+        let (used, most_waiting, _) = stream(9_600, 100..160, false);
         assert!(used > 0.8 && most_waiting <= MAX_QUERY_GAP_FRAMES as usize + 1, "{used} {most_waiting}");
     }
 
     #[test]
+    fn a_two_way_radio_pauses_for_about_a_tenth_of_the_time() {
+        for air_bps in [1_200, 9_600] {
+            let (used, ..) = stream(air_bps, 0..0, true);
+            assert!((0.75..0.97).contains(&used), "{air_bps}: {used}");
+        }
+    }
+
+    #[test]
     fn a_modem_that_never_answers_is_asked_three_times_and_holds_up_only_the_first_frame() {
-        let mut backlog = Backlog::new(Uptime(0), Some(1_200), 9_600);
+        let mut backlog = Backlog::new(Uptime(0), Some(1_200), 9_600, true);
         let seconds = (0..60).map(|second| Uptime(second * 1_000_000));
         let (asked, ready): (Vec<_>, Vec<_>) =
             seconds.map(|now| (backlog.take_query(now), backlog.ready_at().is_some())).unzip();

@@ -98,12 +98,13 @@ impl Transport for Tnc {
             // A packet radio is heard by whoever passes, and what suits that also works on a cable.
             let (kind, frame_overhead) = (LinkKind::Shared, kiss::OVERHEAD_BYTES);
             let first_rate_bps = self.first_rate_bps.filter(|_| wiring.spec().direction != Direction::Receive);
+            let is_two_way = wiring.spec().direction == Direction::Both;
             self.modem = Some(Modem {
                 stream,
                 link: wiring.open(LinkConfig { kind, rate_bps: u64::MAX, mtu: MAX_MTU, frame_overhead }),
                 decoder: Decoder::new(MAX_MTU),
                 unsent: Vec::new(),
-                backlog: Backlog::new(wiring.now.uptime, first_rate_bps, wiring.spec().rate_bps),
+                backlog: Backlog::new(wiring.now.uptime, first_rate_bps, wiring.spec().rate_bps, is_two_way),
             });
         }
         Ok(())
