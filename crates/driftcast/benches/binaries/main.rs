@@ -1,10 +1,11 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
-//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish` and `week`. Every bundle that arrives is
-//! compared with the one that was published. The exit code is 1 if a target is missed.
+//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `sharing` and `paths`. Every
+//! bundle that arrives is compared with the one that was published. The exit code is 1 if a target is missed.
 
 mod footprint;
 mod junk;
+mod links;
 mod publish;
 mod small;
 #[path = "../../tests/support/mod.rs"]
@@ -92,6 +93,9 @@ fn main() -> ExitCode {
         ("junk", junk::measure),
         ("publish", publish::measure),
         ("week", week::measure),
+        ("gateway", links::measure_gateway),
+        ("sharing", links::measure_sharing),
+        ("paths", links::measure_paths),
     ];
     let chosen: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
     assert!(chosen.iter().all(|arg| parts.iter().any(|(name, _)| name == arg)), "unknown part in {chosen:?}");

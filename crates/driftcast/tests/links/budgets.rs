@@ -4,6 +4,7 @@ use std::net::UdpSocket;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use crate::rigs::{Road, Shape};
 use crate::support::{Device, Fleet, Tap, address, group, noise, udp, udp_at, wait_until};
 use crate::{earn_cookie, pair, wait_for_problem};
 
@@ -30,6 +31,19 @@ fn a_beam_that_repeats_the_last_revocation_keeps_enough_for_the_next() {
     outpost.wait_for("list", &noise(2_000, 1));
     wait_for_problem(&relay_of(&fleet), "holding back all data");
     revocation_reaches(&fleet, &outpost, 3_000);
+}
+
+#[test]
+fn a_large_bundle_neither_overruns_a_trucks_budget_nor_keeps_a_revocation_out() {
+    let (fleet, issuer_at) = (Fleet::new(), address());
+    fleet.publish("maps", &noise(3_000_000, 1));
+    let (truck, road) = (fleet.device("truck"), Road::to(issuer_at, Shape::new(50_000_000, 5, 200_000)));
+    let _issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
+    let _truck = truck.start(&[udp(address(), &[road.at]) + "&budget=400kB"]);
+    wait_for_problem(&truck, HOLDING_BACK);
+    revocation_reaches(&fleet, &truck, 10_000);
+    // Three tenths of a day's budget can go at once.
+    assert!(road.billed_bytes() < 120_000, "{}", road.billed_bytes());
 }
 
 #[test]

@@ -14,6 +14,35 @@ fn truck_link(road: &Road) -> [String; 1] {
     [format!("udp://{}?peer={}", address(), road.at)]
 }
 
+/// The bytes sent both ways to bring a truck one bundle, over the bundle's size.
+fn cost(shape: Shape, len: usize) -> f64 {
+    let ((_fleet, holder, truck, bundle), holder_at) = (pair(len), address());
+    let road = Road::to(holder_at, shape);
+    let _daemons = [holder.start(&gateway_link(holder_at)), truck.start(&truck_link(&road))];
+    truck.wait_for("maps", &bundle);
+    // Whatever was asked for in vain is still to come.
+    std::thread::sleep(2 * shape.round_trip);
+    road.billed_bytes() as f64 / len as f64
+}
+
+#[test]
+fn a_slow_path_is_sent_little_more_than_it_carries() {
+    let cost = cost(Shape::new(400_000, 80, 20_000), 400_000);
+    assert!(cost < 1.3, "{cost}");
+}
+
+#[test]
+fn a_long_round_trip_draws_no_second_copy() {
+    let cost = cost(Shape::new(5_000_000, 2_000, 100_000), 60_000);
+    assert!(cost < 1.3, "{cost}");
+}
+
+#[test]
+fn a_bundle_crosses_a_hop_that_drops_large_frames_silently() {
+    let cost = cost(Shape { mtu: 1_100, ..Shape::new(20_000_000, 10, 100_000) }, 1_500_000);
+    assert!(cost < 1.5, "{cost}");
+}
+
 #[test]
 fn a_port_that_the_carrier_has_dropped_is_sent_one_window_at_most() {
     let ((_fleet, holder, truck, bundle), holder_at) = (pair(300_000), address());
