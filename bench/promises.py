@@ -16,6 +16,7 @@ from pathlib import Path
 
 from checker import doctor
 from checker.claims import CLAIMS, History
+from checker.clock import LIBRARY
 from checker.machine import Site
 from checker.record import Event, Recorder, load
 from checker.run import Run
@@ -75,6 +76,8 @@ def main() -> int:
         return 0
     if os.geteuid() != 0:
         parser.error("it needs root, to mount the disks whose power it cuts")
+    if not LIBRARY.exists():
+        parser.error("it needs Debian's faketime, to move the daemons' clocks")
     if not options.program:
         subprocess.run(["cargo", "build", "--release", "--locked", "-p", "driftcast"], cwd=REPOSITORY, check=True)
     program = options.program or Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"), "release/driftcast")

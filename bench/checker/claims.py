@@ -6,6 +6,7 @@ from itertools import accumulate, pairwise
 from typing import Any
 
 from .air import BUDGET_BYTES, STAMP_BITS
+from .office import IN_DOUBT, OVERTAKEN
 from .record import ISSUER, Event, group
 
 # Signed times are in centiseconds.
@@ -16,6 +17,10 @@ CLOCK_STEP_S = 1.0
 RETRY_S = 2.0
 # After these faults a budget's file is older than its spending, or gone.
 LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
+# After these a device's disks no longer show what it had, or an issuer's what it signed.
+FORGET = ("wipe_all", "restore_without_floor", "rebuild", "restore_with_floor")
+# After these a device may not remember how its clock has moved.
+LOSE_CLOCK = (*LOSE_BUDGET, "corrupt", "corrupt_running", "full_disk")
 
 Faults = Iterator[tuple[str, Any]]
 
@@ -43,6 +48,23 @@ class History:
         if read.get("version"):
             return [read["version"]]
         return [release["version"] for release in self.bundles[read["cls"], read["sha"]]]
+
+    def wrong_clocks(self, nodes: tuple[str, ...], by: float) -> list[Event]:
+        return [one for one in self.of["clock"] if one["node"] in nodes and one["error_s"] and one["t0"] < by]
+
+    def suffered(self, node: str, names: tuple[str, ...], since: float, by: float) -> bool:
+        faults = (fault for fault in self.of["fault"] if fault["node"] == node and fault["name"] in names)
+        return any(since < fault["t1"] and fault["t0"] < by for fault in faults)
+
+    def is_unguided(self, first: Event, second: Event) -> bool:
+        """Whether a device forgot everything between two reads, with no right clocks to tell a replay by."""
+        node, by = second["node"], second["t1"]
+        return self.suffered(node, FORGET, first["t0"], by) and bool(self.wrong_clocks((node, ISSUER), by))
+
+    def signed_blind(self, first: Event, later: Event) -> bool:
+        """Whether the issuer forgot everything between two publications, of which the first was ahead of its clock."""
+        is_ahead = first["version"] % 2**40 / 100 > later["t0"] or self.wrong_clocks((ISSUER,), later["t1"])
+        return bool(is_ahead) and self.suffered(ISSUER, FORGET, first["t0"], later["t1"])
 
     def tampering(self, read: Event) -> Event | None:
         """The checker's own change to a file, if that is what was read from it."""
@@ -86,8 +108,25 @@ def never_backward(history: History) -> Faults:
             highest = list(accumulate(earlier, higher))
             for read in (read for read in reads if read["via"] in vias):
                 count = bisect_left(ends, read["t0"])
-                if count and max(history.versions(read)) < min(history.versions(highest[count - 1])):
+                is_older = count and max(history.versions(read)) < min(history.versions(highest[count - 1]))
+                if is_older and not history.is_unguided(highest[count - 1], read):
                     yield "an older version after a newer one", (highest[count - 1], read)
+
+
+def urgent_stands(history: History) -> Faults:
+    """By content, whatever the versions say. No two publications have the same bytes."""
+    files = (read for read in history.reads if read["via"] == "active" and not history.tampering(read))
+    for reads in group((read for read in files if "told" not in read), "node", "cls").values():
+        held: tuple[Event, Event] | None = None
+        for read in reads:
+            if not (publish := history.submitted.get((read["cls"], read["sha"]))):
+                continue
+            if held and held[0]["t1"] < read["t0"] and publish.get("begun_by", publish["t1"]) < held[1]["t0"]:
+                signed = publish | {"version": min(history.versions(read), default=0)}
+                if not history.is_unguided(held[0], read) and not history.signed_blind(signed, held[1]):
+                    yield "an earlier publication replaced an urgent one", (held[1], read)
+            elif publish["code"] == 0 and "--urgent" in publish["flags"]:
+                held = read, publish
 
 
 def atomic_and_durable(history: History) -> Faults:
@@ -126,17 +165,26 @@ def honest_version(history: History) -> Faults:
 
 def honest_age(history: History) -> Faults:
     acked = group(history.acked, "cls")
-    for release in history.of["signed"]:
-        publish = history.submitted.get((release["cls"], release["sha"]))
-        if publish and not publish["t0"] - TICK_S <= release["issued"] <= publish["t1"]:
-            yield "the signed issue time is not when it was published", release
+    for signed in history.of["signed"]:
+        publish = history.submitted.get((signed["cls"], signed["sha"]))
+        is_timely = not publish or publish["t0"] - TICK_S <= signed["issued"] <= publish["t1"]
+        if publish and not is_timely and not history.wrong_clocks((ISSUER,), publish["t1"]):
+            yield "the signed issue time is not when it was published", signed
     for read in history.statuses:
-        if read["age_s"] is None or read["confirmed_age_s"] is None:
+        own, issuers = (history.wrong_clocks((node,), read["t1"]) for node in (read["node"], ISSUER))
+        release, is_exact = history.releases.get((read["cls"], read["version"])), not own and not issuers
+        if is_exact and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
-        elif release := history.releases.get((read["cls"], read["version"]), {}):
-            if not read["t0"] - TICK_S <= release["issued"] + read["age_s"] <= read["t1"] + CLOCK_STEP_S:
+        if not release or (own and history.suffered(read["node"], LOSE_CLOCK, own[0]["t0"], read["t1"])):
+            continue
+        if read["age_s"] is not None:
+            now = release["issued"] + read["age_s"]
+            if now < read["t0"] - (TICK_S if is_exact else CLOCK_STEP_S) or (is_exact and now > read["t1"] + CLOCK_STEP_S):
                 yield "the age is not the time since issue", read
-            confirmed = read["t0"] - read["confirmed_age_s"] - TICK_S
+        # A heartbeat that is dated ahead looks later than it is, once that date has passed.
+        if read["confirmed_age_s"] is not None:
+            lead_s = max([0, *(one["error_s"] for one in issuers)]) + (TICK_S if is_exact else CLOCK_STEP_S)
+            confirmed = read["t0"] - read["confirmed_age_s"] - lead_s
             for later in acked[read["cls"]]:
                 if later["version"] > read["version"] and later["t1"] < confirmed:
                     yield "confirmed as the newest after it was superseded", (later, read)
@@ -172,14 +220,7 @@ def storage_is_capped(history: History) -> Faults:
 
 def unsaved_budgets(history: History) -> Iterator[Event]:
     """The times in which a full disk may keep a budget from being saved."""
-    readies = group(history.of["ready"], "node")
-    for full in history.of["data-full"]:
-        if not full["upgraded"]:
-            # An earlier release needs room for each save, and may not try again before it is stopped.
-            starts = (ready["t1"] for ready in readies[full["node"]] if full["t1"] < ready["t1"])
-            yield full | {"t1": next(starts, full["t1"])}
-        elif not full["has_budget"]:
-            yield full | {"t1": full["t1"] + RETRY_S}
+    return (full | {"t1": full["t1"] + RETRY_S} for full in history.of["data-full"] if not full["has_budget"])
 
 
 def budgets_never_refill(history: History) -> Faults:
@@ -188,9 +229,10 @@ def budgets_never_refill(history: History) -> Faults:
     losses += unsaved_budgets(history)
     for node, reads in group(history.of["budget"], "node").items():
         flips = [flip for flip in history.of["budget-damage"] if flip["node"] == node]
-        excuses = [loss for loss in losses if loss["node"] == node] + [flip for flip in flips if not flip["spared"]]
+        excuses = [loss for loss in losses if loss["node"] == node]
         ends = [read["t1"] for read in reads]
-        for second in (read for read in reads if ends[0] < read["t0"]):
+        # The time for which a daemon was stopped is judged by the wall clock.
+        for second in (read for read in reads if ends[0] < read["t0"] and not history.wrong_clocks((node,), read["t1"])):
             first = reads[bisect_left(ends, second["t0"]) - 1]
             refill_bytes = BUDGET_BYTES * (second["t1"] - first["t0"] + CLOCK_STEP_S) / 86_400
             if first["left_bytes"] + refill_bytes < second["left_bytes"]:
@@ -218,7 +260,8 @@ def no_version_signed_twice(history: History) -> Faults:
             yield "two releases have one version", same[:3]
     for publishes in group(history.acked, "cls").values():
         for later in publishes:
-            if any(first["t1"] < later["t0"] and first["version"] >= later["version"] for first in publishes):
+            higher = (one for one in publishes if one["t1"] < later["t0"] and one["version"] >= later["version"])
+            if any(not history.signed_blind(first, later) for first in higher):
                 yield "a later publication has a lower version", later
 
 
@@ -226,7 +269,10 @@ def publications_stand(history: History) -> Faults:
     faults = [fault for fault in history.of["fault"] if fault["node"] == ISSUER]
     for publish in history.of["publish"]:
         during = {fault["name"] for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]}
-        if publish["code"] == 1 and not during & {"full_disk", "power_cut"}:
+        rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
+        overlaps = any(other["t0"] < publish["t1"] and publish["t0"] < other["t1"] for other in rivals)
+        is_told_why = (overlaps and OVERTAKEN in publish["error"]) or ("begun_by" in publish and IN_DOUBT in publish["error"])
+        if publish["code"] == 1 and not is_told_why and not during & {"full_disk", "power_cut"}:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:
             yield "the reply has another hash", publish
@@ -251,6 +297,7 @@ Claim = Callable[[History], Faults]
 CLAIMS: list[Claim] = [
     only_signed_bytes,
     never_backward,
+    urgent_stands,
     atomic_and_durable,
     damage_is_withdrawn,
     honest_version,

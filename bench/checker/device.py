@@ -15,6 +15,7 @@ from typing import Any
 from .machine import Machine, Site
 
 HOOK = """#!/bin/sh
+unset LD_PRELOAD
 began=$(date +%s.%N)
 file=$(sha256sum <"$DRIFTCAST_FILE" | cut -c -64)
 echo "$began $(date +%s.%N) $LIFE $DRIFTCAST_CLASS $DRIFTCAST_VERSION $DRIFTCAST_SHA256 ${file:--}" >>"$HOOK_LOG"

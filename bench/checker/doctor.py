@@ -36,6 +36,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.never_backward, "older", [at(1, file | {"sha": old["sha"]})]
     yield claims.never_backward, "older", [at(1, status | stale)]
     yield claims.never_backward, "older", [at(1, body | {"sha": old["sha"]})]
+    urgent = at(1, accepted | {"flags": ["--urgent"]})
+    yield claims.urgent_stands, "replaced", [urgent, at(2, file), at(3, file | {"sha": old["sha"]})]
     yield claims.atomic_and_durable, "gone", [at(1, file | {"sha": None})]
     for witness in (ready, status):
         yield claims.damage_is_withdrawn, "vouched", [at(1, damage), at(2, witness), at(3, file | {"sha": NOBODYS})]
@@ -54,7 +56,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": 2_000_001})]
     budget = history.of["budget"][-1]
     refill = at(2, budget | {"left_bytes": budget["left_bytes"] + 100_000})
-    full = {"kind": "data-full", "node": budget["node"], "has_budget": True, "upgraded": True}
+    full = {"kind": "data-full", "node": budget["node"], "has_budget": True}
     yield claims.budgets_never_refill, "more is left", [refill]
     yield claims.budgets_never_refill, "more is left", [at(1, full), refill]
     checks = history.of["junk"][0]["frames"] // 10
@@ -68,12 +70,18 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.issuer_ignores_fleet, "sent", [growth | {"t1": 0, "sent_bytes": growth["fetched_bytes"]}]
 
 
+def complaints(claim: Claim, words: str, events: list[Event]) -> int:
+    return sum(words in complaint for complaint, _ in claim(History(events)))
+
+
 def uncaught(events: list[Event]) -> tuple[int, list[str]]:
     """How many doctored records were tried, and those that passed."""
+    # A wrong clock excuses much, so the lies are told of a run that had none.
+    events = [event for event in events if event["kind"] != "clock"]
     told = list(lies(History(events)))
     missed = [
         f"{claim.__name__}: {words}"
         for claim, words, added in told
-        if not any(words in complaint for complaint, _ in claim(History(events + added)))
+        if complaints(claim, words, events + added) <= complaints(claim, words, events)
     ]
     return len(told), missed

@@ -1,6 +1,7 @@
 """The faults. Each machine has a thread that deals them from a shuffled deck, and undoes each before the next."""
 
 import hashlib
+import math
 import os
 import random
 import shutil
@@ -12,9 +13,10 @@ from contextlib import suppress
 from pathlib import Path
 
 from .air import Air
+from .clock import ERRORS_S
 from .device import Device
 from .machine import Machine
-from .office import Office
+from .office import Office, Standby
 from .record import ISSUER
 
 Fault = Callable[[], None]
@@ -28,9 +30,12 @@ class Faults:
         self.backups: list[Path] = []
         # Faults that come once, each with its time.
         self.planned: list[tuple[float, Fault]] = []
+        # From when the wall clock may be wrong. Until then, and on other machines, ages must be exact.
+        self.clock_fails_at = math.inf
 
     def deck(self) -> list[Fault]:
         common = [self.kill, self.restart, self.pause, self.cut_off, self.flood, self.full_disk]
+        common += [self.set_clock] * (3 if time.time() > self.clock_fails_at else 0)
         return [*common, self.restore, self.lose_floor, self.corrupt, *[self.power_cut] * 4]
 
     def plan(self, after_s: float, fault: Fault) -> None:
@@ -51,6 +56,7 @@ class Faults:
             began, fault = time.time(), self.next_fault(hand)
             fault()
             self.machine.record.add("fault", began, node=self.machine.name, name=fault.__name__)
+        self.machine.clock.set(0)
 
     def linger(self, most_s: float) -> None:
         self.stop.wait(self.rng.uniform(0, most_s))
@@ -90,6 +96,12 @@ class Faults:
         self.linger(10)
         self.air.cut.discard(self.machine.name)
 
+    def set_clock(self) -> None:
+        """The clock stays wrong through the faults that follow."""
+        error_s = self.rng.choice(ERRORS_S)
+        self.machine.record.add("clock", node=self.machine.name, error_s=error_s)
+        self.machine.clock.set(error_s)
+
     def flood(self) -> None:
         self.air.flood(self.machine.name, 10_000, self.rng)
 
@@ -107,7 +119,7 @@ class Faults:
         for disk in disks:
             disk.empty()
         if machine.disks[0] in disks:
-            machine.record.add("data-full", began, node=machine.name, has_budget=has_file, upgraded=machine.is_upgraded())
+            machine.record.add("data-full", began, node=machine.name, has_budget=has_file)
 
     def power_cut(self) -> None:
         self.aim()
@@ -134,13 +146,15 @@ class Faults:
         if len(self.backups) > 3:
             shutil.rmtree(self.backups.pop(1))
 
-    def replace(self, lost: list[Path], backup: Path | None = None) -> None:
+    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
         began = time.time()
         with self.machine.switched_off(lose_power=False):
             for folder in lost:
                 shutil.rmtree(folder, ignore_errors=True)
             if backup:
                 shutil.copytree(backup, self.machine.data)
+            if backup and with_floor:
+                shutil.copytree(backup.with_suffix(".floor"), self.machine.floor)
             self.damaged(began)
         self.come_back()
 
@@ -166,7 +180,7 @@ class Faults:
             if cls or self.machine.name == ISSUER:
                 self.damaged(began, cls, hashlib.sha256(content).hexdigest())
             if is_budget:
-                self.machine.record.add("budget-damage", began, node=self.machine.name, spared=self.machine.is_upgraded())
+                self.machine.record.add("budget-damage", began, node=self.machine.name)
 
     def fragile(self) -> list[Path]:
         return [path for path in self.machine.data.rglob("*") if path.is_file()]
@@ -261,13 +275,43 @@ class DeviceFaults(Faults):
 class OfficeFaults(Faults):
     machine: Office
 
-    def __init__(self, office: Office, air: Air, stop: threading.Event, rng: random.Random, duration_s: float) -> None:
+    def __init__(self, office: Office, standby: Standby, air: Air, stop: threading.Event, rng: random.Random) -> None:
         super().__init__(office, air, stop, rng)
-        self.plan(duration_s * 0.3, self.rotate)
-        self.plan(duration_s * 0.7, self.revoke)
+        self.standby = standby
+
+    def plan_run(self, duration_s: float) -> None:
+        """A short run deals few cards, so these come once in any case, in any order."""
+        faults = [self.rotate, self.revoke, self.overlap, self.copy, self.rebuild, self.restore_with_floor]
+        for fault in faults:
+            self.plan(duration_s * self.rng.uniform(0.1, 0.8), fault)
+        self.clock_fails_at = time.time() + duration_s / 2
+        self.plan(duration_s / 2, self.set_clock)
 
     def deck(self) -> list[Fault]:
-        return [*super().deck(), self.kill_publishers]
+        return [*super().deck(), self.kill_publishers, self.overlap, self.copy, self.rebuild, self.restore_with_floor]
+
+    def back_up(self) -> None:
+        super().back_up()
+        with suppress(shutil.Error):
+            shutil.copytree(self.machine.floor, self.backups[-1].with_suffix(".floor"))
+
+    def overlap(self) -> None:
+        self.machine.overlap("revocations", self.rng)
+
+    def copy(self) -> None:
+        with self.machine.switched_off(lose_power=False):
+            self.standby.copy(self.machine)
+        self.come_back()
+
+    def rebuild(self) -> None:
+        began = time.time()
+        with self.machine.switched_off(lose_power=False):
+            self.machine.rebuild()
+            self.damaged(began)
+        self.come_back()
+
+    def restore_with_floor(self) -> None:
+        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.backups), with_floor=True)
 
     def kill_publishers(self) -> None:
         for _ in range(3):
@@ -285,7 +329,8 @@ class OfficeFaults(Faults):
         return [path for path in super().fragile() if path.relative_to(self.machine.data).parts[0] not in vital]
 
     def new_keys(self, verb: str) -> None:
-        self.machine.must("issuer", verb, self.machine.data, "--key", self.machine.root_key)
+        # Only this machine makes roots, so the fleet has no later one.
+        self.machine.must("issuer", verb, self.machine.data, "--key", self.machine.root_key, "--unheard")
         # Earlier backups have retired keys.
         self.backups.clear()
 

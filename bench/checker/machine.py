@@ -10,8 +10,9 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
+from .clock import Clock
 from .disk import Disk
-from .record import ISSUER, Recorder
+from .record import ISSUER, STANDBY, Recorder
 
 # Not a target: only a hang takes this long, however loaded the machine is.
 PATIENCE_S = 120
@@ -31,9 +32,10 @@ class Machine:
         self.site, self.name, self.record = site, name, site.record
         self.program = site.earlier or site.program
         self.folder = site.folder / name
-        self.disks = [Disk(self.folder / "disk", 256 if name == ISSUER else 96), Disk(self.folder / "chip", 16)]
+        self.disks = [Disk(self.folder / "disk", 256 if name in (ISSUER, STANDBY) else 96), Disk(self.folder / "chip", 16)]
         self.data, self.floor = self.disks[0].root / "data", self.disks[1].root / "floor"
         self.log = self.folder / "daemon.log"
+        self.clock = Clock(self.folder / "clock")
         self.arguments: list[str | Path] = []
         self.daemon: subprocess.Popen[bytes] | None = None
         self.commands: set[subprocess.Popen[str]] = set()
@@ -42,13 +44,10 @@ class Machine:
         self.booted = False
         self.is_off, self.users, self.change = False, 0, threading.Condition()
 
-    def is_upgraded(self) -> bool:
-        return self.program == self.site.program
-
     def start(self) -> None:
         self.life += 1
         began = time.time()
-        environment = os.environ | {"LIFE": str(self.life), "HOOK_LOG": str(self.folder / "hooks.log")}
+        environment = self.clock.environment() | {"LIFE": str(self.life), "HOOK_LOG": str(self.folder / "hooks.log")}
         with self.log.open("ab") as log, self.log.open("rb") as tail:
             tail.seek(0, os.SEEK_END)
             daemon = subprocess.Popen([self.program, *self.arguments], stdout=log, stderr=log, env=environment)
@@ -86,8 +85,8 @@ class Machine:
 
     def run(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
         """Runs a command. One that the checker killed ends with -9; a crash or a hang is recorded."""
-        pipe = subprocess.PIPE
-        with subprocess.Popen([self.program, *arguments], stdout=pipe, stderr=pipe, text=True) as command:
+        pipe, environment = subprocess.PIPE, self.clock.environment()
+        with subprocess.Popen([self.program, *arguments], stdout=pipe, stderr=pipe, text=True, env=environment) as command:
             self.commands.add(command)
             try:
                 out, error = command.communicate(timeout=PATIENCE_S)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 Event = dict[str, Any]
-ISSUER = "issuer"
+ISSUER, STANDBY = "issuer", "standby"
 
 
 class Recorder:

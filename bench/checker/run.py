@@ -12,8 +12,8 @@ from .air import LOOPBACK, Air
 from .device import Device
 from .faults import DeviceFaults, Faults, OfficeFaults
 from .machine import Site
-from .office import STREAMS, Office
-from .record import ISSUER
+from .office import STREAMS, Office, Standby
+from .record import ISSUER, STANDBY
 
 ALL, SMALL = list(STREAMS), list(STREAMS)[:2]
 # Each device's classes and storage cap in MB. A small cap leaves no room to relay every other class.
@@ -26,6 +26,7 @@ MESH = {
     "sensor": (SMALL, 2),
     "outpost": (SMALL, 2),
 }
+WRONG_CLOCKS = ["gate-b", "truck-b", "sensor"]
 NEWCOMERS = ["new-a", "new-b", "new-c"]
 # In a run with an earlier release, these keep it to the end.
 NEVER_UPGRADED = ["gate-b", "truck-b", "outpost", *NEWCOMERS[:-1]]
@@ -41,9 +42,11 @@ class Run:
         air.wire(ISSUER, "gate-a")
         air.wire(ISSUER, "gate-b")
         air.wire(ISSUER, "outpost", one_way=True)
+        air.wire(STANDBY, "gate-b")
         air.wire("truck-b", "sensor")
         air.radio(["gate-a", "gate-b", "truck-a", "truck-b", "truck-c", *NEWCOMERS])
         self.office = Office(site, air.links[ISSUER])
+        self.standby = Standby(site, air.links[STANDBY])
         self.devices: list[Device] = []
         self.threads: list[threading.Thread] = []
 
@@ -83,8 +86,11 @@ class Run:
         for cls, stream in STREAMS.items():
             work += [partial(self.office.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
         dealers: list[Faults] = [DeviceFaults(device, self.air, calm, self.own_rng()) for device in self.devices]
-        dealers.append(OfficeFaults(self.office, self.air, calm, self.own_rng(), duration_s))
-        for dealer in dealers:
+        office = OfficeFaults(self.office, self.standby, self.air, calm, self.own_rng())
+        office.plan_run(duration_s)
+        for dealer in [*dealers, office]:
+            if dealer.machine.name in WRONG_CLOCKS:
+                dealer.clock_fails_at = 0
             if self.site.earlier and dealer.machine.name not in NEVER_UPGRADED:
                 dealer.plan(duration_s * self.rng.uniform(0.1, 0.6), dealer.upgrade)
             work.append(partial(dealer.deal, 2.5 if dealer.machine is self.office else 1.5))
@@ -143,7 +149,7 @@ class Run:
         self.over.set()
         for thread in self.threads:
             thread.join()
-        for machine in [self.office, *self.devices]:
+        for machine in [self.office, self.standby, *self.devices]:
             machine.stop(signal.SIGTERM)
             for line in machine.log.read_text(errors="replace").splitlines():
                 if "panicked" in line:

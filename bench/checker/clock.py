@@ -1,0 +1,24 @@
+"""A wall clock of a machine's own, which libfaketime moves for its daemon and its commands."""
+
+import os
+import platform
+from pathlib import Path
+
+LIBRARY = Path(f"/usr/lib/{platform.machine()}-linux-gnu/faketime/libfaketimeMT.so.1")
+ERRORS_S = [0, 0, 5, -5, 90, -90, 2 * 86_400, -2 * 86_400]
+
+
+class Clock:
+    def __init__(self, file: Path) -> None:
+        self.file = file
+        self.set(0)
+
+    def set(self, error_s: int) -> None:
+        """Running programs follow within two seconds."""
+        draft = self.file.with_suffix(".new")
+        draft.write_text(f"{error_s:+}\n")
+        draft.rename(self.file)
+
+    def environment(self) -> dict[str, str]:
+        moved = {"FAKETIME_TIMESTAMP_FILE": str(self.file), "FAKETIME_CACHE_DURATION": "1"}
+        return os.environ | moved | {"LD_PRELOAD": str(LIBRARY), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
