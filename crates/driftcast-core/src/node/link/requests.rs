@@ -240,10 +240,15 @@ impl Transfer {
 
 /// The leaves of unfinished blocks that have been kept or would add nothing.
 fn useless(gather: &Gather, range: std::ops::Range<u32>) -> impl Iterator<Item = u32> {
-    let stretch = move |from: u32| {
-        let start = gather.end_of_stretch(from, range.end, false);
-        (start < range.end).then(|| start..gather.end_of_stretch(start, range.end, true))
-    };
-    let stretches = std::iter::successors(stretch(range.start), move |last| stretch(last.end));
-    stretches.flatten().filter(|leaf| gather.need(gather.geometry.block_of(*leaf)) > 0)
+    let geometry = gather.geometry;
+    let unfinished =
+        (geometry.block_of(range.start)..=geometry.block_of(range.end - 1)).filter(|it| gather.need(*it) > 0);
+    unfinished.map(move |block| geometry.leaves_of(block)).flat_map(move |leaves| {
+        let end = leaves.end.min(range.end);
+        let stretch = move |from: u32| {
+            let start = gather.end_of_stretch(from, end, false);
+            (start < end).then(|| start..gather.end_of_stretch(start, end, true))
+        };
+        std::iter::successors(stretch(leaves.start.max(range.start)), move |last| stretch(last.end)).flatten()
+    })
 }
