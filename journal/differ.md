@@ -100,8 +100,12 @@ The first three changes went in together, so their figures are against the rival
 | A step's three numbers in one column, not three | 12-byte records padded | 7,395 | 2,981 | 4,406 |
 | Guess that the drift changes as it last did | records reversed | 31,178 | 3,200 | 4,542 |
 
-The worst ratio is now 1.16, for a SQLite file whose row numbers all move. Small patches did not change: 415 bytes for 20
-ids in 8 MB, where it was 412.
+A last set of 24 new kinds found one more cliff: 24 MB of 12-byte records, shuffled, cost 2.17 times bsdiff. They are too
+short for the index at that size, and zstd's fast parser missed half. Now the fast parser is only a probe, and the lazy one
+follows if it found anything: 0.94.
+
+The worst ratios are now 1.25, for an image shifted sideways, and 1.16, for a SQLite file whose row numbers all move. Small
+patches did not change: 415 bytes for 20 ids in 8 MB, where it was 412.
 
 **Time.** The search used to turn shallow for good after a million tries, and its stride grew to 64 at 80 MB. Now token
 buckets ration the thorough search and the looks at the index, and the stride stops at 8. CPU seconds to diff 80 MB:

@@ -58,7 +58,8 @@ which is what a small device falls back on.
 ## Bounds
 
 Content is limited to eight times the bundle, from 32 MiB to 100 MB, and to four levels. Failed attempts are charged too.
-The predictor gives up after 160 chain steps a byte. A run of wrapped patches unwraps once, which saves 150 ms a step for
+The predictor gives up after 160 chain steps a byte; the slowest input that I found, two random letters under `gzip -9`,
+takes 4.6 s a MB to apply, against 0.1 s for JSON. A run of wrapped patches unwraps once, which saves 150 ms a step for
 1.3 MB of gzip. The patch states its memory. Against peak RSS on 16 patches of all forms, the figure was at most 1 MB
 too low and at most 7 MB too high. libFuzzer ran 37,000 inputs on recipes and 505,000 on patches without a failure.
 

@@ -10,22 +10,28 @@ use super::{FORM_PREFIXED, PatchError, shorter, within};
 
 /// The optimal parser takes about two seconds for this much of both versions together.
 const MAX_OPTIMAL_BYTES: usize = 5 << 20;
-/// The lazy parser takes about as long for this much, and its tables would hold no more.
-const MAX_LAZY_BYTES: usize = 40 << 20;
-/// The tables then take 64 MB each, on the issuer alone.
-const MAX_TABLE_LOG: u32 = 24;
+/// The lazy parser takes about as long for this much.
+const MAX_LAZY_BYTES: usize = 32 << 20;
 
-/// Makes a patch, and takes more time over it if it may then be shorter than `rival_len`.
+/// Makes a patch with a parser that is quick for the size, and then with a better one if that may beat `rival_len`.
 pub(super) fn encode(old: &[u8], new: &[u8], rival_len: usize) -> Vec<u8> {
     let total = old.len() + new.len();
     let window = (total.max(1 << 10).ilog2() + 1).min(30);
-    let table = window.min(MAX_TABLE_LOG);
-    let strategy = if total <= MAX_LAZY_BYTES { Strategy::ZSTD_lazy2 } else { Strategy::ZSTD_fast };
-    let quick = frame(old, new, Zstd(strategy, [window, table, table, 4, 5, 16]));
+    // A table takes four bytes an entry, on the issuer alone.
+    let lazy = |max_table: u32| {
+        let table = window.min(max_table);
+        frame(old, new, Zstd(Strategy::ZSTD_lazy2, [window, table, table, 4, 5, 16]))
+    };
+    if total > MAX_LAZY_BYTES {
+        // The fast parser misses many short matches, but finds enough to show whether there are any.
+        let quick = frame(old, new, Zstd(Strategy::ZSTD_fast, [window, 24, 24, 1, 5, 16]));
+        return if quick.len() < rival_len - rival_len / 8 { shorter(quick, lazy(26)) } else { quick };
+    }
+    let quick = lazy(24);
     if total > MAX_OPTIMAL_BYTES || quick.len() - quick.len() / 3 > rival_len || quick.len() > new.len() {
         return quick;
     }
-    shorter(quick, frame(old, new, Zstd(Strategy::ZSTD_btultra2, [window, table + 1, table.min(22), 6, 3, 256])))
+    shorter(quick, frame(old, new, Zstd(Strategy::ZSTD_btultra2, [window, window, window.min(22), 4, 3, 64])))
 }
 
 fn frame(old: &[u8], new: &[u8], settings: Zstd) -> Vec<u8> {
