@@ -138,9 +138,15 @@ impl Draft {
         if busy.is_empty() || self.dice.one_in(2) {
             return;
         }
+        // A sender that never stops, and that some of its victims' neighbours cannot hear, jams them. No relay helps that.
+        let hides = |a: &&Row, b: &&Row| {
+            a.link == b.link && a.channel != b.channel && links[&a.link].access == Some(Access::Csma)
+        };
+        let would_jam = busy.iter().any(|a| busy.iter().any(|b| hides(a, b)));
         let (count, mut rows) = (self.dice.u32(1..=3), Vec::new());
         for liar in (0..count).map(|number| format!("h{number}")) {
             let (behaviour, ratio) = (self.dice.pick(Behaviour::ALL), self.dice.pick([None, None, Some(1), Some(50)]));
+            let ratio = ratio.or(would_jam.then_some(10));
             let victim = self.dice.pick(&busy).devices.split(' ').next();
             for row in busy.iter().filter(|row| row.devices.split(' ').any(|device| Some(device) == victim)) {
                 let (start_s, end_s) = (round(row.start_s.max(start_s)), round(row.end_s.min(end_s)));
