@@ -10,7 +10,7 @@
 | Parse the file as each key format, and each archive with its library | It misses a key inside JSON, YAML or an archive format that we lack. |
 | **Carve**: match each key's structure anywhere, and unpack each compressed stream or run of base64 anywhere | Chosen. tar, cpio and ar need no code. |
 
-The options were weighed, and only the last was built. Its tests use 41 files with keys and 21 without, all from the real
+The options were weighed, and only the last was built. Its tests use 42 files with keys and 21 without, all from the real
 tools. The first pattern for PKCS#8 was "version 0 or 1, then an RSA algorithm". Debian's CA bundle failed it: so starts a
 certificate whose serial is 1, and any version 2 CRL. The pattern now needs the enclosing sequence and a *key's* algorithm.
 

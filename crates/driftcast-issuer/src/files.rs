@@ -95,7 +95,8 @@ struct Numbered<T> {
 
 pub(crate) fn read_json<T: DeserializeOwned>(disk: &dyn Disk, path: &Path, expected: &'static str) -> Result<T> {
     let damaged = |_| IssuerError::Damaged { path: path.into(), expected };
-    match serde_json::from_slice(&disk.read(path).at(path)?).map_err(damaged)? {
+    let bytes = disk.read(path).at(path)?;
+    match serde_json::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes)).map_err(damaged)? {
         Numbered { format: JSON_FORMAT, body } => serde_json::from_value(body).map_err(damaged),
         Numbered { format, .. } => Err(IssuerError::UnknownFormat { path: path.into(), format }),
     }

@@ -92,7 +92,7 @@ fn every_role_signs_in_a_token_and_no_secret_reaches_a_file() {
 fn a_rotation_moves_plain_keys_into_a_token() {
     let script = r#"
         dc issuer init issuer --stamp-bits 8; mv issuer/keys/root-*.key root.key; delivers 'deny 17'
-        echo 246810 >pin
+        echo 246810 >pin; sed -i -e '1s/^/\xef\xbb\xbf/' -e 's/$/\r/' root.key
         dc issuer rotate issuer --key root.key --token "$token&pin-source=file:$PWD/pin"
         lacks secret issuer/keys; delivers 'deny 18'"#;
     holds(&[TOKEN, script].concat());

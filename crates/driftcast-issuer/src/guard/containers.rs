@@ -10,6 +10,7 @@ use base64::Engine;
 use base64::alphabet::STANDARD;
 use base64::engine::general_purpose::{GeneralPurpose, NO_PAD};
 use regex::bytes::Regex;
+use sevenz_rust2::{ArchiveReader, Password};
 
 use super::Refusal;
 
@@ -17,13 +18,13 @@ pub(super) const MAX_DEPTH: usize = 8;
 pub(super) const MAX_UNPACKED_BYTES: u64 = 1_000_000_000;
 /// Setting up a decoder takes about as long as unpacking this much, so a file of false starts is bounded too.
 const BYTES_PER_ATTEMPT: u64 = 4096;
-/// The largest dictionary of xz's presets needs 65 MiB.
-const MAX_XZ_MEMORY_BYTES: u64 = 256 << 20;
+/// The largest dictionary of xz's presets needs 65 MiB, and that of 7-Zip's 256 MiB.
+const MAX_DECODER_BYTES: u64 = 512 << 20;
 /// The shortest key, Ed25519 in PKCS#8, takes this many characters.
 const MIN_BASE64_CHARS: usize = 64;
 
 static SIGNATURES: LazyLock<Regex> = LazyLock::new(|| {
-    let pattern = r"(?s-u)\x1f\x8b\x08|PK\x03\x04|\x28\xb5\x2f\xfd|\xfd7zXZ\x00|BZh[1-9]1AY&SY|\x04\x22\x4d\x18";
+    let pattern = r"(?s-u)\x1f\x8b\x08|PK\x03\x04|\x28\xb5\x2f\xfd|\xfd7zXZ\x00|BZh[1-9]1AY&SY|\x04\x22\x4d\x18|7z\xbc\xaf\x27\x1c";
     Regex::new(pattern).expect("the pattern is valid")
 });
 
@@ -48,7 +49,7 @@ impl Search {
         while let Some(signature) = SIGNATURES.find(rest) {
             let (mut stream, after) = (&rest[signature.start()..], &rest[signature.end()..]);
             let mut content = Vec::new();
-            let name = open(&mut stream).map(|(name, decoder)| {
+            let name = open(&mut stream, self.bytes_left).map(|(name, decoder)| {
                 // A stream that is cut short or damaged still gives away what came before the damage.
                 let _ = decoder.take(self.bytes_left).read_to_end(&mut content);
                 name
@@ -82,7 +83,7 @@ impl Search {
 }
 
 /// The name of the stream at the start of `stream`, and a decoder that takes from it no more than it uses.
-fn open<'a>(stream: &'a mut &[u8]) -> io::Result<(String, Box<dyn Read + 'a>)> {
+fn open<'a>(stream: &'a mut &[u8], max_len: u64) -> io::Result<(String, Box<dyn Read + 'a>)> {
     if stream.starts_with(b"PK") {
         // The methods other than deflate store bytes as they are, or have signatures of their own.
         let (name, data) = deflated_zip_member(stream).ok_or(io::ErrorKind::Unsupported)?;
@@ -90,17 +91,34 @@ fn open<'a>(stream: &'a mut &[u8]) -> io::Result<(String, Box<dyn Read + 'a>)> {
         let name = format!("the zip member {:?}", String::from_utf8_lossy(name));
         return Ok((name, Box::new(flate2::bufread::DeflateDecoder::new(stream))));
     }
+    if let Some(after_signature) = stream.strip_prefix(b"7z") {
+        let members = members_of_7z(std::mem::replace(stream, after_signature), max_len);
+        return Ok(("7z".into(), Box::new(io::Cursor::new(members))));
+    }
     let (name, decoder): (_, Box<dyn Read>) = match stream[0] {
         0x1f => ("gzip", Box::new(flate2::bufread::GzDecoder::new(stream))),
         0x28 => ("zstd", Box::new(zstd::Decoder::with_buffer(stream)?.single_frame())),
         0xfd => {
-            let settings = liblzma::stream::Stream::new_stream_decoder(MAX_XZ_MEMORY_BYTES, 0)?;
+            let settings = liblzma::stream::Stream::new_stream_decoder(MAX_DECODER_BYTES, 0)?;
             ("xz", Box::new(liblzma::bufread::XzDecoder::new_stream(stream, settings)))
         }
         b'B' => ("bzip2", Box::new(bzip2::bufread::BzDecoder::new(stream))),
         _ => ("lz4", Box::new(lz4_flex::frame::FrameDecoder::new(stream))),
     };
     Ok((name.into(), decoder))
+}
+
+/// Up to `max_len` bytes of the members of a 7z archive, joined, as far as they can be read.
+fn members_of_7z(archive: &[u8], max_len: u64) -> Vec<u8> {
+    let (mut members, limit_kb) = (Vec::new(), MAX_DECODER_BYTES as usize / 1024);
+    if let Ok(mut reader) = ArchiveReader::new_with_memory_limit(io::Cursor::new(archive), Password::empty(), limit_kb)
+    {
+        let _ = reader.for_each_entries(|_, member| {
+            member.take(max_len - members.len() as u64).read_to_end(&mut members)?;
+            Ok((members.len() as u64) < max_len)
+        });
+    }
+    members
 }
 
 /// The name in a zip member's local header, and what follows the header.

@@ -56,9 +56,9 @@ fn a_private_key_is_refused_in_every_form_and_container() {
         for tool in gzip zstd xz bzip2 lz4; do $tool -c keys.tar >out/keys.tar.$tool; done
         (gzip -c list; gzip -c rsa) >out/members.gz
         zip -q out/keys.zip list rsa; zip -q0 out/stored.zip list out/rsa.der; zip -q - list ssh | cat >out/piped.zip
-        tar czf out/nested.tgz list out/keys.zip; base64 out/keys.tar.xz >out/xz.b64"#,
+        7zr a out/keys.7z list ec; tar czf out/nested.tgz list out/keys.zip; base64 out/keys.tar.xz >out/xz.b64"#,
     );
-    assert_eq!(files.len(), 41);
+    assert_eq!(files.len(), 42);
     for (path, bytes) in files {
         assert!(matches!(search(&bytes), Err(Refusal::PrivateKey { .. })), "{path}");
         assert_eq!(verdict("access", &bytes, None, Allow { private_key: true, ..Allow::default() }), Ok(()));
