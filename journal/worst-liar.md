@@ -1,0 +1,38 @@
+# Searching for the worst liar
+
+## The problem
+
+The lab's liars were written by the relay's own author, and an audit found three stronger ones in an afternoon. Any fixed list has
+that fault, and goes stale when the frames change.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Flip bytes of overheard frames, as a fuzzer does | Not built alone. The audit's liars each needed two or three fields right at once. It is kept as one edit |
+| Hand-written liars only | They cannot be rerun against a changed relay to find something new |
+| **Breed scripts of rules: a cue, a delay, and parts that are copied and edited** | Built (b8135b9). A winner is a few lines of a scenario, so it replays and can be traced |
+
+The five behaviours that abuse hints became fixed lists in the same vocabulary, which replaced their separate code.
+
+## What failed
+
+- The first search bred from random scripts, with four runs for each. In 8 of 10 searches it lost to a hand-written liar, since
+  one unlucky run of losses looks like a strong script. It now starts from the hand-written lists, and gives a survivor up to
+  eight runs.
+- Taking the worst of 12 liars on 10 seeds in 5 arenas measures the 99.8th percentile of bad luck. Only each arena's winner is
+  judged now, on 30 fresh seeds, and the median is printed beside the worst.
+- To beat the rule that the most repeated head is checked first, I made `forge-stamped` send one forgery for each 4 ms. That never
+  used up the ration of checks, so it was weaker. One forgery for each instant, with a quarter of the frames drawn at random,
+  took `muzzle` from 0.93 s to 1.38 s; the relay also changed between those two runs.
+
+## What it found
+
+Against the new relay as it first landed, with 20 generations. Delays are the median and the worst of 30 seeds.
+
+| Arena | Delay, s | The winning script |
+|---|---|---|
+| A truck comes upon a holder | 0.49, 1.08 | Stale adverts under ever-new nonces |
+| The liar escorts the truck | 0.73, 2.47 | Fresh adverts under ever-new nonces. The false crowd stretches the truck's retries to 0.36 s or more, and a few real losses do the rest |
+| Ten parked trucks | 0.38, 2.14 | A request that chooses all 64 labels, so that every holder sends and they collide |
+| Ten holders | 0.36, 1.37 | The same, for the patch itself |
