@@ -36,7 +36,7 @@ where it does not forward while receiving. Each of those cases took under 2 s to
 
 A seed draws one of five places, then a workload, then trouble. The first relay had 15 of its first 24 two-way fleets within the
 ratio, and 1 of 6 beams. The new relay, when it first landed, had 81 of 120: roads 22 of 30, convoys 22, yards 27 and sensors 10.
-It had met its benchmarks by then. The traces of the worst showed:
+The traces of the worst showed:
 
 - On slow radios, most of the air went to statements that devices had just learned from that same link.
 - Each volunteer sent one symbol whose proof ended at a node that the asker had lost, so five symbols counted for nothing.

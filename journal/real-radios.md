@@ -55,7 +55,7 @@ what `day` sends is lone beacons, which had not been counted at all.
 ## Speed tricks
 
 Lagging listeners, parties run in slices and the spinning pool all assumed ideal turns, in which a new frame joins the back of a
-queue. They were about 650 lines, and 7e78735 deleted them together with the skipping of lone beacons. A device that is alone is
+queue. They were over 550 lines, and 7e78735 deleted them together with the skipping of lone beacons. A device that is alone is
 now a task of its own, so its beacons are off the critical path.
 
 I guessed that this would cost little, since the journal could not show the gain of lag or of the lookahead by itself. That was

@@ -17,7 +17,7 @@ The five behaviours that abuse hints became fixed lists in the same vocabulary, 
 
 ## What failed
 
-- The first search bred from random scripts, with four runs for each. In 8 of 10 searches it lost to a hand-written liar, since
+- The first search bred from random scripts, with four runs for each. In 9 of 10 searches it lost to a hand-written liar, since
   one unlucky run of losses looks like a strong script. It now starts from the hand-written lists, and gives a survivor up to
   eight runs.
 - Taking the worst of 12 liars on 10 seeds in 5 arenas measures the 99.8th percentile of bad luck. Only each arena's winner is
@@ -36,3 +36,4 @@ Against the new relay as it first landed, with 20 generations. Delays are the me
 | The liar escorts the truck | 0.73, 2.47 | Fresh adverts under ever-new nonces. The false crowd stretches the truck's retries to 0.36 s or more, and a few real losses do the rest |
 | Ten parked trucks | 0.38, 2.14 | A request that chooses all 64 labels, so that every holder sends and they collide |
 | Ten holders | 0.36, 1.37 | The same, for the patch itself |
+| Eight classes, a 10 KB patch, turns | 5.92, 6.47 | Urgent requests for the checkpoint. Streams were ranked by signed length, and the log's stream, which mixes the checkpoint in, is the longer. The holder sent 159 frames of checkpoint and 5 of patch |

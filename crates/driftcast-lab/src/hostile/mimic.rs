@@ -36,7 +36,8 @@ struct Victims {
     releases: Vec<Release>,
     /// Whether the first one's bundle is new and not empty, so that its statement is not a whole update.
     needs_data: bool,
-    /// The first one's payloads, and those of all current releases. Each list has the smallest first.
+    /// The first one's payloads, and those of all current releases. Each list is in order of how much a device that is
+    /// one version behind lacks.
     own: Vec<Arc<Target>>,
     all: Vec<Arc<Target>>,
     genuine: Battery,
@@ -149,7 +150,7 @@ impl Victims {
     fn of(catalogue: &Catalogue, mtu: usize) -> Self {
         let history = catalogue.last().into_iter().flat_map(|last| &catalogue.classes[&last.class]);
         let (releases, mut all): (Vec<_>, _) = (history.rev().take(2).cloned().collect(), catalogue.current_targets());
-        all.sort_by_key(|target| target.spec.len);
+        all.sort_by_key(|target| target.spec.len - target.known_bytes);
         let own =
             all.iter().filter(|target| releases.first().is_some_and(|last| target.is_in(last))).cloned().collect();
         let is_new =
