@@ -35,3 +35,20 @@ the watchdog leave a healthy daemon alone for 75 s and replace a frozen one. It 
 minutes on a loaded machine. CI runs the deployment guide with a stand-in for `systemctl`, which applies no sandbox.
 
 Running the guide as the real users found one fault at once: the issuer's user could not make its floor in `/var/lib`.
+
+## Orphans, and hooks that have never worked
+
+A hook that outlived a killed daemon could finish last and install old policy. A saved process id may be reused, and cannot
+be written on a full disk. `PR_SET_PDEATHSIG` kills only the leader, and then hides the rest of its group. Waiting for the
+orphan lets a hung one block policy for ever. So a run's standard input is a locked, empty file. The daemon unlocks it when
+the run ends, a lock that is still held marks an orphan, and `/proc` says whose group to kill. A service that a finished run
+started has the file without the lock, and is left alone.
+
+A new version used to start a clean record, so a hook that always hung looked healthy for 30 s after each. Now only a success
+clears the doubt. It is kept in the record's existing `error` field, since a new field would have been a new format.
+
+## Checks
+
+A check is a job in a lane of its own between staging and the floor, and not an event that the daemon answers, so an import
+into a stopped device cannot bypass it. The staged file is hashed again afterwards, because the check can write to it. A
+rejection is retried at doubling intervals: a check that timed out under load must not keep a revocation out for good.

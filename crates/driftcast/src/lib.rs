@@ -46,6 +46,8 @@
 //! # }
 //! ```
 
+#![deny(missing_docs)]
+
 pub mod cli;
 mod config;
 pub mod daemon;

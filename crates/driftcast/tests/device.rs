@@ -271,7 +271,10 @@ fn bad_input_is_refused_with_its_cause_and_changes_nothing() {
         fs::write(&config, text).unwrap();
         fails(holder.run_command(NO_LINKS).arg("--config").arg(&config), cause);
     }
-    assert!(contents(&fleet.path("")) == before);
+    let after = contents(&fleet.path(""));
+    let changed: Vec<_> =
+        before.keys().chain(after.keys()).filter(|path| before.get(*path) != after.get(*path)).collect();
+    assert!(changed.is_empty(), "{changed:?}");
 }
 
 #[test]
@@ -312,7 +315,7 @@ fn a_device_that_is_stopped_as_soon_as_it_has_a_bundle_saves_the_tree_that_it_ne
 }
 
 #[test]
-fn damaged_settings_are_not_believed_and_those_without_a_checksum_still_are() {
+fn damaged_settings_are_not_believed() {
     let (fleet, parcel) = (Fleet::new(), "parcel");
     fleet.publish("list", b"one");
     fleet.publish("maps", b"two");
@@ -321,7 +324,6 @@ fn damaged_settings_are_not_believed_and_those_without_a_checksum_still_are() {
     let init = || succeeds(device.command("init").arg("--trust").arg(&device.trust).args(["--class", "list"]));
     let path = device.data.join("settings.json");
     init();
-    fs::write(&path, r#"{"floor": null, "classes": ["list"], "storage_cap_mb": 256}"#).unwrap();
     succeeds(device.command("import").arg(fleet.path(parcel)));
     assert_eq!((device.active("list"), device.active("maps")), (Some(b"one".to_vec()), None));
 

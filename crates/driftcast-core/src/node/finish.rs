@@ -28,7 +28,10 @@ impl State {
             done.outcome,
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
         );
+        let has_read = matches!(done.outcome, Outcome::Minted { .. } | Outcome::Indexed { .. });
         let sheaf = self.take_outcome(now, done.outcome);
+        // A failed read may be followed by no write for hours, and trouble that is over must not be shown.
+        self.files.trouble.take_if(|_| has_read && self.retry_at.is_none() && self.jobs.is_empty());
         if frees_memory {
             self.flush_journals(now.uptime, false);
         }

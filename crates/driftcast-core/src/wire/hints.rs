@@ -109,6 +109,21 @@ pub struct PeerState {
     pub mtu: u32,
 }
 
+impl Advert {
+    /// Set in a nonce that was drawn in company, so that those who count arrivals do not count its sender again.
+    const STAYING: u16 = 1 << 15;
+
+    /// A new nonce, from a random number.
+    pub fn nonce_of(random: u16, is_in_company: bool) -> [u8; 2] {
+        (random & !Self::STAYING | if is_in_company { Self::STAYING } else { 0 }).to_le_bytes()
+    }
+
+    /// Whether the sender was alone when it drew its nonce, so that it is new to whoever has not heard that nonce.
+    pub fn is_arrival(&self) -> bool {
+        u16::from_le_bytes(self.nonce) & Self::STAYING == 0
+    }
+}
+
 impl Inventory {
     /// Whether the page speaks of a class. One that it speaks of and does not list has no version.
     pub fn covers(&self, class: ClassId) -> bool {

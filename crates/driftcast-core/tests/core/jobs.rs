@@ -123,6 +123,7 @@ fn a_payload_that_cannot_be_read_is_kept_and_only_given_up_if_that_lasts() {
         (0..3).for_each(|_| device.pass(SECOND));
         let mut truck = Device::new(&signer, 2, radio(1400));
         fetch(&mut device, &mut truck, &published, 0.0, 20.0);
+        assert_eq!(device.node.status(device.now).storage_trouble, None);
     }
 }
 

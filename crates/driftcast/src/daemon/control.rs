@@ -207,6 +207,7 @@ fn connect(data: &Path, request: Request, patience: Duration) -> io::Result<Opti
     }
 }
 
+/// Whether a daemon has the socket in `data` open.
 pub fn is_listening(data: &Path) -> bool {
     matches!(connect(data, Request::Status, Duration::from_millis(100)), Ok(Some(_)))
 }

@@ -12,6 +12,7 @@ const REPORT: u8 = 0xF3;
 
 /// A frame that the node never sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "each variant's comment explains its fields")]
 pub enum Control {
     /// Sent to an unknown address, which must echo the cookie to be served.
     Challenge(Cookie),
@@ -24,6 +25,7 @@ pub enum Control {
 }
 
 impl Control {
+    /// `None` if the frame is of another kind, or malformed.
     pub fn parse(frame: &[u8]) -> Option<Self> {
         let (&[kind, a, b, c, d, e, f, g, h], padding) = frame.split_first_chunk::<FRAME_BYTES>()?;
         let (cookie, id) = ([a, b, c, d, e, f, g, h], u32::from_be_bytes([a, b, c, d]));
@@ -36,6 +38,7 @@ impl Control {
         }
     }
 
+    /// The frame that [`Self::parse`] reads.
     pub fn to_frame(self) -> Vec<u8> {
         match self {
             Self::Challenge(cookie) => [&[CHALLENGE], &cookie[..]].concat(),

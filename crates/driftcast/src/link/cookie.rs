@@ -26,12 +26,14 @@ pub struct Cookies {
 }
 
 impl Cookies {
+    /// `secret` must be random.
     pub fn new(secret: &[u8; 64]) -> Self {
         let keyed = Hmac::<Sha256>::new(secret.into());
         let offset = keyed.clone().finalize().into_bytes();
         Self { keyed, offset_ms: u32::from_be_bytes([offset[0], offset[1], offset[2], offset[3]]).into() }
     }
 
+    /// The cookie to send to an address.
     pub fn make(&self, now: Uptime, to: SocketAddr) -> Cookie {
         let (made_ms, mut cookie) = (now.0 / 1_000 + self.offset_ms, Cookie::default());
         let (time, tag) = cookie.split_at_mut(TIME_BYTES);

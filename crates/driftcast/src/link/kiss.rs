@@ -30,12 +30,15 @@ pub fn encode(frame: &[u8], line: &mut Vec<u8>) {
     line.push(FEND);
 }
 
+/// Appends the command that asks a modem how much it has queued.
 pub fn encode_queue_query(line: &mut Vec<u8>) {
     line.extend([&[FEND, SET_HARDWARE], QUEUE_QUERY, &[FEND]].concat());
 }
 
+/// What a [`Decoder`] has found.
 #[derive(Debug, PartialEq, Eq)]
 pub enum Decoded<'a> {
+    /// A whole data frame.
     Frame(&'a [u8]),
     /// The bytes that the modem has yet to start sending.
     Queued(u64),
@@ -43,6 +46,7 @@ pub enum Decoded<'a> {
     Dropped,
 }
 
+/// Finds the frames in what a modem sends.
 pub struct Decoder {
     max_frame_bytes: usize,
     /// The type byte and the data so far.
@@ -52,10 +56,12 @@ pub struct Decoder {
 }
 
 impl Decoder {
+    /// Frames over `max_frame_bytes` are dropped.
     pub fn new(max_frame_bytes: usize) -> Self {
         Self { max_frame_bytes, bytes: Vec::new(), escaped: false, broken: false }
     }
 
+    /// Takes the next bytes from the line, and emits whatever they complete.
     pub fn feed(&mut self, line: &[u8], mut emit: impl FnMut(Decoded)) {
         for &byte in line {
             match (std::mem::take(&mut self.escaped), byte) {

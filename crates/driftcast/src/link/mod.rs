@@ -50,6 +50,7 @@ pub fn check_formats(specs: &[LinkSpec], data: &Path) -> Result<()> {
 /// What `device status` and the metrics say of one `--link`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct TransportReport {
+    /// The link as status and metrics name it.
     pub name: String,
     /// Whether the medium is there to be used.
     pub up: bool,
@@ -57,18 +58,25 @@ pub struct TransportReport {
     pub problem: Option<String>,
     /// The places that frames can be sent to.
     pub peers: usize,
+    /// The largest frame, in bytes.
     pub mtu: usize,
+    /// The rate, in bits a second.
     pub rate_bps: u64,
     /// With IP and UDP headers, or KISS framing.
     pub sent_bytes: u64,
+    /// With headers.
     pub received_bytes: u64,
+    /// Since the daemon started.
     pub sent_frames: u64,
+    /// Since the daemon started.
     pub received_frames: u64,
+    /// Frames that the system would not send.
     pub send_errors: u64,
     /// Broken KISS frames, and address cookies that were wrong or came too fast.
     pub dropped_frames: u64,
     /// Unconfigured UDP peers that lost their place in a full table.
     pub evicted_peers: u64,
+    /// `None` if it has no budget.
     pub budget_left_bytes: Option<u64>,
 }
 

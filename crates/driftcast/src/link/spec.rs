@@ -25,6 +25,7 @@ pub struct LinkArgs {
 }
 
 impl LinkArgs {
+    /// The links, once they have been checked against each other.
     pub fn specs(&self) -> Result<Vec<LinkSpec>> {
         if self.link.is_empty() {
             tracing::warn!("no link is given, so nothing is sent or received; add --link, or `link` in the config");
@@ -44,12 +45,15 @@ impl LinkArgs {
 /// One link, as the operator described it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LinkSpec {
+    /// What carries its frames.
     pub medium: Medium,
+    /// Whether it sends, receives or both.
     pub direction: Direction,
     /// The most that this device sends on the link, over all peers, headers included.
     pub rate_bps: u64,
     /// The largest frame: a UDP payload, or a KISS frame's data.
     pub mtu: usize,
+    /// Its budget, if it has one.
     pub budget_bytes_per_day: Option<u64>,
     /// The text before the options, under which its budget is saved.
     name: String,
@@ -64,7 +68,9 @@ impl LinkSpec {
     }
 }
 
+/// What carries the frames of a link.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are the parts of `--link` that have those names")]
 pub enum Medium {
     /// `bind` and each peer are `HOST:PORT`; names are looked up while the daemon runs.
     Udp { bind: String, peers: Vec<String> },
@@ -78,21 +84,22 @@ pub enum Medium {
 
 /// The byte stream to a KISS modem.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(missing_docs, reason = "the fields are the parts of `--link` that have those names")]
 pub enum Line {
-    Serial {
-        port: PathBuf,
-        baud: u32,
-    },
+    /// A serial port.
+    Serial { port: PathBuf, baud: u32 },
     /// The address is `HOST:PORT`.
-    Tcp {
-        address: String,
-    },
+    Tcp { address: String },
 }
 
+/// Which way frames go on a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Direction {
+    /// It sends and receives.
     Both,
+    /// It only sends.
     Send,
+    /// It only receives.
     Receive,
 }
 

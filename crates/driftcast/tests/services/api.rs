@@ -209,7 +209,7 @@ fn status_and_metrics_report_the_active_bundle() {
 
 #[test]
 fn a_roadside_unit_counts_the_passers_by_that_were_up_to_date() {
-    let (rig, air) = (Rig::new(), Air::new(3, 0.0));
+    let (rig, air) = (Rig::new(), Air::new(4, 0.0));
     let _unit = rig.start(&["--link", &air.link(0, 3_000_000)]);
     rig.deliver("policy", b"one");
     air.place(0, Some(0));
@@ -222,9 +222,20 @@ fn a_roadside_unit_counts_the_passers_by_that_were_up_to_date() {
     assert_eq!(counts(), [1.0, 0.0]);
     behind.stop();
 
-    let _up_to_date = truck.start(&[air.link(2, 3_000_000)]);
+    let up_to_date = truck.start(&[air.link(2, 3_000_000)]);
     air.place(2, Some(0));
     wait_until("the second pass is counted", || counts() == [2.0, 1.0]);
+    up_to_date.stop();
+
+    rig.deliver("maps", b"newer than the truck knows");
+    let _without_the_map = truck.start(&[air.link(3, 3_000_000)]);
+    air.place(3, Some(0));
+    let of_class = |class: &str| {
+        ["met", "current"].map(|name| rig.metric(&format!("driftcast_coverage_{name}_total{{class=\"{class}\"}}")))
+    };
+    wait_until("the third pass is counted", || counts() == [3.0, 1.0]);
+    assert_eq!([of_class("policy"), of_class("maps")], [[Some(3.0), Some(2.0)], [Some(1.0), Some(0.0)]]);
+    assert_eq!(rig.metric(&format!("driftcast_build_info{{version=\"{}\"}}", env!("CARGO_PKG_VERSION"))), Some(1.0));
 }
 
 #[test]

@@ -305,7 +305,7 @@ impl Shared {
     fn write_report(&mut self, cx: &mut Context<'_>, with_inventory: bool, out: &mut Vec<u8>) -> Traffic {
         let (now, timing, draw) = (cx.now, self.timers.timing, self.timers.rng.u64(..));
         if self.nonce_until <= now {
-            self.nonce = self.timers.rng.u16(..).to_le_bytes();
+            self.nonce = Advert::nonce_of(self.timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
             self.nonce_until = now + NONCE_US.max(4 * timing.longest_floor_us());
         }
         let mut advert = advert::compose(cx.view.catalog, self.nonce, draw);

@@ -42,6 +42,9 @@ pub struct Context<'a> {
 impl Effects<'_> {
     /// A neighbour has come within range.
     pub fn met(&mut self, view: View<'_>, advert: &Advert) {
+        if !advert.is_arrival() {
+            return;
+        }
         let gives_all = advert.inventory.as_ref().is_some_and(|page| page.given().count() == page.newest.len());
         self.counters.neighbours_met += 1;
         self.counters.neighbours_current += u64::from(advert.digest == view.catalog.digest && gives_all);

@@ -34,11 +34,15 @@ pub enum Message<'a> {
 /// What a program knows of its medium.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Description {
+    /// Who can hear whom.
     pub kind: LinkKind,
+    /// The largest frame, in bytes.
     pub mtu: usize,
+    /// The rate, in bits a second.
     pub rate_bps: u64,
     /// What each frame costs in airtime and budget, on top of its length.
     pub overhead_bytes: usize,
+    /// How long an answer takes, if the program knows.
     pub round_trip: Option<Duration>,
 }
 
@@ -58,6 +62,7 @@ impl<'a> Message<'a> {
         })
     }
 
+    /// The message as it crosses the socket.
     pub fn to_bytes(self) -> Vec<u8> {
         match self {
             Self::Up(description) => format!("up {}", description.to_query()).into(),

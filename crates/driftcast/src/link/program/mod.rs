@@ -29,7 +29,7 @@ const BATCH: usize = 32;
 /// Status shows this much of a program's reason for being down.
 const MAX_REASON_CHARS: usize = 200;
 
-pub struct Programs {
+pub(super) struct Programs {
     path: PathBuf,
     /// `None` until the socket's directory exists.
     listener: Option<Socket>,

@@ -1,0 +1,53 @@
+# Urgent work first, and fewer syncs
+
+## The problem
+
+With 64 classes updated at once on slow flash, an urgent change waited for every one of them: the disk lane was a FIFO,
+and each patch cost twelve syncs (release 2, payload 2, crown 2, activation 6). Each of the three drivers had its own queue.
+
+## Where the order lives
+
+| Option | Why not, or why |
+|---|---|
+| A priority on `Job`, and a heap in each driver | Three copies, and the priority is stale: a release turns urgent while its jobs wait. |
+| The core keeps the jobs, and gives one out only when its lane has a free worker | Chosen. No driver changed, and priority is judged at the last moment. It costs one trip through the node's thread between two disk jobs. |
+
+Overtaking needed three rules. All jobs of one payload share a priority, so a journal's appends stay before its seal. A
+removal goes first, because the plan has counted on its room, and it cancels any waiting write of the same file. Large files
+go in steps of 3 MiB, since a job cannot be preempted.
+
+Between "sealed" and "activate" the disk is idle while the bundle is assembled, and an ordinary job would slip in with its
+five syncs. So the disk starts nothing ordinary while urgent work is on the processor (anticipatory scheduling).
+
+## Which syncs the promise needs
+
+The cache needs none on the path: all of it is checked when read. It does need them soon, or a power cut hours later takes
+a holder's payloads in the simulator, whose disks never write back by themselves. They are now one lowest-priority job a
+second later, one sync at a time, and the directory's is shared. A payload that replaces a journal is still synced before
+the journal goes, unless it is urgent.
+
+| Option for the floor and the bundle | Before it is visible | Before it is reported | Verdict |
+|---|---|---|---|
+| As it was | 11 | 12 | |
+| Cache deferred | 5 | 6 | |
+| And the second floor copy's bytes synced later | 4 | 5 | Chosen. The first copy is always durable, and the second is new or damaged, never stale. |
+| Remove the second copy, and write it later | 4 | 5 | Two more syncs afterwards, for nothing. |
+| Append to both floor copies | 4 | 5 | A damaged tail looks like a torn append, which would lower the floor in silence. |
+| A staging file whose name is durable in advance | 3 | 4 | It only moves the sync, and recovery must search for the bundle. |
+| Report before `active/` is synced | 4 | 4 | The report would no longer mean durable. It saves 50 ms of a contact of seconds. |
+
+Only the chosen one was built; the other rows are counted, not measured. Four more syncs follow off the path (release,
+payload, second copy, directory), so a lone patch takes nine in all. I first skipped the release's, since the floor has it,
+but recovery from a lost floor needs that file.
+
+## Figures
+
+An urgent patch among 64 classes of 50 KB, with 20 ms added to each sync by `strace`, on a loaded machine:
+
+| | Alone | Behind ordinary updates |
+|---|---|---|
+| Before | 0.26 s | 16.6 s |
+| Now | 0.12 s | 0.38 s |
+
+The first column is the gain of the syncs by themselves, and the second adds the order. With 50 ms a sync it is 0.24 s alone
+and 0.30 to 0.40 s behind 63 patches (`cargo bench -p driftcast --bench binaries -- small`).
