@@ -30,7 +30,7 @@ class's later decision. That one merge is also
 - the sign that a bucket was set back, since the floor's write count is then ahead.
 
 A version is no longer spent before it is signed. A statement leaves the process only through the swap, so one that
-lost its race was never seen. The price is a state of about 2 KB a class and 25 KB of log, written whole.
+lost its race was never seen. The price is a state of under 1 KB a class and up to 45 KB of log, written whole.
 
 ## Which publication began later
 
