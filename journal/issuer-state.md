@@ -61,6 +61,24 @@ Read from `object_store` 0.13's source:
 - Its default retries last three minutes. We allow three retries and 5 s for the head, and try a silent read twice.
 - It checks nothing about the server. Before its first swap, each process makes two writes whose conditions are false.
 
+## Speed
+
+`bench/issuers.sh` times an urgent one-line change from the start of `publish` until a gateway has it active, with
+default stamps, on 32 idle cores. With the bucket (SeaweedFS on loopback), another machine's publication is killed part
+way before each one. Each figure is from three runs of 20.
+
+| | 50 KB: median, slowest | 8 MB: median, slowest |
+|---|---|---|
+| format 1, directory | 159 ms, 297 ms | 340 ms, 505 ms |
+| directory | 186 ms, 337 ms | 440 ms, 670 ms |
+| bucket | 226 ms, 411 ms | 758 ms, 2,651 ms |
+
+The directory's row includes the round's other changes, such as the search for private keys, and was not split further.
+
+The one slow case missed the 2 s target. Timing each request at the proxy showed that SeaweedFS answers the loser of two
+overlapping conditional writes only after 2.0 s. A swap that is unanswered now looks at the head every 250 ms, and
+gives up once it has changed, since its write can then no longer be made.
+
 ## What went wrong
 
 - Sweeping read the list of a class's earlier releases after the head. A later publication could remove that list in

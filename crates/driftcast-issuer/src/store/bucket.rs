@@ -1,11 +1,13 @@
 //! A store in an S3 bucket, whose conditional writes (`If-Match` and `If-None-Match`) swap the head.
 
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use driftcast_core::Bytes;
 use driftcast_store::locked;
+use futures_util::future::{self, Either};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path;
@@ -24,6 +26,8 @@ const HEAD: &str = "catalog";
 const PROBE: &str = "probe";
 /// The head is small, and an operator with a revocation must soon learn that the store is out.
 const HEAD_LIMIT: Duration = Duration::from_secs(5);
+/// Some servers take seconds to refuse the loser of a race, so a swap that is unanswered looks at the head this often.
+const SWAP_PATIENCE: Duration = Duration::from_millis(250);
 /// Time for the largest bundle on an uplink of a few Mbit/s.
 const FILES_LIMIT: Duration = Duration::from_secs(300);
 const REQUESTS_AT_ONCE: usize = 8;
@@ -92,14 +96,23 @@ impl Bucket {
     }
 
     /// Writes an object if it has the tag `old`, or with `None` if it does not exist.
-    fn put_if(&self, name: &str, old: Option<Option<String>>, bytes: Bytes) -> Result<bool> {
+    async fn put_if(&self, name: &str, old: Option<Option<String>>, bytes: Bytes) -> object_store::Result<bool> {
         let mode = old.map_or(PutMode::Create, |e_tag| PutMode::Update(UpdateVersion { e_tag, version: None }));
-        self.run(HEAD_LIMIT, async {
-            match self.client.put_opts(&self.path(name), bytes.into(), mode.into()).await {
-                Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
-                put => put.map(|_| true),
+        match self.client.put_opts(&self.path(name), bytes.into(), mode.into()).await {
+            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
+            put => put.map(|_| true),
+        }
+    }
+
+    /// Ends once the head is seen not to be `old`. A write that depends on `old` has then been made or never will be.
+    async fn outdated(&self, old: Option<&Head>) {
+        loop {
+            tokio::time::sleep(SWAP_PATIENCE).await;
+            let found = self.client.head(&self.path(HEAD)).await;
+            if found.is_ok_and(|found| old.is_none_or(|old| old.tag != found.e_tag)) {
+                return;
             }
-        })
+        }
     }
 
     /// Refuses a server that takes a write whose condition is false: it would lose publications without a sign.
@@ -107,7 +120,12 @@ impl Bucket {
         if self.is_probed.load(Ordering::Relaxed) {
             return Ok(());
         }
-        let put = |old| self.put_if(PROBE, old, Bytes::from_static(b"Driftcast tests conditional writes on this."));
+        let put = |old| {
+            self.run(
+                HEAD_LIMIT,
+                self.put_if(PROBE, old, Bytes::from_static(b"Driftcast tests conditional writes on this.")),
+            )
+        };
         let wrong_tag = format!("\"{}\"", "0".repeat(32));
         // The first write succeeds rightly if the object did not exist yet.
         if (put(None)? && put(None)?) || put(Some(Some(wrong_tag)))? {
@@ -139,7 +157,13 @@ impl Store for Bucket {
 
     fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool> {
         self.probe()?;
-        self.put_if(HEAD, old.map(|head| head.tag.clone()), new)
+        self.run(HEAD_LIMIT, async {
+            let put = pin!(self.put_if(HEAD, old.map(|head| head.tag.clone()), new));
+            match future::select(put, pin!(self.outdated(old))).await {
+                Either::Left((put, _)) => put,
+                Either::Right(_) => Ok(false),
+            }
+        })
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>> {

@@ -139,7 +139,7 @@ fn a_publisher_that_dies_or_stalls_at_any_request_neither_holds_up_another_nor_u
         let ((stalled, has_stalled), (release, released)) = (mpsc::channel(), mpsc::channel::<()>());
         let (requests, released) = (AtomicU32::new(0), Mutex::new(released));
         first.proxy.set(move |_| {
-            if requests.fetch_add(1, Ordering::Relaxed) == step {
+            if requests.fetch_add(1, Ordering::Relaxed) >= step {
                 let _ = (stalled.send(()), released.lock().unwrap().recv());
             }
             Fate::Pass
@@ -163,7 +163,7 @@ fn a_publisher_that_dies_or_stalls_at_any_request_neither_holds_up_another_nor_u
         let record = second.publish("list", &urgent);
         gateway.wait_for("list", &urgent);
         slowest = slowest.max(began.elapsed());
-        // The request that was held now reaches the server, even though its sender may be dead.
+        // The requests that were held now reach the server, even though their sender may be dead.
         drop(release);
         let is_acknowledged = slow.wait().unwrap().success();
         let last = second.log().pop().unwrap();
