@@ -19,7 +19,10 @@ if [ "$bucket" ]; then
         -volume.minFreeSpace=0 &>weed.log &
     state=(--state s3://fleet/issuer)
 fi
-for _ in {1..60}; do "$driftcast" issuer init issuer "${state[@]}" &>init.log && break || sleep 1; done
+for _ in {1..60}; do
+    if "$driftcast" issuer init issuer "${state[@]}" &>init.log; then break; fi
+    sleep 1
+done
 if [ "$bucket" ]; then
     "$driftcast" issuer join doomed "${state[@]}" --trust issuer/trust.json --key issuer/keys/release-*.key >/dev/null
 fi
@@ -37,7 +40,7 @@ summary() { sort -n | awk '{ all[NR] = $1 } END { printf "median %d ms, slowest 
 
 for bytes in 50000 8000000; do
     class=list-$bytes
-    head -c $((bytes / 33 * 16)) /dev/urandom | od -An -vtx1 | tr -d ' ' >"$class"
+    head -c $((bytes * 16 / 33)) /dev/urandom | od -An -vtx1 | tr -d ' ' >"$class"
     deliver "$class"
     for round in $(seq $rounds); do
         if [ "$bucket" ]; then

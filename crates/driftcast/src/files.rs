@@ -16,12 +16,17 @@ const MAX_TRUST_BYTES: u64 = 16_000_000;
 /// The magic number, and the only compression method that gzip has.
 pub const GZIP_START: [u8; 3] = [0x1f, 0x8b, 8];
 
+/// A file's length, if it exists and is within `max_bytes`. A pipe's is 0.
+pub fn check_len(path: &Path, max_bytes: u64) -> Result<u64> {
+    let known_len = path.metadata()?.len();
+    ensure!(known_len <= max_bytes, "it has {known_len} bytes, and the limit is {max_bytes}");
+    Ok(known_len)
+}
+
 /// Reads a whole file or pipe, and refuses one of more than `max_bytes`.
 pub fn read(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
+    let mut bytes = Vec::with_capacity(check_len(path, max_bytes)? as usize);
     let file = File::open(path)?;
-    let known_len = file.metadata()?.len();
-    ensure!(known_len <= max_bytes, "it has {known_len} bytes, and the limit is {max_bytes}");
-    let mut bytes = Vec::with_capacity(known_len as usize);
     file.take(max_bytes + 1).read_to_end(&mut bytes)?;
     ensure!(bytes.len() as u64 <= max_bytes, "it has more than the limit of {max_bytes} bytes");
     Ok(bytes)

@@ -153,9 +153,10 @@ impl PublishArgs {
             "there is no file {}, but there is a file {class}; the class comes first, then the file",
             self.file.display(),
         );
+        let named = || format!("bundle {}", self.file.display());
+        files::check_len(&self.file, MAX_BUNDLE_BYTES).with_context(named)?;
         let (mut bundle, mut previous, mut classes) = (Bytes::new(), None, Vec::new());
         let record = self.decision.decide(issuer, || {
-            let named = || format!("bundle {}", self.file.display());
             bundle = self.read().with_context(named)?.into();
             let known = issuer.classes()?;
             let newest = known.iter().find(|known| known.class == *class);
