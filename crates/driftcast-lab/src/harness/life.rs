@@ -27,7 +27,7 @@ impl Device {
         }
         Store::enrol(&*self.home.drive.disk(), &self.home.paths, &setup.trust)?;
         let (mut program, now) = (self.open(0)?, self.clocks.now(0));
-        program.node.import(now, setup.preinstall.clone());
+        lab::with(&setup.memo, || program.node.import(now, setup.preinstall.clone()));
         lab::with(&setup.memo, || settle(&mut program.node, &*program.store, now));
         program.node.flush(now);
         lab::with(&setup.memo, || settle(&mut program.node, &*program.store, now));
