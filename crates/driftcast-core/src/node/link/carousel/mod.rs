@@ -13,7 +13,7 @@ use fastrand::Rng;
 
 use self::cycle::{Audience, Rhythm};
 use self::rotation::Rotation;
-use self::shares::Item;
+use self::shares::{Item, Rush};
 use super::fair::{FairQueue, Flow};
 use super::{Effects, LinkConfig, LinkId, Traffic, View};
 use crate::node::Counters;
@@ -51,6 +51,7 @@ pub struct Carousel {
     rng: Rng,
     programmes: Vec<Programme>,
     queue: FairQueue,
+    rush: Rush,
     is_stale: bool,
     /// The rest of the cycle being sent, and of an ordinary one that has had to wait for it or for the budget.
     urgent_frames: VecDeque<Vec<u8>>,
@@ -60,9 +61,20 @@ pub struct Carousel {
 
 impl Carousel {
     pub fn new(link: LinkId, config: LinkConfig, seed: u64) -> Self {
-        let (programmes, queue, urgent_frames, ordinary_frames, heartbeat_at) = Default::default();
+        let (programmes, queue, rush, urgent_frames, ordinary_frames, heartbeat_at) = Default::default();
         let rng = Rng::with_seed(seed);
-        Self { link, config, rng, programmes, queue, is_stale: true, urgent_frames, ordinary_frames, heartbeat_at }
+        Self {
+            link,
+            config,
+            rng,
+            programmes,
+            queue,
+            rush,
+            is_stale: true,
+            urgent_frames,
+            ordinary_frames,
+            heartbeat_at,
+        }
     }
 
     pub fn stir(&mut self) {
@@ -93,7 +105,7 @@ impl Carousel {
         out: &mut Vec<u8>,
     ) -> Traffic {
         if std::mem::take(&mut self.is_stale) {
-            self.reschedule(view, effects);
+            self.reschedule(view, effects, now);
             self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
         }
         if self.queued(allowed).is_none()
@@ -145,9 +157,9 @@ impl Carousel {
         *self.frames(traffic) = frames;
     }
 
-    fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
+    fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>, now: Uptime) {
         let mut old = std::mem::take(&mut self.programmes);
-        for item in shares::schedule(view, &self.config) {
+        for item in shares::schedule(view, &self.config, &mut self.rush, now) {
             let is_same = |programme: &Programme| {
                 programme.item.payload == item.payload
                     && (item.payload.is_some() || programme.item.statement == item.statement)

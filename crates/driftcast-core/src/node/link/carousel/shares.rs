@@ -3,10 +3,12 @@
 //! The shares are a weighted max-min fair allocation with floors and caps, found by water-filling. A floor is what a
 //! listener needs to finish within the promised ten minutes, and floors are admitted cheapest first.
 
+use std::collections::BTreeSet;
+
 use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::PayloadSpec;
 use crate::statement::{Release, Statement};
-use crate::{Timestamp, Version};
+use crate::{Timestamp, Uptime, Version};
 
 const MINUTE_MS: f64 = 60_000.0;
 const HOUR_MS: f64 = 60.0 * MINUTE_MS;
@@ -14,19 +16,24 @@ const HOUR_MS: f64 = 60.0 * MINUTE_MS;
 const DEADLINE_MS: f64 = 10.0 * MINUTE_MS;
 /// To be sure of the deadline, a payload needs this many times its airtime: for proofs, statements and loss.
 const DEADLINE_AIRTIMES: f64 = 2.0;
-/// How much more a new urgent release weighs than an ordinary one. That halves in its first hour.
-const URGENT_WEIGHT: f64 = 100.0;
+/// How much more a new urgent release weighs than an ordinary one, and how soon that halves.
+const URGENT_WEIGHT: f64 = 300.0;
+const URGENT_FADING_MS: f64 = 20.0 * MINUTE_MS;
 /// An ordinary release's weight halves in this time, and never falls below a tenth.
 const FADING_MS: f64 = 6.0 * HOUR_MS;
 /// For this long a release is urgent traffic, and a root is young.
 const URGENT_MS: f64 = 6.0 * HOUR_MS;
 /// For this long after an urgent release, most of a fleet still lacks it.
 const RUSH_MS: f64 = 30.0 * MINUTE_MS;
-/// The most that floors may take between them: in that rush, while the release is urgent, and otherwise. Those of
-/// releases younger than the deadline always have the last.
-const RUSH_FLOORS: f64 = 0.04;
-const URGENT_FLOORS: f64 = 1.0 / 3.0;
-const CALM_FLOORS: f64 = 0.8;
+/// Rushes take at most this share of the time, after a run of this long, so that a stream of urgent releases does not
+/// starve the other classes for good.
+const RUSH_DUTY: f64 = 0.5;
+const LONGEST_RUSH_MS: f64 = 4.0 * HOUR_MS;
+/// What floors may take in that rush, while the release is urgent, and otherwise. Those of releases younger than the
+/// deadline always have the last.
+const IN_RUSH: Budget = Budget { floors: 0.04, overdue: 0.0 };
+const WHILE_URGENT: Budget = Budget { floors: 1.0 / 3.0, overdue: 0.05 };
+const IN_CALM: Budget = Budget { floors: 0.8, overdue: 0.5 };
 /// Below this size a payload's cost is mostly its statement and its proof.
 const SMALL_BYTES: u64 = 1000;
 /// The share of a class's listeners that is taken to have no version, if others can patch.
@@ -53,6 +60,32 @@ pub struct Item {
     pub share: f64,
 }
 
+/// The most that floors may take between them.
+#[derive(Clone, Copy)]
+struct Budget {
+    floors: f64,
+    /// The part of it for payloads that cannot meet the deadline, which a listener that stays still gets in the end.
+    overdue: f64,
+}
+
+/// A token bucket of time in which an urgent release may have nearly all of the beam.
+#[derive(Default)]
+pub struct Rush {
+    spent_ms: f64,
+    is_on: bool,
+    at: Uptime,
+}
+
+impl Rush {
+    /// Whether a rush that is called for may go on.
+    fn goes_on(&mut self, is_called_for: bool, now: Uptime) -> bool {
+        let rate = if self.is_on { 1.0 - RUSH_DUTY } else { -RUSH_DUTY };
+        self.spent_ms = (self.spent_ms + rate * now.since(self.at) as f64 / 1e3).max(0.0);
+        (self.is_on, self.at) = (is_called_for && self.spent_ms < LONGEST_RUSH_MS * (1.0 - RUSH_DUTY), now);
+        self.is_on
+    }
+}
+
 /// One item's case for airtime.
 #[derive(Clone, Copy, Debug)]
 struct Demand {
@@ -70,20 +103,18 @@ struct Claim {
 }
 
 /// Ages count up to the newest heartbeat, so the schedule depends neither on this device's clock nor on any other date.
-pub fn schedule(view: View<'_>, config: &LinkConfig) -> Vec<Item> {
+pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Uptime) -> Vec<Item> {
     let now = view.catalog.signed_time();
     let age_ms = |time: Timestamp| (now.unix_ms() - time.unix_ms()).max(0) as f64;
     let airtime_ms = |bytes: u64| (bytes as f64 / config.mtu as f64 + 1.0) * config.airtime_us(config.mtu) as f64 / 1e3;
-    let (mut items, mut demands, mut claims, mut floors) = (Vec::new(), Vec::new(), Vec::new(), CALM_FLOORS);
+    let (mut items, mut demands, mut claims, mut youngest_ms) = (Vec::new(), Vec::new(), Vec::new(), f64::INFINITY);
     for release in releases(view) {
         // A release that is signed again keeps its issue time, but not its counter.
         let urgent_ms = age_ms(Timestamp(release.urgent.counter()).min(release.issued));
         let urgent_ms = if release.urgent == Version::NONE { f64::INFINITY } else { urgent_ms };
         let (traffic, age_ms) = (Traffic::of(urgent_ms < URGENT_MS), age_ms(release.issued));
-        if traffic == Traffic::Urgent {
-            floors = floors.min(if urgent_ms < RUSH_MS { RUSH_FLOORS } else { URGENT_FLOORS });
-        }
-        let weight = (1.0 + age_ms / FADING_MS).recip().max(0.1) + URGENT_WEIGHT / (1.0 + urgent_ms / HOUR_MS);
+        youngest_ms = youngest_ms.min(urgent_ms);
+        let weight = (1.0 + age_ms / FADING_MS).recip().max(0.1) + URGENT_WEIGHT / (1.0 + urgent_ms / URGENT_FADING_MS);
         let repeat_ms = if traffic == Traffic::Urgent { URGENT_REPEAT_MS } else { ORDINARY_REPEAT_MS };
         for Interest { payload, recent_bytes, need_bytes, audience } in interests(view, release) {
             let (place, len) = (items.len(), payload.map_or(0, |spec| spec.len));
@@ -100,7 +131,12 @@ pub fn schedule(view: View<'_>, config: &LinkConfig) -> Vec<Item> {
             items.push(Item { statement: release.statement().clone(), payload, need_bytes, traffic, share: 0.0 });
         }
     }
-    admit(claims, floors, &mut demands);
+    let budget = match rush.goes_on(youngest_ms < RUSH_MS, uptime) {
+        true => IN_RUSH,
+        false if youngest_ms < URGENT_MS => WHILE_URGENT,
+        false => IN_CALM,
+    };
+    admit(claims, budget, &mut demands);
     items.iter_mut().zip(fill(&demands)).for_each(|(item, share)| item.share = share);
 
     // Oldest first, since a device can take them only in that order, and equal shares are sent in turn.
@@ -164,17 +200,21 @@ fn interests(view: View<'_>, release: &Release) -> Vec<Interest> {
     interests
 }
 
-/// Grants the claims that fit within `budget`. One that does not fit would miss the deadline anyway.
-fn admit(mut claims: Vec<Claim>, budget: f64, demands: &mut [Demand]) {
+/// Grants the claims that fit within `budget`. The others will miss the deadline, and have equal parts of the rest.
+fn admit(mut claims: Vec<Claim>, budget: Budget, demands: &mut [Demand]) {
     claims.sort_by(|a, b| b.is_due.cmp(&a.is_due).then(a.share.total_cmp(&b.share)));
-    let mut granted = 0.0;
+    let (mut granted, mut overdue) = (0.0, BTreeSet::new());
     for Claim { place, share, is_due } in claims {
         let more = (share - demands[place].floor).max(0.0);
-        if granted + more <= if is_due { CALM_FLOORS } else { budget } {
+        if granted + more <= if is_due { IN_CALM.floors } else { budget.floors } {
             granted += more;
             demands[place].floor += more;
+        } else {
+            overdue.insert(place);
         }
     }
+    let part = (budget.floors - granted).clamp(0.0, budget.overdue) / overdue.len() as f64;
+    overdue.into_iter().for_each(|place| demands[place].floor += part);
 }
 
 /// Shares that add up to 1, each its weight times one common level, held between its floor and its cap.
@@ -219,8 +259,17 @@ mod tests {
     #[test]
     fn floors_go_to_running_deadlines_first_and_then_to_the_cheapest() {
         let mut demands = [Demand { weight: 1.0, floor: 0.0, cap: 1.0 }; 4];
+        let budget = Budget { floors: 0.375, overdue: 0.5 };
         let claims = [(0, 0.25, false), (1, 0.125, true), (2, 0.125, false), (3, 0.875, true), (1, 0.1875, false)];
-        admit(claims.map(|(place, share, is_due)| Claim { place, share, is_due }).into(), 1.0 / 3.0, &mut demands);
-        assert_eq!(demands.map(|demand| demand.floor), [0.0, 0.1875, 0.125, 0.0]);
+        admit(claims.map(|(place, share, is_due)| Claim { place, share, is_due }).into(), budget, &mut demands);
+        assert_eq!(demands.map(|demand| demand.floor), [0.03125, 0.1875, 0.125, 0.03125]);
+    }
+
+    #[test]
+    fn an_endless_rush_has_half_of_the_time_after_its_first_hours() {
+        let mut rush = Rush::default();
+        let minutes: Vec<_> = (0..1240).map(|minute| rush.goes_on(true, Uptime(minute * 60_000_000))).collect();
+        assert!(minutes[..240].iter().all(|is_on| *is_on));
+        assert_eq!(minutes[240..].iter().filter(|is_on| **is_on).count(), 500);
     }
 }
