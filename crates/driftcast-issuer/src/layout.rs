@@ -5,18 +5,19 @@
 
 use std::ops::Range;
 
+use driftcast_core::payload::MIN_LINEAR_SYMBOL_BYTES;
 use driftcast_core::statement::{Gap, MAX_GAPS, MAX_SEGMENTS};
 
-/// Every device stores the stream again and builds its tree at each publication.
-const STREAM_MAX_BYTES: u64 = 128 * 1024;
+/// One block of the smallest symbols. Every device stores the stream again and builds its tree at each publication.
+const STREAM_MAX_BYTES: u64 = 1024 * MIN_LINEAR_SYMBOL_BYTES;
 /// A step above this size is a segment of its own.
 const LARGE_STEP_BYTES: u64 = STREAM_MAX_BYTES / 2;
-/// A checkpoint up to this size goes in front of the stream, and leaves room there for the log that may follow it.
-pub(crate) const SMALL_CHECKPOINT_BYTES: u64 = 75 * 1024;
+/// A checkpoint up to this size goes in front of the stream. It crosses a 4 kbit/s beam in about 7 minutes.
+pub(crate) const SMALL_CHECKPOINT_BYTES: u64 = 128 * 1024;
 /// Each segment costs 30 bytes in every repeat of a release, so old ones are joined up to this size.
 const MERGED_MAX_BYTES: u64 = 512 * 1024;
-/// Steps of this many bytes, or this share of the checkpoint if that is more, earn a new one.
-const CHECKPOINT_MIN_BYTES: u64 = 4 * 1024;
+/// Steps earn a new checkpoint when they reach this share of a large one, and never below this many bytes.
+const CHECKPOINT_MIN_BYTES: u64 = 8 * 1024;
 const CHECKPOINT_SHARE: u64 = 3;
 /// However small a step is, a new device writes out the whole bundle for it, and may first study the old one.
 const REPLAY_MAX_BYTES: u64 = 512_000_000;
@@ -49,6 +50,18 @@ pub struct Layout {
     pub segments: Vec<Vec<Step>>,
     /// Where the next step goes. It lies past the last one if later steps were undone.
     pub position: u64,
+}
+
+/// A limit on the steps after a checkpoint.
+struct Allowance {
+    steps: u64,
+    bytes: u64,
+}
+
+impl Allowance {
+    fn covers<'a>(&self, steps: impl Iterator<Item = &'a Step> + Clone) -> bool {
+        steps.clone().count() as u64 <= self.steps && bytes(steps) <= self.bytes
+    }
 }
 
 impl Layout {
@@ -100,9 +113,10 @@ impl Layout {
                 return Self::fresh(self.position + 1, whole);
             }
         }
-        if has_shrunk || next.has_outgrown_statement() || (!next.is_small() && next.is_overdue(bundle_bytes, 1)) {
+        let is_overdue = !next.allowance(bundle_bytes).covers(next.since_checkpoint());
+        if has_shrunk || next.has_outgrown_statement() || (is_overdue && !next.is_small()) {
             (next.checkpoint_position, next.checkpoint) = (next.position, compress(next.position));
-        } else if next.is_small() && next.is_overdue(bundle_bytes, 2) {
+        } else if is_overdue {
             next.move_small_checkpoint(bundle_bytes, compress);
         }
         next.cut();
@@ -128,15 +142,16 @@ impl Layout {
         self.segments.last_mut().expect("there is a stream, or one was just begun").push(step);
     }
 
-    /// Whether so many steps, with so many bytes, cost a new device over `times` what a checkpoint may leave it.
-    fn exceeds(&self, (steps, step_bytes): (u64, u64), bundle_bytes: u64, times: u64) -> bool {
-        step_bytes > times * CHECKPOINT_MIN_BYTES.max(self.checkpoint.compressed_bytes / CHECKPOINT_SHARE)
-            || steps > times * REPLAY_MAX_STEPS
-            || steps * bundle_bytes > times * REPLAY_MAX_BYTES
-    }
-
-    fn is_overdue(&self, bundle_bytes: u64, times: u64) -> bool {
-        self.exceeds((self.since_checkpoint().count() as u64, bytes(self.since_checkpoint())), bundle_bytes, times)
+    /// How much may follow the checkpoint. Moving a small one cuts off the devices that are behind it, so it waits
+    /// until the steps cost a new device as much as the checkpoint itself.
+    fn allowance(&self, bundle_bytes: u64) -> Allowance {
+        let (whole, steps) =
+            (self.checkpoint.compressed_bytes, REPLAY_MAX_STEPS.min(REPLAY_MAX_BYTES / bundle_bytes.max(1)));
+        if self.is_small() {
+            Allowance { steps: 2 * steps, bytes: whole.clamp(CHECKPOINT_MIN_BYTES, STREAM_MAX_BYTES - whole) }
+        } else {
+            Allowance { steps, bytes: whole / CHECKPOINT_SHARE }
+        }
     }
 
     /// Whether what follows the checkpoint leaves no room for one more gap, or for the segments of a cut.
@@ -147,12 +162,13 @@ impl Layout {
             || self.gaps().iter().filter(|gap| gap.offset >= before).count() >= MAX_GAPS
     }
 
-    /// Moves the checkpoint halfway to the newest version, and drops the log before it if it can stay in the stream.
+    /// Moves the checkpoint a third of the way to the newest version, and drops the log before it if it can stay in the stream.
     /// Devices that are past it make it from what they have.
     fn move_small_checkpoint(&mut self, bundle_bytes: u64, compress: impl FnOnce(u64) -> Whole) {
         let since: Vec<_> = self.since_checkpoint().cloned().collect();
-        let is_short =
-            |first: &usize| !self.exceeds(((since.len() - first) as u64, bytes(&since[*first..])), bundle_bytes, 1);
+        let full = self.allowance(bundle_bytes);
+        let kept = Allowance { steps: full.steps * 2 / 3, bytes: full.bytes * 2 / 3 };
+        let is_short = |first: &usize| kept.covers(since[*first..].iter());
         let first = (0..since.len()).find(is_short).unwrap_or(since.len() - 1);
         let Some(position) = since[..first].last().map(|step| step.end) else { return };
         (self.checkpoint_position, self.checkpoint) = (position, compress(position));

@@ -41,7 +41,7 @@ fn the_stream_always_covers_a_hundred_steps_and_the_statement_stays_short() {
 #[test]
 fn a_small_checkpoint_stays_in_the_stream_and_well_behind_the_newest_version() {
     for layout in layouts(SMALL, vec![300; 1000]).skip(40) {
-        assert!(layout.opens_with_checkpoint() && (40..=112).contains(&layout.steps().count()), "{layout:?}");
+        assert!(layout.opens_with_checkpoint() && (40..=128).contains(&layout.steps().count()), "{layout:?}");
     }
 }
 
@@ -96,9 +96,9 @@ proptest! {
             prop_assert!(versions.contains(&next.checkpoint_position));
             prop_assert!(next.segments.is_empty() || versions.contains(&tip), "an up-to-date device cannot patch");
             let stream_bytes: u64 = next.stream().into_iter().flatten().map(|step| step.end - step.start).sum();
-            prop_assert!(stream_bytes <= 128 * 1024);
+            prop_assert!(stream_bytes <= 168 * 1024);
             let since = next.steps().rev().skip(1).filter(|step| step.end > next.checkpoint_position);
-            prop_assert!(since.map(|step| step.end - step.start).sum::<u64>() <= (compressed_bytes * 2 / 3).max(8192));
+            prop_assert!(since.map(|step| step.end - step.start).sum::<u64>() <= compressed_bytes.max(8192));
             layout = next;
         }
     }

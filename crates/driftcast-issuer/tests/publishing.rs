@@ -24,7 +24,7 @@ fn every_version_that_the_log_reaches_patches_to_the_newest_in_bounded_storage()
         let parcel = rig.issuer.export().unwrap();
         held.push((release.position(), bundle.clone()));
         let reached: Vec<_> = held.iter().filter(|(position, _)| *position >= release.log_start).collect();
-        assert!(reached.len() >= held.len().min(15), "only {} versions can patch", reached.len());
+        assert!(reached.len() >= held.len().min(30), "only {} versions can patch", reached.len());
         // Replays are slow, and a fault in the log would last longer than this.
         if held.len() % 10 == 0 {
             for (position, old) in [reached[0], reached[reached.len() / 2]] {
@@ -36,7 +36,7 @@ fn every_version_that_the_log_reaches_patches_to_the_newest_in_bounded_storage()
         let files = rig.disk.files().into_iter().filter(|(path, _)| path.starts_with("/issuer/payloads"));
         let stored_bytes: u64 = files.map(|(_, len)| len).sum();
         assert!(
-            stored_bytes < KEPT_VERSIONS as u64 * 85_000,
+            stored_bytes < KEPT_VERSIONS as u64 * 90_000,
             "a bundle and its share of payloads for each kept version"
         );
     }

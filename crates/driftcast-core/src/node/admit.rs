@@ -217,6 +217,7 @@ impl State {
         if self.catalog.disputes(&release) {
             return Err(StatementError::Invalid("the issuer's heartbeat gives this version to another bundle"));
         }
+        self.make_way_for_newest(&release);
         let class = self.catalog.entry(&release.class, &self.config);
         if class.name != release.class {
             return Err(StatementError::Invalid("another class has the same id"));

@@ -150,7 +150,7 @@ impl State {
                 // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
                 let is_behind = !plan.short_of_memory.contains_key(id)
                     && class.targets().any(|target| self.catalog.vouches_for(class, target));
-                room.admit_for_others(*id, class, checkpoints, is_behind);
+                room.admit_for_others(*id, class, checkpoints, is_behind, &self.offered);
             }
         }
         for takes in [true, false] {

@@ -10,6 +10,7 @@ use super::library::Library;
 use super::routes::{self, Origin, Route};
 use super::setbacks::Setbacks;
 use crate::ClassId;
+use crate::parcel::Candidate;
 use crate::payload::{CODEC_LINEAR, Crown, NODE_BYTES, PayloadId, PayloadSpec};
 use crate::statement::Release;
 
@@ -103,7 +104,14 @@ impl<'a> Room<'a> {
     }
 
     /// Admits what the device holds, makes or fetches for its neighbours' sake: one class's segments, or its checkpoints.
-    pub fn admit_for_others(&mut self, id: ClassId, class: &Class, checkpoints: bool, is_behind: bool) {
+    pub fn admit_for_others(
+        &mut self,
+        id: ClassId,
+        class: &Class,
+        checkpoints: bool,
+        is_behind: bool,
+        offered: &[Candidate],
+    ) {
         let library = &self.libraries[&id];
         for release in class.releases() {
             let (is_newest, is_active) =
@@ -117,7 +125,8 @@ impl<'a> Room<'a> {
                 let holding = library.holdings.get(&spec.id);
                 let is_started = holding
                     .is_some_and(|held| is_newest || held.gather().is_some_and(|gather| gather.tried_recompressing));
-                if !(fetches || is_started || library.is_whole(spec) || (is_active && is_made()))
+                let is_offered = is_newest && offered.iter().any(|offer| spec.matches(&offer.sha256));
+                if !(fetches || is_offered || is_started || library.is_whole(spec) || (is_active && is_made()))
                     || self.setbacks.is_barred(spec.id)
                     || self.admit(id, &[*spec], (0, 0)).is_err()
                 {
@@ -232,7 +241,10 @@ pub fn remaking(library: &Library<'_>, class: &Class, release: &Release) -> Opti
         holding.gather().is_some_and(|gather| !gather.tried_recompressing && gather.candidate.is_none())
     });
     // A device that only relays a class may have no memory for its bundles.
-    let is_untried = is_untried && !class.work.unmade.contains(&spec.id);
+    // At the far end of a long replay, it is the fetched checkpoint that saves the time.
+    let is_untried = is_untried
+        && class.work.waypoint.as_ref().is_none_or(|waypoint| !waypoint.is_far)
+        && !class.work.unmade.contains(&spec.id);
     let is_worth_it = (class.takes || release.opens_with_checkpoint) && is_untried && library.lacked_bytes(spec) > 0;
     is_worth_it.then(|| routes::to_checkpoint(library, class, release))?
 }

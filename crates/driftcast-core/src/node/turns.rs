@@ -37,6 +37,18 @@ impl State {
         self.set_alarm(self.turn_ends_at);
     }
 
+    /// Before `next` supersedes a class's newest release, drops an in-between release that has stalled while that one
+    /// went on. The newest then takes its place, so a storm of releases cannot keep a device on one that nobody has.
+    pub fn make_way_for_newest(&mut self, next: &Release) {
+        let id = next.class.id();
+        let Some(class) = self.catalog.classes.get(&id).filter(|class| !class.work.busy) else { return };
+        let (Some(newest), Some((between, since))) = (&class.newest, &class.fallback) else { return };
+        let has_stalled = self.last_progress(between, *since) + STUCK_US < self.last_progress(newest, Uptime(0));
+        if has_stalled && next.version > newest.version && class.lacks_urgent(newest.urgent) {
+            self.catalog.classes.entry(id).and_modify(|class| class.fallback = None);
+        }
+    }
+
     fn turn_end(&self, class: &Class) -> Uptime {
         let (turn, began) = (class.work.turn, class.work.turn.began.unwrap_or_default());
         let (Some(newest), Some(between)) = (&class.newest, class.fallback()) else { return began };

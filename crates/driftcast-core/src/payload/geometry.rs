@@ -15,8 +15,9 @@ const MAX_BLOCK_SYMBOLS: u64 = 1024;
 const EXPANSION: u32 = 16;
 /// Every device builds a linear payload's whole tree at each release, at a cost of its length for each leaf.
 const MAX_LINEAR_HEIGHT: u8 = 12;
-/// Smaller symbols would make a solve slow, and larger ones would pad a small step.
-const MIN_LINEAR_SYMBOL_BYTES: u64 = 160;
+/// The smallest size chosen for the linear codec's symbols, which is what the smallest MTU has room for.
+pub const MIN_LINEAR_SYMBOL_BYTES: u64 = MIN_MTU as u64 - LEAN_FRAME_BYTES;
+/// Larger symbols would pad a small step.
 const MAX_LINEAR_SYMBOL_BYTES: u64 = 400;
 /// A frame's header with two nodes, and with a whole path.
 const LEAN_FRAME_BYTES: u64 = 8 + 2 * NODE_BYTES as u64;
@@ -86,7 +87,7 @@ impl Geometry {
             let near = symbols as f64 / steps.iter().sum::<u64>().max(1) as f64;
             (near + 1.0 / *size as f64) * (size + SYMBOL_COST_BYTES) as f64
         };
-        let sizes = (MIN_LINEAR_SYMBOL_BYTES..largest).step_by(16).chain([largest]);
+        let sizes = (MIN_LINEAR_SYMBOL_BYTES..largest).step_by(8).chain([largest]);
         let best = sizes.min_by(|a, b| cost(a).total_cmp(&cost(b))).unwrap_or(largest);
         let allowed = MIN_LINEAR_SYMBOL_BYTES..=largest;
         let stays = |size: &u64| allowed.contains(size) && cost(size) <= cost(&best) * RESIZING_GAIN;

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use codec::solve;
 pub use codec::{Coder, Sheaf};
 pub use crown::Crown;
-pub use geometry::{Geometry, SHEAF_HEIGHT, SHEAF_LEAVES};
+pub use geometry::{Geometry, MIN_LINEAR_SYMBOL_BYTES, SHEAF_HEIGHT, SHEAF_LEAVES};
 pub use plans::trim_plans;
 pub use tree::{Branch, NODE_BYTES, Node, Nodes, ProofError, Span, Tree};
 

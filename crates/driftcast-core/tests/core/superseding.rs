@@ -170,3 +170,17 @@ fn a_cramped_device_keeps_half_of_the_newest_release_between_contacts() {
     newest.frames(needed / 2..needed).iter().for_each(|frame| device.hear(frame));
     assert!(device.has(&newest));
 }
+
+#[test]
+fn a_newcomer_gives_up_a_release_that_nobody_has_for_one_that_is_coming() {
+    let mut signer = Signer::new(1400, 4);
+    let slow = driftcast_core::node::LinkConfig { rate_bps: 50_000, ..radio(1400) };
+    let (mut holder, mut truck) = (Device::new(&signer, 1, slow), Device::new(&signer, 2, slow));
+    truck.hear_statement(signer.whole("policy", &noise(0, 60_000), true).release.statement());
+    // Each takes three times as long to fetch as it stays the newest.
+    for seed in 1..10 {
+        holder = holder.holding(&signer.whole("policy", &noise(seed, 60_000), true));
+        meet(&mut [&mut holder, &mut truck], 0.0, 4.0, |_| false);
+    }
+    assert!(truck.status("policy").version.is_some());
+}

@@ -19,10 +19,14 @@ pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::seal::{Seal, Sealed, Stretch};
 use crate::parcel::{Candidate, ParcelPayload};
-use crate::payload::{Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf, Span};
+use crate::payload::{CODEC_LINEAR, Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf, Span};
 use crate::statement::{Release, Trust};
 use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
 use crate::{ClassName, Uptime, memo};
+
+/// How many bytes of a RaptorQ payload take as long to index, and to mint a sheaf from, as one byte of a linear one.
+const LINEAR_INDEX_COST: u64 = 3;
+const LINEAR_MINT_COST: u64 = 7;
 
 /// What a job mostly waits for. Lanes run side by side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -216,12 +220,14 @@ impl Task {
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
             Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) => (JobKind::Remove, 0),
-            Self::Solve(solve) => (JobKind::Solve, solve.spec.geometry().block_bytes() as u64),
+            Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
+            Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
             Self::Index(spec) => (JobKind::Index, spec.len),
             Self::Mint { spec, kin, .. } | Self::MintSolved { spec, kin, .. } => {
                 let sheaf_bytes = u64::from(kin.count * SHEAF_LEAVES) * u64::from(spec.symbol_size);
-                (JobKind::Mint, spec.geometry().block_bytes() as u64 + sheaf_bytes)
+                let cost = if spec.codec == CODEC_LINEAR { LINEAR_MINT_COST * u64::from(kin.count) } else { 1 };
+                (JobKind::Mint, cost * spec.geometry().block_bytes() as u64 + sheaf_bytes)
             }
             Self::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
             Self::Recompress { spec, .. } => (JobKind::Recompress, spec.len),

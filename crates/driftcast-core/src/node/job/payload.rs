@@ -43,6 +43,12 @@ pub enum Solved {
 }
 
 impl Solve {
+    /// The size of a RaptorQ block that takes as long. The linear codec's elimination is cubic in the unknowns.
+    pub fn work_bytes(&self) -> u64 {
+        let unknowns = if self.spec.codec == payload::CODEC_LINEAR { self.symbols.len() as u64 } else { 0 };
+        self.spec.geometry().block_bytes() as u64 + unknowns.pow(3) / 90
+    }
+
     pub fn run(&self, storage: &dyn Storage) -> Solved {
         if self.spec.codec == payload::CODEC_LINEAR {
             let symbols = self.symbols.iter().map(|(leaf, symbol)| (*leaf, &symbol[..]));

@@ -14,8 +14,10 @@ const MINUTE_MS: f64 = 60_000.0;
 const HOUR_MS: f64 = 60.0 * MINUTE_MS;
 /// The contact after which a device is promised the latest version.
 const DEADLINE_MS: f64 = 10.0 * MINUTE_MS;
-/// To be sure of the deadline, a payload needs this many times its airtime: for proofs, statements and loss.
+/// To be sure of the deadline, a payload needs this many times its airtime: for proofs, statements and loss. However
+/// small it is, it also needs this many frames, so that one of a listener's short stays includes a whole cycle.
 const DEADLINE_AIRTIMES: f64 = 2.0;
+const DEADLINE_FRAMES: f64 = 20.0;
 /// How much more a new urgent release weighs than an ordinary one, and how soon that halves.
 const URGENT_WEIGHT: f64 = 300.0;
 const URGENT_FADING_MS: f64 = 20.0 * MINUTE_MS;
@@ -28,7 +30,7 @@ const RUSH_MS: f64 = 30.0 * MINUTE_MS;
 /// Rushes take at most this share of the time, after a run of this long, so that a stream of urgent releases does not
 /// starve the other classes for good.
 const RUSH_DUTY: f64 = 0.5;
-const LONGEST_RUSH_MS: f64 = 4.0 * HOUR_MS;
+const LONGEST_RUSH_MS: f64 = HOUR_MS;
 /// What floors may take in that rush, while the release is urgent, and otherwise. Those of releases younger than the
 /// deadline always have the last.
 const IN_RUSH: Budget = Budget { floors: 0.04, overdue: 0.0 };
@@ -38,8 +40,8 @@ const IN_CALM: Budget = Budget { floors: 0.8, overdue: 0.5 };
 const SMALL_BYTES: u64 = 1000;
 /// The share of a class's listeners that is taken to have no version, if others can patch.
 const NEWCOMERS: f64 = 0.1;
-/// A stream that opens with its checkpoint is paced for listeners who need at least one part in this many of it.
-const OPENING_PARTS: u64 = 16;
+/// A stream that opens with its checkpoint also serves newcomers, and is paced as if listeners lacked this much.
+const OPENING_NEED_BYTES: u64 = 2500;
 /// Sending a whole payload more often than this would only hold up the others.
 const URGENT_REPEAT_MS: f64 = 125.0;
 const ORDINARY_REPEAT_MS: f64 = 2000.0;
@@ -118,7 +120,8 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
         let repeat_ms = if traffic == Traffic::Urgent { URGENT_REPEAT_MS } else { ORDINARY_REPEAT_MS };
         for Interest { payload, recent_bytes, need_bytes, audience } in interests(view, release) {
             let (place, len) = (items.len(), payload.map_or(0, |spec| spec.len));
-            let share = |bytes| DEADLINE_AIRTIMES * airtime_ms(bytes) / DEADLINE_MS;
+            let share =
+                |bytes| (DEADLINE_AIRTIMES * airtime_ms(bytes)).max(DEADLINE_FRAMES * airtime_ms(0)) / DEADLINE_MS;
             claims.extend((recent_bytes > 0).then(|| Claim {
                 place,
                 share: share(recent_bytes),
@@ -182,7 +185,7 @@ fn interests(view: View<'_>, release: &Release) -> Vec<Interest> {
         recent_left -= recent_bytes;
         let (need_bytes, audience) = match back {
             0 if release.opens_with_checkpoint => {
-                (recent_bytes.min(release.log_len()).max(spec.len / OPENING_PARTS), 1.0)
+                (recent_bytes.min(release.log_len()).max(OPENING_NEED_BYTES.min(spec.len)), 1.0)
             }
             0 => (recent_bytes, 1.0),
             _ if back == release.segments.len() => (spec.len, NEWCOMERS),
@@ -266,10 +269,10 @@ mod tests {
     }
 
     #[test]
-    fn an_endless_rush_has_half_of_the_time_after_its_first_hours() {
+    fn an_endless_rush_has_half_of_the_time_after_its_first_hour() {
         let mut rush = Rush::default();
-        let minutes: Vec<_> = (0..1240).map(|minute| rush.goes_on(true, Uptime(minute * 60_000_000))).collect();
-        assert!(minutes[..240].iter().all(|is_on| *is_on));
-        assert_eq!(minutes[240..].iter().filter(|is_on| **is_on).count(), 500);
+        let minutes: Vec<_> = (0..1060).map(|minute| rush.goes_on(true, Uptime(minute * 60_000_000))).collect();
+        assert!(minutes[..60].iter().all(|is_on| *is_on));
+        assert_eq!(minutes[60..].iter().filter(|is_on| **is_on).count(), 500);
     }
 }
