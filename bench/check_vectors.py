@@ -128,20 +128,32 @@ class Payload:
     symbol_size: int
     digest: bytes
     root: bytes
+    codec: int = 1
 
     def __post_init__(self) -> None:
-        signed = b"\1" + uint(self.length) + uint(self.symbol_size) + self.digest + self.root
+        signed = bytes([self.codec]) + uint(self.length) + uint(self.symbol_size) + self.digest + self.root
         self.id = h(b"driftcast payload id\0" + signed, 12)
         symbols = max(1, -(-self.length // self.symbol_size))
         blocks = -(-symbols // 1024)
         self.source_symbols = -(-symbols // blocks)
         self.block_height = max(8, (16 * self.source_symbols - 1).bit_length())
+        self.block_height = min(self.block_height, 12) if self.codec == 2 else self.block_height
         self.depth = self.block_height + (blocks - 1).bit_length()
 
     @classmethod
     def read(cls, body: Reader) -> "Payload":
-        require(body.u8() == 1, "codec")
-        return cls(body.uint(), body.uint(), body.take(12), body.take(12))
+        codec = body.u8()
+        require(codec in (1, 2), "codec")
+        return cls(body.uint(), body.uint(), body.take(12), body.take(12), codec)
+
+    def linear_leaf(self, data: bytes, leaf: int) -> bytes:
+        """A leaf of codec 2."""
+        seed, size = b"driftcast coefficients\0" + self.digest + leaf.to_bytes(4, "little"), self.symbol_size
+        drawn = b"".join(h(seed + bytes([counter])) for counter in range(32))
+        total = bytearray(size)
+        for at, byte in enumerate(data.rjust(self.source_symbols * size, b"\0")):
+            total[at % size] ^= times(max(1, drawn[at // size]), byte)
+        return bytes(total)
 
     def is_of(self, data: bytes) -> bool:
         return self.digest == h(b"driftcast payload\0" + self.symbol_size.to_bytes(2, "little") + h(data), 12)
@@ -168,16 +180,33 @@ class Release:
         self.version, back, name = body.uint(), body.option(body.uint), body.blob()
         issued, length, digest = self.version % 2**40 - body.signed(), body.uint(), body.take(32)
         position, self.checkpoint = body.uint(), Payload.read(body)
-        log_start, segments = body.uint(), body.items(lambda: Payload.read(body))
+        log_start, self.segments = body.uint(), body.items(lambda: Payload.read(body))
         self.fields = body.fields()
         self.urgent = None if back is None else self.version - back
         self.class_id = h(b"driftcast class\0" + name, 4)
         allowed = root.release_keys[statement.signer][1]
         require(self.version >> 40 == root.epoch and (not allowed or name in allowed), "signer")
         require((name, length, digest) == (b"policy", len(bundle), h(bundle)), "bundle")
-        require(issued > root.issued and position == log_start and not segments, "release")
+        require(issued > root.issued and position == log_start, "release")
         # Form 0 of docs/patch-format.md.
         require(self.checkpoint.is_of(b"\0" + bundle), "checkpoint")
+
+
+def times(a: int, b: int) -> int:
+    """A product in GF(256), modulo x^8 + x^4 + x^3 + x^2 + 1."""
+    product = 0
+    for bit in range(8):
+        product ^= a * (b >> bit & 1)
+        a = a << 1 ^ 0x11D * (a >> 7)
+    return product
+
+
+def check_stream(release: Release, crown: bytes) -> None:
+    (stream,), data = release.segments, bytes(i % 251 for i in range(1000))
+    fields = {16: b"\3" + data[-3:], 17: b"", 18: uint(300), 19: b"\1" + uint(400) + uint(5000)}
+    require(release.fields == fields and stream.codec == 2 and stream.is_of(data), "delivery")
+    root = stream.climb(0, [stream.linear_leaf(data, leaf) for leaf in range(256)], Reader(b""))
+    require(root == stream.root == crown, "tree of the stream")
 
 
 def check_heartbeat(statement: Statement, root: Root, release: Release) -> None:
@@ -237,11 +266,12 @@ def main(path: str) -> None:
     root = Root(Statement(vectors.pop("root frame"), ROOT))
     require([root.fleet] == vectors.pop("fleet id"), "fleet id")
     release = Release(Statement(vectors.pop("release frame"), RELEASE), root)
-    require((release.urgent, release.fields) == (release.version, {}), "urgency or fields")
+    require((release.urgent, release.fields, release.segments) == (release.version, {}, []), "urgency or fields")
     repeat = Release(Statement(vectors.pop("repeat frame"), RELEASE), root)
     require((repeat.urgent, repeat.fields) == (release.version, {1: uint(release.version)}), "repeat")
     retirement = Release(Statement(vectors.pop("retirement frame"), RELEASE), root, b"")
     require(retirement.fields == {3: b""} and retirement.version > repeat.version > release.version, "retirement")
+    check_stream(Release(Statement(vectors.pop("stream frame"), RELEASE), root), *vectors.pop("stream crown"))
     check_heartbeat(Statement(vectors.pop("heartbeat frame"), HEARTBEAT), root, release)
     check_symbol(Reader(*vectors.pop("symbol frame, leaf 5")), release.checkpoint)
     check_beacon(Reader(*vectors.pop("advert and request")), root, release)

@@ -1,7 +1,7 @@
 //! The vectors of `docs/protocol.md`. If one of these changes, so has the protocol.
 
-use driftcast_core::payload::Coder;
-use driftcast_core::statement::Trust;
+use driftcast_core::payload::{CODEC_LINEAR, Coder};
+use driftcast_core::statement::{Delivery, Gap, ReleaseBody, Trust, Unstamped};
 use driftcast_core::{Now, sha256, wire};
 
 use crate::rig::*;
@@ -32,6 +32,19 @@ fn golden_vectors_are_the_ones_on_file() {
         let frames = wire::statement_frames(later.release.statement(), 200).unwrap();
         vectors.extend(frames.into_iter().map(|frame| (format!("{name} frame"), frame)));
     }
+    let (stream, crown) = Coder::with_codec(CODEC_LINEAR, counting(1000).into(), 168).run();
+    let delivery = Delivery {
+        opens_with_checkpoint: true,
+        gaps: vec![Gap { offset: 400, len: 5000 }],
+        tail: counting(1000).split_off(997),
+        recent_bytes: Some(300),
+        ..Delivery::new(published.release.checkpoint, 0, vec![stream])
+    };
+    let body = ReleaseBody { delivery, ..ReleaseBody::clone(&published.release) };
+    let statement = stamped(Unstamped::release(&body, &signer.trust, &signer.key, 200).unwrap(), 8);
+    let frames = wire::statement_frames(&statement, 200).unwrap();
+    vectors.extend(frames.into_iter().map(|frame| ("stream frame".to_string(), frame)));
+    vectors.push(("stream crown".into(), crown.to_bytes()));
     for (len, symbol_size) in [(0, 1), (1000, 100), (50_001, 239), (300_000, 128)] {
         let (spec, crown) = Coder::with_symbol_size(counting(len).into(), symbol_size).run();
         let summary = [&spec.digest[..], &spec.root, &sha256(&crown.to_bytes())[..8]].concat();
