@@ -240,11 +240,12 @@ pub fn remaking(library: &Library<'_>, class: &Class, release: &Release) -> Opti
     let is_untried = library.holdings.get(&spec.id).is_none_or(|holding| {
         holding.gather().is_some_and(|gather| !gather.tried_recompressing && gather.candidate.is_none())
     });
+    let is_untried = is_untried && !class.work.unmade.contains(&spec.id);
     // A device that only relays a class may have no memory for its bundles.
-    // At the far end of a long replay, it is the fetched checkpoint that saves the time.
-    let is_untried = is_untried
-        && class.work.waypoint.as_ref().is_none_or(|waypoint| !waypoint.is_far)
-        && !class.work.unmade.contains(&spec.id);
     let is_worth_it = (class.takes || release.opens_with_checkpoint) && is_untried && library.lacked_bytes(spec) > 0;
-    is_worth_it.then(|| routes::to_checkpoint(library, class, release))?
+    // A device that is behind will pass that version anyway, unless the checkpoint is fetched sooner.
+    let is_ahead = release.version > class.active_version() && !release.opens_with_checkpoint;
+    is_worth_it
+        .then(|| routes::to_checkpoint(library, class, release))?
+        .filter(|recipe| !is_ahead || recipe.steps.len() == 0)
 }

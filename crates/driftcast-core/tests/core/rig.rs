@@ -90,13 +90,20 @@ impl Signer {
         )
     }
 
+    /// [`Self::step_and_checkpoint`], after steps that go to `bundle` and back so many times.
+    pub fn many_steps(&mut self, class: &str, bundle: &[u8], round_trips: usize) -> Published {
+        let last = self.last[class].clone();
+        let [there, back] = [(&last.bundle[..], bundle), (bundle, &last.bundle)]
+            .map(|(old, new)| log::encode_step(&patch::diff(old, new)));
+        let steps = [[there.clone(), back].concat().repeat(round_trips), there].concat();
+        let (start, len) = (last.release.position(), steps.len() as u64);
+        let payloads = vec![self.code(patch::compress(bundle)), self.stream(steps)];
+        self.sign(class, bundle, false, (start, start + len), payloads)
+    }
+
     /// A release that is both a step from the last one, which was a checkpoint alone, and a checkpoint itself.
     pub fn step_and_checkpoint(&mut self, class: &str, bundle: &[u8]) -> Published {
-        let last = self.last[class].clone();
-        let step = log::encode_step(&patch::diff(&last.bundle, bundle));
-        let (start, len) = (last.release.position(), step.len() as u64);
-        let payloads = vec![self.code(patch::compress(bundle)), self.stream(step)];
-        self.sign(class, bundle, false, (start, start + len), payloads)
+        self.many_steps(class, bundle, 0)
     }
 
     fn stream(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, Crown) {

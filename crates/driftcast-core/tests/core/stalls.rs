@@ -224,3 +224,28 @@ fn a_device_does_not_ask_for_the_checkpoint_while_its_patch_is_to_be_had() {
     meet(&mut [&mut holder, &mut device], 0.0, 1.0, |_| false);
     assert!(holder.node.counters().sent_symbol_bytes < 2_000, "{:?}", holder.node.counters());
 }
+
+#[test]
+fn a_checkpoint_overtakes_a_long_replay() {
+    let mut signer = Signer::new(1400, 4);
+    let old = signer.whole("policy", &noise(1, 1_000_000), false);
+    let new = signer.many_steps("policy", &noise(1, 1_000_010), 500);
+    let fast = driftcast_core::node::LinkConfig { rate_bps: 100_000_000, ..radio(1400) };
+    let (mut holder, mut truck) =
+        (Device::new(&signer, 1, fast).holding(&new), Device::new(&signer, 2, fast).holding(&old));
+    truck.hear_statement(new.release.statement());
+    let mut parcel = new.parcel();
+    parcel.payloads.remove(0);
+    truck.node.import(truck.now, parcel);
+    // The whole replay is eight jobs, and the neighbour is heard for a second while each runs.
+    let mut assembles = 0;
+    while let Some(job) = truck.node.poll_job() {
+        if job.kind() == driftcast_core::node::JobKind::Assemble {
+            assembles += 1;
+            meet(&mut [&mut holder, &mut truck], 0.0, 1.0, |_| false);
+        }
+        truck.node.finish(truck.now, job.run(&truck.disk));
+    }
+    assert!(truck.has(&new) && assembles <= 3, "{assembles} jobs");
+    assert!(truck.node.counters().symbols_accepted > 700, "the checkpoint was not fetched");
+}

@@ -17,7 +17,7 @@ const DEADLINE_MS: f64 = 10.0 * MINUTE_MS;
 /// To be sure of the deadline, a payload needs this many times its airtime: for proofs, statements and loss. However
 /// small it is, it also needs this many frames, so that one of a listener's short stays includes a whole cycle.
 const DEADLINE_AIRTIMES: f64 = 2.0;
-const DEADLINE_FRAMES: f64 = 20.0;
+const DEADLINE_FRAMES: f64 = 24.0;
 /// How much more a new urgent release weighs than an ordinary one, and how soon that halves.
 const URGENT_WEIGHT: f64 = 300.0;
 const URGENT_FADING_MS: f64 = 20.0 * MINUTE_MS;
@@ -40,8 +40,10 @@ const IN_CALM: Budget = Budget { floors: 0.8, overdue: 0.5 };
 const SMALL_BYTES: u64 = 1000;
 /// The share of a class's listeners that is taken to have no version, if others can patch.
 const NEWCOMERS: f64 = 0.1;
-/// A stream that opens with its checkpoint also serves newcomers, and is paced as if listeners lacked this much.
+/// A stream that opens with its checkpoint also serves newcomers, and is paced as if listeners lacked this much,
+/// unless it has less than this share. Then a short cycle matters more, since a listener hears so few.
 const OPENING_NEED_BYTES: u64 = 2500;
+const OPENING_SHARE: f64 = 0.1;
 /// Sending a whole payload more often than this would only hold up the others.
 const URGENT_REPEAT_MS: f64 = 125.0;
 const ORDINARY_REPEAT_MS: f64 = 2000.0;
@@ -110,6 +112,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
     let age_ms = |time: Timestamp| (now.unix_ms() - time.unix_ms()).max(0) as f64;
     let airtime_ms = |bytes: u64| (bytes as f64 / config.mtu as f64 + 1.0) * config.airtime_us(config.mtu) as f64 / 1e3;
     let (mut items, mut demands, mut claims, mut youngest_ms) = (Vec::new(), Vec::new(), Vec::new(), f64::INFINITY);
+    let mut openings = Vec::new();
     for release in releases(view) {
         // A release that is signed again keeps its issue time, but not its counter.
         let urgent_ms = age_ms(Timestamp(release.urgent.counter()).min(release.issued));
@@ -132,6 +135,9 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
             let weight = weight * audience / (need_bytes.max(SMALL_BYTES) as f64).sqrt();
             demands.push(Demand { weight, floor: 0.0, cap: airtime_ms(len) / repeat_ms });
             items.push(Item { statement: release.statement().clone(), payload, need_bytes, traffic, share: 0.0 });
+            openings.extend(
+                (release.opens_with_checkpoint && payload.is_some()).then_some((place, OPENING_NEED_BYTES.min(len))),
+            );
         }
     }
     let budget = match rush.goes_on(youngest_ms < RUSH_MS, uptime) {
@@ -141,6 +147,10 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
     };
     admit(claims, budget, &mut demands);
     items.iter_mut().zip(fill(&demands)).for_each(|(item, share)| item.share = share);
+    for (place, need_bytes) in openings {
+        let item = &mut items[place];
+        item.need_bytes = item.need_bytes.max(if item.share >= OPENING_SHARE { need_bytes } else { 0 });
+    }
 
     // Oldest first, since a device can take them only in that order, and equal shares are sent in turn.
     let (trust, roots) = (&view.catalog.trust, &view.catalog.trust.roots()[1..]);
@@ -184,10 +194,8 @@ fn interests(view: View<'_>, release: &Release) -> Vec<Interest> {
         let recent_bytes = recent_left.min(spec.len);
         recent_left -= recent_bytes;
         let (need_bytes, audience) = match back {
-            0 if release.opens_with_checkpoint => {
-                (recent_bytes.min(release.log_len()).max(OPENING_NEED_BYTES.min(spec.len)), 1.0)
-            }
-            0 => (recent_bytes, 1.0),
+            0 if release.segments.is_empty() => (recent_bytes, 1.0),
+            0 => (recent_bytes.min(release.log_len()), 1.0),
             _ if back == release.segments.len() => (spec.len, NEWCOMERS),
             // Each older segment is needed by fewer devices.
             _ => (spec.len, if recent_bytes > 0 { 1.0 } else { (1.0 + back as f64).powi(-3) }),
