@@ -107,7 +107,7 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
         let is_unmarked =
             (marks.is_pending && marks.spent == version) || (marks.spent < version && version == floor.rotation);
         is_floor_old |= version > marks.spent && !is_unmarked;
-        let era = (is_unmarked || marks.published.is_some()).then_some(0);
+        let era = (is_unmarked || marks.published.is_some() || !has_floor).then_some(0);
         let files = shelf::names_of(&release).map(|name| (name, FORMAT_1_TICKET)).collect();
         let entry = Entry { mark: Mark::from(&*release), release: Signed(statement), ticket: 0, era, files };
         state.enter(release.class.clone(), entry);

@@ -111,6 +111,10 @@ impl Issuer {
             for entry in state.entries.values_mut().filter(|entry| entry.era.is_some_and(|own| own + 1 == era)) {
                 entry.era = Some(era);
             }
+            let has_delegates =
+                self.trust_of(state)?.root().release_keys.iter().any(|listed| !listed.classes.is_empty());
+            // A state with no entry was rebuilt, and has no claim to know every class.
+            state.memory.is_partial &= has_delegates || state.entries.is_empty();
             if state.memory.doubt == Doubt::Open {
                 state.memory.doubt = Doubt::None;
             }

@@ -70,3 +70,13 @@ fn a_catalog_or_floor_of_a_newer_format_is_refused_and_left_alone() {
         assert_eq!(disk.files(), files);
     }
 }
+
+#[test]
+fn a_format_1_issuer_without_its_floor_is_in_doubt_until_it_is_resumed() {
+    let (disk, issuer) = fixture();
+    disk.remove_tree(Path::new("/issuer.floor"));
+    let publish = || issuer.publish(&class("revocations"), list(304), false, Timestamp(0));
+    assert!(matches!(publish(), Err(IssuerError::Unheard)));
+    issuer.resume().unwrap();
+    assert!(publish().unwrap().record.patch_bytes.is_some());
+}

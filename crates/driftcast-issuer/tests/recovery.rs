@@ -255,6 +255,7 @@ fn a_copy_confirms_and_signs_nothing_until_the_operator_says_that_it_was_a_move(
     copy.resume().unwrap();
     assert!(copy.classes().unwrap()[0].vouched);
     assert!(copy.publish(&class("list"), v2, false, START).unwrap().record.patch_bytes.is_some());
+    assert!(!copy.publish(&class("new"), Bytes::new(), false, START).unwrap().record.urgent);
 }
 
 #[test]
