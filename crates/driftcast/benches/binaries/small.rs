@@ -22,15 +22,18 @@ pub fn measure(sheet: &mut Sheet) {
         ("100 MB of text", vec![text(100_000_000)]),
         ("14 classes of 8 MB", (0..14).map(|seed| noise(8_000_000, seed)).collect()),
     ] {
-        let [fetching, importing] = peaks_mb(&bundles);
-        sheet.record(&format!("peak memory, fetching {what}"), &[fetching], "MB", MAX_MB);
-        sheet.record(&format!("peak memory, carrying {what}"), &[importing], "MB", MAX_MB);
+        // The fleet's smallest frame decides the size of a block, and so of a solve.
+        for mtu in ["200", "1400"] {
+            let [fetching, carrying] = peaks_mb(&bundles, mtu);
+            sheet.record(&format!("peak memory, fetching {what}, MTU {mtu}"), &[fetching], "MB", MAX_MB);
+            sheet.record("  and importing and exporting it", &[carrying], "MB", MAX_MB);
+        }
     }
     slow_flash(sheet);
 }
 
-fn peaks_mb(bundles: &[Vec<u8>]) -> [f64; 2] {
-    let (fleet, issuer_at) = (Fleet::new(), address());
+fn peaks_mb(bundles: &[Vec<u8>], mtu: &str) -> [f64; 2] {
+    let (fleet, issuer_at) = (Fleet::with(&["--stamp-bits", "8", "--mtu", mtu]), address());
     let classes: Vec<_> = bundles.iter().enumerate().map(|(place, bundle)| (format!("c{place}"), bundle)).collect();
     for (class, bundle) in &classes {
         fleet.publish(class, bundle);

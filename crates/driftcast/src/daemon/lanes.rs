@@ -1,6 +1,6 @@
 //! The threads that run the node's jobs, so that receiving never waits for a disk or a solve.
 //!
-//! The node gives out a job only when its lane has a free thread, so nothing queues here.
+//! The node holds back what cannot start soon, so the order is its own.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -15,6 +15,9 @@ use tracing::debug;
 
 use super::{Waker, sys};
 
+/// Eight measured slower than four.
+const MAX_SMALL_THREADS: usize = 4;
+const SMALL_JOB_BYTES: u64 = 500_000;
 /// About a third of a normal thread's share. A restarted holder serves nothing until this lane has
 /// checked its payloads, and at 19 a busy machine can put that off for seconds.
 const BACKGROUND_NICENESS: i32 = 5;
@@ -27,6 +30,8 @@ type Outcome = (Lane, JobKind, thread::Result<Done>);
 pub struct Lanes {
     disk: Sender<Job>,
     compute: Sender<Job>,
+    /// Has threads of its own, so that only two heaps ever grow to hold a large block's scratch space.
+    small_compute: Sender<Job>,
     background: Sender<Job>,
     worker: Worker,
     outcomes: Receiver<Outcome>,
@@ -56,9 +61,11 @@ impl Lanes {
             }
             io::Result::Ok(jobs)
         };
+        let cores = thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
             disk: lane(Lane::Disk, "disk", 1)?,
             compute: lane(Lane::Compute, "compute", COMPUTE_WORKERS)?,
+            small_compute: lane(Lane::Compute, "compute", cores.min(MAX_SMALL_THREADS))?,
             background: lane(Lane::Background, "background", 1)?,
             worker,
             outcomes,
@@ -72,6 +79,7 @@ impl Lanes {
         self.index_jobs += usize::from(job.kind() == JobKind::Index);
         let lane = match job.lane() {
             Lane::Disk => &self.disk,
+            Lane::Compute if job.bytes() <= SMALL_JOB_BYTES => &self.small_compute,
             Lane::Compute => &self.compute,
             Lane::Background => &self.background,
             Lane::Outside => &self.thread_for_one_job(),

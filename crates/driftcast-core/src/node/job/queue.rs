@@ -13,6 +13,10 @@ use crate::storage::Key;
 /// How many [`Lane::Compute`] jobs run at once. With one, a long patch would keep an urgent job from starting, and
 /// each further one keeps a block's scratch space.
 pub const COMPUTE_WORKERS: usize = 2;
+/// Beyond those, jobs are given out until they come to this much. A job on a small block takes about as long as the
+/// trip through the node's thread that starts the next, and a driver with more cores can run several.
+const COMPUTE_AHEAD_BYTES: u64 = 2_000_000;
+const MAX_COMPUTE_JOBS: usize = 8;
 /// Work on a payload or bundle of this size takes milliseconds, and must not wait behind work that takes seconds.
 pub const SMALL_BYTES: u64 = 128 * 1024;
 
@@ -38,6 +42,7 @@ enum Priority {
 pub struct Load {
     lane: Lane,
     pub is_urgent: bool,
+    bytes: u64,
     memory: Memory,
 }
 
@@ -109,9 +114,10 @@ impl Queue {
         }
         let in_use = self.memory_in_use();
         let startable = self.waiting.iter().enumerate().filter_map(|(place, task)| {
-            let lane = Some(task.lane()).filter(|lane| self.has_worker(*lane))?;
+            let bytes = task.measure().1;
+            let lane = Some(task.lane()).filter(|lane| self.has_worker(*lane, bytes))?;
             let priority = priority(task, urgency);
-            let load = Load { lane, is_urgent: priority == Priority::Urgent, memory: task.memory() };
+            let load = Load { lane, bytes, is_urgent: priority == Priority::Urgent, memory: task.memory() };
             (self.has_memory(load, in_use) && !self.awaits_urgent(lane, priority)).then_some((priority, place, load))
         });
         let best = startable.min_by_key(|(priority, place, _)| (*priority, *place));
@@ -121,13 +127,14 @@ impl Queue {
         Some(Job { task: self.waiting.remove(place)?, load })
     }
 
-    fn has_worker(&self, lane: Lane) -> bool {
-        let workers = match lane {
-            Lane::Disk | Lane::Background => 1,
-            Lane::Compute => COMPUTE_WORKERS,
-            Lane::Outside => usize::MAX,
-        };
-        self.running.iter().filter(|running| running.lane == lane).count() < workers
+    fn has_worker(&self, lane: Lane, bytes: u64) -> bool {
+        let running = self.running.iter().filter(|running| running.lane == lane);
+        let (count, total_bytes) = running.fold((0, bytes), |(count, sum), running| (count + 1, sum + running.bytes));
+        match lane {
+            Lane::Disk | Lane::Background => count == 0,
+            Lane::Compute => count < COMPUTE_WORKERS || count < MAX_COMPUTE_JOBS && total_bytes <= COMPUTE_AHEAD_BYTES,
+            Lane::Outside => true,
+        }
     }
 
     /// Anticipatory scheduling: urgent work on the processor is about to need the disk, and a sync cannot be cut short.
