@@ -24,7 +24,7 @@ waiver at all.
 
 ## What it found
 
-In its first 5,500 histories, with the fewest steps for each:
+In its first 15,000 histories, with the fewest steps for each:
 
 | Steps | Fault |
 |---|---|
@@ -32,7 +32,8 @@ In its first 5,500 histories, with the fewest steps for each:
 | Publish A, B and A again, restore the device's floor | An old floor went unnoticed, as the bundle had the mark's hash. The cache's release now decides |
 | Restore the data, fetch again, restore the floor | Recovery listed the floor's release as cached without writing it, so the data had no evidence |
 | Rebuild the issuer, meet a device, lose the floor, publish | The heartbeat cached in its own relay counted as having heard the fleet (34 seeds) |
+| Publish a century ahead, lose the only device's floor and then its data, rebuild the issuer | The device refused everything below its minimum, and told nobody of it. It now relays that release |
 | Sign unheard, restore, set the clock back 49 years, sign unheard | The second loses to the first. Only a rotation could win, so the threat model says so |
 
-Three more failures were the oracle's own. My guess had been that the clock would give most; its exhaustive test had already
+Five more failures were the oracle's own. My guess had been that the clock would give most; its exhaustive test had already
 taken those, and the rest were in what a disk shows after two restores.

@@ -14,6 +14,7 @@ use crate::hash;
 #[serde(try_from = "String", into = "String")]
 pub struct ClassName(Arc<str>);
 
+/// Text that may not name a class.
 #[derive(Debug, thiserror::Error)]
 #[error(
     "{0:?} is not a class name: use 1 to 32 letters, digits, dots, dashes or underscores, \
@@ -22,10 +23,12 @@ pub struct ClassName(Arc<str>);
 pub struct BadClassName(String);
 
 impl ClassName {
+    /// The name as text.
     pub fn as_str(&self) -> &str {
         &self.0
     }
 
+    /// The short form that frames and heartbeats use.
     pub fn id(&self) -> ClassId {
         ClassId::of(self.as_str())
     }
@@ -76,7 +79,9 @@ impl ClassId {
 pub struct Version(pub u64);
 
 impl Version {
+    /// Lower than any release.
     pub const NONE: Self = Self(0);
+    /// The highest counter of an epoch.
     pub const MAX_COUNTER: u64 = (1 << 40) - 1;
 
     /// A counter over [`Self::MAX_COUNTER`] is clamped, so it cannot spill into the epoch.
@@ -84,10 +89,12 @@ impl Version {
         Self(u64::from(epoch) << 40 | counter.min(Self::MAX_COUNTER))
     }
 
+    /// The epoch of the root whose key signed it.
     pub fn epoch(self) -> u32 {
         (self.0 >> 40) as u32
     }
 
+    /// Its place within the epoch. It is not a time.
     pub fn counter(self) -> u64 {
         self.0 & Self::MAX_COUNTER
     }
@@ -104,10 +111,12 @@ impl fmt::Display for Version {
 pub struct Timestamp(pub u64);
 
 impl Timestamp {
+    /// A time before 1970 becomes 1970.
     pub fn from_unix_ms(ms: i64) -> Self {
         Self(ms.max(0) as u64 / 10)
     }
 
+    /// Milliseconds since 1970, clamped so that sums cannot overflow.
     pub fn unix_ms(self) -> i64 {
         self.0.min(Version::MAX_COUNTER) as i64 * 10
     }
@@ -135,6 +144,7 @@ impl Add<u64> for Uptime {
 /// Both clocks, read at one moment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
+    /// It includes time spent suspended.
     pub uptime: Uptime,
     /// Milliseconds since 1970. It may be wrong, and may step.
     pub wall_ms: i64,

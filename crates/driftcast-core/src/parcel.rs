@@ -22,17 +22,22 @@ const MAX_NUMBER_BYTES: u64 = 10;
 pub struct Parcel {
     /// Roots come first, oldest first.
     pub statements: Vec<Statement>,
+    /// In any order.
     pub payloads: Vec<ParcelPayload>,
 }
 
+/// A whole payload, which a node matches to a release by its digest.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ParcelPayload {
+    /// Its bytes, before any coding.
     pub bytes: Bytes,
     /// [`crate::payload::Crown::to_bytes`]. It spares the receiver from rebuilding the tree.
     pub crown: Option<Bytes>,
 }
 
+/// Why a file is not a parcel that this program can read.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum ParcelError {
     #[error("this is not a Driftcast parcel")]
     NotAParcel,
@@ -49,14 +54,18 @@ pub enum ParcelError {
 /// A parcel whose payloads may stay in their files, so that its size costs no memory.
 #[derive(Clone, Debug, Default)]
 pub struct OpenParcel {
+    /// Roots come first, oldest first.
     pub statements: Vec<Statement>,
+    /// In any order.
     pub payloads: Vec<Candidate>,
 }
 
 /// Bytes that may be a payload which the node wants.
 #[derive(Clone, Debug)]
 pub struct Candidate {
+    /// The bytes, which may still be in a file.
     pub bytes: Blob,
+    /// The top of their tree, if it came with them.
     pub crown: Option<Blob>,
     /// What the bytes hashed to when they were found. They are hashed again as they are stored.
     pub sha256: [u8; 32],
@@ -82,12 +91,14 @@ impl From<io::Error> for ParcelError {
 }
 
 impl Parcel {
+    /// The parcel's file.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut out = Vec::new();
         OpenParcel::from(self.clone()).write(&mut out).expect("memory can be read and written");
         out
     }
 
+    /// Reads a parcel's file into memory.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ParcelError> {
         Ok(OpenParcel::read(Bytes::copy_from_slice(bytes).into())?.load()?)
     }

@@ -50,3 +50,11 @@ fn an_old_floor_is_noticed_after_the_data_was_restored_and_fetched_again() {
 fn an_issuer_does_not_take_its_own_relays_old_heartbeat_for_having_heard_the_fleet() {
     holds(&[MEET, Rebuild { site: 0, from_old_trust: true }, MEET, Lose(ISSUER, Parts::Floor), PUBLISH]);
 }
+
+#[test]
+fn a_rebuilt_issuer_hears_of_a_version_that_only_a_devices_minimum_remembers() {
+    let leap =
+        [Lose(ISSUER, Parts::Floor), TakeOver { site: 0 }, Publish { site: 0, class: 1, urgent: false, again: false }];
+    let forget = [Lose(TRUCK, Parts::Floor), Lose(TRUCK, Parts::Data), Rebuild { site: 0, from_old_trust: true }];
+    holds(&[&leap[..], &[Meet(ISSUER, Who::Device(1)), PUBLISH, MEET], &forget].concat());
+}

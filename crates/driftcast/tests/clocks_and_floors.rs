@@ -102,6 +102,37 @@ fn a_clone_of_both_directories_starts_with_the_images_policy() {
     assert_eq!((clone.active("list").unwrap(), &clone.status()["has_floor"]), (b"deny 17".to_vec(), &true.into()));
 }
 
+/// Hides any hardware clock, imports a parcel, and prints the status before and after the boot's id has changed.
+const REBOOT: &str = r#"
+    set -e
+    mount -t tmpfs none /sys/class
+    "$DRIFTCAST" device import truck parcel >/dev/null
+    "$DRIFTCAST" device status truck --json >before
+    echo another-boot >boot_id
+    mount --bind boot_id /proc/sys/kernel/random/boot_id
+    "$DRIFTCAST" device status truck --json >after
+"#;
+
+fn run_with_own_mounts(fleet: &Fleet, script: &str) -> String {
+    let mut shell = Command::new("unshare");
+    shell.args(["--mount", "sh", "-c", script]).env("DRIFTCAST", env!("CARGO_BIN_EXE_driftcast"));
+    succeeds(shell.current_dir(fleet.path("")))
+}
+
+#[test]
+#[ignore = "needs root"]
+fn after_a_boot_with_no_hardware_clock_only_a_synchronised_device_has_ages() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"deny 17");
+    export(&fleet, "parcel");
+    fleet.device("truck");
+    run_with_own_mounts(&fleet, REBOOT);
+    let read = |name| serde_json::from_slice::<serde_json::Value>(&fs::read(fleet.path(name)).unwrap()).unwrap();
+    let [before, after] = ["before", "after"].map(read);
+    assert!(before["classes"]["list"]["age_s"].is_number());
+    assert_eq!(after["classes"]["list"]["age_s"].is_number(), after["clock"] == "synchronised", "{after}");
+}
+
 /// Each `boot` mounts a new upper layer over the image, imports a parcel, and prints what is active and whether the
 /// device has its floor.
 const BOOTS: &str = r#"
@@ -132,7 +163,5 @@ fn a_floor_on_an_overlay_in_ram_counts_as_lost_and_one_on_a_disk_or_plain_tmpfs_
     export(&fleet, "old");
     fleet.publish("list", b"deny 17");
     export(&fleet, "new");
-    let mut boots = Command::new("unshare");
-    boots.args(["--mount", "sh", "-c", BOOTS]).env("DRIFTCAST", env!("CARGO_BIN_EXE_driftcast"));
-    assert_eq!(succeeds(boots.current_dir(fleet.path(""))), "/0\n/0\ndeny 17/1\ndeny 17/1\ndeny 17");
+    assert_eq!(run_with_own_mounts(&fleet, BOOTS), "/0\n/0\ndeny 17/1\ndeny 17/1\ndeny 17");
 }

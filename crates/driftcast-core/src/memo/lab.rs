@@ -33,14 +33,20 @@ pub type Remembered = Arc<dyn Any + Send + Sync>;
 pub trait Memo: Send + Sync {
     /// The result of `compute`, which depends only on `name` and the contents of `inputs`.
     /// `compute` may itself use the memo.
-    fn recall(&self, name: &[u8], inputs: &[&Bytes], compute: &mut dyn FnMut() -> Remembered) -> Remembered;
+    fn recall(&self, _name: &[u8], _inputs: &[&Bytes], compute: &mut dyn FnMut() -> Remembered) -> Remembered {
+        compute()
+    }
 
     /// Equal bytes, perhaps in a buffer that others hold too.
-    fn share(&self, bytes: Bytes) -> Bytes;
+    fn share(&self, bytes: Bytes) -> Bytes {
+        bytes
+    }
 
     /// A copy of a verified symbol that others may hold too, or `None` if the caller should make its own.
     /// It is cheap enough for the receive path.
-    fn share_symbol(&self, symbol: &[u8]) -> Option<Bytes>;
+    fn share_symbol(&self, _symbol: &[u8]) -> Option<Bytes> {
+        None
+    }
 
     /// [`Head::work`]. It is asked for each head that might be news, forged or not.
     fn work(&self, head: &Head<'_>) -> [u8; 32] {
@@ -56,19 +62,7 @@ pub trait Memo: Send + Sync {
 /// Remembers nothing, so that each device does all of its own work as in a shipped build.
 pub struct NoMemo;
 
-impl Memo for NoMemo {
-    fn recall(&self, _: &[u8], _: &[&Bytes], compute: &mut dyn FnMut() -> Remembered) -> Remembered {
-        compute()
-    }
-
-    fn share(&self, bytes: Bytes) -> Bytes {
-        bytes
-    }
-
-    fn share_symbol(&self, _: &[u8]) -> Option<Bytes> {
-        None
-    }
-}
+impl Memo for NoMemo {}
 
 /// [`Memo::recall`] with its type put back.
 pub fn recall<T: Any + Send + Sync>(

@@ -52,8 +52,10 @@ impl Catalog {
         for name in config.classes.iter().flatten() {
             catalog.entry(name, config);
         }
-        for minimum in &floor.minimums {
+        for minimum in floor.minimums {
             catalog.entry(&minimum.class, config).bounds.push(minimum.clone());
+            // It is passed on like any release, so that an issuer which has forgotten it can learn what to outrank.
+            releases.push(minimum);
         }
         for release in active {
             let is_upheld = catalog.trust.upholds(&release);
@@ -63,7 +65,8 @@ impl Catalog {
             class.bounds.push(release.clone());
             class.active = Some(release);
         }
-        releases.sort_by_key(|release| release.version);
+        releases.sort_by_key(|release| (release.version, release.class.clone()));
+        releases.dedup();
         for release in releases {
             let is_upheld = catalog.trust.upholds(&release);
             let class = catalog.entry(&release.class, config);

@@ -11,18 +11,26 @@ use super::{LinkId, LinkKind};
 use crate::statement::Release;
 use crate::{ClassName, Now, Version};
 
+/// One reading of a node's state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
+    /// The fleet's id, in hexadecimal.
     pub fleet: String,
+    /// The newest root's epoch.
     pub epoch: u32,
     /// False if the time is unknown, and ages with it.
     pub clock_ok: bool,
+    /// How far the wall clock is trusted.
     pub clock: ClockTrust,
     /// False if the floor was lost, so that each class needs a fresh statement before its first activation.
     pub has_floor: bool,
+    /// Since the newest heartbeat was signed.
     pub heartbeat_age_s: Option<f64>,
+    /// Each class that the node takes or relays.
     pub classes: BTreeMap<ClassName, ClassStatus>,
+    /// Each link that is open.
     pub links: Vec<LinkStatus>,
+    /// The most that the store may hold.
     pub storage_cap_bytes: u64,
     /// The most that the work in hand can put on disk.
     pub storage_planned_bytes: u64,
@@ -32,6 +40,7 @@ pub struct Status {
     pub needs_upgrade: Option<String>,
 }
 
+/// How a class stands on a device.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum ClassState {
@@ -57,13 +66,18 @@ pub enum ClassState {
     Empty,
 }
 
+/// What a device has of one class, and what it knows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ClassStatus {
+    /// How the class stands.
     pub state: ClassState,
     /// The active version.
     pub version: Option<Version>,
+    /// The active bundle's hash, in hexadecimal.
     pub sha256: Option<String>,
+    /// The active bundle's length.
     pub bytes: Option<u64>,
+    /// The active version's signed issue time.
     pub issued_unix_s: Option<f64>,
     /// Since the active version was issued. It is unknown if the time is, or if the version was misdated.
     pub age_s: Option<f64>,
@@ -71,6 +85,7 @@ pub struct ClassStatus {
     pub confirmed_age_s: Option<f64>,
     /// The newest version that a release or a heartbeat has named.
     pub newest_version: Option<Version>,
+    /// How far fetching a newer version has got.
     pub progress: Option<Progress>,
     /// Why the class is not current, where the state does not say it all.
     pub note: Option<String>,
@@ -79,21 +94,32 @@ pub struct ClassStatus {
 /// Of the payloads that lead to the newest version.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
+    /// What is here and verified.
     pub have_bytes: u64,
+    /// What is needed in all.
     pub total_bytes: u64,
 }
 
+/// What one link has carried since it was added.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LinkStatus {
+    /// As [`super::Node::add_link`] gave it.
     pub id: LinkId,
+    /// Who can send and who can hear on it.
     pub kind: LinkKind,
     /// An estimate, from the offers heard lately.
     pub neighbours: u32,
+    /// Since the last frame came in.
     pub last_heard_s: Option<f64>,
+    /// Frames handed to the driver.
     pub sent_frames: u64,
+    /// Their bytes.
     pub sent_bytes: u64,
+    /// Frames taken in, junk included.
     pub received_frames: u64,
+    /// Their bytes.
     pub received_bytes: u64,
+    /// What its daily budget still allows, if it has one.
     pub budget_left_bytes: Option<u64>,
 }
 

@@ -21,10 +21,14 @@ const HAS_MORE: u8 = 0b1000;
 
 type Link = [u8; LINK_BYTES];
 
+/// What a statement says, and so which key signs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
+    /// The keys of an epoch.
     Root = 1,
+    /// One version of a class.
     Release = 2,
+    /// The time, and the newest versions.
     Heartbeat = 3,
     /// Any kind from 4 to 7. Its head can be checked, so that a forgery cannot raise the call for an upgrade.
     Unknown = 4,
@@ -33,8 +37,11 @@ pub enum Kind {
 /// The first piece of a statement, taken apart but not checked.
 #[derive(Clone, Copy, Debug)]
 pub struct Head<'a> {
+    /// The whole head, as it is sent.
     pub bytes: &'a [u8],
+    /// 1 or 2. It decides how the body is read.
     pub format: u8,
+    /// What the body holds.
     pub kind: Kind,
     /// The key's place in the root's list for this kind of statement.
     pub signer: u8,
@@ -46,6 +53,7 @@ pub struct Head<'a> {
 }
 
 impl<'a> Head<'a> {
+    /// It costs no hash.
     pub fn parse(bytes: &'a [u8]) -> Result<Self, StatementError> {
         let (fixed, rest) = bytes.split_at_checked(HEAD_FIXED_BYTES).ok_or(StatementError::Malformed)?;
         let (tag, signer) = (fixed[NONCE_BYTES], fixed[NONCE_BYTES + 1]);
@@ -126,10 +134,12 @@ pub struct Assembly {
 }
 
 impl Assembly {
+    /// Starts with a head whose signature has been checked.
     pub fn new(head: &Head<'_>) -> Self {
         Self { pieces: vec![Bytes::copy_from_slice(head.bytes)], next: head.next }
     }
 
+    /// The head's bytes.
     pub fn head(&self) -> &[u8] {
         &self.pieces[0]
     }
@@ -147,6 +157,7 @@ impl Assembly {
         Some(place)
     }
 
+    /// Whether the last piece has come.
     pub fn is_whole(&self) -> bool {
         self.next.is_none()
     }
@@ -165,10 +176,12 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// The form that files hold.
     pub fn to_bytes(&self) -> Vec<u8> {
         encoding::encode(&self.pieces)
     }
 
+    /// Checks that the pieces are chained to the head.
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, StatementError> {
         encoding::decode::<Vec<Bytes>>(bytes).ok_or(StatementError::Malformed)?.try_into()
     }
@@ -178,6 +191,7 @@ impl Statement {
         &self.pieces
     }
 
+    /// The first piece, taken apart.
     pub fn head(&self) -> Head<'_> {
         Head::parse(&self.pieces[0]).expect("the head was parsed when the statement was assembled")
     }
@@ -211,8 +225,11 @@ impl From<Statement> for Vec<Bytes> {
 /// A key, its place in the root's list, and the fleet for which it signs.
 #[derive(Clone, Copy)]
 pub struct Signer<'a> {
+    /// Every signature covers it, so that no other fleet accepts the statement.
     pub fleet: FleetId,
+    /// What signs.
     pub key: &'a dyn SecretKey,
+    /// Its place in the root's list for the kind of statement.
     pub index: u8,
 }
 
@@ -259,6 +276,7 @@ impl Unstamped {
         nonces.into_iter().find(|nonce| meets(&work(&self.digest, nonce.to_le_bytes()), bits))
     }
 
+    /// Finishes the statement with a nonce from [`Self::search`].
     pub fn stamp(self, nonce: u32) -> Statement {
         let head = [&nonce.to_le_bytes(), &self.head[..]].concat();
         Statement { pieces: std::iter::once(head.into()).chain(self.rest).collect() }

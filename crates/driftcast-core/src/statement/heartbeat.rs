@@ -7,10 +7,12 @@ use super::fields::Fields;
 use super::{Kind, ReleaseBody, SecretKey, Statement, StatementError, Trust, Unstamped, require};
 use crate::{ClassId, MAX_CLASSES, Timestamp, Version, encoding};
 
+/// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeartbeatBody {
     /// Rises with every heartbeat, and has the epoch in it as a version does.
     pub counter: Version,
+    /// The issuer's clock, which may go back from one heartbeat to the next.
     pub time: Timestamp,
     /// Only the classes that the issuer knows to be current.
     pub newest: Vec<Listing>,
@@ -19,7 +21,9 @@ pub struct HeartbeatBody {
 /// What a heartbeat says of one class.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Listing {
+    /// The class that is meant.
     pub class: ClassId,
+    /// Its newest version.
     pub version: Version,
     /// The start of the bundle's SHA-256. Only format 1 has none.
     content: Option<[u8; 8]>,
@@ -31,6 +35,7 @@ const NO_CONTENT: [u8; 8] = [0; 8];
 type Signed = (ClassId, i64, [u8; 8]);
 
 impl Listing {
+    /// Calls this release its class's newest.
     pub fn of(release: &ReleaseBody) -> Self {
         Self { class: release.class.id(), version: release.version, content: release.sha256.first_chunk().copied() }
     }
@@ -52,14 +57,17 @@ impl Listing {
 }
 
 impl HeartbeatBody {
+    /// What it says of a class, if anything.
     pub fn listing(&self, class: ClassId) -> Option<&Listing> {
         self.newest.iter().find(|listing| listing.class == class)
     }
 
+    /// The version that it gives a class, if any.
     pub fn version_of(&self, class: ClassId) -> Option<Version> {
         self.listing(class).map(|listing| listing.version)
     }
 
+    /// The body in the newest format.
     pub fn to_bytes(&self) -> Vec<u8> {
         let signed = |listing: &Listing| -> Signed {
             (listing.class, self.counter.0.wrapping_sub(listing.version.0) as i64, listing.content.unwrap_or_default())
@@ -115,6 +123,7 @@ impl Heartbeat {
         Ok(Self(Arc::new((body, statement.clone()))))
     }
 
+    /// As it was signed, to be stored or passed on.
     pub fn statement(&self) -> &Statement {
         &self.0.1
     }

@@ -24,7 +24,9 @@ pub use root::{MAX_STAMP_BITS, ReleaseKey, RootBody, RootDraft};
 pub use trust::{FleetId, Trust};
 pub use trust_file::{TrustFile, TrustFileError};
 
+/// Why a statement is refused, or cannot be signed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum StatementError {
     #[error("the statement is malformed")]
     Malformed,

@@ -14,17 +14,23 @@ const RETIRES: u32 = 3;
 /// What was decided for a class. It dereferences to how the bundle is delivered.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ReleaseBody {
+    /// The class that it is for.
     pub class: ClassName,
+    /// It rises with each release of the class, repeats included.
     pub version: Version,
     /// The newest urgent version that this one is or includes, or [`Version::NONE`].
     pub urgent: Version,
+    /// When the decision was made, by the issuer's clock.
     pub issued: Timestamp,
+    /// The bundle's length.
     pub len: u64,
+    /// The bundle's hash.
     pub sha256: [u8; 32],
     /// Set if the release decides nothing, and only signs an earlier [`Self::decision`] again, as a rotation does.
     pub repeats: Option<Version>,
     /// The class ends: devices remove its bundle. The release's own bundle is empty.
     pub retires: bool,
+    /// How the bundle travels.
     pub delivery: Delivery,
 }
 
@@ -41,6 +47,7 @@ impl Deref for ReleaseBody {
 pub struct ReleaseLead<'a> {
     /// Not yet checked to be a class name.
     pub class: &'a str,
+    /// As [`ReleaseBody::urgent`].
     pub urgent: Version,
 }
 
@@ -54,6 +61,7 @@ fn urgent_of(version: Version, back: Option<u64>) -> Option<Version> {
 }
 
 impl<'a> ReleaseLead<'a> {
+    /// `None` if the head does not start as a release does.
     pub fn peek(head: &Head<'a>) -> Option<Self> {
         let (version, back, class): Lead<'_> = encoding::take(&mut &*head.chunk)?;
         Some(Self { class, urgent: urgent_of(version, back)? })
@@ -75,6 +83,7 @@ impl ReleaseBody {
         is_later || (is_same && self.version >= floor.version)
     }
 
+    /// The body in the newest format.
     pub fn to_bytes(&self) -> Vec<u8> {
         let back = (self.urgent != Version::NONE).then(|| self.version.0.wrapping_sub(self.urgent.0));
         let lead: Lead<'_> = (self.version, back, self.class.as_str());
@@ -138,6 +147,7 @@ impl Release {
         Ok(Self(Arc::new((body, statement.clone()))))
     }
 
+    /// As it was signed, to be stored or passed on.
     pub fn statement(&self) -> &Statement {
         &self.0.1
     }

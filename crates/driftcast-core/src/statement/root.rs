@@ -13,14 +13,17 @@ use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
 pub const MAX_STAMP_BITS: u8 = 27;
 const MAX_KEYS: usize = 16;
 
+/// A key that may sign releases.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReleaseKey {
+    /// Its public half.
     pub key: PublicKey,
     /// The classes that it may sign; all of them if empty.
     pub classes: Vec<ClassName>,
 }
 
 impl ReleaseKey {
+    /// Whether it may sign the class.
     pub fn allows(&self, class: &ClassName) -> bool {
         self.allows_name(class.as_str())
     }
@@ -30,20 +33,27 @@ impl ReleaseKey {
     }
 }
 
+/// The terms of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootBody {
     /// 1 for a fleet's first root, then one more each time.
     pub epoch: u32,
+    /// When it was proposed, by the issuer's clock.
     pub issued: Timestamp,
+    /// How many root keys must endorse this root and the next.
     pub threshold: u8,
+    /// The keys that endorse roots.
     pub root_keys: Vec<PublicKey>,
+    /// A release names its key by its place here.
     pub release_keys: Vec<ReleaseKey>,
+    /// The one key that signs heartbeats.
     pub heartbeat_key: PublicKey,
     /// The difficulty of stamps on this epoch's releases and heartbeats, and on the next root.
     pub stamp_bits: u8,
 }
 
 impl RootBody {
+    /// Checks the limits on keys, the threshold and the stamp.
     pub fn validate(&self) -> Result<(), StatementError> {
         let distinct = self.root_keys.iter().collect::<BTreeSet<_>>().len();
         require(distinct == self.root_keys.len(), "a root key is listed twice")?;
@@ -59,6 +69,7 @@ impl RootBody {
 /// A root that is collecting signatures. It can be carried from one key holder to the next.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RootDraft {
+    /// What is being endorsed.
     pub body: RootBody,
     /// Each key's signature, in two halves.
     endorsements: Vec<(PublicKey, [[u8; 32]; 2])>,
@@ -68,6 +79,7 @@ pub struct RootDraft {
 }
 
 impl RootDraft {
+    /// A draft with no signature yet.
     pub fn new(body: RootBody) -> Self {
         Self { body, endorsements: Vec::new(), fields: Vec::new() }
     }

@@ -53,10 +53,12 @@ impl Trust {
         Ok(())
     }
 
+    /// The id that the first root gives the fleet.
     pub fn fleet(&self) -> FleetId {
         self.fleet
     }
 
+    /// The newest root's epoch.
     pub fn epoch(&self) -> u32 {
         self.bodies.len() as u32
     }
@@ -71,6 +73,7 @@ impl Trust {
         &self.statements
     }
 
+    /// The root of an epoch that the chain has reached.
     pub fn root_at(&self, epoch: u32) -> Result<&RootBody, StatementError> {
         self.bodies.get((epoch as usize).wrapping_sub(1)).ok_or(StatementError::UnknownEpoch(epoch))
     }

@@ -9,12 +9,15 @@ const FORMAT: u32 = 1;
 /// What a trust file holds.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct TrustFile {
+    /// Every root from the first on.
     pub trust: Trust,
     /// A device that is enrolled from this file never activates anything older than these.
     pub newest: Vec<Release>,
 }
 
+/// Why a trust file is refused.
 #[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum TrustFileError {
     #[error("not a trust file: {0}")]
     Json(#[from] serde_json::Error),
@@ -38,6 +41,7 @@ struct Json {
 }
 
 impl TrustFile {
+    /// The file's text.
     pub fn to_json(&self) -> String {
         let in_hex = |statement: &Statement| hex::encode(statement.to_bytes());
         let json = Json {
@@ -49,6 +53,7 @@ impl TrustFile {
         serde_json::to_string_pretty(&json).expect("strings always serialise") + "\n"
     }
 
+    /// Verifies every root and release in the text.
     pub fn from_json(text: &str) -> Result<Self, TrustFileError> {
         #[derive(Deserialize)]
         struct Format {

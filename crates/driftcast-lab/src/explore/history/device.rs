@@ -23,7 +23,7 @@ pub(super) struct Device {
     /// Whether its clock has ever been wrong.
     pub has_erred: bool,
     /// Whether it remembers a time at which its clock was right.
-    pub has_the_time: bool,
+    has_the_time: bool,
     /// Whether its floor was ever lost.
     pub is_floorless: bool,
 }
@@ -61,6 +61,13 @@ impl Device {
         self.restart(true_ms)
     }
 
+    /// A device that did not have the time could not tell whether what it heard meanwhile came before its date.
+    pub fn regain_the_time(&mut self) {
+        if !std::mem::replace(&mut self.has_the_time, true) {
+            self.since_ms.values_mut().for_each(|since_ms| *since_ms = i64::MAX);
+        }
+    }
+
     /// From now on, holds the device only to what its disk shows.
     pub fn forget(&mut self) {
         let contents = &self.machine.contents;
@@ -95,7 +102,7 @@ impl Device {
         self.machine.contents.data.clear();
         for (class, status) in &status.classes {
             let (name, active) = (format!("{}: {class}", self.name), found.active.iter().find(|it| it.class == *class));
-            require(status.version == active.map(|it| it.version), "status", || {
+            require(status.version == active.filter(|it| !it.retires).map(|it| it.version), "status", || {
                 format!("{name} misreports its version")
             })?;
             let Some(active) = active else { continue };
@@ -103,7 +110,8 @@ impl Device {
             if let Some(had) = self.had.insert(class.clone(), held) {
                 oracle.check_move(&name, had, held)?;
             }
-            self.machine.contents.data.insert(class.clone(), held);
+            // A retirement leaves nothing in the data by which an old floor could be noticed.
+            self.machine.contents.data.extend((!active.retires).then(|| (class.clone(), held)));
             self.machine.contents.floor.insert(class.clone(), held);
             let since_ms = *self.since_ms.entry(held.1).or_insert(true_ms);
             if self.has_the_time {

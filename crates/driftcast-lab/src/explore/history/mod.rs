@@ -15,6 +15,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use driftcast_core::lab::{self, Memo};
+use driftcast_issuer::IssuerError;
 use fastrand::Rng;
 
 use self::signatures::Signatures;
@@ -40,6 +41,10 @@ pub enum Step {
         class: usize,
         urgent: bool,
         again: bool,
+    },
+    Retire {
+        site: usize,
+        class: usize,
     },
     /// Starts a slow publication, which commits at the site's next [`Step::Finish`].
     Begin {
@@ -127,7 +132,7 @@ fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
 
 fn routine(rng: &mut Rng) -> Step {
     let (site, class) = (site(rng), rng.usize(..CLASSES.len()));
-    match rng.u8(..20) {
+    match rng.u8(..21) {
         0..3 => Step::Pass { ms: pick(rng, &[3 * SECOND_MS, 61 * SECOND_MS, 61 * SECOND_MS, 3 * DAY_MS]) },
         3..7 => Step::Publish { site, class, urgent: rng.bool(), again: rng.u8(..6) == 0 },
         7 => Step::Rotate { site },
@@ -135,6 +140,7 @@ fn routine(rng: &mut Rng) -> Step {
         12..15 => Step::Meet(who(rng), who(rng)),
         15..17 => Step::Replay { to: who(rng), parcel: rng.usize(..1000) },
         17 => Step::PowerCut(who(rng)),
+        18 => Step::Retire { site, class },
         _ => Step::BackUp(who(rng)),
     }
 }
@@ -164,8 +170,11 @@ fn fault(kind: u8, rng: &mut Rng) -> Step {
 pub fn check(steps: &[Step]) -> Option<Failure> {
     let run = || {
         let mut world = World::new()?;
-        steps.iter().try_for_each(|step| world.take(*step))?;
-        world.calm()
+        match steps.iter().try_for_each(|step| world.take(*step)) {
+            // An issuer that finds two different roots for one epoch in its files rightly refuses to run.
+            Err(error) if world.is_forked && matches!(error.downcast_ref(), Some(IssuerError::OtherFleet(_))) => Ok(()),
+            outcome => outcome.and_then(|()| world.calm()),
+        }
     };
     let memo: Arc<dyn Memo> = Arc::new(Signatures::default());
     match catch_unwind(AssertUnwindSafe(|| lab::with(&memo, run))) {

@@ -84,7 +84,9 @@ impl Oracle {
 
     /// Checks the bytes that a program would read against what the device says, and returns their publication.
     pub fn check_content(&self, name: &str, release: &Release, shown: Option<Bytes>) -> Result<usize> {
-        let place = self.identify(release).filter(|_| shown.is_some_and(|bytes| sha256(&bytes) == release.sha256));
+        let place = self
+            .identify(release)
+            .filter(|_| shown.map(|bytes| sha256(&bytes)) == (!release.retires).then_some(release.sha256));
         require(place.is_some(), "integrity", || format!("{name} shows other bytes than were published"))?;
         Ok(place.unwrap_or_default())
     }

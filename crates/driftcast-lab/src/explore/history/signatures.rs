@@ -2,8 +2,7 @@
 
 use std::sync::Mutex;
 
-use driftcast_core::Bytes;
-use driftcast_core::lab::{Memo, Remembered};
+use driftcast_core::lab::Memo;
 use rustc_hash::FxHashMap;
 
 use crate::locked;
@@ -15,17 +14,5 @@ pub(super) struct Signatures(Mutex<FxHashMap<Vec<u8>, bool>>);
 impl Memo for Signatures {
     fn passes(&self, inputs: &[&[u8]], check: &dyn Fn() -> bool) -> bool {
         *locked(&self.0).entry(inputs.concat()).or_insert_with(check)
-    }
-
-    fn recall(&self, _: &[u8], _: &[&Bytes], compute: &mut dyn FnMut() -> Remembered) -> Remembered {
-        compute()
-    }
-
-    fn share(&self, bytes: Bytes) -> Bytes {
-        bytes
-    }
-
-    fn share_symbol(&self, _: &[u8]) -> Option<Bytes> {
-        None
     }
 }

@@ -43,7 +43,9 @@ fn new_machine() -> Machine<Records> {
 /// A refusal that tells the operator what to do is a right answer.
 pub(super) fn unless_refused<T>(outcome: Result<T, IssuerError>) -> Result<Option<T>> {
     match outcome {
-        Err(IssuerError::Unheard | IssuerError::NoKey { .. } | IssuerError::Superseded { .. }) => Ok(None),
+        Err(
+            IssuerError::NoClass(_) | IssuerError::Unheard | IssuerError::NoKey { .. } | IssuerError::Superseded { .. },
+        ) => Ok(None),
         outcome => Ok(Some(outcome?)),
     }
 }
@@ -169,7 +171,7 @@ impl Site {
         require(!is_acknowledged || !is_overtaken, "overtaken", || "a slow publication undid a later one".into())
     }
 
-    /// Returns whether the publication was acknowledged.
+    /// An empty bundle retires the class. Returns whether the publication was acknowledged.
     pub fn publish(
         &mut self,
         class: &ClassName,
@@ -190,7 +192,8 @@ impl Site {
         true_ms: i64,
         oracle: &mut Oracle,
     ) -> Result<bool> {
-        let decision = Decision { content: Content::Bundle(bundle.clone()), urgent, now: self.date(true_ms) };
+        let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle.clone()) };
+        let decision = Decision { content, urgent, now: self.date(true_ms) };
         let Some(made) = unless_refused(self.issuer().decide(ticket, &decision, &|_| ()))? else { return Ok(false) };
         require(!self.must_hear(), "unheard", || "an issuer that had forgotten published at once".into())?;
         // An issuer that is told to win signs a century ahead of its clock. It cannot also beat an earlier such release

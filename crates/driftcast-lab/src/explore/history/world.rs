@@ -25,7 +25,7 @@ pub(super) struct World {
     /// The longest chain of roots that was ever made.
     newest_trust: Trust,
     /// Whether two issuers that could not know of each other have each made a root for one epoch.
-    is_forked: bool,
+    pub is_forked: bool,
     /// Whether every issuer's clock and memory have been sound, so that a fresh statement names the newest version.
     is_issuer_sound: bool,
     passed_on: Vec<Parcel>,
@@ -88,6 +88,7 @@ impl World {
             | Step::Lose(Who::Site(number), _)
             | Step::Rebuild { site: number, .. }
             | Step::Publish { site: number, .. }
+            | Step::Retire { site: number, .. }
             | Step::Begin { site: number, .. }
             | Step::Finish { site: number }
             | Step::Rotate { site: number }
@@ -120,7 +121,7 @@ impl World {
             }
             Step::Synchronise(_) => {
                 (device.machine.clock_error_ms, device.machine.is_synchronised) = (0, true);
-                device.has_the_time = true;
+                device.regain_the_time();
             }
             Step::BackUp(_) => device.machine.backup = Some(device.machine.back_up()),
             Step::Lose(_, parts) => device.restore(None, parts, true_ms)?,
@@ -155,6 +156,9 @@ impl World {
                 let bundle = earlier.nth(1).filter(|_| again).map(|it| it.bundle.clone());
                 let bundle = bundle.unwrap_or_else(|| self.new_bundle());
                 site.publish(&class, (bundle, urgent), true_ms, &mut self.oracle)?;
+            }
+            Step::Retire { class: number, .. } => {
+                site.publish(&class(number)?, (Bytes::new(), false), true_ms, &mut self.oracle)?;
             }
             Step::Begin { class: number, .. } => site.begin(&class(number)?)?,
             Step::Finish { .. } => site.finish(self.new_bundle(), true_ms, &mut self.oracle)?,
