@@ -10,8 +10,9 @@ use super::holding::Holding;
 use super::job::{Urgency, WHOLE_BYTES};
 use crate::payload::PayloadId;
 
-/// The symbols and solved blocks of one payload of [`WHOLE_BYTES`], so that the usual largest never waits for a disk.
-const ALL_BYTES: u64 = 18_000_000;
+/// The symbols and solved blocks of one payload of [`WHOLE_BYTES`] in the smallest symbols, so that the usual
+/// largest never waits for a disk.
+const ALL_BYTES: u64 = 23_000_000;
 /// A larger payload would not fit anyway, and keeps only the blocks that it is working on.
 const LARGE_BYTES: u64 = 4_000_000;
 /// How far past either bound symbols are still taken while the disk catches up.
@@ -38,8 +39,7 @@ pub fn review(holdings: &mut BTreeMap<PayloadId, Holding>, job_bytes: u64, urgen
     let begun = gathers.iter().filter(|(_, _, gather)| gather.held_bytes() > REVIEW_BYTES);
     // If they cannot all be kept whole, room is left for a job that solves one of them again and stores it.
     let do_all_fit = begun.map(|(_, _, gather)| gather.geometry.len).sum::<u64>() <= WHOLE_BYTES;
-    let job_bytes = if do_all_fit { job_bytes } else { job_bytes.max(WHOLE_BYTES + LARGE_BYTES) };
-    let room_bytes = ALL_BYTES.saturating_sub(job_bytes).max(LARGE_BYTES);
+    let room_bytes = if do_all_fit { ALL_BYTES.saturating_sub(job_bytes).max(LARGE_BYTES) } else { LARGE_BYTES };
     let mut total_bytes: u64 = gathers.iter().map(|(_, _, gather)| gather.held_bytes()).sum();
     for (_, _, gather) in &mut gathers {
         if total_bytes > room_bytes {
