@@ -252,12 +252,15 @@ impl Draw {
         self.rng.pick([2.0, 90.0, 86_400.0, 59.0 * YEAR_S]) * self.rng.pick([-1.0, 1.0])
     }
 
-    /// An issuer that has lost its files may have forgotten an urgent version, so it signs the next one as urgent.
+    /// An issuer that has lost its files may have forgotten an urgent version, and overruling a thief is urgent too.
+    /// Either way each class's next release includes an urgent version, which the scenario must say.
     fn mark_urgent_after_losses(&mut self) {
-        let Spec { faults, bundles, .. } = &mut self.plan.spec;
-        for fault in faults.iter().filter(|fault| fault.devices == ISSUER && loses_files(fault)) {
+        let Spec { faults, bundles, rotations, .. } = &mut self.plan.spec;
+        let losses = faults.iter().filter(|fault| fault.devices == ISSUER && loses_files(fault)).map(|it| it.at_s);
+        let revocations = rotations.iter().filter(|rotation| rotation.stolen_s.is_some()).map(|it| it.at_s);
+        for at_s in losses.chain(revocations) {
             for class in self.largest.keys() {
-                let next = bundles.iter_mut().find(|it| it.class == *class && it.at_s >= Some(fault.at_s));
+                let next = bundles.iter_mut().find(|it| it.class == *class && it.at_s >= Some(at_s));
                 next.into_iter().for_each(|bundle| bundle.urgent = true);
             }
         }

@@ -37,6 +37,10 @@ pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut 
 
     let is_in_trouble = |name: &String, fault: &FaultSpec| fault.devices == *name && fault.at_s + fault.for_s > at_s;
     honest.retain(|name| !plan.spec.faults.iter().any(|fault| is_in_trouble(name, fault)));
+    // An issuer that came back near the end could not publish all that is due.
+    for fault in plan.spec.faults.iter_mut().filter(|fault| fault.at_s + fault.for_s > at_s) {
+        fault.for_s += TOGETHER_S;
+    }
     rng.shuffle(&mut honest);
     let end_s = plan.spec.duration_s;
     let meeting = |pair: &[String]| Meeting { start_s: at_s, end_s, link: LINK.into(), devices: pair.to_vec() };

@@ -48,7 +48,7 @@ pub(super) const ECHO: Repertoire = &[
 /// Poses as a crowd of holders that are answering, with statements and symbols that nobody can use.
 pub(super) const SILENCER: Repertoire = &[
     &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Statement, &[Mislabel])],
-    &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Statement, &[Partial, Pad])],
+    &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Announcement, &[Partial, Pad])],
     &[(FalseSymbols, &[FirstLabel])],
     &[(GenuineSymbols, &[FirstLabel])],
     &[(Symbols, &[NewLabel])],

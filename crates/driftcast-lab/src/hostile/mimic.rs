@@ -34,7 +34,7 @@ pub(super) struct Mimic {
 struct Victims {
     /// The last urgent release and the one before it, newest first.
     releases: Vec<Release>,
-    /// Whether the first one's bundle is new and not empty, so that its statement is not a whole update.
+    /// Whether the first one's bundle is new, not empty and not inline, so that its statement is no whole update.
     needs_data: bool,
     /// The first one's payloads, and those of all current releases. Each list is in order of how much a device that is
     /// one version behind lacks.
@@ -155,7 +155,8 @@ impl Victims {
             all.iter().filter(|target| releases.first().is_some_and(|last| target.is_in(last))).cloned().collect();
         let is_new =
             |last: &Release| catalogue.classes.values().flatten().all(|it| it == last || it.sha256 != last.sha256);
-        let needs_data = releases.first().is_some_and(|last| last.len > 0 && is_new(last));
+        let needs_data =
+            releases.first().is_some_and(|last| last.len > 0 && last.delivery.tail.is_empty() && is_new(last));
         Self { releases, needs_data, own, genuine: Battery::new(all.clone(), Choice::Few, mtu), all }
     }
 }
