@@ -72,12 +72,14 @@ way before each one. Each figure is from three runs of 20.
 | format 1, directory | 159 ms, 297 ms | 340 ms, 505 ms |
 | directory | 186 ms, 337 ms | 440 ms, 670 ms |
 | bucket | 226 ms, 411 ms | 758 ms, 2,651 ms |
+| bucket, not waiting for a lost swap | 230 ms, 459 ms | 738 ms, 1,076 ms |
 
 The directory's row includes the round's other changes, such as the search for private keys, and was not split further.
 
 The one slow case missed the 2 s target. Timing each request at the proxy showed that SeaweedFS answers the loser of two
 overlapping conditional writes only after 2.0 s. A swap that is unanswered now looks at the head every 250 ms, and
-gives up once it has changed, since its write can then no longer be made.
+gives up once it has changed, since its write can then no longer be made. The stall had shown in one of 120 publications,
+so the last row alone does not prove the fix; the proxy's timings are the evidence for the cause.
 
 ## What went wrong
 
