@@ -1,10 +1,13 @@
 //! A payload that is not yet whole: its verified symbols, and what each block still needs.
 
+mod arrivals;
+
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
 
+use self::arrivals::Arrivals;
 use super::job::{Seal, Solve, Solved, Stretch};
 use super::journal::Journal;
 use super::prefix::Prefix;
@@ -34,6 +37,7 @@ pub struct Gather {
     distrusts_prefix: bool,
     pub journal: Journal,
     pub last_useful_at: Uptime,
+    pub arrivals: Arrivals,
     /// See [`crate::wire::Request::touched`].
     pub touched: u64,
     pub stage: Stage,
@@ -176,6 +180,7 @@ impl Gather {
             distrusts_prefix: false,
             journal: Journal::default(),
             last_useful_at: Uptime::default(),
+            arrivals: Arrivals::default(),
             touched: 0,
             stage: Stage::Collecting,
             candidate: None,
@@ -223,6 +228,7 @@ impl Gather {
             if block.sieve.as_mut().is_none_or(|sieve| sieve.keep(geometry.esi(leaf))) {
                 block.keep(leaf, symbol, &geometry);
                 self.journal.note(leaf);
+                self.arrivals.note(leaf);
                 self.grown_bytes += symbol.len() as u64 + SYMBOL_OVERHEAD_BYTES;
                 self.touched |= 1 << (offset(leaf) >> (geometry.block_height - 6));
             }

@@ -27,9 +27,20 @@ pub struct Entry<'a> {
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub enum Body<'a> {
     /// `waiting` counts the other senders that queue for these channels at the sending host.
-    Frame { sender: u32, channels: Vec<u32>, waiting: u16, bytes: &'a [u8] },
+    Frame {
+        sender: u32,
+        channels: Vec<u32>,
+        waiting: u16,
+        #[serde(serialize_with = "at_once")]
+        bytes: &'a [u8],
+    },
     /// Shows that the path between two hosts works, how recent the sender's news is, and how its clock compares.
     Pulse { news_us: u64, least_gap_us: Option<i64> },
+}
+
+/// Serde would write a slice one byte at a time.
+fn at_once<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 pub fn encode(part: &impl Serialize) -> Vec<u8> {

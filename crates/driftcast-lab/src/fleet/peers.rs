@@ -1,5 +1,6 @@
 //! What a host knows of the others: when each was last heard, and how far its clock is from this one's.
 
+use std::collections::VecDeque;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -16,8 +17,8 @@ pub const SILENCE: Duration = Duration::from_millis(3500);
 const ISSUER_SILENCE: Duration = Duration::from_secs(1);
 /// The most by which two clocks may differ, in scenario time. The referee allows no more.
 const MAX_OFFSET_US: i64 = 500_000;
-/// The most by which two clocks drift apart between two pulses.
-const DRIFT: Duration = Duration::from_micros(200);
+/// An offset rests on this many pulses, as in NTP's clock filter. More would lag behind a clock that is being corrected.
+const GAPS_KEPT: usize = 8;
 
 pub struct Peers {
     me: HostId,
@@ -33,8 +34,8 @@ struct Peer {
     heard_since_us: u64,
     /// Whether the record says that it can be heard.
     is_found: bool,
-    /// The least of late by which this clock at a pulse's arrival was ahead of the peer's at its sending.
-    least_gap_us: Option<i64>,
+    /// For the last pulses, this clock at the arrival less the peer's at the sending.
+    gaps_us: VecDeque<i64>,
     /// This clock less the peer's.
     offset_us: i64,
 }
@@ -49,7 +50,8 @@ impl Peers {
         let peer = &mut locked(&self.peers)[usize::from(host)];
         if peer.heard_us == 0 || now_us >= peer.heard_us + self.clock.span_us(SILENCE) {
             // A frame is on the air from its sending. The peer may also have started again, with another clock.
-            (peer.heard_since_us, peer.least_gap_us) = (sent_us.min(now_us), None);
+            peer.heard_since_us = sent_us.min(now_us);
+            peer.gaps_us.clear();
         }
         peer.heard_us = now_us;
     }
@@ -58,16 +60,15 @@ impl Peers {
     /// gaps are the most exact. `gap_there_us` is the peer's [`Self::least_gap_us`] for this host.
     pub fn note_pulse(&self, host: HostId, gap_us: i64, gap_there_us: Option<i64>) {
         let peer = &mut locked(&self.peers)[usize::from(host)];
-        let drift_us = self.clock.span_us(DRIFT) as i64;
-        let least_us = peer.least_gap_us.map_or(gap_us, |least_us| gap_us.min(least_us.saturating_add(drift_us)));
-        peer.least_gap_us = Some(least_us);
-        if let Some(there_us) = gap_there_us {
+        peer.gaps_us.truncate(GAPS_KEPT - 1);
+        peer.gaps_us.push_front(gap_us);
+        if let Some((least_us, there_us)) = peer.gaps_us.iter().min().zip(gap_there_us) {
             peer.offset_us = (least_us.saturating_sub(there_us) / 2).clamp(-MAX_OFFSET_US, MAX_OFFSET_US);
         }
     }
 
     pub fn least_gap_us(&self, host: HostId) -> Option<i64> {
-        locked(&self.peers)[usize::from(host)].least_gap_us
+        locked(&self.peers)[usize::from(host)].gaps_us.iter().copied().min()
     }
 
     /// What this host's clock read when the peer's read `at_us`.
@@ -108,7 +109,11 @@ mod tests {
             ahead.note_pulse(1, 45_000 + 10_000 + queued_us, behind.least_gap_us(0));
             behind.note_pulse(0, -45_000 + 10_000 + queued_us / 3, ahead.least_gap_us(1));
         }
-        assert!(ahead.local_us(1, 1_000_000).abs_diff(1_045_000) <= 200);
-        assert!(behind.local_us(0, 1_000_000).abs_diff(955_000) <= 200);
+        assert_eq!((ahead.local_us(1, 1_000_000), behind.local_us(0, 1_000_000)), (1_045_000, 955_000));
+        for _ in 0..=GAPS_KEPT {
+            ahead.note_pulse(1, 145_000 + 10_000, behind.least_gap_us(0));
+            behind.note_pulse(0, -145_000 + 10_000, ahead.least_gap_us(1));
+        }
+        assert_eq!(ahead.local_us(1, 1_000_000), 1_145_000, "after a clock has been corrected");
     }
 }

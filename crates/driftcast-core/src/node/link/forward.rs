@@ -23,9 +23,11 @@ pub struct Forwarder {
     pub owed: BTreeMap<u32, u32>,
     /// The leaves that are here and that an asker lacks.
     lacked: BTreeSet<u32>,
-    /// The leaves that were here at the last look, and when the last of them came.
+    /// The leaves that were here at the last look, and how many had arrived by then.
     known: LeafSet,
-    known_at: Option<Uptime>,
+    arrived: Option<u64>,
+    /// Whether `known` has every leaf of the blocks that are owed, up to `arrived`.
+    is_searched: bool,
     in_flight: VecDeque<(Uptime, u32)>,
     pub spool: Spool,
 }
@@ -33,10 +35,12 @@ pub struct Forwarder {
 impl Forwarder {
     /// Takes an asker's map, which shows nothing that was sent after `as_of`.
     pub fn hear(&mut self, gather: &Gather, map: &LeafMap, as_of: Uptime) {
-        if self.known_at.is_none() {
+        if self.arrived.is_none() {
             gather.kept(0..gather.geometry.leaves()).for_each(|leaf| _ = self.known.insert(leaf));
-            self.known_at = Some(gather.last_useful_at);
+            self.arrived = Some(gather.arrivals.count());
         }
+        // The request may be for more blocks.
+        self.is_searched = false;
         while self.in_flight.pop_front_if(|(at, _)| *at < as_of).is_some() {}
         let skipped: BTreeSet<u32> = map.useless().chain(self.in_flight.iter().map(|(_, leaf)| *leaf)).collect();
         let end = map.range().end.min(gather.geometry.leaves());
@@ -45,9 +49,14 @@ impl Forwarder {
 
     /// Queues the symbols that have come since the last look.
     pub fn refill(&mut self, gather: &Gather) {
-        if self.known_at.replace(gather.last_useful_at) != Some(gather.last_useful_at) {
+        let before = self.arrived.replace(gather.arrivals.count());
+        if let Some(new) = before.filter(|_| self.is_searched).and_then(|count| gather.arrivals.since(count)) {
+            let owed = new.filter(|leaf| self.owed.contains_key(&gather.geometry.block_of(*leaf)));
+            self.lacked.extend(owed.filter(|leaf| self.known.insert(*leaf)));
+        } else if before != self.arrived {
             let blocks = self.owed.keys().map(|block| gather.geometry.leaves_of(*block));
             self.lacked.extend(blocks.flat_map(|leaves| gather.kept(leaves)).filter(|leaf| self.known.insert(*leaf)));
+            self.is_searched = true;
         }
         // A failed solve throws useless symbols out, and a large payload's leave memory.
         while let Some(leaf) = self.next(gather).filter(|leaf| gather.symbol(*leaf).is_none()) {
