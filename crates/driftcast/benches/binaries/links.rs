@@ -27,6 +27,7 @@ const PATHS: [(u64, u64, u64, usize); 7] = [
     (1_000_000_000, 2, 500_000, 8_000_000),
 ];
 const PATH_DEADLINE: Duration = Duration::from_secs(1_200);
+const CHANGE_BYTES: [usize; 3] = [32, 600, 4_000];
 const TRUCKS: usize = 10_000;
 const GATEWAY_RATE_BPS: f64 = 10e6;
 
@@ -129,10 +130,11 @@ pub fn measure_gateway(sheet: &mut Sheet) {
     std::thread::sleep(Duration::from_secs(10));
     let idle_percent = usage::cpu_percent(&daemon, || std::thread::sleep(Duration::from_secs(10)));
     sheet.record("a gateway with 10,000 trucks, idle", &[idle_percent], "% core", Target::None);
-    revoke(sheet, "quiet", (&fleet, &gateway, &daemon, &crowd), &mut list);
+    let stage = (&fleet, &gateway, &daemon, &crowd);
+    CHANGE_BYTES.into_iter().for_each(|bytes| revoke(sheet, "quiet", stage, &mut list, bytes));
     fleet.publish("maps", &noise(8_000_000, 2));
     std::thread::sleep(Duration::from_secs(20));
-    revoke(sheet, "during a bulk transfer", (&fleet, &gateway, &daemon, &crowd), &mut list);
+    CHANGE_BYTES.into_iter().for_each(|bytes| revoke(sheet, "under bulk", stage, &mut list, bytes));
     sheet.record("  its peak memory", &[usage::peak_mb(&daemon).unwrap()], "MB", Target::AtMost(256.0));
     sheet.record("  trucks pushed out", &[gateway.link_count("evicted_peers") as f64], "", Target::AtMost(0.0));
 }
@@ -143,8 +145,11 @@ fn revoke(
     when: &str,
     (fleet, gateway, daemon, crowd): (&Fleet, &Device, &Process, &Crowd),
     list: &mut Vec<u8>,
+    change_bytes: usize,
 ) {
-    let change = noise(600, list.len() as u64);
+    // The trucks' reports of the last change would otherwise count against this one.
+    std::thread::sleep(Duration::from_secs(5));
+    let change = noise(change_bytes, list.len() as u64);
     list.extend(&change);
     fleet.publish_with("list", list, &["--urgent"]);
     gateway.wait_for("list", list);
@@ -153,7 +158,7 @@ fn revoke(
     let last = crowd.wait_for(list);
     let took_s = (last.at - started).as_secs_f64();
     let limit_s = (TRUCKS * (last.release_bytes + change.len() + 28)) as f64 * 8.0 / GATEWAY_RATE_BPS;
-    sheet.record(&format!("  an urgent patch to all, {when}"), &[took_s], "s", Target::None);
+    sheet.record(&format!("  {change_bytes} urgent bytes to all, {when}"), &[took_s], "s", Target::None);
     sheet.record("    against the link's limit", &[took_s / limit_s], "times", Target::AtMost(1.5));
     sheet.record("    the gateway's CPU", &[percent], "% core", Target::AtMost(200.0));
 }

@@ -159,7 +159,7 @@ impl Relay {
     }
 
     pub fn report(&self, now: Now) -> Report {
-        let transports = self.links.iter().map(Link::report).collect();
+        let transports = self.links.iter().map(|link| link.report(now)).collect();
         Report { transports, ..Report::of(&self.node, now, DaemonState::Running) }
     }
 

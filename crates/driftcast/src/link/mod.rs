@@ -178,8 +178,10 @@ impl Link {
         self.transport.wake(&mut wiring);
         for _ in 0..SEND_BATCH_FRAMES {
             wiring.refresh(&*self.transport);
-            let Some(to) = self.transport.blocker().is_none().then(|| wiring.next_turn()).flatten() else { break };
-            if let Some(traffic) = wiring.poll_frame(to, &mut self.frame) {
+            let Some(turn @ (to, _)) = self.transport.blocker().is_none().then(|| wiring.next_turn()).flatten() else {
+                break;
+            };
+            if let Some(traffic) = wiring.poll_frame(turn, &mut self.frame) {
                 self.transport.send(&mut wiring, to, &self.frame, traffic);
             }
         }
@@ -187,8 +189,8 @@ impl Link {
     }
 
     /// The link's counts and problem.
-    pub fn report(&self) -> TransportReport {
-        TransportReport { up: self.transport.is_up(), ..self.accounts.report() }
+    pub fn report(&self, now: Now) -> TransportReport {
+        TransportReport { up: self.transport.is_up(), ..self.accounts.report(now) }
     }
 
     /// Records exactly what was spent, before a clean stop.

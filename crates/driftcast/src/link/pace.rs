@@ -8,12 +8,18 @@ const CATCH_UP_NS: u128 = 4_000_000;
 
 pub struct Pacer {
     rate_bps: u64,
+    catch_up_ns: u128,
     free_at_ns: u128,
 }
 
 impl Pacer {
     pub fn new(rate_bps: u64) -> Self {
-        Self { rate_bps: rate_bps.max(1), free_at_ns: 0 }
+        Self { rate_bps: rate_bps.max(1), catch_up_ns: CATCH_UP_NS, free_at_ns: 0 }
+    }
+
+    /// A limit on each second's bytes, which may all go at once.
+    pub fn by_the_second(rate_bps: u64) -> Self {
+        Self { catch_up_ns: 1_000_000_000, ..Self::new(rate_bps) }
     }
 
     pub fn free_at(&self) -> Uptime {
@@ -21,7 +27,7 @@ impl Pacer {
     }
 
     pub fn spend(&mut self, now: Uptime, bytes: u64) {
-        let earliest_ns = (u128::from(now.0) * 1_000).saturating_sub(CATCH_UP_NS);
+        let earliest_ns = (u128::from(now.0) * 1_000).saturating_sub(self.catch_up_ns);
         let airtime_ns = (u128::from(bytes) * 8_000_000_000).div_ceil(u128::from(self.rate_bps));
         self.free_at_ns = self.free_at_ns.max(earliest_ns) + airtime_ns;
     }

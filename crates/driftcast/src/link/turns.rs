@@ -8,7 +8,7 @@ use driftcast_core::Uptime;
 use driftcast_core::node::{LinkId, Traffic};
 
 /// Ordinary traffic gets one byte for this many urgent ones, so that asking for urgent data cannot stop it.
-const URGENT_WEIGHT: i64 = 19;
+const URGENT_WEIGHT: i64 = 49;
 
 /// Sorts as the queues are laid out: each variant is one queue, in the order of its service.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -55,13 +55,20 @@ impl Turns {
         Some(link)
     }
 
-    /// Takes out the link whose turn it is.
-    pub fn pop_next(&mut self) -> Option<LinkId> {
+    /// Takes out the link whose turn it is, and says which queue it was in.
+    pub fn pop_next(&mut self) -> Option<(LinkId, Traffic)> {
         let ordinary = self.first_ordinary().filter(|_| self.urgent_lead_bytes > 0);
-        let (_, link) =
-            ordinary.or(self.order.first().copied()).filter(|(place, _)| !matches!(place, Place::Until(_)))?;
+        let (link, traffic) = match ordinary.or(self.order.first().copied())? {
+            (Place::Urgent { .. }, link) => (link, Traffic::Urgent),
+            (Place::Ordinary { .. }, link) => (link, Traffic::Ordinary),
+            (Place::Until(_), _) => return None,
+        };
         self.remove(link);
-        Some(link)
+        Some((link, traffic))
+    }
+
+    pub fn has_urgent(&self) -> bool {
+        matches!(self.order.first(), Some((Place::Urgent { .. }, _)))
     }
 
     /// Counts a frame against its kind's share.
@@ -98,18 +105,18 @@ mod tests {
     use super::*;
 
     #[test]
-    fn urgent_links_go_first_in_turn_and_ordinary_ones_keep_a_twentieth() {
+    fn urgent_links_go_first_in_turn_and_ordinary_ones_keep_a_fiftieth() {
         let traffic = |link: LinkId| if link.0 < 2 { Traffic::Urgent } else { Traffic::Ordinary };
         let (mut turns, mut frames) = (Turns::default(), [0u32; 4]);
         (0..4).rev().map(LinkId).for_each(|link| turns.queue(link, traffic(link)));
-        for turn in 0..4_200 {
-            let link = turns.pop_next().unwrap();
+        for turn in 0..10_200 {
+            let (link, _) = turns.pop_next().unwrap();
             assert!(turn > 0 || traffic(link) == Traffic::Urgent);
             frames[link.0 as usize] += 1;
             turns.count(traffic(link), 1_000);
             turns.queue(link, traffic(link));
         }
-        assert_eq!(frames, [2_000, 2_000, 100, 100]);
+        assert_eq!(frames, [5_000, 5_000, 100, 100]);
     }
 
     #[test]

@@ -5,7 +5,8 @@ use std::io;
 use std::path::Path as FilePath;
 
 use anyhow::Result;
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Node, Path, Traffic};
+use driftcast_core::budget::Meter;
+use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Traffic};
 use driftcast_core::{Now, Uptime};
 use tracing::{debug, info, warn};
 
@@ -82,11 +83,11 @@ impl Accounts {
         }
     }
 
-    pub fn report(&self) -> TransportReport {
+    pub fn report(&self, now: Now) -> TransportReport {
         let problems = self.report.problem.as_deref().into_iter().chain(self.budget.as_ref().and_then(Budget::problem));
         TransportReport {
             peers: self.outlets.len(),
-            budget_left_bytes: self.budget.as_ref().map(|budget| budget.meter.left_bytes()),
+            budget_left_bytes: self.budget.as_ref().map(|budget| budget.left_bytes(now)),
             problem: Some(problems.collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty()),
             ..self.report.clone()
         }
@@ -106,7 +107,7 @@ impl Wiring<'_> {
         &mut self.accounts.report
     }
 
-    pub fn meter(&self) -> Option<&driftcast_core::budget::Meter> {
+    pub fn meter(&self) -> Option<&Meter> {
         self.accounts.budget.as_ref().map(|budget| &budget.meter)
     }
 
@@ -171,20 +172,21 @@ impl Wiring<'_> {
         }
     }
 
-    /// The outlet whose turn it is, if the rate allows a frame.
-    pub fn next_turn(&mut self) -> Option<LinkId> {
+    /// The outlet whose turn it is, and what for, if the rate allows a frame.
+    pub fn next_turn(&mut self) -> Option<(LinkId, Traffic)> {
         (self.accounts.pacer.free_at() <= self.now.uptime).then(|| self.accounts.turns.pop_next())?
     }
 
     /// Ends an outlet's turn. It may have had nothing to send after all.
-    pub fn poll_frame(&mut self, link: LinkId, frame: &mut Vec<u8>) -> Option<Traffic> {
-        if let Some(budget) = &self.accounts.budget {
-            self.node.allow(link, budget.meter.allowance());
-        }
+    pub fn poll_frame(&mut self, (link, turn): (LinkId, Traffic), frame: &mut Vec<u8>) -> Option<Traffic> {
+        let allowance = self.meter().map_or(Allowance::UNLIMITED, Meter::allowance);
+        // Its own queue keeps a share for ordinary frames, but those must not pass other outlets' urgent ones.
+        let is_reserved = turn == Traffic::Urgent && self.accounts.turns.has_urgent();
+        self.node.allow(link, if is_reserved { Allowance { ordinary_bytes: 0, ..allowance } } else { allowance });
+        let traffic = self.node.poll_traffic(self.now, link, frame);
+        self.node.allow(link, allowance);
         self.stir(link);
-        self.node
-            .poll_traffic(self.now, link, frame)
-            .inspect(|&traffic| self.accounts.turns.count(traffic, frame.len()))
+        traffic.inspect(|&traffic| self.accounts.turns.count(traffic, frame.len()))
     }
 
     /// Charges a frame that is about to leave. Returns false, and the frame must be dropped, if the budget does not

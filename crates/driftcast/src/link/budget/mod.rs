@@ -62,6 +62,13 @@ impl Budget {
         self.meter.allowance()
     }
 
+    /// The node's thread may have been paused since the last update.
+    pub fn left_bytes(&self, now: Now) -> u64 {
+        let mut meter = self.meter.clone();
+        meter.advance(now);
+        meter.left_bytes()
+    }
+
     pub fn problem(&self) -> Option<&'static str> {
         match self.meter.allowance() {
             Allowance { urgent_bytes: 0, .. } => Some("its budget is holding back all data until it refills"),

@@ -25,7 +25,8 @@ pub struct Door {
 
 impl Door {
     pub fn new(rate_bps: u64) -> Self {
-        let pacer = Pacer::new(rate_bps / CHALLENGE_RATE_DIVISOR);
+        // Trucks that lost their gateway together also come back together.
+        let pacer = Pacer::by_the_second(rate_bps / CHALLENGE_RATE_DIVISOR);
         Self { next_answer: vec![Uptime(0); SLOTS], slots: RandomState::new(), pacer }
     }
 

@@ -22,6 +22,8 @@ const MAX_POLLS: usize = 1_024;
 /// The wait for a report until the round trip is known, and the least wait on top of the round trip.
 const FIRST_TIMEOUT_US: u64 = 1_000_000;
 const TIMEOUT_MARGIN_US: f64 = 10_000.0;
+/// A stalled flow tries this often before it doubles the wait, since on a bad path few polls get there and back.
+const STALLED_TRIES: u32 = 4;
 /// A window that has been less than half used for this long, and for this many round trips, starts afresh.
 const IDLE: (u64, f64) = (1_000_000, 3.0);
 /// The base round trip is measured again after this long, and this many round trips, as in BBR.
@@ -140,15 +142,19 @@ impl Flow {
 
     /// When to poll again because the reports that the window waits for may have been lost.
     pub fn timeout_at(&self, longest_us: u64) -> Option<Uptime> {
-        self.is_stalled().then(|| self.retry_at(longest_us))
+        self.is_stalled().then(|| self.backoff(self.timeouts / STALLED_TRIES, longest_us))
     }
 
     /// When the last poll counts as lost. The wait doubles each time, up to `longest_us`.
     pub fn retry_at(&self, longest_us: u64) -> Uptime {
+        self.backoff(self.timeouts, longest_us)
+    }
+
+    fn backoff(&self, doublings: u32, longest_us: u64) -> Uptime {
         let once_us = self.rtt_us.map_or(FIRST_TIMEOUT_US, |(smoothed, deviation)| {
             (smoothed + (4.0 * deviation).max(TIMEOUT_MARGIN_US)) as u64
         });
-        self.waiting_since + once_us.saturating_mul(1 << self.timeouts.min(32)).min(longest_us.max(once_us))
+        self.waiting_since + once_us.saturating_mul(1 << doublings.min(32)).min(longest_us.max(once_us))
     }
 
     pub fn time_out(&mut self, now: Uptime) -> Control {

@@ -253,6 +253,12 @@ fn random_loss_and_jitter_are_not_taken_for_congestion() {
 }
 
 #[test]
+fn a_patch_crosses_a_path_that_loses_most_frames_at_over_2_kbit_s() {
+    let faded = [0.5, 0.6].map(|loss| (Road { loss, ..road(200_000, 100, 30_000) }, 100_000));
+    check(faded, |road, outcome| outcome.slowdown < road.rate_bps as f64 / 2_000.0);
+}
+
+#[test]
 fn a_policer_that_delays_nothing_is_found_by_its_loss() {
     let policed = [(64_000, 300, 10_000), (2_000_000, 1, 30_000), (2_000_000, 60, 100_000), (20_000_000, 40, 200_000)];
     let policed = policed.map(|(rate, rtt, burst)| (Road { is_policer: true, ..road(rate, rtt, burst) }, 4_000_000));

@@ -205,7 +205,7 @@ impl Peer {
         let keepalive_us = KEEPALIVE_US.max(wiring.meter().map_or(0, |meter| meter.upkeep_interval_us(exchange_bytes)));
         match (self.role, flow.unanswered_since()) {
             (Role::Guest { .. }, _) => flow.timeout_at(keepalive_us),
-            (Role::Configured, Some(_)) => Some(flow.retry_at(keepalive_us)),
+            (Role::Configured, Some(_)) => flow.timeout_at(keepalive_us).or(Some(flow.retry_at(keepalive_us))),
             (Role::Configured, None) => {
                 flow.timeout_at(keepalive_us).or(Some(self.reported_at.map_or(Uptime(0), |at| at + keepalive_us)))
             }

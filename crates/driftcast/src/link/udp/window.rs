@@ -13,8 +13,8 @@ use driftcast_core::Uptime;
 const INITIAL_FRAMES: f64 = 10.0;
 /// Two polls' worth, so that the path is busy while a report is on its way.
 const MIN_FRAMES: f64 = 4.0;
-/// The slowest pace, in frames for each round trip.
-const MIN_PACED_FRAMES: f64 = 1.0 / 4_096.0;
+/// No loss slows a flow below 4 kbit/s, or below a frame in each round trip if that is less. In bytes a microsecond.
+const LEAST_RATE: f64 = 0.000_5;
 /// Slow start triples the window in each round trip up to this size, since most patches are small. Then it doubles it.
 const SMALL_FRAMES: f64 = 64.0;
 /// Loss that ends slow start, on top of what would count as congestion later.
@@ -271,7 +271,7 @@ impl Window {
             _ => carried_bytes,
         };
         (self.phase, self.round) = (Phase::Cubic { cut_at: now, peak_bytes }, Round::new(now));
-        self.bytes = (carried_bytes * CUBIC_BETA).max(MIN_PACED_FRAMES * self.frame_bytes);
+        self.bytes = (carried_bytes * CUBIC_BETA).max(self.frame_bytes.min(LEAST_RATE * round.least_rtt_us));
     }
 
     /// The loss beyond the path's own and two standard deviations of it, which is about that of a Poisson count.
