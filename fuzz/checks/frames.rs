@@ -107,7 +107,7 @@ pub fn send(device: &mut Station, links: &[LinkId], milliseconds: u64, turns: u8
     for _ in 0..turns {
         device.pass(milliseconds * 1000);
         for (link, (kind, mtu)) in links.iter().zip(LINKS) {
-            if device.node.poll_frame(device.now, *link, &mut frame) {
+            if device.node.poll_frame(device.now, *link, &mut frame).is_some() {
                 assert!(kind != LinkKind::ReceiveOnly && (1..=mtu).contains(&frame.len()), "{kind:?}: {frame:?}");
                 let mut rest = &frame[..];
                 while !rest.is_empty() {

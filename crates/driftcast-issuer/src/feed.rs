@@ -32,7 +32,7 @@ pub struct Heard {
     trust: Trust,
     releases: Vec<Release>,
     heartbeat: Option<Heartbeat>,
-    damaged_files: u64,
+    payload_losses: u64,
 }
 
 impl Heard {
@@ -41,7 +41,7 @@ impl Heard {
         let (trust, releases) =
             (node.trust().clone(), node.newest_releases().chain(node.rival_releases()).cloned().collect());
         let heartbeat = node.heartbeat().cloned();
-        Self { trust, releases, heartbeat, damaged_files: node.counters().damaged_files }
+        Self { trust, releases, heartbeat, payload_losses: node.payload_losses() }
     }
 
     /// Whether the issuer should hear of the node again after `event`.
@@ -65,7 +65,7 @@ pub struct Feed {
     heartbeat_at: Mutex<Uptime>,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
-    damaged_files: AtomicU64,
+    payload_losses: AtomicU64,
 }
 
 impl Feed {
@@ -78,7 +78,7 @@ impl Feed {
             cache_cursor: Mutex::default(),
             heartbeat_at: Mutex::default(),
             heard_epoch: 0.into(),
-            damaged_files: 0.into(),
+            payload_losses: 0.into(),
         }
     }
 
@@ -148,7 +148,7 @@ impl Feed {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
             *locked(&self.heartbeat_at) = Uptime::default();
         }
-        if self.damaged_files.swap(heard.damaged_files, Ordering::Relaxed) != heard.damaged_files {
+        if self.payload_losses.swap(heard.payload_losses, Ordering::Relaxed) != heard.payload_losses {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
             *locked(&self.cache_cursor) = Cursor::default();
             *locked(&self.cursor) = Cursor::default();

@@ -4,7 +4,6 @@ use super::Config;
 use super::dates::Dates;
 use super::history::History;
 use super::job::Waypoint;
-use super::turns::Turn;
 use crate::payload::PayloadId;
 use crate::statement::{Head, Release};
 use crate::{ClassName, Timestamp, Uptime, Version};
@@ -13,6 +12,8 @@ use crate::{ClassName, Timestamp, Uptime, Version};
 /// added for each such release, and is longer than a turn, so a relay that has many cannot go round them for ever.
 const SPURN_US: (u64, u64) = (60_000_000, 6_000_000);
 const MAX_SPURNED: usize = 512;
+/// An in-between release that has had no new symbol for this long gives way: to the newest, or to another like it.
+pub const STUCK_US: u64 = 3_000_000;
 
 pub struct Class {
     pub name: ClassName,
@@ -57,6 +58,13 @@ pub struct Work {
     /// The checkpoints that the device has failed to make by itself, which must be fetched.
     pub unmade: Vec<PayloadId>,
     pub waypoint: Option<Waypoint>,
+}
+
+/// Which release has the room, when the storage cap leaves enough for only one of two.
+#[derive(Clone, Copy, Default)]
+pub struct Turn {
+    pub is_in_between: bool,
+    pub began: Option<Uptime>,
 }
 
 impl Class {

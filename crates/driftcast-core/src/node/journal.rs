@@ -10,12 +10,11 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::finish::RETRY_US;
-use super::gather::{Gather, Stage};
+use super::gather::Gather;
 use super::job::{Fault, Task, WHOLE_BYTES};
 use super::spill::REVIEW_BYTES;
-use super::state::State;
-use crate::payload::{Branch, PayloadId, PayloadSpec, Span, Tree};
+use super::timers::RETRY_US;
+use crate::payload::{Branch, PayloadSpec, Span, Tree};
 use crate::storage::{Key, Storage, StorageError};
 use crate::wire::{self, Part};
 use crate::{Blob, Uptime, encoding};
@@ -212,12 +211,12 @@ impl Gather {
         !self.journal.is_torn
     }
 
-    /// When [`State::flush_journals`] next has something to do for this payload.
+    /// When [`super::payloads::Payloads::flush_journals`] next has something to do for this payload.
     pub fn journal_due_at(&mut self) -> Option<Uptime> {
         if self.grown_bytes >= REVIEW_BYTES { Some(self.last_useful_at) } else { self.write_due_at() }
     }
 
-    fn write_due_at(&mut self) -> Option<Uptime> {
+    pub fn write_due_at(&mut self) -> Option<Uptime> {
         let journal = &mut self.journal;
         journal.is_pressed &= !journal.unwritten.is_empty();
         if journal.unwritten.is_empty() || journal.batch.is_some() {
@@ -235,7 +234,7 @@ impl Gather {
         Some(due_at.max(journal.retry_at))
     }
 
-    fn write_journal(&mut self, now: Uptime, left_out: &mut u64) -> Option<Task> {
+    pub fn write_journal(&mut self, now: Uptime, left_out: &mut u64) -> Option<Task> {
         let (spec, afresh) = (self.spec, std::mem::take(&mut self.journal.is_torn) && !self.has_spilled());
         if afresh {
             let unwritten = self.kept(0..self.geometry.leaves()).collect();
@@ -277,24 +276,6 @@ impl Gather {
             self.journal.batch = Some(Batch { began: now, leaves, records });
             Task::Journal { spec, began: now, bytes: Bytes::from(out), afresh }
         })
-    }
-}
-
-impl State {
-    /// Spills what there is no memory for, and starts the writes that are due.
-    pub fn flush_journals(&mut self, now: Uptime, even_if_early: bool) {
-        self.review_memory();
-        for id in self.holdings.keys().copied().collect::<Vec<PayloadId>>() {
-            // A journal written after the whole payload would be left behind.
-            let gather = self.holdings.get_mut(&id).and_then(|holding| holding.gather_mut());
-            let Some(gather) = gather.filter(|gather| gather.stage != Stage::Finishing) else { continue };
-            gather.journal.is_pressed |= even_if_early;
-            let is_due = gather.write_due_at().is_some_and(|at| at <= now);
-            let task = is_due.then(|| gather.write_journal(now, &mut self.counters.refused.unjournaled_symbols));
-            let next_at = gather.write_due_at();
-            self.set_alarm(next_at);
-            task.flatten().into_iter().for_each(|task| self.queue(task));
-        }
     }
 }
 

@@ -32,11 +32,9 @@ impl Listener {
     /// [`receive::take_in`] for a frame, and then for each earlier part that it has made checkable.
     pub fn take_in(&mut self, state: &mut State, link: &mut Link, now: Now, frame: &[u8]) -> Traffic {
         let mut traffic = receive::take_in(state, link, now, frame);
-        if state.plan_is_stale {
-            state.replan(now);
-        }
-        self.hold(frame, &state.holdings);
-        while let Some(part) = self.release(&state.holdings) {
+        state.replan_if_stale(now);
+        self.hold(frame, &state.payloads.holdings);
+        while let Some(part) = self.release(&state.payloads.holdings) {
             traffic = traffic.max(receive::take_in(state, link, now, &part));
         }
         traffic

@@ -1,19 +1,17 @@
 //! A relay: the whole protocol as a state machine.
 //!
-//! The driver feeds it frames, time and finished jobs, and polls it for frames, jobs and events. Frames go to a
-//! [`link`], which knows its neighbours; what they teach goes into the [`state`], which knows the releases and
-//! payloads; [`plan`] turns that into jobs and wants.
+//! The driver feeds a [`Node`] frames, time and finished jobs, and polls it for frames, jobs and events. The
+//! [front page](crate) has an example.
 
-mod admit;
-mod assemblies;
+mod admission;
+mod agenda;
 mod carry;
 mod catalog;
 mod class;
 mod clock;
 mod counters;
 mod dates;
-mod finish;
-mod gate;
+mod files;
 mod gather;
 mod history;
 mod holding;
@@ -24,21 +22,18 @@ mod link;
 mod listener;
 mod mints;
 mod notes;
+mod payloads;
 mod plan;
 mod prefix;
 mod receive;
-mod room;
-mod routes;
-mod setbacks;
 mod spill;
 mod state;
 mod status;
-mod turns;
-mod work;
+mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub use admit::ImportReport;
+pub use admission::ImportReport;
 pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Coverage, Refusals};
@@ -48,6 +43,7 @@ pub(crate) use journal::share_journal;
 pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 
+use self::agenda::News;
 use self::link::Link;
 use self::listener::Listener;
 use self::state::State;
@@ -131,7 +127,7 @@ impl Node {
         let id = LinkId(place as u32);
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), self.seed, now.uptime));
-        link.on_change(self.state.for_links(), now.uptime, &state::News::default());
+        link.on_change(self.state.for_links(), now.uptime, &News::default());
         id
     }
 
@@ -150,7 +146,7 @@ impl Node {
             Some(listener) => listener.take_in(&mut self.state, link, now, frame),
             None => receive::take_in(&mut self.state, link, now, frame),
         };
-        self.state.news.iter_mut().for_each(|news| news.link = Some(link.id()));
+        self.state.agenda.news.iter_mut().for_each(|news| news.link = Some(link.id()));
         self.settle(now);
         traffic
     }
@@ -185,23 +181,18 @@ impl Node {
         self.link(link)?.send_at()
     }
 
-    /// Replaces `out` with the next frame, if one is due. Call it when the link can take a frame, since a frame
-    /// goes stale while it waits. It may also queue jobs.
-    pub fn poll_frame(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> bool {
-        self.poll_traffic(now, link, out).is_some()
-    }
-
-    /// [`Self::poll_frame`], for a driver that keeps a budget: it also says what the frame is for.
-    pub fn poll_traffic(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> Option<Traffic> {
+    /// Replaces `out` with the next frame, if one is due, and says what it is for. Call it when the link can take a
+    /// frame, since a frame goes stale while it waits. It may also queue jobs.
+    pub fn poll_frame(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> Option<Traffic> {
         out.clear();
         let link = self.links.get_mut(link.0 as usize)?.as_mut()?;
         let traffic = link.poll(self.state.for_links(), now.uptime, out);
-        self.queue_mints();
+        self.state.queue_mints();
         traffic
     }
 
     pub fn wake_at(&self) -> Uptime {
-        self.state.alarm
+        self.state.agenda.timers.next()
     }
 
     /// Call it at [`Self::wake_at`], and soon after the wall clock may have stepped.
@@ -216,20 +207,15 @@ impl Node {
     }
 
     pub fn finish(&mut self, now: Now, done: Done) {
-        let mint = done.mint;
-        let sheaf = self.state.finish(now, done);
-        if let Some((id, index)) = mint {
-            for link in self.state.mints.finish(id, index, sheaf.as_ref()) {
-                if let (Some(Some(waiting)), Some(sheaf)) = (self.links.get_mut(link.0 as usize), &sheaf) {
-                    waiting.minted(id, sheaf);
-                    self.stirred.insert(link);
-                    if let Some(holding) = self.state.holdings.get_mut(&id).filter(|_| waiting.takes_requests()) {
-                        holding.lease(now.uptime);
-                    }
+        if let Some(minted) = self.state.finish(now, done) {
+            for link in minted.links {
+                let Some(Some(waiting)) = self.links.get_mut(link.0 as usize) else { continue };
+                waiting.minted(minted.id, &minted.sheaf);
+                self.stirred.insert(link);
+                let holding = self.state.payloads.holdings.get_mut(&minted.id);
+                if let Some(holding) = holding.filter(|_| waiting.takes_requests()) {
+                    holding.lease(now.uptime);
                 }
-            }
-            if sheaf.is_none() {
-                self.state.retry_by(now.uptime + finish::RETRY_US);
             }
         }
         self.settle(now);
@@ -237,11 +223,11 @@ impl Node {
 
     /// Whether any job is waiting or running.
     pub fn is_busy(&self) -> bool {
-        !self.state.jobs.is_empty()
+        !self.state.agenda.jobs.is_empty()
     }
 
     pub fn poll_event(&mut self) -> Option<Event> {
-        self.state.events.pop_front()
+        self.state.agenda.events.pop_front()
     }
 
     /// Checks a parcel as frames would be checked, and queues jobs for the payloads that are wanted.
@@ -253,7 +239,7 @@ impl Node {
 
     /// Everything that this node could pass on, apart from payloads that are not whole.
     pub fn export(&self) -> Export {
-        Export::of(&self.state.catalog, &self.state.holdings)
+        Export::of(&self.state.catalog, &self.state.payloads.holdings)
     }
 
     /// Queues jobs that save whatever is only in memory.
@@ -267,11 +253,17 @@ impl Node {
     }
 
     pub fn status(&self, now: Now) -> Status {
-        self.state.status(now, self.links.iter().flatten().map(|link| link.status(now.uptime)).collect())
+        self.state.for_status().status(now, self.links.iter().flatten().map(|link| link.status(now.uptime)).collect())
     }
 
     pub fn counters(&self) -> &Counters {
-        &self.state.counters
+        &self.state.agenda.counters
+    }
+
+    /// A number that changes whenever the node gives a payload up as damaged. A driver that has its own copies, as an
+    /// issuer does, imports them again.
+    pub fn payload_losses(&self) -> u64 {
+        self.state.payloads.losses
     }
 
     pub fn newest_releases(&self) -> impl Iterator<Item = &Release> {
@@ -298,19 +290,13 @@ impl Node {
 
     /// Acts on whatever the last input changed.
     fn settle(&mut self, now: Now) {
-        if self.state.plan_is_stale {
-            self.state.replan(now);
-        }
-        if let Some(news) = self.state.news.take() {
+        self.state.replan_if_stale(now);
+        if let Some(news) = self.state.agenda.news.take() {
             for link in self.links.iter_mut().flatten() {
                 link.on_change(self.state.for_links(), now.uptime, &news);
                 self.stirred.insert(link.id());
             }
         }
-        self.queue_mints();
-    }
-
-    fn queue_mints(&mut self) {
-        self.state.mints.take_orders().into_iter().for_each(|task| self.state.queue(task));
+        self.state.queue_mints();
     }
 }

@@ -13,7 +13,7 @@ const MAX_PARTS: usize = 24;
 
 /// Returns whether the frame brought something urgent that was new and passed its check.
 pub fn take_in(state: &mut State, link: &mut Link, clocks: Now, mut frame: &[u8]) -> Traffic {
-    let (now, accepted, mut traffic) = (clocks.uptime, state.counters.statements_accepted, Traffic::Ordinary);
+    let (now, earlier, mut traffic) = (clocks.uptime, state.agenda.new_statements().len(), Traffic::Ordinary);
     link.start_frame(state.for_links(), now, frame);
     for _ in 0..MAX_PARTS {
         let Some(part) = Part::take(&mut frame) else { break };
@@ -21,33 +21,28 @@ pub fn take_in(state: &mut State, link: &mut Link, clocks: Now, mut frame: &[u8]
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
             Part::Head(bytes) => {
                 let Ok(head) = Head::parse(bytes) else { break };
-                state.hear_head(now, link.id(), &head);
+                state.admit(|admission, cx| admission.hear_head(cx, now, link.id(), &head));
             }
-            Part::Piece(piece) => state.hear_piece(now, piece),
+            Part::Piece(piece) => state.admit(|admission, cx| admission.hear_piece(cx, now, piece)),
             _ => {}
         }
         link.hear(state.for_links(), now, &part);
         if frame.is_empty() {
-            let mut news = state.news.iter().filter(|_| state.counters.statements_accepted > accepted);
-            let is_urgent = news.any(|news| news.statements.iter().any(|statement| is_pressing(&statement.head())));
+            let accepted = &state.agenda.new_statements()[earlier..];
+            let is_urgent = accepted.iter().any(|statement| is_pressing(&statement.head()));
             return traffic.max(Traffic::of(is_urgent));
         }
     }
-    state.counters.refused.malformed += 1;
+    state.agenda.counters.refused.malformed += 1;
     traffic
 }
 
 #[inline]
 fn take_branch(state: &mut State, link: &mut Link, clocks: Now, tag: [u8; 2], branch: &Branch<'_>) -> Traffic {
     // It may belong to a release that came earlier in this frame.
-    if state.plan_is_stale {
-        state.replan(clocks);
-    }
-    if !state.partial_tags.contains(&tag) {
-        state.counters.refused.unwanted_symbols += u64::from(branch.span.count);
-        return Traffic::Ordinary;
-    }
-    let Some((id, Intake::Symbols(kept @ 1..))) = state.hear_branch(clocks.uptime, tag, branch) else {
+    state.replan_if_stale(clocks);
+    let heard = state.payloads.hear_branch(clocks.uptime, tag, branch, &mut state.agenda);
+    let Some((id, Intake::Symbols(kept @ 1..))) = heard else {
         return Traffic::Ordinary;
     };
     let (view, effects) = state.for_links();

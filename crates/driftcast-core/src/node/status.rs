@@ -4,10 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::catalog::Class;
+use super::catalog::{Catalog, Class};
 use super::clock::{Clock, ClockTrust, millis};
-use super::state::State;
-use super::{LinkId, LinkKind};
+use super::files::Files;
+use super::payloads::Payloads;
+use super::plan::{Setbacks, routes};
+use super::{Config, LinkId, LinkKind};
 use crate::statement::Release;
 use crate::{ClassName, Now, Version};
 
@@ -138,7 +140,18 @@ impl Ages {
     }
 }
 
-impl State {
+/// What a status is read from.
+pub struct Sources<'a> {
+    pub config: &'a Config,
+    pub clock: Clock,
+    pub catalog: &'a Catalog,
+    pub payloads: &'a Payloads,
+    pub files: &'a Files,
+    pub setbacks: &'a Setbacks,
+    pub planned_bytes: u64,
+}
+
+impl Sources<'_> {
     pub fn status(&self, now: Now, links: Vec<LinkStatus>) -> Status {
         let mut clock = self.clock;
         clock.observe(now);
@@ -154,7 +167,7 @@ impl State {
             classes: classes.map(|class| (class.name.clone(), self.class_status(class, &ages))).collect(),
             links,
             storage_cap_bytes: self.config.storage_cap_bytes,
-            storage_planned_bytes: self.files.planned_bytes,
+            storage_planned_bytes: self.planned_bytes,
             storage_trouble: self.files.trouble.clone(),
             needs_upgrade: self.catalog.unreadable.as_ref().map(ToString::to_string),
         }
@@ -223,9 +236,9 @@ impl State {
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
             progress: target.map(|target| {
-                let payloads = self.routes(class, target).swap_remove(0).payloads;
+                let payloads = routes::cheapest(class, target, &self.payloads.holdings).payloads;
                 Progress {
-                    have_bytes: payloads.iter().map(|spec| self.have_bytes(spec)).sum(),
+                    have_bytes: payloads.iter().map(|spec| self.payloads.have_bytes(spec)).sum(),
                     total_bytes: payloads.iter().map(|spec| spec.len).sum(),
                 }
             }),

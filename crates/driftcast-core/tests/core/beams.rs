@@ -148,7 +148,7 @@ fn a_beam_that_is_short_of_budget_sends_only_what_is_urgent() {
     let sent: Vec<_> = frames(&mut sender).take(200).collect();
     assert!(sent.iter().any(|frame| is_of(frame, &urgent, 0)) && !sent.iter().any(|frame| is_of(frame, &ordinary, 0)));
     sender.pass(SECOND);
-    assert_eq!(sender.node.poll_traffic(sender.now, sender.link, &mut Vec::new()), Some(Traffic::Urgent));
+    assert_eq!(sender.node.poll_frame(sender.now, sender.link, &mut Vec::new()), Some(Traffic::Urgent));
 
     sender.node.allow(sender.link, Allowance::UNLIMITED);
     assert!(frames(&mut sender).take(200).any(|frame| is_of(&frame, &ordinary, 0)));

@@ -468,7 +468,7 @@ impl Device {
 
     pub fn speak(&mut self) -> Option<Vec<u8>> {
         let mut frame = Vec::new();
-        let has_spoken = self.node.poll_frame(self.now, self.link, &mut frame);
+        let has_spoken = self.node.poll_frame(self.now, self.link, &mut frame).is_some();
         assert!(frame.len() <= self.link_config.mtu);
         self.work();
         has_spoken.then_some(frame)

@@ -129,7 +129,7 @@ impl Station {
                 sides[from].run_jobs();
                 let now = sides[from].now;
                 let is_due = sides[from].node.send_at(links[from]).is_some_and(|at| at <= now.uptime);
-                if is_due && sides[from].node.poll_frame(now, links[from], &mut frame) {
+                if is_due && sides[from].node.poll_frame(now, links[from], &mut frame).is_some() {
                     assert!(frame.len() <= contact.mtu);
                     if dice.f64() >= contact.loss {
                         sides[to].node.receive(sides[to].now, links[to], &frame);

@@ -158,7 +158,7 @@ impl Device {
         out.clear();
         let Some(program) = &mut self.program else { return false };
         self.budgets.update(now_us, &self.ports, program);
-        let traffic = program.node.poll_traffic(self.clocks.now(now_us), program.links[port], out);
+        let traffic = program.node.poll_frame(self.clocks.now(now_us), program.links[port], out);
         traffic.is_some_and(|traffic| self.budgets.send(self.ports[port], out.len(), traffic))
     }
 

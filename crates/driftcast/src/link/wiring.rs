@@ -183,7 +183,7 @@ impl Wiring<'_> {
         // Its own queue keeps a share for ordinary frames, but those must not pass other outlets' urgent ones.
         let is_reserved = turn == Traffic::Urgent && self.accounts.turns.has_urgent();
         self.node.allow(link, if is_reserved { Allowance { ordinary_bytes: 0, ..allowance } } else { allowance });
-        let traffic = self.node.poll_traffic(self.now, link, frame);
+        let traffic = self.node.poll_frame(self.now, link, frame);
         self.node.allow(link, allowance);
         self.stir(link);
         traffic.inspect(|&traffic| self.accounts.turns.count(traffic, frame.len()))

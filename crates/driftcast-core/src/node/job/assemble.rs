@@ -5,7 +5,6 @@ use bytes::Bytes;
 use super::draft::{STEP_BYTES, WHOLE_BYTES};
 use super::payload::is_payload;
 use crate::node::prefix::{Loaded, Pieces};
-use crate::node::routes::Origin;
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 use crate::storage::{Storage, StorageError, VerifiedBundle};
@@ -22,6 +21,18 @@ pub enum Start {
     /// A checkpoint.
     Compressed(Pieces),
     Bytes(Bytes),
+}
+
+/// What a route starts from, in the order of preference between equal ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Origin {
+    /// A version that an earlier job has left in memory, or the empty bundle.
+    Waypoint,
+    Active,
+    /// The release's own checkpoint, which needs nothing else to be right.
+    Checkpoint,
+    /// Another release's checkpoint, which the device has or has begun to fetch.
+    FormerCheckpoint,
 }
 
 /// A version, and the steps to apply to it.

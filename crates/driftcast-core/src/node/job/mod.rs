@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-pub use self::assemble::{Assemble, Assembled, Recipe, Start, Waypoint};
+pub use self::assemble::{Assemble, Assembled, Origin, Recipe, Start, Waypoint};
 pub use self::draft::WHOLE_BYTES;
 pub use self::install::{Installed, Stage, first_task};
 pub use self::payload::{Fault, Solve, Solved};

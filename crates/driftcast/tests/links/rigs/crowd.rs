@@ -131,7 +131,7 @@ impl Truck {
                 *entry = (entry.0 + 1, last);
             }
         }
-        while self.link.is_some_and(|link| self.node.poll_traffic(now, link, frame).is_some()) {
+        while self.link.is_some_and(|link| self.node.poll_frame(now, link, frame).is_some()) {
             let _ = self.socket.send(frame);
         }
         self.link

@@ -2,10 +2,11 @@
 
 use bytes::Bytes;
 
-use super::catalog::Class;
-use super::job::{Recipe, Start};
-use super::library::{self, Library, Source};
-use super::prefix::{Piece, Pieces};
+use crate::node::catalog::Class;
+use crate::node::holding::Holdings;
+use crate::node::job::{Origin, Recipe, Start};
+use crate::node::library::{self, Library, Source};
+use crate::node::prefix::{Piece, Pieces};
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 
@@ -19,16 +20,9 @@ pub struct Route {
     pub transfer_bytes: u64,
 }
 
-/// What a route starts from, in the order of preference between equal ones.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Origin {
-    /// A version that an earlier job has left in memory, or the empty bundle.
-    Waypoint,
-    Active,
-    /// The release's own checkpoint, which needs nothing else to be right.
-    Checkpoint,
-    /// Another release's checkpoint, which the device has or has begun to fetch.
-    FormerCheckpoint,
+/// The cheapest way to `release`.
+pub fn cheapest(class: &Class, release: &Release, holdings: &Holdings) -> Route {
+    routes(&Library::of(class, holdings), class, release).swap_remove(0)
 }
 
 /// The ways to `release`, cheapest first. There is always one.

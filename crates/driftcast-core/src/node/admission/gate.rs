@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use fastrand::Rng;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::{LinkId, Refusals};
 use crate::Uptime;
+use crate::node::{LinkId, Refusals};
 
 /// 250 checks a second: about 1% of a server's core.
 const CHECK_US: u64 = 4000;

@@ -4,7 +4,7 @@
 //! the class with the most heads loses its lowest: replays then neither push a newer statement out nor buy
 //! signature checks.
 
-use super::Refusals;
+use crate::node::Refusals;
 use crate::statement::{Assembly, Head, Kind, ReleaseLead};
 use crate::{ClassId, Version};
 
@@ -17,6 +17,14 @@ type Label = (Group, Version, [u8; 4]);
 fn label(head: &Head<'_>) -> Label {
     let lead = (head.kind == Kind::Release).then(|| ReleaseLead::peek(head)).flatten();
     ((head.kind, lead.map(|lead| ClassId::of(lead.class))), head.version, std::array::from_fn(|i| head.bytes[i]))
+}
+
+/// What became of a piece.
+pub enum Placed {
+    Unawaited,
+    Kept,
+    /// It made this statement whole.
+    Last(Assembly),
 }
 
 #[derive(Default)]
@@ -52,10 +60,12 @@ impl Assemblies {
         }
     }
 
-    /// `None` if nothing waits for the piece. Otherwise the assembly, if the piece was its last.
-    pub fn offer(&mut self, piece: &[u8]) -> Option<Option<Assembly>> {
-        let place = if self.waiting.is_empty() { None } else { Assembly::offer(&mut self.waiting, piece) }?;
-        Some(self.waiting[place].is_whole().then(|| self.remove(place)))
+    pub fn offer(&mut self, piece: &[u8]) -> Placed {
+        match if self.waiting.is_empty() { None } else { Assembly::offer(&mut self.waiting, piece) } {
+            Some(place) if self.waiting[place].is_whole() => Placed::Last(self.remove(place)),
+            Some(_) => Placed::Kept,
+            None => Placed::Unawaited,
+        }
     }
 
     /// Drops the heads that `is_news` no longer holds for.

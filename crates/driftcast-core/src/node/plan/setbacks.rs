@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use super::finish::RETRY_US;
-use super::routes::{Origin, Route};
+use super::routes::Route;
+use crate::node::job::Origin;
+use crate::node::timers::RETRY_US;
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::{ClassId, Uptime, Version};

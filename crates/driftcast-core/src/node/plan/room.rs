@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use super::catalog::Class;
-use super::gather::Stage;
-use super::job::Recipe;
-use super::journal::Journal;
-use super::library::Library;
-use super::routes::{self, Origin, Route};
+use super::routes::{self, Route};
 use super::setbacks::Setbacks;
 use crate::ClassId;
+use crate::node::catalog::Class;
+use crate::node::gather::Stage;
+use crate::node::job::{Origin, Recipe};
+use crate::node::journal::Journal;
+use crate::node::library::Library;
 use crate::parcel::Candidate;
 use crate::payload::{CODEC_LINEAR, Crown, NODE_BYTES, PayloadId, PayloadSpec};
 use crate::statement::Release;

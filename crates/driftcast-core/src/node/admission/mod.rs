@@ -1,0 +1,327 @@
+//! Accepting statements. The numbered steps are those of "Accepting a statement" in `docs/protocol.md`.
+
+mod assemblies;
+mod gate;
+
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+
+use self::assemblies::{Assemblies, Placed};
+use self::gate::{Gate, Mark};
+use super::agenda::Agenda;
+use super::catalog::{Catalog, NO_RIVAL};
+use super::class::{Class, STUCK_US};
+use super::clock::Clock;
+use super::files::Files;
+use super::job::Task;
+use super::payloads::Payloads;
+use super::timers::Timer;
+use super::{Config, Event, LinkId};
+use crate::statement::{Assembly, Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, meets};
+use crate::{ClassId, Uptime, Version};
+
+/// The statements that are on their way into the catalog.
+#[derive(Default)]
+pub struct Admission {
+    gate: Gate,
+    assemblies: Assemblies,
+}
+
+/// What admission reads of the node, and what it changes.
+pub struct Context<'a> {
+    pub config: &'a Config,
+    pub clock: &'a Clock,
+    pub payloads: &'a Payloads,
+    pub catalog: &'a mut Catalog,
+    pub files: &'a mut Files,
+    pub agenda: &'a mut Agenda,
+    pub rng: &'a mut Rng,
+}
+
+/// What became of a parcel's statements. Its payloads are checked by jobs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ImportReport {
+    pub accepted: usize,
+    /// Statements that were known, replayed or superseded.
+    pub not_newer: usize,
+    /// Why each of the others was refused.
+    pub refused: Vec<String>,
+}
+
+/// The one refusal that a later statement can lift.
+const NO_ROOM: StatementError = StatementError::Invalid("the device already knows 64 classes");
+
+enum Dropped {
+    NotNewer,
+    Refused(StatementError),
+}
+
+impl From<StatementError> for Dropped {
+    fn from(error: StatementError) -> Self {
+        Self::Refused(error)
+    }
+}
+
+impl Admission {
+    pub fn hear_head(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, head: &Head<'_>) {
+        let Some(mark) = self.screen_head(cx, now, head) else { return };
+        if self.gate.is_open(now) {
+            self.check(cx, now, head, mark);
+        } else {
+            self.gate.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
+            cx.agenda.timers.set_by(Timer::Verify, self.gate.next_turn_at());
+        }
+    }
+
+    pub fn check_waiting_heads(&mut self, cx: &mut Context<'_>, now: Uptime) {
+        while let Some(bytes) = self.gate.next_turn(now) {
+            if let Ok(head) = Head::parse(&bytes)
+                && let Some(mark) = self.screen_head(cx, now, &head)
+            {
+                self.check(cx, now, &head, mark);
+            }
+        }
+        cx.agenda.timers.set_by(Timer::Verify, self.gate.next_turn_at());
+    }
+
+    pub fn hear_piece(&mut self, cx: &mut Context<'_>, now: Uptime, piece: &[u8]) {
+        match self.assemblies.offer(piece) {
+            Placed::Last(whole) => self.finish_assembly(cx, now, whole),
+            Placed::Kept => {}
+            Placed::Unawaited => cx.agenda.counters.refused.unanchored_piece += 1,
+        }
+    }
+
+    fn screen_head(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Option<Mark> {
+        let mark = self.screen(cx, now, head).ok()?;
+        let is_wanted = self.assemblies.would_take(head);
+        cx.agenda.counters.refused.not_newer += u64::from(!is_wanted);
+        is_wanted.then_some(mark)
+    }
+
+    /// Steps 1 to 3, which cost a few hashes at most.
+    fn screen(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
+        cx.is_news(now, head)?;
+        let refused = &mut cx.agenda.counters.refused;
+        let stamp = crate::memo::work(head);
+        if !meets(&stamp, cx.catalog.trust.root().stamp_bits) {
+            refused.bad_stamp += 1;
+            return Err(StatementError::BadStamp.into());
+        }
+        let mark: Mark = std::array::from_fn(|i| stamp[24 + i]);
+        if self.gate.is_known_bad(&mark) {
+            refused.known_bad += 1;
+            return Err(StatementError::BadSignature.into());
+        }
+        Ok(mark)
+    }
+
+    fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) {
+        self.gate.charge(now, 1);
+        match cx.check_signature(head) {
+            Ok(()) if head.has_more() => self.assemblies.insert(head, &mut cx.agenda.counters.refused),
+            Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
+            Err(_) => self.gate.remember_bad(mark, &mut cx.agenda.counters.refused),
+        }
+    }
+
+    /// The end of step 5. Others may have been accepted while its pieces came in, so it is screened again.
+    fn finish_assembly(&mut self, cx: &mut Context<'_>, now: Uptime, whole: Assembly) {
+        if let Some(statement) = whole.finish()
+            && let Ok(mark) = self.screen(cx, now, &statement.head())
+            && self.accept(cx, now, statement).is_err()
+        {
+            self.gate.remember_bad(mark, &mut cx.agenda.counters.refused);
+        }
+    }
+
+    /// Steps 6 and 7, for a statement that is news and whose head's signature is right.
+    fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
+        if let Some(outcome) = cx.catalog.take_rival(&statement) {
+            return outcome;
+        }
+        match statement.head().kind {
+            Kind::Root => self.accept_root(cx, now, statement.clone()),
+            Kind::Release => self.accept_release(cx, now, &statement),
+            Kind::Unknown => Err(StatementError::Unknown("a kind")),
+            Kind::Heartbeat => Heartbeat::open(&statement).map(|heartbeat| {
+                cx.agenda.plan_is_stale |= cx.catalog.take_heartbeat(heartbeat);
+                cx.agenda.has_new_heartbeat = true;
+                cx.agenda.timers.set_by(Timer::Soon, now);
+            }),
+        }
+        .inspect_err(|error| cx.refused(error))?;
+        cx.catalog.refresh();
+        self.assemblies.retain(|head| !cx.catalog.has_passed(head));
+        cx.agenda.counters.statements_accepted += 1;
+        let news = &mut cx.agenda.news.get_or_insert_default().statements;
+        if statement.head().kind == Kind::Heartbeat {
+            // No offer can ask for these, and the issuer cannot settle a dispute that it never hears of.
+            news.extend(cx.catalog.kept().map(|release| release.statement().clone()));
+        }
+        news.push(statement);
+        Ok(())
+    }
+
+    fn accept_root(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
+        let checks = statement.to_bytes().len() as u64 / 96;
+        self.gate.charge(now, checks);
+        cx.agenda.counters.signature_checks += checks;
+        cx.catalog.trust.extend(statement)?;
+        cx.catalog.rotated();
+        self.gate.forget_bad();
+        cx.agenda.queue(Task::SaveTrust(cx.catalog.trust.clone()));
+        cx.agenda.events.push_back(Event::Rotated { epoch: cx.catalog.trust.epoch() });
+        cx.agenda.plan_is_stale = true;
+        Ok(())
+    }
+
+    fn accept_release(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Uptime,
+        statement: &Statement,
+    ) -> Result<(), StatementError> {
+        let release = Release::open(&cx.catalog.trust, statement)?;
+        let is_live = cx.catalog.classes.get(&release.class.id()).is_some_and(|class| class.is_live());
+        if !is_live && !release.retires && !cx.catalog.has_room() {
+            return Err(NO_ROOM);
+        }
+        if is_live && release.retires {
+            // A release that was refused for want of room may fit now.
+            self.gate.forget_bad();
+        }
+        if cx.catalog.disputes(&release) {
+            return Err(StatementError::Invalid("the issuer's heartbeat gives this version to another bundle"));
+        }
+        cx.make_way_for_newest(&release);
+        let class = cx.catalog.entry(&release.class, cx.config);
+        if class.name != release.class {
+            return Err(StatementError::Invalid("another class has the same id"));
+        }
+        cx.agenda.counters.refused.fallback_evicted +=
+            u64::from(class.fallback.is_some() && release.version < class.newest_version());
+        class.take(release.clone(), now);
+        if class.dates.early(cx.clock).iter().any(|(issued, _)| *issued == release.issued) {
+            // Once its date has passed, nothing else would show that it came early.
+            cx.files.save_notes(now, cx.catalog, cx.clock, cx.agenda);
+        }
+        if !cx.catalog.enrolled {
+            cx.catalog.vouch(cx.clock);
+        }
+        cx.agenda.events.push_back(Event::Learned { release });
+        cx.agenda.plan_is_stale = true;
+        Ok(())
+    }
+
+    /// Checks a parcel's statements. They are not rationed, as an operator brought them.
+    pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, statements: Vec<Statement>) -> ImportReport {
+        let mut report = ImportReport::default();
+        for statement in statements {
+            match self.import_statement(cx, now, statement) {
+                Ok(()) => report.accepted += 1,
+                Err(Dropped::NotNewer) => report.not_newer += 1,
+                Err(Dropped::Refused(error)) => report.refused.push(error.to_string()),
+            }
+        }
+        report
+    }
+
+    fn import_statement(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), Dropped> {
+        let head = statement.head();
+        match self.screen(cx, now, &head) {
+            Err(Dropped::NotNewer) => {
+                return Err(cx.why_lost(&statement).map_or(Dropped::NotNewer, Dropped::Refused));
+            }
+            screened => screened?,
+        };
+        cx.check_signature(&head)?;
+        self.accept(cx, now, statement)
+            .map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
+    }
+}
+
+impl Context<'_> {
+    /// Step 1.
+    fn is_news(&mut self, now: Uptime, head: &Head<'_>) -> Result<(), Dropped> {
+        let (epoch, catalog) = (head.version.epoch(), &self.catalog);
+        let expected = catalog.trust.epoch() + u32::from(head.kind == Kind::Root);
+        if epoch > expected {
+            self.agenda.counters.refused.unknown_epoch += 1;
+            return Err(StatementError::UnknownEpoch(epoch).into());
+        }
+        let is_news = match head.kind {
+            Kind::Release => {
+                let Some(lead) = ReleaseLead::peek(head) else {
+                    self.agenda.counters.refused.malformed += 1;
+                    return Err(StatementError::Malformed.into());
+                };
+                // Finding a known name costs less than the hash that gives its id.
+                let named = catalog.classes.values().find(|class| class.name.as_str() == lead.class);
+                let class = named.or_else(|| catalog.classes.get(&ClassId::of(lead.class)));
+                let is_upheld = catalog.upholds(head, lead);
+                if is_upheld && class.is_none_or(|class| class.newest.is_none()) && !catalog.has_room_for_name() {
+                    self.agenda.counters.refused.too_many_classes += 1;
+                    return Err(StatementError::Invalid("the device already knows 256 live and retired classes").into());
+                }
+                class.map_or(is_upheld, |class| {
+                    (is_upheld && self.would_take(now, class, head.version, lead.urgent)) || class.may_be_rival(head)
+                })
+            }
+            _ => !catalog.has_passed(head),
+        };
+        self.agenda.counters.refused.not_newer += u64::from(!is_news);
+        if is_news { Ok(()) } else { Err(Dropped::NotNewer) }
+    }
+
+    fn would_take(&self, now: Uptime, class: &Class, version: Version, urgent: Version) -> bool {
+        let is_stuck = |(release, since): &(Release, Uptime)| {
+            !class.work.busy && self.payloads.last_progress(release.payloads(), *since) + STUCK_US < now
+        };
+        class.would_take(version, urgent, now, || class.fallback.iter().all(is_stuck))
+    }
+
+    /// Step 4.
+    fn check_signature(&mut self, head: &Head<'_>) -> Result<(), StatementError> {
+        self.agenda.counters.signature_checks += 1;
+        self.catalog.trust.check_head(head).inspect_err(|_| self.agenda.counters.refused.bad_signature += 1)
+    }
+
+    fn refused(&mut self, error: &StatementError) {
+        let refused = &mut self.agenda.counters.refused;
+        *if *error == NO_ROOM { &mut refused.too_many_classes } else { &mut refused.bad_statement } += 1;
+        if error.needs_upgrade() && self.catalog.unreadable.replace(error.clone()).is_none() {
+            self.agenda.report_trouble(error.to_string());
+        }
+    }
+
+    /// Why a release is not news, if it is dated after what the device holds. Whoever carried it here expects it to
+    /// take effect, and must be told that it will not.
+    fn why_lost(&self, statement: &Statement) -> Option<StatementError> {
+        let release = self.catalog.trust.verify_release(statement).ok()?;
+        let class = self.catalog.classes.get(&release.class.id());
+        let top = class.and_then(|class| class.releases().chain(&class.bounds).max_by_key(|held| held.version));
+        let is_upheld = self.catalog.trust.upholds(&release);
+        let is_later = |top: &Release| {
+            top.sha256 != release.sha256 && (top.issued < release.issued || top.version == release.version)
+        };
+        top.map_or(!is_upheld, is_later).then_some(StatementError::Invalid(match top {
+            _ if !is_upheld => "a later root has replaced the key that signed the release",
+            Some(top) if top.version == release.version => "the device has another bundle with the release's version",
+            _ => "the release is dated after the device's own, but has a lower version; publish it again",
+        }))
+    }
+
+    /// Before `next` supersedes a class's newest release, drops an in-between release that has stalled while that one
+    /// went on. The newest then takes its place, so a storm of releases cannot keep a device on one that nobody has.
+    fn make_way_for_newest(&mut self, next: &Release) {
+        let id = next.class.id();
+        let Some(class) = self.catalog.classes.get(&id).filter(|class| !class.work.busy) else { return };
+        let (Some(newest), Some((between, since))) = (&class.newest, &class.fallback) else { return };
+        let has_stalled = self.payloads.last_progress(between.payloads(), *since) + STUCK_US
+            < self.payloads.last_progress(newest.payloads(), Uptime(0));
+        if has_stalled && next.version > newest.version && class.lacks_urgent(newest.urgent) {
+            self.catalog.classes.entry(id).and_modify(|class| class.fallback = None);
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! What a node knows about its store's small files, and what it does when the store refuses a change.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::agenda::Agenda;
+use super::catalog::{Catalog, Class};
+use super::clock::Clock;
+use super::holding::Holdings;
+use super::job::Task;
+use super::notes::Notes;
+use super::timers::{RETRY_US, Timer};
+use crate::Uptime;
+use crate::statement::Release;
+use crate::storage::{Key, StorageError};
+
+/// Heartbeats are saved no more often than this, to spare flash.
+const NOTES_US: u64 = 600 * 1_000_000;
+/// Writes to the cache are synced this much later, so that they share syncs and keep out of an activation's way.
+const SYNC_DELAY_US: u64 = 1_000_000;
+
+#[derive(Default)]
+pub struct Files {
+    /// The releases that are in the store, or on their way there.
+    releases: BTreeSet<Key>,
+    pub failed_removals: BTreeSet<Key>,
+    /// No release of a later epoch is activated, since a restart could not verify it.
+    pub saved_epoch: u32,
+    pub trust_failed: bool,
+    notes_failed: bool,
+    pub notes_due_at: Uptime,
+    /// The failure that has been reported, until a change succeeds again.
+    pub trouble: Option<String>,
+}
+
+impl Files {
+    pub fn restore(releases: &[Release], saved_epoch: u32) -> Self {
+        Self { releases: releases.iter().map(key_of).collect(), saved_epoch, ..Self::default() }
+    }
+
+    pub fn save_notes(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
+        self.notes_due_at = now + NOTES_US;
+        agenda.queue(Task::Write(Key::Notes, Notes::of(catalog, clock, now).to_bytes()));
+    }
+
+    /// Brings the stored releases into line with the catalog.
+    pub fn save_releases(&mut self, now: Uptime, catalog: &Catalog, agenda: &mut Agenda) {
+        let releases = catalog.classes.values().flat_map(Class::known_releases);
+        let kept: BTreeMap<_, _> = releases.map(|release| (key_of(release), release)).collect();
+        let is_waiting_to_retry = agenda.timers.get(Timer::Retry).is_some_and(|at| at > now);
+        for (key, release) in &kept {
+            if !is_waiting_to_retry && self.releases.insert(key.clone()) {
+                agenda.queue(Task::Write(key.clone(), release.statement().to_bytes().into()));
+            }
+        }
+        self.releases.extract_if(.., |key| !kept.contains_key(key)).for_each(|key| agenda.queue(Task::Remove(key)));
+    }
+
+    /// Takes the result of writing a small file or a journal.
+    pub fn written(&mut self, now: Uptime, key: Key, result: Result<(), StorageError>, agenda: &mut Agenda) {
+        let Err(error) = result else {
+            self.clear_trouble_if_idle(agenda);
+            return sync_by(now + SYNC_DELAY_US, agenda);
+        };
+        self.failed(now, &error, agenda);
+        match key {
+            Key::Release(..) => drop(self.releases.remove(&key)),
+            Key::Notes => self.notes_failed = true,
+            Key::Payload(_) | Key::Crown(_) | Key::Journal(_) => {}
+        }
+    }
+
+    /// Notes that the store has taken a payload or a bundle.
+    pub fn stored(&mut self, now: Uptime, agenda: &mut Agenda) {
+        self.trouble.take_if(|_| agenda.timers.get(Timer::Retry).is_none());
+        sync_by(now + SYNC_DELAY_US, agenda);
+    }
+
+    /// Small files may fit on a disk that is still too full for the work that failed, so that work must be over too.
+    pub fn clear_trouble_if_idle(&mut self, agenda: &Agenda) {
+        self.trouble.take_if(|_| agenda.timers.get(Timer::Retry).is_none() && agenda.jobs.is_empty());
+    }
+
+    pub fn sync_failed(&mut self, now: Uptime, error: &StorageError, agenda: &mut Agenda) {
+        self.failed(now, error, agenda);
+        sync_by(now + RETRY_US, agenda);
+    }
+
+    /// Reports a failure unless one is being shown, and sets the timer for another try.
+    pub fn failed(&mut self, now: Uptime, error: &StorageError, agenda: &mut Agenda) {
+        agenda.counters.storage_errors += 1;
+        agenda.timers.set_by(Timer::Retry, now + RETRY_US);
+        if self.trouble.replace(error.to_string()).is_none() {
+            agenda.report_trouble(error.to_string());
+        }
+    }
+
+    /// Tries again to remove the files that have not come back into use.
+    pub fn retry_removals(&mut self, holdings: &Holdings, agenda: &mut Agenda) {
+        for key in std::mem::take(&mut self.failed_removals) {
+            let is_in_use = match &key {
+                Key::Payload(id) | Key::Crown(id) | Key::Journal(id) => holdings.contains_key(id),
+                _ => self.releases.contains(&key),
+            };
+            if !is_in_use {
+                agenda.queue(Task::Remove(key));
+            }
+        }
+    }
+
+    /// Tries again to save the roots and the notes.
+    pub fn retry_saves(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
+        if std::mem::take(&mut self.trust_failed) {
+            agenda.queue(Task::SaveTrust(catalog.trust.clone()));
+        }
+        if std::mem::take(&mut self.notes_failed) {
+            self.save_notes(now, catalog, clock, agenda);
+        }
+    }
+}
+
+fn key_of(release: &Release) -> Key {
+    Key::Release(release.class.clone(), release.version)
+}
+
+/// A sync that is already coming covers this write too.
+fn sync_by(at: Uptime, agenda: &mut Agenda) {
+    agenda.timers.set(Timer::Sync, agenda.timers.get(Timer::Sync).unwrap_or(at));
+}

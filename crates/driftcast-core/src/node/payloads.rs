@@ -1,0 +1,210 @@
+//! The payloads that a node has, and the way from a verified symbol to a whole payload in the store.
+//!
+//! It knows nothing of releases or classes. The plan says which payloads to hold.
+
+use std::sync::Arc;
+
+use super::agenda::Agenda;
+use super::gather::{Gather, Intake, Stage};
+use super::holding::{Holding, Holdings, Stock, tagged};
+use super::job::{Task, Urgency};
+use super::spill;
+use super::timers::Timer;
+use crate::payload::{Branch, Crown, PayloadId, PayloadSpec, ProofError, Tree};
+use crate::storage::Key;
+use crate::{Blob, Uptime};
+
+#[derive(Default)]
+pub struct Payloads {
+    pub holdings: Holdings,
+    /// The tags of the holdings that were partial at the last plan. Most symbols heard are of none of them.
+    pub partial_tags: Vec<[u8; 2]>,
+    /// How many whole or partial payloads have been given up as damaged or unreadable.
+    pub losses: u64,
+    /// Tells a solve's result from that of an earlier solve of the same block.
+    next_ticket: u64,
+}
+
+impl Payloads {
+    /// Takes what the store has. Files whose payload `find_spec` does not know are removed.
+    pub fn restore(
+        now: Uptime,
+        (whole, journals): (Vec<PayloadId>, Vec<(PayloadId, Blob)>),
+        find_spec: impl Fn(PayloadId) -> Option<PayloadSpec>,
+        urgency: &impl Urgency,
+        agenda: &mut Agenda,
+    ) -> Self {
+        let mut payloads = Self::default();
+        for id in whole {
+            match find_spec(id) {
+                Some(spec) => payloads.hold(spec, Tree::new(&spec), None, 0, agenda),
+                None => payloads.remove(id, agenda),
+            }
+        }
+        for (id, bytes) in journals {
+            let Some(spec) = find_spec(id).filter(|_| !payloads.is_whole(id)) else {
+                agenda.queue(Task::Remove(Key::Journal(id)));
+                continue;
+            };
+            let mut gather = Gather::new(&spec);
+            gather.last_useful_at = now;
+            agenda.counters.damaged_files += u64::from(!gather.replay_journal(bytes));
+            payloads.holdings.insert(id, Holding::new(spec, Stock::Partial(gather.into()), 0));
+            spill::review(&mut payloads.holdings, agenda.jobs.memory_in_use().0, urgency);
+        }
+        payloads
+    }
+
+    pub fn gather(&self, id: PayloadId) -> Option<&Gather> {
+        self.holdings.get(&id)?.gather()
+    }
+
+    pub fn gather_mut(&mut self, id: PayloadId) -> Option<&mut Gather> {
+        self.holdings.get_mut(&id)?.gather_mut()
+    }
+
+    pub fn is_whole(&self, id: PayloadId) -> bool {
+        self.holdings.get(&id).is_some_and(|holding| holding.gather().is_none())
+    }
+
+    /// When any of these payloads last got a new symbol, or `since` if that is later.
+    pub fn last_progress<'a>(&self, specs: impl Iterator<Item = &'a PayloadSpec>, since: Uptime) -> Uptime {
+        specs.filter_map(|spec| Some(self.gather(spec.id)?.last_useful_at)).fold(since, Uptime::max)
+    }
+
+    pub fn have_bytes(&self, spec: &PayloadSpec) -> u64 {
+        let needed_bytes = || self.gather(spec.id).map_or(0, |gather| gather.needed_bytes());
+        if self.holdings.contains_key(&spec.id) { spec.len - needed_bytes() } else { 0 }
+    }
+
+    /// Notes that a payload is in the store. `tree` is what is known of its tree so far.
+    pub fn hold(
+        &mut self,
+        spec: PayloadSpec,
+        mut tree: Tree,
+        crown: Option<Arc<Crown>>,
+        received: u64,
+        agenda: &mut Agenda,
+    ) {
+        let stock = crown.map(Stock::Whole).unwrap_or_else(|| {
+            agenda.queue(Task::Index(spec));
+            tree.keep_paths_only(std::iter::empty());
+            Stock::Unindexed(tree)
+        });
+        self.holdings.insert(spec.id, Holding::new(spec, stock, received));
+        agenda.plan_is_stale = true;
+    }
+
+    pub fn remove(&mut self, id: PayloadId, agenda: &mut Agenda) {
+        self.holdings.remove(&id);
+        for key in [Key::Crown(id), Key::Payload(id), Key::Journal(id)] {
+            agenda.queue(Task::Remove(key));
+        }
+    }
+
+    /// Removes a payload whose file is damaged or cannot be read, so that it is fetched again.
+    pub fn give_up(&mut self, id: PayloadId, agenda: &mut Agenda) {
+        self.losses += 1;
+        agenda.counters.damaged_files += 1;
+        self.remove(id, agenda);
+        agenda.plan_is_stale = true;
+    }
+
+    /// Gives a branch to the partial payload that it belongs to, and returns that payload if there is one.
+    #[inline]
+    pub fn hear_branch(
+        &mut self,
+        now: Uptime,
+        tag: [u8; 2],
+        branch: &Branch<'_>,
+        agenda: &mut Agenda,
+    ) -> Option<(PayloadId, Intake)> {
+        if !self.partial_tags.contains(&tag) {
+            agenda.counters.refused.unwanted_symbols += u64::from(branch.span.count);
+            return None;
+        }
+        self.take_branch(now, tag, branch, agenda)
+    }
+
+    fn take_branch(
+        &mut self,
+        now: Uptime,
+        tag: [u8; 2],
+        branch: &Branch<'_>,
+        agenda: &mut Agenda,
+    ) -> Option<(PayloadId, Intake)> {
+        let mut best = None;
+        for (id, holding) in self.holdings.range_mut(tagged(&tag)) {
+            if let Some(gather) = holding.gather_mut().filter(|gather| gather.stage == Stage::Collecting) {
+                let intake = gather.take_in(branch, false);
+                best = Some((*id, intake));
+                if let Intake::Symbols(1..) | Intake::Nodes = intake {
+                    break;
+                }
+            }
+        }
+        let refused = &mut agenda.counters.refused;
+        match best {
+            None | Some((_, Intake::Unwanted)) => refused.unwanted_symbols += u64::from(branch.span.count),
+            Some((_, Intake::Duplicate)) => refused.duplicate_symbols += u64::from(branch.span.count),
+            Some((_, Intake::Dependent)) => refused.dependent_symbols += u64::from(branch.span.count),
+            Some((_, Intake::Refused(ProofError::Malformed))) => refused.malformed += 1,
+            Some((_, Intake::Refused(ProofError::Unanchored))) => {
+                refused.unanchored_symbols += u64::from(branch.span.count);
+            }
+            Some((_, Intake::Refused(ProofError::Forged))) => refused.forged_symbols += u64::from(branch.span.count),
+            Some((id, Intake::Nodes)) => refused.nodes_evicted += self.gather_mut(id)?.prune_tree(),
+            Some((id, Intake::Symbols(kept))) => {
+                refused.duplicate_symbols += u64::from(branch.span.count - kept);
+                agenda.counters.symbols_accepted += u64::from(kept);
+                let gather = self.gather_mut(id)?;
+                gather.last_useful_at = now;
+                let (due_at, block) = (gather.journal_due_at(), gather.geometry.block_of(branch.span.first));
+                agenda.timers.set_by(Timer::Journal, due_at);
+                self.solve(id, block, agenda);
+            }
+        }
+        best
+    }
+
+    fn solve(&mut self, id: PayloadId, block: u32, agenda: &mut Agenda) {
+        let ticket = self.next_ticket;
+        if let Some(solve) = self.gather_mut(id).and_then(|gather| gather.start_solve(block, ticket)) {
+            self.next_ticket += 1;
+            agenda.counters.solves += 1;
+            agenda.queue(Task::Solve(solve));
+        }
+    }
+
+    /// Starts whichever jobs a partial payload is ready for.
+    pub fn advance(&mut self, now: Uptime, id: PayloadId, agenda: &mut Agenda) {
+        let Some(holding) = self.holdings.get_mut(&id) else { return };
+        let Some(gather) = holding.gather_mut() else { return };
+        match gather.stage {
+            Stage::Refused(until) if until > now => return agenda.timers.set_by(Timer::Retry, until),
+            Stage::Finishing | Stage::Broken => return,
+            Stage::Refused(_) | Stage::Collecting => gather.stage = Stage::Collecting,
+        }
+        let Some(seal) = gather.start_seal() else {
+            return (0..gather.geometry.blocks).for_each(|block| self.solve(id, block, agenda));
+        };
+        gather.stage = Stage::Finishing;
+        agenda.queue(Task::Seal(seal));
+    }
+
+    /// Spills what there is no memory for, and starts the writes that are due.
+    pub fn flush_journals(&mut self, now: Uptime, even_if_early: bool, urgency: &impl Urgency, agenda: &mut Agenda) {
+        spill::review(&mut self.holdings, agenda.jobs.memory_in_use().0, urgency);
+        // A journal written after the whole payload would be left behind.
+        let gathers = self.holdings.values_mut().filter_map(Holding::gather_mut);
+        for gather in gathers.filter(|gather| gather.stage != Stage::Finishing) {
+            gather.journal.is_pressed |= even_if_early;
+            if gather.write_due_at().is_some_and(|at| at <= now)
+                && let Some(task) = gather.write_journal(now, &mut agenda.counters.refused.unjournaled_symbols)
+            {
+                agenda.queue(task);
+            }
+            agenda.timers.set_by(Timer::Journal, gather.write_due_at());
+        }
+    }
+}

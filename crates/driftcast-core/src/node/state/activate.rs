@@ -1,0 +1,112 @@
+//! What a node does with the results of the jobs that assemble a bundle and make it active.
+
+use super::State;
+use super::work::Blocked;
+use crate::node::Event;
+use crate::node::class::Class;
+use crate::node::job::{Assemble, Assembled, Fault, Installed, Origin, Task, Waypoint, first_task};
+use crate::node::timers::{RETRY_US, Timer};
+use crate::statement::Release;
+use crate::storage::StorageError;
+use crate::{Now, Uptime};
+
+impl State {
+    pub(super) fn class_of(&mut self, release: &Release) -> &mut Class {
+        self.catalog.entry(&release.class, &self.config)
+    }
+
+    pub(super) fn assembled(&mut self, now: Uptime, job: Assemble, result: Assembled) {
+        let (release, lacks_checkpoint) = (&job.release, !self.payloads.is_whole(job.release.checkpoint.payload.id));
+        let class = self.class_of(release);
+        class.work.busy = false;
+        match result {
+            Assembled::Bundle(bundle) => {
+                // It may have been superseded while the job ran, and then the next release goes on from it.
+                let is_target = class.targets().any(|target| target == release);
+                if !is_target || (lacks_checkpoint && release.checkpoint.position == release.tip()) {
+                    class.work.waypoint =
+                        Some(Waypoint { position: release.tip(), bytes: bundle.bytes().clone(), is_far: false });
+                }
+                if is_target {
+                    class.work.busy = true;
+                    return self.agenda.queue(first_task(bundle));
+                }
+            }
+            Assembled::Paused(waypoint) => class.work.waypoint = Some(waypoint),
+            Assembled::Unread(spec) => self.give_up(spec.id),
+            Assembled::BaseDamaged(base) => self.withdraw(&base),
+            Assembled::BaseUnreadable(error) => {
+                class.work.retry_at = now + RETRY_US;
+                self.files.failed(now, &error, &mut self.agenda);
+            }
+            Assembled::NeedsMemory(bytes) => self.setbacks.note_memory(release, job.origin, bytes),
+            Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
+            Assembled::WrongBytes => (class.work.unpatchable, class.work.waypoint) = (release.version, None),
+        }
+        self.agenda.plan_is_stale = true;
+    }
+
+    fn note_broken(&mut self, release: &Release) {
+        self.class_of(release).work.broken = release.version;
+        let (class, version) = (&release.class, release.version);
+        let message = format!("the payloads of {class} version {version} do not give the bundle that was signed");
+        self.agenda.report_trouble(message);
+    }
+
+    pub(super) fn installed(&mut self, now: Now, release: Release, result: Installed) {
+        let (uptime, class) = (now.uptime, self.class_of(&release));
+        let is_target = class.targets().any(|target| *target == release);
+        class.work.busy = is_target && matches!(result, Installed::Unfinished(_));
+        match result {
+            Installed::Unfinished(task) if is_target => return self.agenda.jobs.resume(*task),
+            // It has been superseded on its way.
+            Installed::Unfinished(_) => self.agenda.queue(Task::Discard(release.clone())),
+            Installed::Active => return self.activated(now, release),
+            Installed::Rejected(reason) => {
+                let message = format!("{} version {} is rejected: {reason}", release.class, release.version);
+                if self.setbacks.reject(uptime, &release, reason) {
+                    self.agenda.report_trouble(message);
+                }
+                self.agenda.queue(Task::Discard(release.clone()));
+                self.agenda.timers.set_by(Timer::Soon, uptime);
+            }
+            Installed::WrongBytes => self.note_broken(&release),
+            Installed::Unread(id, fault) => {
+                if let Fault::Unreadable(_) = fault {
+                    class.work.retry_at = uptime + RETRY_US;
+                }
+                self.payload_failed(uptime, id, fault);
+            }
+            Installed::Refused(error) => {
+                if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(uptime, Blocked::Bundle(&release))) {
+                    self.class_of(&release).work.retry_at = uptime + RETRY_US;
+                    self.files.failed(uptime, &error, &mut self.agenda);
+                }
+            }
+        }
+        self.agenda.plan_is_stale = true;
+    }
+
+    fn activated(&mut self, now: Now, release: Release) {
+        self.class_of(&release).activated(release.clone());
+        self.catalog.refresh();
+        self.agenda.counters.activations += 1;
+        self.files.stored(now.uptime, &mut self.agenda);
+        let (class, version) = (release.class.clone(), release.version);
+        self.agenda.events.push_back(if release.retires {
+            Event::Retired { class }
+        } else {
+            Event::Activated { class, version }
+        });
+        self.replan(now, &[]);
+    }
+
+    pub(super) fn withdraw(&mut self, release: &Release) {
+        let class = self.class_of(release);
+        if class.active.take_if(|active| active == release).is_some() {
+            self.agenda.counters.damaged_files += 1;
+            self.agenda.queue(Task::Withdraw(release.class.clone()));
+            self.agenda.plan_is_stale = true;
+        }
+    }
+}

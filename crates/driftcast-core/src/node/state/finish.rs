@@ -1,0 +1,235 @@
+//! What a node does with the result of each job. Those that make bundles active are in [`super::activate`].
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::State;
+use super::work::Blocked;
+use crate::node::gather::Stage;
+use crate::node::holding::Stock;
+use crate::node::job::{Done, Fault, Outcome, Sealed, Solved, Task};
+use crate::node::timers::{RETRY_US, Timer};
+use crate::node::{Event, LinkId};
+use crate::parcel::Candidate;
+use crate::payload::{Crown, Node, Nodes, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span, Tree};
+use crate::storage::{Key, StorageError};
+use crate::{Now, Uptime};
+
+/// Fresh symbols, and the links that were waiting for them.
+pub struct Minted {
+    pub id: PayloadId,
+    pub sheaf: Arc<Sheaf>,
+    pub links: BTreeSet<LinkId>,
+}
+
+impl State {
+    /// Takes a job's result. If it minted a sound subtree, that is returned with the links that wait for it.
+    pub fn finish(&mut self, now: Now, done: Done) -> Option<Minted> {
+        self.agenda.jobs.finish(done.load);
+        let frees_memory = matches!(
+            done.outcome,
+            Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
+        );
+        let has_read = matches!(done.outcome, Outcome::Minted { .. } | Outcome::Indexed { .. });
+        let sheaf = self.take_outcome(now, done.outcome);
+        if has_read {
+            // A failed read may be followed by no write for hours, and trouble that is over must not be shown.
+            self.files.clear_trouble_if_idle(&self.agenda);
+        }
+        if frees_memory {
+            self.flush_journals(now.uptime, false);
+        }
+        let (id, index) = done.mint?;
+        let links = self.mints.finish(id, index, sheaf.as_ref());
+        if sheaf.is_none() {
+            self.agenda.timers.set_by(Timer::Retry, now.uptime + RETRY_US);
+        }
+        Some(Minted { id, sheaf: sheaf?, links })
+    }
+
+    /// Returns a sheaf if the job minted a sound one.
+    fn take_outcome(&mut self, now: Now, outcome: Outcome) -> Option<Arc<Sheaf>> {
+        let uptime = now.uptime;
+        match outcome {
+            Outcome::Nothing | Outcome::Synced(Ok(false)) => {}
+            Outcome::Written(key, result) => self.files.written(uptime, key, result, &mut self.agenda),
+            Outcome::Journaled { id, began, result } => {
+                self.payloads
+                    .gather_mut(id)
+                    .into_iter()
+                    .for_each(|gather| gather.journal.end_write(uptime, began, &result));
+                if result.is_ok() {
+                    // These symbols have waited already.
+                    self.agenda.queue(Task::Sync);
+                }
+                self.files.written(uptime, Key::Journal(id), result.map(drop), &mut self.agenda);
+            }
+            Outcome::Synced(Ok(true)) => self.agenda.queue(Task::Sync),
+            Outcome::Synced(Err(error)) => self.files.sync_failed(uptime, &error, &mut self.agenda),
+            Outcome::Removed(key, result) => {
+                if let Err(error) = result {
+                    self.files.failed(uptime, &error, &mut self.agenda);
+                    self.files.failed_removals.insert(key);
+                }
+            }
+            Outcome::TrustSaved(epoch, Ok(())) => (self.files.saved_epoch, self.agenda.plan_is_stale) = (epoch, true),
+            Outcome::TrustSaved(_, Err(error)) => {
+                if let StorageError::NoRoom(_) = error {
+                    self.agenda.plan_is_stale |= self.make_room(uptime, Blocked::Roots);
+                }
+                self.files.failed(uptime, &error, &mut self.agenda);
+                self.files.trust_failed = true;
+            }
+            Outcome::Solved { id, block, ticket, result } => self.solved(uptime, id, (block, ticket), result),
+            Outcome::Sealed { spec, was_adopted, result } => self.sealed(uptime, spec, was_adopted, result),
+            Outcome::Indexed { spec, crown, unsaved } => self.indexed(spec, crown, unsaved),
+            Outcome::Minted { id, sheaf, kin, roots } => {
+                return self.is_sound(id, &sheaf, kin, &roots).then_some(sheaf);
+            }
+            Outcome::Assembled(job, result) => self.assembled(uptime, job, result),
+            Outcome::Recompressed(id, made) => self.recompressed(id, made),
+            Outcome::Installed(release, result) => self.installed(now, release, result),
+            Outcome::Withdrawn(class, result) => {
+                self.agenda.events.push_back(Event::Withdrawn { class });
+                if let Err(error) = result {
+                    self.files.failed(uptime, &error, &mut self.agenda);
+                }
+            }
+            // While the class is busy, the check may have seen its next bundle.
+            Outcome::ActiveDamaged(release) if !self.class_of(&release).work.busy => self.withdraw(&release),
+            Outcome::ActiveDamaged(_) => {}
+            Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
+        }
+        None
+    }
+
+    fn solved(&mut self, now: Uptime, id: PayloadId, (block, ticket): (u32, u64), result: Solved) {
+        self.agenda.counters.damaged_files += u64::from(matches!(result, Solved::JournalDamaged));
+        let Some(gather) = self.payloads.gather_mut(id) else { return };
+        let needs_more = !matches!(result, Solved::Bytes(_));
+        let error = if let Solved::JournalUnreadable(error) = &result { Some(error.clone()) } else { None };
+        gather.end_solve(block, ticket, result);
+        if let Some(error) = error {
+            return self.unreadable(now, id, &error);
+        }
+        self.payloads.advance(now, id, &mut self.agenda);
+        if needs_more {
+            self.agenda.counters.failed_solves += 1;
+            self.agenda.announce_plan();
+        }
+    }
+
+    fn indexed(&mut self, spec: PayloadSpec, crown: Arc<Crown>, unsaved: Option<Bytes>) {
+        let holding = self.payloads.holdings.get_mut(&spec.id);
+        let Some(holding) = holding.filter(|held| held.spec == spec && held.gather().is_none()) else { return };
+        holding.stock = Stock::Whole(crown);
+        self.setbacks.note_readable(spec.id);
+        self.agenda.announce_plan();
+        if let Some(bytes) = unsaved {
+            self.agenda.queue(Task::Write(Key::Crown(spec.id), bytes));
+        }
+    }
+
+    /// Compares a minted sheaf with the signed tree. If they differ, the payload's file is looked into.
+    fn is_sound(&mut self, id: PayloadId, sheaf: &Sheaf, kin: Span, roots: &[Node]) -> bool {
+        let Some(holding) = self.payloads.holdings.get_mut(&id) else { return false };
+        if holding.learn_roots(kin, roots) {
+            let Some(root) = holding.node(SHEAF_HEIGHT, sheaf.index()) else { return false };
+            if root == sheaf.root() {
+                return true;
+            }
+        }
+        self.agenda.queue(Task::Diagnose(holding.spec));
+        false
+    }
+
+    fn recompressed(&mut self, id: PayloadId, made: Option<Candidate>) {
+        let Some(gather) = self.payloads.gather_mut(id).filter(|gather| gather.stage == Stage::Finishing) else {
+            return;
+        };
+        gather.offer(made.as_slice());
+        gather.stage = Stage::Collecting;
+        self.agenda.plan_is_stale = true;
+        if made.is_none() {
+            self.note_unmade(id);
+        }
+    }
+
+    fn sealed(&mut self, now: Uptime, spec: PayloadSpec, was_adopted: bool, result: Sealed) {
+        let is_current = self.payloads.holdings.get(&spec.id).is_some_and(|holding| holding.spec == spec);
+        let Some(gather) =
+            self.payloads.gather_mut(spec.id).filter(|gather| is_current && gather.stage == Stage::Finishing)
+        else {
+            return;
+        };
+        match result {
+            Sealed::Unfinished(seal) => return self.agenda.jobs.resume(Task::Seal(seal)),
+            Sealed::Stored(crown) => {
+                let (tree, received) = (std::mem::replace(&mut gather.tree, Tree::new(&spec)), gather.touched);
+                self.payloads.hold(spec, tree, crown, received, &mut self.agenda);
+                self.files.stored(now, &mut self.agenda);
+            }
+            Sealed::WrongBytes if was_adopted => (gather.stage, gather.candidate) = (Stage::Collecting, None),
+            Sealed::WrongBytes => gather.start_again_without_prefix(),
+            Sealed::BlockLost(block) => {
+                gather.forget_block(block);
+                gather.stage = Stage::Collecting;
+                self.agenda.counters.damaged_files += 1;
+            }
+            Sealed::Refused(error) => {
+                gather.stage = Stage::Collecting;
+                if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(now, Blocked::Payload(&spec))) {
+                    self.payloads
+                        .gather_mut(spec.id)
+                        .into_iter()
+                        .for_each(|gather| gather.stage = Stage::Refused(now + RETRY_US));
+                    self.files.failed(now, &error, &mut self.agenda);
+                }
+            }
+            Sealed::Unreadable(error) => {
+                gather.stage = Stage::Refused(now + RETRY_US);
+                // A file that was imported is not waited for, as its stick may have been pulled out.
+                gather.candidate = None;
+                self.unreadable(now, spec.id, &error);
+            }
+        }
+        self.agenda.plan_is_stale = true;
+    }
+
+    pub(super) fn payload_failed(&mut self, now: Uptime, id: PayloadId, fault: Fault) {
+        match fault {
+            // A job may also fail because its payload was evicted under it.
+            _ if !self.payloads.is_whole(id) => {}
+            Fault::Damaged => self.give_up(id),
+            Fault::Unreadable(error) => self.unreadable(now, id, &error),
+        }
+    }
+
+    /// Keeps the file and tries again, unless that has gone on for too long.
+    fn unreadable(&mut self, now: Uptime, id: PayloadId, error: &StorageError) {
+        self.files.failed(now, error, &mut self.agenda);
+        if self.setbacks.note_unreadable(now, id) {
+            self.give_up(id);
+        }
+    }
+
+    pub(super) fn give_up(&mut self, id: PayloadId) {
+        self.setbacks.note_readable(id);
+        self.payloads.give_up(id, &mut self.agenda);
+    }
+
+    fn note_unmade(&mut self, id: PayloadId) {
+        self.agenda.counters.unmade_checkpoints += 1;
+        for class in self.catalog.classes.values_mut() {
+            let checkpoints: Vec<_> = class.releases().map(|release| release.checkpoint.payload.id).collect();
+            if checkpoints.contains(&id) {
+                class.work.unmade.retain(|other| checkpoints.contains(other));
+                class.work.unmade.push(id);
+                let message = format!("this device cannot make the checkpoint of {}, and will fetch it", class.name);
+                self.agenda.report_trouble(message);
+            }
+        }
+    }
+}

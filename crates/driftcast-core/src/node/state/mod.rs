@@ -1,0 +1,185 @@
+//! Everything that a node knows apart from its links. It owns the parts, and hands each only what it needs.
+
+mod activate;
+mod finish;
+mod replan;
+mod work;
+
+use fastrand::Rng;
+
+use self::work::Urgent;
+use super::admission::{self, Admission, ImportReport};
+use super::agenda::Agenda;
+pub use super::agenda::News;
+use super::catalog::{Catalog, Class};
+use super::clock::Clock;
+use super::files::Files;
+use super::holding::{Holding, Stock};
+use super::job::Task;
+use super::link::{Effects, View};
+use super::mints::Mints;
+use super::notes::Notes;
+use super::payloads::Payloads;
+use super::plan::{Setbacks, Wanted};
+use super::timers::Timer;
+use super::{Config, status};
+use crate::parcel::OpenParcel;
+use crate::storage::Recovered;
+use crate::{Now, Uptime};
+
+const SCRUB_US: u64 = 1800 * 1_000_000;
+
+pub struct State {
+    config: Config,
+    clock: Clock,
+    admission: Admission,
+    pub catalog: Catalog,
+    pub payloads: Payloads,
+    mints: Mints,
+    files: Files,
+    setbacks: Setbacks,
+    /// The payloads that the last plan asks for, best first.
+    wanted: Vec<Wanted>,
+    /// The most that the last plan can have on disk.
+    planned_bytes: u64,
+    pub agenda: Agenda,
+    pub rng: Rng,
+}
+
+impl State {
+    pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
+        let Recovered { trust, floor, active, releases, payloads, journals, notes, boot } = recovered;
+        let notes = notes.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default();
+        let files = Files::restore(&releases, trust.epoch());
+        let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
+        let clock = Clock::new(notes.clock, boot, now);
+        let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
+        notes.remind(&mut catalog, &clock);
+        let mut agenda = Agenda::new(config.job_memory_bytes());
+        agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
+        let find_spec = |id| {
+            let releases = catalog.classes.values().flat_map(Class::known_releases);
+            releases.flat_map(|release| release.payloads()).find(|spec| spec.id == id).copied()
+        };
+        let urgency = Urgent { catalog: &catalog, wanted: &[] };
+        let payloads = Payloads::restore(now.uptime, (payloads, journals), find_spec, &urgency, &mut agenda);
+        let (admission, mints, setbacks, wanted, planned_bytes) = Default::default();
+        let rng = Rng::with_seed(seed);
+        let mut state = Self {
+            config,
+            clock,
+            admission,
+            catalog,
+            payloads,
+            mints,
+            files,
+            setbacks,
+            wanted,
+            planned_bytes,
+            agenda,
+            rng,
+        };
+        if is_first_run {
+            state.save_notes(now.uptime);
+        }
+        state.replan(now, &[]);
+        state
+    }
+
+    pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
+        let view = View { catalog: &self.catalog, holdings: &self.payloads.holdings, wanted: &self.wanted };
+        (view, Effects { mints: &mut self.mints, counters: &mut self.agenda.counters })
+    }
+
+    /// Runs one step of admission, with what it may see of the node.
+    #[inline]
+    pub fn admit<T>(&mut self, step: impl FnOnce(&mut Admission, &mut admission::Context<'_>) -> T) -> T {
+        let Self { admission, config, clock, payloads, catalog, files, agenda, rng, .. } = self;
+        step(admission, &mut admission::Context { config, clock, payloads, catalog, files, agenda, rng })
+    }
+
+    pub fn for_status(&self) -> status::Sources<'_> {
+        let Self { config, clock, catalog, payloads, files, setbacks, planned_bytes, .. } = self;
+        status::Sources { config, clock: *clock, catalog, payloads, files, setbacks, planned_bytes: *planned_bytes }
+    }
+
+    /// Queues the mints that links have ordered.
+    pub fn queue_mints(&mut self) {
+        self.mints.take_orders().into_iter().for_each(|task| self.agenda.queue(task));
+    }
+
+    pub fn import(&mut self, now: Now, parcel: OpenParcel) -> ImportReport {
+        let report = self.admit(|admission, cx| admission.import(cx, now.uptime, parcel.statements));
+        self.wake(now);
+        self.replan(now, &parcel.payloads);
+        report
+    }
+
+    pub fn wake(&mut self, now: Now) {
+        let mut clock_changed = self.clock.observe(now);
+        if self.agenda.timers.next() <= now.uptime {
+            if self.agenda.timers.take_due(Timer::Scrub, now.uptime) {
+                self.scrub(now.uptime);
+                // The next boot is judged against the last time that was saved.
+                clock_changed |= self.clock.is_lost_at_boot();
+            }
+            self.fire_timers(now.uptime);
+        }
+        let has_new_heartbeat = std::mem::take(&mut self.agenda.has_new_heartbeat);
+        if has_new_heartbeat {
+            clock_changed |= self.catalog.tell_time(&mut self.clock, now.uptime);
+        }
+        if clock_changed || (has_new_heartbeat && self.files.notes_due_at <= now.uptime) {
+            self.save_notes(now.uptime);
+        }
+        // Either may be what a device without its floor was waiting for.
+        if (clock_changed || has_new_heartbeat) && !self.catalog.enrolled {
+            self.catalog.vouch(&self.clock);
+            self.agenda.plan_is_stale = true;
+        }
+    }
+
+    pub fn flush(&mut self, now: Now) {
+        self.clock.observe(now);
+        self.tend_store(now.uptime, true);
+        self.save_notes(now.uptime);
+    }
+
+    pub fn scrub(&mut self, now: Uptime) {
+        let active = self.catalog.classes.values().filter_map(|class| class.active.clone()).map(Task::CheckActive);
+        let whole = self.payloads.holdings.values().filter(|holding| holding.gather().is_none());
+        for task in active.chain(whole.map(|holding| Task::CheckPayload(holding.spec))).collect::<Vec<_>>() {
+            self.agenda.queue(task);
+        }
+        self.agenda.timers.set(Timer::Scrub, now + SCRUB_US);
+    }
+
+    fn fire_timers(&mut self, now: Uptime) {
+        // The calls below set these again, from what is still waiting.
+        for timer in [Timer::Verify, Timer::Journal, Timer::Soon] {
+            self.agenda.timers.set(timer, None);
+        }
+        self.admit(|admission, cx| admission.check_waiting_heads(cx, now));
+        self.tend_store(now, false);
+        if self.agenda.timers.take_due(Timer::Retry, now) {
+            self.retry(now);
+        }
+        self.agenda.plan_is_stale |= self.agenda.timers.take_due(Timer::Turn, now);
+    }
+
+    fn retry(&mut self, now: Uptime) {
+        self.mints.retry(&self.payloads.holdings);
+        self.files.retry_removals(&self.payloads.holdings, &mut self.agenda);
+        for id in self.setbacks.unreadable() {
+            if let Some(Holding { spec, stock: Stock::Unindexed(_), .. }) = self.payloads.holdings.get(&id) {
+                self.agenda.queue(Task::Index(*spec));
+            }
+        }
+        self.files.retry_saves(now, &self.catalog, &self.clock, &mut self.agenda);
+        self.agenda.plan_is_stale = true;
+    }
+
+    fn save_notes(&mut self, now: Uptime) {
+        self.files.save_notes(now, &self.catalog, &self.clock, &mut self.agenda);
+    }
+}

@@ -1,0 +1,169 @@
+//! Makes a new plan and carries it out: evicts what lost its room, and starts on what gained some.
+
+use std::collections::BTreeMap;
+
+use super::State;
+use crate::node::gather::{Gather, Stage};
+use crate::node::history::History;
+use crate::node::holding::{Holding, Stock};
+use crate::node::job::{Assemble, Origin, Task};
+use crate::node::library::Library;
+use crate::node::plan::routes::Route;
+use crate::node::plan::{self, Inputs, Plan, turns};
+use crate::node::timers::Timer;
+use crate::parcel::Candidate;
+use crate::payload::PayloadSpec;
+use crate::statement::Release;
+use crate::{ClassId, Now, Uptime, patch};
+
+impl State {
+    pub fn replan_if_stale(&mut self, now: Now) {
+        if self.agenda.plan_is_stale {
+            self.replan(now, &[]);
+        }
+    }
+
+    /// `offered` are the payloads of a parcel, from which the plan takes what it needs.
+    pub(super) fn replan(&mut self, now: Now, offered: &[Candidate]) {
+        self.agenda.plan_is_stale = false;
+        self.agenda.jobs.reconsider();
+        self.forget_superseded(now.uptime);
+        let plan = self.make_plan(now.uptime, offered);
+        let Plan { mut chosen, short, short_of_memory, admitted, frozen, wanted, planned_bytes, .. } = plan;
+        (self.wanted, self.planned_bytes) = (wanted, planned_bytes);
+        self.report_shortages(&short, &short_of_memory);
+        let evicted = self.payloads.holdings.keys().filter(|id| !admitted.contains_key(id) && !frozen.contains_key(id));
+        for id in evicted.copied().collect::<Vec<_>>() {
+            self.agenda.counters.evictions += 1;
+            self.payloads.remove(id, &mut self.agenda);
+        }
+        self.files.save_releases(now.uptime, &self.catalog, &mut self.agenda);
+        let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
+        partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class, offered));
+        self.payloads.partial_tags = partial.iter().map(|(spec, _)| spec.id.tag()).collect();
+        chosen.sort_by_key(|(_, route)| std::cmp::Reverse(route.release.version));
+        for (class, route) in chosen {
+            self.assemble_if_ready(now, class, route);
+        }
+        for class in self.catalog.classes.values_mut().filter(|class| class.targets().next().is_none()) {
+            class.work.waypoint = None;
+        }
+        self.agenda.announce_plan();
+    }
+
+    fn forget_superseded(&mut self, now: Uptime) {
+        let classes = &self.catalog.classes;
+        self.setbacks.retain_releases(|id, version| {
+            classes.get(&id).is_some_and(|class| class.targets().any(|target| target.version == version))
+        });
+        for class in self.catalog.classes.values_mut() {
+            let (current, end) =
+                (class.releases().cloned().collect(), class.newest.as_ref().map(|newest| newest.position()));
+            if class.newest.as_ref().is_some_and(|newest| newest.retires) {
+                class.history = History::default();
+            }
+            class.history.review(current, end, &self.payloads.holdings, now);
+        }
+    }
+
+    /// If a class has room for only one of its two releases, settles whose turn it is and plans again.
+    fn make_plan(&mut self, now: Uptime, offered: &[Candidate]) -> Plan {
+        self.agenda.timers.set(Timer::Turn, None);
+        let plan = self.plan_inputs(offered).plan(&[]);
+        if plan.contested.is_empty() {
+            return plan;
+        }
+        for (_, class) in self.catalog.classes.iter_mut().filter(|(id, _)| plan.contested.contains(id)) {
+            class.work.turn = turns::current(class, &self.payloads, now);
+            // A busy class is planned again when its job is done.
+            let end = Some(turns::end(class.work.turn, class, &self.payloads)).filter(|end| *end > now);
+            self.agenda.timers.set_by(Timer::Turn, end);
+        }
+        self.plan_inputs(offered).plan(&plan.contested)
+    }
+
+    fn plan_inputs<'a>(&'a self, offered: &'a [Candidate]) -> Inputs<'a> {
+        let Self { config, catalog, payloads, setbacks, .. } = self;
+        Inputs { config, catalog, holdings: &payloads.holdings, setbacks, offered }
+    }
+
+    fn report_shortages(&mut self, short: &BTreeMap<ClassId, u64>, short_of_memory: &BTreeMap<ClassId, u64>) {
+        for (id, class) in &mut self.catalog.classes {
+            let short_bytes = short_of_memory.get(id).copied().unwrap_or(0);
+            if std::mem::replace(&mut class.work.short_memory_bytes, short_bytes) == 0 && short_bytes > 0 {
+                let (name, version) = (&class.name, class.newest_version());
+                let message =
+                    format!("{name} version {version} needs {short_bytes} bytes more memory than the limit leaves");
+                self.agenda.report_trouble(message);
+            }
+            let short_bytes = short.get(id).copied().unwrap_or(0);
+            if std::mem::replace(&mut class.work.short_bytes, short_bytes) == 0 && short_bytes > 0 {
+                let (name, version) = (&class.name, class.newest_version());
+                let message =
+                    format!("{name} version {version} needs {short_bytes} bytes more than the storage cap leaves");
+                self.agenda.report_trouble(message);
+            }
+        }
+    }
+
+    /// Sets about getting an admitted payload, by the cheapest means at hand.
+    fn pursue(&mut self, now: Now, spec: &PayloadSpec, class: ClassId, offered: &[Candidate]) {
+        let class = &self.catalog.classes[&class];
+        let library = Library::of(class, &self.payloads.holdings);
+        let is_named = |release: &&Release| release.checkpoint.payload == *spec;
+        let remaking = |release: &Release| {
+            let recipe = plan::remaking(&library, class, release)?;
+            let compressing_bytes = patch::memory_to_reproduce(release.len as usize, spec.len as usize) as u64;
+            Some((recipe.least_memory_bytes(release.len) + release.len + compressing_bytes, recipe))
+        };
+        let recipe = class.releases().filter(is_named).find_map(remaking);
+        let prefix = library.prefix(spec);
+        let new = || Holding::new(*spec, Stock::Partial(Gather::new(spec).into()), 0);
+        let Some(gather) = self.payloads.holdings.entry(spec.id).or_insert_with(new).gather_mut() else { return };
+        gather.set_prefix(prefix);
+        gather.offer(offered);
+        if let Some((memory_bytes, recipe)) =
+            recipe.filter(|_| gather.stage == Stage::Collecting && gather.candidate.is_none())
+        {
+            (gather.tried_recompressing, gather.stage) = (true, Stage::Finishing);
+            let fits = memory_bytes <= self.config.job_memory_bytes();
+            self.agenda.queue(Task::Recompress {
+                spec: *spec,
+                recipe: fits.then_some(recipe),
+                memory_bytes: if fits { memory_bytes } else { 0 },
+            });
+        }
+        self.payloads.advance(now.uptime, spec.id, &mut self.agenda);
+    }
+
+    fn assemble_if_ready(&mut self, now: Now, id: ClassId, route: Route) {
+        // Patches may need more than their lengths show, and with a fair share most jobs need not be run twice.
+        let memory_bytes = self.setbacks.memory_bytes(&route).max(self.config.job_memory_bytes() / 8);
+        let (class, Route { release, origin, recipe, payloads, .. }) = (&self.catalog.classes[&id], route);
+        if class.work.busy
+            || self.setbacks.rejection(&release).is_some_and(|rejection| rejection.retry_at > now.uptime)
+            || !payloads.iter().all(|spec| self.payloads.is_whole(spec.id))
+            || !self.catalog.vouches_for(class, &release)
+            || release.version.epoch() > self.files.saved_epoch
+        {
+            return;
+        }
+        if class.work.retry_at > now.uptime {
+            return self.agenda.timers.set_by(Timer::Retry, class.work.retry_at);
+        }
+        // A release that is trusted only with its own checkpoint would not be resumed from a waypoint.
+        let may_pause = class.work.unpatchable != release.version;
+        let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);
+        let lacks_checkpoint = !self.payloads.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
+        let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;
+        self.catalog.classes.entry(id).and_modify(|class| class.work.busy = true);
+        self.agenda.queue(Task::Assemble(Assemble {
+            release,
+            origin,
+            recipe,
+            may_pause,
+            pauses_at_checkpoint,
+            memory_bytes,
+        }));
+    }
+}
