@@ -17,6 +17,8 @@ use crate::link::control::Control;
 const HEADER_BYTES: usize = 28;
 const POLLS_PER_WINDOW: u64 = 8;
 const MAX_POLL_GAP_FRAMES: u64 = 64;
+/// An end that sends little but requests also polls after receiving this much, since its timers need the round trip.
+const RECEIVER_POLL_BYTES: u32 = 16_000;
 /// Polls beyond this many are forgotten, oldest first.
 const MAX_POLLS: usize = 1_024;
 /// The wait for a report until the round trip is known, and the least wait on top of the round trip.
@@ -61,6 +63,8 @@ pub struct Flow {
     settled: Totals,
     reported_bytes: u32,
     received_bytes: u32,
+    received_when_polled: u32,
+    latest_rtt_us: f64,
     /// The smoothed round trip and its mean deviation, as in RFC 6298.
     rtt_us: Option<(f64, f64)>,
     /// The last poll or report, from which a timeout runs, and how many have passed in a row.
@@ -86,6 +90,8 @@ impl Flow {
             settled: Totals::default(),
             reported_bytes: 0,
             received_bytes: 0,
+            received_when_polled: 0,
+            latest_rtt_us: f64::INFINITY,
             rtt_us: rtt_us.map(|rtt_us| (rtt_us as f64, rtt_us as f64 / 2.0)),
             waiting_since: now,
             timeouts: 0,
@@ -130,9 +136,10 @@ impl Flow {
         let frame_bytes = (self.size.bytes() + HEADER_BYTES) as u64;
         let gap_bytes =
             (self.window.bytes() / POLLS_PER_WINDOW).clamp(frame_bytes * 3 / 2, MAX_POLL_GAP_FRAMES * frame_bytes);
+        let is_rtt_stale = self.received_bytes.wrapping_sub(self.received_when_polled) > RECEIVER_POLL_BYTES;
         let probe = self.size.take_probe();
         let is_due = self.sent.bytes - self.polled_bytes >= gap_bytes || (self.is_stalled() && self.polls.is_empty());
-        (is_due || probe.is_some()).then(|| self.padded_poll(now, probe.unwrap_or(0)))
+        (is_due || is_rtt_stale || probe.is_some()).then(|| self.padded_poll(now, probe.unwrap_or(0)))
     }
 
     /// Makes a poll, whether or not one is due.
@@ -185,6 +192,7 @@ impl Flow {
         self.polls.drain(..=skipped);
         (self.waiting_since, self.timeouts) = (now, 0);
         let rtt_us = now.since(poll.at) as f64;
+        self.latest_rtt_us = rtt_us;
         self.rtt_us = Some(self.rtt_us.map_or((rtt_us, rtt_us / 2.0), |(smoothed, deviation)| {
             (0.875 * smoothed + 0.125 * rtt_us, 0.75 * deviation + 0.25 * (smoothed - rtt_us).abs())
         }));
@@ -222,7 +230,8 @@ impl Flow {
 
     /// What the node should know of the path.
     pub fn path(&self) -> Path {
-        let round_trip_us = self.rtt_us.map(|(smoothed, _)| smoothed as u64);
+        // A receiver has few samples, so one late answer would otherwise slow its timers for a whole transfer.
+        let round_trip_us = self.rtt_us.map(|(smoothed, _)| smoothed.min(2.0 * self.latest_rtt_us) as u64);
         Path { rate_bps: None, round_trip_us, mtu: Some(self.size.bytes()) }
     }
 
@@ -231,6 +240,7 @@ impl Flow {
             self.polls.pop_front();
         }
         let id = self.ids.u32(..);
+        self.received_when_polled = self.received_bytes;
         self.polls.push_back(Poll { id, at: now, len, sent: self.sent, in_flight_bytes: self.in_flight_bytes() });
         (self.polled_bytes, self.waiting_since) = (self.sent.bytes, now);
         Control::Poll { id, padded_to: len }

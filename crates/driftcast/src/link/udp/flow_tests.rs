@@ -297,3 +297,12 @@ fn frames_shrink_to_fit_a_silent_narrow_hop_and_not_for_an_outage() {
     let broken = Road { outage_s: (2, 5), ..road(2_000_000, 60, 30_000) };
     check([(broken, 2_000_000)], |_, outcome| outcome.frame_bytes == 1_400 && outcome.slowdown < 2.0);
 }
+
+#[test]
+fn a_receiver_soon_forgets_one_late_answer() {
+    let mut flow = Flow::new(Uptime(0), 1_400, Some(500_000), 0);
+    (0..20).for_each(|_| flow.receive(1_400));
+    let Some(Control::Poll { id, .. }) = flow.send(Uptime(0), 80) else { panic!("its request drew no poll") };
+    assert!(flow.take_report(Uptime(1_000), id, 108));
+    assert_eq!(flow.path().round_trip_us, Some(2_000));
+}
