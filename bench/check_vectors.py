@@ -242,7 +242,7 @@ def check_beacon(frame: Reader, root: Root, release: Release) -> None:
     require((request.items(request.u8), request.u8(), request.u8() > 0) == ([], 1, True), "senders")
     first_block, needs = request.uint(), request.items(request.uint)
     require(first_block == 0 and len(needs) == 1 and needs[0] >= payload.source_symbols, "needs")
-    require((request.take(8), request.uint(), request.uint()) == (bytes(8), 0, 1 << payload.block_height), "map")
+    require((request.take(8), request.uint(), request.uint()) == (bytes(8), 0, 0), "map")
     require(request.uint() == 0, "stretches")
     request.end()
     frame.end()

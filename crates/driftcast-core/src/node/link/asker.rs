@@ -20,6 +20,8 @@ pub struct Asker {
     /// Runs while the best of them is not coming.
     retry: Trickle,
     fruitless: u8,
+    /// Since when something urgent has been needed in this company, until it begins to come.
+    urgent_since: Option<Uptime>,
     inflow: Option<Inflow>,
 }
 
@@ -35,7 +37,7 @@ struct Inflow {
 impl Asker {
     pub fn new(now: Uptime, rng: &mut Rng) -> Self {
         let (requests, needed, priority) = Default::default();
-        Self { requests, needed, priority, retry: Trickle::new(now, rng), fruitless: 0, inflow: None }
+        Self { requests, needed, priority, retry: Trickle::new(now, rng), fruitless: 0, urgent_since: None, inflow: None }
     }
 
     fn limits(&self, cx: &Context<'_>, timers: &Timers) -> Limits {
@@ -63,7 +65,9 @@ impl Asker {
         self.inflow.take_if(|inflow| cx.view.gather(inflow.id).is_none());
         if needed.first() != self.needed.first() || needed.iter().any(|id| !self.needed.contains(id)) {
             self.retry.reset(cx.now);
-            self.fruitless = 0;
+        }
+        if needed.first() != self.needed.first() {
+            (self.fruitless, self.urgent_since) = (0, (self.priority == Priority::Urgent).then_some(cx.now));
         }
         self.needed = needed;
         self.prompt(cx.now, timers);
@@ -99,7 +103,13 @@ impl Asker {
         }
         if self.needed.first() == Some(&id) {
             self.retry.reset(now);
+            self.urgent_since = None;
         }
+    }
+
+    /// A device that lacks an urgent version leaves the air to the answer, but only for so long: there may be none.
+    pub fn waits_until(&self, timing: &Timing) -> Option<Uptime> {
+        self.urgent_since.map(|since| since + timing.patience_us())
     }
 
     /// Takes a neighbour's request for this device's own, if it asks for as much of the same senders.
@@ -168,7 +178,7 @@ impl Asker {
         let (now, timing) = (cx.now, timers.timing);
         let (fruitless, draw) = (if in_company { self.fruitless } else { u8::MAX }, timers.rng.u64(..));
         let occasion =
-            Occasion { now, timing: &timing, allowance: cx.allowance, fruitless, draw, others: Some(timers.others()) };
+            Occasion { now, timing: &timing, allowance: cx.allowance, fruitless, draw, others: Some(if in_company { timers.others().max(1) } else { 0 }) };
         let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
         requests.iter().for_each(|request| request.write(out));
         if let Some(inflow) = &mut self.inflow {

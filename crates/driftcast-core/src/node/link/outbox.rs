@@ -15,6 +15,8 @@ pub struct Outbox {
     pub streams: Streams,
     /// By priority: no symbols are sent before this.
     pub held_until: [Uptime; 3],
+    /// Until then, nothing is sent but reports and pressing statements.
+    pub muted_until: Uptime,
     /// The end of the gap that contention has opened.
     pub paced_until: Uptime,
     queue: FairQueue,
@@ -41,14 +43,14 @@ pub enum Next {
 
 impl Outbox {
     pub fn new(link: LinkId, seed: u64) -> Self {
-        let (statements, held_until, paced_until, queue, report, statement_flows) = Default::default();
-        Self { statements, streams: Streams::new(link, seed), held_until, paced_until, queue, report, statement_flows }
+        let (statements, held_until, muted_until, paced_until, queue, report, statement_flows) = Default::default();
+        Self { statements, streams: Streams::new(link, seed), held_until, muted_until, paced_until, queue, report, statement_flows }
     }
 
     /// When the stream's priority is next let through. `None` while the budget holds it back.
     fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
         let priority = stream.priority(timing);
-        timing.config.permits(allowance, traffic(priority)).then_some(self.held_until[priority as usize])
+        timing.config.permits(allowance, traffic(priority)).then_some(self.held_until[priority as usize].max(self.muted_until))
     }
 
     fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
@@ -56,7 +58,8 @@ impl Outbox {
     }
 
     fn statements_at(&self, pressing: bool, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
-        self.statements.due_at(pressing).filter(|_| timing.config.permits(allowance, Traffic::of(pressing)))
+        let due_at = self.statements.due_at(pressing).filter(|_| timing.config.permits(allowance, Traffic::of(pressing)))?;
+        Some(if pressing { due_at } else { due_at.max(self.muted_until) })
     }
 
     #[inline]

@@ -155,7 +155,7 @@ impl Peer {
         let Some(holding) = cx.view.tagged(request.tag).filter(|_| self.parts <= 1 + MAX_REQUESTS) else { return };
         let timing = self.timers.timing;
         let stream = self.outbox.streams.entry(cx, &timing, holding, request);
-        stream.lapses_at = cx.now + timing.longest_floor_us().max(timing.patience_us());
+        stream.lapses_at = cx.now + 4 * timing.patience_us();
         stream.hear(cx, request, self.as_of);
     }
 

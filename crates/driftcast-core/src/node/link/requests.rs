@@ -227,7 +227,8 @@ impl Transfer {
                 || (self.choice.wants_more() && request.priority > Priority::Carried);
             request.window_slots = self.window_slots(timing);
         }
-        if request.senders.iter().any(|label| *label >= PARTIAL_LABEL) || request.senders.is_empty() {
+        let needs_map = request.senders.is_empty() || request.senders.iter().any(|label| *label >= PARTIAL_LABEL);
+        if needs_map && others != Some(0) {
             let leaves = geometry.leaves_of(first_block).start..geometry.leaves_of(end_block - 1).end;
             let range = if leaves.contains(&self.map_from) { self.map_from } else { leaves.start }..leaves.end;
             let map_room = room.saturating_sub(request.size() + 8).min(timing.config.mtu / 4);

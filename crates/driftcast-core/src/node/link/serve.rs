@@ -10,7 +10,7 @@ use super::feed::Feed;
 use super::forward::Forwarder;
 use super::spool::Spool;
 use super::tenure::Tenure;
-use super::tuning::{MAX_STREAMS, PROBE_FRAMES, Timing, WORN_REPEATS, weight};
+use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, PROBE_FRAMES, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, View};
 use crate::Uptime;
 use crate::node::holding::Holding;
@@ -31,7 +31,10 @@ pub struct Stream {
     /// Until then, a request cannot lower the priority.
     priority_until: Uptime,
     pub lapses_at: Uptime,
+    /// See [`View::rank`].
+    rank: usize,
     sent_bytes: u64,
+    sent_frames: u64,
     sent_at: Uptime,
     /// On a wire: when symbols were sent, of which block, and how many.
     in_flight: VecDeque<(Uptime, u32, u32)>,
@@ -114,7 +117,9 @@ impl Streams {
                 priority: Priority::Carried,
                 priority_until: now,
                 lapses_at: now,
+                rank: cx.view.rank(holding.spec.id),
                 sent_bytes: 0,
+                sent_frames: 0,
                 sent_at: now,
                 in_flight: VecDeque::new(),
                 refill_at: None,
@@ -135,7 +140,7 @@ impl Streams {
                 (stream.supply, stream.is_ready) = (Self::supply(self.link, self.seed, holding, 0, timing), false);
                 *stream.supply.owed() = owed;
             }
-            stream.refill_at = Some(now);
+            (stream.rank, stream.refill_at) = (view.rank(stream.spec.id), Some(now));
             stream.lapses_at > now
         });
     }
@@ -150,13 +155,13 @@ impl Streams {
     }
 
     /// Each stream that may send, with its weight. Streams finish soonest one at a time, so the most pressing goes first,
-    /// and of those the smallest. That is judged by signed lengths, since an asker can claim to be nearly done.
+    /// and of those the one that is least work. That is judged by what was signed, since an asker can claim to be nearly done.
     pub fn weighted(&self, timing: &Timing, may_send: impl Fn(&Stream) -> bool) -> impl Iterator<Item = (usize, f64)> {
         let ready: Vec<_> =
             self.all.iter().enumerate().filter(|(_, stream)| stream.can_send() && may_send(stream)).collect();
         let fresh = ready.iter().filter(|(_, stream)| !stream.is_worn(timing));
         let first =
-            fresh.min_by_key(|(_, stream)| (std::cmp::Reverse(stream.priority), stream.spec.len)).map(|first| first.0);
+            fresh.min_by_key(|(_, stream)| (std::cmp::Reverse(stream.priority), stream.rank, stream.spec.len)).map(|first| first.0);
         ready.into_iter().map(move |(place, stream)| {
             let weight = match stream.priority {
                 Priority::Urgent => weight::URGENT,
@@ -220,6 +225,7 @@ impl Stream {
         // After a pause, the asker may have none of the nodes that recent proofs ended at.
         if !self.can_send() {
             self.supply.spool().restart();
+            self.sent_frames = 0;
         }
         while self.in_flight.pop_front_if(|(at, ..)| *at < as_of).is_some() {}
         for (block, need) in (request.first_block..geometry.blocks).zip(&request.needs) {

@@ -133,6 +133,7 @@ impl Shared {
         if others > LINE_NEIGHBOURS && self.frame.label.is_some_and(|label| label < PARTIAL_LABEL) {
             self.outbox.streams.all.retain(|stream| stream.spec.id != arrival.id);
         }
+        self.outbox.muted_until = self.outbox.muted_until.min(cx.now);
         self.advert.relax();
         self.timers.is_source = false;
         // Padding a frame must not make its sender seem better.
@@ -189,10 +190,10 @@ impl Shared {
     #[inline]
     fn advert_limits(&self) -> Limits {
         let (pressing, group_us) =
-            (self.timers.pressing, u64::from(self.timers.others() + 2) * self.timers.timing.beacon_us);
+            (self.timers.pressing, 2 * u64::from(self.timers.others() + 1) * self.timers.timing.beacon_us);
         Limits {
             floor_us: pressing.floor_us.max(2 * pressing.max_us),
-            max_floor_us: group_us.min(pressing.max_floor_us),
+            max_floor_us: group_us.min(self.timers.routine.max_floor_us),
             ..pressing
         }
     }
@@ -253,9 +254,9 @@ impl Shared {
         }
         self.advert.hurry(now, self.timers.backoff_us(0));
         self.prompt_advert(now);
-        let may_push = self.timers.is_source || self.timers.others() <= LINE_NEIGHBOURS;
-        for statement in news.statements.iter().filter(|statement| may_push && advert::is_pressing(&statement.head())) {
-            self.outbox.statements.push(now, statement, REPEATS, &mut self.timers, cx.effects.counters);
+        let times = if self.timers.is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
+        for statement in news.statements.iter().filter(|statement| times > 0 && advert::is_pressing(&statement.head())) {
+            self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
         }
     }
 
@@ -306,7 +307,7 @@ impl Shared {
         let (now, timing, draw) = (cx.now, self.timers.timing, self.timers.rng.u64(..));
         if self.nonce_until <= now {
             self.nonce = Advert::nonce_of(self.timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
-            self.nonce_until = now + NONCE_US.max(4 * timing.longest_floor_us());
+            self.nonce_until = now + NONCE_US.max(2 * timing.longest_floor_us());
         }
         let mut advert = advert::compose(cx.view.catalog, self.nonce, draw);
         if with_inventory {

@@ -128,7 +128,12 @@ impl Statements {
         };
         let Some(owed) = self.owed.iter_mut().find(is_next) else { return };
         owed.overheard = if is_head { 1 } else { owed.overheard + 1 };
-        if owed.overheard == owed.statement.pieces().len() {
+        let left = owed.statement.pieces().len() - owed.overheard;
+        // The rest is probably on its way.
+        if left > 0 && now < owed.timer.deadline(timers.limits(owed.is_pressing)) {
+            owed.timer.defer(now + 2 * timers.timing.slot_us);
+            self.refresh();
+        } else if left == 0 {
             owed.overheard = 0;
             let (limits, was_due) = (timers.limits(owed.is_pressing), owed.timer.due_at().is_some());
             if owed.is_asked {

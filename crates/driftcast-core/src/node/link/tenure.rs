@@ -105,7 +105,7 @@ impl Tenure {
     /// Takes a request that chooses this sender, or is open.
     pub fn hear(&mut self, now: Uptime, request: &Request, asked_bytes: u64, timers: &mut Timers) {
         let (timing, limits) = (timers.timing, limits(timers));
-        let (is_short, since_last_us) = (asked_bytes <= timing.short_bytes(), now.since(self.calls.last_at));
+        let (is_short, since_last_us) = (asked_bytes <= 2 * timing.short_bytes(), now.since(self.calls.last_at));
         self.leased_until.take_if(|until| *until <= now);
         // The floor counts only while somebody keeps calling.
         if self.timer.due_at().is_none() && since_last_us > 2 * limits.max_us {
@@ -187,7 +187,7 @@ impl Tenure {
             self.timer.fire(now, limits(timers));
             self.label = Some(timers.draw_label(if is_forwarding { PARTIAL_LABEL..LABELS } else { 0..PARTIAL_LABEL }));
             let probe_bytes = PROBE_FRAMES * timers.timing.config.mtu as u64;
-            self.credit_bytes = if self.calls.has_short { 2 * timers.timing.short_bytes() } else { probe_bytes };
+            self.credit_bytes = if self.calls.has_short { 3 * timers.timing.short_bytes() } else { probe_bytes };
             self.calls =
                 Calls { first_at: now, met_at: self.calls.met_at, last_at: self.calls.last_at, ..Calls::default() };
         }

@@ -8,9 +8,12 @@
 
 use fastrand::Rng;
 
+use super::tuning::ROUNDS_PER_DOUBLING;
 use crate::Uptime;
 
 const LEAST_JITTER: f64 = 0.125;
+/// Steps of the golden ratio spread the draws evenly.
+const DRAW_STEP: f64 = 0.618_033_988_75;
 
 /// The bounds of a [`Trickle`], in microseconds. They may change between calls, as the link and the group do.
 #[derive(Clone, Copy, Debug)]
@@ -31,8 +34,8 @@ pub struct Trickle {
     floor_from: Uptime,
     /// How often it has gone off at its deadline since it was reset.
     forced: u8,
-    /// The share of the floor that this timer waits. It spreads the deadlines of neighbours that were reset by the same frame.
-    jitter: f64,
+    /// From 0 to 1: how much of the floor it waits. That spreads the deadlines of neighbours that one frame has reset.
+    draw: f64,
 }
 
 fn doubled(first_us: u64, times: u8, most_us: u64) -> u64 {
@@ -41,8 +44,7 @@ fn doubled(first_us: u64, times: u8, most_us: u64) -> u64 {
 
 impl Trickle {
     pub fn new(now: Uptime, rng: &mut Rng) -> Self {
-        let jitter = LEAST_JITTER + (1.0 - LEAST_JITTER) * rng.f64();
-        Self { due_at: None, paused_until: now, rounds: 0, floor_from: now, forced: 0, jitter }
+        Self { due_at: None, paused_until: now, rounds: 0, floor_from: now, forced: 0, draw: rng.f64() }
     }
 
     pub fn due_at(&self) -> Option<Uptime> {
@@ -64,7 +66,8 @@ impl Trickle {
     }
 
     pub fn floor_us(&self, limits: Limits) -> u64 {
-        (doubled(limits.floor_us, self.forced, limits.max_floor_us) as f64 * self.jitter) as u64
+        let jitter = LEAST_JITTER + (1.0 - LEAST_JITTER) * self.draw;
+        (doubled(limits.floor_us, self.forced, limits.max_floor_us) as f64 * jitter) as u64
     }
 
     /// Goes straight to the longest floor.
@@ -113,13 +116,14 @@ impl Trickle {
     /// Ends the round by sending.
     pub fn fire(&mut self, now: Uptime, limits: Limits) {
         self.forced = self.forced.saturating_add(u8::from(now >= self.deadline(limits)));
+        self.draw = (self.draw + DRAW_STEP).fract();
         (self.floor_from, self.rounds) = (now, self.rounds.saturating_add(1));
         self.end_round(now, limits);
     }
 
     fn end_round(&mut self, now: Uptime, limits: Limits) {
         self.due_at = None;
-        self.paused_until = now + doubled(limits.min_us, self.rounds.saturating_sub(1), limits.max_us);
+        self.paused_until = now + doubled(limits.min_us, self.rounds.saturating_sub(1) / ROUNDS_PER_DOUBLING, limits.max_us);
     }
 }
 
@@ -160,9 +164,9 @@ mod tests {
             let slack_us = LIMITS.max_us + BACKOFF_US + 1;
             prop_assert!(sent[1] <= LIMITS.floor_us + slack_us);
             prop_assert!(sent[sent.len() - 1] + LIMITS.max_floor_us + slack_us >= 20_000);
-            for (round, pair) in (0..).zip(sent[1..].windows(2)) {
+            for (round, pair) in (0u32..).zip(sent[1..].windows(2)) {
                 prop_assert!(pair[1] - pair[0] <= LIMITS.max_floor_us + slack_us);
-                prop_assert!(pair[1] - pair[0] >= doubled(LIMITS.min_us, round, LIMITS.max_us));
+                prop_assert!(pair[1] - pair[0] >= doubled(LIMITS.min_us, (round / u32::from(ROUNDS_PER_DOUBLING)).min(32) as u8, LIMITS.max_us));
             }
         }
     }
@@ -171,6 +175,7 @@ mod tests {
     fn a_timer_that_is_always_suppressed_sends_ever_less_often_down_to_its_floor() {
         let sent = sends(&[true], &[BACKOFF_US], 1);
         let gaps: Vec<u64> = sent.windows(2).map(|pair| pair[1] - pair[0]).collect();
-        assert!(gaps.is_sorted() && gaps[0] < 800 && gaps[gaps.len() - 1] >= LIMITS.max_floor_us / 8, "{gaps:?}");
+        let late_mean = gaps[4..].iter().sum::<u64>() / gaps[4..].len() as u64;
+        assert!(gaps[0] < 800 && late_mean >= LIMITS.max_floor_us / 2, "{gaps:?}");
     }
 }

@@ -22,7 +22,9 @@ const PATIENCE_BEACONS: u64 = 16;
 /// The first floor is this many times the airtime of a report from each neighbour.
 const FLOOR_AIRTIMES: u64 = 2;
 /// No floor is longer than this many beacons, or than [`LONGEST_SILENCE_US`].
-const LONGEST_FLOOR_BEACONS: u64 = 96;
+const LONGEST_FLOOR_BEACONS: u64 = 256;
+/// The first floor of something that somebody is waiting for is at most this, and doubles twice.
+const PRESSING_FLOOR_US: u64 = 10_000_000;
 /// A fifth of the ten minutes in which the latest version is promised. An idle wire also speaks this often.
 pub const LONGEST_SILENCE_US: u64 = 120_000_000;
 /// A device that is being ignored tries at least this often, if the link can carry that.
@@ -32,7 +34,9 @@ pub const QUICK_RETRIES: u8 = 48;
 /// An answer takes a slot, and the question up to one; the third is for jitter.
 const ANSWER_SLOTS: u64 = 3;
 /// How often an advert or an urgent statement is repeated after the last reason for it.
-pub const REPEATS: u8 = 4;
+pub const REPEATS: u8 = 6;
+/// The pause between rounds doubles after this many, since a few losses in a row are nothing unusual.
+pub const ROUNDS_PER_DOUBLING: u8 = 3;
 /// Each slot of a backoff is about twice as likely as the one before. Longer steps mean fewer duplicate answers.
 pub const BACKOFF_SLOTS: f64 = 1.4;
 /// No backoff is longer than this, or two slots, however large a liar makes the group seem.
@@ -41,8 +45,10 @@ pub const LONGEST_BACKOFF_US: u64 = 1_000_000;
 /// A device draws a new nonce this often, so that a listener cannot know it again at another place.
 pub const NONCE_US: u64 = 60_000_000;
 
-/// A volunteer sends an answer of up to this many frames whole.
+/// A volunteer sends an answer of up to this many frames whole, and an asker may ask for as many more to allow for loss.
 const SHORT_FRAMES: u64 = 16;
+/// One frame in this many of such an answer can be checked without those before it.
+pub const ANCHOR_FRAMES: u64 = 4;
 /// Of a longer one it sends this many, and then waits to be chosen.
 pub const PROBE_FRAMES: u64 = 2;
 /// An asker judges its senders once in this many slots.
@@ -145,8 +151,8 @@ impl Timing {
     pub fn pressing(&self, others: u32) -> Limits {
         let max_us = (2 * self.beacon_us).min(self.longest_retry_us());
         let floor_us = max_us.max(FLOOR_AIRTIMES * u64::from(others) * self.config.airtime_us(REPORT_BYTES));
-        let max_floor_us = self.longest_floor_us();
-        Limits { min_us: self.answer_us(), max_us, floor_us: floor_us.min(max_floor_us), max_floor_us }
+        let floor_us = floor_us.min(PRESSING_FLOOR_US);
+        Limits { min_us: self.answer_us(), max_us, floor_us, max_floor_us: 4 * floor_us }
     }
 
     /// The timer of something that can wait.

@@ -74,6 +74,12 @@ impl<'a> View<'a> {
         self.holdings.get(&id).is_some_and(|holding| holding.gather().is_none())
     }
 
+    /// How far down its class's newest release the payload comes. The first is what those who are up to date need next.
+    pub fn rank(&self, id: PayloadId) -> usize {
+        let newest = self.catalog.classes.values().filter_map(|class| class.newest.as_ref());
+        newest.filter_map(|release| release.payloads().position(|spec| spec.id == id)).min().unwrap_or(usize::MAX)
+    }
+
     /// Whether a signed release says that the payload leads to an urgent version.
     pub fn may_be_urgent(&self, id: PayloadId) -> bool {
         let mut releases = self.catalog.classes.values().flat_map(|class| class.releases());
