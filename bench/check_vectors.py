@@ -229,7 +229,7 @@ def check_beacon(frame: Reader, root: Root, release: Release) -> None:
     require(frame.u8() == 0x01, "part")
     advert = Reader(frame.take(frame.uint()))
     _nonce, digest = advert.take(2), advert.take(4)
-    require((advert.uint(), advert.uint()) == (root.epoch, 0), "epoch or heartbeat")
+    require((advert.uint(), advert.uint(), advert.u8()) == (root.epoch, 0, 0), "epoch or heartbeat")
     require((advert.u8(), advert.option(lambda: advert.take(4)), advert.u8(), advert.uint()) == (1, None, 0, 0), "page")
     start = advert.at
     require(advert.versions() == [(release.class_id, release.version)], "inventory")

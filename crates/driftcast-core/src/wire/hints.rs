@@ -18,6 +18,8 @@ pub struct Advert {
     pub epoch: u32,
     /// The counter of the newest heartbeat.
     pub heartbeat: Version,
+    /// Whether every class that the sender takes is at the newest version that it knows.
+    pub is_current: bool,
     /// What the digest stands for, or a page of it.
     pub inventory: Option<Inventory>,
     /// Classes in which the sender would take an older release than its newest.

@@ -26,8 +26,9 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
         lacking.rotate_left(first);
         lacking.truncate(MAX_LACKING);
     }
+    let is_current = catalog.classes.values().all(|class| class.targets().next().is_none());
     let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
-    Advert { nonce, digest: catalog.digest, epoch, heartbeat, inventory: None, lacking }
+    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking }
 }
 
 /// A page of the inventory that takes up to half of a frame. Successive numbers go round the pages.
@@ -71,14 +72,6 @@ pub fn stands_in(view: View<'_>, advert: &Advert, mtu: usize, page_number: u64) 
         (own.after, own.more, &own.newest) == (theirs.after, theirs.more, &theirs.newest)
     };
     advert.inventory.as_ref().is_some_and(is_own)
-}
-
-/// Whether the advert's sender can give every class on its page that this device can.
-pub fn gives_as_much(view: View<'_>, advert: &Advert) -> bool {
-    advert.inventory.as_ref().is_some_and(|page| {
-        let mut lacked = (0..u64::BITS).zip(&page.newest).filter(|(place, _)| page.gives >> place & 1 == 0);
-        !lacked.any(|(_, (id, _))| can_give(view, *id))
-    })
 }
 
 /// Calls `answer` with each statement that the advert's sender lacks.

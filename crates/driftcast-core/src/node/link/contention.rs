@@ -53,7 +53,7 @@ impl Contention {
         // A host that was paused has not waited for the air.
         let wait_us = (((airtimes - base) * airtime_us as f64) as u64).min(timing.round_us());
         self.waited_us += wait_us;
-        if wait_us > timing.slot_us && self.waited_us > WASTED_RATIO * self.heard_us {
+        if wait_us > timing.slot_us + timing.round_trip_us && self.waited_us > WASTED_RATIO * self.heard_us {
             self.gap_us = (self.gap_us + self.gap_us / 2 + wait_us).min(timing.patience_us() / 2);
         } else {
             self.gap_us -= self.gap_us.div_ceil(MEMORY_FRAMES);

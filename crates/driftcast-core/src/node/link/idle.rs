@@ -5,9 +5,6 @@
 
 use crate::Uptime;
 
-/// The clock runs at no less than one part in this many of real time, so every deadline is at most this much longer.
-const MOST_STRETCH: u64 = 3;
-
 #[derive(Default)]
 pub struct IdleClock {
     lag_us: u64,
@@ -29,11 +26,11 @@ impl IdleClock {
         if at <= self.latest { at } else { at + self.lag_us }
     }
 
-    /// A frame has just been heard that took `airtime_us`. Frames cannot take more time than has passed.
-    pub fn heard(&mut self, now: Uptime, airtime_us: u64) {
+    /// A frame has just been heard that took `airtime_us`. The clock runs at no less than one part in `stretch` of real time.
+    pub fn heard(&mut self, now: Uptime, airtime_us: u64, stretch: u64) {
         self.latest = self.read(now);
         let busy_us = airtime_us.min(now.since(std::mem::replace(&mut self.counted_to, now)));
-        self.lag_us += busy_us - busy_us.div_ceil(MOST_STRETCH);
+        self.lag_us += busy_us - busy_us.div_ceil(stretch);
     }
 }
 
@@ -49,9 +46,9 @@ mod tests {
             let (mut clock, mut now, mut last) = (IdleClock::default(), Uptime(0), Uptime(0));
             for (gap_us, airtime_us) in frames {
                 now = now + gap_us;
-                clock.heard(now, airtime_us);
+                clock.heard(now, airtime_us, 3);
                 let read = clock.read(now);
-                prop_assert!(last <= read && read <= now && read.0 >= now.0 / MOST_STRETCH);
+                prop_assert!(last <= read && read <= now && read.0 >= now.0 / 3);
                 prop_assert!(clock.real(read) <= now && clock.read(clock.real(read + 7)) == read + 7);
                 last = read;
             }

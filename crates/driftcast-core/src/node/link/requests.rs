@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::choice::Choice;
-use super::tuning::{MAX_REQUESTS, PARTIAL_LABEL, REQUEST_BYTES, Timing, WINDOW_GAIN, WINDOW_SLOTS};
+use super::tuning::{MAX_REQUESTS, PARTIAL_LABEL, REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN, WINDOW_SLOTS};
 use super::{Allowance, Context, Traffic, View};
 use crate::Uptime;
 use crate::node::gather::{Gather, Stage};
@@ -197,11 +197,16 @@ impl Transfer {
             (factor.min(2.0), 1.0 + f64::from(others.max(1)).ln())
         });
         let frame_symbols = (timing.config.mtu / geometry.symbol_size).max(1) as u64;
+        let spare = SHORT_FRAMES * frame_symbols;
         let mut affordable =
             (budget_bytes / (timing.config.mtu + timing.config.frame_overhead) as u64).saturating_mul(frame_symbols);
         let need = |block| {
             let need = gather.need(block);
-            let asked = if need == 0 { 0 } else { affordable.min((f64::from(need) * factor + extra) as u64) };
+            let asked = if need == 0 {
+                0
+            } else {
+                affordable.min(u64::from(need) + ((f64::from(need) * (factor - 1.0) + extra) as u64).min(spare))
+            };
             affordable -= asked;
             asked as u16
         };

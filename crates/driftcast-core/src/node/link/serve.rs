@@ -36,7 +36,7 @@ pub struct Stream {
     sent_bytes: u64,
     sent_frames: u64,
     sent_at: Uptime,
-    /// On a wire: when symbols were sent, of which block, and how many.
+    /// When symbols were sent, of which block, and how many.
     in_flight: VecDeque<(Uptime, u32, u32)>,
     /// When the supply should next be topped up.
     refill_at: Option<Uptime>,
@@ -281,7 +281,7 @@ impl Stream {
     pub fn write(&mut self, cx: &mut Context<'_>, timing: &Timing, out: &mut Vec<u8>) -> bool {
         let (now, mtu) = (cx.now, timing.config.mtu);
         self.tenure.iter().filter_map(Tenure::label).for_each(|label| wire::write_label(out, label));
-        let before = self.tenure.is_none().then(|| self.supply.owed().clone());
+        let before = self.supply.owed().clone();
         let is_written = match &mut self.supply {
             Supply::Mint(feed) => feed.write(cx.view, &mut cx.effects, mtu, out),
             Supply::Forward(forwarder) => cx.view.gather(self.spec.id).is_some_and(|gather| {
@@ -292,7 +292,7 @@ impl Stream {
             out.clear();
             return false;
         }
-        for (block, owed) in before.into_iter().flatten() {
+        for (block, owed) in before {
             let sent = owed.saturating_sub(self.supply.owed().get(&block).copied().unwrap_or(0));
             match self.in_flight.back_mut() {
                 _ if sent == 0 => {}

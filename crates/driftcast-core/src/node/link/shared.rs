@@ -96,7 +96,8 @@ impl Shared {
     /// Counts the frame's airtime, once.
     fn hear_control(&mut self, cx: &Context<'_>) {
         if let len @ 1.. = std::mem::take(&mut self.frame.uncounted) {
-            self.clock.heard(cx.real_now, self.timers.timing.config.airtime_us(len));
+            let timing = &self.timers.timing;
+            self.clock.heard(cx.real_now, timing.config.airtime_us(len), timing.most_stretch());
         }
     }
 
@@ -110,6 +111,7 @@ impl Shared {
     pub fn hear_branch(&mut self, now: Uptime, tag: [u8; 2], branch: &Branch<'_>) {
         let (timing, is_from_whole) =
             (&self.timers.timing, self.frame.label.is_some_and(|label| label < PARTIAL_LABEL));
+        let rival = self.frame.label.filter(|_| !self.contention.is_slow_radio());
         for stream in &mut self.outbox.streams.all {
             if stream.spec.id.tag() != tag {
                 // What is only carried takes the airtime that nothing else wants, down to a frame in each round.
@@ -117,7 +119,10 @@ impl Shared {
                 let held_until = &mut self.outbox.held_until[Priority::Carried as usize];
                 *held_until = until.max(*held_until);
             } else if if stream.is_forwarding() { self.timers.others() > LINE_NEIGHBOURS } else { is_from_whole } {
-                stream.tenure.iter_mut().for_each(|tenure| tenure.overhear(now, &stream.spec, branch, &self.timers));
+                stream
+                    .tenure
+                    .iter_mut()
+                    .for_each(|tenure| tenure.overhear(now, &stream.spec, rival, branch, &self.timers));
             }
         }
     }
@@ -160,7 +165,7 @@ impl Shared {
         if !advert::is_consistent(catalog, heard) {
             return self.prompt_advert(now);
         }
-        if advert::gives_as_much(cx.view, heard) {
+        if heard.is_current {
             self.timers.hear_equal(now, heard.nonce);
         }
         let stands_in = || advert::stands_in(cx.view, heard, self.timers.timing.config.mtu, self.page);
@@ -229,7 +234,8 @@ impl Shared {
             tenure.give_way(now, request, &self.timers);
         }
         if is_asked {
-            self.frame.is_served = stream.hear(cx, request, Uptime(now.0.saturating_sub(timing.answer_us())));
+            self.frame.is_served =
+                stream.hear(cx, request, Uptime(now.0.saturating_sub(timing.slot_us + timing.round_trip_us)));
             let asked_bytes =
                 request.needs.iter().map(|need| u64::from(*need) * u64::from(holding.spec.symbol_size)).sum();
             stream.tenure.iter_mut().for_each(|tenure| tenure.hear(now, request, asked_bytes, &mut self.timers));
@@ -290,8 +296,8 @@ impl Shared {
             self.outbox.statements.forget_all_but_those_sent_since(now);
             self.beacon_at.get_or_insert(now);
         }
-        let [with_inventory, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
-        match self.outbox.poll(cx, &mut self.timers, with_inventory || has_requests, out) {
+        let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
+        match self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, out) {
             Next::Nothing => Traffic::Ordinary,
             Next::Statements(traffic) => traffic,
             Next::Symbols(traffic) => {
@@ -299,20 +305,25 @@ impl Shared {
                 self.carried_at = now;
                 traffic
             }
-            Next::Report => self.write_report(cx, with_inventory || self.asker.is_retrying(now), out),
+            Next::Report => self.write_report(cx, is_advert || self.asker.is_retrying(now), out),
         }
     }
 
-    fn write_report(&mut self, cx: &mut Context<'_>, with_inventory: bool, out: &mut Vec<u8>) -> Traffic {
+    fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, out: &mut Vec<u8>) -> Traffic {
         let (now, timing, draw) = (cx.now, self.timers.timing, self.timers.rng.u64(..));
         if self.nonce_until <= now {
             self.nonce = Advert::nonce_of(self.timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
             self.nonce_until = now + NONCE_US.max(2 * timing.longest_floor_us());
         }
         let mut advert = advert::compose(cx.view.catalog, self.nonce, draw);
-        if with_inventory {
-            advert.inventory = Some(advert::page(cx.view, timing.config.mtu, self.page));
-            self.page += 1;
+        if is_advert {
+            // In a group that has long agreed, the digest is enough.
+            let is_settled =
+                self.advert.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
+            if !is_settled || self.beacon_at.is_some() || self.advert.due_at().is_some() {
+                advert.inventory = Some(advert::page(cx.view, timing.config.mtu, self.page));
+                self.page += 1;
+            }
             self.advert.fire(now, self.advert_limits());
             self.repeat_advert(now);
         }

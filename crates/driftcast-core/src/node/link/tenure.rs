@@ -32,6 +32,8 @@ pub struct Tenure {
     /// How much longer it will yield while it is wanted, and the most that this can be.
     earned_silence_us: u64,
     most_silence_us: u64,
+    /// Since when, and how many, verified bytes have come from lower labels while this device was sending.
+    better_senders: (Uptime, u64),
     /// The verified symbols of other senders.
     rivals: Option<Box<(Tree, LeafSet)>>,
 }
@@ -69,6 +71,7 @@ impl Tenure {
             yields_until: now,
             earned_silence_us: if timers.is_source { 0 } else { most_silence_us },
             most_silence_us,
+            better_senders: (now, 0),
             rivals: None,
         }
     }
@@ -94,8 +97,7 @@ impl Tenure {
         let Some(&lowest) = request.senders.iter().min().filter(|lowest| **lowest < PARTIAL_LABEL) else { return };
         if self.earned_silence_us > 0 && (!self.has_credit() || self.label > Some(lowest)) {
             let quiet_us = (window_us(request, timers) / 2).max(2 * timers.timing.round_us());
-            (self.credit_bytes, self.leased_until) = (0, None);
-            self.yields_until = self.yields_until.max(now + quiet_us);
+            self.stop(now + quiet_us);
             if !self.calls.has_short {
                 self.timer.reset(now);
             }
@@ -135,7 +137,14 @@ impl Tenure {
 
     /// Somebody seems to be sending the payload. Only symbols that are genuine and new move the deadline, and even those
     /// not for ever: the asker may be out of their reach.
-    pub fn overhear(&mut self, now: Uptime, spec: &PayloadSpec, branch: &Branch<'_>, timers: &Timers) {
+    pub fn overhear(
+        &mut self,
+        now: Uptime,
+        spec: &PayloadSpec,
+        label: Option<u8>,
+        branch: &Branch<'_>,
+        timers: &Timers,
+    ) {
         let is_overdue = now.since(self.calls.first_at) > timers.longest_yield_us().max(self.most_silence_us)
             && now.since(self.calls.last_at) <= 2 * timers.pressing.max_us;
         let fresh_bytes = if is_overdue { 0 } else { self.verify(spec, branch) };
@@ -145,6 +154,9 @@ impl Tenure {
             0
         };
         self.earned_silence_us = (self.earned_silence_us + earned_us).min(self.most_silence_us);
+        if self.has_credit() && label.is_some() && label < self.label {
+            self.count_better_senders(now, fresh_bytes, timers);
+        }
         if (1..=fresh_bytes).contains(&self.calls.unmet_bytes) {
             self.timer.reset(now);
             self.calls.met_at = now;
@@ -156,6 +168,22 @@ impl Tenure {
         } else if fresh_bytes > 0 {
             self.timer.suppress(now, limits(timers));
         }
+    }
+
+    /// However many senders a liar chooses, one that hears lower labels fill a third of the link stops.
+    fn count_better_senders(&mut self, now: Uptime, fresh_bytes: u64, timers: &Timers) {
+        let (timing, (since, bytes)) = (&timers.timing, &mut self.better_senders);
+        if now.since(*since) > timing.round_us() {
+            (*since, *bytes) = (now, 0);
+        }
+        *bytes += fresh_bytes;
+        if *bytes > timing.config.bytes_in(timing.round_us() / 3) {
+            self.stop(now + 2 * timing.round_us());
+        }
+    }
+
+    fn stop(&mut self, until: Uptime) {
+        (self.credit_bytes, self.leased_until, self.yields_until) = (0, None, self.yields_until.max(until));
     }
 
     /// Returns how many of the branch's bytes are symbols that are genuine, and have not been heard before.

@@ -70,6 +70,11 @@ impl Trickle {
         (doubled(limits.floor_us, self.forced, limits.max_floor_us) as f64 * jitter) as u64
     }
 
+    /// Whether it has gone off at its deadline a few times since it was reset, or has been relaxed.
+    pub fn is_relaxed(&self) -> bool {
+        self.forced >= 3
+    }
+
     /// Goes straight to the longest floor.
     pub fn relax(&mut self) {
         self.forced = u8::MAX;
@@ -123,7 +128,8 @@ impl Trickle {
 
     fn end_round(&mut self, now: Uptime, limits: Limits) {
         self.due_at = None;
-        self.paused_until = now + doubled(limits.min_us, self.rounds.saturating_sub(1) / ROUNDS_PER_DOUBLING, limits.max_us);
+        self.paused_until =
+            now + doubled(limits.min_us, self.rounds.saturating_sub(1) / ROUNDS_PER_DOUBLING, limits.max_us);
     }
 }
 

@@ -41,12 +41,14 @@ pub const ROUNDS_PER_DOUBLING: u8 = 3;
 pub const BACKOFF_SLOTS: f64 = 1.4;
 /// No backoff is longer than this, or two slots, however large a liar makes the group seem.
 pub const LONGEST_BACKOFF_US: u64 = 1_000_000;
+/// Timers run up to this many times slower while the air is full of reports and statements.
+const MOST_STRETCH: u64 = 3;
 
 /// A device draws a new nonce this often, so that a listener cannot know it again at another place.
 pub const NONCE_US: u64 = 60_000_000;
 
 /// A volunteer sends an answer of up to this many frames whole, and an asker may ask for as many more to allow for loss.
-const SHORT_FRAMES: u64 = 16;
+pub const SHORT_FRAMES: u64 = 16;
 /// One frame in this many of such an answer can be checked without those before it.
 pub const ANCHOR_FRAMES: u64 = 4;
 /// Of a longer one it sends this many, and then waits to be chosen.
@@ -99,6 +101,8 @@ pub mod weight {
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub config: LinkConfig,
+    /// Zero if it has not been measured.
+    pub round_trip_us: u64,
     pub slot_us: u64,
     pub beacon_us: u64,
 }
@@ -107,9 +111,10 @@ impl Timing {
     pub fn new(config: LinkConfig, path: Path) -> Self {
         let rate_bps = path.rate_bps.map_or(config.rate_bps, |measured| measured.clamp(1, config.rate_bps));
         let config = LinkConfig { rate_bps, ..config };
-        let slot_us = config.airtime_us(config.mtu) + LATENCY_US.max(path.round_trip_us.unwrap_or(0) / 2);
+        let round_trip_us = path.round_trip_us.unwrap_or(0);
+        let slot_us = config.airtime_us(config.mtu) + LATENCY_US.max(round_trip_us / 2);
         let beacon_us = (BEACON_AIRTIMES * config.airtime_us(REPORT_BYTES)).max(2 * ANSWER_SLOTS * slot_us);
-        Self { config, slot_us, beacon_us: beacon_us.max(BEACON_US) }
+        Self { config, round_trip_us, slot_us, beacon_us: beacon_us.max(BEACON_US) }
     }
 
     /// How long an answer may take before it counts as lost.
@@ -120,6 +125,11 @@ impl Timing {
     /// The gap after an advert of `len` bytes that nobody seems to hear.
     pub fn lone_gap_us(&self, len: usize) -> u64 {
         self.beacon_us.max(LONE_AIRTIMES * self.config.airtime_us(len))
+    }
+
+    /// On the slowest links backoffs are too long already to be stretched.
+    pub fn most_stretch(&self) -> u64 {
+        (MOST_STRETCH * LONGEST_BACKOFF_US / (2 * self.slot_us)).clamp(1, MOST_STRETCH)
     }
 
     pub fn round_us(&self) -> u64 {
