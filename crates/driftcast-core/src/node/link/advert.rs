@@ -64,6 +64,17 @@ pub fn is_consistent(catalog: &Catalog, advert: &Advert) -> bool {
         && !(advert.heartbeat > catalog.heartbeat_counter() && catalog.awaits_vouching())
 }
 
+/// Whether the advert shows that its sender knows nothing that this device does not.
+pub fn is_only_behind(catalog: &Catalog, advert: &Advert) -> bool {
+    let is_known = |(id, version): &(ClassId, Version)| {
+        catalog.classes.get(id).is_some_and(|class| *version <= class.newest_version())
+    };
+    let is_whole_and_known = |page: &Inventory| page.after.is_none() && !page.more && page.newest.iter().all(is_known);
+    advert.epoch <= catalog.trust.epoch()
+        && advert.inventory.as_ref().is_some_and(is_whole_and_known)
+        && !catalog.awaits_vouching()
+}
+
 /// Whether the advert would draw the same answers as this device's own, with that page of its inventory. A liar that
 /// silences the device with such an advert has asked on its behalf.
 pub fn stands_in(view: View<'_>, advert: &Advert, mtu: usize, page_number: u64) -> bool {

@@ -6,7 +6,7 @@ use fastrand::Rng;
 use super::requests::{Arrival, Occasion, Requests, needy, priority, traffic};
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{MAX_REQUESTS, Timing, WINDOW_SLOTS};
+use super::tuning::{LEISURE, MAX_REQUESTS, Timing, WINDOW_SLOTS};
 use super::{Allowance, Context, Traffic};
 use crate::Uptime;
 use crate::payload::PayloadId;
@@ -20,8 +20,8 @@ pub struct Asker {
     /// Runs while the best of them is not coming.
     retry: Trickle,
     fruitless: u8,
-    /// Since when something urgent has been needed in this company, until it begins to come.
-    urgent_since: Option<Uptime>,
+    /// Since when the best payload has been needed in this company, until it begins to come.
+    needed_since: Option<Uptime>,
     inflow: Option<Inflow>,
 }
 
@@ -37,7 +37,15 @@ struct Inflow {
 impl Asker {
     pub fn new(now: Uptime, rng: &mut Rng) -> Self {
         let (requests, needed, priority) = Default::default();
-        Self { requests, needed, priority, retry: Trickle::new(now, rng), fruitless: 0, urgent_since: None, inflow: None }
+        Self {
+            requests,
+            needed,
+            priority,
+            retry: Trickle::new(now, rng),
+            fruitless: 0,
+            needed_since: None,
+            inflow: None,
+        }
     }
 
     fn limits(&self, cx: &Context<'_>, timers: &Timers) -> Limits {
@@ -67,7 +75,7 @@ impl Asker {
             self.retry.reset(cx.now);
         }
         if needed.first() != self.needed.first() {
-            (self.fruitless, self.urgent_since) = (0, (self.priority == Priority::Urgent).then_some(cx.now));
+            (self.fruitless, self.needed_since) = (0, Some(cx.now));
         }
         self.needed = needed;
         self.prompt(cx.now, timers);
@@ -75,7 +83,8 @@ impl Asker {
 
     fn prompt(&mut self, now: Uptime, timers: &mut Timers) {
         if self.needed.first().is_some_and(|best| self.inflow.as_ref().is_none_or(|inflow| inflow.id != *best)) {
-            self.retry.prompt(now, |rounds| timers.backoff_us(rounds));
+            let patience = if self.priority == Priority::Carried { LEISURE } else { 1 };
+            self.retry.prompt(now, |rounds| patience * timers.backoff_us(rounds));
         }
     }
 
@@ -103,13 +112,13 @@ impl Asker {
         }
         if self.needed.first() == Some(&id) {
             self.retry.reset(now);
-            self.urgent_since = None;
+            self.needed_since = None;
         }
     }
 
-    /// A device that lacks an urgent version leaves the air to the answer, but only for so long: there may be none.
-    pub fn waits_until(&self, timing: &Timing) -> Option<Uptime> {
-        self.urgent_since.map(|since| since + timing.patience_us())
+    /// What the device is waiting for, and until when it expects an answer.
+    pub fn waits(&self, timing: &Timing) -> Option<(Priority, Uptime)> {
+        self.needed_since.map(|since| (self.priority, since + timing.patience_us()))
     }
 
     /// Takes a neighbour's request for this device's own, if it asks for as much of the same senders.
@@ -177,8 +186,14 @@ impl Asker {
     pub fn write(&mut self, cx: &Context<'_>, timers: &mut Timers, in_company: bool, out: &mut Vec<u8>) -> Traffic {
         let (now, timing) = (cx.now, timers.timing);
         let (fruitless, draw) = (if in_company { self.fruitless } else { u8::MAX }, timers.rng.u64(..));
-        let occasion =
-            Occasion { now, timing: &timing, allowance: cx.allowance, fruitless, draw, others: Some(if in_company { timers.others().max(1) } else { 0 }) };
+        let occasion = Occasion {
+            now,
+            timing: &timing,
+            allowance: cx.allowance,
+            fruitless,
+            draw,
+            others: Some(if in_company { timers.others().max(1) } else { 0 }),
+        };
         let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
         requests.iter().for_each(|request| request.write(out));
         if let Some(inflow) = &mut self.inflow {

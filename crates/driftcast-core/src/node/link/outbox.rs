@@ -9,6 +9,7 @@ use super::timers::Timers;
 use super::tuning::{Timing, weight};
 use super::{Allowance, Context, LinkId, Traffic};
 use crate::Uptime;
+use crate::payload::PayloadId;
 
 pub struct Outbox {
     pub statements: Statements,
@@ -17,8 +18,6 @@ pub struct Outbox {
     pub held_until: [Uptime; 3],
     /// Until then, nothing is sent but reports and pressing statements.
     pub muted_until: Uptime,
-    /// The end of the gap that contention has opened.
-    pub paced_until: Uptime,
     queue: FairQueue,
     report: Flow,
     /// Other statements, and pressing ones.
@@ -38,27 +37,31 @@ pub enum Next {
     /// The driver writes its advert and requests, and then calls [`Outbox::charge_report`].
     Report,
     Statements(Traffic),
-    Symbols(Traffic),
+    Symbols(Traffic, PayloadId),
 }
 
 impl Outbox {
     pub fn new(link: LinkId, seed: u64) -> Self {
-        let (statements, held_until, muted_until, paced_until, queue, report, statement_flows) = Default::default();
-        Self { statements, streams: Streams::new(link, seed), held_until, muted_until, paced_until, queue, report, statement_flows }
+        let (statements, held_until, muted_until, queue, report, statement_flows) = Default::default();
+        Self { statements, streams: Streams::new(link, seed), held_until, muted_until, queue, report, statement_flows }
     }
 
     /// When the stream's priority is next let through. `None` while the budget holds it back.
     fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
         let priority = stream.priority(timing);
-        timing.config.permits(allowance, traffic(priority)).then_some(self.held_until[priority as usize].max(self.muted_until))
+        timing
+            .config
+            .permits(allowance, traffic(priority))
+            .then_some(self.held_until[priority as usize].max(self.muted_until))
     }
 
     fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
-        Some(stream.send_at(self.paced_until, timing)?.max(self.free_at(stream, timing, allowance)?))
+        Some(stream.send_at(timing)?.max(self.free_at(stream, timing, allowance)?))
     }
 
     fn statements_at(&self, pressing: bool, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
-        let due_at = self.statements.due_at(pressing).filter(|_| timing.config.permits(allowance, Traffic::of(pressing)))?;
+        let due_at =
+            self.statements.due_at(pressing).filter(|_| timing.config.permits(allowance, Traffic::of(pressing)))?;
         Some(if pressing { due_at } else { due_at.max(self.muted_until) })
     }
 
@@ -92,32 +95,35 @@ impl Outbox {
         let may_send = |stream: &Stream| self.stream_at(stream, &timing, allowance).is_some_and(|at| at <= now);
         let streams = self.streams.weighted(&timing, may_send);
         let streams = streams.map(|(place, weight)| (Turn::Stream(place), self.streams.all[place].flow, weight));
-        let ready =
-            statements.chain(has_report.then_some((Turn::Report, self.report, weight::PRESSING))).chain(streams);
-        let cost = |out: &[u8]| (out.len() + timing.config.frame_overhead) as f64;
+        let ready = statements.chain(has_report.then_some((Turn::Report, self.report, weight::REPORT))).chain(streams);
         match self.queue.next(ready.map(|(turn, flow, weight)| ((turn, weight), flow, weight))) {
             None => Next::Nothing,
             Some((Turn::Report, _)) => Next::Report,
             Some((Turn::Statements { pressing }, weight)) => {
                 self.statements.write(now, pressing, timers, cx.effects.counters, out);
-                self.queue.charge(&mut self.statement_flows[usize::from(pressing)], weight, cost(out));
+                self.queue.charge(&mut self.statement_flows[usize::from(pressing)], weight, cost(&timing, out.len()));
                 Next::Statements(Traffic::of(pressing))
             }
             Some((Turn::Stream(place), weight)) => {
                 let stream = &mut self.streams.all[place];
-                let traffic = traffic(stream.priority(&timing));
+                let (traffic, id) = (traffic(stream.priority(&timing)), stream.spec.id);
                 if stream.write(cx, &timing, out) {
-                    self.queue.charge(&mut stream.flow, weight, cost(out));
+                    self.queue.charge(&mut stream.flow, weight, cost(&timing, out.len()));
                 } else {
                     self.streams.all.remove(place);
                 }
-                Next::Symbols(traffic)
+                Next::Symbols(traffic, id)
             }
         }
     }
 
     pub fn charge_report(&mut self, cx: &mut Context<'_>, timing: &Timing, len: usize) {
         cx.effects.counters.sent_control_bytes += len as u64;
-        self.queue.charge(&mut self.report, weight::PRESSING, (len + timing.config.frame_overhead) as f64);
+        self.queue.charge(&mut self.report, weight::REPORT, cost(timing, len));
     }
+}
+
+/// On a busy link each frame also costs a turn, however short it is.
+fn cost(timing: &Timing, len: usize) -> f64 {
+    (len + timing.config.frame_overhead + timing.config.mtu / 4) as f64
 }

@@ -222,7 +222,7 @@ impl Peer {
         let has_report = self.report_at(cx.allowance).is_some_and(|at| at <= cx.now);
         match self.outbox.poll(cx, &mut self.timers, has_report, out) {
             Next::Nothing => Traffic::Ordinary,
-            Next::Statements(traffic) | Next::Symbols(traffic) => traffic,
+            Next::Statements(traffic) | Next::Symbols(traffic, _) => traffic,
             Next::Report => self.write_report(cx, out),
         }
     }

@@ -13,6 +13,8 @@ use crate::wire::{LeafMap, Priority, Request};
 
 /// A request without its needs and map, at most.
 const FIXED_BYTES: usize = 32;
+/// A device that lacks something urgent tries this often before it asks a group for what it would only carry.
+const RETRIES_BEFORE_OTHERS: u8 = 16;
 /// The share of symbols that is taken to be lost until it has been measured.
 const ASSUMED_LOSS: f64 = 0.2;
 
@@ -140,6 +142,12 @@ impl Requests {
                     .is_none_or(|better| !is_flowing(better) && (fruitless >= 3 || is_flowing(wanted.id)))
         };
         let mut payloads: Vec<_> = needy(view).filter(is_worth_asking).collect();
+        if others > Some(1)
+            && payloads.first().is_some_and(|(wanted, _)| wanted.urgent)
+            && fruitless < RETRIES_BEFORE_OTHERS
+        {
+            payloads.retain(|(wanted, _)| wanted.taken);
+        }
         let flowing = payloads.iter().position(|(wanted, _)| is_flowing(wanted.id));
         // On a shared link a lesser payload would only take the air from the one that is coming.
         if let Some(place) = flowing.filter(|_| others.is_some()) {

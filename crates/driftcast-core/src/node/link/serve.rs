@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use super::contention::next_gap_us;
 use super::fair::Flow;
 use super::feed::Feed;
 use super::forward::Forwarder;
 use super::spool::Spool;
 use super::tenure::Tenure;
-use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, PROBE_FRAMES, Timing, WORN_REPEATS, weight};
+use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, View};
 use crate::Uptime;
 use crate::node::holding::Holding;
@@ -35,6 +36,9 @@ pub struct Stream {
     rank: usize,
     sent_bytes: u64,
     sent_frames: u64,
+    /// The gap that contention has opened between its frames, and when the present one ends.
+    gap_us: u64,
+    paced_until: Uptime,
     sent_at: Uptime,
     /// When symbols were sent, of which block, and how many.
     in_flight: VecDeque<(Uptime, u32, u32)>,
@@ -120,6 +124,8 @@ impl Streams {
                 rank: cx.view.rank(holding.spec.id),
                 sent_bytes: 0,
                 sent_frames: 0,
+                gap_us: 0,
+                paced_until: now,
                 sent_at: now,
                 in_flight: VecDeque::new(),
                 refill_at: None,
@@ -160,8 +166,9 @@ impl Streams {
         let ready: Vec<_> =
             self.all.iter().enumerate().filter(|(_, stream)| stream.can_send() && may_send(stream)).collect();
         let fresh = ready.iter().filter(|(_, stream)| !stream.is_worn(timing));
-        let first =
-            fresh.min_by_key(|(_, stream)| (std::cmp::Reverse(stream.priority), stream.rank, stream.spec.len)).map(|first| first.0);
+        let first = fresh
+            .min_by_key(|(_, stream)| (std::cmp::Reverse(stream.priority), stream.rank, stream.spec.len))
+            .map(|first| first.0);
         ready.into_iter().map(move |(place, stream)| {
             let weight = match stream.priority {
                 Priority::Urgent => weight::URGENT,
@@ -188,7 +195,8 @@ impl Stream {
     }
 
     fn is_worn(&self, timing: &Timing) -> bool {
-        self.sent_bytes > WORN_REPEATS * self.spec.len.max(timing.short_bytes())
+        self.sent_bytes + self.tenure.as_ref().map_or(0, Tenure::others_sent_bytes)
+            > WORN_REPEATS * self.spec.len.max(timing.short_bytes())
     }
 
     /// A stream that is worn no longer counts as urgent.
@@ -196,16 +204,19 @@ impl Stream {
         if self.priority == Priority::Urgent && self.is_worn(timing) { Priority::Taken } else { self.priority }
     }
 
-    /// The first frames of an urgent answer are too few to add to contention, so it does not wait for `paced_until`.
-    pub fn send_at(&self, paced_until: Uptime, timing: &Timing) -> Option<Uptime> {
+    /// Takes the verdict on how its last frame fared on the air.
+    pub fn pace(&mut self, now: Uptime, congested_us: u64, timing: &Timing) {
+        self.gap_us = next_gap_us(self.gap_us, congested_us, timing);
+        self.paced_until = now + self.gap_us;
+    }
+
+    pub fn send_at(&self, timing: &Timing) -> Option<Uptime> {
         if self.can_send() {
-            let is_exempt =
-                self.priority == Priority::Urgent && self.sent_bytes < PROBE_FRAMES * timing.config.mtu as u64;
             // A small payload that has gone round many times need not go round more often than askers try again.
             let repeat_us =
                 timing.pressing(0).max_us * timing.config.mtu as u64 / self.spec.len.max(2 * timing.config.mtu as u64);
             let rested_at = if self.is_worn(timing) { self.sent_at + repeat_us } else { Uptime(0) };
-            return Some(if is_exempt { Uptime(0) } else { paced_until.max(rested_at) });
+            return Some(self.paced_until.max(rested_at));
         }
         let turn_at = self.tenure.as_ref().filter(|_| self.is_ready).and_then(Tenure::due_at);
         self.refill_at.into_iter().chain(turn_at).min()
@@ -282,6 +293,12 @@ impl Stream {
         let (now, mtu) = (cx.now, timing.config.mtu);
         self.tenure.iter().filter_map(Tenure::label).for_each(|label| wire::write_label(out, label));
         let before = self.supply.owed().clone();
+        // A short answer would be over before its proofs' upper nodes came round again.
+        let owed_bytes = before.values().map(|owed| u64::from(*owed) * u64::from(self.spec.symbol_size)).sum::<u64>();
+        if owed_bytes <= timing.short_bytes() && self.sent_frames % ANCHOR_FRAMES == ANCHOR_FRAMES - 1 {
+            self.supply.spool().restart();
+        }
+        self.sent_frames += 1;
         let is_written = match &mut self.supply {
             Supply::Mint(feed) => feed.write(cx.view, &mut cx.effects, mtu, out),
             Supply::Forward(forwarder) => cx.view.gather(self.spec.id).is_some_and(|gather| {

@@ -1,5 +1,7 @@
 //! A broadcast medium. There is no session: devices report what they know and need, and whoever can help does.
 
+use std::ops::Range;
+
 use fastrand::Rng;
 
 use super::asker::Asker;
@@ -10,11 +12,14 @@ use super::requests::Arrival;
 use super::tenure::Tenure;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{LINE_NEIGHBOURS, MAX_REQUESTS, NONCE_US, PARTIAL_LABEL, REPEATS, Timing, YIELDED_TURNS};
+use super::tuning::{
+    LINE_NEIGHBOURS, LONGEST_SILENCE_US, MAX_REQUESTS, NONCE_US, PARTIAL_LABEL, REPEATS, Timing, YIELDED_TURNS,
+};
 use super::{Allowance, Context, LinkId, Traffic, advert};
 use crate::Uptime;
 use crate::node::state::News;
-use crate::payload::Branch;
+use crate::payload::{Branch, PayloadId};
+use crate::statement::{Kind, Statement};
 use crate::wire::{Advert, Priority, Request};
 
 pub struct Shared {
@@ -34,8 +39,11 @@ pub struct Shared {
     advert_repeats: u8,
     inconsistent_at: Uptime,
     page: u64,
-    /// When a stream that is only for carrying last sent.
-    carried_at: Uptime,
+    /// When symbols were last sent, and of what.
+    streamed_at: Uptime,
+    last_streamed: Option<PayloadId>,
+    /// The spell for which verified symbols have kept this device from sending its own.
+    yields: Range<Uptime>,
     frame: Frame,
 }
 
@@ -66,7 +74,9 @@ impl Shared {
             advert_repeats: 0,
             inconsistent_at: now,
             page: 0,
-            carried_at: now,
+            streamed_at: now,
+            last_streamed: None,
+            yields: now..now,
             frame: Frame::default(),
             timers: Timers::new(timing, rng),
         }
@@ -115,7 +125,7 @@ impl Shared {
         for stream in &mut self.outbox.streams.all {
             if stream.spec.id.tag() != tag {
                 // What is only carried takes the airtime that nothing else wants, down to a frame in each round.
-                let until = (now + timing.answer_us()).min(self.carried_at + timing.round_us());
+                let until = (now + timing.answer_us()).min(self.streamed_at + timing.round_us());
                 let held_until = &mut self.outbox.held_until[Priority::Carried as usize];
                 *held_until = until.max(*held_until);
             } else if if stream.is_forwarding() { self.timers.others() > LINE_NEIGHBOURS } else { is_from_whole } {
@@ -131,19 +141,32 @@ impl Shared {
     /// is waiting for the same ones.
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival) {
         let (others, timing) = (self.timers.others(), self.timers.timing);
-        let turns = u64::from(others.min(YIELDED_TURNS));
-        let until = cx.now + timing.answer_us() + turns * timing.config.airtime_us(timing.config.mtu);
+        // A liar that drips symbols must not keep this device quiet for ever, so long spells alternate with short ones.
+        if cx.now.since(self.yields.end) > timing.patience_us() {
+            self.yields = cx.now..cx.now;
+        }
+        let is_brief = cx.now.since(self.yields.start) / LONGEST_SILENCE_US % 2 == 1;
+        let turns = if is_brief { 1 } else { u64::from(others.min(YIELDED_TURNS)) };
+        let earned_us = turns * timing.config.airtime_us(timing.config.mtu);
+        let is_crowded = others > YIELDED_TURNS;
+        let from = if is_crowded && !is_brief {
+            self.yields.end.max(cx.now + timing.answer_us())
+        } else {
+            cx.now + timing.answer_us()
+        };
+        let until = (from + earned_us).min(cx.now + timing.patience_us());
+        self.yields.end = until;
         let yielding = arrival.priority as usize + usize::from(others > LINE_NEIGHBOURS);
         self.outbox.held_until[..yielding].iter_mut().for_each(|held_until| *held_until = until.max(*held_until));
         if others > LINE_NEIGHBOURS && self.frame.label.is_some_and(|label| label < PARTIAL_LABEL) {
             self.outbox.streams.all.retain(|stream| stream.spec.id != arrival.id);
         }
-        self.outbox.muted_until = self.outbox.muted_until.min(cx.now);
         self.advert.relax();
         self.timers.is_source = false;
         // Padding a frame must not make its sender seem better.
         let bytes = (self.frame.len as u64).min(2 * arrival.bytes) + timing.config.frame_overhead as u64;
         self.asker.hear_symbols(cx, Arrival { label: self.frame.label, bytes, ..arrival }, &mut self.timers);
+        self.make_room(cx.now);
     }
 
     pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
@@ -163,7 +186,11 @@ impl Shared {
             self.outbox.statements.owe(now, as_of, statement, &mut self.timers, cx.effects.counters);
         });
         if !advert::is_consistent(catalog, heard) {
-            return self.prompt_advert(now);
+            // One that is only behind gets its answers, and in a crowd it will soon hear whether it has had them all.
+            if self.timers.others() <= LINE_NEIGHBOURS || !advert::is_only_behind(catalog, heard) {
+                self.prompt_advert(now);
+            }
+            return;
         }
         if heard.is_current {
             self.timers.hear_equal(now, heard.nonce);
@@ -260,10 +287,30 @@ impl Shared {
         }
         self.advert.hurry(now, self.timers.backoff_us(0));
         self.prompt_advert(now);
-        let times = if self.timers.is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
-        for statement in news.statements.iter().filter(|statement| times > 0 && advert::is_pressing(&statement.head())) {
+        let times =
+            if self.timers.is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
+        let is_source = self.timers.is_source;
+        let is_pushed = |statement: &Statement| {
+            advert::is_pressing(&statement.head()) || (is_source && statement.head().kind == Kind::Release)
+        };
+        for statement in news.statements.iter().filter(|statement| times > 0 && is_pushed(statement)) {
             self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
         }
+    }
+
+    /// A device that needs something leaves the air to the answer. In a pair there is nobody else to make room for.
+    fn make_room(&mut self, now: Uptime) {
+        let others = self.timers.others();
+        let (muted_until, held_until) =
+            (&mut self.outbox.muted_until, &mut self.outbox.held_until[..Priority::Urgent as usize]);
+        match self.asker.waits(&self.timers.timing) {
+            Some((Priority::Urgent, until)) if others > 1 => return *muted_until = until,
+            Some((Priority::Taken, until)) if others > LINE_NEIGHBOURS => {
+                held_until.iter_mut().for_each(|held| *held = until.max(*held))
+            }
+            _ => {}
+        }
+        *muted_until = now.min(*muted_until);
     }
 
     /// When the advert is next due, and when the requests are.
@@ -286,8 +333,10 @@ impl Shared {
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
         let (now, timing) = (cx.now, self.timers.timing);
-        if let Some(gap_us) = self.contention.polled(cx.real_now, &timing) {
-            self.outbox.paced_until = now + gap_us;
+        if let Some(congested_us) = self.contention.polled(cx.real_now, &timing) {
+            let streams =
+                self.outbox.streams.all.iter_mut().filter(|stream| Some(stream.spec.id) == self.last_streamed);
+            streams.for_each(|stream| stream.pace(now, congested_us, &timing));
         }
         if now < self.alone_at {
             self.asker.poll(cx, &mut self.timers);
@@ -296,13 +345,14 @@ impl Shared {
             self.outbox.statements.forget_all_but_those_sent_since(now);
             self.beacon_at.get_or_insert(now);
         }
+        self.make_room(now);
         let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
         match self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, out) {
             Next::Nothing => Traffic::Ordinary,
             Next::Statements(traffic) => traffic,
-            Next::Symbols(traffic) => {
+            Next::Symbols(traffic, id) => {
                 self.contention.sent(cx.real_now, timing.config.airtime_us(out.len()));
-                self.carried_at = now;
+                (self.streamed_at, self.last_streamed) = (now, Some(id));
                 traffic
             }
             Next::Report => self.write_report(cx, is_advert || self.asker.is_retrying(now), out),

@@ -3,7 +3,7 @@
 use super::advert::is_pressing;
 use super::timers::Timers;
 use super::trickle::Trickle;
-use super::tuning::MAX_STATEMENTS;
+use super::tuning::{LEISURE, MAX_STATEMENTS};
 use crate::node::Counters;
 use crate::statement::{Kind, Statement};
 use crate::{Uptime, wire};
@@ -64,8 +64,10 @@ impl Statements {
         let owed = self.entry(now, statement, timers, counters);
         // Only this device's own answer is sure to be on its way.
         if owed.aired_at.is_none_or(|at| at < as_of) {
+            // A heartbeat can wait until what is more pressing has been said.
+            let patience = if statement.head().kind == Kind::Heartbeat { LEISURE } else { 1 };
             owed.is_asked = true;
-            owed.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+            owed.timer.prompt(now, |rounds| patience * timers.answer_backoff_us(rounds));
             self.refresh();
         }
     }

@@ -34,6 +34,7 @@ pub struct Tenure {
     most_silence_us: u64,
     /// Since when, and how many, verified bytes have come from lower labels while this device was sending.
     better_senders: (Uptime, u64),
+    others_sent_bytes: u64,
     /// The verified symbols of other senders.
     rivals: Option<Box<(Tree, LeafSet)>>,
 }
@@ -72,12 +73,18 @@ impl Tenure {
             earned_silence_us: if timers.is_source { 0 } else { most_silence_us },
             most_silence_us,
             better_senders: (now, 0),
+            others_sent_bytes: 0,
             rivals: None,
         }
     }
 
     pub fn label(&self) -> Option<u8> {
         self.label
+    }
+
+    /// How much of the payload others have been seen to send.
+    pub fn others_sent_bytes(&self) -> u64 {
+        self.others_sent_bytes
     }
 
     pub fn has_credit(&self) -> bool {
@@ -95,7 +102,10 @@ impl Tenure {
     /// Takes a request that chooses others.
     pub fn give_way(&mut self, now: Uptime, request: &Request, timers: &Timers) {
         let Some(&lowest) = request.senders.iter().min().filter(|lowest| **lowest < PARTIAL_LABEL) else { return };
-        if self.earned_silence_us > 0 && (!self.has_credit() || self.label > Some(lowest)) {
+        // Stopping costs a sender more than the silence, since it must be chosen again.
+        let may_stop = self.label > Some(lowest)
+            && self.earned_silence_us >= self.most_silence_us.min(2 * timers.timing.round_us());
+        if self.earned_silence_us > 0 && (!self.has_credit() || may_stop) {
             let quiet_us = (window_us(request, timers) / 2).max(2 * timers.timing.round_us());
             self.stop(now + quiet_us);
             if !self.calls.has_short {
@@ -157,6 +167,7 @@ impl Tenure {
         if self.has_credit() && label.is_some() && label < self.label {
             self.count_better_senders(now, fresh_bytes, timers);
         }
+        self.others_sent_bytes += fresh_bytes;
         if (1..=fresh_bytes).contains(&self.calls.unmet_bytes) {
             self.timer.reset(now);
             self.calls.met_at = now;

@@ -41,6 +41,8 @@ pub const ROUNDS_PER_DOUBLING: u8 = 3;
 pub const BACKOFF_SLOTS: f64 = 1.4;
 /// No backoff is longer than this, or two slots, however large a liar makes the group seem.
 pub const LONGEST_BACKOFF_US: u64 = 1_000_000;
+/// What nobody is waiting for takes this many times the backoff, so that it is seldom said twice.
+pub const LEISURE: u64 = 8;
 /// Timers run up to this many times slower while the air is full of reports and statements.
 const MOST_STRETCH: u64 = 3;
 
@@ -85,10 +87,10 @@ pub const WORN_REPEATS: u64 = 3;
 
 /// Weights in a link's fair queue. Each is also a floor: nothing that is owed is starved.
 pub mod weight {
-    /// Adverts, requests, roots and urgent releases, whose timers keep them rare.
-    pub const PRESSING: f64 = 256.0;
-    /// Other statements.
-    pub const STATEMENT: f64 = 8.0;
+    /// Roots and urgent releases, adverts with their requests, and other statements. Timers keep all of these rare.
+    pub const PRESSING: f64 = 128.0;
+    pub const REPORT: f64 = 32.0;
+    pub const STATEMENT: f64 = 32.0;
     /// Symbols, by the priority of the request.
     pub const URGENT: f64 = 2.0;
     pub const TAKEN: f64 = 1.0;
