@@ -39,6 +39,10 @@ pub struct Feed {
     pub mints: u64,
 }
 
+fn ahead_leaves(config: &LinkConfig, geometry: &Geometry) -> u32 {
+    (config.bytes_in(AHEAD_US).max(4 * config.mtu as u64) / geometry.symbol_size as u64).min(1 << 20) as u32
+}
+
 impl Feed {
     /// `touched` is from the want that asks for it and then, to settle ties, from this device's own download. It only
     /// picks among a few random starts, so a false one cannot steer the feed to symbols that others have.
@@ -53,8 +57,7 @@ impl Feed {
             spec: *spec,
             geometry,
             link,
-            ahead_leaves: (config.bytes_in(AHEAD_US).max(4 * config.mtu as u64) / geometry.symbol_size as u64)
-                .min(1 << 20) as u32,
+            ahead_leaves: ahead_leaves(config, &geometry),
             owed: BTreeMap::new(),
             cursors: BTreeMap::new(),
             origin,
@@ -64,6 +67,11 @@ impl Feed {
             spool: Spool::default(),
             mints: 0,
         }
+    }
+
+    /// Follows a link whose measured rate has changed.
+    pub fn keep_ahead_of(&mut self, config: &LinkConfig) {
+        self.ahead_leaves = ahead_leaves(config, &self.geometry);
     }
 
     fn owed(&self, block: u32) -> u32 {

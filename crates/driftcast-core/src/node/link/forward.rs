@@ -47,7 +47,7 @@ impl Forwarder {
         self.lacked.extend(gather.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf)));
     }
 
-    /// Queues the symbols that have come since the last look.
+    /// Queues the symbols that have come since the last look, once there are no others to send.
     pub fn refill(&mut self, gather: &Gather) {
         let before = self.arrived.replace(gather.arrivals.count());
         if let Some(new) = before.filter(|_| self.is_searched).and_then(|count| gather.arrivals.since(count)) {

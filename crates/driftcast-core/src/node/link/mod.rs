@@ -155,6 +155,7 @@ impl Link {
             (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(cx, false, piece),
             (Driver::Shared(shared), Part::Advert(advert)) => shared.hear_advert(cx, advert),
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
+            (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => peer.hear_branch(cx, *tag),
             (Driver::Peer(peer), Part::PeerState(state)) => peer.hear_state(now, *state),
             (Driver::Peer(peer), Part::Advert(advert)) => peer.hear_advert(cx, advert),
             (Driver::Peer(peer), Part::Request(request)) => peer.hear_request(cx, request),

@@ -159,6 +159,12 @@ impl Peer {
         stream.hear(cx, request, self.as_of);
     }
 
+    pub fn hear_branch(&mut self, cx: &Context<'_>, tag: [u8; 2]) {
+        if self.requests.note_frame(cx.view, tag) {
+            self.report.hurry(cx.now, 0);
+        }
+    }
+
     /// The next report is due when the symbols stop, or before the sender runs out or forgets.
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: &Arrival) {
         let (now, timing) = (cx.now, self.timers.timing);
@@ -219,10 +225,18 @@ impl Peer {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
-        let has_report = self.report_at(cx.allowance).is_some_and(|at| at <= cx.now);
+        // A busy gateway gives each wire a turn only now and then. If it spent those on telling impatient peers what
+        // they already know, none would get what it is waiting for.
+        let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= cx.now);
+        let says_nothing = self.is_consistent && self.need.is_none();
+        let gives_way = says_nothing && is_due(self.outbox.send_at(&self.timers.timing, cx.allowance));
+        let has_report = is_due(self.report_at(cx.allowance)) && !gives_way;
         match self.outbox.poll(cx, &mut self.timers, has_report, out) {
             Next::Nothing => Traffic::Ordinary,
-            Next::Statements(traffic) | Next::Symbols(traffic, _) => traffic,
+            Next::Statements(traffic) | Next::Symbols(traffic, _) => {
+                self.reply_at.take_if(|_| gives_way);
+                traffic
+            }
             Next::Report => self.write_report(cx, out),
         }
     }

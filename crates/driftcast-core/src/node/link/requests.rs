@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use super::choice::Choice;
-use super::tuning::{MAX_REQUESTS, PARTIAL_LABEL, REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN, WINDOW_SLOTS};
+use super::tuning::{
+    MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN, WINDOW_SLOTS,
+};
 use super::{Allowance, Context, Traffic, View};
 use crate::Uptime;
 use crate::node::gather::{Gather, Stage};
@@ -57,6 +59,8 @@ pub struct Transfer {
     first_block: u32,
     /// Where the next map starts.
     map_from: u32,
+    /// On a wire: frames that were of no use, less those that were. See [`Requests::note_frame`].
+    redundant: u32,
 }
 
 /// What a frame of requests depends on.
@@ -122,12 +126,24 @@ impl Requests {
         let (now, transfer) = (cx.now, self.transfers.entry(arrival.id).or_default());
         let gap_us = transfer.useful_at.map_or(0, |at| now.since(at)).min(longest_gap_us);
         (transfer.useful_at, transfer.gap_us) = (Some(now), (7 * transfer.gap_us + gap_us) / 8);
+        // The frame is counted once more when it is heard as a hint.
+        transfer.redundant = transfer.redundant.saturating_sub(2);
         let hear = |label| transfer.choice.hear(cx.real_now, timing, label, arrival.leaves.clone(), arrival.bytes);
         let has_changed = arrival.label.is_some_and(hear);
         let earned_us = transfer.earned_us + timing.config.airtime_us(arrival.bytes as usize);
         let earned_us = earned_us.saturating_sub(gap_us.min(timing.answer_us()) / WINDOW_GAIN);
         transfer.earned_us = earned_us.min(u64::from(WINDOW_SLOTS) * timing.slot_us / WINDOW_GAIN);
         has_changed
+    }
+
+    /// Notes that a wire's peer has sent symbols, of use or not. Peers that have only part of a payload pass on the same
+    /// ones, so those that are mostly late are told to stop until nothing else comes: Plumtree's prune and graft.
+    /// Returns whether this peer has just become one of them.
+    pub fn note_frame(&mut self, view: View<'_>, tag: [u8; 2]) -> bool {
+        let Some(wanted) = view.wanted.iter().find(|wanted| wanted.id.tag() == tag) else { return false };
+        let transfer = self.transfers.entry(wanted.id).or_default();
+        transfer.redundant += 1;
+        transfer.redundant == PRUNE_FRAMES
     }
 
     /// The requests to send, in at most `room` bytes.
@@ -241,7 +257,10 @@ impl Transfer {
             request.window_slots = self.window_slots(timing);
         }
         let needs_map = request.senders.is_empty() || request.senders.iter().any(|label| *label >= PARTIAL_LABEL);
-        if needs_map && others != Some(0) {
+        if self.redundant >= PRUNE_FRAMES && now.since(gather.last_useful_at) > timing.round_us() {
+            self.redundant = 0;
+        }
+        if needs_map && others != Some(0) && self.redundant < PRUNE_FRAMES {
             let leaves = geometry.leaves_of(first_block).start..geometry.leaves_of(end_block - 1).end;
             let range = if leaves.contains(&self.map_from) { self.map_from } else { leaves.start }..leaves.end;
             let map_room = room.saturating_sub(request.size() + 8).min(timing.config.mtu / 4);

@@ -238,6 +238,9 @@ impl Stream {
             self.supply.spool().restart();
             self.sent_frames = 0;
         }
+        if self.is_forwarding() && request.map.len == 0 && self.tenure.is_none() {
+            return false;
+        }
         while self.in_flight.pop_front_if(|(at, ..)| *at < as_of).is_some() {}
         for (block, need) in (request.first_block..geometry.blocks).zip(&request.needs) {
             let in_flight: u32 = self.in_flight.iter().filter(|sent| sent.1 == block).map(|sent| sent.2).sum();
@@ -272,6 +275,7 @@ impl Stream {
                 self.mints_paid_at = self.mints_paid_at.max(now) + std::mem::take(&mut feed.mints) * cost_us;
                 let free_at = Uptime(self.mints_paid_at.0.saturating_sub(MINT_BURST * cost_us));
                 if free_at <= now {
+                    feed.keep_ahead_of(&timing.config);
                     feed.refill(cx.view, &mut cx.effects);
                 }
                 (self.is_ready, self.refill_at) =

@@ -71,6 +71,8 @@ pub const SILENCE_PER_AIRTIME: u64 = 3;
 pub const LINE_NEIGHBOURS: u32 = 4;
 /// A device that is receiving leaves at most this many turns to others after each frame of symbols.
 pub const YIELDED_TURNS: u32 = 24;
+/// A wire's peer that has sent this many more useless frames than useful ones is told to stop forwarding.
+pub const PRUNE_FRAMES: u32 = 16;
 /// Labels from here up are for senders that have only part of a payload. Askers prefer lower ones.
 pub const PARTIAL_LABEL: u8 = 48;
 
