@@ -112,10 +112,11 @@ impl Trickle {
         is_suppressed
     }
 
-    /// Ends the round without sending, whatever the deadline: for something that nobody has asked for.
+    /// Ends the round without sending, whatever the deadline, which stays where it is. The caller must bound how often.
     pub fn skip(&mut self, now: Uptime, limits: Limits) {
-        self.floor_from = now;
+        let floor_from = std::mem::replace(&mut self.floor_from, now);
         self.suppress(now, limits);
+        self.floor_from = floor_from;
     }
 
     /// Ends the round by sending.
