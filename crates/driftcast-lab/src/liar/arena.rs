@@ -39,7 +39,7 @@ pub enum Arena {
 impl Arena {
     pub const ALL: [Self; 5] = [Self::Pass, Self::Escort, Self::Parked, Self::Depot, Self::Busy];
 
-    /// The race begins after [`HEAD_START_S`].
+    /// The race begins after `HEAD_START_S`.
     pub fn scenario(self, liar: Option<&HostileSpec>, seed: u64) -> Scenario {
         let (holders, trucks) = self.counts();
         let mut rig = Rig::seeded(seed).trucks(11 + trucks);

@@ -1,7 +1,7 @@
 //! The simulator: a whole scenario in virtual time, in one process, with the same record for any number of threads.
 //!
-//! The [`planner`] cuts time into windows and each window's devices into parties that cannot affect each other. The
-//! [`executor`] runs parties on many threads, and each [`party`] carries frames between [`station`]s.
+//! The `planner` cuts time into windows and each window's devices into parties that cannot affect each other. The
+//! `executor` runs parties on many threads, and each `party` carries frames between `station`s.
 
 mod actor;
 mod agenda;

@@ -1,7 +1,7 @@
 //! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer and overlapping publications.
 //!
 //! This is model-based testing. Each step is drawn without regard to the others, so no combination is left out. The real
-//! issuer, store and node carry it out, and an [`oracle`] that knows the true time and order judges them. Machines meet by
+//! issuer, store and node carry it out, and an `oracle` that knows the true time and order judges them. Machines meet by
 //! exchanging parcels: links add nothing to these faults, and the simulator's seeds cover them.
 
 mod device;
