@@ -52,6 +52,7 @@ pub struct Meter {
 /// A meter as it is kept across restarts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
+    /// When it was saved, if the wall clock had been set.
     pub wall_ms: Option<i64>,
     /// How far each bucket is below its depth, so that a new budget takes over the old one's spending.
     pub deficits: [i64; 4],

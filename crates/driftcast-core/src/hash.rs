@@ -2,6 +2,7 @@
 
 use sha2::{Digest, Sha256};
 
+/// The SHA-256 of `bytes`.
 pub fn sha256(bytes: &[u8]) -> [u8; 32] {
     Sha256::digest(bytes).into()
 }

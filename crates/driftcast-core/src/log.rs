@@ -11,14 +11,18 @@ use crate::patch::{self, PatchError};
 /// oldest of them.
 pub const FORMER_CHECKPOINTS: usize = 2;
 
+/// Why steps could not be applied.
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
+    /// The last step is incomplete.
     #[error("the patch log is cut in the middle of a step")]
     Torn,
+    /// A step's patch does not apply.
     #[error(transparent)]
     Patch(#[from] PatchError),
 }
 
+/// Frames a patch as a step of the log.
 pub fn encode_step(patch: &[u8]) -> Vec<u8> {
     encoding::encode(&patch)
 }

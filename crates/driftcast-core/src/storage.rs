@@ -15,6 +15,7 @@ use crate::{Blob, Boot, ClassName, Version};
 pub enum Key {
     /// A release statement, as [`crate::statement::Statement::to_bytes`] writes it.
     Release(ClassName, Version),
+    /// A whole payload.
     Payload(PayloadId),
     /// The top of a payload's tree.
     Crown(PayloadId),
@@ -27,18 +28,25 @@ pub enum Key {
 /// Names a file that is being written in pieces. Nobody sees it until it is kept or activated.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Draft {
+    /// A payload that is being stored.
     Payload(PayloadId),
+    /// The bundle that is to become active in a class.
     Bundle(ClassName),
 }
 
+/// Why the store did not do what was asked. The text is for the operator.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
+    /// There is no such object.
     #[error("a stored file is missing")]
     Missing,
+    /// The disk or the cap is full, so evicting something may help.
     #[error("{0}")]
     NoRoom(String),
+    /// It would break one of the store's rules, such as the floor.
     #[error("{0}")]
     Refused(String),
+    /// The disk failed.
     #[error("{0}")]
     Io(String),
 }
@@ -81,6 +89,7 @@ pub trait Storage: Send + Sync {
     /// Succeeds if the object is absent.
     fn remove(&self, key: &Key) -> Result<(), StorageError>;
 
+    /// The whole of a class's active bundle.
     fn read_active(&self, class: &ClassName) -> Result<Bytes, StorageError>;
 
     /// As [`Self::open`], for a class's active bundle.
@@ -120,6 +129,7 @@ pub struct VerifiedBundle {
 }
 
 impl VerifiedBundle {
+    /// `None` unless the bytes are the release's bundle.
     pub fn check(release: Release, bytes: Bytes) -> Option<Self> {
         (bytes.len() as u64 == release.len && memo::sha256(&bytes) == release.sha256)
             .then_some(Self { release, bytes: Some(bytes) })
@@ -140,10 +150,12 @@ impl VerifiedBundle {
         self.bytes.is_none()
     }
 
+    /// The release that signs the bytes.
     pub fn release(&self) -> &Release {
         &self.release
     }
 
+    /// The bundle, or nothing if it [is drafted](Self::is_drafted).
     pub fn bytes(&self) -> &Bytes {
         static NONE: Bytes = Bytes::new();
         self.bytes.as_ref().unwrap_or(&NONE)
@@ -155,6 +167,7 @@ impl VerifiedBundle {
 pub struct Floor {
     /// False if the floor was lost: a class that is not listed may then have had any version.
     pub enrolled: bool,
+    /// A class that has never had a version active is not listed.
     pub versions: BTreeMap<ClassName, Version>,
     /// Releases that the device may not go below, although they are not known to be the highest that it had: those of
     /// its trust file, and those that its data showed when the floor was lost.
@@ -164,7 +177,9 @@ pub struct Floor {
 /// What a store holds once it has recovered.
 #[derive(Clone, Debug)]
 pub struct Recovered {
+    /// The chain of roots.
     pub trust: Trust,
+    /// The versions below which the device may not go.
     pub floor: Floor,
     /// The releases of the active bundles, whose hashes have been checked and which are not below the floor.
     pub active: Vec<Release>,
@@ -172,7 +187,9 @@ pub struct Recovered {
     pub releases: Vec<Release>,
     /// Every [`Key::Payload`], unchecked. An id that has only a [`Key::Crown`] is listed too.
     pub payloads: Vec<PayloadId>,
+    /// Every [`Key::Journal`], unchecked.
     pub journals: Vec<(PayloadId, Blob)>,
+    /// The contents of [`Key::Notes`], unchecked.
     pub notes: Option<Bytes>,
     /// The driver fills this in, since a store does not know it.
     pub boot: Boot,

@@ -52,10 +52,12 @@ use crate::statement::{Heartbeat, Release, Trust};
 use crate::storage::Recovered;
 use crate::{ClassName, Now, Uptime, Version};
 
+/// What an operator chooses for a node.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The classes to activate, or `None` for all. Others are relayed if they fit.
     pub classes: Option<BTreeSet<ClassName>>,
+    /// The most that the node may have on disk.
     pub storage_cap_bytes: u64,
     /// The memory that the program may use. Work that would need more is reported and left out.
     pub memory_bytes: u64,
@@ -76,33 +78,44 @@ impl Config {
     }
 }
 
+/// Something that a driver may want to log or act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     /// The bundle is active, and will be after a power cut.
     Activated {
+        /// Its class.
         class: ClassName,
+        /// Its version.
         version: Version,
     },
     /// The active bundle was damaged, and is out of sight until it has been rebuilt.
     Withdrawn {
+        /// Its class.
         class: ClassName,
     },
     /// The issuer has ended the class, and its bundle is gone.
     Retired {
+        /// The class that has ended.
         class: ClassName,
     },
+    /// A release has been accepted. Its bundle may not be here yet.
     Learned {
+        /// The verified release.
         release: Release,
     },
+    /// A new root has been accepted.
     Rotated {
+        /// The epoch that it begins.
         epoch: u32,
     },
     /// Something that an operator should know. It is not repeated while the trouble lasts.
     Trouble {
+        /// A sentence for the operator.
         message: String,
     },
 }
 
+/// One device's relay. The [front page](crate) shows how to drive it.
 pub struct Node {
     state: State,
     links: Vec<Option<Link>>,
@@ -131,6 +144,7 @@ impl Node {
         id
     }
 
+    /// Forgets a link, and what its neighbours had asked for.
     pub fn remove_link(&mut self, link: LinkId) {
         self.listeners.remove(&link);
         if let Some(place) = self.links.get_mut(link.0 as usize) {
@@ -191,6 +205,7 @@ impl Node {
         traffic
     }
 
+    /// When [`Self::wake`] is next due. Any other call may change it.
     pub fn wake_at(&self) -> Uptime {
         self.state.agenda.timers.next()
     }
@@ -206,6 +221,7 @@ impl Node {
         self.state.poll_job()
     }
 
+    /// Takes the result of a job from [`Self::poll_job`]. Every job must be finished, or its lane stays taken.
     pub fn finish(&mut self, now: Now, done: Done) {
         if let Some(minted) = self.state.finish(now, done) {
             for link in minted.links {
@@ -226,6 +242,7 @@ impl Node {
         !self.state.agenda.jobs.is_empty()
     }
 
+    /// The oldest event that has not been taken. Events are kept until they are.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.state.agenda.events.pop_front()
     }
@@ -252,10 +269,12 @@ impl Node {
         self.state.scrub(now.uptime);
     }
 
+    /// Each class's version, age and progress, and the state of the links and the store.
     pub fn status(&self, now: Now) -> Status {
         self.state.for_status().status(now, self.links.iter().flatten().map(|link| link.status(now.uptime)).collect())
     }
 
+    /// Totals since the node started.
     pub fn counters(&self) -> &Counters {
         &self.state.agenda.counters
     }
@@ -266,6 +285,7 @@ impl Node {
         self.state.payloads.losses
     }
 
+    /// The highest release known of each class, whether or not it is active.
     pub fn newest_releases(&self) -> impl Iterator<Item = &Release> {
         self.state.catalog.classes.values().filter_map(|class| class.newest.as_ref())
     }
@@ -276,10 +296,12 @@ impl Node {
         self.state.catalog.classes.values().filter_map(|class| class.rival.as_ref())
     }
 
+    /// The newest heartbeat of the current epoch.
     pub fn heartbeat(&self) -> Option<&Heartbeat> {
         self.state.catalog.heartbeat.as_ref()
     }
 
+    /// The chain of roots, as far as the node has heard it.
     pub fn trust(&self) -> &Trust {
         &self.state.catalog.trust
     }

@@ -45,16 +45,24 @@ const FORM_WRAPPED: u8 = 9;
 /// Why a patch or a compressed bundle could not be expanded.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum PatchError {
+    /// A newer program wrote it.
     #[error("the data is in form {0}, which this version of Driftcast does not know")]
     UnknownForm(u8),
+    /// It needs a wrapper that only a newer program has.
     #[error("the data names wrapper {0}, which this version of Driftcast does not know")]
     UnknownWrapper(u8),
+    /// It cannot be parsed.
     #[error("the data is cut short or damaged")]
     Malformed,
+    /// It is a patch from another bundle.
     #[error("the patch was made for another version of the bundle")]
     WrongBase,
+    /// Its result would be too long.
     #[error("the data expands to more than the {max_len} bytes allowed")]
-    TooLong { max_len: usize },
+    TooLong {
+        /// The most bytes that the caller allowed.
+        max_len: usize,
+    },
 }
 
 /// Makes a patch that turns `old` into `new`, in time and memory linear in their sizes.

@@ -89,10 +89,12 @@ impl Sheaf {
         Self { index, symbols: symbols.into(), heap: salt.build(0, first, &leaves).into() }
     }
 
+    /// Its place among the payload's sheaves.
     pub fn index(&self) -> u32 {
         self.index
     }
 
+    /// The node above all of its symbols.
     pub fn root(&self) -> Node {
         self.heap[1]
     }

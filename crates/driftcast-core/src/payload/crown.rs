@@ -3,6 +3,7 @@
 use super::tree::Salt;
 use super::{NODE_BYTES, Node, Nodes, PayloadSpec, SHEAF_HEIGHT};
 
+/// The nodes of a payload's tree from the roots of its sheaves up.
 #[derive(Clone, Debug)]
 pub struct Crown {
     salt: Salt,
@@ -30,10 +31,12 @@ impl Crown {
         self.heap[self.heap.len() / 2..][..self.sheaves].as_flattened().to_vec()
     }
 
+    /// The length of [`Self::to_bytes`] for this payload.
     pub fn stored_bytes(spec: &PayloadSpec) -> u64 {
         u64::from(spec.geometry().sheaves()) * NODE_BYTES as u64
     }
 
+    /// The root that a release signs.
     pub fn root(&self) -> Node {
         self.heap[1]
     }

@@ -5,7 +5,9 @@ use std::ops::Range;
 use super::{CODEC_LINEAR, NODE_BYTES};
 use crate::{MIN_MTU, encoding};
 
+/// The height of a sheaf: the part of a tree whose symbols are minted together.
 pub const SHEAF_HEIGHT: u8 = 8;
+/// The symbols in one sheaf.
 pub const SHEAF_LEAVES: u32 = 1 << SHEAF_HEIGHT;
 pub(super) const MAX_DEPTH: u8 = 24;
 pub(super) const MAX_SYMBOL_BYTES: usize = 1400;
@@ -30,8 +32,11 @@ const RESIZING_GAIN: f64 = 1.12;
 /// device lacks of a patch log, lie in as few symbols as can be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Geometry {
+    /// The payload's length, without padding.
     pub len: u64,
+    /// The bytes in one symbol.
     pub symbol_size: usize,
+    /// How many blocks the payload is cut into. Each is solved by itself.
     pub blocks: u32,
     /// Source symbols in each block.
     pub block_symbols: u32,
@@ -100,26 +105,32 @@ impl Geometry {
         4 + encoding::size(&(u64::from(self.blocks) << self.block_height).saturating_sub(1))
     }
 
+    /// The height of the tree's root.
     pub fn depth(&self) -> u8 {
         self.block_height + self.blocks.next_power_of_two().ilog2() as u8
     }
 
+    /// The symbols that are committed for each block.
     pub fn block_leaves(&self) -> u32 {
         1 << self.block_height
     }
 
+    /// The symbols that are committed for the whole payload.
     pub fn leaves(&self) -> u32 {
         self.blocks << self.block_height
     }
 
+    /// How many sheaves those make.
     pub fn sheaves(&self) -> u32 {
         self.leaves() >> SHEAF_HEIGHT
     }
 
+    /// The block that a leaf's symbol encodes.
     pub fn block_of(&self, leaf: u32) -> u32 {
         leaf >> self.block_height
     }
 
+    /// The leaves of a block's symbols.
     pub fn leaves_of(&self, block: u32) -> Range<u32> {
         block << self.block_height..(block + 1) << self.block_height
     }
@@ -129,6 +140,7 @@ impl Geometry {
         self.block_symbols + leaf % self.block_leaves()
     }
 
+    /// The length of a block, with any padding.
     pub fn block_bytes(&self) -> usize {
         self.block_symbols as usize * self.symbol_size
     }

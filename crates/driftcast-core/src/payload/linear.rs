@@ -65,6 +65,7 @@ impl Encoder {
 /// Verified leaves of one payload, whose last bytes are the first of those that a listener lacks.
 #[derive(Clone, Debug)]
 pub struct Equations<'a> {
+    /// The payload that the symbols encode.
     pub spec: PayloadSpec,
     /// The payload up to the first byte that is lacked.
     pub known: Vec<u8>,

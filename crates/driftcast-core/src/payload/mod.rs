@@ -71,10 +71,15 @@ impl FromStr for PayloadId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Signed", into = "Signed")]
 pub struct PayloadSpec {
+    /// The erasure code's number.
     pub codec: u8,
+    /// The payload's length in bytes.
     pub len: u64,
+    /// The bytes in one symbol.
     pub symbol_size: u16,
+    /// A hash of the payload's bytes and symbol size.
     pub digest: Digest,
+    /// The root of the tree over its symbols.
     pub root: Node,
     /// Follows from the other fields, and is not sent.
     pub id: PayloadId,
@@ -110,10 +115,12 @@ impl PayloadSpec {
             && self.geometry().depth() <= geometry::MAX_DEPTH
     }
 
+    /// Whether this program can decode it.
     pub fn has_known_codec(&self) -> bool {
         matches!(self.codec, CODEC_RAPTORQ | CODEC_LINEAR)
     }
 
+    /// Its blocks, and the shape of its tree.
     pub fn geometry(&self) -> Geometry {
         Geometry::of(self.codec, self.len, self.symbol_size)
     }

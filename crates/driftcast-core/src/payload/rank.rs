@@ -24,6 +24,7 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// The rows for any block of this geometry.
     pub fn new(geometry: &Geometry) -> Self {
         let (symbols, leaves) = (geometry.block_symbols, geometry.block_leaves());
         let padded = extended_source_block_symbols(symbols);
@@ -67,6 +68,7 @@ pub struct Sieve {
 }
 
 impl Sieve {
+    /// Starts with no symbol kept.
     pub fn new(rows: Arc<Rows>) -> Self {
         let unit = |column: usize| std::array::from_fn(|word| u64::from(word == column / 64) << (column % 64));
         let mut sieve = Self { residue: (0..rows.columns).map(unit).collect(), rank: 0, rows };
@@ -76,10 +78,12 @@ impl Sieve {
         sieve
     }
 
+    /// The rows that it was made with, to share with other blocks.
     pub fn rows(&self) -> &Arc<Rows> {
         &self.rows
     }
 
+    /// Whether the symbol with this encoding symbol id would raise the rank.
     pub fn is_useful(&self, esi: u32) -> bool {
         self.reduce(self.rows.of(esi)) != Sum::default()
     }

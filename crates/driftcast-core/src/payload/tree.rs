@@ -11,6 +11,7 @@ use crate::hash;
 /// The tree guards availability; the bundle's whole SHA-256 guards what becomes active.
 pub const NODE_BYTES: usize = 12;
 
+/// A hash in a payload's tree, cut short.
 pub type Node = [u8; NODE_BYTES];
 
 /// Hashes for one payload's tree.
@@ -50,6 +51,7 @@ impl Salt {
 
 /// Some part of a payload's tree.
 pub trait Nodes {
+    /// The node at this height and index, if it is known.
     fn node(&self, height: u8, index: u32) -> Option<Node>;
 }
 
@@ -63,13 +65,18 @@ impl<A: Nodes + ?Sized, B: Nodes + ?Sized> Nodes for (&A, &B) {
 /// `count` neighbouring nodes at `height`, to be proved up to their ancestors at `top`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Span {
+    /// Leaves are at height 0.
     pub height: u8,
+    /// The index of the first node.
     pub first: u32,
+    /// How many nodes there are. It is at least 1.
     pub count: u32,
+    /// The height at which the proof ends.
     pub top: u8,
 }
 
 impl Span {
+    /// A run of leaves, to be proved up to `top`.
     pub fn leaves(leaves: Range<u32>, top: u8) -> Self {
         Self { height: 0, first: leaves.start, count: leaves.end - leaves.start, top }
     }
@@ -90,6 +97,7 @@ impl Span {
         })
     }
 
+    /// The length of the proof.
     pub fn proof_bytes(&self) -> usize {
         // At each height a first node that is a right child needs a sibling, and so does a last that is a left one.
         let heights = (1u64 << self.top.saturating_sub(self.height).min(32)) - 1;
@@ -101,19 +109,24 @@ impl Span {
 /// Symbols or nodes with their proof, as a frame carries them. Nothing in it has been checked.
 #[derive(Clone, Copy, Debug)]
 pub struct Branch<'a> {
+    /// Where the content lies in the tree.
     pub span: Span,
+    /// The nodes of [`Span::siblings`], end to end.
     pub proof: &'a [u8],
     /// Whether `content` is symbols, as opposed to nodes.
     pub has_symbols: bool,
+    /// The symbols or nodes, end to end.
     pub content: &'a [u8],
 }
 
+/// Why a branch was refused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProofError {
     /// It has the wrong length, or lies outside the tree.
     Malformed,
     /// It ends at a node that is not trusted yet, so it cannot be checked.
     Unanchored,
+    /// It does not hash to the trusted node.
     Forged,
 }
 
@@ -130,6 +143,7 @@ pub struct Tree {
 }
 
 impl Tree {
+    /// A tree in which only the signed root is trusted.
     pub fn new(spec: &PayloadSpec) -> Self {
         let (trusted, leaves) = (FxHashMap::from_iter([(1, spec.root)]), spec.geometry().leaves());
         Self { salt: Salt::of(spec), symbol_size: spec.symbol_size.into(), leaves, trusted, claimed: Vec::new() }

@@ -12,7 +12,9 @@ use super::{StatementError, require};
 use crate::encoding;
 use crate::payload::PayloadSpec;
 
+/// The most segments that a release may name.
 pub const MAX_SEGMENTS: usize = 12;
+/// The most gaps that a release's log may have.
 pub const MAX_GAPS: usize = 8;
 const MAX_POSITION: u64 = 1 << 62;
 
@@ -25,6 +27,7 @@ const GAPS: u32 = 19;
 /// The payloads from which a release's bundle can be rebuilt.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Delivery {
+    /// The whole version from which a device with nothing starts.
     pub checkpoint: Checkpoint,
     /// The position of the oldest version from which the segments lead on.
     pub log_start: u64,
@@ -43,14 +46,18 @@ pub struct Delivery {
 /// Some recent version, whole and compressed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
+    /// The version's position in the log.
     pub position: u64,
+    /// The compressed bundle.
     pub payload: PayloadSpec,
 }
 
 /// Steps that were undone: the step after the gap starts from the version before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Gap {
+    /// Where it lies among the bytes of steps that the segments hold.
     pub offset: u64,
+    /// How many bytes of the log are left out.
     pub len: u64,
 }
 

@@ -41,6 +41,7 @@ pub struct Context<'a> {
 /// What became of a parcel's statements. Its payloads are checked by jobs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ImportReport {
+    /// Statements that were new and passed every check.
     pub accepted: usize,
     /// Statements that were known, replayed or superseded.
     pub not_newer: usize,
