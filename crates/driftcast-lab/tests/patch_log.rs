@@ -111,7 +111,7 @@ fn a_follower_never_fetches_history_again_and_can_always_serve_a_newcomer() {
         let story = rig.run();
         lists.iter().for_each(|(device, list)| assert_has(&story, device, list, &format!("{len} bytes")));
         let received_bytes = story.totals("t0").received_bytes["v2v"];
-        assert!(received_bytes < 40 * (step as u64 * 5 / 4 + 5000), "{received_bytes} bytes for steps of {step}");
+        assert!(received_bytes < 40 * (step as u64 * 3 / 2 + 4500), "{received_bytes} bytes for steps of {step}");
     }
 }
 

@@ -6,7 +6,7 @@ use super::State;
 use crate::node::gather::{Gather, Stage};
 use crate::node::history::History;
 use crate::node::holding::{Holding, Stock};
-use crate::node::job::{Assemble, Origin, Task};
+use crate::node::job::{Assemble, Origin, Task, Waypoint};
 use crate::node::library::Library;
 use crate::node::plan::routes::Route;
 use crate::node::plan::{self, Inputs, Plan, turns};
@@ -151,8 +151,10 @@ impl State {
         if class.work.retry_at > now.uptime {
             return self.agenda.timers.set_by(Timer::Retry, class.work.retry_at);
         }
-        // A release that is trusted only with its own checkpoint would not be resumed from a waypoint.
-        let may_pause = class.work.unpatchable != release.version;
+        // A job that paused would only be run again if the plan cannot resume from its waypoint, or has not done so.
+        let is_passed_over = |at: &Waypoint| origin != Origin::Waypoint && release.offset_of(at.position).is_some();
+        let may_pause =
+            class.work.unpatchable != release.version && !class.work.waypoint.as_ref().is_some_and(is_passed_over);
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);
         let lacks_checkpoint = !self.payloads.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
         let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;
