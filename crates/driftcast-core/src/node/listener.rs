@@ -2,7 +2,7 @@
 //!
 //! A listener cannot ask for the statement or the anchor that it missed, and often hears symbols first. As QUIC does
 //! with packets whose keys have not come, it holds the last few such parts in memory and checks them once it can. They
-//! are never stored, relayed or decoded before that. Junk can only push them out, which costs what was gained.
+//! are never stored, relayed or decoded before that. Junk can only push them out, and later symbols do as well.
 
 use std::collections::VecDeque;
 

@@ -10,8 +10,10 @@ use crate::node::link::LinkConfig;
 use crate::payload::{Geometry, SHEAF_LEAVES, Span};
 use crate::wire;
 
-/// A listener keeps a few cycles' frames, and loses part of a cycle at each end of its stay.
+/// A listener keeps a few cycles' frames.
 const MAX_CYCLE_FRAMES: f64 = 16.0;
+/// At each end of its stay, which may be only a minute, a lost anchor costs a listener part of a cycle.
+const LONG_CYCLE_US: u64 = 6_000_000;
 /// A cycle is sent in one go. However small a payload's share, its cycle may hold up the others for this long.
 const SHORT_CYCLE_US: u64 = 3_000_000;
 /// What a frame of symbols spends on its header and a short proof.
@@ -19,8 +21,9 @@ const FRAME_BYTES: usize = 30;
 /// What a typical anchor takes.
 const ANCHOR_BYTES: usize = 110;
 /// Repeats of a statement of `s` bytes, `g` bytes apart, cost a listener who needs `n` bytes a wait of `g / 2` and a
-/// share of `s / g` of its time. Their sum is least at `g = sqrt(2ns)`, and this factor allows for loss.
-const GAP_FACTOR: f64 = 3.0;
+/// share of `s / g` of its time. Their sum is least at `g = sqrt(2ns)`, and this factor allows for those who
+/// need more than is typical, or lose some.
+const GAP_FACTOR: f64 = 4.0;
 /// Whole paths do not depend on any other frame, which is worth this much more airtime.
 const WHOLE_PATH_PREMIUM: f64 = 1.04;
 
@@ -63,10 +66,13 @@ impl Rhythm {
         let frame_bytes = frame_leaves as usize * size;
         let statement_bytes: usize = audience.statement_frames.iter().map(|len| len + config.frame_overhead).sum();
         let need_frames = (need_bytes / frame_bytes as f64).ceil();
-        let statement_frames = (statement_bytes + ANCHOR_BYTES) as f64 / (frame_bytes as f64 + frame_cost);
+        let is_apart = audience.statement_frames.last().is_some_and(|len| len + ANCHOR_BYTES > config.mtu);
+        let anchor_bytes = ANCHOR_BYTES + if is_apart { config.frame_overhead } else { 0 };
+        let statement_frames = (statement_bytes + anchor_bytes) as f64 / (frame_bytes as f64 + frame_cost);
         let gap_frames = (GAP_FACTOR * need_frames * statement_frames).sqrt().round().clamp(2.0, MAX_CYCLE_FRAMES);
-        let short_frames = (SHORT_CYCLE_US / config.airtime_us(frame_bytes + FRAME_BYTES)).max(1) as f64;
-        let most_frames = gap_frames.min(short_frames.max(MAX_CYCLE_FRAMES * audience.share).round());
+        let frames_in = |micros: u64| (micros / config.airtime_us(frame_bytes + FRAME_BYTES)).max(1) as f64;
+        let by_share = frames_in(SHORT_CYCLE_US).max(MAX_CYCLE_FRAMES * audience.share).round();
+        let most_frames = gap_frames.min(by_share).min(frames_in(LONG_CYCLE_US));
 
         let shapes = (0..=geometry.depth()).flat_map(|top| {
             // A shorter cycle has a shorter anchor, which may be the only one that fits.

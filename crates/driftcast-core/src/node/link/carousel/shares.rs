@@ -34,7 +34,7 @@ const LONGEST_RUSH_MS: f64 = HOUR_MS;
 /// What floors may take in that rush, while the release is urgent, and otherwise. Those of releases younger than the
 /// deadline always have the last.
 const IN_RUSH: Budget = Budget { floors: 0.04, overdue: 0.0 };
-const WHILE_URGENT: Budget = Budget { floors: 1.0 / 3.0, overdue: 0.05 };
+const WHILE_URGENT: Budget = Budget { floors: 1.0 / 3.0, overdue: 0.02 };
 const IN_CALM: Budget = Budget { floors: 0.8, overdue: 0.5 };
 /// Below this size a payload's cost is mostly its statement and its proof.
 const SMALL_BYTES: u64 = 1000;
