@@ -6,7 +6,7 @@
 60 methods in 8 files. By the time of this change it had 73 methods in 9 files. Any of them could reach any other, so the
 files were short but none could be read alone. Three things followed from that:
 
-- One `alarm` was merged by hand, by calls to `set_alarm` in six files. It never said why it was set.
+- One `alarm` was merged by hand, by calls to `set_alarm` in seven files. It never said why it was set.
 - The plan was made and carried out by methods of one type, so nothing showed which of them changed anything.
 - Three counters steered behaviour. `solves` was a solve's ticket, `statements_accepted` told whether a frame had brought
   something urgent, and `damaged_files` made the issuer import its payloads again.
