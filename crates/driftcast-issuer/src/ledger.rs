@@ -203,6 +203,8 @@ impl Issuer {
             self.supply(shared, &reading.state, stored, &mut next)?;
         }
         if let Some(page) = next.log.turn_page() {
+            // Racing writers turn the same page, and in a directory one must not replace it under the other.
+            let _lock = self.shared().is_none().then(|| self.lock()).transpose()?;
             self.save(&[page])?;
         }
         // Without the shared store the count stands still, or the store would later seem to have been set back.

@@ -5,7 +5,7 @@ mod support;
 use std::sync::Arc;
 
 use driftcast_core::{Bytes, Timestamp};
-use driftcast_issuer::{Change, Cursor, Doubt, Issuer, IssuerError, Paths, Proposal, Standing};
+use driftcast_issuer::{Change, Content, Cursor, Decision, Doubt, Issuer, IssuerError, Paths, Proposal, Standing};
 use driftcast_store::{Access, Disk, FakeDisk, RealDisk};
 use support::{Rig, START, class, noise, quick, versions};
 
@@ -366,4 +366,26 @@ fn a_damaged_page_of_the_log_is_left_out_and_stops_nothing() {
     assert_eq!((signed.len(), told.len()), (200, 200 - 64));
     assert!(told.iter().all(|record| signed.contains(record)));
     rig.publish("list", &Bytes::new());
+}
+
+#[test]
+fn a_publisher_that_dies_after_losing_a_race_takes_nothing_from_the_log() {
+    let (filled, [v1, v2]) = (Rig::new(1), versions());
+    // The next record turns the log's first page, so both publishers save that page.
+    (0..127).for_each(|index| drop(filled.publish("list", &noise(index, 10))));
+    let completes = |&operations: &u64| {
+        let (rig, has_lost) = (filled.stolen(), std::cell::OnceCell::new());
+        let overtake = |_| {
+            has_lost.get_or_init(|| {
+                rig.publish("winner", &v1);
+                rig.disk.stop_after(operations);
+            });
+        };
+        let decision = Decision { content: Content::Bundle(v2.clone()), urgent: false, now: rig.tick() };
+        let outcome = rig.issuer.decide(rig.issuer.begin(&class("loser")).unwrap(), &decision, &overtake);
+        rig.disk.power_cut();
+        assert!(rig.issuer.history().unwrap().len() >= 128, "after {operations} operations");
+        outcome.is_ok()
+    };
+    assert!((0..).find(completes).unwrap() > 20);
 }

@@ -55,6 +55,11 @@ impl Store for Directory {
         let dirs: BTreeSet<_> = paths.iter().map(|path| parent(path)).collect();
         dirs.iter().try_for_each(|dir| self.disk.create_dir_all(dir, Access::Public).at(dir))?;
         for (path, (_, bytes)) in paths.iter().zip(files) {
+            // Another writer may have saved the same file, and committed a head that names it.
+            if self.disk.read(path).is_ok_and(|saved| saved == bytes) {
+                self.disk.sync_file(path).at(path)?;
+                continue;
+            }
             let written = self.disk.write(path, bytes.clone(), Access::Public).and_then(|()| self.disk.sync_file(path));
             written.inspect_err(|_| drop(self.disk.remove(path))).at(path)?;
         }
