@@ -33,9 +33,16 @@ Peak resident MB of a real daemon that fetches over loopback, of which about 8.5
 | Trimming the heap before a large job | | | 50 to 55 |
 | Dropping symbols while a payload is stored | | | 49 to 54 |
 | A smaller budget as soon as two large payloads have begun | | | 44 to 48 |
+| As it stands: small jobs on threads of their own, and 23 MB for a lone payload (frames of 200; 1,400 bytes) | 31.6; 28.7 | 44.2; 30.7 | 44.0; 47.2 |
 
 I guessed twice, at fragmentation and at finishing payloads, and each guess gave little or nothing. Printing the budget beside
 the resident size showed the cause in one run: six payloads sat at the full 18 MB when a job began that needed 14 more.
+
+Two of these savings halved the loopback transfer, from about 450 to 230 Mbit/s, which I saw only on a quiet machine. The default
+frame size gives 44 small blocks, and a mint of one takes 1 ms, about as long as the trip through the node's thread that starts
+the next. And in such symbols 8 MB passed the first budget of 18 MB, so it was spilled and solved twice. The node now keeps up
+to eight small jobs out, and the budget is 23 MB. Storing and activating 8 MB still takes about 80 ms where it took 35 to 90,
+since the payload is read back from the disk and the heap is trimmed.
 
 I first gave a large payload's journal room for a whole path with every symbol. At the smallest frame size that is 2.6 times
 the payload, and the default cap no longer took a 70 MB bundle. Records now prove only up to the ancestor that they share
