@@ -1,5 +1,7 @@
 # What a one-way beam carries
 
+This schedule has been replaced: see [beam-cycles.md](beam-cycles.md).
+
 ## The problem
 
 A beam of 4 kbps hears no wants. It has several classes to carry, each with a checkpoint and some segments, for trucks

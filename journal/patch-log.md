@@ -1,5 +1,8 @@
 # One patch log, in place of chains or a cumulative patch
 
+The layout at the end of this entry has been replaced: see [one-stream.md](one-stream.md). The example that it names is
+in commit `5574b7b`.
+
 ## The problem
 
 A change to a list costs a few hundred bytes as a patch, and 10 s of satellite carries about 4 KB. But trucks lag by

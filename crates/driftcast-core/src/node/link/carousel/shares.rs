@@ -40,9 +40,9 @@ const IN_CALM: Budget = Budget { floors: 0.8, overdue: 0.5 };
 const SMALL_BYTES: u64 = 1000;
 /// The share of a class's listeners that is taken to have no version, if others can patch.
 const NEWCOMERS: f64 = 0.1;
-/// A stream that opens with its checkpoint also serves newcomers, and is paced as if listeners lacked this much,
-/// unless it has less than this share. Then a short cycle matters more, since a listener hears so few.
-const OPENING_NEED_BYTES: u64 = 2500;
+/// A stream that opens with its checkpoint also serves newcomers, and is paced as if listeners lacked one part in this
+/// many of it, unless it has less than this share. Then a short cycle matters more, since a listener hears so few.
+const OPENING_PARTS: u64 = 32;
 const OPENING_SHARE: f64 = 0.1;
 /// Sending a whole payload more often than this would only hold up the others.
 const URGENT_REPEAT_MS: f64 = 125.0;
@@ -135,9 +135,8 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
             let weight = weight * audience / (need_bytes.max(SMALL_BYTES) as f64).sqrt();
             demands.push(Demand { weight, floor: 0.0, cap: airtime_ms(len) / repeat_ms });
             items.push(Item { statement: release.statement().clone(), payload, need_bytes, traffic, share: 0.0 });
-            openings.extend(
-                (release.opens_with_checkpoint && payload.is_some()).then_some((place, OPENING_NEED_BYTES.min(len))),
-            );
+            openings
+                .extend((release.opens_with_checkpoint && payload.is_some()).then_some((place, len / OPENING_PARTS)));
         }
     }
     let budget = match rush.goes_on(youngest_ms < RUSH_MS, uptime) {
