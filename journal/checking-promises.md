@@ -137,3 +137,16 @@ only the handling of clock steps; the checker makes none. Seeds 8601 to 8603 pas
   publication removes it. Such files are now left out of the comparison.
 - `converges` judged only the reads at the end, which come after the newcomers have settled, so a device that took a
   little over 10 minutes would have passed. It now also fails on a device that is late at any stage.
+
+## How the checker cuts power, and that it bites
+
+Each machine's data and floor are two ext4 file systems on loop devices, mounted with `data=writeback`,
+`noauto_da_alloc` and `commit=600`. A cut kills the machine's processes, shuts both file systems down without flushing
+the journal, and mounts them again. So the kernel really loses what was not synced.
+
+It does not tear sectors, reorder writes in a drive's cache or reset the clock. And ext4 commits one journal for all
+files, so a sync of one file can hide a missing sync of another. The [store's tests](storage.md#tests) cover the harsher
+disk.
+
+The power cuts bite too. With `fdatasync` or `fsync` replaced by a no-op in the devices' daemons, through `LD_PRELOAD`
+in a wrapper given as `--program`, 40 s of faults break `atomic_and_durable`.

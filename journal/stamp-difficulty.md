@@ -29,3 +29,21 @@ The default is 23 bits. Three later runs of `cargo bench -p driftcast --bench bi
 changes each, gave medians of 0.20-0.25 s and worsts of 0.55-0.93 s. The baseline, at 24 bits, gave 0.24-0.31 s and
 0.59-0.69 s. So the median gains a little, and 45 samples are too few to show the tail shrinking. `issuer init --stamp-bits` and
 `issuer rotate --new-stamp-bits` change it for a fleet.
+
+## The delay under stamped forgeries, with the rebuilt relay
+
+These are the seconds from meeting a holder to activating 400 urgent bytes, at 20% loss, as the median and the worst of 100
+runs in virtual time. The flood takes no airtime, and 13,000 a second is far more than either link could carry.
+
+| Stamped forgeries a second | 3 Mbps radio | 4 kbps beam, one way |
+|---|---|---|
+| 0 | 0.04 / 0.7 | 2.1 / 6.6 |
+| 250 | 0.04 / 1.1 | 2.1 / 6.6 |
+| 1,000 | 0.16 / 1.1 | 2.7 / 6.6 |
+| 13,000 | 0.17 / 4.0 | 76 / 904 |
+
+```sh
+cargo run --release -p driftcast-core --example forgery_delay
+```
+
+The released code gave 9.1 / 96 and 50 / 459 in the last row. The beam here is still the released one.
