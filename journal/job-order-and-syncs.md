@@ -16,6 +16,10 @@ Overtaking needed three rules. All jobs of one payload share a priority, so a jo
 removal goes first, because the plan has counted on its room, and it cancels any waiting write of the same file. Large files
 go in steps of 3 MiB, since a job cannot be preempted.
 
+I missed a priority inversion at first, and the first figures hid it by luck. A class builds one bundle at a time, so an urgent
+release waited 3 to 6 s for its own class's ordinary one, far back in the queue. A class's jobs now inherit its urgency, and an
+activation that has been superseded while it waited is dropped.
+
 Between "sealed" and "activate" the disk is idle while the bundle is assembled, and an ordinary job would slip in with its
 five syncs. So the disk starts nothing ordinary while urgent work is on the processor (anticipatory scheduling).
 

@@ -57,6 +57,25 @@ fn an_urgent_release_waits_for_at_most_one_step_of_other_work_on_the_disk() {
 }
 
 #[test]
+fn an_urgent_release_does_not_wait_behind_the_one_that_it_supersedes() {
+    let mut signer = Signer::new(1400, 0);
+    let ordinary: Vec<_> = (0..10).map(|n| signer.whole(&format!("c{n}"), &noise(n, 50_000), false)).collect();
+    for last in &ordinary {
+        let urgent = signer.whole(last.release.class.as_str(), b"DENY 17", true);
+        let mut device = Device::new(&signer, 1, radio(1400));
+        ordinary.iter().for_each(|published| drop(device.node.import(device.now, published.parcel())));
+        // The first activation holds the disk while the others are assembled, and queue behind it.
+        let mut running = Vec::new();
+        while let Some(job) = device.node.poll_job() {
+            if job.kind() == JobKind::Activate { running.push(job) } else { finish(&mut device, job) }
+        }
+        device.node.import(device.now, urgent.parcel());
+        let jobs = disk_jobs_until_active(&mut device, running, &urgent);
+        assert_eq!(jobs.iter().filter(|(kind, _)| *kind == JobKind::Activate).count(), 2, "{jobs:?}");
+    }
+}
+
+#[test]
 fn a_large_payload_is_solved_from_its_journal_across_a_restart_and_damage() {
     let mut signer = Signer::new(1400, 0);
     let text: Vec<u8> = noise(1, LARGE_BYTES).iter().flat_map(|byte| [b'a' + byte % 16, b'a' + byte / 16]).collect();

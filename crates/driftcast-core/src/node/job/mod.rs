@@ -119,6 +119,8 @@ pub enum Task {
     Activate(VerifiedBundle),
     /// Removes the draft of a bundle that will not become active.
     Discard(Release),
+    /// Stands in for an activation that has been superseded while it waited.
+    Abandon(Release),
     Withdraw(ClassName),
     CheckActive(Release),
     CheckPayload(PayloadSpec),
@@ -193,6 +195,15 @@ impl Job {
         Done { outcome: self.task.run(storage, self.load.is_urgent), mint, load: self.load }
     }
 
+    /// A bundle may wait long for the disk, and must not become active once a later release has replaced it.
+    pub(super) fn drop_if_superseded(&mut self, is_superseded: impl FnOnce(&Release) -> bool) {
+        if let Task::Activate(bundle) = &self.task
+            && is_superseded(bundle.release())
+        {
+            self.task = Task::Abandon(bundle.release().clone());
+        }
+    }
+
     /// Lets a mint work from memory if `solved` has its block.
     pub(super) fn supply_solved_block(&mut self, solved: impl FnOnce(PayloadId, u32) -> Option<Bytes>) {
         if let Task::Mint { spec, sheaf, kin } = self.task
@@ -219,7 +230,7 @@ impl Task {
             Self::Write(_, bytes) | Self::Journal { bytes, .. } => (JobKind::Write, bytes.len() as u64),
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
-            Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) => (JobKind::Remove, 0),
+            Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) | Self::Abandon(_) => (JobKind::Remove, 0),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
@@ -323,6 +334,9 @@ impl Task {
             Self::Discard(release) => {
                 storage.discard(&Draft::Bundle(release.class.clone()));
                 Outcome::Nothing
+            }
+            Self::Abandon(release) => {
+                Outcome::Installed(release.clone(), Installed::Unfinished(Self::Discard(release).into()))
             }
             Self::Withdraw(class) => Outcome::Withdrawn(class.clone(), storage.withdraw(&class)),
             Self::CheckActive(release) if active_is_damaged(&release, storage) => Outcome::ActiveDamaged(release),

@@ -24,8 +24,10 @@ impl Urgency for Urgent<'_> {
         self.wanted.iter().any(|wanted| wanted.urgent && wanted.id == id)
     }
 
+    /// Priority inheritance: a class builds one bundle at a time, so an urgent release waits for any other of its class.
     fn of_release(&self, release: &Release) -> bool {
-        self.catalog.classes.get(&release.class.id()).is_some_and(|class| class.lacks_urgent(release.urgent))
+        let class = self.catalog.classes.get(&release.class.id());
+        class.is_some_and(|class| class.targets().any(|target| class.lacks_urgent(target.urgent)))
     }
 }
 
@@ -39,6 +41,10 @@ pub enum Blocked<'a> {
 impl State {
     pub fn poll_job(&mut self) -> Option<Job> {
         let mut job = self.agenda.jobs.pop(&Urgent { catalog: &self.catalog, wanted: &self.wanted })?;
+        job.drop_if_superseded(|release| {
+            let class = self.catalog.classes.get(&release.class.id());
+            !class.is_some_and(|class| class.targets().any(|target| target == release))
+        });
         job.supply_solved_block(|id, block| self.payloads.gather(id)?.solved(block).cloned());
         Some(job)
     }
