@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use arbitrary::Arbitrary;
 use driftcast::link::{LinkSpec, kiss};
+use driftcast_core::node::ClassState;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{Kind, Signer, Statement, StatementError, TrustFile, Unstamped};
 use driftcast_core::{Bytes, log, patch, sha256};
@@ -95,7 +96,7 @@ fn sign_like(original: &Statement, body: &[u8]) -> Option<Statement> {
     Some(Unstamped::sign(kind, body, signer, 200).ok()?.stamp(0))
 }
 
-/// Whatever a stolen key signs, the node runs on, shows only what was signed, and obeys the next root.
+/// Whatever a stolen key signs, the node runs on, shows only what was signed, and obeys the operator under a new root.
 fn survives_a_thief(statements: Vec<Statement>) {
     let mut device = SCENE.start_device();
     let links = add_links(&mut device);
@@ -109,9 +110,14 @@ fn survives_a_thief(statements: Vec<Statement>) {
         assert_eq!(device.active(class.as_str()).map(|bytes| hex::encode(sha256(&bytes))), status.sha256);
     }
     device.import(SCENE.parcels.last().unwrap().clone());
+    let repeated = device.node.status(device.now).classes;
+    device.import(SCENE.overruling.clone());
     let classes = device.node.status(device.now).classes;
     for release in SCENE.releases.iter().filter(|release| release.version.epoch() == 2) {
-        assert_eq!(classes[&release.class].version, Some(release.version), "{classes:?}");
+        // A repeat undoes no later decision, and a device cannot tell a thief's from the operator's.
+        let before = &repeated[&release.class];
+        assert!(before.version == Some(release.version) || before.state == ClassState::Disputed, "{repeated:?}");
+        assert_eq!(classes[&release.class].version.map(|version| version.epoch()), Some(3), "{classes:?}");
         assert_eq!(device.active(release.class.as_str()).map(|bytes| sha256(&bytes)), Some(release.sha256));
     }
 }

@@ -25,6 +25,8 @@ pub struct Scene {
     pub releases: Vec<Release>,
     /// The issuer's exports, oldest first; the last is from after a rotation.
     pub parcels: Vec<Parcel>,
+    /// A further rotation, by which the operator overrules a thief.
+    pub overruling: Parcel,
     /// Every kind of frame, on every kind of link.
     pub frames: Vec<Vec<u8>>,
     /// It has `list` and `maps` active, a newer `maps` in part, and notes.
@@ -76,12 +78,24 @@ impl Scene {
         rig.rotate(&Change::default());
         releases.extend(export().statements.iter().filter_map(|statement| rig.trust().verify_release(statement).ok()));
         record(Contact { kinds: [LinkKind::SendOnly, LinkKind::ReceiveOnly], mtu: 340, seconds: 1, ..brief });
+        let later = rig.stolen();
+        later.rotate(&Change { overrule: true, ..Change::default() });
+        let overruling = later.issuer.export().unwrap();
 
         rig.disk.remove_tree(&rig.paths.relay().data);
         rig.disk.remove_tree(&rig.paths.relay().floor);
         rig.issuer.propose(&Change::default(), &[], rig.tick(), &mut || rig.secret()).unwrap();
         let issuer = snapshots(&rig.disk, [&rig.paths.dir, &rig.paths.floor]);
-        Self { trust, keys: [root_key, release_key, heartbeat_key], releases, parcels, frames, device, issuer }
+        Self {
+            trust,
+            keys: [root_key, release_key, heartbeat_key],
+            releases,
+            parcels,
+            overruling,
+            frames,
+            device,
+            issuer,
+        }
     }
 
     pub fn start_device(&self) -> Station {
