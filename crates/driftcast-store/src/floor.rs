@@ -48,13 +48,18 @@ impl Mark {
         self.body().map_or(release.version > self.version, |body| release.may_follow(&body))
     }
 
+    /// The decision that it stands for, which is older than its version if it only repeats one.
+    pub fn decision(&self) -> Version {
+        self.body().map_or(self.version, |body| body.decision())
+    }
+
     pub fn retires(&self) -> bool {
         self.body().is_some_and(|body| body.retires)
     }
 }
 
 fn keep_higher(marks: &mut BTreeMap<ClassName, Mark>, class: ClassName, mark: Mark) {
-    if marks.get(&class).is_none_or(|kept| kept.version < mark.version) {
+    if marks.get(&class).is_none_or(|kept| (kept.decision(), kept.version) < (mark.decision(), mark.version)) {
         marks.insert(class, mark);
     }
 }

@@ -70,9 +70,10 @@ impl Store {
             let (class, path) = (&release.class, self.paths.active(&release.class));
             // The same bytes may have had two versions. The cache always has the active one's release.
             let is_cached = |bound: &Mark| releases.iter().any(|it| it.class == *class && it.version == bound.version);
-            let is_ahead = floor
-                .bound(class)
-                .is_none_or(|bound| bound.admits(release) && (bound.sha256 != release.sha256 || !is_cached(bound)));
+            let follows = |bound: &Mark| bound.admits(release) && (bound.sha256 != release.sha256 || !is_cached(bound));
+            // A trust file may list a higher version that only repeats what was decided before this bundle.
+            let outranks = |minimum: &Mark| floor.mark(class).is_none() && minimum.decision() < release.decision();
+            let is_ahead = floor.bound(class).is_none_or(|bound| follows(bound) || outranks(bound));
             let has_its_length =
                 || files.iter().any(|(listed, entry)| *listed == path && entry.len_bytes == release.len);
             if release.retires || !is_ahead || !has_its_length() || !holds(&self.disk, &path, release) {

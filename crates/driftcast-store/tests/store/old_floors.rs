@@ -1,6 +1,6 @@
 //! A floor that is old, lost or new, beside data or a trust file that knows more.
 
-use driftcast_core::statement::TrustFile;
+use driftcast_core::statement::{ReleaseBody, TrustFile};
 use driftcast_core::storage::{Key, Storage, StorageError, VerifiedBundle};
 use driftcast_store::{Enrolment, Store};
 
@@ -66,6 +66,27 @@ fn enrolment_starts_from_the_newest_versions_in_the_trust_file() {
     assert!(store.activate(&bundle("list", 4)).is_err());
     store.activate(&bundle("list", 5)).unwrap();
     store.activate(&bundle("other", 1)).unwrap();
+}
+
+#[test]
+fn a_trust_file_that_repeats_an_older_decision_lowers_no_minimum() {
+    let (forgotten, revocation) = (bundle("list", 1), bundle("list", 2));
+    let again = signed(&ROTATED, "list", 3, content("list", 1));
+    let body = ReleaseBody { repeats: Some(forgotten.release().version), ..(**again.release()).clone() };
+    let repeat = sign(&ROTATED, &body, content("list", 1));
+    let file = TrustFile { trust: ROTATED.clone(), newest: vec![repeat.release().clone()] };
+    for starts_first in [false, true] {
+        let device = Device::holding(0, &[&forgotten]);
+        activate(&device.start().0, &revocation).unwrap();
+        device.disk.remove_tree(&device.paths.floor);
+        if starts_first {
+            device.start();
+        }
+        assert_eq!(Store::enrol_from(&device.disk, &device.paths, &file).unwrap(), Enrolment::FloorLost);
+        let (store, recovered) = device.start();
+        assert_eq!(recovered.floor.minimums, [revocation.release().clone()]);
+        assert!(store.activate(&repeat).is_err());
+    }
 }
 
 #[test]

@@ -54,14 +54,17 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         retires: false,
         delivery: Delivery::new(Checkpoint { position: 0, payload }, 0, vec![]),
     };
-    let statement = Unstamped::release(&body, trust, &key(), MTU).unwrap().stamp(0);
+    sign(trust, &body, bytes)
+}
+
+pub fn sign(trust: &Trust, body: &ReleaseBody, bytes: Bytes) -> VerifiedBundle {
+    let statement = Unstamped::release(body, trust, &key(), MTU).unwrap().stamp(0);
     VerifiedBundle::check(trust.verify_release(&statement).unwrap(), bytes).unwrap()
 }
 
 pub fn retirement(class: &str, counter: u64) -> VerifiedBundle {
     let body = ReleaseBody { retires: true, ..(**signed(&TRUST, class, counter, Bytes::new()).release()).clone() };
-    let statement = Unstamped::release(&body, &TRUST, &key(), MTU).unwrap().stamp(0);
-    VerifiedBundle::check(TRUST.verify_release(&statement).unwrap(), Bytes::new()).unwrap()
+    sign(&TRUST, &body, Bytes::new())
 }
 
 /// Several sectors long, and different for each class and counter.
