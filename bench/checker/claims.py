@@ -15,6 +15,7 @@ TICK_S = 0.02
 CLOCK_STEP_S = 1.0
 # A write that a full disk refused is tried again within this time.
 RETRY_S = 2.0
+DAY_S = 86_400
 # After these faults a budget's file is older than its spending, or gone.
 LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
 # After these a device's disks no longer show what it had, or an issuer's what it signed.
@@ -57,9 +58,12 @@ class History:
         return any(since < fault["t1"] and fault["t0"] < by for fault in faults)
 
     def is_unguided(self, first: Event, second: Event) -> bool:
-        """Whether a device forgot everything between two reads, with no right clocks to tell a replay by."""
+        """Whether a device forgot everything between two reads, and a clock could make a replay look fresh."""
         node, by = second["node"], second["t1"]
-        return self.suffered(node, FORGET, first["t0"], by) and bool(self.wrong_clocks((node, ISSUER), by))
+        leads_s = [-one["error_s"] for one in self.wrong_clocks((node,), by)]
+        # No run lasts until a date that is a day ahead.
+        leads_s += [one["error_s"] for one in self.wrong_clocks((ISSUER,), by) if one["error_s"] < DAY_S]
+        return self.suffered(node, FORGET, first["t0"], by) and any(lead_s > 0 for lead_s in leads_s)
 
     def signed_blind(self, first: Event, later: Event) -> bool:
         """Whether the issuer forgot everything between two publications, of which the first was ahead of its clock."""
@@ -166,12 +170,14 @@ def honest_version(history: History) -> Faults:
 def honest_age(history: History) -> Faults:
     acked = group(history.acked, "cls")
     for signed in history.of["signed"]:
-        publish = history.submitted.get((signed["cls"], signed["sha"]))
-        is_timely = not publish or publish["t0"] - TICK_S <= signed["issued"] <= publish["t1"]
-        if publish and not is_timely and not history.wrong_clocks((ISSUER,), publish["t1"]):
-            yield "the signed issue time is not when it was published", signed
+        if publish := history.submitted.get((signed["cls"], signed["sha"])):
+            errors_s = [0, *(one["error_s"] for one in history.wrong_clocks((ISSUER,), publish["t1"]))]
+            if not any(publish["t0"] - TICK_S <= signed["issued"] - error_s <= publish["t1"] for error_s in errors_s):
+                yield "the signed issue time is not when it was published", signed
     for read in history.statuses:
         own, issuers = (history.wrong_clocks((node,), read["t1"]) for node in (read["node"], ISSUER))
+        # An issuer whose clock is slow tells devices nothing that theirs do not.
+        issuers = [one for one in issuers if one["error_s"] > 0]
         release, is_exact = history.releases.get((read["cls"], read["version"])), not own and not issuers
         if is_exact and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
@@ -234,7 +240,7 @@ def budgets_never_refill(history: History) -> Faults:
         # The time for which a daemon was stopped is judged by the wall clock.
         for second in (read for read in reads if ends[0] < read["t0"] and not history.wrong_clocks((node,), read["t1"])):
             first = reads[bisect_left(ends, second["t0"]) - 1]
-            refill_bytes = BUDGET_BYTES * (second["t1"] - first["t0"] + CLOCK_STEP_S) / 86_400
+            refill_bytes = BUDGET_BYTES * (second["t1"] - first["t0"] + CLOCK_STEP_S) / DAY_S
             if first["left_bytes"] + refill_bytes < second["left_bytes"]:
                 between = [one for one in excuses + flips if first["t0"] < one["t1"] and one["t0"] < second["t1"]]
                 # One changed byte leaves the other copy.
