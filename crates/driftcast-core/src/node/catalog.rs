@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Config;
 pub use super::class::Class;
 use super::clock::Clock;
+use super::dates::Dates;
 use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
@@ -20,6 +21,8 @@ pub struct Catalog {
     pub heartbeat: Option<Heartbeat>,
     /// The last that was signed after the node started.
     fresh_heartbeat: Option<Heartbeat>,
+    /// When the heartbeat came, and each earlier one that a class's confirmation is from.
+    pub heartbeat_dates: Dates,
     pub classes: BTreeMap<ClassId, Class>,
     /// False if the floor was lost.
     pub enrolled: bool,
@@ -41,6 +44,7 @@ impl Catalog {
             trust,
             heartbeat: None,
             fresh_heartbeat: None,
+            heartbeat_dates: Dates::default(),
             classes: BTreeMap::new(),
             enrolled: floor.enrolled,
             unreadable: None,
@@ -215,10 +219,19 @@ impl Catalog {
     /// Gives the clock the time of a heartbeat that has just come. Returns whether the clock is worth saving.
     pub fn tell_time(&mut self, clock: &mut Clock, now: Uptime) -> bool {
         let before = *clock;
+        self.date_heartbeats(now);
         if self.heartbeat.as_ref().is_some_and(|heartbeat| clock.hear(now, heartbeat.time)) {
             self.fresh_heartbeat = self.heartbeat.clone();
         }
         clock.differs_from(&before)
+    }
+
+    /// Notes that the heartbeats which still count had been heard by `now`.
+    pub fn date_heartbeats(&mut self, now: Uptime) {
+        let confirmed = self.classes.values().filter_map(|class| Some(class.confirmed?.1));
+        let times: Vec<_> = confirmed.chain(self.heartbeat.as_ref().map(|heartbeat| heartbeat.time)).collect();
+        self.heartbeat_dates.retain(|time| times.contains(&time));
+        times.into_iter().for_each(|time| self.heartbeat_dates.hear(time, now));
     }
 
     /// Works out what fresh statements vouch for. Call it after any change to them or to the clock.

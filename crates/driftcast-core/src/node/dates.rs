@@ -1,11 +1,11 @@
-//! How old a class's releases are, although the issuer's clock may have been fast when it dated them.
+//! How old releases and heartbeats are, although the issuer's clock may have been fast when it dated them.
 
 use std::collections::BTreeMap;
 
 use super::clock::{Clock, JITTER_MS, SKEW_MS, millis};
 use crate::{Timestamp, Uptime};
 
-/// For each issue time among a class's releases, the uptime in milliseconds at which it was first heard. A release is at
+/// For each date among some statements, the uptime in milliseconds at which it was first heard. A statement is at
 /// least as old as that, and one that came before its own date stays misdated after the date has passed.
 #[derive(Debug, Default)]
 pub struct Dates(BTreeMap<Timestamp, i64>);
@@ -25,7 +25,7 @@ impl Dates {
         self.0.get(&issued).is_some_and(|heard_ms| clock.is_fresh(issued, *heard_ms))
     }
 
-    /// The latest that a release can have been issued, or `None` if its date is plainly wrong.
+    /// The latest that a statement can have been issued, or `None` if its date is plainly wrong.
     pub fn issued_ms(&self, issued: Timestamp, clock: &Clock) -> Option<i64> {
         let heard_ms = self.0.get(&issued).and_then(|heard_ms| clock.time_ms(*heard_ms)).unwrap_or(i64::MAX);
         (issued.unix_ms() - SKEW_MS <= heard_ms).then(|| issued.unix_ms().min(heard_ms))

@@ -19,6 +19,7 @@ pub struct Notes {
     heartbeat: Option<Statement>,
     confirmed: Confirmed,
     early: Vec<(ClassId, Vec<(Timestamp, Timestamp)>)>,
+    early_heartbeats: Vec<(Timestamp, Timestamp)>,
 }
 
 impl Notes {
@@ -29,11 +30,12 @@ impl Notes {
             heartbeat: catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
             confirmed: catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
             early: early.filter(|(_, dates)| !dates.is_empty()).collect(),
+            early_heartbeats: catalog.heartbeat_dates.early(clock),
         }
     }
 
     /// Gives a restored catalog everything but the clock.
-    pub fn remind(self, catalog: &mut Catalog, clock: &Clock) {
+    pub fn remind(self, catalog: &mut Catalog, clock: &Clock, now: Uptime) {
         for (id, confirmed) in self.confirmed {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
         }
@@ -43,6 +45,8 @@ impl Notes {
         let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
         catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == catalog.trust.epoch());
         catalog.refresh();
+        catalog.date_heartbeats(now);
+        catalog.heartbeat_dates.restore(self.early_heartbeats, clock);
     }
 
     pub fn to_bytes(&self) -> Bytes {
@@ -68,6 +72,6 @@ impl Notes {
         let kept_ms = reached_ms.checked_add(if is_timed { margin_ms.into() } else { 0 })?;
         let wall_ms = reached_ms.checked_sub(behind_ms)?;
         let clock = SavedClock { boot: None, uptime_ms: 0, wall_ms, kept_ms, is_timed, signed: None };
-        Some(Self { clock: Some(clock), heartbeat, confirmed, early: Vec::new() })
+        Some(Self { clock: Some(clock), heartbeat, confirmed, ..Self::default() })
     }
 }

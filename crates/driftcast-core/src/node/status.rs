@@ -6,12 +6,13 @@ use serde::{Deserialize, Serialize};
 
 use super::catalog::{Catalog, Class};
 use super::clock::{Clock, ClockTrust, millis};
+use super::dates::Dates;
 use super::files::Files;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{Config, LinkId, LinkKind};
 use crate::statement::Release;
-use crate::{ClassName, Now, Version};
+use crate::{ClassName, Now, Timestamp, Version};
 
 /// One reading of a node's state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -131,12 +132,13 @@ struct Ages {
 }
 
 impl Ages {
-    fn since(&self, then_ms: i64) -> Option<f64> {
+    fn since(&self, date: Timestamp, dates: &Dates) -> Option<f64> {
+        let then_ms = dates.issued_ms(date, &self.clock)?;
         self.time_ms.filter(|time_ms| *time_ms >= then_ms).map(|time_ms| (time_ms - then_ms) as f64 / 1000.0)
     }
 
     fn of(&self, class: &Class, release: &Release) -> Option<f64> {
-        self.since(class.dates.issued_ms(release.issued, &self.clock)?)
+        self.since(release.issued, &class.dates)
     }
 }
 
@@ -157,13 +159,14 @@ impl Sources<'_> {
         clock.observe(now);
         let ages = Ages { clock, time_ms: clock.time_ms(millis(now.uptime)) };
         let classes = self.catalog.classes.values().filter(|class| class.takes || class.releases().next().is_some());
+        let heartbeat = self.catalog.heartbeat.as_ref();
         Status {
             fleet: self.catalog.trust.fleet().to_string(),
             epoch: self.catalog.trust.epoch(),
             clock_ok: ages.time_ms.is_some(),
             clock: clock.trust(),
             has_floor: self.catalog.enrolled,
-            heartbeat_age_s: self.catalog.heartbeat.as_ref().and_then(|heartbeat| ages.since(heartbeat.time.unix_ms())),
+            heartbeat_age_s: heartbeat.and_then(|heartbeat| ages.since(heartbeat.time, &self.catalog.heartbeat_dates)),
             classes: classes.map(|class| (class.name.clone(), self.class_status(class, &ages))).collect(),
             links,
             storage_cap_bytes: self.config.storage_cap_bytes,
@@ -225,7 +228,7 @@ impl Sources<'_> {
         };
         let age_s = active.and_then(|active| ages.of(class, active));
         let confirmed = class.confirmed.filter(|(version, _)| active.is_some_and(|active| active.version == *version));
-        let confirmed_s = confirmed.and_then(|(_, time)| ages.since(time.unix_ms()));
+        let confirmed_s = confirmed.and_then(|(_, time)| ages.since(time, &self.catalog.heartbeat_dates));
         ClassStatus {
             state,
             version: active.map(|active| active.version),

@@ -76,6 +76,27 @@ fn a_release_dated_in_the_future_has_no_age_even_after_its_date_and_harms_no_oth
 }
 
 #[test]
+fn a_heartbeat_dated_in_the_future_confirms_nothing_once_that_date_has_come() {
+    let lead_ms = 2 * 86_400_000;
+    for restarts in [false, true] {
+        let mut signer = Signer::new(1400, 4);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("policy", b"x", false));
+        device.now.wall_trusted = true;
+        device.hear_statement(&signer.heartbeat(device.now.wall_ms + lead_ms));
+        device.pass((lead_ms as u64 / 1000 + 1) * SECOND);
+        if restarts {
+            device.restart();
+        }
+        let status = device.status("policy");
+        assert_eq!(status.age_s.map(f64::round), Some(172_901.0));
+        assert_eq!((status.confirmed_age_s, device.node.status(device.now).heartbeat_age_s), (status.age_s, None));
+        device.pass(SECOND);
+        device.hear_statement(&signer.heartbeat(device.now.wall_ms - 1000));
+        assert_eq!(device.status("policy").confirmed_age_s, Some(1.0));
+    }
+}
+
+#[test]
 fn a_release_from_a_slightly_fast_issuer_is_at_least_as_old_as_the_time_since_it_came() {
     let mut signer = Signer::new(1400, 4);
     signer.time = Timestamp::from_unix_ms(START_MS + 30_000);

@@ -54,7 +54,7 @@ impl State {
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
         let clock = Clock::new(notes.clock, boot, now);
         let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
-        notes.remind(&mut catalog, &clock);
+        notes.remind(&mut catalog, &clock, now.uptime);
         let mut agenda = Agenda::new(config.job_memory_bytes());
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
         let find_spec = |id| {
