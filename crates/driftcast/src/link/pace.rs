@@ -2,9 +2,9 @@
 
 use driftcast_core::Uptime;
 
-/// How much unused time may be made up in a burst. A thread wakes late, so with none a fast link
-/// would fall far short of its rate.
-const CATCH_UP_NS: u128 = 4_000_000;
+/// How much unused time may be made up in a burst. A thread on a busy host wakes several time slices late,
+/// so with less a link would fall far short of its rate.
+const CATCH_UP_NS: u128 = 20_000_000;
 
 pub struct Pacer {
     rate_bps: u64,
@@ -47,6 +47,6 @@ mod tests {
                 sent_bytes += 1_428;
             }
         }
-        assert!((49_900_000..50_250_000).contains(&sent_bytes), "{sent_bytes}");
+        assert!((49_900_000..51_050_000).contains(&sent_bytes), "{sent_bytes}");
     }
 }
