@@ -51,7 +51,7 @@ An urgent patch among 64 classes of 50 KB, with 20 ms added to each sync by `str
 | | Alone | Behind ordinary updates |
 |---|---|---|
 | Before | 0.26 s | 16.6 s |
-| Now | 0.12 s | 0.38 s |
+| Now, in three runs | 0.10 to 0.15 s | 0.12 to 0.16 s |
 
 The first column is the gain of the syncs by themselves, and the second adds the order. With 50 ms a sync it is 0.24 s alone
-and 0.30 to 0.40 s behind 63 patches (`cargo bench -p driftcast --bench binaries -- small`).
+and, before the inversion was fixed, 0.3 to 2.0 s behind 63 patches (`cargo bench -p driftcast --bench binaries -- small`).
