@@ -142,11 +142,6 @@ impl Device {
         self.take_node_events(now_us);
     }
 
-    /// How many hostile frames follow each genuine one at present.
-    pub fn flood_ratio(&self) -> u32 {
-        self.floods.ratio()
-    }
-
     /// When [`Self::poll_frame`] is next worth calling.
     pub fn send_at_us(&self, port: usize) -> u64 {
         let uptime = self.program.as_ref().and_then(|program| program.node.send_at(program.links[port]));

@@ -45,10 +45,6 @@ impl Floods {
         self.due_us
     }
 
-    pub fn ratio(&self) -> u32 {
-        self.attackers.iter().fold(0, |sum, attacker| sum.saturating_add(attacker.ratio))
-    }
-
     /// Sends away the attackers whose time is up, and brings in those whose time has come.
     pub fn come_and_go(&mut self, setup: &Setup, victim: DeviceId, ports: &[Port], now_us: u64) {
         let scenario = &setup.scenario;

@@ -122,21 +122,16 @@ impl<'a> Actor<'a> {
         is_clear
     }
 
-    /// Hands the station each frame that has arrived and gets through. That affects no other actor.
-    pub fn take_in(&mut self, now_us: u64) {
+    /// Hands the station each frame that has arrived and gets through, and runs it if it is due.
+    pub fn act(&mut self, now_us: u64) -> Result<()> {
+        self.stepped = (now_us, if self.stepped.0 == now_us { self.stepped.1 + 1 } else { 0 });
+        ensure!(self.stepped.1 < MAX_STEPS_AT_ONCE, "it is stuck at {} s: it keeps asking to run", seconds(now_us));
         while let Some(arrival) = self.inbox.pop_front_if(|arrival| arrival.at_us <= now_us) {
             let radio = &mut self.radios[usize::from(arrival.port)];
             if radio.receiver.admits(radio.link, arrival.passage) {
                 self.station.receive(arrival.at_us, arrival.port.into(), &arrival.frame, arrival.from_hostile);
             }
         }
-    }
-
-    /// Takes in what has arrived, and runs the station if it is due.
-    pub fn act(&mut self, now_us: u64) -> Result<()> {
-        self.stepped = (now_us, if self.stepped.0 == now_us { self.stepped.1 + 1 } else { 0 });
-        ensure!(self.stepped.1 < MAX_STEPS_AT_ONCE, "it is stuck at {} s: it keeps asking to run", seconds(now_us));
-        self.take_in(now_us);
         if self.station.due_us() <= now_us {
             self.station.run_due(now_us).with_context(|| format!("at {} s", seconds(now_us)))?;
         }

@@ -4,7 +4,6 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 
 use anyhow::{Error, Result, anyhow};
@@ -59,8 +58,6 @@ struct Executor<'e, 'a> {
     actors: &'e [Mutex<Actor<'a>>],
     board: Mutex<Board>,
     work_ready: Condvar,
-    /// How many threads have no party to run.
-    idle: AtomicUsize,
     window_closed: Condvar,
 }
 
@@ -73,8 +70,7 @@ pub fn execute<'a>(
     progress: &mut dyn FnMut(u64),
 ) -> Result<()> {
     let board = Mutex::new(Board { latest: vec![None; actors.len()], ..Board::default() });
-    let executor =
-        Executor { scenario, actors, board, work_ready: Condvar::new(), idle: 0.into(), window_closed: Condvar::new() };
+    let executor = Executor { scenario, actors, board, work_ready: Condvar::new(), window_closed: Condvar::new() };
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| executor.work());
@@ -112,9 +108,7 @@ impl Executor<'_, '_> {
         let mut board = locked(&self.board);
         while !board.all_planned {
             let Some((_, Reverse(number), _, place)) = board.ready.pop() else {
-                self.idle.fetch_add(1, Ordering::Relaxed);
                 board = self.work_ready.wait(board).unwrap_or_else(PoisonError::into_inner);
-                self.idle.fetch_sub(1, Ordering::Relaxed);
                 continue;
             };
             let id = (number, place);
@@ -137,9 +131,8 @@ impl Executor<'_, '_> {
     fn run(&self, members: &[DeviceId], span_us: (u64, u64), beamed: &[Broadcast]) -> Result<Vec<Broadcast>> {
         let mut guards: Vec<_> = members.iter().map(|member| locked(&self.actors[member.index()])).collect();
         let actors = guards.iter_mut().map(|guard| &mut **guard).collect();
-        let has_spare_threads = || self.idle.load(Ordering::Relaxed) > 1;
         // Otherwise the other threads would wait for this task for ever.
-        let run = AssertUnwindSafe(|| Party::new(self.scenario, actors, span_us, beamed).run(has_spare_threads));
+        let run = AssertUnwindSafe(|| Party::new(self.scenario, actors, span_us, beamed).run());
         catch_unwind(run).unwrap_or_else(|_| {
             let name = self.scenario.roster.name(members[0]);
             Err(anyhow!("{name} or a device near it panicked, before {} s", crate::scenario::seconds(span_us.1)))

@@ -77,10 +77,6 @@ impl<S: Station> Station for Fused<'_, S> {
         self.perform(now_us, |station| station.receive(now_us, port, frame, from_hostile));
     }
 
-    fn flood_ratio(&self) -> u32 {
-        self.station.flood_ratio()
-    }
-
     fn send_at_us(&self, port: usize) -> u64 {
         self.live().map_or(NEVER, |station| station.send_at_us(port))
     }

@@ -99,10 +99,6 @@ impl Station for Honest {
         self.start_tasks(now_us);
     }
 
-    fn flood_ratio(&self) -> u32 {
-        self.device.flood_ratio()
-    }
-
     fn send_at_us(&self, port: usize) -> u64 {
         self.device.send_at_us(port)
     }

@@ -4,10 +4,9 @@
 //! devices comes later than that. So what a device sees does not depend on who else is in the party, or on where
 //! windows end.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use rayon::prelude::*;
 
 use super::actor::Actor;
 use super::agenda::Agenda;
@@ -16,9 +15,6 @@ use super::radio::Seat;
 use super::station::NEVER;
 use crate::scenario::{ChannelId, Scenario};
 use crate::schedule::Stay;
-
-/// Handing a frame's listeners to other threads costs about as much as a node's work on this many hostile frames.
-const MIN_FRAMES_TO_SHARE: u64 = 400;
 
 struct Channel {
     id: ChannelId,
@@ -48,8 +44,6 @@ pub struct Party<'p, 'a> {
     until_us: u64,
     beamed: Vec<Broadcast>,
     frame: Vec<u8>,
-    /// By time of arrival: the listeners of frames that will each draw a flood.
-    flooded: BTreeMap<u64, Vec<usize>>,
 }
 
 impl<'p, 'a> Party<'p, 'a> {
@@ -72,8 +66,8 @@ impl<'p, 'a> Party<'p, 'a> {
         let channel = |id| Channel { id, members: Vec::new(), queue: VecDeque::new(), busy_until_us: 0 };
         let channels: Vec<_> = ids.into_iter().map(channel).collect();
         let agenda = Agenda::new(2 * actors.len() + channels.len());
-        let (beamed, frame, flooded) = Default::default();
-        let mut party = Self { scenario, actors, channels, listeners, agenda, until_us, beamed, frame, flooded };
+        let (beamed, frame) = Default::default();
+        let mut party = Self { scenario, actors, channels, listeners, agenda, until_us, beamed, frame };
         for index in 0..party.actors.len() {
             for port in 0..party.actors[index].radios.len() {
                 for seat in 0..party.actors[index].radios[port].seats.len() {
@@ -87,18 +81,11 @@ impl<'p, 'a> Party<'p, 'a> {
     }
 
     /// Runs all that happens before the end of the window, and returns what the issuer sent on its beams.
-    /// `has_spare_threads` says whether sharing out work might be worth it, and changes nothing else.
-    pub fn run(mut self, has_spare_threads: impl Fn() -> bool) -> Result<Vec<Broadcast>> {
+    pub fn run(mut self) -> Result<Vec<Broadcast>> {
         let count = self.actors.len();
         while let (now_us, slot) = self.agenda.first()
             && now_us < self.until_us
         {
-            if let Some(listeners) = self.flooded.first_entry().filter(|first| *first.key() <= now_us) {
-                let listeners = listeners.remove();
-                if has_spare_threads() {
-                    self.take_in_side_by_side(now_us, listeners);
-                }
-            }
             if slot < count {
                 let (roster, id) = (&self.scenario.roster, self.actors[slot].id);
                 self.step(now_us, slot).with_context(|| format!("{} failed", roster.name(id)))?;
@@ -112,15 +99,6 @@ impl<'p, 'a> Party<'p, 'a> {
             actor.next_us = self.agenda.get(slot);
         }
         Ok(self.beamed)
-    }
-
-    /// One flooded yard can hold up a whole run, and most of its work is in its listeners' own receive paths.
-    fn take_in_side_by_side(&mut self, now_us: u64, mut listeners: Vec<usize>) {
-        listeners.sort_unstable();
-        listeners.dedup();
-        let (mut actors, mut next) = (self.actors.iter_mut(), 0);
-        let pick = |index: usize| actors.nth(index - std::mem::replace(&mut next, index + 1));
-        Vec::from_iter(listeners.into_iter().filter_map(pick)).into_par_iter().for_each(|actor| actor.take_in(now_us));
     }
 
     fn step(&mut self, now_us: u64, index: usize) -> Result<()> {
@@ -272,7 +250,6 @@ impl<'p, 'a> Party<'p, 'a> {
             if !channel.queue.is_empty() {
                 self.agenda.hasten(2 * self.actors.len() + number, now_us);
             }
-            let mut floods = 0;
             for (member, stay) in channel.members.iter().filter(|(member, _)| *member != index) {
                 let listener = &mut *self.actors[*member];
                 if listener.sense(now_us, stay.port, frame_id, channel.busy_until_us.min(stay.end_us))
@@ -280,14 +257,7 @@ impl<'p, 'a> Party<'p, 'a> {
                 {
                     self.agenda.hasten(*member, arrival.at_us);
                     listener.expect(arrival);
-                    floods += u64::from(listener.station.flood_ratio());
                 }
-            }
-            if floods >= MIN_FRAMES_TO_SHARE && !from_hostile {
-                self.flooded
-                    .entry(end_us + latency_us)
-                    .or_default()
-                    .extend(channel.members.iter().map(|(member, _)| member));
             }
         }
     }

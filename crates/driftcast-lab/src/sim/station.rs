@@ -19,11 +19,6 @@ pub trait Station: Send {
 
     fn receive(&mut self, now_us: u64, port: usize, frame: &[u8], from_hostile: bool);
 
-    /// How many hostile frames follow each one that it receives at present. Only speed depends on it.
-    fn flood_ratio(&self) -> u32 {
-        0
-    }
-
     /// When [`Self::poll_frame`] is next worth calling.
     fn send_at_us(&self, port: usize) -> u64;
 
