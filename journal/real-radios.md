@@ -68,3 +68,12 @@ wrong for the four together. On 400 s of the whole fleet (`bench/slice.py`), wit
 
 Remembering refused signatures (15d4fc8) was added instead. They were 45% of a profile of `muzzle`, in which every truck checks the same
 20,000 forgeries. Only failures are remembered, so the cache can never make a device accept anything.
+
+With the new relay the same slice did not finish in 65 s; it was 71 to 91% done at its last report, on about 900 s of processor time. So the
+whole day misses its 90 minutes, probably by more than twice, and would still miss with every core busy. In a profile of `day`,
+16 to 21% went to composing requests, mostly the map of leaves in each lone beacon.
+
+I then tried the simplest way to share out a flooded yard that holds under carrier sense too: while other threads are idle, a
+frame's listeners take it in on rayon's pool (799a4b1). The records were the same, but the slice was only 14 to 28% done at that
+report, with 300 s of system time, probably from waking threads for each frame. The first round had found the same, which is
+why its pool spun. b803b52 removed it. The next things to try are cheaper lone beacons, and a spinning helper for this one step.

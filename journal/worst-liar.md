@@ -37,3 +37,7 @@ Against the new relay as it first landed, with 20 generations. Delays are the me
 | Ten parked trucks | 0.38, 2.14 | A request that chooses all 64 labels, so that every holder sends and they collide |
 | Ten holders | 0.36, 1.37 | The same, for the patch itself |
 | Eight classes, a 10 KB patch, turns | 5.92, 6.47 | Urgent requests for the checkpoint. Streams were ranked by signed length, and the log's stream, which mixes the checkpoint in, is the longer. The holder sent 159 frames of checkpoint and 5 of patch |
+
+A second search, with 12 generations and liars aimed at the payload that holds the last step, found 0.76 and 5.62 s in the first
+arena, 1.18 and 4.45 s in the second, and 0.40 and 3.58 s in the third. The first two combine new nonces, a request that chooses
+every sender, and one genuine symbol of the patch, repeated. The holder heard ten urgent requests in 5.6 s and answered two.
