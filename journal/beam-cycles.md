@@ -63,8 +63,9 @@ One water-filling with weights, floors and caps replaces the five passes. The su
 |---|---|---|
 | first build, 40 fleets | 2 | 33 |
 | with these floors and the larger mixed checkpoint, 80 fleets | 0 | 75 |
+| and small streams paced for one step, not for newcomers | 0 | 77 |
 
-The five others miss by tails of a few seconds on limits under 2 s, or by 2.1 times. Ordinary releases beside urgent ones
+Of the three others, two miss by 2.2 times, and one needs 18 s where the limit is 1.9 s, at 19% loss. Ordinary releases beside urgent ones
 need 10 to 40 times their limit. They keep the promise, and that is the price of the urgent weight.
 
 ## Where the seconds go
@@ -88,7 +89,8 @@ The lab's own limit for it, 872, is no use, as its ideal sender takes the empty 
 
 ## The miss
 
-`day` needs 5 s on each seed and 4 on their mean. It gives 3.5, 3.7 and 5.5, against 5.7, 5.4 and 7.9 before. Seed 3 has three revocations in 18 minutes, and 42 of its 145 activations
+`day` needs 5 s on each seed and 4 on their mean. It gives 3.5, 3.7 and 5.2, against 5.7, 5.4 and 7.9 before.
+Seed 3 gave 5.5, as in the table, before the longer gap; the other two were not run again. It has three revocations in 18 minutes, and 42 of its 145 activations
 on the beam are three behind. For them 1,209 bytes of steps, one statement and one anchor take 4.3 s with no loss at all. Six of
 the 28 slowest contacts are on the radio and not on the beam. In the model, none of these reached 5 without costing seeds 1 and 2 more:
 

@@ -96,7 +96,9 @@ The new link alone was worse for newcomers, as it gives a separate checkpoint le
 - "Has been tried" lived in the partial payload. Under a tight cap the attempt changed the plan, which evicted the
   payload and so tried again, for ever.
 - A lease alone did not save a newcomer in a storm of whole bundles. Its in-between release could be one that nobody
-  had any more, and nothing replaced it. Now a superseded release that was making progress does.
+  had any more, and nothing replaced it. Now a superseded release that was making progress does. Nor was that enough
+  on a 25 kbit/s radio: the device asked for both releases, each starved the other, and the holder's two leases went to
+  ones that had been given up. A whole bundle that has begun to come is now asked for alone.
 - One stream was expected to need a per-class record at the issuer. The last 16 releases say everything.
 
 ## Left undone

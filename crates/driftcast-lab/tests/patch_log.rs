@@ -117,18 +117,22 @@ fn a_follower_never_fetches_history_again_and_can_always_serve_a_newcomer() {
 
 #[test]
 fn a_newcomer_finishes_however_often_its_class_is_published() {
-    // Each takes over 20 s on this radio. Only the last is too fast for its steps to keep up, so it must be urgent.
-    for (len, step, urgent) in [(60_000, 1_500, false), (140_000, 1_000, false), (70_000, 69_000, true)] {
+    // Each takes over 20 s on this radio, and must be done while the storm lasts. The last is wholly new each time, so
+    // only its urgency lets a device finish one that has been superseded.
+    // The second has its checkpoint replaced before it can be fetched.
+    for (len, step, count, urgent) in
+        [(60_000, 1_500, 60, false), (140_000, 1_500, 120, false), (70_000, 69_000, 60, true)]
+    {
         let mut rig = fleet(1, 25_000);
         let mut list = rig.publish("list", len);
         rig.wait(2.0);
-        rig.begin_meeting("v2v", "issuer t0", 120.0);
-        for _ in 0..60 {
+        rig.begin_meeting("v2v", "issuer t0", 2.0 * f64::from(count));
+        for _ in 0..count {
             change(&mut rig, &mut list, step, urgent);
             rig.wait(2.0);
         }
         let first_s = rig.run().activations_s("t0", "list").first().copied();
-        assert!(first_s.is_some_and(|at_s| at_s < 120.0), "{len} bytes: {first_s:?}");
+        assert!(first_s.is_some_and(|at_s| at_s < 2.0 * f64::from(count)), "{len} bytes: {first_s:?}");
     }
 }
 

@@ -76,8 +76,8 @@ impl History {
     }
 }
 
-/// For each of the payloads that have been asked for longest, the newest release that names it. The oldest go first, so
-/// that in a storm of releases a transfer that has begun can end.
+/// For each of a few payloads that have been asked for, the newest release that names it. They are the oldest, so that
+/// a long transfer can end, and the newest, since the oldest may have been given up.
 fn leased(releases: &[Release], current: &Cover<'_>, now: Uptime) -> Vec<Release> {
     let mut seen = current.seen.clone();
     let is_leased = |spec: &PayloadSpec| current.holdings.get(&spec.id).is_some_and(|held| held.leased_until > now);
@@ -86,7 +86,7 @@ fn leased(releases: &[Release], current: &Cover<'_>, now: Uptime) -> Vec<Release
         own.into_iter().any(is_leased)
     };
     let all: Vec<_> = releases.iter().filter(|release| has_lease(release)).collect();
-    all.into_iter().rev().take(MAX_LEASED).cloned().collect()
+    all.iter().rev().take(MAX_LEASED).chain(all.iter().take(MAX_LEASED)).map(|release| (*release).clone()).collect()
 }
 
 /// The payloads that have been looked at so far.

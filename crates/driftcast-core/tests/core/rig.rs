@@ -101,6 +101,13 @@ impl Signer {
         self.sign(class, bundle, false, (start, start + len), payloads)
     }
 
+    /// [`Self::step_and_checkpoint`], with a checkpoint that is stored where this program would have compressed it.
+    pub fn step_and_stored_checkpoint(&mut self, class: &str, bundle: &[u8]) -> Published {
+        let Published { release, mut payloads, .. } = self.step_and_checkpoint(class, bundle);
+        payloads[0] = self.code([&[0], bundle].concat());
+        self.sign(class, bundle, false, (release.log_start, release.position()), payloads)
+    }
+
     /// A release that is both a step from the last one, which was a checkpoint alone, and a checkpoint itself.
     pub fn step_and_checkpoint(&mut self, class: &str, bundle: &[u8]) -> Published {
         self.many_steps(class, bundle, 0)

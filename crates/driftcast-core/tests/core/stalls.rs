@@ -249,3 +249,17 @@ fn a_checkpoint_overtakes_a_long_replay() {
     assert!(truck.has(&new) && assembles <= 3, "{assembles} jobs");
     assert!(truck.node.counters().symbols_accepted > 700, "the checkpoint was not fetched");
 }
+
+#[test]
+fn a_checkpoint_that_cannot_be_reproduced_is_counted_reported_and_fetched() {
+    let mut signer = Signer::new(1400, 4);
+    let old = signer.whole("policy", &b"deny\n".repeat(4000), false);
+    let new = signer.step_and_stored_checkpoint("policy", &b"deny\n".repeat(4001));
+    let mut holder = Device::new(&signer, 1, radio(1400)).holding(&new);
+    let mut truck = Device::new(&signer, 2, radio(1400)).holding(&old);
+    meet(&mut [&mut holder, &mut truck], 0.0, 3.0, |_| false);
+    assert_eq!(truck.node.counters().unmade_checkpoints, 1);
+    let mut events = std::iter::from_fn(|| truck.node.poll_event());
+    assert!(events.any(|event| matches!(event, driftcast_core::node::Event::Trouble { message } if message.contains("checkpoint of policy"))));
+    fetch(&mut truck, &mut Device::new(&signer, 3, radio(1400)), &new, 0.0, 3.0);
+}

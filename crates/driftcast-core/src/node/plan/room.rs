@@ -68,12 +68,25 @@ impl<'a> Room<'a> {
             payloads.extend(release.whole().filter(|spec| !route.payloads.contains(spec)));
         }
         self.admit(id, &payloads, (class.active.as_ref().map_or(0, |active| active.len), release.len))?;
+        // Of two whole bundles, the one that has begun to come goes on alone. Sharing a slow link, in a storm of
+        // releases, neither would be done before it is gone.
+        let has_begun = |other: &&Release| {
+            let gather = library.holdings.get(&other.checkpoint.payload.id).and_then(|holding| holding.gather());
+            gather.is_some_and(|gather| gather.touched != 0)
+                && other.offset_of(release.log_start).is_none()
+                && release.offset_of(other.tip()).is_none()
+        };
+        let between =
+            class.fallback().filter(|other| *other != release && route.origin == Origin::Checkpoint).filter(has_begun);
+        let instead_of = between
+            .map(|other| other.checkpoint.payload.id)
+            .filter(|id| self.wanted.iter().any(|wanted| wanted.id == *id));
         for spec in &route.payloads {
             self.want(
                 id,
                 class,
                 release,
-                Wanted { id: spec.id, urgent: class.lacks_urgent(release.urgent), taken: true, instead_of: None },
+                Wanted { id: spec.id, urgent: class.lacks_urgent(release.urgent), taken: true, instead_of },
             );
         }
         Ok(())
