@@ -74,3 +74,8 @@ The limit is the time to send each truck the release, the patch and one header. 
 
 Challenges were paced with a burst of 4 ms, so 2,000 trucks that polled in step were not all admitted in 120 s. They now
 get a second's worth at once.
+
+Still open. With 10,000 trucks under bulk the result is bimodal: 95 MB, or about 680 MB, and urgent patches of 600 and
+4,000 bytes took 2.0 to 5.8 times the limit in every such run. With 2,000 trucks they took 1.2 to 1.5 in the last two runs.
+The suspect for the memory is that a stream which is begun again starts at leaves of its own, so wires stop sharing mints.
+Letting the pacer make up 20 ms, in case the gateway's thread was waking late, did not cure the delay.
