@@ -40,7 +40,7 @@ pub use counters::{Counters, Coverage, Refusals};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
-pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
+pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Silence, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 
 use self::agenda::News;
@@ -188,6 +188,11 @@ impl Node {
     /// Whether the link has something urgent to send now, for a driver whose links share one medium.
     pub fn is_urgent_due(&self, now: Now, link: LinkId) -> bool {
         self.link(link).is_some_and(|link| link.is_urgent_due(now.uptime))
+    }
+
+    /// Why the link is sending no symbols, if it is sending none.
+    pub fn silence(&self, now: Now, link: LinkId) -> Option<Silence> {
+        self.link(link)?.silence(now.uptime)
     }
 
     /// When [`Self::poll_frame`] is next worth calling. Any other call may change it.

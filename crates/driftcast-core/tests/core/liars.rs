@@ -73,3 +73,33 @@ fn a_greedy_neighbour_cannot_claim_urgency_for_an_ordinary_class() {
     let seconds = fetch_under(&lie, 0, [&mut holder, &mut device], &policy);
     assert!(seconds < 2.5, "{seconds} s for what takes 1.6 s at half of the airtime");
 }
+
+#[test]
+fn one_repeated_symbol_cannot_keep_a_holder_from_an_asker_who_calls_seldom() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", &noise(1, 5_000), true);
+    let (call, echo) =
+        (frame(Request { senders: Vec::new(), ..want_all(&published) }), first_answer(&signer, &published));
+    for seed in 0..20 {
+        let mut holder = Device::new(&signer, seed, radio(1400)).holding(&published);
+        holder.hear(&echo);
+        let is_answered = (0..4).any(|_| {
+            holder.hear(&call);
+            holder.hear(&echo);
+            meet(&mut [&mut holder], 0.0, 0.6, |_| false);
+            holder.node.counters().sent_symbol_bytes > 0
+        });
+        assert!(is_answered, "seed {seed}");
+    }
+}
+
+/// The first frame of symbols that another holder sends.
+fn first_answer(signer: &Signer, published: &Published) -> Vec<u8> {
+    let mut holder = Device::new(signer, 99, radio(1400)).holding(published);
+    holder.hear(&frame(want_all(published)));
+    let frames = (0..1000).filter_map(|_| {
+        holder.pass(1000);
+        holder.speak()
+    });
+    frames.into_iter().find(|frame| frame.len() > 1000).unwrap()
+}

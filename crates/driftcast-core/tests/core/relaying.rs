@@ -1,4 +1,4 @@
-use driftcast_core::node::{ClassState, Config, LinkConfig, LinkKind};
+use driftcast_core::node::{Allowance, ClassState, Config, LinkConfig, LinkKind, Silence};
 use driftcast_core::storage::Key;
 use driftcast_core::wire;
 
@@ -337,4 +337,22 @@ fn a_beam_goes_on_after_a_bad_read_whenever_it_comes() {
         assert_eq!((counters.storage_errors, counters.damaged_files), (1, 0), "a bad read is not damage");
         assert!(send_for(&mut gateway, 600) > 60_000, "seed {seed}");
     }
+}
+
+#[test]
+fn a_link_says_why_it_sends_no_symbols() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", &noise(1, 300_000), false);
+    let mut holder = Device::new(&signer, 1, radio(1400)).holding(&published);
+    let mut device = Device::new(&signer, 2, radio(1400));
+    let why = |device: &Device| device.node.silence(device.now, device.link);
+    assert_eq!(why(&holder), Some(Silence::Alone));
+    meet(&mut [&mut holder, &mut device], 0.0, 0.5, |_| false);
+    assert_eq!((why(&holder), why(&device)), (None, Some(Silence::NotAsked)));
+    holder.node.allow(holder.link, Allowance { ordinary_bytes: 0, urgent_bytes: 100_000 });
+    assert_eq!(why(&holder), Some(Silence::Budget));
+    holder.node.allow(holder.link, Allowance::UNLIMITED);
+    fetch(&mut holder, &mut device, &published, 0.0, 3.0);
+    meet(&mut [&mut holder, &mut device], 0.0, 3.0, |_| false);
+    assert!(matches!(why(&holder), Some(Silence::NotAsked | Silence::Alone)));
 }

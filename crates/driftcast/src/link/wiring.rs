@@ -1,14 +1,14 @@
 //! The one way between a transport and the node, where every byte is paced, billed and counted.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path as FilePath;
 
 use anyhow::Result;
 use driftcast_core::budget::Meter;
-use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Traffic};
+use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Silence, Traffic};
 use driftcast_core::{Now, Uptime};
-use tracing::{debug, info, warn};
+use tracing::{Level, debug, enabled, info, warn};
 
 use super::budget::Budget;
 use super::pace::Pacer;
@@ -27,6 +27,8 @@ pub struct Accounts {
     budget: Option<Budget>,
     /// Whether ordinary and urgent data were allowed when the outlets were last told.
     allowed: (bool, bool),
+    /// What was last logged of each outlet.
+    silences: BTreeMap<LinkId, Option<Silence>>,
     pub report: TransportReport,
 }
 
@@ -46,6 +48,7 @@ impl Accounts {
             pacer: Pacer::new(spec.rate_bps),
             budget: Budget::open(data, &spec, now)?,
             allowed: (true, true),
+            silences: BTreeMap::new(),
             report: TransportReport {
                 name: spec.label(),
                 mtu: spec.mtu,
@@ -80,6 +83,15 @@ impl Accounts {
                 None => info!("link {} is up", self.report.name),
             }
             self.report.problem = problem;
+        }
+    }
+
+    fn log_silence(&mut self, link: LinkId, silence: Option<Silence>) {
+        if self.silences.insert(link, silence) != Some(silence) {
+            match silence {
+                Some(why) => debug!("link {} (outlet {}) sends no symbols: {why}", self.report.name, link.0),
+                None => debug!("link {} (outlet {}) is sending symbols", self.report.name, link.0),
+            }
         }
     }
 
@@ -131,6 +143,7 @@ impl Wiring<'_> {
     pub fn close(&mut self, link: LinkId) {
         self.accounts.outlets.remove(&link);
         self.accounts.stale.remove(&link);
+        self.accounts.silences.remove(&link);
         self.accounts.turns.remove(link);
         self.node.remove_link(link);
     }
@@ -163,6 +176,9 @@ impl Wiring<'_> {
         }
         while let Some(link) = accounts.stale.pop_first().or_else(|| accounts.turns.pop_due(self.now.uptime)) {
             allowance.into_iter().for_each(|allowance| self.node.allow(link, allowance));
+            if enabled!(Level::DEBUG) {
+                accounts.log_silence(link, self.node.silence(self.now, link));
+            }
             match self.node.send_at(link).and_then(|at| Some(at.max(transport.ready_at(link)?))) {
                 None => accounts.turns.remove(link),
                 Some(at) if at > self.now.uptime => accounts.turns.postpone(link, at),

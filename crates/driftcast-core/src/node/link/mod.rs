@@ -22,6 +22,7 @@ mod peer;
 mod requests;
 mod serve;
 mod shared;
+mod silence;
 mod spool;
 mod statements;
 mod tenure;
@@ -41,6 +42,7 @@ use self::pacer::Pacer;
 use self::peer::Peer;
 pub use self::requests::Arrival;
 use self::shared::Shared;
+pub use self::silence::Silence;
 use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View};
@@ -234,6 +236,18 @@ impl Link {
             Driver::Carousel(carousel) => carousel.minted(id, sheaf),
             Driver::Listen => {}
         }
+    }
+
+    pub fn silence(&self, now: Uptime) -> Option<Silence> {
+        let (outbox, timers, own_now) = match &self.driver {
+            Driver::Listen => return Some(Silence::ReceiveOnly),
+            _ if self.config.least_permitted(self.allowance).is_none() => return Some(Silence::Budget),
+            Driver::Carousel(_) => return None,
+            _ if self.status(now).neighbours == 0 => return Some(Silence::Alone),
+            Driver::Shared(shared) => (&shared.outbox, &shared.timers, shared.clock.read(now)),
+            Driver::Peer(peer) => (&peer.outbox, &peer.timers, now),
+        };
+        outbox.silence(own_now, &timers.timing, self.allowance)
     }
 
     pub fn status(&self, now: Uptime) -> LinkStatus {

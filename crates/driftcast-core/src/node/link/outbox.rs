@@ -7,7 +7,7 @@ use super::serve::{Stream, Streams};
 use super::statements::Statements;
 use super::timers::Timers;
 use super::tuning::{Timing, weight};
-use super::{Allowance, Context, LinkId, Traffic};
+use super::{Allowance, Context, LinkId, Silence, Traffic};
 use crate::Uptime;
 use crate::payload::PayloadId;
 
@@ -70,6 +70,20 @@ impl Outbox {
         let statements =
             [true, false].into_iter().filter_map(|pressing| self.statements_at(pressing, timing, allowance));
         statements.chain(self.streams.all.iter().filter_map(|stream| self.stream_at(stream, timing, allowance))).min()
+    }
+
+    /// `None` if any stream may send. Otherwise it is the reason of the most pressing one.
+    pub fn silence(&self, now: Uptime, timing: &Timing, allowance: Allowance) -> Option<Silence> {
+        let reason = |stream: &Stream| match self.free_at(stream, timing, allowance) {
+            None => Some(Silence::Budget),
+            Some(at) if at > now => Some(Silence::MakingRoom),
+            Some(_) if !stream.is_ready() => Some(Silence::NotReady),
+            Some(_) => (!stream.can_send()).then_some(Silence::NotChosen),
+        };
+        let asked = self.streams.all.iter().filter(|stream| stream.lapses_at > now && stream.is_owing());
+        asked
+            .max_by_key(|stream| (reason(stream).is_none(), stream.priority(timing)))
+            .map_or(Some(Silence::NotAsked), reason)
     }
 
     /// Decides whose turn it is, and writes the frame unless it is the report's.

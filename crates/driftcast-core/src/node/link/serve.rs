@@ -190,7 +190,15 @@ impl Stream {
         self.is_ready
     }
 
-    fn can_send(&self) -> bool {
+    pub fn is_owing(&self) -> bool {
+        let owed = match &self.supply {
+            Supply::Mint(feed) => &feed.owed,
+            Supply::Forward(forwarder) => &forwarder.owed,
+        };
+        owed.values().any(|owed| *owed > 0)
+    }
+
+    pub fn can_send(&self) -> bool {
         self.is_ready && self.tenure.as_ref().is_none_or(Tenure::has_credit)
     }
 
@@ -286,7 +294,7 @@ impl Stream {
                 gather.into_iter().for_each(|gather| forwarder.refill(gather));
                 self.is_ready = gather.is_some_and(|gather| forwarder.next(gather).is_some());
                 // Symbols may come by any link, so it looks for them, ever less often while none come.
-                let is_waiting = !self.is_ready && forwarder.owed.values().any(|owed| *owed > 0);
+                let is_waiting = !self.is_ready && self.is_owing();
                 self.refill_at = is_waiting.then(|| now + timing.slot_us.max(now.since(self.sent_at) / 4));
             }
         }
@@ -323,7 +331,7 @@ impl Stream {
         }
         (self.sent_bytes, self.sent_at, self.refill_at) = (self.sent_bytes + out.len() as u64, now, Some(now));
         self.refill(cx, timing);
-        let is_done = self.supply.owed().values().all(|owed| *owed == 0);
+        let is_done = !self.is_owing();
         self.tenure.iter_mut().for_each(|tenure| tenure.sent(out.len(), is_done));
         true
     }

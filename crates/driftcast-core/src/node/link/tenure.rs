@@ -119,8 +119,9 @@ impl Tenure {
         let (timing, limits) = (timers.timing, limits(timers));
         let (is_short, since_last_us) = (asked_bytes <= 2 * timing.short_bytes(), now.since(self.calls.last_at));
         self.leased_until.take_if(|until| *until <= now);
-        // The floor counts only while somebody keeps calling.
-        if self.timer.due_at().is_none() && since_last_us > 2 * limits.max_us {
+        // The floor counts only while somebody keeps calling. One who goes unanswered may call as seldom as its own floor.
+        let lull_us = 2 * limits.max_us + if self.calls.unmet_bytes > 0 { timers.pressing.max_floor_us } else { 0 };
+        if self.timer.due_at().is_none() && since_last_us > lull_us {
             self.start_afresh(now);
         }
         self.calls.last_at = now;
