@@ -30,6 +30,7 @@ mod timers;
 mod trickle;
 mod tuning;
 mod view;
+mod without;
 
 use std::sync::Arc;
 
