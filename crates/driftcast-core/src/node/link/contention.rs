@@ -31,7 +31,7 @@ impl Contention {
 
     /// Whether the radio has never sent at even a quarter of the link's rate.
     pub fn is_slow_radio(&self) -> bool {
-        self.base.is_some_and(|base| base > 4.0 && !super::without::without("measuring"))
+        self.base.is_some_and(|base| base > 4.0)
     }
 
     pub fn sent(&mut self, now: Uptime, airtime_us: u64) {
@@ -62,11 +62,7 @@ impl Contention {
 
 /// The gap after a frame whose verdict was `congested_us`.
 pub fn next_gap_us(gap_us: u64, congested_us: u64, timing: &Timing) -> u64 {
-    if congested_us == 0 || super::without::without("measuring") {
-        gap_us / 2
-    } else {
-        (2 * gap_us + congested_us).min(timing.longest_floor_us() / 4)
-    }
+    if congested_us == 0 { gap_us / 2 } else { (2 * gap_us + congested_us).min(timing.longest_floor_us() / 4) }
 }
 
 #[cfg(test)]

@@ -28,9 +28,6 @@ impl IdleClock {
 
     /// A frame has just been heard that took `airtime_us`. The clock runs at no less than one part in `stretch` of real time.
     pub fn heard(&mut self, now: Uptime, airtime_us: u64, stretch: u64) {
-        if super::without::without("measuring") {
-            return;
-        }
         self.latest = self.read(now);
         let busy_us = airtime_us.min(now.since(std::mem::replace(&mut self.counted_to, now)));
         self.lag_us += busy_us - busy_us.div_ceil(stretch);

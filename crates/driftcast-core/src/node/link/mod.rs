@@ -30,7 +30,6 @@ mod timers;
 mod trickle;
 mod tuning;
 mod view;
-mod without;
 
 use std::sync::Arc;
 

@@ -49,9 +49,6 @@ impl Outbox {
     /// When the stream's priority is next let through. `None` while the budget holds it back.
     fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
         let priority = stream.priority(timing);
-        if super::without::without("queue") {
-            return Some(Uptime(0));
-        }
         timing
             .config
             .permits(allowance, traffic(priority))

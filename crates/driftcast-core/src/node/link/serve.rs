@@ -175,9 +175,6 @@ impl Streams {
                 Priority::Taken => weight::TAKEN,
                 Priority::Carried => weight::CARRIED,
             };
-            if super::without::without("queue") {
-                return (place, 1.0);
-            }
             (place, if first == Some(place) { weight * weight::FIRST } else { weight })
         })
     }

@@ -245,11 +245,7 @@ impl Shared {
         let mut streams = self.outbox.streams.all.iter().filter(|stream| stream.spec.id == holding.spec.id);
         let is_chosen = streams.any(|stream| stream.tenure.iter().any(|tenure| tenure.is_chosen_by(request)));
         // A partial holder has little that is new, so it volunteers only to one who has no sender at all.
-        let may_forward = || {
-            !super::without::without("forwarding")
-                && request.senders.is_empty()
-                && self.outbox.held_until[request.priority as usize] <= now
-        };
+        let may_forward = || request.senders.is_empty() && self.outbox.held_until[request.priority as usize] <= now;
         let is_asked = is_chosen || (request.is_open && (holding.gather().is_none() || may_forward()));
         // A radio that can fill only a small part of the link is in nobody's way.
         let gives_way = !is_chosen && !request.is_open && !self.contention.is_slow_radio();

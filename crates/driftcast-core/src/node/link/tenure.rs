@@ -96,17 +96,11 @@ impl Tenure {
     }
 
     pub fn is_chosen_by(&self, request: &Request) -> bool {
-        if super::without::without("choice") {
-            return self.has_credit();
-        }
         self.label.is_some_and(|label| request.senders.contains(&label))
     }
 
     /// Takes a request that chooses others.
     pub fn give_way(&mut self, now: Uptime, request: &Request, timers: &Timers) {
-        if super::without::without("choice") {
-            return;
-        }
         let Some(&lowest) = request.senders.iter().min().filter(|lowest| **lowest < PARTIAL_LABEL) else { return };
         // Stopping costs a sender more than the silence, since it must be chosen again.
         let may_stop = self.label > Some(lowest)
@@ -234,9 +228,6 @@ impl Tenure {
             self.label = Some(timers.draw_label(if is_forwarding { PARTIAL_LABEL..LABELS } else { 0..PARTIAL_LABEL }));
             let probe_bytes = PROBE_FRAMES * timers.timing.config.mtu as u64;
             self.credit_bytes = if self.calls.has_short { 3 * timers.timing.short_bytes() } else { probe_bytes };
-            if super::without::without("choice") {
-                self.credit_bytes = u64::MAX;
-            }
             self.calls =
                 Calls { first_at: now, met_at: self.calls.met_at, last_at: self.calls.last_at, ..Calls::default() };
         }

@@ -103,7 +103,7 @@ impl Trickle {
 
     /// Ends the round without sending, unless the deadline has passed. Returns whether it did.
     pub fn suppress(&mut self, now: Uptime, limits: Limits) -> bool {
-        let is_suppressed = self.due_at.is_some() && (now < self.deadline(limits) || super::without::without("floors"));
+        let is_suppressed = self.due_at.is_some() && now < self.deadline(limits);
         if is_suppressed {
             // Many hints within one pause are one round.
             self.rounds = self.rounds.saturating_add(u8::from(self.paused_until <= now));
