@@ -211,3 +211,33 @@ fn a_stamped_forgery_is_refused_and_buys_one_check_however_often_it_comes() {
     }
     assert_eq!((device.node.newest_releases().count(), device.node.counters().signature_checks), (0, 1));
 }
+
+#[test]
+fn junk_that_takes_no_airtime_hardly_slows_a_transfer() {
+    let mut signer = Signer::new(1400, 18);
+    let (old, new) =
+        (signer.whole("policy", &noise(2, 50_000), false), signer.whole("policy", &noise(1, 1_000_000), false));
+    let mut wrong_symbols = new.frames(0..500);
+    wrong_symbols.iter_mut().for_each(|frame| *frame.last_mut().unwrap() ^= 1);
+    let old_advert = Device::new(&signer, 3, radio(1400)).holding(&old).speak();
+    let old_statement = wire::statement_frames(old.release.statement(), 1400).unwrap();
+    let mut junk = [wrong_symbols, forgeries(&signer, &new, 250, 0), old.frames(0..250), old_statement].concat();
+    junk.extend(std::iter::repeat_n(old_advert.unwrap(), 10));
+    fastrand::Rng::with_seed(1).shuffle(&mut junk);
+    let seconds = |frames_per_s: f64| {
+        let mut holder = Device::new(&signer, 1, radio(1400)).holding(&new);
+        let mut device = Device::new(&signer, 2, radio(1400));
+        let (mut seconds, mut junk) = (0.0, junk.iter().cycle());
+        while !device.has(&new) && seconds < 30.0 {
+            let step_s = meet(&mut [&mut holder, &mut device], 0.0, 0.001, |_| false);
+            for frame in junk.by_ref().take((step_s * frames_per_s) as usize) {
+                holder.hear(frame);
+                device.hear(frame);
+            }
+            seconds += step_s;
+        }
+        seconds
+    };
+    let (calm_s, flooded_s) = (seconds(0.0), seconds(13_000.0));
+    assert!(flooded_s < 1.1 * calm_s, "{flooded_s} s against {calm_s} s");
+}
