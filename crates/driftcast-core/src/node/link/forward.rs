@@ -16,6 +16,8 @@ use crate::wire::{LeafMap, MAX_RUN};
 
 /// More frames than this are taken to have left the air.
 const MAX_IN_FLIGHT: usize = 4096;
+/// A device that has not been chosen lines up no more leaves than this, which is enough for a short answer.
+const VOLUNTEER_LEAVES: usize = 256;
 
 #[derive(Default)]
 pub struct Forwarder {
@@ -33,8 +35,12 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
-    /// Takes an asker's map, which shows nothing that was sent after `as_of`.
-    pub fn hear(&mut self, gather: &Gather, map: &LeafMap, as_of: Uptime) {
+    /// Takes an asker's map, which shows nothing that was sent after `as_of`. Every partial holder in a yard hears
+    /// each request, forged ones too, so only one that is chosen goes through all of its symbols.
+    pub fn hear(&mut self, gather: &Gather, map: &LeafMap, as_of: Uptime, is_chosen: bool) {
+        if !is_chosen && self.lacked.len() >= VOLUNTEER_LEAVES && self.next(gather).is_some() {
+            return;
+        }
         if self.arrived.is_none() {
             gather.kept(0..gather.geometry.leaves()).for_each(|leaf| _ = self.known.insert(leaf));
             self.arrived = Some(gather.arrivals.count());
@@ -44,7 +50,8 @@ impl Forwarder {
         while self.in_flight.pop_front_if(|(at, _)| *at < as_of).is_some() {}
         let skipped: BTreeSet<u32> = map.useless().chain(self.in_flight.iter().map(|(_, leaf)| *leaf)).collect();
         let end = map.range().end.min(gather.geometry.leaves());
-        self.lacked.extend(gather.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf)));
+        let lacked = gather.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf));
+        self.lacked.extend(lacked.take(if is_chosen { usize::MAX } else { VOLUNTEER_LEAVES }));
     }
 
     /// Queues the symbols that have come since the last look, once there are no others to send.

@@ -261,7 +261,8 @@ impl Stream {
         let (Supply::Forward(forwarder), Some(gather)) = (&mut self.supply, cx.view.gather(self.spec.id)) else {
             return true;
         };
-        forwarder.hear(gather, &request.map, as_of);
+        let is_chosen = self.tenure.as_ref().is_none_or(|tenure| tenure.is_chosen_by(request));
+        forwarder.hear(gather, &request.map, as_of, is_chosen);
         forwarder.next(gather).is_some()
     }
 
