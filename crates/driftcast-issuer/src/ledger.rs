@@ -146,6 +146,9 @@ impl Issuer {
                 (None, Some(format1::migrate(disk, paths, catalog.as_ref(), kept.as_ref())?), true)
             }
         };
+        let is_foreign = |(stored, kept): (&State, &State)| !stored.memory.is_known_to(&kept.memory);
+        let is_sound =
+            is_sound && !(self.remote.is_none() && stored.as_ref().zip(kept.as_ref()).is_some_and(is_foreign));
         let mut state = match (stored.clone(), kept.clone()) {
             (Some(stored), Some(kept)) => stored.merge(kept).ok_or(IssuerError::OtherFleet(paths.floor.clone()))?,
             (stored, kept) => stored.or(kept).unwrap_or_default(),

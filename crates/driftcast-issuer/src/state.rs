@@ -1,6 +1,7 @@
 //! The issuer's public state: what the store's head holds, and what each machine's floor keeps a copy of.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::path::Path;
 
 use driftcast_core::statement::Statement;
@@ -44,9 +45,20 @@ pub(crate) struct State {
 pub(crate) struct Memory {
     /// Rises each time that the issuer finds that it may have forgotten something.
     pub era: u32,
+    /// Tells this era from one with the same number that a rebuilt or restored issuer has forgotten.
+    #[serde(default, with = "hex")]
+    pub era_id: [u8; 8],
     pub doubt: Doubt,
     /// A class may have releases although the state does not list it.
     pub is_partial: bool,
+}
+
+impl Memory {
+    /// Whether this is the era of `floor`, or may be an earlier one. An era begins in the floor, so a directory of any
+    /// other was put back from a past that the floor has forgotten.
+    pub fn is_known_to(&self, floor: &Self) -> bool {
+        self.era < floor.era || (self.era, self.era_id) == (floor.era, floor.era_id)
+    }
 }
 
 /// Whether a later release or root may exist than the issuer knows of.
@@ -116,6 +128,9 @@ impl State {
             }
             merged.enter(class, entry);
         }
+        for (class, heard) in other.heard {
+            merged.hear(&class, heard);
+        }
         Some(merged)
     }
 
@@ -164,7 +179,9 @@ impl State {
 
     /// Begins an era in which no entry counts as its class's newest.
     pub fn doubt_everything(&mut self) {
-        self.memory = Memory { era: self.memory.era + 1, doubt: Doubt::Open, is_partial: true };
+        // The id need only differ, and nothing that is left of the state can make it.
+        let era_id = RandomState::new().hash_one(()).to_le_bytes();
+        self.memory = Memory { era: self.memory.era + 1, era_id, doubt: Doubt::Open, is_partial: true };
     }
 
     /// Whether it is certain that the class has no later release than its entry, or none at all if it has no entry.

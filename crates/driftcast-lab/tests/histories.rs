@@ -58,3 +58,11 @@ fn a_rebuilt_issuer_hears_of_a_version_that_only_a_devices_minimum_remembers() {
     let forget = [Lose(TRUCK, Parts::Floor), Lose(TRUCK, Parts::Data), Rebuild { site: 0, from_old_trust: true }];
     holds(&[&leap[..], &[Meet(ISSUER, Who::Device(1)), PUBLISH, MEET], &forget].concat());
 }
+
+#[test]
+fn a_backup_that_is_put_into_a_rebuilt_issuer_confirms_nothing_that_was_superseded() {
+    let before = [Lose(ISSUER, Parts::Floor), TakeOver { site: 0 }, PUBLISH, BackUp(ISSUER), PUBLISH, MEET];
+    let (rebuild, restore) = (Rebuild { site: 0, from_old_trust: true }, Restore(ISSUER, Parts::Data, Level::Files));
+    holds(&[&before[..], &[rebuild, MEET, restore, MEET]].concat());
+    holds(&[&before[..], &[rebuild, restore, MEET]].concat());
+}

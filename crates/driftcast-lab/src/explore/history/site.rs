@@ -62,6 +62,8 @@ impl Site {
         let issuer = Issuer::open(Arc::new(machine.disk.clone()), &paths().dir)?;
         let (relay, trust) = (paths().relay(), issuer.trust()?);
         Store::enrol(&machine.disk, &relay, &trust)?;
+        // Opening has joined the directory and the floor, so a floor that was put back no longer lacks anything.
+        machine.contents.floor.must_hear &= machine.contents.data.must_hear;
         machine.start(true_ms, &relay, &trust, relay_config())?;
         Ok(Self { machine, feed: Arc::new(Feed::new(issuer)), tickets: Vec::new() })
     }
