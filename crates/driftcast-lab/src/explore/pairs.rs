@@ -41,6 +41,10 @@ pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut 
     for fault in plan.spec.faults.iter_mut().filter(|fault| fault.at_s + fault.for_s > at_s) {
         fault.for_s += TOGETHER_S;
     }
+    // Nor can one whose disk stays full.
+    let is_full = |fault: &&FaultSpec| fault.action == Action::DiskFull && is_in_trouble(&"issuer".into(), fault);
+    let full_from_s = plan.spec.faults.iter().filter(is_full).map(|fault| fault.at_s).fold(at_s, f64::min);
+    plan.spec.bundles.retain(|bundle| bundle.at_s < Some(full_from_s));
     rng.shuffle(&mut honest);
     let end_s = plan.spec.duration_s;
     let meeting = |pair: &[String]| Meeting { start_s: at_s, end_s, link: LINK.into(), devices: pair.to_vec() };
