@@ -253,7 +253,7 @@ def check_counting(name: str, vector: bytes) -> None:
     payload = Payload(length, symbol_size, vector[:12], vector[12:24])
     require(payload.is_of(bytes(i % 251 for i in range(length))), f"digest of {length} bytes")
     if length == 0:
-        # The code is linear, so every symbol of a block of zeros is zeros. The one sheaf's root is the crown.
+        # The code is linear, so every symbol of a block of zeros is zeros. The one subtree's root is the crown.
         root = payload.climb(0, [bytes(symbol_size)] * 256, Reader(b""))
         require(root + h(root, 8) == vector[12:], "tree of the empty payload")
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use super::gather::Gather;
 use crate::Uptime;
-use crate::payload::{Branch, Crown, Node, Nodes, PayloadId, PayloadSpec, ProofError, SHEAF_HEIGHT, Span, Tree};
+use crate::payload::{Branch, Crown, Node, Nodes, PayloadId, PayloadSpec, ProofError, SUBTREE_HEIGHT, Span, Tree};
 
-/// A minted sheaf lasts minutes on a slow link, and only minting renews a lease.
+/// A minted subtree lasts minutes on a slow link, and only minting renews a lease.
 const LEASE_US: u64 = 900_000_000;
 
 pub type Holdings = BTreeMap<PayloadId, Holding>;
@@ -24,7 +24,7 @@ pub struct Holding {
 pub enum Stock {
     Partial(Box<Gather>),
     /// In the store, but its crown is still being built. Any block whose root the received proofs gave can be
-    /// minted from meanwhile: see [`Holding::kin`].
+    /// minted from meanwhile: see [`Holding::covering_span`].
     Unindexed(Tree),
     Whole(Arc<Crown>),
 }
@@ -47,18 +47,23 @@ impl Holding {
         if let Stock::Partial(gather) = &mut self.stock { Some(gather) } else { None }
     }
 
-    /// The sheaves that must be minted to prove `sheaf`: all those under the lowest known node above it. That is
-    /// the sheaf alone once the crown is built. `None` if no node of its block is known.
-    pub fn kin(&self, sheaf: u32) -> Option<Span> {
-        let is_known = |rise: &u8| self.node(SHEAF_HEIGHT + rise, sheaf >> rise).is_some();
-        let rise = (0..=self.spec.geometry().block_height - SHEAF_HEIGHT).find(is_known)?;
-        Some(Span { height: SHEAF_HEIGHT, first: sheaf >> rise << rise, count: 1 << rise, top: SHEAF_HEIGHT + rise })
+    /// The subtrees that must be minted to prove `subtree`: all those under the lowest known node above it. That is
+    /// the subtree alone once the crown is built. `None` if no node of its block is known.
+    pub fn covering_span(&self, subtree: u32) -> Option<Span> {
+        let is_known = |rise: &u8| self.node(SUBTREE_HEIGHT + rise, subtree >> rise).is_some();
+        let rise = (0..=self.spec.geometry().block_height - SUBTREE_HEIGHT).find(is_known)?;
+        Some(Span {
+            height: SUBTREE_HEIGHT,
+            first: subtree >> rise << rise,
+            count: 1 << rise,
+            top: SUBTREE_HEIGHT + rise,
+        })
     }
 
-    /// Adds the minted roots of [`Self::kin`] to the tree. Returns false if they are not the signed ones.
-    pub fn learn_roots(&mut self, kin: Span, roots: &[Node]) -> bool {
+    /// Adds the minted roots of [`Self::covering_span`] to the tree. Returns false if they are not the signed ones.
+    pub fn learn_roots(&mut self, covering_span: Span, roots: &[Node]) -> bool {
         let Stock::Unindexed(tree) = &mut self.stock else { return true };
-        let branch = Branch { span: kin, proof: &[], has_symbols: false, content: roots.as_flattened() };
+        let branch = Branch { span: covering_span, proof: &[], has_symbols: false, content: roots.as_flattened() };
         tree.verify(&branch) != Err(ProofError::Forged)
     }
 }

@@ -282,22 +282,22 @@ impl Gather {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::payload::{Coder, Sheaf};
+    use crate::payload::{Coder, Subtree};
 
     #[test]
     fn a_journal_splits_at_its_symbols_and_joins_again_even_when_damaged() {
         let payload = Bytes::from_iter((0..4000u32).map(|n| (n % 251) as u8));
         let (spec, crown) = Coder::with_symbol_size(payload.clone(), 100).run();
-        let sheaf = Sheaf::mint(&spec, 0, &payload).unwrap();
+        let subtree = Subtree::mint(&spec, 0, &payload).unwrap();
         let mut journal = Vec::new();
         for leaves in [3..4, 9..14] {
             let (mut record, span) = (Vec::new(), Span::leaves(leaves.clone(), spec.geometry().depth()));
-            wire::write_symbols(&mut record, spec.id, &span, &(&sheaf, &crown)).unwrap();
-            record.extend_from_slice(sheaf.symbols(leaves));
+            wire::write_symbols(&mut record, spec.id, &span, &(&subtree, &crown)).unwrap();
+            record.extend_from_slice(subtree.symbols(leaves));
             encoding::append(&mut journal, &record);
         }
         let pieces = share_journal(&journal);
-        assert!([3, 9, 13].iter().all(|leaf| pieces.iter().any(|piece| piece == sheaf.symbols(*leaf..leaf + 1))));
+        assert!([3, 9, 13].iter().all(|leaf| pieces.iter().any(|piece| piece == subtree.symbols(*leaf..leaf + 1))));
         for at in 0..journal.len() {
             assert_eq!(share_journal(&journal[..at]).concat(), journal[..at]);
             let mut damaged = journal.clone();

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use super::LinkId;
 use super::holding::Holding;
 use super::job::Task;
-use crate::payload::{PayloadId, Sheaf};
+use crate::payload::{PayloadId, Subtree};
 
 #[derive(Default)]
 pub struct Mints {
@@ -20,24 +20,24 @@ enum Slot {
     /// The job failed, and is ordered again with the store's other retries.
     Failed(BTreeSet<LinkId>),
     /// Its memory is freed when the last link has sent it.
-    Ready(Weak<Sheaf>),
+    Ready(Weak<Subtree>),
 }
 
 impl Mints {
     /// The subtree, if some link has it in hand. If not, it is ordered, and `link` is given it when it is ready.
     /// Asking again costs nothing.
-    pub fn get(&mut self, holding: &Holding, index: u32, link: LinkId) -> Option<Arc<Sheaf>> {
+    pub fn get(&mut self, holding: &Holding, index: u32, link: LinkId) -> Option<Arc<Subtree>> {
         match self.slots.get_mut(&(holding.spec.id, index)) {
             Some(Slot::Running(waiting) | Slot::Failed(waiting)) => drop(waiting.insert(link)),
-            Some(Slot::Ready(sheaf)) if sheaf.strong_count() > 0 => return sheaf.upgrade(),
+            Some(Slot::Ready(subtree)) if subtree.strong_count() > 0 => return subtree.upgrade(),
             _ => self.order(holding, index, [link].into()),
         }
         None
     }
 
     fn order(&mut self, holding: &Holding, index: u32, waiting: BTreeSet<LinkId>) {
-        if let Some(kin) = holding.kin(index) {
-            self.ordered.push(Task::Mint { spec: holding.spec, sheaf: index, kin });
+        if let Some(covering_span) = holding.covering_span(index) {
+            self.ordered.push(Task::Mint { spec: holding.spec, subtree: index, covering_span });
             self.slots.insert((holding.spec.id, index), Slot::Running(waiting));
         }
     }
@@ -47,11 +47,11 @@ impl Mints {
     }
 
     /// Takes a job's result, which is `None` if it failed. Returns the links to give it to.
-    pub fn finish(&mut self, id: PayloadId, index: u32, sheaf: Option<&Arc<Sheaf>>) -> BTreeSet<LinkId> {
+    pub fn finish(&mut self, id: PayloadId, index: u32, subtree: Option<&Arc<Subtree>>) -> BTreeSet<LinkId> {
         let Some(Slot::Running(waiting)) = self.slots.remove(&(id, index)) else { return BTreeSet::new() };
-        self.slots.retain(|_, slot| !matches!(slot, Slot::Ready(sheaf) if sheaf.strong_count() == 0));
-        let (slot, served) = match sheaf {
-            Some(sheaf) => (Slot::Ready(Arc::downgrade(sheaf)), waiting),
+        self.slots.retain(|_, slot| !matches!(slot, Slot::Ready(subtree) if subtree.strong_count() == 0));
+        let (slot, served) = match subtree {
+            Some(subtree) => (Slot::Ready(Arc::downgrade(subtree)), waiting),
             None => (Slot::Failed(waiting), BTreeSet::new()),
         };
         self.slots.insert((id, index), slot);

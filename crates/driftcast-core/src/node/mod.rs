@@ -231,7 +231,7 @@ impl Node {
         if let Some(minted) = self.state.finish(now, done) {
             for link in minted.links {
                 let Some(Some(waiting)) = self.links.get_mut(link.0 as usize) else { continue };
-                waiting.minted(minted.id, &minted.sheaf);
+                waiting.minted(minted.id, &minted.subtree);
                 self.stirred.insert(link);
                 let holding = self.state.payloads.holdings.get_mut(&minted.id);
                 if let Some(holding) = holding.filter(|_| waiting.takes_requests()) {

@@ -9,7 +9,8 @@ use raptorq::{EncodingPacket, ObjectTransmissionInformation, SourceBlockDecoder,
 use super::plans::plan;
 use super::tree::Salt;
 use super::{
-    CODEC_LINEAR, CODEC_RAPTORQ, Crown, Geometry, Node, Nodes, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, digest, linear,
+    CODEC_LINEAR, CODEC_RAPTORQ, Crown, Geometry, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, digest,
+    linear,
 };
 use crate::sha256;
 
@@ -38,58 +39,58 @@ impl Encoder {
         })
     }
 
-    /// A sheaf's symbols, from the block's leaf `first` on.
-    fn sheaf(&self, first: u32) -> Vec<Vec<u8>> {
+    /// A subtree's symbols, from the block's leaf `first` on.
+    fn subtree(&self, first: u32) -> Vec<Vec<u8>> {
         match self {
             Self::RaptorQ(encoder) => {
-                encoder.repair_packets(first, SHEAF_LEAVES).into_iter().map(|packet| packet.split().1).collect()
+                encoder.repair_packets(first, SUBTREE_LEAVES).into_iter().map(|packet| packet.split().1).collect()
             }
-            Self::Linear(encoder) => (first..first + SHEAF_LEAVES).map(|leaf| encoder.leaf(leaf)).collect(),
+            Self::Linear(encoder) => (first..first + SUBTREE_LEAVES).map(|leaf| encoder.leaf(leaf)).collect(),
         }
     }
 }
 
-/// 256 neighbouring symbols, and the subtree over them.
+/// 256 neighbouring symbols, and the nodes over them.
 #[derive(Clone, Debug)]
-pub struct Sheaf {
+pub struct Subtree {
     index: u32,
     symbols: Bytes,
     heap: Arc<[Node]>,
 }
 
-impl Sheaf {
-    /// Mints sheaf `index` from its block's share of the payload ([`Geometry::bytes_of`]). The result is only as
+impl Subtree {
+    /// Mints subtree `index` from its block's share of the payload ([`Geometry::bytes_of`]). The result is only as
     /// good as those bytes: compare its root with the crown.
     pub fn mint(spec: &PayloadSpec, index: u32, block_bytes: &[u8]) -> Option<Self> {
         let (geometry, salt) = (spec.geometry(), Salt::of(spec));
         let share =
-            (index < geometry.sheaves()).then(|| geometry.bytes_of(geometry.block_of(index << SHEAF_HEIGHT)))?;
+            (index < geometry.subtrees()).then(|| geometry.bytes_of(geometry.block_of(index << SUBTREE_HEIGHT)))?;
         (block_bytes.len() as u64 == share.end - share.start)
             .then(|| Self::mint_with(&Encoder::new(spec.codec, &geometry, salt, block_bytes), &geometry, salt, index))
     }
 
-    /// The roots of `sheaves`, which must lie in the block that `block_bytes` is the share of.
-    pub(crate) fn roots(spec: &PayloadSpec, sheaves: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
-        Self::roots_with(spec.codec, &spec.geometry(), Salt::of(spec), sheaves, block_bytes)
+    /// The roots of `subtrees`, which must lie in the block that `block_bytes` is the share of.
+    pub(crate) fn roots(spec: &PayloadSpec, subtrees: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
+        Self::roots_with(spec.codec, &spec.geometry(), Salt::of(spec), subtrees, block_bytes)
     }
 
-    fn roots_with(codec: u8, geometry: &Geometry, salt: Salt, sheaves: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
+    fn roots_with(codec: u8, geometry: &Geometry, salt: Salt, subtrees: Range<u32>, block_bytes: &[u8]) -> Vec<Node> {
         let encoder = Encoder::new(codec, geometry, salt, block_bytes);
-        sheaves.map(|index| Self::mint_with(&encoder, geometry, salt, index).root()).collect()
+        subtrees.map(|index| Self::mint_with(&encoder, geometry, salt, index).root()).collect()
     }
 
     fn mint_with(encoder: &Encoder, geometry: &Geometry, salt: Salt, index: u32) -> Self {
-        let first = index << SHEAF_HEIGHT;
-        let mut symbols = Vec::with_capacity(SHEAF_LEAVES as usize * geometry.symbol_size);
-        let mut leaves = Vec::with_capacity(SHEAF_LEAVES as usize);
-        for (leaf, symbol) in (first..).zip(encoder.sheaf(first % geometry.block_leaves())) {
+        let first = index << SUBTREE_HEIGHT;
+        let mut symbols = Vec::with_capacity(SUBTREE_LEAVES as usize * geometry.symbol_size);
+        let mut leaves = Vec::with_capacity(SUBTREE_LEAVES as usize);
+        for (leaf, symbol) in (first..).zip(encoder.subtree(first % geometry.block_leaves())) {
             leaves.push(salt.hash(0, leaf, &symbol));
             symbols.extend_from_slice(&symbol);
         }
         Self { index, symbols: symbols.into(), heap: salt.build(0, first, &leaves).into() }
     }
 
-    /// Its place among the payload's sheaves.
+    /// Its place among the payload's subtrees.
     pub fn index(&self) -> u32 {
         self.index
     }
@@ -99,16 +100,16 @@ impl Sheaf {
         self.heap[1]
     }
 
-    /// The symbols of `leaves`, which must lie in this sheaf, end to end.
+    /// The symbols of `leaves`, which must lie in this subtree, end to end.
     pub fn symbols(&self, leaves: Range<u32>) -> &[u8] {
-        let size = self.symbols.len() / SHEAF_LEAVES as usize;
-        &self.symbols[(leaves.start % SHEAF_LEAVES) as usize * size..][..leaves.len() * size]
+        let size = self.symbols.len() / SUBTREE_LEAVES as usize;
+        &self.symbols[(leaves.start % SUBTREE_LEAVES) as usize * size..][..leaves.len() * size]
     }
 }
 
-impl Nodes for Sheaf {
+impl Nodes for Subtree {
     fn node(&self, height: u8, index: u32) -> Option<Node> {
-        let below = SHEAF_HEIGHT.checked_sub(height)?;
+        let below = SUBTREE_HEIGHT.checked_sub(height)?;
         (index >> below == self.index).then(|| self.heap[((1 << below) + index % (1 << below)) as usize])
     }
 }
@@ -145,17 +146,17 @@ impl Coder {
         Self { codec, bytes, geometry, salt }
     }
 
-    /// The sheaves, in batches that are worth a thread each. A RaptorQ block takes long to prepare, and is one batch.
+    /// The subtrees, in batches that are worth a thread each. A RaptorQ block takes long to prepare, and is one batch.
     pub fn batches(&self) -> Vec<Range<u32>> {
-        let size = if self.codec == CODEC_LINEAR { 1 } else { self.geometry.block_leaves() >> SHEAF_HEIGHT };
-        (0..self.geometry.sheaves()).step_by(size as usize).map(|first| first..first + size).collect()
+        let size = if self.codec == CODEC_LINEAR { 1 } else { self.geometry.block_leaves() >> SUBTREE_HEIGHT };
+        (0..self.geometry.subtrees()).step_by(size as usize).map(|first| first..first + size).collect()
     }
 
-    /// The roots of a batch's sheaves.
+    /// The roots of a batch's subtrees.
     pub fn index(&self, batch: Range<u32>) -> Vec<Node> {
-        let share = self.geometry.bytes_of(self.geometry.block_of(batch.start << SHEAF_HEIGHT));
+        let share = self.geometry.bytes_of(self.geometry.block_of(batch.start << SUBTREE_HEIGHT));
         let bytes = &self.bytes[share.start as usize..share.end as usize];
-        Sheaf::roots_with(self.codec, &self.geometry, self.salt, batch, bytes)
+        Subtree::roots_with(self.codec, &self.geometry, self.salt, batch, bytes)
     }
 
     /// `indexed` is the result of [`Self::index`] for every batch, in order.

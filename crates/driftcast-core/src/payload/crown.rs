@@ -1,22 +1,22 @@
-//! The top of a payload's tree, from the roots of the sheaves up. With it, any sheaf can be minted alone.
+//! The top of a payload's tree, from the roots of the subtrees up. With it, any subtree can be minted alone.
 
 use super::tree::Salt;
-use super::{NODE_BYTES, Node, Nodes, PayloadSpec, SHEAF_HEIGHT};
+use super::{NODE_BYTES, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT};
 
-/// The nodes of a payload's tree from the roots of its sheaves up.
+/// The nodes of a payload's tree from the roots of its subtrees up.
 #[derive(Clone, Debug)]
 pub struct Crown {
     salt: Salt,
-    sheaves: usize,
+    subtrees: usize,
     heap: Vec<Node>,
 }
 
 impl Crown {
-    /// Where the blocks are not a power of two, the missing sheaves have roots of zeros.
+    /// Where the blocks are not a power of two, the missing subtrees have roots of zeros.
     pub(super) fn build(salt: Salt, mut roots: Vec<Node>) -> Self {
-        let sheaves = roots.len();
-        roots.resize(1 << (salt.depth - SHEAF_HEIGHT), Node::default());
-        Self { salt, sheaves, heap: salt.build(SHEAF_HEIGHT, 0, &roots) }
+        let subtrees = roots.len();
+        roots.resize(1 << (salt.depth - SUBTREE_HEIGHT), Node::default());
+        Self { salt, subtrees, heap: salt.build(SUBTREE_HEIGHT, 0, &roots) }
     }
 
     /// `None` unless the bytes lead to the payload's root.
@@ -26,14 +26,14 @@ impl Crown {
             .filter(|crown| crown.root() == spec.root)
     }
 
-    /// The roots of the sheaves, end to end.
+    /// The roots of the subtrees, end to end.
     pub fn to_bytes(&self) -> Vec<u8> {
-        self.heap[self.heap.len() / 2..][..self.sheaves].as_flattened().to_vec()
+        self.heap[self.heap.len() / 2..][..self.subtrees].as_flattened().to_vec()
     }
 
     /// The length of [`Self::to_bytes`] for this payload.
     pub fn stored_bytes(spec: &PayloadSpec) -> u64 {
-        u64::from(spec.geometry().sheaves()) * NODE_BYTES as u64
+        u64::from(spec.geometry().subtrees()) * NODE_BYTES as u64
     }
 
     /// The root that a release signs.

@@ -5,10 +5,10 @@ use std::ops::Range;
 use super::{CODEC_LINEAR, NODE_BYTES};
 use crate::{MIN_MTU, encoding};
 
-/// The height of a sheaf: the part of a tree whose symbols are minted together.
-pub const SHEAF_HEIGHT: u8 = 8;
-/// The symbols in one sheaf.
-pub const SHEAF_LEAVES: u32 = 1 << SHEAF_HEIGHT;
+/// The height of a subtree: the part of a tree whose symbols are minted together.
+pub const SUBTREE_HEIGHT: u8 = 8;
+/// The symbols in one subtree.
+pub const SUBTREE_LEAVES: u32 = 1 << SUBTREE_HEIGHT;
 pub(super) const MAX_DEPTH: u8 = 24;
 pub(super) const MAX_SYMBOL_BYTES: usize = 1400;
 /// Larger blocks let a hostile choice of genuine symbols cost seconds to solve.
@@ -55,7 +55,7 @@ impl Geometry {
         let symbols = len.div_ceil(symbol_size.max(1).into()).max(1);
         let blocks = symbols.div_ceil(MAX_BLOCK_SYMBOLS);
         let block_symbols = symbols.div_ceil(blocks) as u32;
-        let block_height = (block_symbols * EXPANSION).max(SHEAF_LEAVES).next_power_of_two().ilog2() as u8;
+        let block_height = (block_symbols * EXPANSION).max(SUBTREE_LEAVES).next_power_of_two().ilog2() as u8;
         Self { len, symbol_size: symbol_size.into(), blocks: blocks as u32, block_symbols, block_height }
     }
 
@@ -120,9 +120,9 @@ impl Geometry {
         self.blocks << self.block_height
     }
 
-    /// How many sheaves those make.
-    pub fn sheaves(&self) -> u32 {
-        self.leaves() >> SHEAF_HEIGHT
+    /// How many subtrees those make.
+    pub fn subtrees(&self) -> u32 {
+        self.leaves() >> SUBTREE_HEIGHT
     }
 
     /// The block that a leaf's symbol encodes.

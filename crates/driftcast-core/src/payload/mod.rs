@@ -1,7 +1,7 @@
 //! Payloads: fountain-coded symbols under a Merkle root.
 //!
 //! A payload is cut into blocks. Each block commits to a power of two of repair symbols, which are the leaves of
-//! one tree. A [`Sheaf`] is a subtree of 256 leaves, minted in one go; the [`Crown`] is the tree above the sheaves.
+//! one tree. A [`Subtree`] is 256 leaves, minted in one go; the [`Crown`] is the tree above the subtrees.
 
 mod codec;
 mod crown;
@@ -17,9 +17,9 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use codec::solve;
-pub use codec::{Coder, Sheaf};
+pub use codec::{Coder, Subtree};
 pub use crown::Crown;
-pub use geometry::{Geometry, MIN_LINEAR_SYMBOL_BYTES, SHEAF_HEIGHT, SHEAF_LEAVES};
+pub use geometry::{Geometry, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES};
 pub use plans::trim_plans;
 pub use tree::{Branch, NODE_BYTES, Node, Nodes, ProofError, Span, Tree};
 

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rustc_hash::FxHashMap;
 
-use super::{Digest, PayloadSpec, SHEAF_HEIGHT};
+use super::{Digest, PayloadSpec, SUBTREE_HEIGHT};
 use crate::hash;
 
 /// 96 bits against second preimages, with the payload and the place hashed in so that targets do not add up.
@@ -210,15 +210,15 @@ impl Tree {
         self.trusted.len()
     }
 
-    /// Forgets the nodes inside sheaves that are not needed to prove any of `leaves`.
+    /// Forgets the nodes inside subtrees that are not needed to prove any of `leaves`.
     pub(crate) fn keep_paths_only(&mut self, leaves: impl Iterator<Item = u32>) {
         let mut needed = rustc_hash::FxHashSet::default();
         for leaf in leaves {
             // A node stands for itself and its sibling by the place of their parent.
-            let parents = (1..=SHEAF_HEIGHT).map(|height| self.salt.place(height, leaf >> height));
+            let parents = (1..=SUBTREE_HEIGHT).map(|height| self.salt.place(height, leaf >> height));
             parents.take_while(|parent| needed.insert(*parent)).for_each(drop);
         }
-        let limit = 2 << (self.salt.depth - SHEAF_HEIGHT);
+        let limit = 2 << (self.salt.depth - SUBTREE_HEIGHT);
         self.trusted.retain(|place, _| *place < limit || needed.contains(&(place / 2)));
         self.trusted.shrink_to_fit();
     }

@@ -1,4 +1,4 @@
-use driftcast_core::payload::{Coder, ProofError, SHEAF_HEIGHT, Sheaf, Span, Tree};
+use driftcast_core::payload::{Coder, ProofError, SUBTREE_HEIGHT, Span, Subtree, Tree};
 use driftcast_core::wire::{self, Part};
 use proptest::prelude::*;
 
@@ -17,10 +17,10 @@ proptest! {
         let first = first % geometry.leaves();
         let leaves = first..(first + count).min((first | 255) + 1);
         let share = geometry.bytes_of(geometry.block_of(first));
-        let sheaf = Sheaf::mint(&spec, first >> SHEAF_HEIGHT, &bytes[share.start as usize..share.end as usize]).unwrap();
+        let subtree = Subtree::mint(&spec, first >> SUBTREE_HEIGHT, &bytes[share.start as usize..share.end as usize]).unwrap();
         let mut frame = Vec::new();
-        wire::write_symbols(&mut frame, spec.id, &Span::leaves(leaves.clone(), geometry.depth()), &(&sheaf, &crown)).unwrap();
-        frame.extend(sheaf.symbols(leaves));
+        wire::write_symbols(&mut frame, spec.id, &Span::leaves(leaves.clone(), geometry.depth()), &(&subtree, &crown)).unwrap();
+        frame.extend(subtree.symbols(leaves));
         let verify = |frame: &[u8]| match wire::parts(frame).next() {
             Some(Part::Branch { tag, branch }) if tag == spec.id.tag() => Tree::new(&spec).verify(&branch),
             _ => Err(ProofError::Malformed),

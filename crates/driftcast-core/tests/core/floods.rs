@@ -133,7 +133,7 @@ fn replayed_heads_without_their_pieces_neither_block_a_long_statement_nor_buy_ch
 
 #[test]
 fn genuine_anchors_cannot_grow_the_tree_without_bound() {
-    use driftcast_core::payload::{Sheaf, Span};
+    use driftcast_core::payload::{Span, Subtree};
     let mut signer = Signer::new(200, 4);
     let published = signer.whole("policy", &noise(1, 700_000), false);
     let mut device = Device::new(&signer, 1, radio(1400));
@@ -141,16 +141,16 @@ fn genuine_anchors_cannot_grow_the_tree_without_bound() {
     published.frames(0..300).iter().for_each(|frame| device.hear(frame));
     let (spec, bytes, crown) = &published.payloads[0];
     let geometry = spec.geometry();
-    for index in 0..geometry.sheaves() {
+    for index in 0..geometry.subtrees() {
         let share = geometry.bytes_of(geometry.block_of(index * 256));
-        let sheaf = Sheaf::mint(spec, index, &bytes[share.start as usize..share.end as usize]).unwrap();
+        let subtree = Subtree::mint(spec, index, &bytes[share.start as usize..share.end as usize]).unwrap();
         for first in (index * 256..).step_by(64).take(4) {
             let mut frame = Vec::new();
             wire::write_nodes(
                 &mut frame,
                 spec.id,
                 &Span::leaves(first..first + 64, geometry.depth()),
-                &(&sheaf, crown),
+                &(&subtree, crown),
             )
             .unwrap();
             device.hear(&frame);

@@ -55,7 +55,7 @@ fn a_device_that_has_decoded_mints_symbols_that_it_never_received() {
 fn a_device_serves_fresh_symbols_before_it_has_rebuilt_the_tree() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 1_200_000), false);
-    // Four whole sheaves under one node, so that the proofs give the root of no other sheaf.
+    // Four whole subtrees under one node, so that the proofs give the root of no other subtree.
     let received = published.frames(0..1024);
     let [mut first, mut second] = [1, 2].map(|seed| Device::new(&signer, seed, radio(1400)));
     first.is_overloaded = true;

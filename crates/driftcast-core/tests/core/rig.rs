@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::payload::{
-    CODEC_LINEAR, Coder, Crown, Geometry, MAX_LINEAR_BYTES, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span,
+    CODEC_LINEAR, Coder, Crown, Geometry, MAX_LINEAR_BYTES, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree,
 };
 use driftcast_core::statement::*;
 use driftcast_core::storage::{Draft, Key, Recovered, Storage, StorageError, VerifiedBundle};
@@ -217,15 +217,16 @@ impl Published {
     /// One frame for each of the checkpoint's `leaves`, with its whole path.
     pub fn frames(&self, leaves: impl IntoIterator<Item = u32>) -> Vec<Vec<u8>> {
         let (spec, bytes, crown) = &self.payloads[0];
-        let (geometry, mut sheaves) = (spec.geometry(), BTreeMap::new());
+        let (geometry, mut subtrees) = (spec.geometry(), BTreeMap::new());
         let frame = |leaf: u32| {
             let share = geometry.bytes_of(geometry.block_of(leaf));
-            let mint =
-                || Sheaf::mint(spec, leaf >> SHEAF_HEIGHT, &bytes[share.start as usize..share.end as usize]).unwrap();
-            let (sheaf, mut out) = (&*sheaves.entry(leaf >> SHEAF_HEIGHT).or_insert_with(mint), Vec::new());
-            wire::write_symbols(&mut out, spec.id, &Span::leaves(leaf..leaf + 1, geometry.depth()), &(sheaf, crown))
+            let mint = || {
+                Subtree::mint(spec, leaf >> SUBTREE_HEIGHT, &bytes[share.start as usize..share.end as usize]).unwrap()
+            };
+            let (subtree, mut out) = (&*subtrees.entry(leaf >> SUBTREE_HEIGHT).or_insert_with(mint), Vec::new());
+            wire::write_symbols(&mut out, spec.id, &Span::leaves(leaf..leaf + 1, geometry.depth()), &(subtree, crown))
                 .unwrap();
-            out.extend(sheaf.symbols(leaf..leaf + 1));
+            out.extend(subtree.symbols(leaf..leaf + 1));
             out
         };
         leaves.into_iter().map(frame).collect()

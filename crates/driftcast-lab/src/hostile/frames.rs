@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::payload::{Crown, SHEAF_HEIGHT, Sheaf, Span};
+use driftcast_core::payload::{Crown, SUBTREE_HEIGHT, Span, Subtree};
 use driftcast_core::statement::Statement;
 use driftcast_core::wire::{self, Part};
 use fastrand::Rng;
@@ -26,12 +26,12 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
         let spans = (height..=geometry.depth()).rev().map(|top| Span { height, first, count: 1, top });
         spans.into_iter().find(|span| size(span) < mtu)
     };
-    let of_sheaf = |leaves: &[u32]| {
+    let of_subtree = |leaves: &[u32]| {
         let mut frames = Frames::new();
         let share = geometry.bytes_of(geometry.block_of(leaves[0]));
         let block = &target.bytes[share.start as usize..share.end as usize];
-        let sheaf = Sheaf::mint(spec, leaves[0] >> SHEAF_HEIGHT, block).expect("the leaves lie in the payload");
-        let (tree, mut anchored) = ((&sheaf, crown), Vec::new());
+        let subtree = Subtree::mint(spec, leaves[0] >> SUBTREE_HEIGHT, block).expect("the leaves lie in the payload");
+        let (tree, mut anchored) = ((&subtree, crown), Vec::new());
         for &leaf in leaves {
             let Some(span) = highest(0, leaf, &|span| wire::symbols_overhead(span) + geometry.symbol_size) else {
                 continue;
@@ -46,20 +46,20 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
             anchored = anchors;
             frames.push(labelled(|out| {
                 wire::write_symbols(out, spec.id, &span, &tree)?;
-                out.extend_from_slice(sheaf.symbols(leaf..leaf + 1));
+                out.extend_from_slice(subtree.symbols(leaf..leaf + 1));
                 Some(())
             }));
         }
         frames
     };
-    let by_sheaf: Vec<_> = leaves.chunk_by(|a, b| a >> SHEAF_HEIGHT == b >> SHEAF_HEIGHT).collect();
-    apart(by_sheaf.len(), || by_sheaf.into_par_iter().flat_map_iter(of_sheaf).collect())
+    let by_subtree: Vec<_> = leaves.chunk_by(|a, b| a >> SUBTREE_HEIGHT == b >> SUBTREE_HEIGHT).collect();
+    apart(by_subtree.len(), || by_subtree.into_par_iter().flat_map_iter(of_subtree).collect())
 }
 
 fn labelled(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
     let mut frame = Vec::new();
     wire::write_label(&mut frame, 0);
-    write(&mut frame).expect("a sheaf and the crown hold a leaf's whole path");
+    write(&mut frame).expect("a subtree and the crown hold a leaf's whole path");
     frame
 }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use driftcast_core::node::{Config, LinkConfig, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
-use driftcast_core::payload::{Coder, Sheaf, Span};
+use driftcast_core::payload::{Coder, Span, Subtree};
 use driftcast_core::storage::{Recovered, Storage, VerifiedBundle};
 use driftcast_core::{Now, patch, wire};
 use driftcast_store::{Disk, Paths, RealDisk, Store, settle};
@@ -45,9 +45,10 @@ fn write_store(dir: &Path) {
     settle(&mut node, &store, now);
 
     let ((spec, crown), mut frame) = (coder.run(), Vec::new());
-    let sheaf = Sheaf::mint(&spec, 0, &maps_payload).unwrap();
-    wire::write_symbols(&mut frame, spec.id, &Span::leaves(0..1, spec.geometry().depth()), &(&sheaf, &crown)).unwrap();
-    frame.extend_from_slice(sheaf.symbols(0..1));
+    let subtree = Subtree::mint(&spec, 0, &maps_payload).unwrap();
+    wire::write_symbols(&mut frame, spec.id, &Span::leaves(0..1, spec.geometry().depth()), &(&subtree, &crown))
+        .unwrap();
+    frame.extend_from_slice(subtree.symbols(0..1));
     let beam = LinkConfig { kind: LinkKind::ReceiveOnly, rate_bps: 4000, mtu: 200, frame_overhead: 0 };
     let link = node.add_link(now, beam);
     node.receive(now, link, &frame);

@@ -19,12 +19,14 @@ pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::seal::{Seal, Sealed, Stretch};
 use crate::parcel::{Candidate, ParcelPayload};
-use crate::payload::{CODEC_LINEAR, Crown, Node, PayloadId, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf, Span};
+use crate::payload::{
+    CODEC_LINEAR, Crown, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
+};
 use crate::statement::{Release, Trust};
 use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
 use crate::{ClassName, Uptime, memo};
 
-/// How many bytes of a RaptorQ payload take as long to index, and to mint a sheaf from, as one byte of a linear one.
+/// How many bytes of a RaptorQ payload take as long to index, and to mint a subtree from, as one byte of a linear one.
 const LINEAR_INDEX_COST: u64 = 3;
 const LINEAR_MINT_COST: u64 = 7;
 
@@ -54,7 +56,7 @@ pub enum JobKind {
     Seal,
     /// Builds a payload's whole tree, or reads its crown if that is stored.
     Index,
-    /// Mints one sheaf from a block; the bytes are the block's and those of the symbols minted.
+    /// Mints one subtree from a block; the bytes are the block's and those of the symbols minted.
     Mint,
     /// Patches or decompresses, and hashes, a bundle.
     Assemble,
@@ -97,14 +99,14 @@ pub enum Task {
     Index(PayloadSpec),
     Mint {
         spec: PayloadSpec,
-        sheaf: u32,
-        kin: Span,
+        subtree: u32,
+        covering_span: Span,
     },
     /// [`Self::Mint`] for a partial payload, with the solved block.
     MintSolved {
         spec: PayloadSpec,
-        sheaf: u32,
-        kin: Span,
+        subtree: u32,
+        covering_span: Span,
         block: Bytes,
     },
     Assemble(Assemble),
@@ -158,8 +160,8 @@ pub enum Outcome {
     },
     Minted {
         id: PayloadId,
-        sheaf: Arc<Sheaf>,
-        kin: Span,
+        subtree: Arc<Subtree>,
+        covering_span: Span,
         roots: Vec<Node>,
     },
     Assembled(Assemble, Assembled),
@@ -189,7 +191,7 @@ impl Job {
     /// Does the work. The result goes to [`super::Node::finish`].
     pub fn run(self, storage: &dyn Storage) -> Done {
         let mint = match &self.task {
-            Task::Mint { spec, sheaf, .. } | Task::MintSolved { spec, sheaf, .. } => Some((spec.id, *sheaf)),
+            Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
         Done { outcome: self.task.run(storage, self.load.is_urgent), mint, load: self.load }
@@ -206,10 +208,10 @@ impl Job {
 
     /// Lets a mint work from memory if `solved` has its block.
     pub(super) fn supply_solved_block(&mut self, solved: impl FnOnce(PayloadId, u32) -> Option<Bytes>) {
-        if let Task::Mint { spec, sheaf, kin } = self.task
-            && let Some(block) = solved(spec.id, spec.geometry().block_of(sheaf << SHEAF_HEIGHT))
+        if let Task::Mint { spec, subtree, covering_span } = self.task
+            && let Some(block) = solved(spec.id, spec.geometry().block_of(subtree << SUBTREE_HEIGHT))
         {
-            self.task = Task::MintSolved { spec, sheaf, kin, block };
+            self.task = Task::MintSolved { spec, subtree, covering_span, block };
         }
     }
 }
@@ -235,10 +237,11 @@ impl Task {
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
             Self::Index(spec) => (JobKind::Index, spec.len),
-            Self::Mint { spec, kin, .. } | Self::MintSolved { spec, kin, .. } => {
-                let sheaf_bytes = u64::from(kin.count * SHEAF_LEAVES) * u64::from(spec.symbol_size);
-                let cost = if spec.codec == CODEC_LINEAR { LINEAR_MINT_COST * u64::from(kin.count) } else { 1 };
-                (JobKind::Mint, cost * spec.geometry().block_bytes() as u64 + sheaf_bytes)
+            Self::Mint { spec, covering_span, .. } | Self::MintSolved { spec, covering_span, .. } => {
+                let subtree_bytes = u64::from(covering_span.count * SUBTREE_LEAVES) * u64::from(spec.symbol_size);
+                let cost =
+                    if spec.codec == CODEC_LINEAR { LINEAR_MINT_COST * u64::from(covering_span.count) } else { 1 };
+                (JobKind::Mint, cost * spec.geometry().block_bytes() as u64 + subtree_bytes)
             }
             Self::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
             Self::Recompress { spec, .. } => (JobKind::Recompress, spec.len),
@@ -319,8 +322,10 @@ impl Task {
             Self::Index(spec) => {
                 payload::index(spec, storage).unwrap_or_else(|fault| Outcome::PayloadFailed(spec.id, fault))
             }
-            Self::Mint { spec, sheaf, kin } => mint(&spec, sheaf, kin, None, storage),
-            Self::MintSolved { spec, sheaf, kin, block } => mint(&spec, sheaf, kin, Some(block), storage),
+            Self::Mint { spec, subtree, covering_span } => mint(&spec, subtree, covering_span, None, storage),
+            Self::MintSolved { spec, subtree, covering_span, block } => {
+                mint(&spec, subtree, covering_span, Some(block), storage)
+            }
             Self::Assemble(job) => assemble(job, storage),
             Self::Recompress { spec, recipe, .. } => {
                 let made = recipe
@@ -348,9 +353,15 @@ impl Task {
     }
 }
 
-fn mint(spec: &PayloadSpec, sheaf: u32, kin: Span, solved: Option<Bytes>, storage: &dyn Storage) -> Outcome {
-    match payload::mint(spec, sheaf, kin, solved, storage) {
-        Some((sheaf, roots)) => Outcome::Minted { id: spec.id, sheaf, kin, roots },
+fn mint(
+    spec: &PayloadSpec,
+    subtree: u32,
+    covering_span: Span,
+    solved: Option<Bytes>,
+    storage: &dyn Storage,
+) -> Outcome {
+    match payload::mint(spec, subtree, covering_span, solved, storage) {
+        Some((subtree, roots)) => Outcome::Minted { id: spec.id, subtree, covering_span, roots },
         None => Outcome::PayloadFailed(spec.id, payload::diagnose(spec, storage)),
     }
 }

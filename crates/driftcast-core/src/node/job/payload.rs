@@ -12,7 +12,7 @@ use crate::memo;
 use crate::node::journal;
 use crate::node::prefix::Prefix;
 use crate::payload::rank::{Rows, Sieve};
-use crate::payload::{self, Crown, Node, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span};
+use crate::payload::{self, Crown, Node, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree};
 use crate::storage::{Key, Storage, StorageError};
 
 pub struct Solve {
@@ -138,9 +138,9 @@ pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Result<Outcome, Fault>
         if bytes.len() != geometry.bytes_of(block).count() {
             return Err(diagnose(&spec, storage));
         }
-        let sheaves = leaves.start >> SHEAF_HEIGHT..leaves.end >> SHEAF_HEIGHT;
-        let name = encoding::encode(&("roots", spec, sheaves.start, sheaves.len()));
-        let of_block = memo::recall(&name, &[&bytes], || Sheaf::roots(&spec, sheaves.clone(), &bytes));
+        let subtrees = leaves.start >> SUBTREE_HEIGHT..leaves.end >> SUBTREE_HEIGHT;
+        let name = encoding::encode(&("roots", spec, subtrees.start, subtrees.len()));
+        let of_block = memo::recall(&name, &[&bytes], || Subtree::roots(&spec, subtrees.clone(), &bytes));
         roots.extend_from_slice(of_block.as_flattened());
     }
     // If the signed root is not these bytes' root, the payload can still be used but never served.
@@ -152,24 +152,24 @@ pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Result<Outcome, Fault>
     }))
 }
 
-/// A sheaf, with the roots of all the sheaves in `kin` if it is not alone there.
-/// `solved` is the sheaf's block, if the payload is not in the store yet.
+/// A subtree, with the roots of all the subtrees in `covering_span` if it is not alone there.
+/// `solved` is the subtree's block, if the payload is not in the store yet.
 pub fn mint(
     spec: &PayloadSpec,
-    sheaf: u32,
-    kin: Span,
+    subtree: u32,
+    covering_span: Span,
     solved: Option<Bytes>,
     storage: &dyn Storage,
-) -> Option<(Arc<Sheaf>, Vec<Node>)> {
+) -> Option<(Arc<Subtree>, Vec<Node>)> {
     let geometry = spec.geometry();
-    let share = geometry.bytes_of(geometry.block_of(sheaf << SHEAF_HEIGHT));
+    let share = geometry.bytes_of(geometry.block_of(subtree << SUBTREE_HEIGHT));
     let bytes = solved.or_else(|| storage.read(&Key::Payload(spec.id), Some(share)).ok())?;
-    let name = encoding::encode(&("mint", spec, sheaf));
-    let minted = Arc::new(Option::clone(&memo::recall(&name, &[&bytes], || Sheaf::mint(spec, sheaf, &bytes)))?);
-    if kin.count == 1 {
+    let name = encoding::encode(&("mint", spec, subtree));
+    let minted = Arc::new(Option::clone(&memo::recall(&name, &[&bytes], || Subtree::mint(spec, subtree, &bytes)))?);
+    if covering_span.count == 1 {
         return Some((minted, Vec::new()));
     }
-    let name = encoding::encode(&("roots", spec, kin.first, kin.count));
-    let roots = memo::recall(&name, &[&bytes], || Sheaf::roots(spec, kin.at(SHEAF_HEIGHT), &bytes));
+    let name = encoding::encode(&("roots", spec, covering_span.first, covering_span.count));
+    let roots = memo::recall(&name, &[&bytes], || Subtree::roots(spec, covering_span.at(SUBTREE_HEIGHT), &bytes));
     Some((minted, Vec::clone(&roots)))
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::tuning::{CLEAN_SHARE, FULL_SHARE, Timing};
 use crate::Uptime;
-use crate::payload::SHEAF_LEAVES;
+use crate::payload::SUBTREE_LEAVES;
 
 /// A longer gap in a sender's leaves counts as this many lost frames.
 const LONGEST_LOSS_FRAMES: u32 = 16;
@@ -60,7 +60,7 @@ impl Choice {
         }
         let sender = &mut self.senders[place];
         // A jump beyond the subtree is a change of block.
-        let gap = Some(leaves.start.wrapping_sub(sender.next_leaf)).filter(|gap| *gap <= SHEAF_LEAVES).unwrap_or(0);
+        let gap = Some(leaves.start.wrapping_sub(sender.next_leaf)).filter(|gap| *gap <= SUBTREE_LEAVES).unwrap_or(0);
         let lost_frames = (gap / leaves.len() as u32).min(LONGEST_LOSS_FRAMES);
         sender.lost_bytes += u64::from(lost_frames) * bytes;
         (sender.heard_at, sender.next_leaf, sender.useful_bytes) = (now, leaves.end, sender.useful_bytes + bytes);

@@ -9,7 +9,7 @@ use fastrand::Rng;
 use super::spool::{Run, Spool, Written};
 use super::{Effects, LinkConfig, LinkId, View};
 use crate::node::Counters;
-use crate::payload::{Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf};
+use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
 
 /// Minting keeps this far ahead of the link.
 const AHEAD_US: u64 = 20_000;
@@ -18,7 +18,7 @@ const ORIGIN_DRAWS: usize = 6;
 
 struct Batch {
     leaves: Range<u32>,
-    sheaf: Option<Arc<Sheaf>>,
+    subtree: Option<Arc<Subtree>>,
 }
 
 pub struct Feed {
@@ -35,7 +35,7 @@ pub struct Feed {
     next_block: u32,
     batches: VecDeque<Batch>,
     pub spool: Spool,
-    /// Sheaves ordered since the owner last reset this.
+    /// Subtrees ordered since the owner last reset this.
     pub mints: u64,
 }
 
@@ -87,7 +87,7 @@ impl Feed {
         self.batches
             .iter()
             .position(|batch| self.wanted_of(batch) > 0)
-            .filter(|place| self.batches[*place].sheaf.is_some())
+            .filter(|place| self.batches[*place].subtree.is_some())
     }
 
     pub fn is_ready(&self) -> bool {
@@ -98,18 +98,18 @@ impl Feed {
         self.owed.entry(self.geometry.block_of(leaf)).and_modify(|owed| *owed -= symbols.min(*owed));
     }
 
-    pub fn minted(&mut self, sheaf: &Arc<Sheaf>) {
-        for batch in self.batches.iter_mut().filter(|batch| batch.leaves.start >> SHEAF_HEIGHT == sheaf.index()) {
-            batch.sheaf.get_or_insert_with(|| sheaf.clone());
+    pub fn minted(&mut self, subtree: &Arc<Subtree>) {
+        for batch in self.batches.iter_mut().filter(|batch| batch.leaves.start >> SUBTREE_HEIGHT == subtree.index()) {
+            batch.subtree.get_or_insert_with(|| subtree.clone());
         }
     }
 
-    /// Orders whatever sheaves are needed to stay ahead.
+    /// Orders whatever subtrees are needed to stay ahead.
     pub fn refill(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
         self.plan_batches(view);
         let Some(holding) = view.holdings.get(&self.spec.id) else { return };
-        for batch in self.batches.iter_mut().filter(|batch| batch.sheaf.is_none()) {
-            batch.sheaf = effects.mints.get(holding, batch.leaves.start >> SHEAF_HEIGHT, self.link);
+        for batch in self.batches.iter_mut().filter(|batch| batch.subtree.is_none()) {
+            batch.subtree = effects.mints.get(holding, batch.leaves.start >> SUBTREE_HEIGHT, self.link);
         }
     }
 
@@ -133,7 +133,7 @@ impl Feed {
                 continue;
             };
             self.mints += 1;
-            self.batches.push_back(Batch { leaves, sheaf: None });
+            self.batches.push_back(Batch { leaves, subtree: None });
         }
     }
 
@@ -151,8 +151,8 @@ impl Feed {
     fn next_leaves(&mut self, view: View<'_>, block: u32) -> Option<Range<u32>> {
         let (holding, base) = (view.holdings.get(&self.spec.id)?, self.geometry.leaves_of(block).start);
         let cursor = self.cursors.entry(block).or_insert(self.origin);
-        let leaves = base + *cursor..base + (*cursor / SHEAF_LEAVES + 1) * SHEAF_LEAVES;
-        holding.kin(leaves.start >> SHEAF_HEIGHT)?;
+        let leaves = base + *cursor..base + (*cursor / SUBTREE_LEAVES + 1) * SUBTREE_LEAVES;
+        holding.covering_span(leaves.start >> SUBTREE_HEIGHT)?;
         *cursor = (leaves.end - base) % self.geometry.block_leaves();
         Some(leaves)
     }
@@ -165,11 +165,11 @@ impl Feed {
     /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the feed can go on.
     pub fn write(&mut self, view: View<'_>, effects: &mut Effects<'_>, mtu: usize, out: &mut Vec<u8>) -> bool {
         let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return false };
-        let Some(sheaf) = self.batches[place].sheaf.as_deref() else { return false };
+        let Some(subtree) = self.batches[place].subtree.as_deref() else { return false };
         let run = self.run_of(&self.batches[place]);
-        let written = self.spool.write(&run, &(sheaf, holding), mtu - out.len(), out);
+        let written = self.spool.write(&run, &(subtree, holding), mtu - out.len(), out);
         let Some(sent) = finish_frame(written, effects.counters, out, |leaves, out| {
-            out.extend_from_slice(sheaf.symbols(leaves));
+            out.extend_from_slice(subtree.symbols(leaves));
         }) else {
             return false;
         };

@@ -49,7 +49,7 @@ pub use self::view::{Effects, View};
 use super::LinkStatus;
 use super::state::News;
 use crate::Uptime;
-use crate::payload::{PayloadId, Sheaf};
+use crate::payload::{PayloadId, Subtree};
 use crate::wire::Part;
 
 /// What a link is given of the node with each call.
@@ -229,11 +229,11 @@ impl Link {
         }
     }
 
-    pub fn minted(&mut self, id: PayloadId, sheaf: &Arc<Sheaf>) {
+    pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
         match &mut self.driver {
-            Driver::Shared(shared) => shared.outbox.streams.minted(id, sheaf),
-            Driver::Peer(peer) => peer.outbox.streams.minted(id, sheaf),
-            Driver::Carousel(carousel) => carousel.minted(id, sheaf),
+            Driver::Shared(shared) => shared.outbox.streams.minted(id, subtree),
+            Driver::Peer(peer) => peer.outbox.streams.minted(id, subtree),
+            Driver::Carousel(carousel) => carousel.minted(id, subtree),
             Driver::Listen => {}
         }
     }

@@ -15,7 +15,7 @@ use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, View};
 use crate::Uptime;
 use crate::node::holding::Holding;
-use crate::payload::{PayloadId, PayloadSpec, SHEAF_LEAVES, Sheaf};
+use crate::payload::{PayloadId, PayloadSpec, SUBTREE_LEAVES, Subtree};
 use crate::wire::{self, Priority, Request};
 
 /// Minting a subtree takes milliseconds, and a liar could ask for one symbol of each. So each is charged the airtime
@@ -151,10 +151,10 @@ impl Streams {
         });
     }
 
-    pub fn minted(&mut self, id: PayloadId, sheaf: &Arc<Sheaf>) {
+    pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
         for stream in self.all.iter_mut().filter(|stream| stream.spec.id == id) {
             if let Supply::Mint(feed) = &mut stream.supply {
-                feed.minted(sheaf);
+                feed.minted(subtree);
                 stream.refill_at = Some(Uptime(0));
             }
         }
@@ -280,7 +280,8 @@ impl Stream {
         }
         match &mut self.supply {
             Supply::Mint(feed) => {
-                let cost_us = timing.config.airtime_us(usize::from(self.spec.symbol_size) * SHEAF_LEAVES as usize / 4);
+                let cost_us =
+                    timing.config.airtime_us(usize::from(self.spec.symbol_size) * SUBTREE_LEAVES as usize / 4);
                 self.mints_paid_at = self.mints_paid_at.max(now) + std::mem::take(&mut feed.mints) * cost_us;
                 let free_at = Uptime(self.mints_paid_at.0.saturating_sub(MINT_BURST * cost_us));
                 if free_at <= now {

@@ -13,14 +13,14 @@ use crate::node::job::{Done, Fault, Outcome, Sealed, Solved, Task};
 use crate::node::timers::{RETRY_US, Timer};
 use crate::node::{Event, LinkId};
 use crate::parcel::Candidate;
-use crate::payload::{Crown, Node, Nodes, PayloadId, PayloadSpec, SHEAF_HEIGHT, Sheaf, Span, Tree};
+use crate::payload::{Crown, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree, Tree};
 use crate::storage::{Key, StorageError};
 use crate::{Now, Uptime};
 
 /// Fresh symbols, and the links that were waiting for them.
 pub struct Minted {
     pub id: PayloadId,
-    pub sheaf: Arc<Sheaf>,
+    pub subtree: Arc<Subtree>,
     pub links: BTreeSet<LinkId>,
 }
 
@@ -33,7 +33,7 @@ impl State {
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
         );
         let has_read = matches!(done.outcome, Outcome::Minted { .. } | Outcome::Indexed { .. });
-        let sheaf = self.take_outcome(now, done.outcome);
+        let subtree = self.take_outcome(now, done.outcome);
         if has_read {
             // A failed read may be followed by no write for hours, and trouble that is over must not be shown.
             self.files.clear_trouble_if_idle(&self.agenda);
@@ -42,15 +42,15 @@ impl State {
             self.flush_journals(now.uptime, false);
         }
         let (id, index) = done.mint?;
-        let links = self.mints.finish(id, index, sheaf.as_ref());
-        if sheaf.is_none() {
+        let links = self.mints.finish(id, index, subtree.as_ref());
+        if subtree.is_none() {
             self.agenda.timers.set_by(Timer::Retry, now.uptime + RETRY_US);
         }
-        Some(Minted { id, sheaf: sheaf?, links })
+        Some(Minted { id, subtree: subtree?, links })
     }
 
-    /// Returns a sheaf if the job minted a sound one.
-    fn take_outcome(&mut self, now: Now, outcome: Outcome) -> Option<Arc<Sheaf>> {
+    /// Returns a subtree if the job minted a sound one.
+    fn take_outcome(&mut self, now: Now, outcome: Outcome) -> Option<Arc<Subtree>> {
         let uptime = now.uptime;
         match outcome {
             Outcome::Nothing | Outcome::Synced(Ok(false)) => {}
@@ -85,8 +85,8 @@ impl State {
             Outcome::Solved { id, block, ticket, result } => self.solved(uptime, id, (block, ticket), result),
             Outcome::Sealed { spec, was_adopted, result } => self.sealed(uptime, spec, was_adopted, result),
             Outcome::Indexed { spec, crown, unsaved } => self.indexed(spec, crown, unsaved),
-            Outcome::Minted { id, sheaf, kin, roots } => {
-                return self.is_sound(id, &sheaf, kin, &roots).then_some(sheaf);
+            Outcome::Minted { id, subtree, covering_span, roots } => {
+                return self.is_sound(id, &subtree, covering_span, &roots).then_some(subtree);
             }
             Outcome::Assembled(job, result) => self.assembled(uptime, job, result),
             Outcome::Recompressed(id, made) => self.recompressed(id, made),
@@ -132,12 +132,12 @@ impl State {
         }
     }
 
-    /// Compares a minted sheaf with the signed tree. If they differ, the payload's file is looked into.
-    fn is_sound(&mut self, id: PayloadId, sheaf: &Sheaf, kin: Span, roots: &[Node]) -> bool {
+    /// Compares a minted subtree with the signed tree. If they differ, the payload's file is looked into.
+    fn is_sound(&mut self, id: PayloadId, subtree: &Subtree, covering_span: Span, roots: &[Node]) -> bool {
         let Some(holding) = self.payloads.holdings.get_mut(&id) else { return false };
-        if holding.learn_roots(kin, roots) {
-            let Some(root) = holding.node(SHEAF_HEIGHT, sheaf.index()) else { return false };
-            if root == sheaf.root() {
+        if holding.learn_roots(covering_span, roots) {
+            let Some(root) = holding.node(SUBTREE_HEIGHT, subtree.index()) else { return false };
+            if root == subtree.root() {
                 return true;
             }
         }

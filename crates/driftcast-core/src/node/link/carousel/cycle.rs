@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use crate::node::link::LinkConfig;
-use crate::payload::{Geometry, SHEAF_LEAVES, Span};
+use crate::payload::{Geometry, SUBTREE_LEAVES, Span};
 use crate::wire;
 
 /// A listener keeps a few cycles' frames.
@@ -79,7 +79,7 @@ impl Rhythm {
             [1.0, 2.0, 4.0].map(|parts: f64| {
                 let cycle_frames = (most_frames / parts).ceil();
                 let cycles_per_statement = (gap_frames / cycle_frames).round() as u32;
-                let cycle_leaves = (cycle_frames as u32 * frame_leaves).min(SHEAF_LEAVES);
+                let cycle_leaves = (cycle_frames as u32 * frame_leaves).min(SUBTREE_LEAVES);
                 Self { geometry, mtu: config.mtu, top, frame_leaves, cycle_leaves, cycles_per_statement }
             })
         });
@@ -140,14 +140,14 @@ impl Rhythm {
         Some(parts)
     }
 
-    /// The airtime for each symbol, over the payload's last sheaf, whose leaves have the longest numbers.
+    /// The airtime for each symbol, over the payload's last subtree, whose leaves have the longest numbers.
     fn cost(&self, config: &LinkConfig, audience: &Audience, gap_frames: f64) -> Option<f64> {
-        let sheaf = self.geometry.leaves() - SHEAF_LEAVES..self.geometry.leaves();
+        let subtree = self.geometry.leaves() - SUBTREE_LEAVES..self.geometry.leaves();
         let mut bytes = 0;
-        for (number, first) in (0..).zip(sheaf.clone().step_by(self.cycle_leaves as usize)) {
+        for (number, first) in (0..).zip(subtree.clone().step_by(self.cycle_leaves as usize)) {
             let mut has_statement = number % self.cycles_per_statement == 0;
             let mut open = audience.statement_frames.last().copied().filter(|_| has_statement);
-            for part in self.cycle(first, &sheaf)? {
+            for part in self.cycle(first, &subtree)? {
                 let joined = open.filter(|len| self.joins(part, *len, has_statement));
                 bytes += self.size(part) + if joined.is_some() { 0 } else { config.frame_overhead };
                 has_statement &= joined.is_some();
@@ -156,7 +156,8 @@ impl Rhythm {
         }
         // Every shape repeats the statement about as often, so that only adds a constant.
         let statement_bytes = audience.statement_frames.iter().sum::<usize>() as f64;
-        let cost = bytes as f64 / f64::from(SHEAF_LEAVES) + statement_bytes / gap_frames / f64::from(self.frame_leaves);
+        let cost =
+            bytes as f64 / f64::from(SUBTREE_LEAVES) + statement_bytes / gap_frames / f64::from(self.frame_leaves);
         Some(if self.top == self.geometry.depth() { cost / WHOLE_PATH_PREMIUM } else { cost })
     }
 }

@@ -17,7 +17,7 @@ use self::shares::{Item, Rush};
 use super::fair::{FairQueue, Flow};
 use super::{Effects, LinkConfig, LinkId, Traffic, View};
 use crate::node::Counters;
-use crate::payload::{PayloadId, Sheaf};
+use crate::payload::{PayloadId, Subtree};
 use crate::statement::Statement;
 use crate::{Uptime, wire};
 
@@ -81,9 +81,9 @@ impl Carousel {
         self.is_stale = true;
     }
 
-    pub fn minted(&mut self, id: PayloadId, sheaf: &Arc<Sheaf>) {
+    pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
         let rotations = self.programmes.iter_mut().filter_map(|programme| programme.symbols.as_mut());
-        rotations.filter(|(rotation, _)| rotation.spec.id == id).for_each(|(rotation, _)| rotation.minted(sheaf));
+        rotations.filter(|(rotation, _)| rotation.spec.id == id).for_each(|(rotation, _)| rotation.minted(subtree));
     }
 
     /// `allowed` is the least traffic that the link's budget has room for.

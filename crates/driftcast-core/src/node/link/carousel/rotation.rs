@@ -9,7 +9,7 @@ use fastrand::Rng;
 use super::cycle::{Part, Rhythm};
 use crate::node::holding::Holding;
 use crate::node::link::{Effects, LinkConfig, LinkId};
-use crate::payload::{Geometry, PayloadSpec, SHEAF_HEIGHT, SHEAF_LEAVES, Sheaf};
+use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
 use crate::wire;
 
 /// Minting keeps this far ahead of the link, and at least a few cycles.
@@ -19,11 +19,11 @@ const MAX_VISITS: usize = 24;
 /// The block changes this often, since a listener may stay for only a few frames.
 const VISIT_LEAVES: u32 = 64;
 
-/// Neighbouring leaves of one sheaf.
+/// Neighbouring leaves of one subtree.
 struct Visit {
     leaves: Range<u32>,
     next: u32,
-    sheaf: Option<Arc<Sheaf>>,
+    subtree: Option<Arc<Subtree>>,
 }
 
 pub struct Rotation {
@@ -46,30 +46,30 @@ impl Rotation {
     }
 
     pub fn is_ready(&self) -> bool {
-        self.visits.front().is_some_and(|visit| visit.sheaf.is_some())
+        self.visits.front().is_some_and(|visit| visit.subtree.is_some())
     }
 
-    pub fn minted(&mut self, sheaf: &Arc<Sheaf>) {
-        for visit in self.visits.iter_mut().filter(|visit| visit.leaves.start >> SHEAF_HEIGHT == sheaf.index()) {
-            visit.sheaf = Some(sheaf.clone());
+    pub fn minted(&mut self, subtree: &Arc<Subtree>) {
+        for visit in self.visits.iter_mut().filter(|visit| visit.leaves.start >> SUBTREE_HEIGHT == subtree.index()) {
+            visit.subtree = Some(subtree.clone());
         }
     }
 
-    /// Orders whatever sheaves are needed to stay ahead.
+    /// Orders whatever subtrees are needed to stay ahead.
     pub fn refill(&mut self, holding: &Holding, effects: &mut Effects<'_>) {
         let Geometry { blocks, .. } = self.geometry;
-        let len = if blocks > 1 { VISIT_LEAVES } else { SHEAF_LEAVES };
+        let len = if blocks > 1 { VISIT_LEAVES } else { SUBTREE_LEAVES };
         let left =
             |visits: &VecDeque<Visit>| visits.iter().map(|visit| u64::from(visit.leaves.end - visit.next)).sum::<u64>();
         while left(&self.visits) < self.ahead_leaves && self.visits.len() < MAX_VISITS {
             let (round, block) = (self.planned / u64::from(blocks), (self.planned % u64::from(blocks)) as u32);
             let first = self.geometry.leaves_of(block).start
                 + (round % u64::from(self.geometry.block_leaves() / len)) as u32 * len;
-            self.visits.push_back(Visit { leaves: first..first + len, next: first, sheaf: None });
+            self.visits.push_back(Visit { leaves: first..first + len, next: first, subtree: None });
             self.planned += 1;
         }
-        for visit in self.visits.iter_mut().filter(|visit| visit.sheaf.is_none()) {
-            visit.sheaf = effects.mints.get(holding, visit.leaves.start >> SHEAF_HEIGHT, self.link);
+        for visit in self.visits.iter_mut().filter(|visit| visit.subtree.is_none()) {
+            visit.subtree = effects.mints.get(holding, visit.leaves.start >> SUBTREE_HEIGHT, self.link);
         }
     }
 
@@ -82,19 +82,19 @@ impl Rotation {
         frames: &mut VecDeque<Vec<u8>>,
     ) {
         let Some(visit) = self.visits.front_mut() else { return };
-        let Some(sheaf) = visit.sheaf.as_deref() else { return };
+        let Some(subtree) = visit.subtree.as_deref() else { return };
         visit.next += self.origin.take().map_or(0, |origin| rhythm.align(origin % visit.leaves.len() as u32));
         let (mut is_open, mut has_statement) = (!frames.is_empty(), !frames.is_empty());
         let parts = rhythm.cycle(visit.next, &visit.leaves);
         // An anchor that straddles a high node may not fit, and then the rest of this visit is passed over.
         visit.next = if parts.is_some() { visit.next } else { visit.leaves.end };
         for part in parts.into_iter().flatten() {
-            let (mut bytes, tree) = (Vec::new(), (sheaf, holding));
+            let (mut bytes, tree) = (Vec::new(), (subtree, holding));
             let (is_proved, symbols) = match part {
                 Part::Anchor(span) => (wire::write_nodes(&mut bytes, self.spec.id, &span, &tree), &[][..]),
                 Part::Symbols(span) => {
                     visit.next += span.count;
-                    (wire::write_symbols(&mut bytes, self.spec.id, &span, &tree), sheaf.symbols(span.at(0)))
+                    (wire::write_symbols(&mut bytes, self.spec.id, &span, &tree), subtree.symbols(span.at(0)))
                 }
             };
             if is_proved.is_none() {
