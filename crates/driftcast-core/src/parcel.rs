@@ -31,8 +31,8 @@ pub struct Parcel {
 pub struct ParcelPayload {
     /// Its bytes, before any coding.
     pub bytes: Bytes,
-    /// [`crate::payload::Crown::to_bytes`]. It spares the receiver from rebuilding the tree.
-    pub crown: Option<Bytes>,
+    /// [`crate::payload::MerkleCap::to_bytes`]. It spares the receiver from rebuilding the tree.
+    pub merkle_cap: Option<Bytes>,
 }
 
 /// Why a file is not a parcel that this program can read.
@@ -66,14 +66,14 @@ pub struct Candidate {
     /// The bytes, which may still be in a file.
     pub bytes: Blob,
     /// The top of their tree, if it came with them.
-    pub crown: Option<Blob>,
+    pub merkle_cap: Option<Blob>,
     /// What the bytes hashed to when they were found. They are hashed again as they are stored.
     pub sha256: [u8; 32],
 }
 
 impl From<ParcelPayload> for Candidate {
-    fn from(ParcelPayload { bytes, crown }: ParcelPayload) -> Self {
-        Self { sha256: memo::sha256(&bytes), bytes: bytes.into(), crown: crown.map(Blob::from) }
+    fn from(ParcelPayload { bytes, merkle_cap }: ParcelPayload) -> Self {
+        Self { sha256: memo::sha256(&bytes), bytes: bytes.into(), merkle_cap: merkle_cap.map(Blob::from) }
     }
 }
 
@@ -123,8 +123,8 @@ impl OpenParcel {
         let mut payloads = Vec::new();
         for _ in 0..take::<u16>(&mut rest, MAX_NUMBER_BYTES)? {
             let bytes = take_bytes(&mut rest)?;
-            let crown = take::<bool>(&mut rest, 1)?.then(|| take_bytes(&mut rest)).transpose()?;
-            payloads.push(Candidate { sha256: bytes.sha256()?, bytes, crown });
+            let merkle_cap = take::<bool>(&mut rest, 1)?.then(|| take_bytes(&mut rest)).transpose()?;
+            payloads.push(Candidate { sha256: bytes.sha256()?, bytes, merkle_cap });
         }
         if rest.is_empty() { Ok(Self { statements, payloads }) } else { Err(ParcelError::UnknownContents) }
     }
@@ -148,17 +148,21 @@ impl OpenParcel {
         let blob = |bytes: Vec<u8>| Blob::from(Bytes::from(bytes));
         let head = encoding::encode(&(FORMAT, &self.statements, self.payloads.len()));
         let mut parts = vec![blob(MAGIC.into()), blob(head)];
-        for Candidate { bytes, crown, .. } in &self.payloads {
-            let (len, crown_len) = (encoding::encode(&bytes.len()), encoding::encode(&crown.as_ref().map(Blob::len)));
-            parts.extend([blob(len), bytes.clone(), blob(crown_len)].into_iter().chain(crown.clone()));
+        for Candidate { bytes, merkle_cap, .. } in &self.payloads {
+            let (len, merkle_cap_len) =
+                (encoding::encode(&bytes.len()), encoding::encode(&merkle_cap.as_ref().map(Blob::len)));
+            parts.extend([blob(len), bytes.clone(), blob(merkle_cap_len)].into_iter().chain(merkle_cap.clone()));
         }
         parts
     }
 
     /// Reads every payload into memory.
     pub fn load(self) -> io::Result<Parcel> {
-        let load = |Candidate { bytes, crown, .. }| {
-            Ok(ParcelPayload { bytes: bytes.to_bytes()?, crown: crown.map(|crown| crown.to_bytes()).transpose()? })
+        let load = |Candidate { bytes, merkle_cap, .. }| {
+            Ok(ParcelPayload {
+                bytes: bytes.to_bytes()?,
+                merkle_cap: merkle_cap.map(|merkle_cap| merkle_cap.to_bytes()).transpose()?,
+            })
         };
         Ok(Parcel {
             statements: self.statements,

@@ -18,7 +18,7 @@ pub enum Key {
     /// A whole payload.
     Payload(PayloadId),
     /// The top of a payload's tree.
-    Crown(PayloadId),
+    MerkleCap(PayloadId),
     /// The verified symbols of a payload that is not yet whole.
     Journal(PayloadId),
     /// The last heartbeat, and what is known about the clock.
@@ -185,7 +185,7 @@ pub struct Recovered {
     pub active: Vec<Release>,
     /// Every [`Key::Release`] that verifies.
     pub releases: Vec<Release>,
-    /// Every [`Key::Payload`], unchecked. An id that has only a [`Key::Crown`] is listed too.
+    /// Every [`Key::Payload`], unchecked. An id that has only a [`Key::MerkleCap`] is listed too.
     pub payloads: Vec<PayloadId>,
     /// Every [`Key::Journal`], unchecked.
     pub journals: Vec<(PayloadId, Blob)>,

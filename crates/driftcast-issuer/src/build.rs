@@ -20,7 +20,7 @@ const TAIL_MAX_BYTES: usize = 128;
 const RECENT_MS: i64 = 1_800_000;
 const USUAL_STEPS: usize = 4;
 
-/// A payload with its bytes and its crown's.
+/// A payload with its bytes and its Merkle cap's.
 pub(crate) type Added = (PayloadSpec, [Bytes; 2]);
 
 /// The files of a class's recent releases. Any may be missing or damaged.

@@ -106,10 +106,12 @@ impl Issuer {
             let (shelf, lacked) = (Shelf::of_newest(self, class, ledger.state.entries.get(class)), lacking.len());
             // Even those that the relay was handed before: it evicts them if it hears a thief's release.
             for spec in release.payloads() {
-                let [name, crown] = shelf::payload_names(spec);
+                let [name, merkle_cap] = shelf::payload_names(spec);
                 match shelf.read_payload(spec)? {
                     Some(_) if !handed.insert(spec.id) => {}
-                    Some(bytes) => parcel.payloads.push(ParcelPayload { bytes, crown: shelf.read(&crown, |_| true)? }),
+                    Some(bytes) => {
+                        parcel.payloads.push(ParcelPayload { bytes, merkle_cap: shelf.read(&merkle_cap, |_| true)? })
+                    }
                     None => lacking.push(shelf.locate(&name).unwrap_or(name)),
                 }
             }

@@ -48,7 +48,7 @@ pub(crate) fn stored_name(class: &ClassName, name: &str, ticket: u64) -> String 
     }
 }
 
-/// The names of a payload's bytes and of its crown.
+/// The names of a payload's bytes and of its Merkle cap.
 pub(crate) fn payload_names(spec: &PayloadSpec) -> [String; 2] {
     ["payload", "crown"].map(|kind| format!("{}.{kind}", spec.id))
 }

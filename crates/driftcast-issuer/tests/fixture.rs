@@ -36,7 +36,7 @@ fn a_format_1_issuer_opens_and_goes_on_with_its_log_and_its_proposed_root() {
     let (old, bundle) = exported(&issuer, "revocations").unwrap();
     assert_eq!((old.version.epoch(), old.segments.len(), bundle), (2, 1, list(303)));
     assert_eq!(exported(&issuer, "rules").unwrap().1.len(), 16);
-    assert!(issuer.export().unwrap().payloads.iter().all(|payload| payload.crown.is_some()));
+    assert!(issuer.export().unwrap().payloads.iter().all(|payload| payload.merkle_cap.is_some()));
     let heartbeat = issuer.trust().unwrap().verify_heartbeat(&issuer.heartbeat(Timestamp(0)).unwrap()).unwrap();
     assert_eq!(heartbeat.version_of(class("rules").id()), Some(old.version));
     assert_eq!(Proposal::read(&disk, &issuer.paths().proposal()).unwrap().body().epoch, 3);

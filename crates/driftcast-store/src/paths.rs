@@ -95,7 +95,7 @@ fn file_name(key: &Key) -> String {
     match key {
         Key::Release(class, version) => format!("{}@{}.release", class.as_str(), version.0),
         Key::Payload(id) => format!("{id}.payload"),
-        Key::Crown(id) => format!("{id}.crown"),
+        Key::MerkleCap(id) => format!("{id}.crown"),
         Key::Journal(id) => format!("{id}.journal"),
         Key::Notes => "node.notes".to_owned(),
     }
@@ -110,7 +110,7 @@ pub(crate) fn key_of(name: &str) -> Option<Key> {
             Key::Release(class.parse().ok()?, Version(version.parse().ok()?))
         }
         "payload" => Key::Payload(stem.parse().ok()?),
-        "crown" => Key::Crown(stem.parse().ok()?),
+        "crown" => Key::MerkleCap(stem.parse().ok()?),
         "journal" => Key::Journal(stem.parse().ok()?),
         _ => Key::Notes,
     };

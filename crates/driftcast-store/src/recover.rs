@@ -204,7 +204,7 @@ pub(crate) fn read_cache(
                     .filter(|release| release.class == class && release.version == version),
             ),
             // A payload's files sort next to each other.
-            Some(Key::Payload(id) | Key::Crown(id)) if found.payloads.last() != Some(&id) => {
+            Some(Key::Payload(id) | Key::MerkleCap(id)) if found.payloads.last() != Some(&id) => {
                 found.payloads.push(id);
             }
             // One that cannot be read is still listed, so that the node can free its space.

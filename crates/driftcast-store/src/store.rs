@@ -19,8 +19,8 @@ use crate::open::{copy_roots, lay_out, lock_late};
 use crate::paths::Paths;
 use crate::recover::holds;
 
-/// A crown this small is built again in less time than slow flash takes for a sync.
-const CHEAP_CROWN_BYTES: usize = 128;
+/// A Merkle cap this small is built again in less time than slow flash takes for a sync.
+const CHEAP_MERKLE_CAP_BYTES: usize = 128;
 
 /// A device's files, locked against a second daemon. See [`Store::enrol`] and [`Store::open`].
 pub struct Store {
@@ -182,7 +182,7 @@ impl Storage for Store {
     fn write(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError> {
         let path = self.paths.cached(key);
         let _state = self.begin().map_err(changing(&path))?;
-        let is_cheap = matches!(key, Key::Crown(_)) && bytes.len() <= CHEAP_CROWN_BYTES;
+        let is_cheap = matches!(key, Key::MerkleCap(_)) && bytes.len() <= CHEAP_MERKLE_CAP_BYTES;
         self.write_cached(&path, bytes, *key == Key::Notes).map_err(changing(&path))?;
         if is_cheap {
             self.disk.skip_sync(&path);

@@ -311,7 +311,7 @@ fn a_second_daemon_on_one_directory_is_refused_and_the_first_goes_on() {
 fn a_device_that_is_stopped_as_soon_as_it_has_a_bundle_saves_the_tree_that_it_needs_to_serve_it() {
     let (fleet, bundle) = (Fleet::new(), noise(1_500_000, 1));
     fleet.publish("maps", &bundle);
-    assert_eq!(fleet.holder("holder", "maps", &bundle).crowns().len(), 1);
+    assert_eq!(fleet.holder("holder", "maps", &bundle).merkle_caps().len(), 1);
 }
 
 #[test]

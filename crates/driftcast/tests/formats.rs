@@ -80,7 +80,7 @@ fn a_device_of_the_first_release_opens_whole_and_takes_that_releases_parcel() {
         succeeds(device.command("export").arg(dir.path().join("out")));
         let Parcel { statements, payloads } = Parcel::from_bytes(&fs::read(dir.path().join("out")).unwrap()).unwrap();
         let kinds: Vec<_> = statements.iter().map(|statement| statement.head().kind).collect();
-        (kinds, payloads.iter().filter(|payload| payload.crown.is_some()).count())
+        (kinds, payloads.iter().filter(|payload| payload.merkle_cap.is_some()).count())
     };
     assert_eq!(carried(), (vec![Kind::Release, Kind::Release, Kind::Heartbeat], 2));
     let said = succeeds(device.command("import").arg(dir.path().join("parcel")));

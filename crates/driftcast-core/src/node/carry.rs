@@ -35,7 +35,11 @@ impl Export {
             let bytes = storage.open(&Key::Payload(spec.id)).ok()?;
             let sha256 = bytes.sha256().ok().filter(|sha256| spec.matches(sha256))?;
             // Read whole, so that each payload keeps only one file open.
-            Some(Candidate { bytes, sha256, crown: storage.read(&Key::Crown(spec.id), None).ok().map(Into::into) })
+            Some(Candidate {
+                bytes,
+                sha256,
+                merkle_cap: storage.read(&Key::MerkleCap(spec.id), None).ok().map(Into::into),
+            })
         };
         OpenParcel { payloads: self.payloads.iter().filter_map(open).collect(), statements: self.statements }
     }

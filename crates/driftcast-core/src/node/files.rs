@@ -65,7 +65,7 @@ impl Files {
         match key {
             Key::Release(..) => drop(self.releases.remove(&key)),
             Key::Notes => self.notes_failed = true,
-            Key::Payload(_) | Key::Crown(_) | Key::Journal(_) => {}
+            Key::Payload(_) | Key::MerkleCap(_) | Key::Journal(_) => {}
         }
     }
 
@@ -98,7 +98,7 @@ impl Files {
     pub fn retry_removals(&mut self, holdings: &Holdings, agenda: &mut Agenda) {
         for key in std::mem::take(&mut self.failed_removals) {
             let is_in_use = match &key {
-                Key::Payload(id) | Key::Crown(id) | Key::Journal(id) => holdings.contains_key(id),
+                Key::Payload(id) | Key::MerkleCap(id) | Key::Journal(id) => holdings.contains_key(id),
                 _ => self.releases.contains(&key),
             };
             if !is_in_use {

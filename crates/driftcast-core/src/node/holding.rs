@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::gather::Gather;
 use crate::Uptime;
-use crate::payload::{Branch, Crown, Node, Nodes, PayloadId, PayloadSpec, ProofError, SUBTREE_HEIGHT, Span, Tree};
+use crate::payload::{Branch, MerkleCap, Node, Nodes, PayloadId, PayloadSpec, ProofError, SUBTREE_HEIGHT, Span, Tree};
 
 /// A minted subtree lasts minutes on a slow link, and only minting renews a lease.
 const LEASE_US: u64 = 900_000_000;
@@ -23,10 +23,10 @@ pub struct Holding {
 
 pub enum Stock {
     Partial(Box<Gather>),
-    /// In the store, but its crown is still being built. Any block whose root the received proofs gave can be
+    /// In the store, but its Merkle cap is still being built. Any block whose root the received proofs gave can be
     /// minted from meanwhile: see [`Holding::covering_span`].
     Unindexed(Tree),
-    Whole(Arc<Crown>),
+    Whole(Arc<MerkleCap>),
 }
 
 impl Holding {
@@ -48,7 +48,7 @@ impl Holding {
     }
 
     /// The subtrees that must be minted to prove `subtree`: all those under the lowest known node above it. That is
-    /// the subtree alone once the crown is built. `None` if no node of its block is known.
+    /// the subtree alone once the Merkle cap is built. `None` if no node of its block is known.
     pub fn covering_span(&self, subtree: u32) -> Option<Span> {
         let is_known = |rise: &u8| self.node(SUBTREE_HEIGHT + rise, subtree >> rise).is_some();
         let rise = (0..=self.spec.geometry().block_height - SUBTREE_HEIGHT).find(is_known)?;
@@ -73,7 +73,7 @@ impl Nodes for Holding {
         match &self.stock {
             Stock::Partial(gather) => gather.tree.node(height, index),
             Stock::Unindexed(tree) => tree.node(height, index),
-            Stock::Whole(crown) => crown.node(height, index),
+            Stock::Whole(merkle_cap) => merkle_cap.node(height, index),
         }
     }
 }

@@ -287,12 +287,12 @@ mod tests {
     #[test]
     fn a_journal_splits_at_its_symbols_and_joins_again_even_when_damaged() {
         let payload = Bytes::from_iter((0..4000u32).map(|n| (n % 251) as u8));
-        let (spec, crown) = Coder::with_symbol_size(payload.clone(), 100).run();
+        let (spec, merkle_cap) = Coder::with_symbol_size(payload.clone(), 100).run();
         let subtree = Subtree::mint(&spec, 0, &payload).unwrap();
         let mut journal = Vec::new();
         for leaves in [3..4, 9..14] {
             let (mut record, span) = (Vec::new(), Span::leaves(leaves.clone(), spec.geometry().depth()));
-            wire::write_symbols(&mut record, spec.id, &span, &(&subtree, &crown)).unwrap();
+            wire::write_symbols(&mut record, spec.id, &span, &(&subtree, &merkle_cap)).unwrap();
             record.extend_from_slice(subtree.symbols(leaves));
             encoding::append(&mut journal, &record);
         }

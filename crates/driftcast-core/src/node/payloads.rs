@@ -10,7 +10,7 @@ use super::holding::{Holding, Holdings, Stock, tagged};
 use super::job::{Task, Urgency};
 use super::spill;
 use super::timers::Timer;
-use crate::payload::{Branch, Crown, PayloadId, PayloadSpec, ProofError, Tree};
+use crate::payload::{Branch, MerkleCap, PayloadId, PayloadSpec, ProofError, Tree};
 use crate::storage::Key;
 use crate::{Blob, Uptime};
 
@@ -82,11 +82,11 @@ impl Payloads {
         &mut self,
         spec: PayloadSpec,
         mut tree: Tree,
-        crown: Option<Arc<Crown>>,
+        merkle_cap: Option<Arc<MerkleCap>>,
         received: u64,
         agenda: &mut Agenda,
     ) {
-        let stock = crown.map(Stock::Whole).unwrap_or_else(|| {
+        let stock = merkle_cap.map(Stock::Whole).unwrap_or_else(|| {
             agenda.queue(Task::Index(spec));
             tree.keep_paths_only(std::iter::empty());
             Stock::Unindexed(tree)
@@ -97,7 +97,7 @@ impl Payloads {
 
     pub fn remove(&mut self, id: PayloadId, agenda: &mut Agenda) {
         self.holdings.remove(&id);
-        for key in [Key::Crown(id), Key::Payload(id), Key::Journal(id)] {
+        for key in [Key::MerkleCap(id), Key::Payload(id), Key::Journal(id)] {
             agenda.queue(Task::Remove(key));
         }
     }

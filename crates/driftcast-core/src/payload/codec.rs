@@ -9,7 +9,7 @@ use raptorq::{EncodingPacket, ObjectTransmissionInformation, SourceBlockDecoder,
 use super::plans::plan;
 use super::tree::Salt;
 use super::{
-    CODEC_LINEAR, CODEC_RAPTORQ, Crown, Geometry, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, digest,
+    CODEC_LINEAR, CODEC_RAPTORQ, Geometry, MerkleCap, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, digest,
     linear,
 };
 use crate::sha256;
@@ -60,7 +60,7 @@ pub struct Subtree {
 
 impl Subtree {
     /// Mints subtree `index` from its block's share of the payload ([`Geometry::bytes_of`]). The result is only as
-    /// good as those bytes: compare its root with the crown.
+    /// good as those bytes: compare its root with the Merkle cap.
     pub fn mint(spec: &PayloadSpec, index: u32, block_bytes: &[u8]) -> Option<Self> {
         let (geometry, salt) = (spec.geometry(), Salt::of(spec));
         let share =
@@ -160,14 +160,14 @@ impl Coder {
     }
 
     /// `indexed` is the result of [`Self::index`] for every batch, in order.
-    pub fn finish(&self, indexed: Vec<Vec<Node>>) -> (PayloadSpec, Crown) {
-        let crown = Crown::build(self.salt, indexed.concat());
+    pub fn finish(&self, indexed: Vec<Vec<Node>>) -> (PayloadSpec, MerkleCap) {
+        let merkle_cap = MerkleCap::build(self.salt, indexed.concat());
         let (len, symbol_size) = (self.geometry.len, self.geometry.symbol_size as u16);
-        (PayloadSpec::from((self.codec, len, symbol_size, self.salt.digest, crown.root())), crown)
+        (PayloadSpec::from((self.codec, len, symbol_size, self.salt.digest, merkle_cap.root())), merkle_cap)
     }
 
     /// Does it all on this thread.
-    pub fn run(&self) -> (PayloadSpec, Crown) {
+    pub fn run(&self) -> (PayloadSpec, MerkleCap) {
         self.finish(self.batches().into_iter().map(|batch| self.index(batch)).collect())
     }
 }

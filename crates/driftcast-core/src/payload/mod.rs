@@ -1,12 +1,12 @@
 //! Payloads: fountain-coded symbols under a Merkle root.
 //!
 //! A payload is cut into blocks. Each block commits to a power of two of repair symbols, which are the leaves of
-//! one tree. A [`Subtree`] is 256 leaves, minted in one go; the [`Crown`] is the tree above the subtrees.
+//! one tree. A [`Subtree`] is 256 leaves, minted in one go; the [`MerkleCap`] is the tree above the subtrees.
 
 mod codec;
-mod crown;
 mod geometry;
 pub mod linear;
+mod merkle_cap;
 mod plans;
 pub mod rank;
 mod tree;
@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use codec::solve;
 pub use codec::{Coder, Subtree};
-pub use crown::Crown;
 pub use geometry::{Geometry, MIN_LINEAR_SYMBOL_BYTES, SUBTREE_HEIGHT, SUBTREE_LEAVES};
+pub use merkle_cap::MerkleCap;
 pub use plans::trim_plans;
 pub use tree::{Branch, NODE_BYTES, Node, Nodes, ProofError, Span, Tree};
 

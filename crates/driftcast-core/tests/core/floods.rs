@@ -139,7 +139,7 @@ fn genuine_anchors_cannot_grow_the_tree_without_bound() {
     let mut device = Device::new(&signer, 1, radio(1400));
     device.hear_statement(published.release.statement());
     published.frames(0..300).iter().for_each(|frame| device.hear(frame));
-    let (spec, bytes, crown) = &published.payloads[0];
+    let (spec, bytes, merkle_cap) = &published.payloads[0];
     let geometry = spec.geometry();
     for index in 0..geometry.subtrees() {
         let share = geometry.bytes_of(geometry.block_of(index * 256));
@@ -150,7 +150,7 @@ fn genuine_anchors_cannot_grow_the_tree_without_bound() {
                 &mut frame,
                 spec.id,
                 &Span::leaves(first..first + 64, geometry.depth()),
-                &(&subtree, crown),
+                &(&subtree, merkle_cap),
             )
             .unwrap();
             device.hear(&frame);

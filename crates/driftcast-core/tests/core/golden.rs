@@ -32,7 +32,7 @@ fn golden_vectors_are_the_ones_on_file() {
         let frames = wire::statement_frames(later.release.statement(), 200).unwrap();
         vectors.extend(frames.into_iter().map(|frame| (format!("{name} frame"), frame)));
     }
-    let (stream, crown) = Coder::with_codec(CODEC_LINEAR, counting(1000).into(), 168).run();
+    let (stream, merkle_cap) = Coder::with_codec(CODEC_LINEAR, counting(1000).into(), 168).run();
     let delivery = Delivery {
         opens_with_checkpoint: true,
         gaps: vec![Gap { offset: 400, len: 5000 }],
@@ -44,10 +44,10 @@ fn golden_vectors_are_the_ones_on_file() {
     let statement = stamped(Unstamped::release(&body, &signer.trust, &signer.key, 200).unwrap(), 8);
     let frames = wire::statement_frames(&statement, 200).unwrap();
     vectors.extend(frames.into_iter().map(|frame| ("stream frame".to_string(), frame)));
-    vectors.push(("stream crown".into(), crown.to_bytes()));
+    vectors.push(("stream crown".into(), merkle_cap.to_bytes()));
     for (len, symbol_size) in [(0, 1), (1000, 100), (50_001, 239), (300_000, 128)] {
-        let (spec, crown) = Coder::with_symbol_size(counting(len).into(), symbol_size).run();
-        let summary = [&spec.digest[..], &spec.root, &sha256(&crown.to_bytes())[..8]].concat();
+        let (spec, merkle_cap) = Coder::with_symbol_size(counting(len).into(), symbol_size).run();
+        let summary = [&spec.digest[..], &spec.root, &sha256(&merkle_cap.to_bytes())[..8]].concat();
         vectors.push((
             format!("digest, root and crown hash of {len} counting bytes in symbols of {symbol_size}"),
             summary,

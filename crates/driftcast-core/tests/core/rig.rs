@@ -7,7 +7,7 @@ use std::sync::Mutex;
 use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::payload::{
-    CODEC_LINEAR, Coder, Crown, Geometry, MAX_LINEAR_BYTES, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree,
+    CODEC_LINEAR, Coder, Geometry, MAX_LINEAR_BYTES, MerkleCap, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree,
 };
 use driftcast_core::statement::*;
 use driftcast_core::storage::{Draft, Key, Recovered, Storage, StorageError, VerifiedBundle};
@@ -42,7 +42,7 @@ pub struct Published {
     pub release: Release,
     pub bundle: Vec<u8>,
     /// The checkpoint, then the segment if there is one.
-    pub payloads: Vec<(PayloadSpec, Bytes, Crown)>,
+    pub payloads: Vec<(PayloadSpec, Bytes, MerkleCap)>,
 }
 
 pub fn stamped(unstamped: Unstamped, bits: u8) -> Statement {
@@ -113,18 +113,18 @@ impl Signer {
         self.many_steps(class, bundle, 0)
     }
 
-    fn stream(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, Crown) {
+    fn stream(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, MerkleCap) {
         if bytes.len() as u64 > MAX_LINEAR_BYTES / 2 {
             return self.code(bytes);
         }
         let symbol_size = Geometry::linear_symbol_size(self.mtu, &[], None);
-        let (spec, crown) = Coder::with_codec(CODEC_LINEAR, bytes.clone().into(), symbol_size).run();
-        (spec, bytes.into(), crown)
+        let (spec, merkle_cap) = Coder::with_codec(CODEC_LINEAR, bytes.clone().into(), symbol_size).run();
+        (spec, bytes.into(), merkle_cap)
     }
 
-    fn code(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, Crown) {
-        let (spec, crown) = Coder::new(bytes.clone().into(), self.mtu).run();
-        (spec, bytes.into(), crown)
+    fn code(&self, bytes: Vec<u8>) -> (PayloadSpec, Bytes, MerkleCap) {
+        let (spec, merkle_cap) = Coder::new(bytes.clone().into(), self.mtu).run();
+        (spec, bytes.into(), merkle_cap)
     }
 
     fn sign(
@@ -133,7 +133,7 @@ impl Signer {
         bundle: &[u8],
         urgent: bool,
         (log_start, position): (u64, u64),
-        payloads: Vec<(PayloadSpec, Bytes, Crown)>,
+        payloads: Vec<(PayloadSpec, Bytes, MerkleCap)>,
     ) -> Published {
         self.time.0 += 1;
         let version = Version::new(self.trust.epoch(), self.time.0);
@@ -184,7 +184,12 @@ impl Signer {
         root
     }
 
-    fn sign_body(&mut self, body: ReleaseBody, bundle: &[u8], payloads: Vec<(PayloadSpec, Bytes, Crown)>) -> Published {
+    fn sign_body(
+        &mut self,
+        body: ReleaseBody,
+        bundle: &[u8],
+        payloads: Vec<(PayloadSpec, Bytes, MerkleCap)>,
+    ) -> Published {
         let statement =
             stamped(Unstamped::release(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits);
         let published =
@@ -204,9 +209,9 @@ impl Signer {
 
 impl Published {
     pub fn parcel(&self) -> Parcel {
-        let payload = |(_, bytes, crown): &(_, Bytes, Crown)| ParcelPayload {
+        let payload = |(_, bytes, merkle_cap): &(_, Bytes, MerkleCap)| ParcelPayload {
             bytes: bytes.clone(),
-            crown: Some(crown.to_bytes().into()),
+            merkle_cap: Some(merkle_cap.to_bytes().into()),
         };
         Parcel {
             statements: vec![self.release.statement().clone()],
@@ -216,7 +221,7 @@ impl Published {
 
     /// One frame for each of the checkpoint's `leaves`, with its whole path.
     pub fn frames(&self, leaves: impl IntoIterator<Item = u32>) -> Vec<Vec<u8>> {
-        let (spec, bytes, crown) = &self.payloads[0];
+        let (spec, bytes, merkle_cap) = &self.payloads[0];
         let (geometry, mut subtrees) = (spec.geometry(), BTreeMap::new());
         let frame = |leaf: u32| {
             let share = geometry.bytes_of(geometry.block_of(leaf));
@@ -224,8 +229,13 @@ impl Published {
                 Subtree::mint(spec, leaf >> SUBTREE_HEIGHT, &bytes[share.start as usize..share.end as usize]).unwrap()
             };
             let (subtree, mut out) = (&*subtrees.entry(leaf >> SUBTREE_HEIGHT).or_insert_with(mint), Vec::new());
-            wire::write_symbols(&mut out, spec.id, &Span::leaves(leaf..leaf + 1, geometry.depth()), &(subtree, crown))
-                .unwrap();
+            wire::write_symbols(
+                &mut out,
+                spec.id,
+                &Span::leaves(leaf..leaf + 1, geometry.depth()),
+                &(subtree, merkle_cap),
+            )
+            .unwrap();
             out.extend(subtree.symbols(leaf..leaf + 1));
             out
         };
@@ -437,7 +447,7 @@ impl Device {
                 Key::Payload(id) => recovered.payloads.push(*id),
                 Key::Journal(id) => recovered.journals.push((*id, bytes.clone().into())),
                 Key::Notes => recovered.notes = Some(bytes.clone()),
-                Key::Crown(_) => {}
+                Key::MerkleCap(_) => {}
             }
         }
         drop(files);

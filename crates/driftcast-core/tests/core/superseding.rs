@@ -94,7 +94,7 @@ fn a_week_of_bundles_stays_under_the_cap_and_leaves_nothing_behind() {
     assert!(last.iter().all(|published| truck.has(published)));
     assert!(truck.files().peak_bytes <= 700_000);
     let most = 3 * 3 * (1 + driftcast_core::log::FORMER_CHECKPOINTS);
-    assert!(truck.files().objects.len() <= most, "a release, a payload and a crown for each checkpoint");
+    assert!(truck.files().objects.len() <= most, "a release, a payload and a Merkle cap for each checkpoint");
 }
 
 #[test]

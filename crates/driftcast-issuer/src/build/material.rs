@@ -108,8 +108,9 @@ impl Material {
                 Some(symbol_size) => Coder::with_codec(CODEC_LINEAR, bytes.clone(), symbol_size),
                 None => Coder::new(bytes.clone(), mtu),
             };
-            let (spec, crown) = coder.finish(coder.batches().into_par_iter().map(|batch| coder.index(batch)).collect());
-            (spec, Some((spec, [bytes, crown.to_bytes().into()])))
+            let (spec, merkle_cap) =
+                coder.finish(coder.batches().into_par_iter().map(|batch| coder.index(batch)).collect());
+            (spec, Some((spec, [bytes, merkle_cap.to_bytes().into()])))
         };
         let (mut segments, added): (Vec<_>, Vec<_>) = payloads.into_par_iter().map(code).unzip();
         let payload = segments.pop().expect("the checkpoint was added last");

@@ -8,7 +8,7 @@ use std::thread::available_parallelism;
 
 use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::payload::{Coder, Crown, PayloadSpec};
+use driftcast_core::payload::{Coder, MerkleCap, PayloadSpec};
 use driftcast_core::statement::{Heartbeat, Kind, Release, Trust};
 use driftcast_core::{ClassId, ClassName, Version, sha256};
 use rayon::ThreadPoolBuilder;
@@ -55,7 +55,7 @@ pub(super) struct Target {
     pub bytes: Bytes,
     /// How many of its first bytes a device that is one version behind already has.
     pub known_bytes: u64,
-    crown: Option<Bytes>,
+    merkle_cap: Option<Bytes>,
     prepared: Cache<(Choice, usize), Frames>,
 }
 
@@ -118,7 +118,7 @@ impl Catalogue {
                         spec: *spec,
                         bytes: payload.bytes.clone(),
                         known_bytes: if known_bytes < spec.len { known_bytes } else { 0 },
-                        crown: payload.crown.clone(),
+                        merkle_cap: payload.merkle_cap.clone(),
                         prepared: Cache::default(),
                     }));
                 }
@@ -161,9 +161,9 @@ impl Target {
     /// Genuine frames that carry the chosen symbols, with the anchors that they need.
     pub fn frames(&self, choice: Choice, mtu: usize) -> Arc<Frames> {
         self.prepared.get((choice, mtu), || {
-            let given = self.crown.as_ref().and_then(|bytes| Crown::from_bytes(&self.spec, bytes));
-            let crown = given.unwrap_or_else(|| Coder::of(&self.spec, self.bytes.clone()).run().1);
-            frames::prove(self, &crown, &choice.leaves(self), mtu, choice != Choice::Sample)
+            let given = self.merkle_cap.as_ref().and_then(|bytes| MerkleCap::from_bytes(&self.spec, bytes));
+            let merkle_cap = given.unwrap_or_else(|| Coder::of(&self.spec, self.bytes.clone()).run().1);
+            frames::prove(self, &merkle_cap, &choice.leaves(self), mtu, choice != Choice::Sample)
         })
     }
 }

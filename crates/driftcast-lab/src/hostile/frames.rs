@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::payload::{Crown, SUBTREE_HEIGHT, Span, Subtree};
+use driftcast_core::payload::{MerkleCap, SUBTREE_HEIGHT, Span, Subtree};
 use driftcast_core::statement::Statement;
 use driftcast_core::wire::{self, Part};
 use fastrand::Rng;
@@ -20,7 +20,7 @@ pub(super) fn of_statements<'a>(statements: impl Iterator<Item = &'a Statement>,
 }
 
 /// One frame for each leaf, with as much of its path as fits. Each has the first label, which askers prefer.
-pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, with_anchors: bool) -> Frames {
+pub(super) fn prove(target: &Target, merkle_cap: &MerkleCap, leaves: &[u32], mtu: usize, with_anchors: bool) -> Frames {
     let (spec, geometry) = (&target.spec, target.spec.geometry());
     let highest = |height, first, size: &dyn Fn(&Span) -> usize| {
         let spans = (height..=geometry.depth()).rev().map(|top| Span { height, first, count: 1, top });
@@ -31,7 +31,7 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
         let share = geometry.bytes_of(geometry.block_of(leaves[0]));
         let block = &target.bytes[share.start as usize..share.end as usize];
         let subtree = Subtree::mint(spec, leaves[0] >> SUBTREE_HEIGHT, block).expect("the leaves lie in the payload");
-        let (tree, mut anchored) = ((&subtree, crown), Vec::new());
+        let (tree, mut anchored) = ((&subtree, merkle_cap), Vec::new());
         for &leaf in leaves {
             let Some(span) = highest(0, leaf, &|span| wire::symbols_overhead(span) + geometry.symbol_size) else {
                 continue;
@@ -59,7 +59,7 @@ pub(super) fn prove(target: &Target, crown: &Crown, leaves: &[u32], mtu: usize, 
 fn labelled(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {
     let mut frame = Vec::new();
     wire::write_label(&mut frame, 0);
-    write(&mut frame).expect("a subtree and the crown hold a leaf's whole path");
+    write(&mut frame).expect("a subtree and the Merkle cap hold a leaf's whole path");
     frame
 }
 

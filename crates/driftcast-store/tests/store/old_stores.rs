@@ -40,13 +40,13 @@ fn write_store(dir: &Path) {
     let ((store, _, mut node), now) = (start(dir), Now::default());
     let ((list, list_payload, _), (maps, maps_payload, coder)) = (published("list"), published("maps"));
     let statements = [&ROTATED.roots()[1], list.release().statement(), maps.release().statement()];
-    let payloads = vec![ParcelPayload { bytes: list_payload, crown: None }];
+    let payloads = vec![ParcelPayload { bytes: list_payload, merkle_cap: None }];
     node.import(now, Parcel { statements: statements.map(Clone::clone).into(), payloads });
     settle(&mut node, &store, now);
 
-    let ((spec, crown), mut frame) = (coder.run(), Vec::new());
+    let ((spec, merkle_cap), mut frame) = (coder.run(), Vec::new());
     let subtree = Subtree::mint(&spec, 0, &maps_payload).unwrap();
-    wire::write_symbols(&mut frame, spec.id, &Span::leaves(0..1, spec.geometry().depth()), &(&subtree, &crown))
+    wire::write_symbols(&mut frame, spec.id, &Span::leaves(0..1, spec.geometry().depth()), &(&subtree, &merkle_cap))
         .unwrap();
     frame.extend_from_slice(subtree.symbols(0..1));
     let beam = LinkConfig { kind: LinkKind::ReceiveOnly, rate_bps: 4000, mtu: 200, frame_overhead: 0 };

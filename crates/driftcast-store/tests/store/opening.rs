@@ -29,7 +29,7 @@ fn a_real_directory_keeps_everything_and_admits_one_daemon() {
     store.activate(&bundle("list.tmp", 1)).unwrap();
     store.activate(&bundle("list", 1)).unwrap();
     store.write(&Key::Release(class("list"), next.version), next.statement().to_bytes().into()).unwrap();
-    for key in [Key::Payload(id), Key::Crown(id), Key::Notes] {
+    for key in [Key::Payload(id), Key::MerkleCap(id), Key::Notes] {
         store.write(&key, "bytes".into()).unwrap();
     }
     store.append(&Key::Journal(id), "one".into()).unwrap();

@@ -36,9 +36,9 @@ fn mbit_s(stage: &Stage, run: usize) -> f64 {
 
 /// As after a power cut in the second that it takes to build the tree. The holder must build it before it can serve.
 fn treeless_mbit_s(stage: &Stage, run: usize) -> f64 {
-    stage.holder.crowns().iter().for_each(|crown| std::fs::remove_file(crown).unwrap());
+    stage.holder.merkle_caps().iter().for_each(|merkle_cap| std::fs::remove_file(merkle_cap).unwrap());
     let mbit_s = mbit_s(stage, RUNS + run);
-    if stage.holder.crowns().is_empty() {
+    if stage.holder.merkle_caps().is_empty() {
         stage.holder.start(&[udp(address(), &[])]).stop();
     }
     mbit_s

@@ -179,7 +179,7 @@ impl Device {
     }
 
     /// The files that hold the tops of its payloads' trees.
-    pub fn crowns(&self) -> Vec<PathBuf> {
+    pub fn merkle_caps(&self) -> Vec<PathBuf> {
         let files = fs::read_dir(self.data.join("cache")).unwrap().map(|entry| entry.unwrap().path());
         files.filter(|path| path.extension() == Some("crown".as_ref())).collect()
     }

@@ -20,7 +20,7 @@ use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::seal::{Seal, Sealed, Stretch};
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
-    CODEC_LINEAR, Crown, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
+    CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
 };
 use crate::statement::{Release, Trust};
 use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
@@ -54,7 +54,7 @@ pub enum JobKind {
     Solve,
     /// Hashes and writes that much of a whole payload.
     Seal,
-    /// Builds a payload's whole tree, or reads its crown if that is stored.
+    /// Builds a payload's whole tree, or reads its Merkle cap if that is stored.
     Index,
     /// Mints one subtree from a block; the bytes are the block's and those of the symbols minted.
     Mint,
@@ -155,7 +155,7 @@ pub enum Outcome {
     },
     Indexed {
         spec: PayloadSpec,
-        crown: Arc<Crown>,
+        merkle_cap: Arc<MerkleCap>,
         unsaved: Option<Bytes>,
     },
     Minted {
@@ -330,7 +330,7 @@ impl Task {
             Self::Recompress { spec, recipe, .. } => {
                 let made = recipe
                     .and_then(|recipe| recipe.compress(&spec, storage))
-                    .map(|bytes| ParcelPayload { bytes, crown: None }.into());
+                    .map(|bytes| ParcelPayload { bytes, merkle_cap: None }.into());
                 Outcome::Recompressed(spec.id, made)
             }
             Self::Stage(stage) => Outcome::Installed(stage.release.clone(), stage.run(storage)),

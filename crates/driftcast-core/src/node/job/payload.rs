@@ -1,4 +1,4 @@
-//! Jobs on payloads: solving blocks, checking the whole, building its crown and minting from it.
+//! Jobs on payloads: solving blocks, checking the whole, building its Merkle cap and minting from it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use crate::memo;
 use crate::node::journal;
 use crate::node::prefix::Prefix;
 use crate::payload::rank::{Rows, Sieve};
-use crate::payload::{self, Crown, Node, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree};
+use crate::payload::{self, MerkleCap, Node, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree};
 use crate::storage::{Key, Storage, StorageError};
 
 pub struct Solve {
@@ -120,16 +120,16 @@ pub fn diagnose(spec: &PayloadSpec, storage: &dyn Storage) -> Fault {
     examine(spec, storage).err().unwrap_or_else(misread)
 }
 
-pub fn open_crown(spec: &PayloadSpec, bytes: &Bytes) -> Option<Arc<Crown>> {
+pub fn open_merkle_cap(spec: &PayloadSpec, bytes: &Bytes) -> Option<Arc<MerkleCap>> {
     let name = encoding::encode(&("crown", spec));
-    Option::clone(&memo::recall(&name, &[bytes], || Crown::from_bytes(spec, bytes).map(Arc::new)))
+    Option::clone(&memo::recall(&name, &[bytes], || MerkleCap::from_bytes(spec, bytes).map(Arc::new)))
 }
 
 pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Result<Outcome, Fault> {
     examine(&spec, storage)?;
-    let stored = storage.read(&Key::Crown(spec.id), None).ok();
-    if let Some(crown) = stored.and_then(|stored| open_crown(&spec, &stored)) {
-        return Ok(Outcome::Indexed { spec, crown, unsaved: None });
+    let stored = storage.read(&Key::MerkleCap(spec.id), None).ok();
+    if let Some(merkle_cap) = stored.and_then(|stored| open_merkle_cap(&spec, &stored)) {
+        return Ok(Outcome::Indexed { spec, merkle_cap, unsaved: None });
     }
     let (geometry, mut roots) = (spec.geometry(), Vec::new());
     for block in 0..geometry.blocks {
@@ -145,9 +145,9 @@ pub fn index(spec: PayloadSpec, storage: &dyn Storage) -> Result<Outcome, Fault>
     }
     // If the signed root is not these bytes' root, the payload can still be used but never served.
     let built = memo::share(roots.into());
-    Ok(open_crown(&spec, &built).map_or(Outcome::Nothing, |crown| Outcome::Indexed {
+    Ok(open_merkle_cap(&spec, &built).map_or(Outcome::Nothing, |merkle_cap| Outcome::Indexed {
         spec,
-        crown,
+        merkle_cap,
         unsaved: Some(built),
     }))
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::draft::{Drafting, STEP_BYTES, WHOLE_BYTES};
-use super::payload::{Solve, Solved, open_crown};
+use super::payload::{Solve, Solved, open_merkle_cap};
 use crate::node::prefix::Prefix;
 use crate::parcel::Candidate;
-use crate::payload::{Crown, PayloadSpec};
+use crate::payload::{MerkleCap, PayloadSpec};
 use crate::storage::{Draft, Key, Storage, StorageError};
 use crate::{Blob, memo};
 
@@ -30,13 +30,13 @@ pub struct Seal {
     pub outlasts_journal: bool,
     prefix: Prefix,
     stretches: VecDeque<Stretch>,
-    crown: Option<Blob>,
+    merkle_cap: Option<Blob>,
     drafting: Drafting,
 }
 
 pub enum Sealed {
-    /// With the crown, if that came with the bytes.
-    Stored(Option<Arc<Crown>>),
+    /// With the Merkle cap, if that came with the bytes.
+    Stored(Option<Arc<MerkleCap>>),
     Unfinished(Box<Seal>),
     WrongBytes,
     /// The journal no longer gives this block.
@@ -49,7 +49,15 @@ pub enum Sealed {
 impl Seal {
     pub fn of_blocks(spec: PayloadSpec, prefix: Prefix, blocks: Vec<Stretch>) -> Box<Self> {
         let (stretches, drafting) = (blocks.into(), Drafting::new(Draft::Payload(spec.id), spec.len));
-        Box::new(Self { spec, was_adopted: false, outlasts_journal: false, prefix, stretches, crown: None, drafting })
+        Box::new(Self {
+            spec,
+            was_adopted: false,
+            outlasts_journal: false,
+            prefix,
+            stretches,
+            merkle_cap: None,
+            drafting,
+        })
     }
 
     pub fn adopting(spec: PayloadSpec, candidate: &Candidate) -> Box<Self> {
@@ -57,7 +65,7 @@ impl Seal {
         let step_bytes = if spec.len <= WHOLE_BYTES { WHOLE_BYTES } else { STEP_BYTES };
         let steps = std::iter::from_fn(|| (!rest.is_empty()).then(|| Stretch::Given(rest.split_to(step_bytes))));
         let plain = *Self::of_blocks(spec, Prefix::default(), steps.collect());
-        Box::new(Self { was_adopted: true, crown: candidate.crown.clone(), ..plain })
+        Box::new(Self { was_adopted: true, merkle_cap: candidate.merkle_cap.clone(), ..plain })
     }
 
     pub fn step_bytes(&self) -> u64 {
@@ -67,7 +75,7 @@ impl Seal {
     pub fn run(mut self: Box<Self>, storage: &dyn Storage) -> Sealed {
         let draft = Draft::Payload(self.spec.id);
         match self.step(storage) {
-            Ok(Some(crown)) => Sealed::Stored(crown),
+            Ok(Some(merkle_cap)) => Sealed::Stored(merkle_cap),
             Ok(None) => Sealed::Unfinished(self),
             Err(failure) => {
                 storage.discard(&draft);
@@ -76,8 +84,8 @@ impl Seal {
         }
     }
 
-    /// `Some` after the last step, with the crown if there is one.
-    fn step(&mut self, storage: &dyn Storage) -> Result<Option<Option<Arc<Crown>>>, Sealed> {
+    /// `Some` after the last step, with the Merkle cap if there is one.
+    fn step(&mut self, storage: &dyn Storage) -> Result<Option<Option<Arc<MerkleCap>>>, Sealed> {
         let (id, piece) = (self.spec.id, self.next_piece(storage)?);
         if !self.stretches.is_empty() {
             return self.drafting.add(piece, storage).map(|()| None).map_err(Sealed::Refused);
@@ -89,12 +97,17 @@ impl Seal {
         while self.outlasts_journal && storage.sync_one().unwrap_or(false) {}
         // Either of these failing costs only space or time, and the next start puts it right.
         let _ = storage.remove(&Key::Journal(id));
-        Ok(Some(self.crown.take().filter(|crown| crown.len() == Crown::stored_bytes(&self.spec)).and_then(|crown| {
-            let bytes = crown.to_bytes().ok()?;
-            let crown = open_crown(&self.spec, &bytes)?;
-            let _ = storage.write(&Key::Crown(id), bytes);
-            Some(crown)
-        })))
+        Ok(Some(
+            self.merkle_cap
+                .take()
+                .filter(|merkle_cap| merkle_cap.len() == MerkleCap::stored_bytes(&self.spec))
+                .and_then(|merkle_cap| {
+                    let bytes = merkle_cap.to_bytes().ok()?;
+                    let merkle_cap = open_merkle_cap(&self.spec, &bytes)?;
+                    let _ = storage.write(&Key::MerkleCap(id), bytes);
+                    Some(merkle_cap)
+                }),
+        ))
     }
 
     fn next_piece(&mut self, storage: &dyn Storage) -> Result<Bytes, Sealed> {

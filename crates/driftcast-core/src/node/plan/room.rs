@@ -11,7 +11,7 @@ use crate::node::job::{Origin, Recipe};
 use crate::node::journal::Journal;
 use crate::node::library::Library;
 use crate::parcel::Candidate;
-use crate::payload::{CODEC_LINEAR, Crown, NODE_BYTES, PayloadId, PayloadSpec};
+use crate::payload::{CODEC_LINEAR, MerkleCap, NODE_BYTES, PayloadId, PayloadSpec};
 use crate::statement::Release;
 
 /// A payload to ask neighbours for.
@@ -177,7 +177,7 @@ impl<'a> Room<'a> {
         let (mut passing, mut staged) = (self.passing_bytes, new_len.min(old_len));
         for spec in payloads.iter().filter(|spec| !self.admitted.contains_key(&spec.id)) {
             let is_whole = self.libraries[&class].is_whole(spec);
-            lasting += Crown::stored_bytes(spec) + if is_whole { spec.len } else { Journal::room(spec) };
+            lasting += MerkleCap::stored_bytes(spec) + if is_whole { spec.len } else { Journal::room(spec) };
             lasting -= self.frozen.get(&spec.id).unwrap_or(&0);
             if !is_whole {
                 passing = passing.max(spec.len);

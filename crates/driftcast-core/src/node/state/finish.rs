@@ -13,7 +13,7 @@ use crate::node::job::{Done, Fault, Outcome, Sealed, Solved, Task};
 use crate::node::timers::{RETRY_US, Timer};
 use crate::node::{Event, LinkId};
 use crate::parcel::Candidate;
-use crate::payload::{Crown, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree, Tree};
+use crate::payload::{MerkleCap, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree, Tree};
 use crate::storage::{Key, StorageError};
 use crate::{Now, Uptime};
 
@@ -84,7 +84,7 @@ impl State {
             }
             Outcome::Solved { id, block, ticket, result } => self.solved(uptime, id, (block, ticket), result),
             Outcome::Sealed { spec, was_adopted, result } => self.sealed(uptime, spec, was_adopted, result),
-            Outcome::Indexed { spec, crown, unsaved } => self.indexed(spec, crown, unsaved),
+            Outcome::Indexed { spec, merkle_cap, unsaved } => self.indexed(spec, merkle_cap, unsaved),
             Outcome::Minted { id, subtree, covering_span, roots } => {
                 return self.is_sound(id, &subtree, covering_span, &roots).then_some(subtree);
             }
@@ -121,14 +121,14 @@ impl State {
         }
     }
 
-    fn indexed(&mut self, spec: PayloadSpec, crown: Arc<Crown>, unsaved: Option<Bytes>) {
+    fn indexed(&mut self, spec: PayloadSpec, merkle_cap: Arc<MerkleCap>, unsaved: Option<Bytes>) {
         let holding = self.payloads.holdings.get_mut(&spec.id);
         let Some(holding) = holding.filter(|held| held.spec == spec && held.gather().is_none()) else { return };
-        holding.stock = Stock::Whole(crown);
+        holding.stock = Stock::Whole(merkle_cap);
         self.setbacks.note_readable(spec.id);
         self.agenda.announce_plan();
         if let Some(bytes) = unsaved {
-            self.agenda.queue(Task::Write(Key::Crown(spec.id), bytes));
+            self.agenda.queue(Task::Write(Key::MerkleCap(spec.id), bytes));
         }
     }
 
@@ -166,9 +166,9 @@ impl State {
         };
         match result {
             Sealed::Unfinished(seal) => return self.agenda.jobs.resume(Task::Seal(seal)),
-            Sealed::Stored(crown) => {
+            Sealed::Stored(merkle_cap) => {
                 let (tree, received) = (std::mem::replace(&mut gather.tree, Tree::new(&spec)), gather.touched);
-                self.payloads.hold(spec, tree, crown, received, &mut self.agenda);
+                self.payloads.hold(spec, tree, merkle_cap, received, &mut self.agenda);
                 self.files.stored(now, &mut self.agenda);
             }
             Sealed::WrongBytes if was_adopted => (gather.stage, gather.candidate) = (Stage::Collecting, None),

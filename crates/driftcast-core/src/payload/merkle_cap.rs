@@ -5,13 +5,13 @@ use super::{NODE_BYTES, Node, Nodes, PayloadSpec, SUBTREE_HEIGHT};
 
 /// The nodes of a payload's tree from the roots of its subtrees up.
 #[derive(Clone, Debug)]
-pub struct Crown {
+pub struct MerkleCap {
     salt: Salt,
     subtrees: usize,
     heap: Vec<Node>,
 }
 
-impl Crown {
+impl MerkleCap {
     /// Where the blocks are not a power of two, the missing subtrees have roots of zeros.
     pub(super) fn build(salt: Salt, mut roots: Vec<Node>) -> Self {
         let subtrees = roots.len();
@@ -23,7 +23,7 @@ impl Crown {
     pub fn from_bytes(spec: &PayloadSpec, bytes: &[u8]) -> Option<Self> {
         (bytes.len() == Self::stored_bytes(spec) as usize)
             .then(|| Self::build(Salt::of(spec), bytes.as_chunks().0.to_vec()))
-            .filter(|crown| crown.root() == spec.root)
+            .filter(|merkle_cap| merkle_cap.root() == spec.root)
     }
 
     /// The roots of the subtrees, end to end.
@@ -42,7 +42,7 @@ impl Crown {
     }
 }
 
-impl Nodes for Crown {
+impl Nodes for MerkleCap {
     fn node(&self, height: u8, index: u32) -> Option<Node> {
         self.heap.get(self.salt.place(height, index) as usize).copied()
     }
