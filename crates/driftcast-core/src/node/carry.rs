@@ -25,7 +25,7 @@ impl Export {
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
         let releases = catalog.classes.values().flat_map(|class| class.releases());
         let named: BTreeSet<_> = releases.flat_map(|release| release.payloads()).map(|spec| spec.id).collect();
-        let whole = holdings.values().filter(|holding| holding.gather().is_none() && named.contains(&holding.spec.id));
+        let whole = holdings.values().filter(|holding| holding.partial().is_none() && named.contains(&holding.spec.id));
         Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
     }
 

@@ -98,7 +98,7 @@ struct Cover<'a> {
 
 impl Cover<'_> {
     fn is_whole(&self, spec: &PayloadSpec) -> bool {
-        self.holdings.get(&spec.id).is_some_and(|holding| holding.gather().is_none())
+        self.holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none())
     }
 
     /// Returns the release's payloads of which something is held that was not covered before.
@@ -109,9 +109,9 @@ impl Cover<'_> {
             if self.index.find_all(&contents).is_some() {
                 continue;
             }
-            match holding.gather() {
+            match holding.partial() {
                 None => self.index.add(spec, &contents),
-                Some(gather) if gather.touched == 0 => continue,
+                Some(partial) if partial.touched == 0 => continue,
                 Some(_) => {}
             }
             new.push(*spec);

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::gather::Gather;
+use super::partial::PartialPayload;
 use crate::Uptime;
 use crate::payload::{Branch, MerkleCap, Node, Nodes, PayloadId, PayloadSpec, ProofError, SUBTREE_HEIGHT, Span, Tree};
 
@@ -14,15 +14,16 @@ pub type Holdings = BTreeMap<PayloadId, Holding>;
 
 pub struct Holding {
     pub spec: PayloadSpec,
-    pub stock: Stock,
-    /// Once it is whole, the [`Gather::touched`] of what it was solved from. Neighbours may have heard those too.
+    pub state: PayloadState,
+    /// Once it is whole, the [`PartialPayload::touched`] of what it was solved from. Neighbours may have heard
+    /// those too.
     pub received: u64,
     /// Until when it is kept for a neighbour who is fetching it, even if its release is superseded.
     pub leased_until: Uptime,
 }
 
-pub enum Stock {
-    Partial(Box<Gather>),
+pub enum PayloadState {
+    Partial(Box<PartialPayload>),
     /// In the store, but its Merkle cap is still being built. Any block whose root the received proofs gave can be
     /// minted from meanwhile: see [`Holding::covering_span`].
     Unindexed(Tree),
@@ -30,8 +31,8 @@ pub enum Stock {
 }
 
 impl Holding {
-    pub fn new(spec: PayloadSpec, stock: Stock, received: u64) -> Self {
-        Self { spec, stock, received, leased_until: Uptime::default() }
+    pub fn new(spec: PayloadSpec, state: PayloadState, received: u64) -> Self {
+        Self { spec, state, received, leased_until: Uptime::default() }
     }
 
     /// Notes that a neighbour is being served from it.
@@ -39,12 +40,12 @@ impl Holding {
         self.leased_until = now + LEASE_US;
     }
 
-    pub fn gather(&self) -> Option<&Gather> {
-        if let Stock::Partial(gather) = &self.stock { Some(gather) } else { None }
+    pub fn partial(&self) -> Option<&PartialPayload> {
+        if let PayloadState::Partial(partial) = &self.state { Some(partial) } else { None }
     }
 
-    pub fn gather_mut(&mut self) -> Option<&mut Gather> {
-        if let Stock::Partial(gather) = &mut self.stock { Some(gather) } else { None }
+    pub fn partial_mut(&mut self) -> Option<&mut PartialPayload> {
+        if let PayloadState::Partial(partial) = &mut self.state { Some(partial) } else { None }
     }
 
     /// The subtrees that must be minted to prove `subtree`: all those under the lowest known node above it. That is
@@ -62,7 +63,7 @@ impl Holding {
 
     /// Adds the minted roots of [`Self::covering_span`] to the tree. Returns false if they are not the signed ones.
     pub fn learn_roots(&mut self, covering_span: Span, roots: &[Node]) -> bool {
-        let Stock::Unindexed(tree) = &mut self.stock else { return true };
+        let PayloadState::Unindexed(tree) = &mut self.state else { return true };
         let branch = Branch { span: covering_span, proof: &[], has_symbols: false, content: roots.as_flattened() };
         tree.verify(&branch) != Err(ProofError::Forged)
     }
@@ -70,10 +71,10 @@ impl Holding {
 
 impl Nodes for Holding {
     fn node(&self, height: u8, index: u32) -> Option<Node> {
-        match &self.stock {
-            Stock::Partial(gather) => gather.tree.node(height, index),
-            Stock::Unindexed(tree) => tree.node(height, index),
-            Stock::Whole(merkle_cap) => merkle_cap.node(height, index),
+        match &self.state {
+            PayloadState::Partial(partial) => partial.tree.node(height, index),
+            PayloadState::Unindexed(tree) => tree.node(height, index),
+            PayloadState::Whole(merkle_cap) => merkle_cap.node(height, index),
         }
     }
 }

@@ -10,8 +10,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::gather::Gather;
 use super::job::{Fault, Task, WHOLE_BYTES};
+use super::partial::PartialPayload;
 use super::spill::REVIEW_BYTES;
 use super::timers::RETRY_US;
 use crate::payload::{Branch, PayloadSpec, Span, Tree};
@@ -179,7 +179,7 @@ pub fn share_journal(bytes: &[u8]) -> Vec<Bytes> {
     pieces
 }
 
-impl Gather {
+impl PartialPayload {
     /// Returns whether every record was sound. After one that is not, it tries each later byte until it finds another.
     pub fn replay_journal(&mut self, file: Blob) -> bool {
         let (spec, mut start) = (self.spec, 0);

@@ -103,15 +103,15 @@ impl<'a> Library<'a> {
     }
 
     pub fn is_whole(&self, spec: &PayloadSpec) -> bool {
-        self.holdings.get(&spec.id).is_some_and(|holding| holding.gather().is_none())
+        self.holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none())
     }
 
     /// What has to cross a link before a payload is whole.
     pub fn lacked_bytes(&self, spec: &PayloadSpec) -> u64 {
         let unknown = || spec.len - self.known(spec).map_or(0, |(known, _)| known.len());
-        match self.holdings.get(&spec.id).map(Holding::gather) {
+        match self.holdings.get(&spec.id).map(Holding::partial) {
             Some(None) => 0,
-            Some(Some(gather)) => unknown().min(gather.needed_bytes()),
+            Some(Some(partial)) => unknown().min(partial.needed_bytes()),
             None => unknown(),
         }
     }
@@ -124,10 +124,10 @@ impl<'a> Library<'a> {
         };
         let earlier =
             self.payloads.iter().filter(|(_, other, _)| is_alike(other)).filter_map(|(_, other, contents)| {
-                let gather = self.holdings.get(&other.id)?.gather()?;
+                let partial = self.holdings.get(&other.id)?.partial()?;
                 let (known, rest) = self.index.find(contents);
-                let symbols = gather.kept(0..gather.geometry.leaves());
-                let symbols = symbols.filter_map(|leaf| Some((leaf, gather.symbol(leaf)?.to_vec())));
+                let symbols = partial.kept(0..partial.geometry.leaves());
+                let symbols = symbols.filter_map(|leaf| Some((leaf, partial.symbol(leaf)?.to_vec())));
                 starts_with(&lacked, &rest).then(|| Earlier { spec: **other, known, symbols: symbols.collect() })
             });
         Prefix::new(known, earlier.filter(|earlier| !earlier.symbols.is_empty()).collect())

@@ -55,8 +55,8 @@ impl Listener {
 
     /// Gives up a part that can now be checked, as a frame of its own. Each is thus hashed once at most.
     fn release(&mut self, holdings: &Holdings) -> Option<Vec<u8>> {
-        let gathers = holdings.values().filter_map(|holding| holding.gather());
-        let trusted_nodes = gathers.map(|gather| gather.tree.trusted_nodes()).sum();
+        let partials = holdings.values().filter_map(|holding| holding.partial());
+        let trusted_nodes = partials.map(|partial| partial.tree.trusted_nodes()).sum();
         if trusted_nodes == self.trusted_nodes {
             return None;
         }
@@ -70,6 +70,6 @@ impl Listener {
 /// Whether a part is of no payload that is known, or its proof ends at nodes that are not trusted yet.
 fn must_wait(part: &Part<'_>, holdings: &Holdings) -> bool {
     let Part::Branch { tag, branch } = part else { return false };
-    let mut known = holdings.range(tagged(tag)).map(|(_, holding)| holding.gather());
-    known.all(|gather| gather.is_some_and(|gather| gather.tree.is_unanchored(branch)))
+    let mut known = holdings.range(tagged(tag)).map(|(_, holding)| holding.partial());
+    known.all(|partial| partial.is_some_and(|partial| partial.tree.is_unanchored(branch)))
 }

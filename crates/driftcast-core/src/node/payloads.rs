@@ -5,9 +5,9 @@
 use std::sync::Arc;
 
 use super::agenda::Agenda;
-use super::gather::{Gather, Intake, Stage};
-use super::holding::{Holding, Holdings, Stock, tagged};
+use super::holding::{Holding, Holdings, PayloadState, tagged};
 use super::job::{Task, Urgency};
+use super::partial::{InsertResult, PartialPayload, Stage};
 use super::spill;
 use super::timers::Timer;
 use crate::payload::{Branch, MerkleCap, PayloadId, PayloadSpec, ProofError, Tree};
@@ -46,34 +46,34 @@ impl Payloads {
                 agenda.queue(Task::Remove(Key::Journal(id)));
                 continue;
             };
-            let mut gather = Gather::new(&spec);
-            gather.last_useful_at = now;
-            agenda.counters.damaged_files += u64::from(!gather.replay_journal(bytes));
-            payloads.holdings.insert(id, Holding::new(spec, Stock::Partial(gather.into()), 0));
+            let mut partial = PartialPayload::new(&spec);
+            partial.last_useful_at = now;
+            agenda.counters.damaged_files += u64::from(!partial.replay_journal(bytes));
+            payloads.holdings.insert(id, Holding::new(spec, PayloadState::Partial(partial.into()), 0));
             spill::review(&mut payloads.holdings, agenda.jobs.memory_in_use().0, urgency);
         }
         payloads
     }
 
-    pub fn gather(&self, id: PayloadId) -> Option<&Gather> {
-        self.holdings.get(&id)?.gather()
+    pub fn partial(&self, id: PayloadId) -> Option<&PartialPayload> {
+        self.holdings.get(&id)?.partial()
     }
 
-    pub fn gather_mut(&mut self, id: PayloadId) -> Option<&mut Gather> {
-        self.holdings.get_mut(&id)?.gather_mut()
+    pub fn partial_mut(&mut self, id: PayloadId) -> Option<&mut PartialPayload> {
+        self.holdings.get_mut(&id)?.partial_mut()
     }
 
     pub fn is_whole(&self, id: PayloadId) -> bool {
-        self.holdings.get(&id).is_some_and(|holding| holding.gather().is_none())
+        self.holdings.get(&id).is_some_and(|holding| holding.partial().is_none())
     }
 
     /// When any of these payloads last got a new symbol, or `since` if that is later.
     pub fn last_progress<'a>(&self, specs: impl Iterator<Item = &'a PayloadSpec>, since: Uptime) -> Uptime {
-        specs.filter_map(|spec| Some(self.gather(spec.id)?.last_useful_at)).fold(since, Uptime::max)
+        specs.filter_map(|spec| Some(self.partial(spec.id)?.last_useful_at)).fold(since, Uptime::max)
     }
 
     pub fn have_bytes(&self, spec: &PayloadSpec) -> u64 {
-        let needed_bytes = || self.gather(spec.id).map_or(0, |gather| gather.needed_bytes());
+        let needed_bytes = || self.partial(spec.id).map_or(0, |partial| partial.needed_bytes());
         if self.holdings.contains_key(&spec.id) { spec.len - needed_bytes() } else { 0 }
     }
 
@@ -86,12 +86,12 @@ impl Payloads {
         received: u64,
         agenda: &mut Agenda,
     ) {
-        let stock = merkle_cap.map(Stock::Whole).unwrap_or_else(|| {
+        let state = merkle_cap.map(PayloadState::Whole).unwrap_or_else(|| {
             agenda.queue(Task::Index(spec));
             tree.keep_paths_only(std::iter::empty());
-            Stock::Unindexed(tree)
+            PayloadState::Unindexed(tree)
         });
-        self.holdings.insert(spec.id, Holding::new(spec, stock, received));
+        self.holdings.insert(spec.id, Holding::new(spec, state, received));
         agenda.plan_is_stale = true;
     }
 
@@ -118,7 +118,7 @@ impl Payloads {
         tag: [u8; 2],
         branch: &Branch<'_>,
         agenda: &mut Agenda,
-    ) -> Option<(PayloadId, Intake)> {
+    ) -> Option<(PayloadId, InsertResult)> {
         if !self.partial_tags.contains(&tag) {
             agenda.counters.refused.unwanted_symbols += u64::from(branch.span.count);
             return None;
@@ -132,34 +132,36 @@ impl Payloads {
         tag: [u8; 2],
         branch: &Branch<'_>,
         agenda: &mut Agenda,
-    ) -> Option<(PayloadId, Intake)> {
+    ) -> Option<(PayloadId, InsertResult)> {
         let mut best = None;
         for (id, holding) in self.holdings.range_mut(tagged(&tag)) {
-            if let Some(gather) = holding.gather_mut().filter(|gather| gather.stage == Stage::Collecting) {
-                let intake = gather.take_in(branch, false);
-                best = Some((*id, intake));
-                if let Intake::Symbols(1..) | Intake::Nodes = intake {
+            if let Some(partial) = holding.partial_mut().filter(|partial| partial.stage == Stage::Collecting) {
+                let result = partial.take_in(branch, false);
+                best = Some((*id, result));
+                if let InsertResult::Symbols(1..) | InsertResult::Nodes = result {
                     break;
                 }
             }
         }
         let refused = &mut agenda.counters.refused;
         match best {
-            None | Some((_, Intake::Unwanted)) => refused.unwanted_symbols += u64::from(branch.span.count),
-            Some((_, Intake::Duplicate)) => refused.duplicate_symbols += u64::from(branch.span.count),
-            Some((_, Intake::Dependent)) => refused.dependent_symbols += u64::from(branch.span.count),
-            Some((_, Intake::Refused(ProofError::Malformed))) => refused.malformed += 1,
-            Some((_, Intake::Refused(ProofError::Unanchored))) => {
+            None | Some((_, InsertResult::Unwanted)) => refused.unwanted_symbols += u64::from(branch.span.count),
+            Some((_, InsertResult::Duplicate)) => refused.duplicate_symbols += u64::from(branch.span.count),
+            Some((_, InsertResult::Dependent)) => refused.dependent_symbols += u64::from(branch.span.count),
+            Some((_, InsertResult::Refused(ProofError::Malformed))) => refused.malformed += 1,
+            Some((_, InsertResult::Refused(ProofError::Unanchored))) => {
                 refused.unanchored_symbols += u64::from(branch.span.count);
             }
-            Some((_, Intake::Refused(ProofError::Forged))) => refused.forged_symbols += u64::from(branch.span.count),
-            Some((id, Intake::Nodes)) => refused.nodes_evicted += self.gather_mut(id)?.prune_tree(),
-            Some((id, Intake::Symbols(kept))) => {
+            Some((_, InsertResult::Refused(ProofError::Forged))) => {
+                refused.forged_symbols += u64::from(branch.span.count)
+            }
+            Some((id, InsertResult::Nodes)) => refused.nodes_evicted += self.partial_mut(id)?.prune_tree(),
+            Some((id, InsertResult::Symbols(kept))) => {
                 refused.duplicate_symbols += u64::from(branch.span.count - kept);
                 agenda.counters.symbols_accepted += u64::from(kept);
-                let gather = self.gather_mut(id)?;
-                gather.last_useful_at = now;
-                let (due_at, block) = (gather.journal_due_at(), gather.geometry.block_of(branch.span.first));
+                let partial = self.partial_mut(id)?;
+                partial.last_useful_at = now;
+                let (due_at, block) = (partial.journal_due_at(), partial.geometry.block_of(branch.span.first));
                 agenda.timers.set_by(Timer::Journal, due_at);
                 self.solve(id, block, agenda);
             }
@@ -169,7 +171,7 @@ impl Payloads {
 
     fn solve(&mut self, id: PayloadId, block: u32, agenda: &mut Agenda) {
         let ticket = self.next_ticket;
-        if let Some(solve) = self.gather_mut(id).and_then(|gather| gather.start_solve(block, ticket)) {
+        if let Some(solve) = self.partial_mut(id).and_then(|partial| partial.start_solve(block, ticket)) {
             self.next_ticket += 1;
             agenda.counters.solves += 1;
             agenda.queue(Task::Solve(solve));
@@ -179,16 +181,16 @@ impl Payloads {
     /// Starts whichever jobs a partial payload is ready for.
     pub fn advance(&mut self, now: Uptime, id: PayloadId, agenda: &mut Agenda) {
         let Some(holding) = self.holdings.get_mut(&id) else { return };
-        let Some(gather) = holding.gather_mut() else { return };
-        match gather.stage {
+        let Some(partial) = holding.partial_mut() else { return };
+        match partial.stage {
             Stage::Refused(until) if until > now => return agenda.timers.set_by(Timer::Retry, until),
             Stage::Finishing | Stage::Broken => return,
-            Stage::Refused(_) | Stage::Collecting => gather.stage = Stage::Collecting,
+            Stage::Refused(_) | Stage::Collecting => partial.stage = Stage::Collecting,
         }
-        let Some(seal) = gather.start_seal() else {
-            return (0..gather.geometry.blocks).for_each(|block| self.solve(id, block, agenda));
+        let Some(seal) = partial.start_seal() else {
+            return (0..partial.geometry.blocks).for_each(|block| self.solve(id, block, agenda));
         };
-        gather.stage = Stage::Finishing;
+        partial.stage = Stage::Finishing;
         agenda.queue(Task::Seal(seal));
     }
 
@@ -196,15 +198,15 @@ impl Payloads {
     pub fn flush_journals(&mut self, now: Uptime, even_if_early: bool, urgency: &impl Urgency, agenda: &mut Agenda) {
         spill::review(&mut self.holdings, agenda.jobs.memory_in_use().0, urgency);
         // A journal written after the whole payload would be left behind.
-        let gathers = self.holdings.values_mut().filter_map(Holding::gather_mut);
-        for gather in gathers.filter(|gather| gather.stage != Stage::Finishing) {
-            gather.journal.is_pressed |= even_if_early;
-            if gather.write_due_at().is_some_and(|at| at <= now)
-                && let Some(task) = gather.write_journal(now, &mut agenda.counters.refused.unjournaled_symbols)
+        let partials = self.holdings.values_mut().filter_map(Holding::partial_mut);
+        for partial in partials.filter(|partial| partial.stage != Stage::Finishing) {
+            partial.journal.is_pressed |= even_if_early;
+            if partial.write_due_at().is_some_and(|at| at <= now)
+                && let Some(task) = partial.write_journal(now, &mut agenda.counters.refused.unjournaled_symbols)
             {
                 agenda.queue(task);
             }
-            agenda.timers.set_by(Timer::Journal, gather.write_due_at());
+            agenda.timers.set_by(Timer::Journal, partial.write_due_at());
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Takes a frame apart. Statements and symbols go to the node's state, which checks them; the link hears of the outcome.
 
-use super::gather::Intake;
 use super::link::{Arrival, Link, Traffic, is_pressing};
+use super::partial::InsertResult;
 use super::state::State;
 use crate::Now;
 use crate::payload::Branch;
@@ -42,7 +42,7 @@ fn take_branch(state: &mut State, link: &mut Link, clocks: Now, tag: [u8; 2], br
     // It may belong to a release that came earlier in this frame.
     state.replan_if_stale(clocks);
     let heard = state.payloads.hear_branch(clocks.uptime, tag, branch, &mut state.agenda);
-    let Some((id, Intake::Symbols(kept @ 1..))) = heard else {
+    let Some((id, InsertResult::Symbols(kept @ 1..))) = heard else {
         return Traffic::Ordinary;
     };
     let (view, effects) = state.for_links();

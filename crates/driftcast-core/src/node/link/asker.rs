@@ -70,7 +70,7 @@ impl Asker {
         self.requests.forget_finished(cx.view);
         let needed: Vec<_> = needy(cx.view).take(MAX_REQUESTS).map(|(wanted, _)| wanted.id).collect();
         self.priority = needy(cx.view).next().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
-        self.inflow.take_if(|inflow| cx.view.gather(inflow.id).is_none());
+        self.inflow.take_if(|inflow| cx.view.partial(inflow.id).is_none());
         if needed.first() != self.needed.first() || needed.iter().any(|id| !self.needed.contains(id)) {
             self.retry.reset(cx.now);
         }
@@ -137,13 +137,13 @@ impl Asker {
         let Some(id) = inflow.iter().chain(self.needed.first()).copied().find(|id| id.tag() == request.tag) else {
             return;
         };
-        let Some(gather) = cx.view.gather(id) else { return };
+        let Some(partial) = cx.view.partial(id) else { return };
         let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
-        let theirs = (request.first_block..gather.geometry.blocks).zip(&request.needs);
-        let covered: u64 = theirs.map(|(block, need)| u64::from(gather.need(block).min((*need).into()))).sum();
-        let needed: u64 = (0..gather.geometry.blocks).map(|block| u64::from(gather.need(block))).sum();
+        let theirs = (request.first_block..partial.geometry.blocks).zip(&request.needs);
+        let covered: u64 = theirs.map(|(block, need)| u64::from(partial.need(block).min((*need).into()))).sum();
+        let needed: u64 = (0..partial.geometry.blocks).map(|block| u64::from(partial.need(block))).sum();
         if covered
-            < needed.min(timing.config.bytes_in(window_us.max(timing.round_us())) / gather.geometry.symbol_size as u64)
+            < needed.min(timing.config.bytes_in(window_us.max(timing.round_us())) / partial.geometry.symbol_size as u64)
         {
             return;
         }

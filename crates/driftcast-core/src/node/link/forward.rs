@@ -10,7 +10,7 @@ use super::leaves::LeafSet;
 use super::spool::{Run, Spool};
 use crate::Uptime;
 use crate::node::Counters;
-use crate::node::gather::Gather;
+use crate::node::partial::PartialPayload;
 use crate::payload::PayloadId;
 use crate::wire::{LeafMap, MAX_RUN};
 
@@ -37,44 +37,44 @@ pub struct Forwarder {
 impl Forwarder {
     /// Takes an asker's map, which shows nothing that was sent after `as_of`. Every partial holder in a yard hears
     /// each request, forged ones too, so only one that is chosen goes through all of its symbols.
-    pub fn hear(&mut self, gather: &Gather, map: &LeafMap, as_of: Uptime, is_chosen: bool) {
-        if !is_chosen && self.lacked.len() >= VOLUNTEER_LEAVES && self.next(gather).is_some() {
+    pub fn hear(&mut self, partial: &PartialPayload, map: &LeafMap, as_of: Uptime, is_chosen: bool) {
+        if !is_chosen && self.lacked.len() >= VOLUNTEER_LEAVES && self.next(partial).is_some() {
             return;
         }
         if self.arrived.is_none() {
-            gather.kept(0..gather.geometry.leaves()).for_each(|leaf| _ = self.known.insert(leaf));
-            self.arrived = Some(gather.arrivals.count());
+            partial.kept(0..partial.geometry.leaves()).for_each(|leaf| _ = self.known.insert(leaf));
+            self.arrived = Some(partial.arrivals.count());
         }
         // The request may be for more blocks.
         self.is_searched = false;
         while self.in_flight.pop_front_if(|(at, _)| *at < as_of).is_some() {}
         let skipped: BTreeSet<u32> = map.useless().chain(self.in_flight.iter().map(|(_, leaf)| *leaf)).collect();
-        let end = map.range().end.min(gather.geometry.leaves());
-        let lacked = gather.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf));
+        let end = map.range().end.min(partial.geometry.leaves());
+        let lacked = partial.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf));
         self.lacked.extend(lacked.take(if is_chosen { usize::MAX } else { VOLUNTEER_LEAVES }));
     }
 
     /// Queues the symbols that have come since the last look, once there are no others to send.
-    pub fn refill(&mut self, gather: &Gather) {
-        let before = self.arrived.replace(gather.arrivals.count());
-        if let Some(new) = before.filter(|_| self.is_searched).and_then(|count| gather.arrivals.since(count)) {
-            let owed = new.filter(|leaf| self.owed.contains_key(&gather.geometry.block_of(*leaf)));
+    pub fn refill(&mut self, partial: &PartialPayload) {
+        let before = self.arrived.replace(partial.arrivals.count());
+        if let Some(new) = before.filter(|_| self.is_searched).and_then(|count| partial.arrivals.since(count)) {
+            let owed = new.filter(|leaf| self.owed.contains_key(&partial.geometry.block_of(*leaf)));
             self.lacked.extend(owed.filter(|leaf| self.known.insert(*leaf)));
         } else if before != self.arrived {
-            let blocks = self.owed.keys().map(|block| gather.geometry.leaves_of(*block));
-            self.lacked.extend(blocks.flat_map(|leaves| gather.kept(leaves)).filter(|leaf| self.known.insert(*leaf)));
+            let blocks = self.owed.keys().map(|block| partial.geometry.leaves_of(*block));
+            self.lacked.extend(blocks.flat_map(|leaves| partial.kept(leaves)).filter(|leaf| self.known.insert(*leaf)));
             self.is_searched = true;
         }
         // A failed solve throws useless symbols out, and a large payload's leave memory.
-        while let Some(leaf) = self.next(gather).filter(|leaf| gather.symbol(*leaf).is_none()) {
+        while let Some(leaf) = self.next(partial).filter(|leaf| partial.symbol(*leaf).is_none()) {
             self.lacked.remove(&leaf);
         }
     }
 
     /// The next leaf to send.
-    pub fn next(&self, gather: &Gather) -> Option<u32> {
+    pub fn next(&self, partial: &PartialPayload) -> Option<u32> {
         let mut blocks = self.owed.iter().filter(|(_, owed)| **owed > 0);
-        blocks.find_map(|(block, _)| self.lacked.range(gather.geometry.leaves_of(*block)).next().copied())
+        blocks.find_map(|(block, _)| self.lacked.range(partial.geometry.leaves_of(*block)).next().copied())
     }
 
     /// Appends one part, to make a frame of at most `mtu` bytes. Returns `None` if nothing fits.
@@ -82,19 +82,19 @@ impl Forwarder {
         &mut self,
         now: Uptime,
         id: PayloadId,
-        gather: &Gather,
+        partial: &PartialPayload,
         mtu: usize,
         counters: &mut Counters,
         out: &mut Vec<u8>,
     ) -> Option<()> {
-        let (geometry, first) = (gather.geometry, self.next(gather)?);
+        let (geometry, first) = (partial.geometry, self.next(partial)?);
         let (block, is_lacked) =
-            (geometry.block_of(first), |leaf: &u32| self.lacked.contains(leaf) && gather.symbol(*leaf).is_some());
+            (geometry.block_of(first), |leaf: &u32| self.lacked.contains(leaf) && partial.symbol(*leaf).is_some());
         let count = (first..geometry.leaves_of(block).end).take(MAX_RUN as usize).take_while(is_lacked).count() as u32;
         let run = Run { id, geometry, leaves: first..first + count, limit: count.min(self.owed[&block]) };
-        let written = (count > 0).then(|| self.spool.write(&run, &gather.tree, mtu - out.len(), out))?;
+        let written = (count > 0).then(|| self.spool.write(&run, &partial.tree, mtu - out.len(), out))?;
         let sent = finish_frame(written, counters, out, |leaves, out| {
-            leaves.filter_map(|leaf| gather.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));
+            leaves.filter_map(|leaf| partial.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));
         })?;
         for leaf in first..first + sent {
             self.lacked.remove(&leaf);

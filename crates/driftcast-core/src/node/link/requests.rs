@@ -8,7 +8,7 @@ use super::tuning::{
 };
 use super::{Allowance, Context, Traffic, View};
 use crate::Uptime;
-use crate::node::gather::{Gather, Stage};
+use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::Wanted;
 use crate::payload::{Branch, PayloadId};
 use crate::wire::{LeafMap, Priority, Request};
@@ -88,10 +88,10 @@ pub fn traffic(priority: Priority) -> Traffic {
 }
 
 /// The payloads that still need symbols, best first.
-pub fn needy(view: View<'_>) -> impl Iterator<Item = (&Wanted, &Gather)> {
+pub fn needy(view: View<'_>) -> impl Iterator<Item = (&Wanted, &PartialPayload)> {
     view.wanted.iter().filter_map(move |wanted| {
-        let gather = view.gather(wanted.id).filter(|gather| gather.stage == Stage::Collecting)?;
-        (0..gather.geometry.blocks).any(|block| gather.need(block) > 0).then_some((wanted, gather))
+        let partial = view.partial(wanted.id).filter(|partial| partial.stage == Stage::Collecting)?;
+        (0..partial.geometry.blocks).any(|block| partial.need(block) > 0).then_some((wanted, partial))
     })
 }
 
@@ -118,7 +118,7 @@ impl Requests {
     }
 
     pub fn forget_finished(&mut self, view: View<'_>) {
-        self.transfers.retain(|id, _| view.gather(*id).is_some());
+        self.transfers.retain(|id, _| view.partial(*id).is_some());
     }
 
     /// A gap of over `longest_gap_us` is a pause, and not the pace. Returns whether the choice of senders changed.
@@ -176,10 +176,10 @@ impl Requests {
             rest.rotate_left(flowing.and_then(|place| place.checked_sub(count - 1)).unwrap_or(by_turn));
         }
         let (mut requests, mut left) = (Vec::new(), allowance);
-        for (place, (wanted, gather)) in payloads.into_iter().take(count).enumerate() {
+        for (place, (wanted, partial)) in payloads.into_iter().take(count).enumerate() {
             let transfer = self.transfers.entry(wanted.id).or_default();
             let budget_bytes = left.bytes(traffic(priority(wanted)));
-            let request = transfer.request(wanted, gather, occasion, room / (count - place).min(2), budget_bytes);
+            let request = transfer.request(wanted, partial, occasion, room / (count - place).min(2), budget_bytes);
             let asked_bytes = request.needs.iter().map(|need| u64::from(*need)).sum::<u64>() * timing.config.mtu as u64;
             if asked_bytes > 0 && request.size() <= room {
                 room -= request.size();
@@ -195,14 +195,14 @@ impl Transfer {
     fn request(
         &mut self,
         wanted: &Wanted,
-        gather: &Gather,
+        partial: &PartialPayload,
         occasion: &Occasion<'_>,
         room: usize,
         budget_bytes: u64,
     ) -> Request {
         let Occasion { now, timing, fruitless, draw, others, .. } = *occasion;
-        let (geometry, is_flowing) = (gather.geometry, self.is_flowing(now, timing));
-        let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| gather.need(*block) > 0).collect();
+        let (geometry, is_flowing) = (partial.geometry, self.is_flowing(now, timing));
+        let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| partial.need(*block) > 0).collect();
         let span =
             (REQUEST_BYTES / geometry.block_bytes()).max(2).min(room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;
         // A neighbour that has only part of the payload may have none of the first blocks, so the request roams
@@ -225,7 +225,7 @@ impl Transfer {
         let mut affordable =
             (budget_bytes / (timing.config.mtu + timing.config.frame_overhead) as u64).saturating_mul(frame_symbols);
         let need = |block| {
-            let need = gather.need(block);
+            let need = partial.need(block);
             let asked = if need == 0 {
                 0
             } else {
@@ -239,7 +239,7 @@ impl Transfer {
             priority: priority(wanted),
             first_block,
             needs: (first_block..end_block).map(need).collect(),
-            touched: gather.touched.to_le_bytes(),
+            touched: partial.touched.to_le_bytes(),
             ..Request::default()
         };
         if others.is_some() {
@@ -257,14 +257,14 @@ impl Transfer {
             request.window_slots = self.window_slots(timing);
         }
         let needs_map = request.senders.is_empty() || request.senders.iter().any(|label| *label >= PARTIAL_LABEL);
-        if self.redundant >= PRUNE_FRAMES && now.since(gather.last_useful_at) > timing.round_us() {
+        if self.redundant >= PRUNE_FRAMES && now.since(partial.last_useful_at) > timing.round_us() {
             self.redundant = 0;
         }
         if needs_map && others != Some(0) && self.redundant < PRUNE_FRAMES {
             let leaves = geometry.leaves_of(first_block).start..geometry.leaves_of(end_block - 1).end;
             let range = if leaves.contains(&self.map_from) { self.map_from } else { leaves.start }..leaves.end;
             let map_room = room.saturating_sub(request.size() + 8).min(timing.config.mtu / 4);
-            request.map = LeafMap::new(range.clone(), useless(gather, range), map_room);
+            request.map = LeafMap::new(range.clone(), useless(partial, range), map_room);
             self.map_from = request.map.range().end;
         }
         request
@@ -272,15 +272,15 @@ impl Transfer {
 }
 
 /// The leaves of unfinished blocks that have been kept or would add nothing.
-fn useless(gather: &Gather, range: std::ops::Range<u32>) -> impl Iterator<Item = u32> {
-    let geometry = gather.geometry;
+fn useless(partial: &PartialPayload, range: std::ops::Range<u32>) -> impl Iterator<Item = u32> {
+    let geometry = partial.geometry;
     let unfinished =
-        (geometry.block_of(range.start)..=geometry.block_of(range.end - 1)).filter(|it| gather.need(*it) > 0);
+        (geometry.block_of(range.start)..=geometry.block_of(range.end - 1)).filter(|it| partial.need(*it) > 0);
     unfinished.map(move |block| geometry.leaves_of(block)).flat_map(move |leaves| {
         let end = leaves.end.min(range.end);
         let stretch = move |from: u32| {
-            let start = gather.end_of_stretch(from, end, false);
-            (start < end).then(|| start..gather.end_of_stretch(start, end, true))
+            let start = partial.end_of_stretch(from, end, false);
+            (start < end).then(|| start..partial.end_of_stretch(start, end, true))
         };
         std::iter::successors(stretch(leaves.start.max(range.start)), move |last| stretch(last.end)).flatten()
     })

@@ -82,7 +82,7 @@ impl Streams {
     }
 
     fn supply(link: LinkId, seed: u64, holding: &Holding, touched: u64, timing: &Timing) -> Supply {
-        if holding.gather().is_some() {
+        if holding.partial().is_some() {
             return Supply::Forward(Box::default());
         }
         let mut rng = Rng::with_seed(seed ^ touched ^ u64::from_le_bytes(holding.spec.id.tag()));
@@ -141,7 +141,7 @@ impl Streams {
     pub fn on_change(&mut self, view: View<'_>, timing: &Timing, now: Uptime) {
         self.all.retain_mut(|stream| {
             let Some(holding) = view.holdings.get(&stream.spec.id) else { return false };
-            if holding.gather().is_some() != stream.is_forwarding() {
+            if holding.partial().is_some() != stream.is_forwarding() {
                 let owed = std::mem::take(stream.supply.owed());
                 (stream.supply, stream.is_ready) = (Self::supply(self.link, self.seed, holding, 0, timing), false);
                 *stream.supply.owed() = owed;
@@ -258,12 +258,12 @@ impl Stream {
                 self.supply.owed().entry(block).and_modify(|owed| *owed = need.max(*owed)).or_insert(need);
             }
         }
-        let (Supply::Forward(forwarder), Some(gather)) = (&mut self.supply, cx.view.gather(self.spec.id)) else {
+        let (Supply::Forward(forwarder), Some(partial)) = (&mut self.supply, cx.view.partial(self.spec.id)) else {
             return true;
         };
         let is_chosen = self.tenure.as_ref().is_none_or(|tenure| tenure.is_chosen_by(request));
-        forwarder.hear(gather, &request.map, as_of, is_chosen);
-        forwarder.next(gather).is_some()
+        forwarder.hear(partial, &request.map, as_of, is_chosen);
+        forwarder.next(partial).is_some()
     }
 
     /// Forgets what is owed, and at what priority.
@@ -292,9 +292,9 @@ impl Stream {
                     (free_at <= now && feed.is_ready(), Some(free_at).filter(|at| *at > now));
             }
             Supply::Forward(forwarder) => {
-                let gather = cx.view.gather(self.spec.id);
-                gather.into_iter().for_each(|gather| forwarder.refill(gather));
-                self.is_ready = gather.is_some_and(|gather| forwarder.next(gather).is_some());
+                let partial = cx.view.partial(self.spec.id);
+                partial.into_iter().for_each(|partial| forwarder.refill(partial));
+                self.is_ready = partial.is_some_and(|partial| forwarder.next(partial).is_some());
                 // Symbols may come by any link, so it looks for them, ever less often while none come.
                 let is_waiting = !self.is_ready && self.is_owing();
                 self.refill_at = is_waiting.then(|| now + timing.slot_us.max(now.since(self.sent_at) / 4));
@@ -315,8 +315,8 @@ impl Stream {
         self.sent_frames += 1;
         let is_written = match &mut self.supply {
             Supply::Mint(feed) => feed.write(cx.view, &mut cx.effects, mtu, out),
-            Supply::Forward(forwarder) => cx.view.gather(self.spec.id).is_some_and(|gather| {
-                forwarder.write(now, self.spec.id, gather, mtu, cx.effects.counters, out).is_some()
+            Supply::Forward(forwarder) => cx.view.partial(self.spec.id).is_some_and(|partial| {
+                forwarder.write(now, self.spec.id, partial, mtu, cx.effects.counters, out).is_some()
             }),
         };
         if !is_written {

@@ -246,11 +246,11 @@ impl Shared {
         let is_chosen = streams.any(|stream| stream.tenure.iter().any(|tenure| tenure.is_chosen_by(request)));
         // A partial holder has little that is new, so it volunteers only to one who has no sender at all.
         let may_forward = || request.senders.is_empty() && self.outbox.held_until[request.priority as usize] <= now;
-        let is_asked = is_chosen || (request.is_open && (holding.gather().is_none() || may_forward()));
+        let is_asked = is_chosen || (request.is_open && (holding.partial().is_none() || may_forward()));
         // A radio that can fill only a small part of the link is in nobody's way.
         let gives_way = !is_chosen && !request.is_open && !self.contention.is_slow_radio();
         let is_known = self.outbox.streams.all.iter().any(|stream| stream.spec.id == holding.spec.id);
-        if !(is_asked || (gives_way && (is_known || holding.gather().is_none()))) {
+        if !(is_asked || (gives_way && (is_known || holding.partial().is_none()))) {
             return;
         }
         self.outbox.streams.reseed(self.timers.rng.u64(..));

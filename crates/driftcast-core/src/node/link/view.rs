@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use super::Allowance;
 use crate::node::Counters;
 use crate::node::catalog::Catalog;
-use crate::node::gather::Gather;
 use crate::node::holding::{Holding, tagged};
 use crate::node::mints::Mints;
+use crate::node::partial::PartialPayload;
 use crate::node::plan::Wanted;
 use crate::payload::PayloadId;
 use crate::wire::Advert;
@@ -66,12 +66,12 @@ impl<'a> View<'a> {
     }
 
     /// The payload, if only part of it is here.
-    pub fn gather(&self, id: PayloadId) -> Option<&'a Gather> {
-        self.holdings.get(&id)?.gather()
+    pub fn partial(&self, id: PayloadId) -> Option<&'a PartialPayload> {
+        self.holdings.get(&id)?.partial()
     }
 
     pub fn is_whole(&self, id: PayloadId) -> bool {
-        self.holdings.get(&id).is_some_and(|holding| holding.gather().is_none())
+        self.holdings.get(&id).is_some_and(|holding| holding.partial().is_none())
     }
 
     /// How far down its class's newest release the payload comes. The first is what those who are up to date need next.

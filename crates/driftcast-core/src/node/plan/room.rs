@@ -6,10 +6,10 @@ use super::routes::{self, Route};
 use super::setbacks::Setbacks;
 use crate::ClassId;
 use crate::node::catalog::Class;
-use crate::node::gather::Stage;
 use crate::node::job::{Origin, Recipe};
 use crate::node::journal::Journal;
 use crate::node::library::Library;
+use crate::node::partial::Stage;
 use crate::parcel::Candidate;
 use crate::payload::{CODEC_LINEAR, MerkleCap, NODE_BYTES, PayloadId, PayloadSpec};
 use crate::statement::Release;
@@ -71,8 +71,8 @@ impl<'a> Room<'a> {
         // Of two whole bundles, the one that has begun to come goes on alone. Sharing a slow link, in a storm of
         // releases, neither would be done before it is gone.
         let has_begun = |other: &&Release| {
-            let gather = library.holdings.get(&other.checkpoint.payload.id).and_then(|holding| holding.gather());
-            gather.is_some_and(|gather| gather.touched != 0)
+            let partial = library.holdings.get(&other.checkpoint.payload.id).and_then(|holding| holding.partial());
+            partial.is_some_and(|partial| partial.touched != 0)
                 && other.offset_of(release.log_start).is_none()
                 && release.offset_of(other.tip()).is_none()
         };
@@ -137,7 +137,7 @@ impl<'a> Room<'a> {
                     || library.lacked_bytes(spec) == 0 || (checkpoints && remaking(library, class, release).is_some());
                 let holding = library.holdings.get(&spec.id);
                 let is_started = holding
-                    .is_some_and(|held| is_newest || held.gather().is_some_and(|gather| gather.tried_recompressing));
+                    .is_some_and(|held| is_newest || held.partial().is_some_and(|partial| partial.tried_recompressing));
                 let is_offered = is_newest && offered.iter().any(|offer| spec.matches(&offer.sha256));
                 if !(fetches || is_offered || is_started || library.is_whole(spec) || (is_active && is_made()))
                     || self.setbacks.is_barred(spec.id)
@@ -200,14 +200,14 @@ impl<'a> Room<'a> {
     /// Keeps a payload as it is, if there is room.
     fn keep(&mut self, class: ClassId, spec: &PayloadSpec) {
         let Some(holding) = self.libraries[&class].holdings.get(&spec.id) else { return };
-        let Some(gather) = holding.gather() else {
+        let Some(partial) = holding.partial() else {
             // If it does not fit, it is evicted, and its bytes are fetched instead.
             let _ = self.admit(class, &[*spec], (0, 0));
             return;
         };
-        let record_bytes = u64::from(spec.symbol_size) + u64::from(gather.geometry.depth() + 1) * NODE_BYTES as u64;
-        let kept_bytes = || gather.kept(0..gather.geometry.leaves()).count() as u64 * record_bytes;
-        let bytes = Journal::room(spec).min(if gather.has_spilled() { u64::MAX } else { kept_bytes() });
+        let record_bytes = u64::from(spec.symbol_size) + u64::from(partial.geometry.depth() + 1) * NODE_BYTES as u64;
+        let kept_bytes = || partial.kept(0..partial.geometry.leaves()).count() as u64 * record_bytes;
+        let bytes = Journal::room(spec).min(if partial.has_spilled() { u64::MAX } else { kept_bytes() });
         let is_known = self.admitted.contains_key(&spec.id) || self.frozen.contains_key(&spec.id);
         if !is_known && self.planned_bytes() + bytes <= self.cap_bytes {
             self.lasting_bytes += bytes;
@@ -226,13 +226,14 @@ impl<'a> Room<'a> {
         if spec != checkpoint && !(release.opens_with_checkpoint && release.segments.first() == Some(spec)) {
             return false;
         }
-        let gather = library.holdings.get(&checkpoint.id).and_then(|holding| holding.gather());
-        let is_running = gather.is_some_and(|gather| gather.tried_recompressing && gather.stage == Stage::Finishing);
+        let partial = library.holdings.get(&checkpoint.id).and_then(|holding| holding.partial());
+        let is_running =
+            partial.is_some_and(|partial| partial.tried_recompressing && partial.stage == Stage::Finishing);
         let recipe = routes::to_checkpoint(library, class, release)
             .filter(|_| is_running || remaking(library, class, release).is_some());
         let is_remade = (is_running
             || recipe.is_some()
-            || (spec != checkpoint && gather.is_some_and(|gather| gather.candidate.is_some())))
+            || (spec != checkpoint && partial.is_some_and(|partial| partial.candidate.is_some())))
             && self.admit(id, &[*checkpoint], (0, 0)).is_ok();
         recipe.iter().flat_map(Recipe::sources).filter(|_| is_remade).for_each(|source| self.keep(id, source));
         is_remade
@@ -251,7 +252,7 @@ impl<'a> Room<'a> {
 pub fn remaking(library: &Library<'_>, class: &Class, release: &Release) -> Option<Recipe> {
     let spec = &release.checkpoint.payload;
     let is_untried = library.holdings.get(&spec.id).is_none_or(|holding| {
-        holding.gather().is_some_and(|gather| !gather.tried_recompressing && gather.candidate.is_none())
+        holding.partial().is_some_and(|partial| !partial.tried_recompressing && partial.candidate.is_none())
     });
     let is_untried = is_untried && !class.work.unmade.contains(&spec.id);
     // A device that only relays a class may have no memory for its bundles.

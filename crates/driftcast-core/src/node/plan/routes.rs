@@ -69,7 +69,10 @@ fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Itera
     });
     let empty = (release.len == 0).then(|| (Origin::Waypoint, bare(Start::Bytes(Bytes::new())), release.log_len()));
     let has_begun = |spec: &PayloadSpec| {
-        library.holdings.get(&spec.id).is_some_and(|holding| holding.gather().is_none_or(|gather| gather.touched != 0))
+        library
+            .holdings
+            .get(&spec.id)
+            .is_some_and(|holding| holding.partial().is_none_or(|partial| partial.touched != 0))
     };
     let others = library.releases.iter().filter(|other| other.checkpoint.payload != release.checkpoint.payload);
     let former = others.filter_map(|other| {

@@ -7,9 +7,9 @@ use bytes::Bytes;
 
 use super::State;
 use super::work::Blocked;
-use crate::node::gather::Stage;
-use crate::node::holding::Stock;
+use crate::node::holding::PayloadState;
 use crate::node::job::{Done, Fault, Outcome, Sealed, Solved, Task};
+use crate::node::partial::Stage;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::node::{Event, LinkId};
 use crate::parcel::Candidate;
@@ -57,9 +57,9 @@ impl State {
             Outcome::Written(key, result) => self.files.written(uptime, key, result, &mut self.agenda),
             Outcome::Journaled { id, began, result } => {
                 self.payloads
-                    .gather_mut(id)
+                    .partial_mut(id)
                     .into_iter()
-                    .for_each(|gather| gather.journal.end_write(uptime, began, &result));
+                    .for_each(|partial| partial.journal.end_write(uptime, began, &result));
                 if result.is_ok() {
                     // These symbols have waited already.
                     self.agenda.queue(Task::Sync);
@@ -107,10 +107,10 @@ impl State {
 
     fn solved(&mut self, now: Uptime, id: PayloadId, (block, ticket): (u32, u64), result: Solved) {
         self.agenda.counters.damaged_files += u64::from(matches!(result, Solved::JournalDamaged));
-        let Some(gather) = self.payloads.gather_mut(id) else { return };
+        let Some(partial) = self.payloads.partial_mut(id) else { return };
         let needs_more = !matches!(result, Solved::Bytes(_));
         let error = if let Solved::JournalUnreadable(error) = &result { Some(error.clone()) } else { None };
-        gather.end_solve(block, ticket, result);
+        partial.end_solve(block, ticket, result);
         if let Some(error) = error {
             return self.unreadable(now, id, &error);
         }
@@ -123,8 +123,8 @@ impl State {
 
     fn indexed(&mut self, spec: PayloadSpec, merkle_cap: Arc<MerkleCap>, unsaved: Option<Bytes>) {
         let holding = self.payloads.holdings.get_mut(&spec.id);
-        let Some(holding) = holding.filter(|held| held.spec == spec && held.gather().is_none()) else { return };
-        holding.stock = Stock::Whole(merkle_cap);
+        let Some(holding) = holding.filter(|held| held.spec == spec && held.partial().is_none()) else { return };
+        holding.state = PayloadState::Whole(merkle_cap);
         self.setbacks.note_readable(spec.id);
         self.agenda.announce_plan();
         if let Some(bytes) = unsaved {
@@ -146,11 +146,11 @@ impl State {
     }
 
     fn recompressed(&mut self, id: PayloadId, made: Option<Candidate>) {
-        let Some(gather) = self.payloads.gather_mut(id).filter(|gather| gather.stage == Stage::Finishing) else {
+        let Some(partial) = self.payloads.partial_mut(id).filter(|partial| partial.stage == Stage::Finishing) else {
             return;
         };
-        gather.offer(made.as_slice());
-        gather.stage = Stage::Collecting;
+        partial.offer(made.as_slice());
+        partial.stage = Stage::Collecting;
         self.agenda.plan_is_stale = true;
         if made.is_none() {
             self.note_unmade(id);
@@ -159,39 +159,39 @@ impl State {
 
     fn sealed(&mut self, now: Uptime, spec: PayloadSpec, was_adopted: bool, result: Sealed) {
         let is_current = self.payloads.holdings.get(&spec.id).is_some_and(|holding| holding.spec == spec);
-        let Some(gather) =
-            self.payloads.gather_mut(spec.id).filter(|gather| is_current && gather.stage == Stage::Finishing)
+        let Some(partial) =
+            self.payloads.partial_mut(spec.id).filter(|partial| is_current && partial.stage == Stage::Finishing)
         else {
             return;
         };
         match result {
             Sealed::Unfinished(seal) => return self.agenda.jobs.resume(Task::Seal(seal)),
             Sealed::Stored(merkle_cap) => {
-                let (tree, received) = (std::mem::replace(&mut gather.tree, Tree::new(&spec)), gather.touched);
+                let (tree, received) = (std::mem::replace(&mut partial.tree, Tree::new(&spec)), partial.touched);
                 self.payloads.hold(spec, tree, merkle_cap, received, &mut self.agenda);
                 self.files.stored(now, &mut self.agenda);
             }
-            Sealed::WrongBytes if was_adopted => (gather.stage, gather.candidate) = (Stage::Collecting, None),
-            Sealed::WrongBytes => gather.start_again_without_prefix(),
+            Sealed::WrongBytes if was_adopted => (partial.stage, partial.candidate) = (Stage::Collecting, None),
+            Sealed::WrongBytes => partial.start_again_without_prefix(),
             Sealed::BlockLost(block) => {
-                gather.forget_block(block);
-                gather.stage = Stage::Collecting;
+                partial.forget_block(block);
+                partial.stage = Stage::Collecting;
                 self.agenda.counters.damaged_files += 1;
             }
             Sealed::Refused(error) => {
-                gather.stage = Stage::Collecting;
+                partial.stage = Stage::Collecting;
                 if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(now, Blocked::Payload(&spec))) {
                     self.payloads
-                        .gather_mut(spec.id)
+                        .partial_mut(spec.id)
                         .into_iter()
-                        .for_each(|gather| gather.stage = Stage::Refused(now + RETRY_US));
+                        .for_each(|partial| partial.stage = Stage::Refused(now + RETRY_US));
                     self.files.failed(now, &error, &mut self.agenda);
                 }
             }
             Sealed::Unreadable(error) => {
-                gather.stage = Stage::Refused(now + RETRY_US);
+                partial.stage = Stage::Refused(now + RETRY_US);
                 // A file that was imported is not waited for, as its stick may have been pulled out.
-                gather.candidate = None;
+                partial.candidate = None;
                 self.unreadable(now, spec.id, &error);
             }
         }

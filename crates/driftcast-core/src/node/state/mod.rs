@@ -14,7 +14,7 @@ pub use super::agenda::News;
 use super::catalog::{Catalog, Class};
 use super::clock::Clock;
 use super::files::Files;
-use super::holding::{Holding, Stock};
+use super::holding::{Holding, PayloadState};
 use super::job::Task;
 use super::link::{Effects, View};
 use super::mints::Mints;
@@ -147,7 +147,7 @@ impl State {
 
     pub fn scrub(&mut self, now: Uptime) {
         let active = self.catalog.classes.values().filter_map(|class| class.active.clone()).map(Task::CheckActive);
-        let whole = self.payloads.holdings.values().filter(|holding| holding.gather().is_none());
+        let whole = self.payloads.holdings.values().filter(|holding| holding.partial().is_none());
         for task in active.chain(whole.map(|holding| Task::CheckPayload(holding.spec))).collect::<Vec<_>>() {
             self.agenda.queue(task);
         }
@@ -171,7 +171,7 @@ impl State {
         self.mints.retry(&self.payloads.holdings);
         self.files.retry_removals(&self.payloads.holdings, &mut self.agenda);
         for id in self.setbacks.unreadable() {
-            if let Some(Holding { spec, stock: Stock::Unindexed(_), .. }) = self.payloads.holdings.get(&id) {
+            if let Some(Holding { spec, state: PayloadState::Unindexed(_), .. }) = self.payloads.holdings.get(&id) {
                 self.agenda.queue(Task::Index(*spec));
             }
         }

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::State;
-use crate::node::gather::{Gather, Stage};
 use crate::node::history::History;
-use crate::node::holding::{Holding, Stock};
+use crate::node::holding::{Holding, PayloadState};
 use crate::node::job::{Assemble, Origin, Task, Waypoint};
 use crate::node::library::Library;
+use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::routes::Route;
 use crate::node::plan::{self, Inputs, Plan, turns};
 use crate::node::timers::Timer;
@@ -118,14 +118,14 @@ impl State {
         };
         let recipe = class.releases().filter(is_named).find_map(remaking);
         let prefix = library.prefix(spec);
-        let new = || Holding::new(*spec, Stock::Partial(Gather::new(spec).into()), 0);
-        let Some(gather) = self.payloads.holdings.entry(spec.id).or_insert_with(new).gather_mut() else { return };
-        gather.set_prefix(prefix);
-        gather.offer(offered);
+        let new = || Holding::new(*spec, PayloadState::Partial(PartialPayload::new(spec).into()), 0);
+        let Some(partial) = self.payloads.holdings.entry(spec.id).or_insert_with(new).partial_mut() else { return };
+        partial.set_prefix(prefix);
+        partial.offer(offered);
         if let Some((memory_bytes, recipe)) =
-            recipe.filter(|_| gather.stage == Stage::Collecting && gather.candidate.is_none())
+            recipe.filter(|_| partial.stage == Stage::Collecting && partial.candidate.is_none())
         {
-            (gather.tried_recompressing, gather.stage) = (true, Stage::Finishing);
+            (partial.tried_recompressing, partial.stage) = (true, Stage::Finishing);
             let fits = memory_bytes <= self.config.job_memory_bytes();
             self.agenda.queue(Task::Recompress {
                 spec: *spec,

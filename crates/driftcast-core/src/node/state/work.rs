@@ -45,7 +45,7 @@ impl State {
             let class = self.catalog.classes.get(&release.class.id());
             !class.is_some_and(|class| class.targets().any(|target| target == release))
         });
-        job.supply_solved_block(|id, block| self.payloads.gather(id)?.solved(block).cloned());
+        job.supply_solved_block(|id, block| self.payloads.partial(id)?.solved(block).cloned());
         Some(job)
     }
 
@@ -87,7 +87,7 @@ impl State {
             Blocked::Bundle(release) => (urgency.of_release(release), release.len, None),
             Blocked::Roots => (true, 0, None),
         };
-        let takes_room = |id: &PayloadId| self.payloads.gather(*id).is_none_or(|gather| !gather.journal.is_empty());
+        let takes_room = |id: &PayloadId| self.payloads.partial(*id).is_none_or(|partial| !partial.journal.is_empty());
         let may_go = |id: &PayloadId| (is_urgent || !own.contains(id)) && !urgent.contains(id) && kept != Some(*id);
         let victims = self.payloads.holdings.iter().filter(|(id, _)| may_go(id) && takes_room(id));
         let mut victims: Vec<_> = victims.map(|(id, holding)| (*id, self.payloads.have_bytes(&holding.spec))).collect();

@@ -25,7 +25,7 @@ const SYMBOL_OVERHEAD_BYTES: u64 = 128;
 /// A payload of this size is not worth spilling, and its symbols may still count towards a later one.
 const RESIDENT_BYTES: u64 = 256 * 1024;
 
-pub struct Gather {
+pub struct PartialPayload {
     pub spec: PayloadSpec,
     pub geometry: Geometry,
     pub tree: Tree,
@@ -88,7 +88,7 @@ struct Block {
 
 /// What a branch brought.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Intake {
+pub enum InsertResult {
     Symbols(u32),
     Nodes,
     Unwanted,
@@ -166,7 +166,7 @@ impl Block {
     }
 }
 
-impl Gather {
+impl PartialPayload {
     pub fn new(spec: &PayloadSpec) -> Self {
         let geometry = spec.geometry();
         let block = |block| Block { known_symbols: geometry.known_symbols(block, 0), ..Block::default() };
@@ -192,32 +192,32 @@ impl Gather {
 
     /// Checks a branch, cheapest test first, and keeps what is new. `from_journal` allows for the useless symbols
     /// that a journal may have from before a sieve was there.
-    pub fn take_in(&mut self, branch: &Branch<'_>, from_journal: bool) -> Intake {
+    pub fn take_in(&mut self, branch: &Branch<'_>, from_journal: bool) -> InsertResult {
         let (geometry, leaves) = (self.geometry, branch.span.first..branch.span.first + branch.span.count);
         if !branch.has_symbols {
-            return self.tree.verify(branch).map_or_else(Intake::Refused, |()| Intake::Nodes);
+            return self.tree.verify(branch).map_or_else(InsertResult::Refused, |()| InsertResult::Nodes);
         }
         let number = geometry.block_of(leaves.start);
         if !self.tree.fits(branch) || geometry.block_of(leaves.end - 1) != number {
-            return Intake::Refused(ProofError::Malformed);
+            return InsertResult::Refused(ProofError::Malformed);
         }
         let block = &mut self.blocks[number as usize];
         let spare = SPARE_SYMBOLS + if from_journal { geometry.block_symbols } else { 0 };
         let room = (block.full_count(&geometry) + spare) as usize;
         if self.is_full || block.is_done(&geometry) || (block.sieve.is_none() && block.count() >= room) {
-            return Intake::Unwanted;
+            return InsertResult::Unwanted;
         }
         let offset = |leaf: u32| leaf % geometry.block_leaves();
         if leaves.clone().all(|leaf| block.has_seen(offset(leaf))) {
-            return Intake::Duplicate;
+            return InsertResult::Duplicate;
         }
         if block.sieve.as_ref().is_some_and(|sieve| !leaves.clone().any(|leaf| sieve.is_useful(geometry.esi(leaf)))) {
             // Whether a symbol is useful depends on its number alone, so this needs no proof.
             leaves.for_each(|leaf| block.mark_seen(offset(leaf), &geometry));
-            return Intake::Dependent;
+            return InsertResult::Dependent;
         }
         if let Err(error) = self.tree.verify(branch) {
-            return Intake::Refused(error);
+            return InsertResult::Refused(error);
         }
         let before = block.slots.len();
         for (leaf, symbol) in leaves.zip(branch.content.chunks_exact(geometry.symbol_size)) {
@@ -233,7 +233,7 @@ impl Gather {
                 self.touched |= 1 << (offset(leaf) >> (geometry.block_height - 6));
             }
         }
-        Intake::Symbols((block.slots.len() - before) as u32)
+        InsertResult::Symbols((block.slots.len() - before) as u32)
     }
 
     /// Genuine anchors could otherwise make the tree grow to all of its nodes. Returns how many were dropped.
