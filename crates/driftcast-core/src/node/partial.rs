@@ -14,7 +14,7 @@ use super::prefix::Prefix;
 use crate::Uptime;
 use crate::memo;
 use crate::parcel::Candidate;
-use crate::payload::rank::Sieve;
+use crate::payload::rank::RankTracker;
 use crate::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
 
 /// Symbols kept beyond a block's need while its first solve runs.
@@ -76,7 +76,7 @@ struct Block {
     /// How many symbols a failed solve of the linear codec has shown to be needed in all.
     least_symbols: u32,
     /// Present once a solve has failed. From then on only symbols that raise the rank are kept.
-    sieve: Option<Box<Sieve>>,
+    tracker: Option<Box<RankTracker>>,
     /// The solve that is running.
     ticket: Option<u64>,
     /// Whether a solve failed with exactly the symbols that are here now.
@@ -112,9 +112,9 @@ impl Block {
     }
 
     fn need(&self, geometry: &Geometry) -> u32 {
-        match &self.sieve {
+        match &self.tracker {
             _ if self.is_done(geometry) => 0,
-            Some(sieve) => sieve.lacking().max(self.is_stuck.into()),
+            Some(tracker) => tracker.lacking().max(self.is_stuck.into()),
             None => self.full_count(geometry).saturating_sub(self.count() as u32),
         }
     }
@@ -191,7 +191,7 @@ impl PartialPayload {
     }
 
     /// Checks a branch, cheapest test first, and keeps what is new. `from_journal` allows for the useless symbols
-    /// that a journal may have from before a sieve was there.
+    /// that a journal may have from before a rank tracker was there.
     pub fn take_in(&mut self, branch: &Branch<'_>, from_journal: bool) -> InsertResult {
         let (geometry, leaves) = (self.geometry, branch.span.first..branch.span.first + branch.span.count);
         if !branch.has_symbols {
@@ -204,14 +204,18 @@ impl PartialPayload {
         let block = &mut self.blocks[number as usize];
         let spare = SPARE_SYMBOLS + if from_journal { geometry.block_symbols } else { 0 };
         let room = (block.full_count(&geometry) + spare) as usize;
-        if self.is_full || block.is_done(&geometry) || (block.sieve.is_none() && block.count() >= room) {
+        if self.is_full || block.is_done(&geometry) || (block.tracker.is_none() && block.count() >= room) {
             return InsertResult::Unwanted;
         }
         let offset = |leaf: u32| leaf % geometry.block_leaves();
         if leaves.clone().all(|leaf| block.has_seen(offset(leaf))) {
             return InsertResult::Duplicate;
         }
-        if block.sieve.as_ref().is_some_and(|sieve| !leaves.clone().any(|leaf| sieve.is_useful(geometry.esi(leaf)))) {
+        if block
+            .tracker
+            .as_ref()
+            .is_some_and(|tracker| !leaves.clone().any(|leaf| tracker.is_useful(geometry.esi(leaf))))
+        {
             // Whether a symbol is useful depends on its number alone, so this needs no proof.
             leaves.for_each(|leaf| block.mark_seen(offset(leaf), &geometry));
             return InsertResult::Dependent;
@@ -221,11 +225,11 @@ impl PartialPayload {
         }
         let before = block.slots.len();
         for (leaf, symbol) in leaves.zip(branch.content.chunks_exact(geometry.symbol_size)) {
-            if block.has_seen(offset(leaf)) || (block.sieve.is_none() && block.count() >= room) {
+            if block.has_seen(offset(leaf)) || (block.tracker.is_none() && block.count() >= room) {
                 continue;
             }
             block.mark_seen(offset(leaf), &geometry);
-            if block.sieve.as_mut().is_none_or(|sieve| sieve.keep(geometry.esi(leaf))) {
+            if block.tracker.as_mut().is_none_or(|tracker| tracker.keep(geometry.esi(leaf))) {
                 block.keep(leaf, symbol, &geometry);
                 self.journal.note(leaf);
                 self.arrivals.note(leaf);
@@ -261,7 +265,7 @@ impl PartialPayload {
         for (number, block) in (0..).zip(&mut self.blocks) {
             let known_symbols = self.prefix.known_symbols(&self.spec, number);
             if std::mem::replace(&mut block.known_symbols, known_symbols) != known_symbols {
-                (block.sieve, block.ticket, block.is_stuck, block.least_symbols) = (None, None, false, 0);
+                (block.tracker, block.ticket, block.is_stuck, block.least_symbols) = (None, None, false, 0);
                 // A result that was spilled may have rested on bytes that are no longer known.
                 block.is_solved = block.solved.is_some();
                 if block.spilled == 0 {
@@ -301,7 +305,7 @@ impl PartialPayload {
             prefix: self.prefix.clone(),
             symbols: block.slots.iter().map(|(leaf, slot)| (*leaf, block.symbol(*slot).clone())).collect(),
             spilled: if block.spilled > 0 { self.journal.stretches_of(number).to_vec() } else { Vec::new() },
-            rows: block.sieve.as_ref().map(|sieve| sieve.rows().clone()),
+            rows: block.tracker.as_ref().map(|tracker| tracker.rows().clone()),
         }
     }
 
@@ -311,17 +315,17 @@ impl PartialPayload {
         };
         block.ticket = None;
         match result {
-            Solved::Bytes(bytes) => (block.is_solved, block.solved, block.sieve) = (true, Some(bytes), None),
+            Solved::Bytes(bytes) => (block.is_solved, block.solved, block.tracker) = (true, Some(bytes), None),
             Solved::Takes(symbols) => block.least_symbols = symbols,
             Solved::PrefixUnreadable => self.start_again_without_prefix(),
             Solved::JournalUnreadable(_) => {}
             Solved::JournalDamaged => self.forget_block(number),
-            Solved::Short { mut sieve, useful } => {
+            Solved::Short { mut tracker, useful } => {
                 let geometry = self.geometry;
                 block.spilled = useful.iter().filter(|leaf| !block.slots.contains_key(leaf)).count() as u32;
-                // Those that came while the job ran have not been through this sieve.
-                block.retain(&geometry, |leaf| useful.binary_search(&leaf).is_ok() || sieve.keep(geometry.esi(leaf)));
-                (block.is_stuck, block.sieve) = (block.count() == useful.len(), Some(sieve));
+                // Those that came while the job ran have not been through this rank tracker.
+                block.retain(&geometry, |leaf| useful.binary_search(&leaf).is_ok() || tracker.keep(geometry.esi(leaf)));
+                (block.is_stuck, block.tracker) = (block.count() == useful.len(), Some(tracker));
             }
         }
     }

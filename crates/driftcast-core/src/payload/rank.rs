@@ -60,22 +60,22 @@ type Sum = [u64; 18];
 
 /// The span of the symbols of one block that have been kept.
 #[derive(Clone, Debug)]
-pub struct Sieve {
+pub struct RankTracker {
     rows: Arc<Rows>,
     /// What each intermediate symbol comes to, in terms of those that the kept symbols leave open.
     residue: Vec<Sum>,
     rank: usize,
 }
 
-impl Sieve {
+impl RankTracker {
     /// Starts with no symbol kept.
     pub fn new(rows: Arc<Rows>) -> Self {
         let unit = |column: usize| std::array::from_fn(|word| u64::from(word == column / 64) << (column % 64));
-        let mut sieve = Self { residue: (0..rows.columns).map(unit).collect(), rank: 0, rows };
-        for row in 0..sieve.rows.free_rows {
-            sieve.close(sieve.reduce(sieve.rows.row(row)));
+        let mut tracker = Self { residue: (0..rows.columns).map(unit).collect(), rank: 0, rows };
+        for row in 0..tracker.rows.free_rows {
+            tracker.close(tracker.reduce(tracker.rows.row(row)));
         }
-        sieve
+        tracker
     }
 
     /// The rows that it was made with, to share with other blocks.

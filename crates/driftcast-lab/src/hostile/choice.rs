@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use driftcast_core::payload::Geometry;
-use driftcast_core::payload::rank::{Rows, Sieve};
+use driftcast_core::payload::rank::{RankTracker, Rows};
 use fastrand::Rng;
 
 use super::arsenal::Target;
@@ -82,7 +82,7 @@ fn dependent(geometry: &Geometry, rows: &Arc<Rows>, block: u32, known: u32, rng:
     leaves.retain(|leaf| tolerance(*leaf) * 100 >= source * MIN_AVOIDED_PERCENT);
     leaves.sort_by_cached_key(|leaf| std::cmp::Reverse(tolerance(*leaf)));
 
-    let mut victim = Sieve::new(rows.clone());
+    let mut victim = RankTracker::new(rows.clone());
     for esi in 0..known {
         victim.keep(esi);
     }

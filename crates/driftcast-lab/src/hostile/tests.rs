@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use driftcast_core::Timestamp;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::payload::rank::{Rows, Sieve};
+use driftcast_core::payload::rank::{RankTracker, Rows};
 use driftcast_core::payload::{PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Head, Kind, Release};
 use driftcast_core::wire::{self, Part, Request};
@@ -140,11 +140,11 @@ fn dependent_symbols_outnumber_the_source_yet_leave_most_of_the_work() {
     for world in MTUS.map(|mtu| World::new(mtu, 0)) {
         let (spec, frames) = (world.current.checkpoint.payload, world.frames(Behaviour::Dependent, 1, 20_000));
         let (geometry, leaves) = (spec.geometry(), verify(&spec, &frames).0);
-        let mut sieve = Sieve::new(Arc::new(Rows::new(&geometry)));
-        let count = leaves.range(geometry.leaves_of(0)).map(|leaf| sieve.keep(geometry.esi(*leaf))).count() as u32;
+        let mut tracker = RankTracker::new(Arc::new(Rows::new(&geometry)));
+        let count = leaves.range(geometry.leaves_of(0)).map(|leaf| tracker.keep(geometry.esi(*leaf))).count() as u32;
         let mut honest = geometry.leaves_of(0).rev();
         let needed =
-            std::iter::from_fn(|| (sieve.lacking() > 0).then(|| sieve.keep(geometry.esi(honest.next().unwrap()))));
+            std::iter::from_fn(|| (tracker.lacking() > 0).then(|| tracker.keep(geometry.esi(honest.next().unwrap()))));
         let (source, needed) = (geometry.block_symbols, needed.count() as u32);
         assert!(
             count > source * 3 / 2 && needed * 2 > source,

@@ -11,7 +11,7 @@ use crate::encoding;
 use crate::memo;
 use crate::node::journal;
 use crate::node::prefix::Prefix;
-use crate::payload::rank::{Rows, Sieve};
+use crate::payload::rank::{RankTracker, Rows};
 use crate::payload::{self, MerkleCap, Node, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree};
 use crate::storage::{Key, Storage, StorageError};
 
@@ -29,9 +29,9 @@ pub struct Solve {
 
 pub enum Solved {
     Bytes(Bytes),
-    /// The symbols were not enough. `useful` is the leaves, in order, that raised the sieve's rank.
+    /// The symbols were not enough. `useful` is the leaves, in order, that raised the rank tracker's rank.
     Short {
-        sieve: Box<Sieve>,
+        tracker: Box<RankTracker>,
         useful: Vec<u32>,
     },
     /// The linear codec takes this many symbols in all, at least.
@@ -79,12 +79,12 @@ impl Solve {
         }
         let name = encoding::encode(&("rows", geometry.block_symbols));
         let rows = self.rows.clone().unwrap_or_else(|| memo::recall(&name, &[], || Rows::new(&geometry)));
-        let mut sieve = Box::new(Sieve::new(rows));
+        let mut tracker = Box::new(RankTracker::new(rows));
         for esi in 0..known_symbols {
-            sieve.keep(esi);
+            tracker.keep(esi);
         }
-        let useful = symbols.into_keys().filter(|leaf| sieve.keep(geometry.esi(*leaf))).collect();
-        Solved::Short { sieve, useful }
+        let useful = symbols.into_keys().filter(|leaf| tracker.keep(geometry.esi(*leaf))).collect();
+        Solved::Short { tracker, useful }
     }
 }
 
