@@ -1,13 +1,13 @@
 //! Accepting statements. The numbered steps are those of "Accepting a statement" in `docs/protocol.md`.
 
 mod assemblies;
-mod gate;
+mod limiter;
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::assemblies::{Assemblies, Placed};
-use self::gate::{Gate, Mark};
+use self::limiter::{Mark, VerifyLimiter};
 use super::agenda::Agenda;
 use super::catalog::{Catalog, NO_RIVAL};
 use super::class::{Class, STUCK_US};
@@ -23,7 +23,7 @@ use crate::{ClassId, Uptime, Version};
 /// The statements that are on their way into the catalog.
 #[derive(Default)]
 pub struct Admission {
-    gate: Gate,
+    limiter: VerifyLimiter,
     assemblies: Assemblies,
 }
 
@@ -66,23 +66,23 @@ impl From<StatementError> for Dropped {
 impl Admission {
     pub fn hear_head(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, head: &Head<'_>) {
         let Some(mark) = self.screen_head(cx, now, head) else { return };
-        if self.gate.is_open(now) {
+        if self.limiter.is_open(now) {
             self.check(cx, now, head, mark);
         } else {
-            self.gate.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
-            cx.agenda.timers.set_by(Timer::Verify, self.gate.next_turn_at());
+            self.limiter.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
+            cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
         }
     }
 
     pub fn check_waiting_heads(&mut self, cx: &mut Context<'_>, now: Uptime) {
-        while let Some(bytes) = self.gate.next_turn(now) {
+        while let Some(bytes) = self.limiter.next_turn(now) {
             if let Ok(head) = Head::parse(&bytes)
                 && let Some(mark) = self.screen_head(cx, now, &head)
             {
                 self.check(cx, now, &head, mark);
             }
         }
-        cx.agenda.timers.set_by(Timer::Verify, self.gate.next_turn_at());
+        cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
     }
 
     pub fn hear_piece(&mut self, cx: &mut Context<'_>, now: Uptime, piece: &[u8]) {
@@ -110,7 +110,7 @@ impl Admission {
             return Err(StatementError::BadStamp.into());
         }
         let mark: Mark = std::array::from_fn(|i| stamp[24 + i]);
-        if self.gate.is_known_bad(&mark) {
+        if self.limiter.is_known_bad(&mark) {
             refused.known_bad += 1;
             return Err(StatementError::BadSignature.into());
         }
@@ -118,11 +118,11 @@ impl Admission {
     }
 
     fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) {
-        self.gate.charge(now, 1);
+        self.limiter.charge(now, 1);
         match cx.check_signature(head) {
             Ok(()) if head.has_more() => self.assemblies.insert(head, &mut cx.agenda.counters.refused),
             Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
-            Err(_) => self.gate.remember_bad(mark, &mut cx.agenda.counters.refused),
+            Err(_) => self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused),
         }
     }
 
@@ -132,7 +132,7 @@ impl Admission {
             && let Ok(mark) = self.screen(cx, now, &statement.head())
             && self.accept(cx, now, statement).is_err()
         {
-            self.gate.remember_bad(mark, &mut cx.agenda.counters.refused);
+            self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused);
         }
     }
 
@@ -166,11 +166,11 @@ impl Admission {
 
     fn accept_root(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
         let checks = statement.to_bytes().len() as u64 / 96;
-        self.gate.charge(now, checks);
+        self.limiter.charge(now, checks);
         cx.agenda.counters.signature_checks += checks;
         cx.catalog.trust.extend(statement)?;
         cx.catalog.rotated();
-        self.gate.forget_bad();
+        self.limiter.forget_bad();
         cx.agenda.queue(Task::SaveTrust(cx.catalog.trust.clone()));
         cx.agenda.events.push_back(Event::Rotated { epoch: cx.catalog.trust.epoch() });
         cx.agenda.plan_is_stale = true;
@@ -190,7 +190,7 @@ impl Admission {
         }
         if is_live && release.retires {
             // A release that was refused for want of room may fit now.
-            self.gate.forget_bad();
+            self.limiter.forget_bad();
         }
         if cx.catalog.disputes(&release) {
             return Err(StatementError::Invalid("the issuer's heartbeat gives this version to another bundle"));

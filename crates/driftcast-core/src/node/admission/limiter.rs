@@ -19,7 +19,7 @@ const MAX_COUNTED: usize = 7168;
 pub type Mark = [u8; 8];
 
 #[derive(Default)]
-pub struct Gate {
+pub struct VerifyLimiter {
     /// When the checks made so far will have been paid for.
     paid_at: Uptime,
     /// One head for each link, so a flood on one link cannot crowd out another.
@@ -41,7 +41,7 @@ struct Draw {
     ties: u32,
 }
 
-impl Gate {
+impl VerifyLimiter {
     pub fn is_known_bad(&self, mark: &Mark) -> bool {
         self.bad.contains(mark)
     }
