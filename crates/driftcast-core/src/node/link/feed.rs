@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use super::spool::{Run, Spool, Written};
+use super::proofs::{ProofPlanner, Run, Written};
 use super::{Effects, LinkConfig, LinkId, View};
 use crate::node::Counters;
 use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
@@ -34,7 +34,7 @@ pub struct Feed {
     origin: u32,
     next_block: u32,
     batches: VecDeque<Batch>,
-    pub spool: Spool,
+    pub proofs: ProofPlanner,
     /// Subtrees ordered since the owner last reset this.
     pub mints: u64,
 }
@@ -64,7 +64,7 @@ impl Feed {
             // Many holders that each get a thin share of a channel would otherwise all stay in the first block.
             next_block: rng.u32(..geometry.blocks),
             batches: VecDeque::new(),
-            spool: Spool::default(),
+            proofs: ProofPlanner::default(),
             mints: 0,
         }
     }
@@ -167,7 +167,7 @@ impl Feed {
         let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return false };
         let Some(subtree) = self.batches[place].subtree.as_deref() else { return false };
         let run = self.run_of(&self.batches[place]);
-        let written = self.spool.write(&run, &(subtree, holding), mtu - out.len(), out);
+        let written = self.proofs.write(&run, &(subtree, holding), mtu - out.len(), out);
         let Some(sent) = finish_frame(written, effects.counters, out, |leaves, out| {
             out.extend_from_slice(subtree.symbols(leaves));
         }) else {
@@ -183,7 +183,7 @@ impl Feed {
     }
 }
 
-/// Appends the symbols that a spool has left room for, and counts the frame. Returns how many there were, or
+/// Appends the symbols that a proof planner has left room for, and counts the frame. Returns how many there were, or
 /// `None`, with `out` emptied, if nothing could be sent.
 pub fn finish_frame(
     written: Written,

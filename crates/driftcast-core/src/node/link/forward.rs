@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::feed::finish_frame;
 use super::leaves::LeafSet;
-use super::spool::{Run, Spool};
+use super::proofs::{ProofPlanner, Run};
 use crate::Uptime;
 use crate::node::Counters;
 use crate::node::partial::PartialPayload;
@@ -31,7 +31,7 @@ pub struct Forwarder {
     /// Whether `known` has every leaf of the blocks that are owed, up to `arrived`.
     is_searched: bool,
     in_flight: VecDeque<(Uptime, u32)>,
-    pub spool: Spool,
+    pub proofs: ProofPlanner,
 }
 
 impl Forwarder {
@@ -92,7 +92,7 @@ impl Forwarder {
             (geometry.block_of(first), |leaf: &u32| self.lacked.contains(leaf) && partial.symbol(*leaf).is_some());
         let count = (first..geometry.leaves_of(block).end).take(MAX_RUN as usize).take_while(is_lacked).count() as u32;
         let run = Run { id, geometry, leaves: first..first + count, limit: count.min(self.owed[&block]) };
-        let written = (count > 0).then(|| self.spool.write(&run, &partial.tree, mtu - out.len(), out))?;
+        let written = (count > 0).then(|| self.proofs.write(&run, &partial.tree, mtu - out.len(), out))?;
         let sent = finish_frame(written, counters, out, |leaves, out| {
             leaves.filter_map(|leaf| partial.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));
         })?;

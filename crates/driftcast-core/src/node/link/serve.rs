@@ -9,7 +9,7 @@ use super::contention::next_gap_us;
 use super::fair::Flow;
 use super::feed::Feed;
 use super::forward::Forwarder;
-use super::spool::Spool;
+use super::proofs::ProofPlanner;
 use super::tenure::Tenure;
 use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, View};
@@ -68,10 +68,10 @@ impl Supply {
         }
     }
 
-    fn spool(&mut self) -> &mut Spool {
+    fn proofs(&mut self) -> &mut ProofPlanner {
         match self {
-            Self::Mint(feed) => &mut feed.spool,
-            Self::Forward(forwarder) => &mut forwarder.spool,
+            Self::Mint(feed) => &mut feed.proofs,
+            Self::Forward(forwarder) => &mut forwarder.proofs,
         }
     }
 }
@@ -243,7 +243,7 @@ impl Stream {
         self.refill_at = Some(now);
         // After a pause, the asker may have none of the nodes that recent proofs ended at.
         if !self.can_send() {
-            self.supply.spool().restart();
+            self.supply.proofs().restart();
             self.sent_frames = 0;
         }
         if self.is_forwarding() && request.map.len == 0 && self.tenure.is_none() {
@@ -310,7 +310,7 @@ impl Stream {
         // A short answer would be over before its proofs' upper nodes came round again.
         let owed_bytes = before.values().map(|owed| u64::from(*owed) * u64::from(self.spec.symbol_size)).sum::<u64>();
         if owed_bytes <= timing.short_bytes() && self.sent_frames % ANCHOR_FRAMES == ANCHOR_FRAMES - 1 {
-            self.supply.spool().restart();
+            self.supply.proofs().restart();
         }
         self.sent_frames += 1;
         let is_written = match &mut self.supply {

@@ -18,7 +18,7 @@ pub const ANCHOR_EVERY: u32 = 8;
 const LEAN_HEIGHT: usize = 2;
 
 #[derive(Default)]
-pub struct Spool {
+pub struct ProofPlanner {
     /// The last leaf of each recent frame.
     recent: VecDeque<u32>,
     /// Frames of symbols since the last whole path or anchor.
@@ -59,7 +59,7 @@ pub enum Written {
     TooLarge,
 }
 
-impl Spool {
+impl ProofPlanner {
     /// Makes the next frame useful to someone who has heard none before.
     pub fn restart(&mut self) {
         (self.anchored, self.since_whole) = (0..0, WHOLE_PATH_EVERY);
