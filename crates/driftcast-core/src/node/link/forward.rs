@@ -5,9 +5,9 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use super::feed::finish_frame;
 use super::leaves::LeafSet;
 use super::proofs::{ProofPlanner, Run};
+use super::source::finish_frame;
 use crate::Uptime;
 use crate::node::Counters;
 use crate::node::partial::PartialPayload;

@@ -7,9 +7,9 @@ use fastrand::Rng;
 
 use super::contention::next_gap_us;
 use super::fair::Flow;
-use super::feed::Feed;
 use super::forward::Forwarder;
 use super::proofs::ProofPlanner;
+use super::source::SymbolSource;
 use super::tenure::Tenure;
 use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, View};
@@ -49,7 +49,7 @@ pub struct Stream {
 }
 
 enum Supply {
-    Mint(Box<Feed>),
+    Mint(Box<SymbolSource>),
     Forward(Box<Forwarder>),
 }
 
@@ -63,14 +63,14 @@ pub struct Streams {
 impl Supply {
     fn owed(&mut self) -> &mut BTreeMap<u32, u32> {
         match self {
-            Self::Mint(feed) => &mut feed.owed,
+            Self::Mint(source) => &mut source.owed,
             Self::Forward(forwarder) => &mut forwarder.owed,
         }
     }
 
     fn proofs(&mut self) -> &mut ProofPlanner {
         match self {
-            Self::Mint(feed) => &mut feed.proofs,
+            Self::Mint(source) => &mut source.proofs,
             Self::Forward(forwarder) => &mut forwarder.proofs,
         }
     }
@@ -86,7 +86,9 @@ impl Streams {
             return Supply::Forward(Box::default());
         }
         let mut rng = Rng::with_seed(seed ^ touched ^ u64::from_le_bytes(holding.spec.id.tag()));
-        Supply::Mint(Feed::new(&holding.spec, link, &timing.config, [touched, holding.received], &mut rng).into())
+        Supply::Mint(
+            SymbolSource::new(&holding.spec, link, &timing.config, [touched, holding.received], &mut rng).into(),
+        )
     }
 
     pub fn link(&self) -> LinkId {
@@ -153,8 +155,8 @@ impl Streams {
 
     pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
         for stream in self.all.iter_mut().filter(|stream| stream.spec.id == id) {
-            if let Supply::Mint(feed) = &mut stream.supply {
-                feed.minted(subtree);
+            if let Supply::Mint(source) = &mut stream.supply {
+                source.minted(subtree);
                 stream.refill_at = Some(Uptime(0));
             }
         }
@@ -192,7 +194,7 @@ impl Stream {
 
     pub fn is_owing(&self) -> bool {
         let owed = match &self.supply {
-            Supply::Mint(feed) => &feed.owed,
+            Supply::Mint(source) => &source.owed,
             Supply::Forward(forwarder) => &forwarder.owed,
         };
         owed.values().any(|owed| *owed > 0)
@@ -279,17 +281,17 @@ impl Stream {
             return;
         }
         match &mut self.supply {
-            Supply::Mint(feed) => {
+            Supply::Mint(source) => {
                 let cost_us =
                     timing.config.airtime_us(usize::from(self.spec.symbol_size) * SUBTREE_LEAVES as usize / 4);
-                self.mints_paid_at = self.mints_paid_at.max(now) + std::mem::take(&mut feed.mints) * cost_us;
+                self.mints_paid_at = self.mints_paid_at.max(now) + std::mem::take(&mut source.mints) * cost_us;
                 let free_at = Uptime(self.mints_paid_at.0.saturating_sub(MINT_BURST * cost_us));
                 if free_at <= now {
-                    feed.keep_ahead_of(&timing.config);
-                    feed.refill(cx.view, &mut cx.effects);
+                    source.keep_ahead_of(&timing.config);
+                    source.refill(cx.view, &mut cx.effects);
                 }
                 (self.is_ready, self.refill_at) =
-                    (free_at <= now && feed.is_ready(), Some(free_at).filter(|at| *at > now));
+                    (free_at <= now && source.is_ready(), Some(free_at).filter(|at| *at > now));
             }
             Supply::Forward(forwarder) => {
                 let partial = cx.view.partial(self.spec.id);
@@ -314,7 +316,7 @@ impl Stream {
         }
         self.sent_frames += 1;
         let is_written = match &mut self.supply {
-            Supply::Mint(feed) => feed.write(cx.view, &mut cx.effects, mtu, out),
+            Supply::Mint(source) => source.write(cx.view, &mut cx.effects, mtu, out),
             Supply::Forward(forwarder) => cx.view.partial(self.spec.id).is_some_and(|partial| {
                 forwarder.write(now, self.spec.id, partial, mtu, cx.effects.counters, out).is_some()
             }),

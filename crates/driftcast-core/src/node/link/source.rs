@@ -21,7 +21,7 @@ struct Batch {
     subtree: Option<Arc<Subtree>>,
 }
 
-pub struct Feed {
+pub struct SymbolSource {
     pub spec: PayloadSpec,
     geometry: Geometry,
     link: LinkId,
@@ -43,9 +43,9 @@ fn ahead_leaves(config: &LinkConfig, geometry: &Geometry) -> u32 {
     (config.bytes_in(AHEAD_US).max(4 * config.mtu as u64) / geometry.symbol_size as u64).min(1 << 20) as u32
 }
 
-impl Feed {
+impl SymbolSource {
     /// `touched` is from the want that asks for it and then, to settle ties, from this device's own download. It only
-    /// picks among a few random starts, so a false one cannot steer the feed to symbols that others have.
+    /// picks among a few random starts, so a false one cannot steer the source to symbols that others have.
     pub fn new(spec: &PayloadSpec, link: LinkId, config: &LinkConfig, touched: [u64; 2], rng: &mut Rng) -> Self {
         let geometry = spec.geometry();
         let clear_run = |origin: &u32| {
@@ -162,7 +162,7 @@ impl Feed {
         Run { id: self.spec.id, geometry: self.geometry, leaves, limit }
     }
 
-    /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the feed can go on.
+    /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the source can go on.
     pub fn write(&mut self, view: View<'_>, effects: &mut Effects<'_>, mtu: usize, out: &mut Vec<u8>) -> bool {
         let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return false };
         let Some(subtree) = self.batches[place].subtree.as_deref() else { return false };
