@@ -8,10 +8,11 @@ use crate::payload::PayloadId;
 use crate::statement::{Head, Release};
 use crate::{ClassName, Timestamp, Uptime, Version};
 
-/// How long an in-between release that made no progress is refused, so that others get a turn. The second number is
-/// added for each such release, and is longer than a turn, so a relay that has many cannot go round them for ever.
-const SPURN_US: (u64, u64) = (60_000_000, 6_000_000);
-const MAX_SPURNED: usize = 512;
+/// How long an in-between release that made no progress is refused, so that others get a turn.
+const COOLDOWN_US: u64 = 60_000_000;
+/// Added for each such release. It is longer than a turn, so a relay that has many cannot go round them for ever.
+const COOLDOWN_EACH_US: u64 = 6_000_000;
+const MAX_COOLING: usize = 512;
 /// An in-between release that has had no new symbol for this long gives way: to the newest, or to another like it.
 pub const STUCK_US: u64 = 3_000_000;
 
@@ -37,7 +38,7 @@ pub struct Class {
     pub confirmed: Option<(Version, Timestamp)>,
     pub dates: Dates,
     pub work: Work,
-    spurned: Vec<(Version, Uptime)>,
+    cooling: Vec<(Version, Uptime)>,
 }
 
 /// How bringing the class up to date is going.
@@ -83,7 +84,7 @@ impl Class {
             confirmed: None,
             dates: Dates::default(),
             work: Work::default(),
-            spurned: Vec::new(),
+            cooling: Vec::new(),
         }
     }
 
@@ -144,11 +145,11 @@ impl Class {
         if is_too_low || version <= self.active_version() {
             return false;
         }
-        let spurn_us = SPURN_US.0 + SPURN_US.1 * self.spurned.len() as u64;
+        let cooldown_us = COOLDOWN_US + COOLDOWN_EACH_US * self.cooling.len() as u64;
         version > self.newest_version()
             || (version < self.newest_version()
                 && self.lacks_urgent(urgent)
-                && !self.spurned.iter().any(|(spurned, at)| *spurned == version && now.since(*at) < spurn_us)
+                && !self.cooling.iter().any(|(cooling, at)| *cooling == version && now.since(*at) < cooldown_us)
                 && self.fallback().is_none_or(|fallback| fallback.version != version && stuck()))
     }
 
@@ -157,9 +158,9 @@ impl Class {
         self.dates.hear(release.issued, now);
         if release.version < self.newest_version() {
             if let Some((old, _)) = self.fallback.replace((release, now)) {
-                self.spurned.retain(|(version, _)| *version != old.version);
-                self.spurned.insert(0, (old.version, now));
-                self.spurned.truncate(MAX_SPURNED);
+                self.cooling.retain(|(version, _)| *version != old.version);
+                self.cooling.insert(0, (old.version, now));
+                self.cooling.truncate(MAX_COOLING);
             }
         } else if let Some(old) = self.newest.replace(release) {
             self.rival = None;
@@ -175,7 +176,7 @@ impl Class {
         self.floor = self.floor.max(Some(release.version));
         self.fallback
             .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
-        self.spurned.retain(|(version, _)| *version > release.version);
+        self.cooling.retain(|(version, _)| *version > release.version);
         self.bounds = vec![release.clone()];
         self.active = Some(release);
     }
