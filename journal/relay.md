@@ -28,7 +28,7 @@ that over 1% of trucks had nothing when the run ended.
 | `dependent` | 3.06 | 4.4 | 5.0 |
 | `saturation` | 3.62 | 4.3 | 4.5 |
 
-The last two got worse: an attacker's genuine symbols used to help, and now a holder gives way to them for a while.
+The last two got worse. We did not trace why; an attacker's genuine symbols used to help there.
 The first working version (`7ea1e3d`) has no real radio in its lab, so it can be compared only on the old cases, where it
 gave 4.11 on `yard`, 5.44 on `crowd`, 0.63 on `pass-patch` and 3.19 on `dependent`.
 
@@ -55,8 +55,8 @@ to 14.3 whatever is switched.
   advert carries the requests, so `muzzle` is saved by that one floor. The others are kept for their guarantee, which
   the property test in `trickle.rs` and the tests in `liars.rs` state. On five seeds of `big-yard`, plain Trickle did
   better: 13.4 to 16.8, against 9.8 to 38. A forced volunteer is one more hidden sender.
-- **Priorities showed no gain either**, since none of these cases has two streams on one sender when the revocation
-  comes. The cases that do, `sensor-yard` and `rush-hour`, were too slow to run for each switch.
+- **Priorities showed no gain either**. A small patch needs only a few turns, whatever its weight. The cases that
+  should show it, `sensor-yard` and `rush-hour`, were too slow to run for each switch.
 
 ## What failed on the way
 
@@ -87,10 +87,10 @@ that its other sender is real.
 
 ## Wrong guesses
 
-- We expected less code. The relay's own files have about as many lines as before, with the tests now beside them. There are
-  about 40 named constants, most in `tuning.rs`, against 80.
+- We expected less code and half the constants. Without tests and the beam, `node/link/` grew from 2,600 lines to 3,985, and
+  its named constants fell only from 79 to 73, counting limits and units. Choosing senders, forwarding and measuring are all new.
 - We thought that a sender's first round could be taken on trust. The search for [the worst liar](worst-liar.md) spaced
   its requests so that every round was the first, and silenced a holder with one repeated symbol.
-- Skipping a round also moved its deadline, which let a replayed statement silence a holder. A property test caught it.
+- Skipping a round also moved its deadline, which let a replayed statement silence a holder. A test caught it.
 - A request looked cheap. In `rush-hour`, 300 partial holders each went through all their symbols for every forged
   one, which was 80% of the simulator's time and would have been most of a truck's.
