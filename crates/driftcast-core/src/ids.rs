@@ -64,7 +64,7 @@ impl fmt::Display for ClassName {
     }
 }
 
-/// Stands for a class name in offers and heartbeats. An issuer refuses a second name with the same id.
+/// Stands for a class name in adverts and heartbeats. An issuer refuses a second name with the same id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ClassId(pub [u8; 4]);
 

@@ -24,7 +24,7 @@ pub struct Agenda {
 #[derive(Default)]
 pub struct News {
     pub statements: Vec<Statement>,
-    /// Whether the wants or the payloads on offer changed.
+    /// Whether the wanted or the held payloads changed.
     pub has_new_plan: bool,
     /// The link that brought the statements, if one did.
     pub link: Option<LinkId>,

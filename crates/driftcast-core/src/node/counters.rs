@@ -40,7 +40,7 @@ counters! {
         storage_errors: "Changes to the store that failed",
         neighbours_met: "Neighbours that came within range on shared links",
         neighbours_current: "Neighbours that knew the newest releases and wanted nothing when they came within range",
-        sent_control_bytes: "Bytes of offers and wants sent",
+        sent_control_bytes: "Bytes of adverts and requests sent",
         sent_statement_bytes: "Bytes of signed statements sent",
         sent_proof_bytes: "Bytes of proofs and symbol headers sent",
         sent_symbol_bytes: "Bytes of symbols sent",

@@ -110,7 +110,7 @@ pub struct LinkStatus {
     pub id: LinkId,
     /// Who can send and who can hear on it.
     pub kind: LinkKind,
-    /// An estimate, from the offers heard lately.
+    /// An estimate, from the adverts heard lately.
     pub neighbours: u32,
     /// Since the last frame came in.
     pub last_heard_s: Option<f64>,

@@ -14,7 +14,7 @@ fn want(published: &Published, symbols: u16, urgent: bool) -> Vec<u8> {
     frame
 }
 
-/// The offers of 200 devices that know of this release, as one liar could send them.
+/// The adverts of 200 devices that know of this release, as one liar could send them.
 fn false_crowd(signer: &Signer, published: &Published) -> Vec<Vec<u8>> {
     (100..300).map(|seed| Device::new(signer, seed, slow_radio()).holding(published).speak().unwrap()).collect()
 }
@@ -50,12 +50,12 @@ fn a_false_crowd_cannot_silence_a_device_on_a_slow_link() {
     let (crowd, mut device) =
         (false_crowd(&signer, &published), Device::new(&signer, 1, slow_radio()).holding(&published));
     for contact in 0..6 {
-        let mut offers = 0;
+        let mut adverts = 0;
         for _minute in 0..10 {
-            crowd.iter().for_each(|offer| device.hear(offer));
-            offers += monologue(&mut device, 60).len();
+            crowd.iter().for_each(|advert| device.hear(advert));
+            adverts += monologue(&mut device, 60).len();
         }
-        assert!(offers >= 2, "{offers} offers in the ten minutes of contact {contact}");
+        assert!(adverts >= 2, "{adverts} adverts in the ten minutes of contact {contact}");
     }
 }
 
@@ -69,8 +69,8 @@ fn a_wiped_device_that_has_the_payload_asks_for_the_heartbeat_that_vouches_for_i
         device.is_enrolled = false;
         device.restart();
         device = device.holding(&published);
-        // Its regular offer, which would draw the heartbeat too, is now minutes away.
-        crowd.iter().for_each(|offer| device.hear(offer));
+        // Its regular advert, which would draw the heartbeat too, is now minutes away.
+        crowd.iter().for_each(|advert| device.hear(advert));
         monologue(&mut device, 10);
         assert!(!device.has(&published));
 
@@ -165,12 +165,12 @@ fn a_device_with_two_neighbours_on_a_slow_radio_asks_often_enough_for_a_burst_of
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 500), false);
     let mut device = Device::new(&signer, 2, slow_radio());
-    let offers = &false_crowd(&signer, &published)[..2];
-    offers.iter().for_each(|offer| device.hear(offer));
+    let adverts = &false_crowd(&signer, &published)[..2];
+    adverts.iter().for_each(|advert| device.hear(advert));
     device.hear_statement(published.release.statement());
     let mut wants = 0;
     for _minute in 0..10 {
-        offers.iter().for_each(|offer| device.hear(offer));
+        adverts.iter().for_each(|advert| device.hear(advert));
         wants += monologue(&mut device, 60).len();
     }
     assert!((35..70).contains(&wants), "{wants} wants in ten minutes");

@@ -157,7 +157,7 @@ impl Admission {
         cx.agenda.counters.statements_accepted += 1;
         let news = &mut cx.agenda.news.get_or_insert_default().statements;
         if statement.head().kind == Kind::Heartbeat {
-            // No offer can ask for these, and the issuer cannot settle a dispute that it never hears of.
+            // No advert can ask for these, and the issuer cannot settle a dispute that it never hears of.
             news.extend(cx.catalog.kept().map(|release| release.statement().clone()));
         }
         news.push(statement);
