@@ -69,3 +69,18 @@ Two things could differ in other runs, and both are intended:
 - `plan_is_stale` is still set by hand wherever an input of the plan changes. Comparing the inputs instead would cost a
   pass over the catalog for each frame.
 - The plan has no unit tests of its own, though it can now be called without a node.
+
+## Names
+
+The private words were then replaced, one commit each. Four of the scenarios above (all but `sat-patch` and `churn`) gave
+the same record before and after. Stored files and test vectors keep the word `crown`.
+
+| Was | Is |
+|---|---|
+| `Sheaf`, `kin` | `Subtree`, `covering_span` |
+| `Crown` | `MerkleCap` |
+| `Gather`, `Stock`, `Intake` | `PartialPayload`, `PayloadState`, `InsertResult` |
+| `Sieve` | `RankTracker` |
+| `Gate` | `VerifyLimiter` |
+| `Spool` | `ProofPlanner` |
+| a link's `Feed` | `SymbolSource` |
