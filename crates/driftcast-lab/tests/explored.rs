@@ -178,3 +178,22 @@ fn junk_on_a_slow_radio_does_not_pass_for_a_holder_that_is_serving_others() {
         rig
     });
 }
+
+#[test]
+fn an_urgent_release_leaves_another_class_enough_of_a_beam_for_its_deadline() {
+    for (rate_bps, loss, urgent_len, len) in [(19_000, 0.23, 18_000, 5_000), (91_000, 0.0, 1_700, 67_000)] {
+        assert_delivered(|seed| {
+            let mut rig = slow_fleet(seed, 4, rate_bps, 256);
+            let link = rig.spec.links.get_mut("v2v").unwrap();
+            (link.senders, link.loss) = (Some(vec!["issuer".into()]), loss);
+            let (urgent, mut list) = (rig.noise(urgent_len), rig.noise(len).to_vec());
+            rig.publish_bytes("list", list.clone().into(), false);
+            list.extend(rig.noise(100));
+            rig.publish_bytes("list", list.into(), false);
+            rig.publish_bytes("revocations", urgent, true);
+            rig.wait(5.0);
+            rig.meet("issuer t0..t3", 600.0);
+            rig
+        });
+    }
+}

@@ -145,6 +145,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
         false => IN_CALM,
     };
     admit(claims, budget, &mut demands);
+    widen_floors(&items, &mut demands);
     items.iter_mut().zip(fill(&demands)).for_each(|(item, share)| item.share = share);
     for (place, need_bytes) in openings {
         let item = &mut items[place];
@@ -225,6 +226,15 @@ fn admit(mut claims: Vec<Claim>, budget: Budget, demands: &mut [Demand]) {
     }
     let part = (budget.floors - granted).clamp(0.0, budget.overdue) / overdue.len() as f64;
     overdue.into_iter().for_each(|place| demands[place].floor += part);
+}
+
+/// A floor is only just enough, and a thin one spends much on statements that a listener must hear first. So ordinary
+/// payloads always share what even a rush leaves them.
+fn widen_floors(items: &[Item], demands: &mut [Demand]) {
+    let ordinary = demands.iter_mut().zip(items).filter(|(_, item)| item.traffic == Traffic::Ordinary);
+    let ordinary: Vec<_> = ordinary.map(|(demand, _)| demand).filter(|demand| demand.floor > 0.0).collect();
+    let factor = IN_RUSH.floors / ordinary.iter().map(|demand| demand.floor).sum::<f64>();
+    ordinary.into_iter().for_each(|demand| demand.floor = demand.floor.max((factor * demand.floor).min(demand.cap)));
 }
 
 /// Shares that add up to 1, each its weight times one common level, held between its floor and its cap.
