@@ -13,7 +13,8 @@ use super::tenure::Tenure;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
 use super::tuning::{
-    LINE_NEIGHBOURS, LONGEST_SILENCE_US, MAX_REQUESTS, NONCE_US, PARTIAL_LABEL, REPEATS, Timing, YIELDED_TURNS,
+    LINE_NEIGHBOURS, LONGEST_SILENCE_US, MAX_REQUESTS, NONCE_US, PARTIAL_LABEL, REPEATS, REQUEST_ROUND_TRIPS, Timing,
+    YIELDED_TURNS,
 };
 use super::{Allowance, Context, LinkId, Traffic, advert};
 use crate::Uptime;
@@ -261,8 +262,8 @@ impl Shared {
             tenure.give_way(now, request, &self.timers);
         }
         if is_asked {
-            self.frame.is_served =
-                stream.hear(cx, request, Uptime(now.0.saturating_sub(timing.slot_us + timing.round_trip_us)));
+            let request_age_us = timing.slot_us + REQUEST_ROUND_TRIPS * timing.round_trip_us;
+            self.frame.is_served = stream.hear(cx, request, Uptime(now.0.saturating_sub(request_age_us)));
             let asked_bytes =
                 request.needs.iter().map(|need| u64::from(*need) * u64::from(holding.spec.symbol_size)).sum();
             stream.tenure.iter_mut().for_each(|tenure| tenure.hear(now, request, asked_bytes, &mut self.timers));

@@ -78,6 +78,9 @@ pub const PARTIAL_LABEL: u8 = 48;
 
 /// One request covers about this much, which is also the most that it can set flowing.
 pub const REQUEST_BYTES: usize = 4_000_000;
+/// On a radio whose turnaround is measured, a request is taken to be this many round trips old. It has waited in the
+/// asker's modem for the sender's burst to end, and asks again for all that came meanwhile.
+pub const REQUEST_ROUND_TRIPS: u64 = 3;
 /// The most requests in a frame.
 pub const MAX_REQUESTS: usize = 4;
 /// The most payloads that one link serves at once. The least pressing gives way.
