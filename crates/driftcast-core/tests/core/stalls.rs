@@ -1,6 +1,7 @@
 //! Stalls that the explorer found, each cut down to the one rule that ends it.
 
 use driftcast_core::node::{LinkConfig, LinkKind};
+use driftcast_core::wire::{self, Part, Priority};
 
 use crate::rig::*;
 
@@ -262,4 +263,43 @@ fn a_checkpoint_that_cannot_be_reproduced_is_counted_reported_and_fetched() {
     let mut events = std::iter::from_fn(|| truck.node.poll_event());
     assert!(events.any(|event| matches!(event, driftcast_core::node::Event::Trouble { message } if message.contains("checkpoint of policy"))));
     fetch(&mut truck, &mut Device::new(&signer, 3, radio(1400)), &new, 0.0, 3.0);
+}
+
+#[test]
+fn a_gate_that_gets_what_it_needed_from_elsewhere_serves_its_crowd_at_once() {
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("policy", &noise(1, 20_000), false);
+    let mut gate = Device::new(&signer, 1, radio(1400));
+    false_crowd(&signer, &published)[..20].iter().for_each(|advert| gate.hear(advert));
+    gate.hear_statement(published.release.statement());
+    gate.speak();
+    gate = gate.holding(&published);
+    gate.hear(&want(&published, 10, false));
+    monologue(&mut gate, 1);
+    assert!(gate.node.counters().sent_symbol_bytes > 0);
+}
+
+#[test]
+fn a_device_calls_for_another_sender_of_an_urgent_payload_while_an_ordinary_one_is_coming() {
+    let mut signer = Signer::new(1400, 4);
+    let (urgent, maps) =
+        (signer.whole("list", &noise(1, 50_000), true), signer.whole("maps", &noise(2, 200_000), false));
+    let labelled = |label, symbols: &[u8]| {
+        let mut frame = Vec::new();
+        wire::write_label(&mut frame, label);
+        [&frame, symbols].concat()
+    };
+    let mut device = Device::new(&signer, 1, radio(1400));
+    [&urgent, &maps].iter().for_each(|published| device.hear_statement(published.release.statement()));
+    // The sender of the urgent payload leaves after one frame.
+    device.hear(&labelled(1, &urgent.frames(0..1)[0]));
+    let mut has_called = false;
+    for symbols in maps.frames(0..30) {
+        device.hear(&labelled(2, &symbols));
+        device.pass(4000);
+        let is_call =
+            |part: Part<'_>| matches!(part, Part::Request(it) if it.priority == Priority::Urgent && it.is_open);
+        has_called |= device.speak().is_some_and(|frame| wire::parts(&frame).any(is_call));
+    }
+    assert!(has_called && device.node.counters().symbols_accepted == 31);
 }

@@ -10,12 +10,15 @@ use super::tuning::{Timing, weight};
 use super::{Allowance, Context, LinkId, Silence, Traffic};
 use crate::Uptime;
 use crate::payload::PayloadId;
+use crate::wire::Priority;
 
 pub struct Outbox {
     pub statements: Statements,
     pub streams: Streams,
     /// By priority: no symbols are sent before this.
     pub held_until: [Uptime; 3],
+    /// Until then, only urgent symbols are sent, since this device is waiting for an answer of its own.
+    pub waiting_until: Uptime,
     /// Until then, nothing is sent but reports and pressing statements.
     pub muted_until: Uptime,
     queue: FairQueue,
@@ -42,17 +45,21 @@ pub enum Next {
 
 impl Outbox {
     pub fn new(link: LinkId, seed: u64) -> Self {
-        let (statements, held_until, muted_until, queue, report, statement_flows) = Default::default();
-        Self { statements, streams: Streams::new(link, seed), held_until, muted_until, queue, report, statement_flows }
+        let (statements, held_until, waiting_until, muted_until, queue, report, statement_flows) = Default::default();
+        let streams = Streams::new(link, seed);
+        Self { statements, streams, held_until, waiting_until, muted_until, queue, report, statement_flows }
+    }
+
+    /// When symbols of this priority need no longer give way to others' symbols, or to an awaited answer.
+    pub fn yields_until(&self, priority: Priority) -> Uptime {
+        let held_until = self.held_until[priority as usize];
+        if priority == Priority::Urgent { held_until } else { held_until.max(self.waiting_until) }
     }
 
     /// When the stream's priority is next let through. `None` while the budget holds it back.
     fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
         let priority = stream.priority(timing);
-        timing
-            .config
-            .permits(allowance, traffic(priority))
-            .then_some(self.held_until[priority as usize].max(self.muted_until))
+        timing.config.permits(allowance, traffic(priority)).then_some(self.yields_until(priority).max(self.muted_until))
     }
 
     fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance) -> Option<Uptime> {

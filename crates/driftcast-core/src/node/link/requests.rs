@@ -52,6 +52,8 @@ pub struct Requests {
 pub struct Transfer {
     pub choice: Choice,
     useful_at: Option<Uptime>,
+    /// On a shared link: how often it has been asked for since it stopped coming.
+    unanswered: u8,
     /// The mean time between frames of useful symbols.
     gap_us: u64,
     /// The airtime of useful frames, less a share of the time that they took to come.
@@ -126,6 +128,7 @@ impl Requests {
         let (now, transfer) = (cx.now, self.transfers.entry(arrival.id).or_default());
         let gap_us = transfer.useful_at.map_or(0, |at| now.since(at)).min(longest_gap_us);
         (transfer.useful_at, transfer.gap_us) = (Some(now), (7 * transfer.gap_us + gap_us) / 8);
+        transfer.unanswered = 0;
         // The frame is counted once more when it is heard as a hint.
         transfer.redundant = transfer.redundant.saturating_sub(2);
         let hear = |label| transfer.choice.hear(cx.real_now, timing, label, arrival.leaves.clone(), arrival.bytes);
@@ -202,6 +205,9 @@ impl Transfer {
     ) -> Request {
         let Occasion { now, timing, fruitless, draw, others, .. } = *occasion;
         let (geometry, is_flowing) = (partial.geometry, self.is_flowing(now, timing));
+        // Symbols of another payload are no sign that this one's senders are still there.
+        let fruitless = fruitless.max(self.unanswered);
+        self.unanswered = self.unanswered.saturating_add(u8::from(others > Some(0) && !is_flowing));
         let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| partial.need(*block) > 0).collect();
         let span =
             (REQUEST_BYTES / geometry.block_bytes()).max(2).min(room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;

@@ -246,7 +246,7 @@ impl Shared {
         let mut streams = self.outbox.streams.all.iter().filter(|stream| stream.spec.id == holding.spec.id);
         let is_chosen = streams.any(|stream| stream.tenure.iter().any(|tenure| tenure.is_chosen_by(request)));
         // A partial holder has little that is new, so it volunteers only to one who has no sender at all.
-        let may_forward = || request.senders.is_empty() && self.outbox.held_until[request.priority as usize] <= now;
+        let may_forward = || request.senders.is_empty() && self.outbox.yields_until(request.priority) <= now;
         let is_asked = is_chosen || (request.is_open && (holding.partial().is_none() || may_forward()));
         // A radio that can fill only a small part of the link is in nobody's way.
         let gives_way = !is_chosen && !request.is_open && !self.contention.is_slow_radio();
@@ -275,6 +275,7 @@ impl Shared {
         let now = cx.now;
         self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
         self.asker.on_change(cx, &mut self.timers);
+        self.make_room(now);
         if now >= self.alone_at || !news.changes_inventory() {
             return;
         }
@@ -300,16 +301,15 @@ impl Shared {
     }
 
     /// A device that needs something leaves the air to the answer. In a pair there is nobody else to make room for.
+    /// The wait ends with the need, which another link may have met: the device may then be the only holder here.
     fn make_room(&mut self, now: Uptime) {
         let others = self.timers.others();
-        let (muted_until, held_until) =
-            (&mut self.outbox.muted_until, &mut self.outbox.held_until[..Priority::Urgent as usize]);
+        let Outbox { muted_until, waiting_until, .. } = &mut self.outbox;
         match self.asker.waits(&self.timers.timing) {
             Some((Priority::Urgent, until)) if others > 1 => return *muted_until = until,
-            Some((Priority::Taken, until)) if others > LINE_NEIGHBOURS => {
-                held_until.iter_mut().for_each(|held| *held = until.max(*held))
-            }
-            _ => {}
+            Some((Priority::Taken, until)) if others > LINE_NEIGHBOURS => *waiting_until = until,
+            Some(_) => *waiting_until = now.min(*waiting_until),
+            None => {}
         }
         *muted_until = now.min(*muted_until);
     }
