@@ -5,7 +5,7 @@ use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use driftcast_store::disk::if_present;
 use rayon::prelude::*;
 
@@ -88,6 +88,10 @@ impl Installer<'_> {
 
     fn daemon(&self, id: DeviceId, root: PathBuf) -> Result<Daemon> {
         let links = (0..self.setup.scenario.links.len()).filter(|&link| self.placement.host_on(id, link) == self.me);
+        let mut used = self.schedule.of(id).ports.iter().map(|port| &self.setup.scenario.links[port.link]);
+        if let Some(link) = used.find(|link| link.budget_bytes_per_day.is_some()) {
+            bail!("the link {} has a budget, which the fleet cannot give to a real daemon", link.name);
+        }
         let program = Program::new(self.setup.clone(), id, &self.args.daemon()?, root, links.collect())?;
         let (mut events, state) = (Vec::new(), self.args.issuer_state.as_deref());
         match (self.contents, id) {

@@ -116,6 +116,10 @@ pub fn run(args: &Args, scenario: Arc<Scenario>, Seat { me, host_count, sockets,
     let (sender, inbox) = mpsc::channel();
     let workers = Workers::new(slots.len(), sender.clone())?;
     let plan = Plan { hosts: roll.hosts, me, neighbours: air.neighbours(), issuer_machines, mtu: args.mtu.into() };
+    if now_us > 0 {
+        // An issuer machine that is heard is left to publish, so it must not be heard before it can.
+        thread::sleep(clock.until(now_us));
+    }
     let network = Network::start(sockets, plan, &run, clock, sender.clone(), tutor);
     thread::sleep(clock.until(now_us));
     log.add(Line::Began { run, at_us: now_us, wiped: contents == Contents::Wiped });
