@@ -77,5 +77,20 @@ get a second's worth at once.
 
 Still open. With 10,000 trucks under bulk the result is bimodal: 95 MB, or about 680 MB, and urgent patches of 600 and
 4,000 bytes took 2.0 to 5.8 times the limit in every such run. With 2,000 trucks they took 1.2 to 1.5 in the last two runs.
-The suspect for the memory is that a stream which is begun again starts at leaves of its own, so wires stop sharing mints.
 Letting the pacer make up 20 ms, in case the gateway's thread was waking late, did not cure the delay.
+
+## The memory had two causes
+
+Both were reproduced with 400 wires and a 4 MB payload, by counting allocations (`tests/core/gateways.rs`).
+
+| cause | before | after |
+|---|---|---|
+| A stream that is begun again starts at leaves of its own, so wires minted and held most of the payload's tree. | 69 MB, 209 mints | 20 MB, 49 mints |
+| While the gateway was still receiving, each wire kept a B-tree of the leaves that its peer lacked. It is now a sparse bitmap. | 51 kB a wire | 7.5 kB a wire |
+
+The first was the only suspect, but the whole tree of 8 MB is about 140 MB, so it could not explain 680 MB.
+
+Two simpler cures were rejected without being built. Taking `touched` out of the seed leaves six starts, so a device that
+comes back often gets repeats, and it bounds nothing. A plain cache would mint once a frame when wires take turns over more
+subtrees than it holds. So a crowded node first substitutes a subtree that is in hand, and evicts only when wires can share
+nothing. A node with 48 subtrees or fewer sends what it did before.

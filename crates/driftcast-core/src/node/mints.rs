@@ -1,6 +1,10 @@
 //! The minted subtrees that links are sending or waiting for. Links that need the same one share a job and its result.
+//!
+//! Their number is bounded however many links there are. Past half of the bound, links make do with subtrees that are
+//! in hand. At the bound, the oldest is taken back from the links that have it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use super::LinkId;
@@ -8,9 +12,14 @@ use super::holding::Holding;
 use super::job::Task;
 use crate::payload::{PayloadId, Subtree};
 
+/// At most 36 MB, and four times what one stream on the fastest link keeps ahead.
+const MAX_READY: usize = 96;
+
 #[derive(Default)]
 pub struct Mints {
     slots: BTreeMap<(PayloadId, u32), Slot>,
+    /// The slots that are ready, oldest first.
+    ready: VecDeque<(PayloadId, u32)>,
     /// Jobs that the node has yet to queue.
     ordered: Vec<Task>,
 }
@@ -23,7 +32,28 @@ enum Slot {
     Ready(Weak<Subtree>),
 }
 
+impl Slot {
+    fn is_freed(&self) -> bool {
+        matches!(self, Self::Ready(subtree) if subtree.strong_count() == 0)
+    }
+}
+
 impl Mints {
+    /// The subtrees `among` these that are in hand or ordered, if a link should rather send one of them than order
+    /// `index`.
+    pub fn substitutes(&self, id: PayloadId, index: u32, among: Range<u32>) -> impl Iterator<Item = u32> {
+        let is_crowded = self.slots.get(&(id, index)).is_none_or(Slot::is_freed)
+            && self.slots.values().filter(|slot| !slot.is_freed()).nth(MAX_READY / 2).is_some();
+        let slots = is_crowded.then(|| self.slots.range((id, among.start)..(id, among.end))).into_iter().flatten();
+        slots.filter(|(_, slot)| !slot.is_freed()).map(|((_, other), _)| *other)
+    }
+
+    /// The subtree that every link must let go of, if there are too many.
+    pub fn evict(&mut self) -> Option<(PayloadId, u32)> {
+        let oldest = if self.ready.len() > MAX_READY { self.ready.pop_front() } else { None };
+        oldest.inspect(|key| drop(self.slots.remove(key)))
+    }
+
     /// The subtree, if some link has it in hand. If not, it is ordered, and `link` is given it when it is ready.
     /// Asking again costs nothing.
     pub fn get(&mut self, holding: &Holding, index: u32, link: LinkId) -> Option<Arc<Subtree>> {
@@ -49,7 +79,9 @@ impl Mints {
     /// Takes a job's result, which is `None` if it failed. Returns the links to give it to.
     pub fn finish(&mut self, id: PayloadId, index: u32, subtree: Option<&Arc<Subtree>>) -> BTreeSet<LinkId> {
         let Some(Slot::Running(waiting)) = self.slots.remove(&(id, index)) else { return BTreeSet::new() };
-        self.slots.retain(|_, slot| !matches!(slot, Slot::Ready(subtree) if subtree.strong_count() == 0));
+        self.slots.retain(|_, slot| !slot.is_freed());
+        self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(_))));
+        self.ready.extend(subtree.map(|_| (id, index)));
         let (slot, served) = match subtree {
             Some(subtree) => (Slot::Ready(Arc::downgrade(subtree)), waiting),
             None => (Slot::Failed(waiting), BTreeSet::new()),

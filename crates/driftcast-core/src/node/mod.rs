@@ -229,6 +229,10 @@ impl Node {
     /// Takes the result of a job from [`Self::poll_job`]. Every job must be finished, or its lane stays taken.
     pub fn finish(&mut self, now: Now, done: Done) {
         if let Some(minted) = self.state.finish(now, done) {
+            if let Some((id, index)) = minted.evicted {
+                let holders = self.links.iter_mut().flatten().filter_map(|link| link.evict(id, index));
+                self.stirred.extend(holders);
+            }
             for link in minted.links {
                 let Some(Some(waiting)) = self.links.get_mut(link.0 as usize) else { continue };
                 waiting.minted(minted.id, &minted.subtree);

@@ -4,6 +4,7 @@ mod beams;
 mod clocks;
 mod coding;
 mod floods;
+mod gateways;
 mod golden;
 mod history;
 mod jobs;

@@ -24,7 +24,7 @@ pub struct Forwarder {
     /// Symbols asked for and not yet sent, by block.
     pub owed: BTreeMap<u32, u32>,
     /// The leaves that are here and that an asker lacks.
-    lacked: BTreeSet<u32>,
+    lacked: LeafSet,
     /// The leaves that were here at the last look, and how many had arrived by then.
     known: LeafSet,
     arrived: Option<u64>,
@@ -42,7 +42,7 @@ impl Forwarder {
             return;
         }
         if self.arrived.is_none() {
-            partial.kept(0..partial.geometry.leaves()).for_each(|leaf| _ = self.known.insert(leaf));
+            self.known.extend(partial.kept(0..partial.geometry.leaves()));
             self.arrived = Some(partial.arrivals.count());
         }
         // The request may be for more blocks.
@@ -67,14 +67,14 @@ impl Forwarder {
         }
         // A failed solve throws useless symbols out, and a large payload's leave memory.
         while let Some(leaf) = self.next(partial).filter(|leaf| partial.symbol(*leaf).is_none()) {
-            self.lacked.remove(&leaf);
+            self.lacked.remove(leaf);
         }
     }
 
     /// The next leaf to send.
     pub fn next(&self, partial: &PartialPayload) -> Option<u32> {
         let mut blocks = self.owed.iter().filter(|(_, owed)| **owed > 0);
-        blocks.find_map(|(block, _)| self.lacked.range(partial.geometry.leaves_of(*block)).next().copied())
+        blocks.find_map(|(block, _)| self.lacked.first_in(partial.geometry.leaves_of(*block)))
     }
 
     /// Appends one part, to make a frame of at most `mtu` bytes. Returns `None` if nothing fits.
@@ -89,7 +89,7 @@ impl Forwarder {
     ) -> Option<()> {
         let (geometry, first) = (partial.geometry, self.next(partial)?);
         let (block, is_lacked) =
-            (geometry.block_of(first), |leaf: &u32| self.lacked.contains(leaf) && partial.symbol(*leaf).is_some());
+            (geometry.block_of(first), |leaf: &u32| self.lacked.contains(*leaf) && partial.symbol(*leaf).is_some());
         let count = (first..geometry.leaves_of(block).end).take(MAX_RUN as usize).take_while(is_lacked).count() as u32;
         let run = Run { id, geometry, leaves: first..first + count, limit: count.min(self.owed[&block]) };
         let written = (count > 0).then(|| self.proofs.write(&run, &partial.tree, mtu - out.len(), out))?;
@@ -97,7 +97,7 @@ impl Forwarder {
             leaves.filter_map(|leaf| partial.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));
         })?;
         for leaf in first..first + sent {
-            self.lacked.remove(&leaf);
+            self.lacked.remove(leaf);
             self.in_flight.push_back((now, leaf));
         }
         self.in_flight.drain(..self.in_flight.len().saturating_sub(MAX_IN_FLIGHT));

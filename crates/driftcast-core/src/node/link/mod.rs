@@ -229,6 +229,16 @@ impl Link {
         }
     }
 
+    /// Lets go of a subtree, and returns the link's id if it had it. A beam holds few, and no neighbour can add to them.
+    pub fn evict(&mut self, id: PayloadId, index: u32) -> Option<LinkId> {
+        let streams = match &mut self.driver {
+            Driver::Shared(shared) => &mut shared.outbox.streams,
+            Driver::Peer(peer) => &mut peer.outbox.streams,
+            Driver::Carousel(_) | Driver::Listen => return None,
+        };
+        streams.evict(id, index).then_some(self.id)
+    }
+
     pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
         match &mut self.driver {
             Driver::Shared(shared) => shared.outbox.streams.minted(id, subtree),

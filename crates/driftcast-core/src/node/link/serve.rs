@@ -162,6 +162,17 @@ impl Streams {
         }
     }
 
+    /// Lets go of a subtree. Returns whether a stream had it.
+    pub fn evict(&mut self, id: PayloadId, index: u32) -> bool {
+        let Some(stream) = self.all.iter_mut().find(|stream| stream.spec.id == id) else { return false };
+        let Supply::Mint(source) = &mut stream.supply else { return false };
+        let had_it = source.evict(index);
+        if had_it {
+            (stream.is_ready, stream.refill_at) = (false, Some(Uptime(0)));
+        }
+        had_it
+    }
+
     /// Each stream that may send, with its weight. Streams finish soonest one at a time, so the most pressing goes first,
     /// and of those the one that is least work. That is judged by what was signed, since an asker can claim to be nearly done.
     pub fn weighted(&self, timing: &Timing, may_send: impl Fn(&Stream) -> bool) -> impl Iterator<Item = (usize, f64)> {

@@ -6,9 +6,11 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use super::leaves::LeafSet;
 use super::proofs::{ProofPlanner, Run, Written};
 use super::{Effects, LinkConfig, LinkId, View};
 use crate::node::Counters;
+use crate::node::mints::Mints;
 use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
 
 /// Minting keeps this far ahead of the link.
@@ -32,6 +34,12 @@ pub struct SymbolSource {
     /// no symbol is repeated before all have been sent.
     cursors: BTreeMap<u32, u32>,
     origin: u32,
+    /// What the asker had when the stream began: see [`crate::wire::Request::touched`].
+    touched: u64,
+    /// The first leaf of each subtree that has had a batch.
+    used: LeafSet,
+    /// The same for those that were substitutes, until the cursor has skipped them.
+    borrowed: LeafSet,
     next_block: u32,
     batches: VecDeque<Batch>,
     pub proofs: ProofPlanner,
@@ -61,6 +69,9 @@ impl SymbolSource {
             owed: BTreeMap::new(),
             cursors: BTreeMap::new(),
             origin,
+            touched: touched[0],
+            used: LeafSet::default(),
+            borrowed: LeafSet::default(),
             // Many holders that each get a thin share of a channel would otherwise all stay in the first block.
             next_block: rng.u32(..geometry.blocks),
             batches: VecDeque::new(),
@@ -108,9 +119,50 @@ impl SymbolSource {
     pub fn refill(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
         self.plan_batches(view);
         let Some(holding) = view.holdings.get(&self.spec.id) else { return };
-        for batch in self.batches.iter_mut().filter(|batch| batch.subtree.is_none()) {
-            batch.subtree = effects.mints.get(holding, batch.leaves.start >> SUBTREE_HEIGHT, self.link);
+        for place in 0..self.batches.len() {
+            if self.batches[place].subtree.is_none() {
+                let leaves = self.substitute(effects.mints, self.batches[place].leaves.clone());
+                let subtree = effects.mints.get(holding, leaves.start >> SUBTREE_HEIGHT, self.link);
+                self.batches[place] = Batch { leaves, subtree };
+            }
         }
+    }
+
+    /// The leaves to send in place of `own`. Where many subtrees are in hand, one that this stream has not used will do,
+    /// unless the asker is more likely to have its symbols.
+    fn substitute(&mut self, mints: &Mints, own: Range<u32>) -> Range<u32> {
+        let (index, block) = (own.start >> SUBTREE_HEIGHT, self.geometry.leaves_of(self.geometry.block_of(own.start)));
+        let others = mints.substitutes(self.spec.id, index, block.start >> SUBTREE_HEIGHT..block.end >> SUBTREE_HEIGHT);
+        let unused = others.filter(|other| !self.used.contains(other << SUBTREE_HEIGHT));
+        let best = unused.min_by_key(|other| self.touched_parts(*other));
+        let Some(other) = best.filter(|other| self.touched_parts(*other) <= self.touched_parts(index)) else {
+            return own;
+        };
+        let first = other << SUBTREE_HEIGHT;
+        self.used.insert(first);
+        self.borrowed.insert(first);
+        first + own.start % SUBTREE_LEAVES..first + SUBTREE_LEAVES
+    }
+
+    /// In how many of a subtree's parts the asker had symbols.
+    fn touched_parts(&self, index: u32) -> usize {
+        let part = |leaf: u32| (leaf % self.geometry.block_leaves()) >> (self.geometry.block_height - 6);
+        let first = index << SUBTREE_HEIGHT;
+        (part(first)..=part(first + SUBTREE_LEAVES - 1)).filter(|part| self.touched >> part & 1 == 1).count()
+    }
+
+    /// Lets go of a subtree, and returns whether it had it. What is still wanted of it is found at the next refill.
+    pub fn evict(&mut self, index: u32) -> bool {
+        let holds = |batch: &Batch| batch.subtree.as_ref().is_some_and(|subtree| subtree.index() == index);
+        let mut had_it = false;
+        while let Some(place) = self.batches.iter().position(holds) {
+            had_it = true;
+            self.batches[place].subtree = None;
+            if self.wanted_of(&self.batches[place]) == 0 {
+                self.batches.remove(place);
+            }
+        }
+        had_it
     }
 
     fn plan_batches(&mut self, view: View<'_>) {
@@ -151,9 +203,13 @@ impl SymbolSource {
     fn next_leaves(&mut self, view: View<'_>, block: u32) -> Option<Range<u32>> {
         let (holding, base) = (view.holdings.get(&self.spec.id)?, self.geometry.leaves_of(block).start);
         let cursor = self.cursors.entry(block).or_insert(self.origin);
+        while self.borrowed.remove(base + *cursor) {
+            *cursor = (*cursor + SUBTREE_LEAVES) % self.geometry.block_leaves();
+        }
         let leaves = base + *cursor..base + (*cursor / SUBTREE_LEAVES + 1) * SUBTREE_LEAVES;
         holding.covering_span(leaves.start >> SUBTREE_HEIGHT)?;
         *cursor = (leaves.end - base) % self.geometry.block_leaves();
+        self.used.insert(leaves.end - SUBTREE_LEAVES);
         Some(leaves)
     }
 

@@ -22,6 +22,8 @@ pub struct Minted {
     pub id: PayloadId,
     pub subtree: Arc<Subtree>,
     pub links: BTreeSet<LinkId>,
+    /// The subtree that it displaces, which every link must let go of.
+    pub evicted: Option<(PayloadId, u32)>,
 }
 
 impl State {
@@ -46,7 +48,7 @@ impl State {
         if subtree.is_none() {
             self.agenda.timers.set_by(Timer::Retry, now.uptime + RETRY_US);
         }
-        Some(Minted { id, subtree: subtree?, links })
+        Some(Minted { id, subtree: subtree?, links, evicted: self.mints.evict() })
     }
 
     /// Returns a subtree if the job minted a sound one.

@@ -1,0 +1,127 @@
+//! A gateway's memory does not follow the number of its wires, or what they claim to have.
+
+use driftcast_core::node::{JobKind, LinkConfig, LinkId, LinkKind};
+use driftcast_core::wire::{LeafMap, Request};
+
+use crate::rig::*;
+
+const WIRES: usize = 400;
+
+fn wire() -> LinkConfig {
+    LinkConfig { kind: LinkKind::Wire, ..radio(1400) }
+}
+
+/// Adds a wire on which `request` is heard.
+fn add_asker(gateway: &mut Device, request: &Request) -> LinkId {
+    let (link, mut frame) = (gateway.node.add_link(gateway.now, wire()), Vec::new());
+    request.write(&mut frame);
+    gateway.node.receive(gateway.now, link, &frame);
+    link
+}
+
+/// Gives each wire a turn, which it keeps if it must first wait for a mint. Returns how many subtrees were minted.
+fn serve(gateway: &mut Device, links: &[LinkId], sent_bytes: &mut [usize]) -> usize {
+    let mut mints = 0;
+    for (link, sent_bytes) in links.iter().zip(sent_bytes) {
+        let mut frame = Vec::new();
+        gateway.node.poll_frame(gateway.now, *link, &mut frame);
+        while let Some(job) = gateway.node.poll_job() {
+            mints += usize::from(job.kind() == JobKind::Mint);
+            gateway.node.finish(gateway.now, job.run(&gateway.disk));
+        }
+        if frame.is_empty() {
+            gateway.node.poll_frame(gateway.now, *link, &mut frame);
+        }
+        *sent_bytes += frame.len();
+    }
+    mints
+}
+
+/// Serves wires that each claim to have `touched` something else, and then a device that has part of the payload.
+/// Returns how many subtrees were minted for the wires.
+fn serve_claims(touched: impl Fn(&mut fastrand::Rng) -> u64) -> usize {
+    let mut signer = Signer::new(1400, 0);
+    let published = signer.whole("maps", &noise(1, 4_000_000), false);
+    let (spec, mut rng) = (published.payloads[0].0, fastrand::Rng::with_seed(1));
+    let mut gateway = Device::new(&signer, 1, wire()).holding(&published);
+    let (mut mints, mut sent_bytes) = (0, [0; WIRES]);
+    let memory = allocation_counter::measure(|| {
+        let claim = |touched: u64| Request { touched: touched.to_le_bytes(), ..insistent_request(&spec, 500, false) };
+        let links: Vec<_> = (0..WIRES).map(|_| add_asker(&mut gateway, &claim(touched(&mut rng)))).collect();
+        for _turn in 0..20 {
+            mints += serve(&mut gateway, &links, &mut sent_bytes);
+            gateway.pass(10_000);
+        }
+    });
+    assert!(memory.bytes_max < 48_000_000, "{memory:?} after {mints} mints");
+    assert!(sent_bytes.iter().all(|bytes| *bytes > 10_000), "{sent_bytes:?}");
+
+    let (mut device, geometry) = (Device::new(&signer, 2, wire()), spec.geometry());
+    device.hear_statement(published.release.statement());
+    let first_half = |block| geometry.leaves_of(block).take(geometry.block_symbols as usize / 2);
+    published.frames((0..geometry.blocks).flat_map(first_half)).iter().for_each(|frame| device.hear(frame));
+    device.pass(gateway.now.uptime.0);
+    let before = gateway.node.counters().sent_symbol_bytes;
+    fetch(&mut gateway, &mut device, &published, 0.0, 20.0);
+    let sent = gateway.node.counters().sent_symbol_bytes - before;
+    assert!(sent < spec.len * 6 / 10, "{sent} bytes for the other half");
+    mints
+}
+
+#[test]
+fn wires_that_have_different_leaves_share_subtrees() {
+    let mints = serve_claims(|rng| rng.u64(..) & rng.u64(..));
+    assert!(mints < 96, "{mints} mints");
+}
+
+#[test]
+fn wires_that_claim_nearly_every_subtree_cannot_fill_the_memory() {
+    serve_claims(|rng| !(1 << rng.u32(..64)) & !(1 << rng.u32(..64)) & !(1 << rng.u32(..64)));
+}
+
+#[test]
+fn wires_that_can_share_nothing_are_all_served_within_the_bound() {
+    let mut signer = Signer::new(1400, 0);
+    let all: Vec<_> = (0..50).map(|class| signer.whole(&format!("c{class}"), &noise(class, 60_000), false)).collect();
+    let mut gateway = all.iter().fold(Device::new(&signer, 1, wire()), Device::holding);
+    let (mut mints, mut sent_bytes) = (0, vec![0; 4 * all.len()]);
+    let memory = allocation_counter::measure(|| {
+        let requests = all.iter().flat_map(|published| {
+            // Each payload has four subtrees, and each wire claims to have symbols of all but one.
+            [0, 16, 32, 48].map(|part| Request {
+                touched: (!(0xffff_u64 << part)).to_le_bytes(),
+                ..insistent_request(&published.payloads[0].0, 16, false)
+            })
+        });
+        let links: Vec<_> = requests.map(|request| add_asker(&mut gateway, &request)).collect();
+        for _turn in 0..10 {
+            mints += serve(&mut gateway, &links, &mut sent_bytes);
+            gateway.pass(10_000);
+        }
+    });
+    assert!(memory.bytes_max < 48_000_000, "{memory:?} after {mints} mints");
+    assert!(mints > 4 * all.len(), "nothing was evicted and minted again");
+    assert!(sent_bytes.iter().all(|bytes| *bytes > 6000), "{sent_bytes:?}");
+}
+
+#[test]
+fn a_wire_that_is_forwarded_to_costs_little_memory() {
+    let mut signer = Signer::new(1400, 0);
+    let published = signer.whole("maps", &noise(1, 4_000_000), false);
+    let (spec, mut gateway) = (published.payloads[0].0, Device::new(&signer, 1, wire()));
+    let geometry = spec.geometry();
+    gateway.hear_statement(published.release.statement());
+    let most = |block| geometry.leaves_of(block).take(geometry.block_symbols as usize - 10);
+    published.frames((0..geometry.blocks).flat_map(most)).iter().for_each(|frame| gateway.hear(frame));
+    let map = LeafMap { len: geometry.leaves(), ..LeafMap::default() };
+    let (request, mut sent_bytes) = (Request { map, ..insistent_request(&spec, 500, false) }, [0; WIRES]);
+    let memory = allocation_counter::measure(|| {
+        let links: Vec<_> = (0..WIRES).map(|_| add_asker(&mut gateway, &request)).collect();
+        for _turn in 0..5 {
+            serve(&mut gateway, &links, &mut sent_bytes);
+            gateway.pass(10_000);
+        }
+    });
+    assert!(sent_bytes.iter().all(|bytes| *bytes > 2000), "{sent_bytes:?}");
+    assert!(memory.bytes_max < 12_000 * WIRES as u64, "{memory:?}");
+}
