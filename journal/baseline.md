@@ -6,7 +6,7 @@ are measured against it.
 
 It is not a naive version. Patches, lean proofs and the rank sieve decide the formats, so they were designed in from
 the start, and one round of fixes for liars came before the last of those tests passed. Its C99 on every case is in
-[performance](../docs/performance.md#the-customers-cases), beside today's.
+[the figures of format 1](figures-of-format-1.md#the-customers-cases).
 
 The node's very first run, at bcaf77b with one line changed to make the lab compile, gave these truck C99s on seed 1.
 It missed four targets, and `day` had not finished after 400 s.
