@@ -24,12 +24,14 @@ struct Road {
     mtu: usize,
     /// Nothing gets through between these seconds.
     outage_s: (u64, u64),
+    /// The receiver answers nothing between these microseconds, and then catches up.
+    busy_us: (u64, u64),
     has_tcp: bool,
 }
 
 fn road(rate_bps: u64, rtt_ms: u64, queue_bytes: u64) -> Road {
-    let (is_policer, has_tcp) = (false, false);
-    Road { rate_bps, rtt_ms, queue_bytes, is_policer, loss: 0.0, jitter_ms: 0, mtu: 1_400, outage_s: (0, 0), has_tcp }
+    let (is_policer, has_tcp, outage_s, busy_us) = (false, false, (0, 0), (0, 0));
+    Road { rate_bps, rtt_ms, queue_bytes, is_policer, loss: 0.0, jitter_ms: 0, mtu: 1_400, outage_s, busy_us, has_tcp }
 }
 
 enum Event {
@@ -75,6 +77,8 @@ impl Model {
             self.free_at_us =
                 Some(done_us).filter(|done_us| done_us - now_us <= airtime_us(road.queue_bytes as f64))?;
             leaves_us = if road.is_policer { now_us } else { done_us };
+        } else if (road.busy_us.0..road.busy_us.1).contains(&self.now_us) {
+            leaves_us = road.busy_us.1 as f64;
         }
         let is_out = (road.outage_s.0..road.outage_s.1).contains(&(self.now_us / 1_000_000));
         // Jitter is on the way back, where it disturbs every measurement and reorders no frames.
@@ -250,6 +254,12 @@ fn random_loss_and_jitter_are_not_taken_for_congestion() {
         let reno_bps = 1.22 / road.loss.sqrt() * TCP_PACKET_BYTES as f64 * 8e3 / road.rtt_ms as f64;
         outcome.cost < 1.3 && outcome.slowdown < (road.rate_bps as f64 / reno_bps / 4.0).max(5.0)
     });
+}
+
+#[test]
+fn a_receiver_that_is_busy_for_a_moment_does_not_slow_the_whole_transfer() {
+    let busy = |from_us| (Road { busy_us: (from_us, from_us + 5_000), ..road(1_000_000_000, 1, 200_000) }, 30_000_000);
+    check((500..2_000).step_by(50).map(busy), |_, outcome| outcome.cost < 1.3 && outcome.slowdown < 2.5);
 }
 
 #[test]

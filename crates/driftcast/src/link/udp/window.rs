@@ -197,12 +197,17 @@ impl Window {
         if round.train_bytes >= self.frame_bytes && arriving_us > PROBE_GAIN * sending_us + TIMER_NOISE_US {
             capacity = Some(capacity.unwrap_or(0.0).max(round.train_bytes / arriving_us));
         }
+        let (gain, is_judged) = (self.slow_start_gain(), round.sent_bytes >= ROUND_FRAMES * self.frame_bytes);
+        // A host that was busy for a moment makes a train look slow. On a short path the pace then keeps the window from
+        // ever reaching its limit, so the estimate has to follow what is delivered, measured as in BBR.
+        let is_short = |rate: f64| gain * PROBE_GAIN * rate * self.base_rtt_us < self.with_queue(rate);
+        if let Some(rate) = capacity.filter(|rate| is_over && is_judged && is_short(*rate)) {
+            capacity = Some(rate.max(round.train_bytes / arriving_us.max(sending_us).max(1.0)));
+        }
         let limit = capacity.map_or(f64::INFINITY, |rate| self.with_queue(rate));
-        let gain = self.slow_start_gain();
         let used = gain * round.most_in_flight_bytes.max(INITIAL_FRAMES * self.frame_bytes);
         self.bytes = (self.bytes + (gain - 1.0) * sample.sent_bytes).min(used.max(self.bytes)).min(limit);
         self.phase = Phase::SlowStart { capacity };
-        let is_judged = round.sent_bytes >= ROUND_FRAMES * self.frame_bytes;
         if is_judged && self.excess_loss_bytes(&round) > SLOW_START_LOSS * round.sent_bytes {
             self.bytes = self.bytes.min(round.most_in_flight_bytes);
             self.cut(now, &round);
