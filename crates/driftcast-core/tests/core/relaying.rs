@@ -356,3 +356,32 @@ fn a_link_says_why_it_sends_no_symbols() {
     meet(&mut [&mut holder, &mut device], 0.0, 3.0, |_| false);
     assert!(matches!(why(&holder), Some(Silence::NotAsked | Silence::Alone)));
 }
+
+#[test]
+fn a_long_wire_does_not_stand_idle_between_the_requests_for_a_large_payload() {
+    const STEP_US: u64 = 500;
+    const DELAY_US: u64 = 20_000;
+    let wire = LinkConfig { kind: LinkKind::Wire, rate_bps: 100_000_000, ..radio(1400) };
+    let mut signer = Signer::new(1400, 4);
+    let published = signer.whole("maps", &noise(1, 6_000_000), false);
+    let mut ends = [Device::new(&signer, 1, wire).holding(&published), Device::new(&signer, 2, wire)];
+    let (mut on_the_way, mut symbols_at_us, mut now_us) = (std::collections::VecDeque::new(), Vec::new(), 0);
+    while !ends[1].has(&published) {
+        assert!(now_us < 5 * SECOND, "it has not come");
+        for (place, end) in ends.iter_mut().enumerate() {
+            end.pass(STEP_US);
+            while let Some(frame) = end.speak() {
+                symbols_at_us.extend((place == 0 && frame.len() > 1000).then_some(now_us));
+                on_the_way.push_back((now_us + DELAY_US, 1 - place, frame));
+            }
+        }
+        now_us += STEP_US;
+        while let Some((_, to, frame)) = on_the_way.pop_front_if(|(at_us, ..)| *at_us <= now_us) {
+            ends[to].hear(&frame);
+        }
+    }
+    // The last few symbols may have to be asked for again.
+    let pauses_us = symbols_at_us[..symbols_at_us.len() * 9 / 10].windows(2).map(|pair| pair[1] - pair[0]);
+    let longest_us = pauses_us.max().unwrap();
+    assert!(longest_us < DELAY_US / 4, "the holder paused for {longest_us} us");
+}

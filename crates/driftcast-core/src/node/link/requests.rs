@@ -209,8 +209,8 @@ impl Transfer {
         let fruitless = fruitless.max(self.unanswered);
         self.unanswered = self.unanswered.saturating_add(u8::from(others > Some(0) && !is_flowing));
         let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| partial.need(*block) > 0).collect();
-        let span =
-            (REQUEST_BYTES / geometry.block_bytes()).max(2).min(room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;
+        let most_blocks = (room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;
+        let span = ((REQUEST_BYTES / geometry.block_bytes()).max(2) as u32).min(most_blocks);
         // A neighbour that has only part of the payload may have none of the first blocks, so the request roams
         // until something comes. It stays put every other time, so that blocks tend to be finished in order.
         if !is_flowing {
@@ -219,7 +219,16 @@ impl Transfer {
             self.first_block = if roams { unfinished[(draw >> 17) as usize % unfinished.len()] } else { 0 };
         }
         let first_block = *unfinished.iter().find(|block| **block >= self.first_block).unwrap_or(&unfinished[0]);
-        let end_block = unfinished.iter().rfind(|block| **block < first_block + span).unwrap_or(&first_block) + 1;
+        // A sender serves the blocks in turn, so they all end together. A wire would then stand idle until the next
+        // request, so later blocks are added while little is left to come.
+        let least_symbols = if others.is_none() && is_flowing { REQUEST_BYTES / 2 / geometry.symbol_size } else { 0 };
+        let (mut end_block, mut symbols) = (first_block + 1, 0);
+        for &block in unfinished.iter().filter(|block| (first_block..first_block + most_blocks).contains(block)) {
+            if block >= first_block + span && symbols >= least_symbols {
+                break;
+            }
+            (end_block, symbols) = (block + 1, symbols + partial.need(block) as usize);
+        }
 
         // On a shared link a loss costs a backoff as well as a round trip, so the request allows for it.
         let (factor, extra) = others.map_or((1.0, 1.0), |others| {
