@@ -1,0 +1,25 @@
+# Why 8 MB over loopback took twice as long as in format 1
+
+The two node threads used about as much processor time as in format 1 (85 against 75 ms each), so the time was spent waiting.
+The first suspects, the sender's work for each frame and the minting, were wrong. A count of system calls in each 10 ms
+showed two kinds of wait.
+
+**Slow start could stick.** A receiver that was off its core for a few milliseconds made the first packet train look slow.
+The pace was then held to 1.25 times that capacity. On a path of under about 16 ms, so little was in flight that the window
+never reached the limit that ends slow start, and a whole transfer ran at about 30 Mbit/s. Now the estimate follows the
+delivery rate. On the modelled path of 1 Gbit/s and 1 ms, with one pause of 5 ms, the worst case fell from 27 times the
+limit to 1.4. Doing so on every path made lossy long ones worse (1.7 to 4.8 times the limit at 50 Mbit/s, 30 ms and 1%), so
+it is done only where the window cannot reach its limit. The other modelled paths give the same figures as before.
+
+**The holder ran out once in every 4 MB.** It serves a request's blocks in turn, so they end together, and the next request
+found nothing minted. A wire's request now takes in later blocks while under 2 MB is left to come. Serving blocks in order
+was not tried: two holders would send the same block at once.
+
+| build | median of 10 alternate runs | range |
+|---|---|---|
+| format 1 | 308 ms | 151 to 416 |
+| before | 598 ms | 327 to 1,721 |
+| both changes | 328 ms | 188 to 633 |
+
+The host's load was about 100 on 32 cores. The last row was measured before the first change was narrowed to short paths.
+Sealing, assembling and activating still take about 105 ms, against 90.
