@@ -47,7 +47,7 @@ use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View};
 use super::LinkStatus;
-use super::state::News;
+use super::agenda::News;
 use crate::Uptime;
 use crate::payload::{PayloadId, Subtree};
 use crate::wire::Part;

@@ -15,7 +15,7 @@ use super::trickle::{Limits, Trickle};
 use super::tuning::{LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, Timing};
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Traffic, View, advert};
 use crate::Uptime;
-use crate::node::state::News;
+use crate::node::agenda::News;
 use crate::wire::{Advert, PeerState, Priority, Request};
 
 pub struct Peer {

@@ -18,7 +18,7 @@ use super::tuning::{
 };
 use super::{Allowance, Context, LinkId, Traffic, advert};
 use crate::Uptime;
-use crate::node::state::News;
+use crate::node::agenda::News;
 use crate::payload::{Branch, PayloadId};
 use crate::statement::{Kind, Statement};
 use crate::wire::{Advert, Priority, Request};

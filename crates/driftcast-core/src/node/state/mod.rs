@@ -10,7 +10,6 @@ use fastrand::Rng;
 use self::work::Urgent;
 use super::admission::{self, Admission, ImportReport};
 use super::agenda::Agenda;
-pub use super::agenda::News;
 use super::catalog::{Catalog, Class};
 use super::clock::Clock;
 use super::files::Files;
