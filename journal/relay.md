@@ -94,3 +94,7 @@ that its other sender is real.
 - Skipping a round also moved its deadline, which let a replayed statement silence a holder. A test caught it.
 - A request looked cheap. In `rush-hour`, 300 partial holders each went through all their symbols for every forged
   one, which was 80% of the simulator's time and would have been most of a truck's.
+- One count of fruitless requests served for all payloads, so a flow of maps hid that an urgent request named a sender
+  that had gone (`churn`, seed 3: 4.44, and 0.65 with a count for each transfer).
+- A gate that made room for a payload kept quiet for 28 s after its wire had brought it (`sensor-yard`, seed 1: 48.9 for
+  the 60 KB, and 22.3 once the silence ends with the need). Both showed on one seed in three, so three seeds are few.
