@@ -94,3 +94,6 @@ Two simpler cures were rejected without being built. Taking `touched` out of the
 comes back often gets repeats, and it bounds nothing. A plain cache would mint once a frame when wires take turns over more
 subtrees than it holds. So a crowded node first substitutes a subtree that is in hand, and evicts only when wires can share
 nothing. A node with 48 subtrees or fewer sends what it did before.
+
+With both changes, the gateway for 10,000 trucks peaked at 104 and 168 MB in two runs. They shared two cores on a host at a
+load of up to 190, and urgent patches took 1.5 to 12 times the limit when quiet and 3 to 20 under bulk. The delay is still open.
