@@ -23,3 +23,13 @@ was not tried: two holders would send the same block at once.
 
 The host's load was about 100 on 32 cores. The last row was measured before the first change was narrowed to short paths.
 Sealing, assembling and activating still take about 105 ms, against 90.
+
+A second series of 11, at a load of about 160, showed far less, since slow start seldom stuck in it. Neither series shows
+the gain of the second change by itself beyond the noise, and neither was on a quiet host.
+
+| build | median | range |
+|---|---|---|
+| format 1 | 390 ms | 209 to 636 |
+| before | 470 ms | 253 to 991 |
+| slow start alone | 480 ms | 269 to 697 |
+| both changes, as kept | 456 ms | 229 to 671 |
