@@ -40,7 +40,8 @@ struct HostReport {
 pub fn run(args: &Args) -> Result<ExitCode> {
     let scenario = Scenario::load(&args.scenario)?;
     let (run, hosts) = read_hosts(&scenario, &args.out)?;
-    let (placement, outages) = (Placement::new(&scenario, run.hosts)?, Outages::find(&run, &scenario, &hosts));
+    let placement = Placement::new(&scenario, run.hosts)?;
+    let outages = Outages::find(&run, &scenario, &placement, &hosts);
     let as_run = write_as_run(args, &scenario, &placement, &outages)?;
     let reports = reports(&hosts);
     let mut events = events(&scenario, &placement, &outages, hosts);

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use super::log::{Life, Line, MARK_EVERY, Run};
 use super::peers::SILENCE;
-use super::placement::HostId;
+use super::placement::{HostId, Placement};
 use crate::scenario::{Action, Scenario};
 
 /// A time in which none of a host's devices ran.
@@ -36,10 +36,11 @@ pub struct Outages {
 }
 
 impl Outages {
-    pub fn find(run: &Run, scenario: &Scenario, hosts: &[Vec<Life>]) -> Self {
+    pub fn find(run: &Run, scenario: &Scenario, placement: &Placement, hosts: &[Vec<Life>]) -> Self {
         let (clock, duration_us) = (run.clock(), scenario.duration_us);
         // A frame is sent to other hosts as it begins, and arrives whole whatever then befalls its host or the network.
-        let tail_us = scenario.links.iter().map(|link| link.airtime_us(link.mtu)).max().unwrap_or(0);
+        let tails_us: Vec<_> =
+            (0..hosts.len()).map(|host| longest_frame_us(scenario, placement, host as HostId)).collect();
         let (mark_us, silence_us) = (clock.span_us(MARK_EVERY), clock.span_us(SILENCE));
         let (mut last_heard, mut first_heard) = (vec![Vec::new(); hosts.len()], vec![u64::MAX; hosts.len()]);
         for line in hosts.iter().flatten().flat_map(|life| &life.lines) {
@@ -56,7 +57,7 @@ impl Outages {
             let mut outages = downtimes(lives, &last_heard[host], mark_us, duration_us);
             for Outage { span, .. } in outages.iter_mut().filter(|outage| outage.span.start > 0) {
                 // An outage that lasts to the end must begin before it, or the devices would owe a final status.
-                span.start = (span.start + tail_us).min(span.end).min(duration_us - 1);
+                span.start = (span.start + tails_us[host]).min(span.end).min(duration_us - 1);
             }
             let recorded_from_us =
                 outages.first().filter(|first| first.span.start == 0).map_or(0, |first| first.span.end);
@@ -65,7 +66,7 @@ impl Outages {
             }
             found.hosts.push(outages);
         }
-        found.splits = splits(hosts, &found.hosts, silence_us, tail_us, duration_us);
+        found.splits = splits(hosts, &found.hosts, silence_us, &tails_us, duration_us);
         found
     }
 
@@ -81,6 +82,14 @@ impl Outages {
         };
         hosts.map(|host| self.hosts[usize::from(host)].clone()).reduce(both).unwrap_or_default()
     }
+}
+
+/// Only of links on which the host may send: more would give its receivers contact that they never had.
+fn longest_frame_us(scenario: &Scenario, placement: &Placement, host: HostId) -> u64 {
+    let sent_on = scenario.links.iter().enumerate().filter(|(index, link)| {
+        link.senders.as_ref().is_none_or(|senders| senders.iter().any(|&id| placement.host_on(id, *index) == host))
+    });
+    sent_on.map(|(_, link)| link.airtime_us(link.mtu)).max().unwrap_or(0)
 }
 
 fn downtimes(lives: &[Life], last_heard: &[u64], mark_us: u64, duration_us: u64) -> Vec<Outage> {
@@ -125,7 +134,13 @@ enum Change {
 
 /// Two hosts are on one side if either hears the other, or a chain of running hosts joins them. So a contact is cut
 /// only where no frame can have passed. A broken path that splits nothing stays, and counts as the emulator's loss.
-fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, tail_us: u64, duration_us: u64) -> Vec<Split> {
+fn splits(
+    hosts: &[Vec<Life>],
+    outages: &[Vec<Outage>],
+    silence_us: u64,
+    tails_us: &[u64],
+    duration_us: u64,
+) -> Vec<Split> {
     // A frame that got through just before a silence is delivered a little later. Rounding outward to this grid allows
     // for that, and keeps the number of distinct moments small.
     let grid_us = silence_us / 7;
@@ -137,9 +152,10 @@ fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, tail_us
             match *line {
                 Line::Began { at_us, .. } => add(early(at_us), Change::Forgets(me)),
                 Line::Found { host, at_us } => add(early(at_us), Change::Hears(me, host.into(), true)),
-                Line::Lost { host, at_us } => {
-                    add(((at_us + tail_us) / grid_us + 2) * grid_us, Change::Hears(me, host.into(), false))
-                }
+                Line::Lost { host, at_us } => add(
+                    ((at_us + tails_us[usize::from(host)]) / grid_us + 2) * grid_us,
+                    Change::Hears(me, host.into(), false),
+                ),
                 _ => {}
             }
         }
@@ -150,7 +166,7 @@ fn splits(hosts: &[Vec<Life>], outages: &[Vec<Outage>], silence_us: u64, tail_us
         }
         for Outage { span, .. } in &outages[me] {
             // Its last pulse came up to a period before it went down.
-            add(span.start.saturating_sub(silence_us + tail_us), Change::InDoubt(me, true));
+            add(span.start.saturating_sub(silence_us + tails_us[me]), Change::InDoubt(me, true));
             add(span.start, Change::InDoubt(me, false));
             add(span.start, Change::Down(me, true));
             add(span.end, Change::Down(me, false));

@@ -16,8 +16,12 @@ fn life(me: u16, at_us: u64, wiped: bool, lines: &[Line]) -> Life {
     Life { lines: lines.collect(), ..Life::default() }
 }
 
+fn find(scenario: &Scenario, hosts: &[Vec<Life>]) -> Outages {
+    Outages::find(&RUN, scenario, &Placement::new(scenario, 4).unwrap(), hosts)
+}
+
 fn faults(scenario: &Scenario, hosts: &[Vec<Life>]) -> Vec<(String, Action, f64, f64)> {
-    let spec = as_run::spec(scenario, &Placement::new(scenario, 4).unwrap(), &Outages::find(&RUN, scenario, hosts));
+    let spec = as_run::spec(scenario, &Placement::new(scenario, 4).unwrap(), &find(scenario, hosts));
     Scenario::in_memory(spec.clone(), Default::default()).expect("no two faults overlap");
     spec.faults.into_iter().map(|fault| (fault.devices, fault.action, fault.at_s, fault.for_s)).collect()
 }
@@ -37,7 +41,7 @@ fn deaths_pauses_and_lost_disks_become_faults_on_their_own_devices() {
         ("t6..t7".to_owned(), Action::PowerLoss, 90.251, 9.749),
     ];
     assert_eq!(faults(&scenario(8, "", ""), &hosts), expected);
-    assert_eq!(Outages::find(&RUN, &scenario(4, "", ""), &hosts).splits, []);
+    assert_eq!(find(&scenario(4, "", ""), &hosts).splits, []);
 }
 
 #[test]
@@ -64,9 +68,9 @@ fn a_scheduled_stop_joins_an_outage_that_it_meets_and_excuses_nothing_if_it_neve
 fn only_a_host_that_was_heard_but_left_no_record_goes_unscored() {
     let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
     hosts[2].clear();
-    assert_eq!(Outages::find(&RUN, &scenario(4, "", ""), &hosts).unrecorded, [2]);
+    assert_eq!(find(&scenario(4, "", ""), &hosts).unrecorded, [2]);
     hosts.iter_mut().flatten().for_each(|life| life.lines.retain(|line| !matches!(line, Line::Found { host: 2, .. })));
-    assert!(Outages::find(&RUN, &scenario(4, "", ""), &hosts).unrecorded.is_empty());
+    assert!(find(&scenario(4, "", ""), &hosts).unrecorded.is_empty());
 }
 
 #[test]
@@ -77,7 +81,7 @@ fn a_split_cuts_the_contacts_across_it_and_no_others() {
             others.flat_map(|host| [Line::Lost { host, at_us: 39 * S }, Line::Found { host, at_us: 60 * S + S / 2 }]);
         vec![life(me, 0, false, &gaps.chain([Line::Ended]).collect::<Vec<_>>())]
     };
-    let outages = Outages::find(&RUN, &scenario(4, "", ""), &[0, 1, 2, 3].map(split));
+    let outages = find(&scenario(4, "", ""), &[0, 1, 2, 3].map(split));
     let scenario = scenario(4, "", "10,70,v2v,,t0 t2,0.5\n20,50,v2v,,t0 t1,\n45,80,v2v,yard,t1..t3,\n");
     let mut csv = Vec::new();
     as_run::write_contacts(&scenario, &Placement::new(&scenario, 4).unwrap(), &outages.splits, &mut csv).unwrap();
@@ -98,6 +102,8 @@ fn a_host_is_up_until_the_slowest_frame_that_it_may_have_begun_has_ended() {
     let mut hosts: Vec<_> = (0..4).map(|me| vec![life(me, 0, false, &[Line::Ended])]).collect();
     hosts[1] = vec![life(1, 0, false, &[Line::Paused { from_us: 40 * S, until_us: 45 * S }, Line::Ended])];
     assert_eq!(faults(&scenario(4, beam, ""), &hosts), [("t1".to_owned(), Action::Pause, 40.72, 4.28)]);
+    let heard_only = beam.replace('}', ", senders = ['issuer'] }");
+    assert_eq!(faults(&scenario(4, &heard_only, ""), &hosts), [("t1".to_owned(), Action::Pause, 40.001, 4.999)]);
 }
 
 #[test]
