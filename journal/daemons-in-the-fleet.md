@@ -36,8 +36,11 @@ devices had not been listening at their start. A test now wakes a host eight tim
 | The same kind of fault | Fix |
 |---|---|
 | The receiver was down at a frame's start | The emulator drops the frame |
-| The sender died, or the network split, in mid-frame, and the frame still arrived | The merge begins the outage one longest frame later. That adds contact, so it excuses no missed delivery |
+| The sender died, or the network split, in mid-frame, and the frame still arrived | The merge begins the outage later by the longest frame that the host may send. That adds contact, so it excuses no missed delivery |
 | A flood with a ratio is drawn on the receiver's host, and went on while the merge had its sender dead or cut off | The merge leaves such senders up |
+
+At first every host's outage began one beam frame later, whether or not it sent on the beam. I found that by taking the emulator's fix out:
+the test still passed, because the merge had given the receiver 0.72 s of contact that it never had. That was lenient, so the delay is now each host's own.
 
 ## The `record` failure
 

@@ -45,3 +45,12 @@ A host that rejoined also began behind, because it counted as up while it opened
 
 Every host pulsed every other, at most 250 a second, so with 1,000 hosts a split of under 14 s could not have been seen. A frame passes only between hosts
 that share a channel. So a host now pulses those, about 120 in `day`, and the hosts at each power of two's distance, once a second at any size.
+
+## On 264 machines, with the rebuilt relay
+
+Some hosts had 5 to 8% of their first 400 s late, even with four cores. I first blamed the offsets, since the machines' clocks had been slewed by 180 to
+340 ms and my filter followed only 200 ppm. The pattern said otherwise: the late hosts were those whose wired children were on their own side of the split, so
+they had sent the 2 MB bundle to all of them at once. The event loop itself was saturated. In a profile, a fifth of its time was the relay's
+`Forwarder::refill`, which searched all of a payload's leaves at each arrival. With a list of recent arrivals that is 1.3% (4cc066d). Frames were also
+copied into datagrams a byte at a time (3%), and the filter is now NTP's, the least of eight. Late steps were 0.49% on 264 machines before these
+changes and 0.17% on 1,000 after them, among other changes to the relay.
