@@ -221,7 +221,15 @@ impl Layout {
             if has_room && !is_dear {
                 return;
             }
-            if end <= self.checkpoint_position {
+            if let [stream] = &mut self.segments[..]
+                && end <= self.checkpoint_position
+            {
+                // The newest step stays, or a device that was up to date could not patch.
+                if stream.len() == 1 {
+                    return;
+                }
+                self.log_start = stream.remove(0).end;
+            } else if end <= self.checkpoint_position {
                 self.log_start = end;
                 self.segments.remove(0);
             } else if self.log_start < self.checkpoint_position {

@@ -74,6 +74,16 @@ fn undone_steps_leave_a_gap() {
     assert_eq!((sizes(&layout), layout.gaps()), (vec![vec![500, 300]], vec![Gap { offset: 500, len: 89_500 }]));
 }
 
+#[test]
+fn a_stream_with_too_many_gaps_loses_only_its_oldest_steps() {
+    let mut layout = Layout::fresh(0, SMALL);
+    for _ in 0..4 * MAX_GAPS {
+        layout.position += 77;
+        layout = layout.append(10, SMALL.bundle_bytes, |_| SMALL);
+        assert!(layout.stream().is_some() && layout.gaps().len() < MAX_GAPS, "{layout:?}");
+    }
+}
+
 proptest! {
     #[test]
     fn every_layout_is_bounded_and_leads_from_its_checkpoint(
