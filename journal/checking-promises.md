@@ -145,7 +145,7 @@ Each machine's data and floor are two ext4 file systems on loop devices, mounted
 the journal, and mounts them again. So the kernel really loses what was not synced.
 
 It does not tear sectors, reorder writes in a drive's cache or reset the clock. And ext4 commits one journal for all
-files, so a sync of one file can hide a missing sync of another. The [store's tests](storage.md#tests) cover the harsher
+files, so a sync of one file can hide a missing sync of another. The [store's tests](../docs/storage.md#tests) cover the harsher
 disk.
 
 The power cuts bite too. With `fdatasync` or `fsync` replaced by a no-op in the devices' daemons, through `LD_PRELOAD`

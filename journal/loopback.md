@@ -33,3 +33,6 @@ the gain of the second change by itself beyond the noise, and neither was on a q
 | before | 470 ms | 253 to 991 |
 | slow start alone | 480 ms | 269 to 697 |
 | both changes, as kept | 456 ms | 229 to 671 |
+
+On a quiet 32-core host, in turn with format 1, the medians of three runs of `transfer` were 175, 187 and 112 Mbit/s before both
+changes (`e2188b1`), and 277, 274 and 261 after them (`e6644a9`). Format 1 gave 343 to 473 over the six runs.
