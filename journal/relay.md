@@ -85,6 +85,21 @@ against 15. We chose the bound on liars, since the main job is a hostile day.
 The next thing to try is a request that carries one verified symbol's proof, so that an asker can show a hidden holder
 that its other sender is real.
 
+## Not solved: `rush-hour`
+
+The revocation takes 0.6 to 0.9 s, against 5.9 before. The 2.5 MB then stops: under half of the trucks have it after 200 s.
+The gate sends 49 frames a second until the revocation comes. From then on all 300 trucks hold three small payloads, the
+greedy liars ask for them and choose every label, and the gate gets next to no turns. A sender stops when lower labels fill
+a third of the link with *its* payload, and with three payloads and junk on the air, probably none does.
+
+- Partial holders made it worse, by all forwarding the same first leaf to a liar's empty map. Keeping them quiet for 32 s
+  after a whole holder was heard cut those frames from about 70 a second to 2. The whole holders took the freed air, and the
+  result did not change, so it was dropped.
+- Resting a worn stream in proportion to the size of the crowd should work, but a liar can inflate that size, and would
+  then slow a lone holder's urgent patch to a frame in 36 s. It was not built.
+
+The next thing to try is to count verified senders for the whole link, not for each payload.
+
 ## Wrong guesses
 
 - We expected less code and half the constants. Without tests and the beam, `node/link/` grew from 2,600 lines to 3,985, and
