@@ -261,17 +261,21 @@ fn start_store(yard: &Yard) -> (Host, String) {
     let identity = r#"{"name": "a", "credentials": [{"accessKey": "a", "secretKey": "b"}], "actions": ["Admin"]}"#;
     fs::create_dir(yard.path("store")).unwrap();
     fs::write(yard.path("store/s3.json"), format!(r#"{{"identities": [{identity}]}}"#)).unwrap();
-    let flags = "-logtostderr server -dir=. -ip=127.0.0.1 -s3 -s3.config=s3.json -s3.port.iceberg=0 -volume.max=100 \
+    let flags = "-logtostderr server -dir=. -master.telemetry=false -s3 -s3.config=s3.json -s3.port.iceberg=0 -volume.max=100 \
         -volume.minFreeSpace=0 -master.volumeSizeLimitMB=64 -filer.localSocket=filer.sock -s3.localSocket=s3.sock";
+    // The server takes seconds to bind, and meanwhile other tests may take the same ports of 127.0.0.1.
+    let [_, _, high, low] = std::process::id().to_be_bytes();
+    let ip = format!("127.77.{high}.{}", low.clamp(1, 254));
     let (addresses, mut command) = (free_addresses(8), Command::new("weed"));
     let ports: Vec<_> = addresses.lines().filter_map(|address| address.rsplit(':').next()).collect();
     let names =
         ["s3", "master", "volume", "filer"].map(|service| [".port", ".port.grpc"].map(|s| service.to_owned() + s));
     command
         .args(flags.split(' '))
+        .arg(format!("-ip={ip}"))
         .args(names.concat().iter().zip(&ports).map(|(name, port)| format!("-{name}={port}")));
     let store = command.current_dir(yard.path("store")).stderr(Stdio::null()).stdout(Stdio::null()).spawn().unwrap();
-    (Host(store), format!("http://127.0.0.1:{}", ports[0]))
+    (Host(store), format!("http://{ip}:{}", ports[0]))
 }
 
 #[test]
