@@ -9,7 +9,7 @@ mod directory;
 
 use std::sync::Arc;
 
-use driftcast_core::Bytes;
+use driftcast_core::{Bytes, Timestamp};
 
 #[cfg(feature = "s3")]
 pub use bucket::Bucket;
@@ -30,6 +30,18 @@ pub struct Head {
 pub trait Store: Send + Sync {
     /// Where it is, for messages and for the issuer's settings.
     fn address(&self) -> String;
+
+    /// The latest time that the store's own clock can show now, judged from its past answers. It sends nothing.
+    ///
+    /// A right clock is never ahead of this. `None` if the store has no clock, or has not answered yet.
+    fn clock(&self) -> Option<Timestamp> {
+        None
+    }
+
+    /// Tries every kind of request that an issuer needs, without changing the state. Making the first head does too.
+    fn check(&self) -> Result<()> {
+        Ok(())
+    }
 
     /// Reads the head afresh. `None` if there is none yet.
     fn head(&self) -> Result<Option<Head>>;
@@ -56,7 +68,7 @@ pub trait Store: Send + Sync {
 /// Connects to `s3://BUCKET/PREFIX`, as the `AWS_*` variables say. Nothing is sent until the store is used.
 pub fn connect(address: &str) -> Result<Arc<dyn Store>> {
     #[cfg(feature = "s3")]
-    return Ok(Arc::new(Bucket::new(address, object_store::aws::AmazonS3Builder::from_env())?));
+    return Ok(Arc::new(Bucket::from_env(address)?));
     #[cfg(not(feature = "s3"))]
     Err(crate::IssuerError::BadAddress { address: address.into(), cause: "this build lacks the `s3` feature".into() })
 }

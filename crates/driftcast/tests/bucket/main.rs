@@ -1,6 +1,7 @@
 //! Several machines as one issuer, on the real binary and a real S3 server.
 #![cfg(feature = "s3")]
 
+mod client;
 mod machine;
 mod server;
 #[path = "../support/mod.rs"]

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use std::{fs, thread};
 
 use serde_json::json;
@@ -84,6 +85,10 @@ pub enum Fate {
     ReportFailure,
     /// A write whose condition is false seems to succeed.
     IgnoreCondition,
+    /// The server acts on it at once, and its reply takes this long.
+    ReplyLate(Duration),
+    /// The client is given this status, and the server sees nothing.
+    Refuse(&'static str),
 }
 
 type Rule = Arc<dyn Fn(&str) -> Fate + Send + Sync>;
@@ -108,7 +113,7 @@ impl Proxy {
         proxy
     }
 
-    /// `rule` is given each request's first line, and may block to hold the request back.
+    /// `rule` is given each request's first line and headers, and may block to hold the request back.
     pub fn set(&self, rule: impl Fn(&str) -> Fate + Send + Sync + 'static) {
         *self.rule.lock().unwrap() = Arc::new(rule);
     }
@@ -124,14 +129,19 @@ fn forward(mut client: TcpStream, server: SocketAddr, rule: &Mutex<Rule>) -> io:
     reader.read_exact(&mut body)?;
 
     let rule = rule.lock().unwrap().clone();
-    let fate = rule(line);
-    if fate == Fate::Cut {
-        return Ok(());
+    let fate = rule(&head);
+    let empty = |status| format!("HTTP/1.1 {status}\r\netag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+    match fate {
+        Fate::Cut => return Ok(()),
+        Fate::Refuse(status) => return client.write_all(empty(status).as_bytes()),
+        _ => {}
     }
     let (mut server, mut reply) = (TcpStream::connect(server)?, Vec::new());
     server.write_all(&[format!("{line}\r\nconnection: close\r\n{headers}").as_bytes(), &body].concat())?;
     server.read_to_end(&mut reply)?;
-    let empty = |status| format!("HTTP/1.1 {status}\r\netag: \"1\"\r\ncontent-length: 0\r\nconnection: close\r\n\r\n");
+    if let Fate::ReplyLate(delay) = fate {
+        thread::sleep(delay);
+    }
     match fate {
         Fate::LoseReply => Ok(()),
         Fate::ReportFailure => client.write_all(empty("500 Internal Server Error").as_bytes()),

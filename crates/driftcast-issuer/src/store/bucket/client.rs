@@ -1,0 +1,96 @@
+//! Setting up the S3 client. It contacts only hosts that the operator has named.
+
+use object_store::aws::AmazonS3ConfigKey::{self, *};
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::{ClientConfigKey, RetryConfig};
+
+use super::clock::Clock;
+
+/// The settings in the `AWS_*` variables, or what is wrong with them.
+pub fn from_env() -> Result<AmazonS3Builder, String> {
+    let builder = AmazonS3Builder::from_env();
+    let has_profile = std::env::var_os("AWS_PROFILE").is_some_and(|profile| !profile.is_empty());
+    complaint(&builder, has_profile).map_or(Ok(builder), Err)
+}
+
+/// Left to itself, the library would ask the instance metadata service for keys, and send them to `us-east-1`.
+fn complaint(builder: &AmazonS3Builder, has_profile: bool) -> Option<String> {
+    let has = |key: &AmazonS3ConfigKey| builder.get_config_value(key).is_some_and(|value| !value.is_empty());
+    let sources: [&[_]; 5] = [
+        &[AccessKeyId, SecretAccessKey],
+        &[WebIdentityTokenFile, RoleArn],
+        &[ContainerCredentialsRelativeUri],
+        &[ContainerCredentialsFullUri, ContainerAuthorizationTokenFile],
+        &[MetadataEndpoint],
+    ];
+    let remedy = if !sources.iter().any(|keys| keys.iter().all(has)) {
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_METADATA_ENDPOINT for an instance's role"
+    } else if has_profile && !has(&AccessKeyId) {
+        "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or unset it to use this machine's role"
+    } else if ![S3Endpoint, Endpoint, Region].iter().any(has) {
+        "set AWS_ENDPOINT_URL, or AWS_REGION for Amazon's own"
+    } else {
+        return None;
+    };
+    Some(match has_profile {
+        true => format!("AWS_PROFILE is set, but profiles are not read; {remedy}"),
+        false => format!("the AWS_* variables do not say how to reach it; {remedy}"),
+    })
+}
+
+/// A client for `bucket` whose answers set `clock`.
+pub fn build(builder: AmazonS3Builder, bucket: &str, clock: &Clock) -> Result<AmazonS3, String> {
+    let endpoint = [S3Endpoint, Endpoint].iter().find_map(|key| builder.get_config_value(key));
+    if let Some(endpoint) = &endpoint {
+        // The library panics on its first request to an address that it cannot parse.
+        let is_web = |uri: http::Uri| matches!(uri.scheme_str(), Some("http" | "https"));
+        if !endpoint.parse().is_ok_and(is_web) || url::Url::parse(endpoint).is_err() {
+            return Err(format!("AWS_ENDPOINT_URL must have the form https://HOST[:PORT], and is {endpoint:?}"));
+        }
+    }
+    builder
+        .with_bucket_name(bucket)
+        // Each request has a limit of its own, which depends on its size.
+        .with_config(Client(ClientConfigKey::Timeout), "1day")
+        .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
+        // Other S3 clients take an `http://` endpoint as meant.
+        .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
+        .with_http_connector(clock.clone())
+        .build()
+        .map_err(|error| error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// These only build settings, and send nothing.
+    fn with(keys: &[AmazonS3ConfigKey]) -> AmazonS3Builder {
+        keys.iter().fold(AmazonS3Builder::new(), |builder, key| builder.with_config(*key, "x"))
+    }
+
+    #[test]
+    fn no_host_and_no_source_of_keys_is_assumed() {
+        assert!(complaint(&with(&[Endpoint]), false).unwrap().contains("AWS_ACCESS_KEY_ID"));
+        assert!(complaint(&with(&[Endpoint, RoleArn]), false).unwrap().contains("AWS_ACCESS_KEY_ID"));
+        assert!(complaint(&with(&[AccessKeyId, SecretAccessKey]), false).unwrap().contains("AWS_REGION"));
+        assert_eq!(complaint(&with(&[DefaultRegion, MetadataEndpoint]), false), None);
+        assert_eq!(complaint(&with(&[Region, WebIdentityTokenFile, RoleArn]), false), None);
+    }
+
+    #[test]
+    fn a_profile_is_refused_by_name_unless_the_variables_override_it() {
+        for keys in [&[][..], &[Region, MetadataEndpoint], &[AccessKeyId, SecretAccessKey]] {
+            assert!(complaint(&with(keys), true).unwrap().starts_with("AWS_PROFILE"));
+        }
+        assert_eq!(complaint(&with(&[AccessKeyId, SecretAccessKey, Endpoint]), true), None);
+    }
+
+    #[test]
+    fn an_endpoint_that_is_no_web_address_is_refused() {
+        for endpoint in ["", "localhost:9000", "http://local host", "http://localhost:99999", "ftp://localhost"] {
+            let builder = with(&[AccessKeyId, SecretAccessKey]).with_endpoint(endpoint);
+            assert!(build(builder, "fleet", &Clock::default()).unwrap_err().contains("AWS_ENDPOINT_URL"));
+        }
+    }
+}
