@@ -9,7 +9,7 @@ use driftcast_lab::sim::{Options, Rig, Story};
 
 /// Ten minutes with every kind of link, fault and hostile device, and with patches as well as whole bundles.
 fn eventful() -> Rig {
-    let mut rig = Rig::seeded(11).trucks(27);
+    let mut rig = Rig::seeded(11).trucks(29);
     for (n, behaviour) in Behaviour::ALL.into_iter().enumerate() {
         rig = rig.hostile(&format!("t{}", 16 + n), behaviour, (n % 4 != 3).then_some(5));
     }
@@ -47,7 +47,7 @@ fn eventful() -> Rig {
         }
         rig.begin_meeting("sat", &format!("issuer t{}", rng.u32(..16)), 6.0);
         rig.begin_meeting("v2v", &format!("t{} t{}", rng.u32(..4), rng.u32(4..16)), 9.0);
-        rig.meet(&format!("t{} t{} t{}", rng.u32(..8), rng.u32(8..16), rng.u32(12..27)), 6.0);
+        rig.meet(&format!("t{} t{} t{}", rng.u32(..8), rng.u32(8..16), rng.u32(12..29)), 6.0);
     }
     rig
 }

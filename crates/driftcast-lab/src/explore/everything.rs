@@ -5,10 +5,10 @@ use crate::sim::Rig;
 
 const DURATION_S: f64 = 60.0;
 
-/// A yard in which `t0` to `t7` each suffer a fault, `t8` is spared, and `t9` to `t19` are hostile. The issuer loses
+/// A yard in which `t0` to `t7` each suffer a fault, `t8` is spared, and `t9` to `t21` are hostile. The issuer loses
 /// its power too. By the end, each honest truck should have the last bundle of both classes.
 pub fn everything_at_once(seed: u64) -> Rig {
-    let mut rig = Rig::seeded(seed).trucks(20);
+    let mut rig = Rig::seeded(seed).trucks(22);
     rig.spec.stamp_bits = Some(8);
     for (number, behaviour) in (9..).zip(Behaviour::ALL) {
         let is_liar = matches!(behaviour, Behaviour::BlackHole | Behaviour::Impersonate | Behaviour::Greedy);
@@ -19,7 +19,7 @@ pub fn everything_at_once(seed: u64) -> Rig {
         list.extend(rig.noise(3_000));
         rig.publish_bytes("revocations", list.clone().into(), true);
     };
-    rig.begin_meeting("v2v", "issuer t0..t19", DURATION_S);
+    rig.begin_meeting("v2v", "issuer t0..t21", DURATION_S);
     rig.wait(2.0);
     revoke(&mut rig);
     rig.wait(6.0);

@@ -55,7 +55,8 @@ pub(super) struct Target {
     pub bytes: Bytes,
     /// How many of its first bytes a device that is one version behind already has.
     pub known_bytes: u64,
-    merkle_cap: Option<Bytes>,
+    given_cap: Option<Bytes>,
+    merkle_cap: OnceLock<MerkleCap>,
     prepared: Cache<(Choice, usize), Frames>,
 }
 
@@ -118,7 +119,8 @@ impl Catalogue {
                         spec: *spec,
                         bytes: payload.bytes.clone(),
                         known_bytes: if known_bytes < spec.len { known_bytes } else { 0 },
-                        merkle_cap: payload.merkle_cap.clone(),
+                        given_cap: payload.merkle_cap.clone(),
+                        merkle_cap: OnceLock::new(),
                         prepared: Cache::default(),
                     }));
                 }
@@ -161,9 +163,11 @@ impl Target {
     /// Genuine frames that carry the chosen symbols, with the anchors that they need.
     pub fn frames(&self, choice: Choice, mtu: usize) -> Arc<Frames> {
         self.prepared.get((choice, mtu), || {
-            let given = self.merkle_cap.as_ref().and_then(|bytes| MerkleCap::from_bytes(&self.spec, bytes));
-            let merkle_cap = given.unwrap_or_else(|| Coder::of(&self.spec, self.bytes.clone()).run().1);
-            frames::prove(self, &merkle_cap, &choice.leaves(self), mtu, choice != Choice::Sample)
+            let merkle_cap = self.merkle_cap.get_or_init(|| {
+                let given = self.given_cap.as_ref().and_then(|bytes| MerkleCap::from_bytes(&self.spec, bytes));
+                given.unwrap_or_else(|| Coder::of(&self.spec, self.bytes.clone()).run().1)
+            });
+            frames::prove(self, merkle_cap, &choice.leaves(self), mtu, choice != Choice::Sample)
         })
     }
 }

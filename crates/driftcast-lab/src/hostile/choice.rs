@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use driftcast_core::payload::Geometry;
 use driftcast_core::payload::rank::{RankTracker, Rows};
+use driftcast_core::payload::{Geometry, SUBTREE_LEAVES};
 use fastrand::Rng;
 
 use super::arsenal::Target;
@@ -28,6 +28,8 @@ pub(super) enum Choice {
     Dependent,
     /// Enough to decode.
     Enough,
+    /// All of the subtree with this number.
+    Subtree(u32),
 }
 
 impl Choice {
@@ -52,6 +54,7 @@ impl Choice {
                 };
                 unsolved.flat_map(worst).collect()
             }
+            Self::Subtree(index) => (index * SUBTREE_LEAVES..(index + 1) * SUBTREE_LEAVES).collect(),
             Self::Enough => (0..geometry.blocks)
                 .flat_map(|block| geometry.leaves_of(block).take(geometry.block_symbols as usize + 2))
                 .take(MAX_REPLAYED_LEAVES)

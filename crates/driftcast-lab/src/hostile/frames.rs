@@ -53,7 +53,10 @@ pub(super) fn prove(target: &Target, merkle_cap: &MerkleCap, leaves: &[u32], mtu
         frames
     };
     let by_subtree: Vec<_> = leaves.chunk_by(|a, b| a >> SUBTREE_HEIGHT == b >> SUBTREE_HEIGHT).collect();
-    apart(by_subtree.len(), || by_subtree.into_par_iter().flat_map_iter(of_subtree).collect())
+    match by_subtree[..] {
+        [leaves] => of_subtree(leaves),
+        _ => apart(by_subtree.len(), || by_subtree.into_par_iter().flat_map_iter(of_subtree).collect()),
+    }
 }
 
 fn labelled(write: impl FnOnce(&mut Vec<u8>) -> Option<()>) -> Vec<u8> {

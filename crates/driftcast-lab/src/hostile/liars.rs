@@ -11,56 +11,77 @@ use super::{Arsenal, Hostile};
 /// A liar that wants silence stops repeating a request this long after it last heard one, which is beyond any floor.
 const ECHO_US: u64 = 15_000_000;
 
-/// Frames, each of which is a list of parts.
-pub(super) type Repertoire = &'static [&'static [(Source, &'static [Edit])]];
+/// Frames, each with the least milliseconds between two of its kind, and its parts.
+pub(super) type Repertoire = &'static [(u32, &'static [(Source, &'static [Edit])])];
 
 /// Poses as a crowd of holders, and then gives nothing.
 pub(super) const BLACK_HOLE: Repertoire = &[
-    &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll])],
-    &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Announcement, &[])],
-    &[(FalseSymbols, &[FirstLabel])],
+    (0, &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll])]),
+    (0, &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Announcement, &[])]),
+    (0, &[(FalseSymbols, &[FirstLabel])]),
 ];
 
 /// Repeats its neighbours' adverts and requests, changed to say that they need nothing, or something else.
 pub(super) const IMPERSONATE: Repertoire = &[
-    &[(Advert, &[]), (Request, &[NeedsNothing])],
-    &[(Advert, &[]), (Request, &[AllSenders, Open, LongWindow])],
-    &[(Advert, &[]), (Request, &[FalseSender, Closed, LongWindow])],
-    &[(Advert, &[]), (Request, &[HasAll, Carried])],
-    &[(Advert, &[]), (Request, &[OneBlock, NeedsAll])],
-    &[(Advert, &[]), (AnyRequest, &[NeedsOne]), (Request, &[])],
-    &[(Advert, &[NewDigest, NoHeartbeat, EmptyInventory, LacksAll])],
-    &[(Advert, &[NewestInventory, LacksNothing])],
+    (0, &[(Advert, &[]), (Request, &[NeedsNothing])]),
+    (0, &[(Advert, &[]), (Request, &[AllSenders, Open, LongWindow])]),
+    (0, &[(Advert, &[]), (Request, &[FalseSender, Closed, LongWindow])]),
+    (0, &[(Advert, &[]), (Request, &[HasAll, Carried])]),
+    (0, &[(Advert, &[]), (Request, &[OneBlock, NeedsAll])]),
+    (0, &[(Advert, &[]), (AnyRequest, &[NeedsOne]), (Request, &[])]),
+    (0, &[(Advert, &[NewDigest, NoHeartbeat, EmptyInventory, LacksAll])]),
+    (0, &[(Advert, &[NewestInventory, LacksNothing])]),
 ];
 
 /// Asks without end for the largest payloads, of every holder at once.
-pub(super) const GREEDY: Repertoire =
-    &[&[(LargestRequest, &[])], &[(LargestRequest, &[AllSenders])], &[(CheckpointRequest, &[AllSenders])]];
+pub(super) const GREEDY: Repertoire = &[
+    (0, &[(LargestRequest, &[])]),
+    (0, &[(LargestRequest, &[AllSenders])]),
+    (0, &[(CheckpointRequest, &[AllSenders])]),
+];
 
 /// Poses as a crowd that knows what its victim knows and has asked for what it wants, in ways that draw no answer.
 pub(super) const ECHO: Repertoire = &[
-    &[(StaleAdvert, &[NewNonce, NewestInventory])],
-    &[(StaleAdvert, &[NewNonce]), (Request, &[FalseSender, Closed, LongWindow])],
-    &[(StaleAdvert, &[NewNonce]), (Request, &[Open, HasAll])],
-    &[(Advert, &[NewNonce, LacksNothing]), (Request, &[])],
+    (0, &[(StaleAdvert, &[NewNonce, NewestInventory])]),
+    (0, &[(StaleAdvert, &[NewNonce]), (Request, &[FalseSender, Closed, LongWindow])]),
+    (0, &[(StaleAdvert, &[NewNonce]), (Request, &[Open, HasAll])]),
+    (0, &[(Advert, &[NewNonce, LacksNothing]), (Request, &[])]),
 ];
 
-/// Poses as a crowd of holders that are answering, with statements and symbols that nobody can use.
+/// Poses as a crowd of holders that are answering, with statements and symbols that nobody can use, and a drip of
+/// new ones.
 pub(super) const SILENCER: Repertoire = &[
-    &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Statement, &[Mislabel])],
-    &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Announcement, &[Partial, Pad])],
-    &[(FalseSymbols, &[FirstLabel])],
-    &[(GenuineSymbols, &[FirstLabel])],
-    &[(Symbols, &[NewLabel])],
+    (0, &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Statement, &[Mislabel])]),
+    (0, &[(FreshAdvert, &[NewNonce, NewestInventory, GivesAll]), (Announcement, &[Partial, Pad])]),
+    (0, &[(FalseSymbols, &[FirstLabel])]),
+    (0, &[(Symbols, &[NewLabel])]),
+    (40, &[(SpareSymbols, &[FirstLabel])]),
+    (40, &[(Request, &[FirstSender, Closed, LongWindow])]),
 ];
 
-/// The repertoires as scripts that send without a pause, for a search to start from.
+/// Serves all blocks but one without end, and poses as askers that have chosen it.
+pub(super) const HALF_SERVER: Repertoire = &[
+    (0, &[(SpareSymbols, &[FirstLabel])]),
+    (100, &[(FreshAdvert, &[NewNonce, NoInventory]), (Request, &[FirstSender, Closed, LongWindow])]),
+];
+
+/// Keeps a holder listening to an ordinary bundle that never ends, and poses as a crowd that wears out the urgent patch.
+pub(super) const DISTRACTOR: Repertoire = &[
+    (50, &[(DripSymbols, &[FirstLabel])]),
+    (100, &[(FreshAdvert, &[NewNonce, NoInventory])]),
+    (500, &[(FreshAdvert, &[NewNonce, NoInventory]), (PatchRequest, &[AllSenders])]),
+    (2000, &[(DripStatement, &[])]),
+];
+
+/// The repertoires as scripts, for a search to start from.
 pub fn known_scripts() -> impl Iterator<Item = Vec<Rule>> {
-    let rule = |frame: &&[(Source, &[Edit])]| {
+    let rule = |&(after_ms, frame): &(u32, &[(Source, &[Edit])])| {
         let parts = frame.iter().map(|(from, edits)| Lie { from: *from, edits: edits.to_vec() });
-        Rule { on: Cue::Always, after_ms: 0, times: 1, parts: parts.collect() }
+        Rule { on: Cue::Always, after_ms, times: 1, parts: parts.collect() }
     };
-    [BLACK_HOLE, IMPERSONATE, GREEDY, ECHO, SILENCER].into_iter().map(move |frames| frames.iter().map(rule).collect())
+    [BLACK_HOLE, IMPERSONATE, GREEDY, ECHO, SILENCER, HALF_SERVER, DISTRACTOR]
+        .into_iter()
+        .map(move |frames| frames.iter().map(rule).collect())
 }
 
 pub(super) struct Liar {
@@ -69,11 +90,13 @@ pub(super) struct Liar {
     is_muzzle: bool,
     mimic: Mimic,
     asked_at_us: u64,
+    /// When each frame of the repertoire may next be sent.
+    due_us: Vec<u64>,
 }
 
 impl Liar {
     pub fn new(repertoire: Repertoire, is_muzzle: bool, mtu: usize, rng: Rng) -> Self {
-        Self { repertoire, is_muzzle, mimic: Mimic::new(mtu, rng), asked_at_us: 0 }
+        Self { repertoire, is_muzzle, mimic: Mimic::new(mtu, rng), asked_at_us: 0, due_us: vec![0; repertoire.len()] }
     }
 }
 
@@ -87,8 +110,19 @@ impl Hostile for Liar {
         self.is_muzzle
     }
 
+    fn send_at_us(&self) -> u64 {
+        self.due_us.iter().copied().min().unwrap_or(0)
+    }
+
     fn frame<'a>(&'a mut self, now_us: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
-        for (source, edits) in self.repertoire[self.mimic.rng.usize(..self.repertoire.len())] {
+        let (count, first) = (self.repertoire.len(), self.mimic.rng.usize(..self.repertoire.len()));
+        let due = (first..count).chain(0..first).find(|place| self.due_us[*place] <= now_us);
+        let frame = due.map_or(&[][..], |place| {
+            let (gap_ms, frame) = self.repertoire[place];
+            self.due_us[place] = now_us + u64::from(gap_ms) * 1000;
+            frame
+        });
+        for (source, edits) in frame {
             if *source != Request || !self.is_muzzle || now_us < self.asked_at_us + ECHO_US {
                 self.mimic.write(*source, edits, arsenal, out);
             }

@@ -31,6 +31,8 @@ pub enum Source {
     OldStatement,
     /// The last urgent release, unless that alone would bring a device up to date.
     Announcement,
+    /// The release that `DripSymbols` are of.
+    DripStatement,
     /// The last symbols overheard.
     Symbols,
     /// A symbol of the payload last asked for, with no proof, so that nobody can keep it or call it false.
@@ -38,6 +40,12 @@ pub enum Source {
     /// One of a few genuine symbols of the payload last asked for, and of the last urgent release's largest.
     GenuineSymbols,
     CheckpointSymbols,
+    /// A genuine symbol of the payload last asked for, which it has not sent before. `SpareSymbols` go on with a block
+    /// long after it can be solved, and `UsefulSymbols` do not. Neither ever finishes the payload.
+    SpareSymbols,
+    UsefulSymbols,
+    /// As `UsefulSymbols`, of the last payload asked for that is not the urgent release's, or else of the largest such.
+    DripSymbols,
 }
 
 /// A change to a part. One that does not apply to its kind of part does nothing.
@@ -70,6 +78,8 @@ pub enum Edit {
     NoSenders,
     AllSenders,
     FalseSender,
+    /// It chooses the label that `FirstLabel` gives.
+    FirstSender,
     ShortWindow,
     LongWindow,
     Urgent,
@@ -92,7 +102,7 @@ pub enum Edit {
 }
 
 impl Source {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 19] = [
         Self::Advert,
         Self::StaleAdvert,
         Self::FreshAdvert,
@@ -104,10 +114,14 @@ impl Source {
         Self::Statement,
         Self::OldStatement,
         Self::Announcement,
+        Self::DripStatement,
         Self::Symbols,
         Self::FalseSymbols,
         Self::GenuineSymbols,
         Self::CheckpointSymbols,
+        Self::SpareSymbols,
+        Self::UsefulSymbols,
+        Self::DripSymbols,
     ];
 
     /// The edits that do something to its parts.
@@ -121,12 +135,13 @@ impl Source {
             ],
             Self::Request | Self::PatchRequest | Self::CheckpointRequest | Self::LargestRequest | Self::AnyRequest => &[
                 NeedsNothing, NeedsOne, NeedsAll, OneBlock, Open, Closed, NoSenders, AllSenders, FalseSender,
-                ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad,
+                FirstSender, ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad,
             ],
-            Self::Statement | Self::OldStatement | Self::Announcement => &[Mislabel, Partial, Flip, Spoil, Pad],
-            Self::Symbols | Self::FalseSymbols | Self::GenuineSymbols | Self::CheckpointSymbols => {
-                &[NewLabel, FirstLabel, Flip, Spoil]
+            Self::Statement | Self::OldStatement | Self::Announcement | Self::DripStatement => {
+                &[Mislabel, Partial, Flip, Spoil, Pad]
             }
+            Self::Symbols | Self::FalseSymbols | Self::GenuineSymbols | Self::CheckpointSymbols
+            | Self::SpareSymbols | Self::UsefulSymbols | Self::DripSymbols => &[NewLabel, FirstLabel, Flip, Spoil],
         }
     }
 }
@@ -174,6 +189,7 @@ impl Edit {
             Self::NoSenders => request.senders.clear(),
             Self::AllSenders => request.senders = (0..LABELS).collect(),
             Self::FalseSender => request.senders = vec![rng.u8(..LABELS)],
+            Self::FirstSender => request.senders = vec![0],
             Self::ShortWindow => request.window_slots = 0,
             Self::LongWindow => request.window_slots = u8::MAX,
             Self::Urgent => request.priority = Priority::Urgent,

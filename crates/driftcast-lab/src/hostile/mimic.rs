@@ -10,6 +10,7 @@ use fastrand::Rng;
 use super::Arsenal;
 use super::arsenal::{Catalogue, Derived, Target};
 use super::choice::Choice;
+use super::fountain::Fountains;
 use super::frames::{Aim, Battery};
 use super::lies::{Edit, Source};
 use super::script::Cue;
@@ -27,6 +28,9 @@ pub(super) struct Mimic {
     /// The last part of symbols overheard, and its label.
     symbols: (Vec<u8>, u8),
     aim: Aim,
+    /// The last request overheard that was not urgent.
+    ordinary_aim: Aim,
+    fountains: Fountains,
     victims: Derived<Victims>,
 }
 
@@ -34,19 +38,21 @@ pub(super) struct Mimic {
 struct Victims {
     /// The last urgent release and the one before it, newest first.
     releases: Vec<Release>,
-    /// Whether the first one's bundle is new, not empty and not inline, so that its statement is no whole update.
+    /// Whether the first one [`needs_data`].
     needs_data: bool,
     /// The first one's payloads, and those of all current releases. Each list is in order of how much a device that is
     /// one version behind lacks.
     own: Vec<Arc<Target>>,
     all: Vec<Arc<Target>>,
+    /// Those that are not its own.
+    others: Vec<Arc<Target>>,
     genuine: Battery,
 }
 
 impl Mimic {
     pub fn new(mtu: usize, rng: Rng) -> Self {
-        let (adverts, request, symbols, aim) = Default::default();
-        Self { rng, mtu, adverts, request, symbols, aim, victims: Derived::NONE }
+        let (adverts, request, symbols, aim, ordinary_aim, fountains) = Default::default();
+        Self { rng, mtu, adverts, request, symbols, aim, ordinary_aim, fountains, victims: Derived::NONE }
     }
 
     /// Remembers a frame's parts, and tells `noticed` what kinds they were.
@@ -64,6 +70,9 @@ impl Mimic {
                 }
                 Part::Request(request) if !std::mem::replace(&mut has_request, true) => {
                     self.aim = Aim::at(request.tag);
+                    if request.priority < Priority::Urgent {
+                        self.ordinary_aim = self.aim;
+                    }
                     self.request = Some(request);
                     noticed(Cue::Request);
                 }
@@ -92,6 +101,7 @@ impl Mimic {
     fn write_part(&mut self, source: Source, edits: &[Edit], arsenal: &Arsenal, out: &mut Vec<u8>) -> Option<()> {
         let (mtu, rng) = (self.mtu, &mut self.rng);
         let victims = self.victims.get(arsenal, |all| Victims::of(all, mtu));
+        let dripped = || victims.others.iter().find(|it| self.ordinary_aim.is_at(it)).or(victims.others.last());
         match source {
             Source::Advert | Source::StaleAdvert | Source::FreshAdvert => {
                 let suits = |advert: &&Advert| {
@@ -118,8 +128,16 @@ impl Mimic {
                 request.write(out);
             }
             Source::Announcement if !victims.needs_data => return None,
-            Source::Statement | Source::OldStatement | Source::Announcement => {
-                let pieces = victims.releases.get(usize::from(source == Source::OldStatement))?.statement().pieces();
+            Source::Statement | Source::OldStatement | Source::Announcement | Source::DripStatement => {
+                let release = match source {
+                    Source::DripStatement => {
+                        // A statement that needs no symbols would be a gift.
+                        let target = dripped()?;
+                        arsenal.catalogue.current().find(|it| target.is_in(it) && needs_data(it, &arsenal.catalogue))?
+                    }
+                    _ => victims.releases.get(usize::from(source == Source::OldStatement))?,
+                };
+                let pieces = release.statement().pieces();
                 let pieces = &pieces[..pieces.len() - usize::from(edits.contains(&Edit::Partial))];
                 for (place, piece) in pieces.iter().enumerate() {
                     let before = out.len();
@@ -127,13 +145,22 @@ impl Mimic {
                     out.truncate(if out.len() > mtu { before } else { mtu });
                 }
             }
-            Source::Symbols | Source::FalseSymbols | Source::GenuineSymbols | Source::CheckpointSymbols => {
+            Source::Symbols
+            | Source::FalseSymbols
+            | Source::GenuineSymbols
+            | Source::CheckpointSymbols
+            | Source::SpareSymbols
+            | Source::UsefulSymbols
+            | Source::DripSymbols => {
                 let label = if edits.contains(&Edit::NewLabel) { rng.u8(..LABELS) } else { self.symbols.1 };
                 wire::write_label(out, if edits.contains(&Edit::FirstLabel) { 0 } else { label });
                 let wanted = victims.all.iter().find(|target| self.aim.is_at(target)).or(victims.own.first());
                 match source {
                     Source::Symbols => out.extend(Some(&self.symbols.0).filter(|part| !part.is_empty())?),
                     Source::FalseSymbols => write_false_symbol(&wanted?.spec, rng, out)?,
+                    Source::SpareSymbols => out.extend(self.fountains.next(wanted?, true, mtu, rng)?),
+                    Source::UsefulSymbols => out.extend(self.fountains.next(wanted?, false, mtu, rng)?),
+                    Source::DripSymbols => out.extend(self.fountains.next(dripped()?, false, mtu, rng)?),
                     _ => {
                         let target = if source == Source::GenuineSymbols { wanted? } else { victims.own.last()? };
                         // Each prepared frame begins with a label of its own.
@@ -151,14 +178,17 @@ impl Victims {
         let history = catalogue.last().into_iter().flat_map(|last| &catalogue.classes[&last.class]);
         let (releases, mut all): (Vec<_>, _) = (history.rev().take(2).cloned().collect(), catalogue.current_targets());
         all.sort_by_key(|target| target.spec.len - target.known_bytes);
-        let own =
-            all.iter().filter(|target| releases.first().is_some_and(|last| target.is_in(last))).cloned().collect();
-        let is_new =
-            |last: &Release| catalogue.classes.values().flatten().all(|it| it == last || it.sha256 != last.sha256);
-        let needs_data =
-            releases.first().is_some_and(|last| last.len > 0 && last.delivery.tail.is_empty() && is_new(last));
-        Self { releases, needs_data, own, genuine: Battery::new(all.clone(), Choice::Few, mtu), all }
+        let (own, others) =
+            all.iter().cloned().partition(|target| releases.first().is_some_and(|last| target.is_in(last)));
+        let needs_data = releases.first().is_some_and(|last| needs_data(last, catalogue));
+        Self { releases, needs_data, own, others, genuine: Battery::new(all.clone(), Choice::Few, mtu), all }
     }
+}
+
+/// Whether the release's bundle is new, not empty and not inline, so that its statement is no whole update.
+fn needs_data(release: &Release, all: &Catalogue) -> bool {
+    let is_new = || all.classes.values().flatten().all(|it| it == release || it.sha256 != release.sha256);
+    release.len > 0 && release.delivery.tail.is_empty() && is_new()
 }
 
 /// Whether the advert shows that its sender lacks a release.

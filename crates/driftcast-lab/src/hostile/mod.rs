@@ -7,6 +7,7 @@ mod arsenal;
 mod choice;
 mod floods;
 mod forgery;
+mod fountain;
 mod frames;
 mod liars;
 mod lies;
@@ -72,6 +73,8 @@ pub fn spawn(behaviour: Behaviour, mtu: usize, seed: u64) -> Box<dyn Hostile> {
         Behaviour::Greedy => Box::new(Liar::new(liars::GREEDY, false, mtu, rng)),
         Behaviour::Echo => Box::new(Liar::new(liars::ECHO, true, mtu, rng)),
         Behaviour::Silencer => Box::new(Liar::new(liars::SILENCER, true, mtu, rng)),
+        Behaviour::HalfServer => Box::new(Liar::new(liars::HALF_SERVER, true, mtu, rng)),
+        Behaviour::Distractor => Box::new(Liar::new(liars::DISTRACTOR, true, mtu, rng)),
         Behaviour::Scripted => Box::new(script::Scripted::new(&[], mtu, rng)),
     }
 }

@@ -168,3 +168,18 @@ fn liars_send_hints_and_announcements_but_no_symbols() {
     assert!(wants(&impersonator).any(|want| want.needs == [u16::MAX]));
     assert_eq!(wants(&glutton).filter(|want| want.tag == spec.id.tag() && want.is_open).count(), 200);
 }
+
+#[test]
+fn half_servers_and_silencers_send_new_genuine_symbols_of_all_blocks_but_the_last() {
+    let world = World::new(200, 0);
+    let spec = world.current.checkpoint.payload;
+    let geometry = spec.geometry();
+    assert!(geometry.blocks > 1);
+    for (liar, least) in [(Behaviour::HalfServer, 4 * geometry.block_symbols as usize), (Behaviour::Silencer, 200)] {
+        let frames = world.frames(liar, 1, 14_000);
+        let leaves = verify(&spec, &frames).0;
+        assert!(leaves.len() > least, "{liar:?} sent {}", leaves.len());
+        assert!(leaves.iter().all(|leaf| geometry.block_of(*leaf) < geometry.blocks - 1));
+        assert!(parts(&frames).any(|part| matches!(part, Part::Request(it) if it.senders == [0] && !it.is_open)));
+    }
+}

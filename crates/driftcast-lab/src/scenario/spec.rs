@@ -154,13 +154,15 @@ pub enum Behaviour {
     Greedy,
     Echo,
     Silencer,
+    HalfServer,
+    Distractor,
     ForgeStamped,
     Scripted,
 }
 
 impl Behaviour {
     /// All that need no script.
-    pub const ALL: [Self; 11] = [
+    pub const ALL: [Self; 13] = [
         Self::Junk,
         Self::ForgeRelease,
         Self::Replay,
@@ -172,6 +174,8 @@ impl Behaviour {
         Self::Echo,
         Self::Silencer,
         Self::ForgeStamped,
+        Self::HalfServer,
+        Self::Distractor,
     ];
 }
 
