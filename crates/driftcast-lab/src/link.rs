@@ -41,6 +41,9 @@ pub struct Link {
     /// `false` makes point-to-point wires.
     pub shared: bool,
     pub access: Access,
+    /// How many frames can wait in a sender's radio, and whether the sender is kept from seeing them.
+    pub queue_frames: usize,
+    pub hides_queue: bool,
     /// The share of the time for which a station may send.
     pub duty_cycle: Option<f64>,
     /// The rate that devices are configured with.

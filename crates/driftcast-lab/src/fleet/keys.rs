@@ -29,7 +29,7 @@ pub fn check(scenario: &Scenario, speed: f64) -> Result<Vec<String>> {
         if link.access == Access::Csma {
             notes.push(format!("links.{name}.access is approximated: senders take turns, and no frames collide"));
         }
-        if scenario.spec.links[name].queue_frames.is_some_and(|frames| frames > 1) {
+        if link.queue_frames > 1 || link.hides_queue {
             notes.push(format!("links.{name}.queue_frames is approximated: one frame waits, and none is dropped"));
         }
     }

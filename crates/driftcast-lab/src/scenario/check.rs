@@ -159,6 +159,8 @@ fn check_link(roster: &Roster, name: &str, spec: &LinkSpec) -> Result<Link> {
         senders: senders.map(BTreeSet::from_iter),
         shared,
         access,
+        queue_frames: spec.queue_frames.unwrap_or(1),
+        hides_queue: spec.hides_queue.unwrap_or(false),
         duty_cycle: spec.duty_cycle,
         budget_bytes_per_day: spec.budget_bytes_per_day,
         told_rate_bps: spec.told_rate_bps.unwrap_or(spec.rate_bps),

@@ -100,8 +100,10 @@ pub struct LinkSpec {
     /// `false` makes point-to-point wires.
     pub shared: Option<bool>,
     pub access: Option<Access>,
-    /// How many frames can wait in a sender's queue. Devices hand down one at a time, so no queue ever fills.
+    /// How many frames can wait in a sender's queue. The default is 1.
     pub queue_frames: Option<usize>,
+    /// Whether frames seem to leave at once, so that a device cannot tell when that queue is full.
+    pub hides_queue: Option<bool>,
     /// The share of the time for which a station may send. Devices are not told.
     pub duty_cycle: Option<f64>,
     /// The rate that devices are configured with. The default is the true one.

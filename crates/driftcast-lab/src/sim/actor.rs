@@ -59,7 +59,7 @@ impl<'a> Actor<'a> {
         let mut due_us = self.station.due_us().min(self.ahead.first().map_or(NEVER, |stay| stay.start_us));
         due_us = due_us.min(self.inbox.front().map_or(NEVER, |arrival| arrival.at_us));
         for (port, radio) in self.radios.iter().enumerate() {
-            due_us = due_us.min(self.poll_at_us(port));
+            due_us = due_us.min(self.poll_at_us(port)).min(radio.loads_at_us());
             due_us = radio.seats.iter().fold(due_us, |due_us, seat| due_us.min(seat.stay.end_us));
         }
         due_us.max(now_us)
@@ -138,17 +138,18 @@ impl<'a> Actor<'a> {
         Ok(())
     }
 
-    /// Asks the station for a frame, if the radio is free and one may be due. Returns whether the radio got one.
-    /// `frame` is only a buffer to reuse.
+    /// Asks the station for a frame, if the radio is free and one may be due. Returns whether a frame has just begun to
+    /// compete for the medium. `frame` is only a buffer to reuse.
     pub fn poll(&mut self, now_us: u64, port: usize, frame: &mut Vec<u8>) -> Result<bool> {
-        if self.poll_at_us(port) > now_us {
-            return Ok(false);
+        if self.poll_at_us(port) <= now_us {
+            frame.clear();
+            self.station.poll_frame(now_us, port, frame);
+            let (radio, len) = (&mut self.radios[port], frame.len());
+            ensure!(len <= radio.link.mtu, "it made a frame of {len} B, more than {} can carry", radio.link.name);
+            if len > 0 {
+                radio.enqueue(frame);
+            }
         }
-        frame.clear();
-        self.station.poll_frame(now_us, port, frame);
-        let (radio, len) = (&mut self.radios[port], frame.len());
-        ensure!(len <= radio.link.mtu, "it made a frame of {len} B, more than {} can carry", radio.link.name);
-        radio.waiting = (len > 0).then(|| (now_us, frame[..].into()));
-        Ok(len > 0)
+        Ok(self.radios[port].load(now_us))
     }
 }

@@ -1,5 +1,6 @@
-//! One port of a simulated device, which is a radio or one end of a wire, with the frame that waits in it.
+//! One port of a simulated device, which is a radio or one end of a wire, with the frames that wait in it.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::broadcast::is_contended;
@@ -14,6 +15,10 @@ pub struct Radio<'a> {
     may_send: bool,
     pub receiver: Receiver,
     pub seats: Vec<Seat>,
+    /// Whether its driver hands down frames without seeing whether the last has left.
+    is_blind: bool,
+    /// The frames that have been handed down, and do not compete for the medium yet.
+    queue: VecDeque<Arc<[u8]>>,
     /// The frame that competes for the medium, and since when.
     pub waiting: Option<(u64, Arc<[u8]>)>,
     /// When the latest frame began and ended.
@@ -40,6 +45,8 @@ impl<'a> Radio<'a> {
             may_send: link.may_send(device),
             receiver: Receiver::new(scenario.seed_for(device, "loss", port)),
             seats: Vec::new(),
+            is_blind: link.hides_queue && scenario.is_honest(device),
+            queue: VecDeque::new(),
             waiting: None,
             sending_us: (0, 0),
             gate_us: 0,
@@ -47,9 +54,36 @@ impl<'a> Radio<'a> {
         }
     }
 
-    /// When the driver may next hand down a frame. Like the daemon, it waits until the last one is out of the way.
+    /// When the driver may next hand down a frame. Like the daemon, it waits until it sees that the last one has been
+    /// sent. It cannot see the pause of a duty cycle, so the next frame waits that out in the queue.
     pub fn free_at_us(&self) -> u64 {
-        if self.may_send && self.waiting.is_none() { self.gate_us } else { NEVER }
+        match self.waiting {
+            _ if !self.may_send => NEVER,
+            _ if self.is_blind => 0,
+            None if self.queue.is_empty() => self.sending_us.1,
+            _ => NEVER,
+        }
+    }
+
+    /// Takes a frame from the driver, or drops it if the queue is full.
+    pub fn enqueue(&mut self, frame: &[u8]) {
+        if self.queue.len() + usize::from(self.waiting.is_some()) < self.link.queue_frames.max(1) {
+            self.queue.push_back(frame.into());
+        }
+    }
+
+    /// When the head of the queue may begin to compete for the medium.
+    pub fn loads_at_us(&self) -> u64 {
+        if self.waiting.is_none() && !self.queue.is_empty() { self.gate_us } else { NEVER }
+    }
+
+    /// Lets the head of the queue compete, if it is time. Returns whether it now does.
+    pub fn load(&mut self, now_us: u64) -> bool {
+        let is_due = self.loads_at_us() <= now_us;
+        if is_due {
+            self.waiting = self.queue.pop_front().map(|frame| (now_us, frame));
+        }
+        is_due
     }
 
     /// When carrier sense would let the next frame go.
