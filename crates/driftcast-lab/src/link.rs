@@ -102,7 +102,7 @@ impl Receiver {
     }
 
     /// Gilbert's two states: every frame is lost in one, and none in the other.
-    fn loses(&mut self, loss: f64, burst: f64) -> bool {
+    pub fn loses(&mut self, loss: f64, burst: f64) -> bool {
         let chance = if burst <= 1.0 || loss <= 0.0 || loss >= 1.0 {
             loss
         } else {

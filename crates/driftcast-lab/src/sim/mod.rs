@@ -28,6 +28,7 @@ use driftcast_core::lab::{Memo, NoMemo};
 use driftcast_store::FakeDisk;
 use rayon::prelude::*;
 
+pub(crate) use self::broadcast::is_beam;
 pub use self::costs::Costs;
 use self::fuse::{Crashes, Fused};
 use self::honest::Honest;
