@@ -4,7 +4,9 @@
 //! hear it. It pays for what no relay can avoid: the patches and one statement, framing, the mean loss, latency,
 //! backoff, duty cycles, the turns that liars take, and processor and sync times. Each radio takes in one class at a
 //! time: urgent first, and then the shortest remaining work first. Devices pass on only what they have active.
+//! A [beam] is the exception, since its sender cannot know who listens.
 
+mod beam;
 mod sizes;
 #[cfg(test)]
 mod tests;
@@ -15,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use anyhow::Result;
 use driftcast_core::node::JobKind;
 
+use self::beam::Audience;
 use self::sizes::Sizes;
 use super::audit::{Conduct, Sighting};
 use super::stays::{Company, Stay};
@@ -23,7 +26,7 @@ use super::{NEVER, Time};
 use crate::harness::TaskKind;
 use crate::link::{AIFS_US, Access, CONTENTION_SLOTS, Link, SLOT_US};
 use crate::scenario::{Action, DeviceId, Fault};
-use crate::sim::Costs;
+use crate::sim::{Costs, is_beam};
 
 /// A durable activation syncs the bundle, its directory and the floor.
 const ACTIVATION_SYNCS: u64 = 3;
@@ -46,6 +49,8 @@ struct Holding {
     active: Option<usize>,
     /// The newest version that has wholly arrived.
     received: Option<usize>,
+    /// The one before it, from which a later version may start if that undoes a mistake.
+    former: Option<usize>,
     /// The bytes that have arrived since: of patches under `None`, and of each whole bundle under its number.
     partial: BTreeMap<Option<usize>, f64>,
 }
@@ -56,6 +61,7 @@ struct Transfer {
     /// Its key in [`Holding::partial`].
     part: Option<usize>,
     is_urgent: bool,
+    bytes: u64,
     bytes_left: f64,
     bytes_per_us: f64,
     latency_us: u64,
@@ -91,6 +97,7 @@ struct Ideal<'a> {
     /// By bundle.
     class_of: Vec<usize>,
     sizes: Sizes<'a>,
+    audience: Audience,
     devices: Vec<Device<'a>>,
     /// By crowd.
     members: Vec<BTreeSet<DeviceId>>,
@@ -146,6 +153,7 @@ impl<'a> Ideal<'a> {
         let mut ideal = Self {
             world,
             sizes: Sizes::new(world, &histories)?,
+            audience: Audience::new(world),
             histories,
             class_of,
             devices: scenario.roster.ids().map(device).collect(),
@@ -262,7 +270,7 @@ impl<'a> Ideal<'a> {
             *holding.partial.entry(transfer.part).or_default() += bytes;
             // Less than a byte is what rounding leaves.
             if transfer.bytes_left - bytes < 1.0 {
-                (holding.received, holding.partial) = (Some(transfer.target), BTreeMap::new());
+                (holding.former, holding.partial) = (holding.received.replace(transfer.target), BTreeMap::new());
                 let (costs, len) = (Costs::of(self.world.scenario, id), self.world.bundles[transfer.target].len as u64);
                 let work_us = [JobKind::Assemble, JobKind::Activate].map(|job| costs.work_us(TaskKind::Job(job), len));
                 let delay_us = transfer.latency_us + work_us.iter().sum::<u64>() + ACTIVATION_SYNCS * costs.sync_us;
@@ -285,7 +293,7 @@ impl<'a> Ideal<'a> {
         let (links, device) = (&self.world.scenario.links, &self.devices[id.index()]);
         let published = &self.devices[DeviceId::ISSUER.index()].holdings;
         let is_behind = |class: &&usize| device.holdings[**class].received < published[**class].active;
-        let (mut transfers, mut offers) = (Vec::new(), Vec::new());
+        let (mut transfers, mut offers, mut beams) = (Vec::new(), Vec::new(), Vec::new());
         for &class in device.classes.iter().filter(is_behind) {
             let (holding, mut newest) = (&device.holdings[class], None);
             for (place, stay) in device.stays.iter().enumerate() {
@@ -302,7 +310,12 @@ impl<'a> Ideal<'a> {
                 if let Some((&bundle, _)) = senders.holders.iter().rfind(helps) {
                     newest = newest.max(Some(bundle));
                     let holders = senders.holders.iter().filter(helps).map(|(_, count)| count).sum();
-                    let rate = goodput(link, holders, senders.liars) * (1.0 - f64::from(stay.loss));
+                    let (goodput, loss) = (goodput(link, holders, senders.liars), f64::from(stay.loss));
+                    if is_beam(link) {
+                        beams.push((link, transfers.len(), goodput, loss));
+                        continue;
+                    }
+                    let rate = goodput * (1.0 - loss);
                     // A device has one radio on a shared link, and each wire to itself.
                     offers.push(((stay.link, if link.shared { 0 } else { place }), transfers.len(), rate));
                 }
@@ -313,10 +326,14 @@ impl<'a> Ideal<'a> {
             };
             let urgent = self.histories[class].iter().rfind(is_lacked_urgent).copied();
             let mut transfer = |target| -> Result<Transfer> {
-                let route = self.sizes.route(holding.received, target)?;
+                let mut route = self.sizes.route(holding.received, target)?;
+                if holding.former.is_some() {
+                    route = std::cmp::min_by_key(route, self.sizes.route(holding.former, target)?, |it| it.bytes);
+                }
                 let part = route.is_whole.then_some(target);
                 let bytes_left = route.bytes as f64 - holding.partial.get(&part).unwrap_or(&0.0);
-                Ok(Transfer { target, part, is_urgent: urgent.is_some(), bytes_left, bytes_per_us: 0.0, latency_us: 0 })
+                let (is_urgent, bytes) = (urgent.is_some(), route.bytes);
+                Ok(Transfer { target, part, is_urgent, bytes, bytes_left, bytes_per_us: 0.0, latency_us: 0 })
             };
             let (direct, first) = (transfer(newest)?, transfer(urgent.unwrap_or(newest))?);
             transfers.push(if first.bytes_left < direct.bytes_left { first } else { direct });
@@ -326,8 +343,20 @@ impl<'a> Ideal<'a> {
         offers.retain(|(.., rate)| *rate > 0.0);
         offers.sort_by(|a, b| (a.0, rank(a.1)).cmp(&(b.0, rank(b.1))).then(b.2.total_cmp(&a.2)));
         offers.dedup_by_key(|(radio, ..)| *radio);
-        for ((link, _), place, rate) in offers {
-            let (transfer, latency_us) = (&mut transfers[place], links[link as usize].latency_us);
+        let mut offers: Vec<_> =
+            offers.iter().map(|&((link, _), place, rate)| (&links[link as usize], place, rate)).collect();
+        if !beams.is_empty() {
+            let active = |id: DeviceId, class: usize| self.devices[id.index()].holdings[class].active;
+            let demands = self.audience.demands(self.world, &self.histories, &mut self.sizes, active)?;
+            offers.extend(beams.into_iter().map(|(link, place, goodput, loss)| {
+                let Transfer { target, bytes, .. } = transfers[place];
+                let share = beam::share(&demands, self.class_of[target], goodput * (1.0 - link.loss));
+                let seed = self.world.scenario.spec.seed ^ ((id.index() as u64) << 32 | target as u64);
+                (link, place, goodput * share * beam::arriving(link, loss, bytes, seed))
+            }));
+        }
+        for (link, place, rate) in offers {
+            let (transfer, latency_us) = (&mut transfers[place], link.latency_us);
             let is_first = transfer.bytes_per_us == 0.0;
             transfer.latency_us = if is_first { latency_us } else { transfer.latency_us.min(latency_us) };
             transfer.bytes_per_us += rate;
