@@ -256,7 +256,8 @@ impl Draw {
     /// Either way each class's next release includes an urgent version, which the scenario must say.
     fn mark_urgent_after_losses(&mut self) {
         let Spec { faults, bundles, rotations, .. } = &mut self.plan.spec;
-        let losses = faults.iter().filter(|fault| fault.devices == ISSUER && loses_files(fault)).map(|it| it.at_s);
+        let losses =
+            faults.iter().filter(|fault| fault.devices == ISSUER && fault.action.loses_data()).map(|it| it.at_s);
         let revocations = rotations.iter().filter(|rotation| rotation.stolen_s.is_some()).map(|it| it.at_s);
         for at_s in losses.chain(revocations) {
             for class in self.largest.keys() {
@@ -269,7 +270,7 @@ impl Draw {
     /// Everyone is within reach of the issuer, directly or down a line of relays.
     fn calm(&mut self) {
         let start_s = self.plan.storm_s + 1.0;
-        if self.plan.spec.faults.iter().any(|fault| fault.devices == ISSUER && loses_files(fault)) {
+        if self.plan.spec.faults.iter().any(|fault| fault.devices == ISSUER && fault.action.loses_data()) {
             // What only the issuer held may be gone, and its operator publishes again.
             for (class, len) in self.largest.clone() {
                 let bytes = self.content(len);
@@ -309,10 +310,6 @@ impl Draw {
     fn storm_time(&mut self) -> f64 {
         round(self.rng.f64() * (self.plan.storm_s - 1.0))
     }
-}
-
-fn loses_files(fault: &FaultSpec) -> bool {
-    matches!(fault.action, Action::Wipe | Action::OldDisk | Action::Corrupt)
 }
 
 /// The times at which the issuer's keys sign a release or a root.

@@ -266,6 +266,7 @@ impl Device {
     }
 
     pub(super) fn record(&mut self, at_us: u64, kind: EventKind) {
+        self.setup.goal.note(&self.setup.scenario, self.id, at_us, &kind);
         let event = Event { t: seconds(at_us), device: self.setup.scenario.roster.name(self.id).to_owned(), kind };
         self.trace(at_us, || serde_json::to_string(&event.kind).unwrap_or_default());
         self.events.push(event);

@@ -14,7 +14,7 @@ use driftcast_store::FakeDisk;
 
 use super::home::{Tree, issuer_paths, read_tree};
 use super::publisher::publish;
-use super::{FakeDrive, Knowledge};
+use super::{FakeDrive, Goal, Knowledge};
 use crate::hostile::Arsenal;
 use crate::record::EventKind;
 use crate::scenario::{DeviceId, Scenario};
@@ -30,6 +30,7 @@ pub struct Setup {
     pub origin_unix_ms: i64,
     pub trust: Trust,
     pub knowledge: Knowledge,
+    pub goal: Goal,
     /// Whether the driver takes the issuer's parcels and adds them to `knowledge` itself.
     pub driver_teaches: bool,
     /// The device whose frames and tasks are printed to standard error.
@@ -79,6 +80,7 @@ impl Setup {
         }
         let (issuer_files, knowledge) = (read_tree(&disk, root, |_| true)?, Knowledge::new(arsenal));
         Ok(Self {
+            goal: Goal::new(&scenario),
             scenario,
             memo,
             origin_unix_ms,

@@ -219,6 +219,11 @@ impl Action {
         Self::ClockStep,
     ];
 
+    /// Whether the device may come back without a bundle that it had active.
+    pub fn loses_data(self) -> bool {
+        matches!(self, Self::Wipe | Self::OldDisk | Self::Corrupt)
+    }
+
     /// Whether the device is down while the fault lasts.
     pub fn stops(self) -> bool {
         !matches!(self, Self::DiskFull | Self::ClockStep)

@@ -159,7 +159,7 @@ impl<'a> Audit<'a> {
         // These may or may not make it forget.
         let binding = if was([Action::PowerLoss, Action::Corrupt]) { NEVER } else { time };
         self.learned.iter_mut().for_each(|(_, from, _)| *from = binding.max(*from));
-        if causes.iter().any(loses_data) {
+        if causes.iter().any(|fault| fault.action.loses_data()) {
             return;
         }
         for (class, version) in before {
@@ -210,7 +210,7 @@ impl<'a> Audit<'a> {
             .scenario
             .faults(self.device)
             .iter()
-            .any(|fault| loses_data(fault) && fault.at_us as Time >= stepped);
+            .any(|fault| fault.action.loses_data() && fault.at_us as Time >= stepped);
         if forgot || self.first_clock_step(DeviceId::ISSUER) <= time + EARLY_SLACK {
             self.findings.note("ages not checked after a clock step", 1);
         } else if stepped <= time + EARLY_SLACK {
@@ -265,10 +265,6 @@ impl<'a> Audit<'a> {
         self.findings
             .fail(promise, format!("{} at {}: {text}", self.world.scenario.roster.name(self.device), seconds(time)));
     }
-}
-
-fn loses_data(fault: &Fault) -> bool {
-    matches!(fault.action, Action::Wipe | Action::OldDisk | Action::Corrupt)
 }
 
 fn version_of(wanted: Class, found: &[(Class, u64)]) -> Option<u64> {

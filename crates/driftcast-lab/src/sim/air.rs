@@ -21,13 +21,14 @@ pub fn carry<'a>(
     schedule: &'a Schedule,
     stations: Vec<Box<dyn Station + 'a>>,
     options: &Options,
+    is_over: &(dyn Fn(u64) -> bool + Sync),
     progress: &mut dyn FnMut(u64),
 ) -> Result<Vec<Event>> {
     let actors: Vec<_> = (scenario.roster.ids().zip(stations))
         .map(|(id, station)| Mutex::new(Actor::new(scenario, id, schedule.of(id), station)))
         .collect();
     let windows = Planner::new(scenario, schedule, options.window_us.max(1));
-    execute(scenario, &actors, windows, options.threads.max(1), progress)?;
+    execute(scenario, &actors, windows, options.threads.max(1), is_over, progress)?;
 
     let end = |actor: Mutex<Actor<'a>>| locked(&actor).station.end(scenario.duration_us);
     let mut events: Vec<_> = actors.into_par_iter().flat_map_iter(end).collect();

@@ -31,6 +31,9 @@ pub struct Args {
     /// Only write the record.
     #[arg(long)]
     no_score: bool,
+    /// Skip to the end once every device has all its bundles. The scores are the same, but not the bytes sent.
+    #[arg(long)]
+    stop_early: bool,
     /// Share nothing between devices. This is far slower, and gives the same record.
     #[arg(long)]
     no_shortcuts: bool,
@@ -46,6 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
     let options = Options {
         threads,
+        stops_early: args.stop_early,
         shortcuts: !args.no_shortcuts,
         window_us: micros(args.window_s).context("--window-s")?,
         trace: args.trace.map(|name| scenario.roster.id(&name)).transpose().context("--trace")?,

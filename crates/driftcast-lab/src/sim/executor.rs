@@ -56,26 +56,29 @@ struct Board {
 struct Executor<'e, 'a> {
     scenario: &'a Scenario,
     actors: &'e [Mutex<Actor<'a>>],
+    is_over: &'e (dyn Fn(u64) -> bool + Sync),
     board: Mutex<Board>,
     work_ready: Condvar,
     window_closed: Condvar,
 }
 
-/// Runs every window. `progress` is told how far all devices have come.
+/// Runs every window, unless the run `is_over` at its start. `progress` is told how far all devices have come.
 pub fn execute<'a>(
     scenario: &'a Scenario,
     actors: &[Mutex<Actor<'a>>],
     windows: impl Iterator<Item = Window>,
     threads: usize,
+    is_over: &(dyn Fn(u64) -> bool + Sync),
     progress: &mut dyn FnMut(u64),
 ) -> Result<()> {
     let board = Mutex::new(Board { latest: vec![None; actors.len()], ..Board::default() });
-    let executor = Executor { scenario, actors, board, work_ready: Condvar::new(), window_closed: Condvar::new() };
+    let executor =
+        Executor { scenario, actors, is_over, board, work_ready: Condvar::new(), window_closed: Condvar::new() };
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| executor.work());
         }
-        for window in windows {
+        for window in windows.take_while(|window| !is_over(window.from_us)) {
             if !executor.wait_until_open(MAX_OPEN_WINDOWS - 1, progress) {
                 break;
             }
@@ -120,7 +123,11 @@ impl Executor<'_, '_> {
                 self.work_ready.notify_one();
             }
             drop(board);
-            let outcome = if abandoned { Ok(Vec::new()) } else { self.run(&members, span_us, &beamed) };
+            let outcome = if abandoned || (self.is_over)(span_us.0) {
+                Ok(Vec::new())
+            } else {
+                self.run(&members, span_us, &beamed)
+            };
             board = locked(&self.board);
             if board.finish(id, outcome) {
                 self.window_closed.notify_one();

@@ -42,7 +42,7 @@ use crate::schedule::Schedule;
 
 const MEMO_BUDGET_BYTES: usize = 2_000_000_000;
 
-/// How to run. Nothing here changes the record.
+/// How to run. Nothing here changes the scores, and only `stops_early` changes the record.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub threads: usize,
@@ -52,11 +52,13 @@ pub struct Options {
     pub window_us: u64,
     /// The device whose frames and tasks are printed to standard error.
     pub trace: Option<DeviceId>,
+    /// Whether to skip to the end once every device has all its bundles. The totals then mean nothing.
+    pub stops_early: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, shortcuts: true, window_us: 5 * SECOND_US, trace: None }
+        Self { threads: 1, shortcuts: true, window_us: 5 * SECOND_US, trace: None, stops_early: false }
     }
 }
 
@@ -110,5 +112,6 @@ fn run_despite_crashes(
     };
     let stations = ids.par_iter().zip(&disks).map(station).collect::<Result<_>>()?;
     progress(0);
-    Ok(Run { events: air::carry(&scenario, &schedule, stations, options, progress)?, disks })
+    let is_over = |at_us| options.stops_early && setup.goal.is_reached_before(at_us);
+    Ok(Run { events: air::carry(&scenario, &schedule, stations, options, &is_over, progress)?, disks })
 }

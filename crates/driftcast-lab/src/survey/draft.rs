@@ -12,8 +12,6 @@ use crate::seeds::{Dice, round};
 
 pub const ISSUER: &str = "issuer";
 pub const V2V: &str = "v2v";
-/// Liars that compete for airtime fill their channel, which is slow to simulate, so they stay no longer than this.
-const LIARS_STAY_S: f64 = 60.0;
 
 pub struct Draft {
     pub dice: Dice,
@@ -128,33 +126,31 @@ impl Draft {
         self.spec.bundles.iter().filter(|bundle| bundle.urgent).filter_map(|bundle| bundle.at_s).collect()
     }
 
-    /// Perhaps has liars follow some device's two-way radio around, from just before an urgent release.
+    /// Perhaps has liars follow some device's two-way radio around, for the whole run.
     pub fn liars(&mut self) {
-        let start_s = self.dice.pick(self.peaks_s()) - 5.0;
-        let (end_s, links) = (start_s + LIARS_STAY_S, &self.spec.links);
-        let is_radio = |row: &Row| links[&row.link].shared.is_none() && links[&row.link].senders.is_none();
-        let busy: Vec<_> =
-            self.rows.iter().filter(|it| is_radio(it) && it.start_s < end_s && it.end_s > start_s).collect();
+        let links = &self.spec.links;
+        let is_radio = |row: &&Row| links[&row.link].shared.is_none() && links[&row.link].senders.is_none();
+        let busy: Vec<_> = self.rows.iter().filter(is_radio).collect();
         if busy.is_empty() || self.dice.one_in(2) {
             return;
         }
-        // A sender that never stops, and that some of its victims' neighbours cannot hear, jams them. No relay helps that.
-        let hides = |a: &&Row, b: &&Row| {
-            a.link == b.link && a.channel != b.channel && links[&a.link].access == Some(Access::Csma)
-        };
-        let would_jam = busy.iter().any(|a| busy.iter().any(|b| hides(a, b)));
         let (count, mut rows) = (self.dice.u32(1..=3), Vec::new());
         for liar in (0..count).map(|number| format!("h{number}")) {
-            let (behaviour, ratio) = (self.dice.pick(Behaviour::ALL), self.dice.pick([None, None, Some(1), Some(50)]));
-            let ratio = ratio.or(would_jam.then_some(10));
             let victim = self.dice.pick(&busy).devices.split(' ').next();
-            for row in busy.iter().filter(|row| row.devices.split(' ').any(|device| Some(device) == victim)) {
-                let (start_s, end_s) = (round(row.start_s.max(start_s)), round(row.end_s.min(end_s)));
-                rows.push(Row { start_s, end_s, devices: liar.clone(), ..Row::clone(row) });
-            }
+            let followed: Vec<_> =
+                busy.iter().filter(|row| row.devices.split(' ').any(|it| Some(it) == victim)).collect();
+            rows.extend(followed.iter().map(|row| Row { devices: liar.clone(), ..Row::clone(row) }));
+            // A busy sender jams those who listen to a device that cannot hear it. No relay helps that.
+            let has_hidden = |row: &&&Row| {
+                links[&row.link].access == Some(Access::Csma)
+                    && busy.iter().any(|other| other.link == row.link && other.channel != row.channel)
+            };
+            let airtime = if followed.iter().any(has_hidden) { 0.01 } else { self.dice.pick([0.01, 0.1, 0.1, 0.25]) };
+            let (behaviour, ratio) = (self.dice.pick(Behaviour::ALL), self.dice.pick([None, None, Some(1), Some(50)]));
             let name = serde_json::json!(behaviour).as_str().unwrap_or_default().to_owned();
-            self.traits.insert(ratio.map_or(name.clone(), |ratio| format!("{name}*{ratio}")));
-            self.spec.hostile.push(HostileSpec { devices: liar, behaviour, ratio, ..HostileSpec::default() });
+            self.traits.insert(ratio.map_or(format!("{name}@{airtime}"), |ratio| format!("{name}*{ratio}")));
+            let airtime = ratio.is_none().then_some(airtime);
+            self.spec.hostile.push(HostileSpec { devices: liar, behaviour, ratio, airtime, script: Vec::new() });
             // A stock of forgeries is minted for each run.
             if behaviour == Behaviour::ForgeStamped {
                 self.spec.stamp_bits = Some(8);

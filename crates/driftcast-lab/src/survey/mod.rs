@@ -1,4 +1,4 @@
-//! The survey: realistic fleets, each drawn from a seed, ranked by how far they fall short of the ideal relay.
+//! The survey: realistic fleets, each drawn from a seed, and how far they fall short of the ideal relay.
 
 mod draft;
 mod feeds;
@@ -9,6 +9,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
@@ -19,8 +20,10 @@ use crate::score::{self, ALLOWANCE, Promise, Scores, Summary};
 use crate::seeds::{self, Seeds};
 use crate::sim;
 
-/// A fleet is near its limit if its urgent C99, less some slack, is at most this many times the ideal relay's.
-const MAX_RATIO: f64 = 2.0;
+/// A fleet is near its limit if its C99, less some slack, is at most this many times the ideal relay's: for the urgent
+/// releases together, and for each ordinary one.
+const MAX_URGENT_RATIO: f64 = 2.0;
+const MAX_ORDINARY_RATIO: f64 = 3.0;
 /// The slack is the longer of this time, and this many frames of the slowest link. It pays for finding a neighbour, and
 /// for runs of losses.
 const SLACK_S: f64 = 2.0;
@@ -28,7 +31,7 @@ const SLACK_FRAMES: u64 = 10;
 /// The survey passes if this share of fleets is near its limit, and none breaks a promise.
 const MIN_PERCENT_NEAR: usize = 95;
 
-/// Simulate realistic fleets, each drawn from a seed, and rank them by their ratio to the ideal relay.
+/// Simulate realistic fleets, each drawn from a seed, and compare them with the ideal relay.
 #[derive(clap::Args)]
 pub struct Args {
     #[command(flatten)]
@@ -36,29 +39,30 @@ pub struct Args {
     /// Skip the seeds whose fleets are in other places.
     #[arg(long, value_delimiter = ',')]
     only: Vec<Place>,
-    /// How many fleets to list, worst first.
-    #[arg(long, default_value_t = 20)]
-    top: usize,
-    /// Save the listed fleets' scenarios in this folder, for `sim`.
-    #[arg(long)]
-    out: Option<PathBuf>,
+    /// Run nothing, and write each seed's scenario to FOLDER/SEED, for `sim`.
+    #[arg(long, value_name = "FOLDER")]
+    save: Option<PathBuf>,
 }
 
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let is_chosen = |seed| args.only.is_empty() || args.only.contains(&place_of(seed));
-    let ratings = seeds::map(args.seeds.range()?, args.seeds.threads()?, |seed| is_chosen(seed).then(|| rate(seed)));
-    let mut ratings: Vec<_> = ratings.into_iter().flatten().collect::<Result<_>>()?;
-    ratings.sort_by(|a, b| b.broken.is_some().cmp(&a.broken.is_some()).then(b.urgent.ratio.total_cmp(&a.urgent.ratio)));
-
-    let mut out = std::io::stdout().lock();
-    writeln!(out, "{:>6} {:>25} {:>25}", "", "urgent releases", "worst ordinary release")?;
-    writeln!(out, "{:>6}{1}{1}  fleet", "seed", format_args!(" {:>7} {:>8} {:>8}", "ratio", "C99", "limit"))?;
-    for rating in ratings.iter().take(args.top) {
-        writeln!(out, "{rating}")?;
-        if let Some(folder) = &args.out {
-            draw(rating.seed)?.0.save(&folder.join(rating.seed.to_string()))?;
+    let is_chosen = |seed: &u64| args.only.is_empty() || args.only.contains(&place_of(*seed));
+    let mut out = std::io::stdout();
+    if let Some(folder) = &args.save {
+        for seed in args.seeds.range()?.filter(is_chosen) {
+            writeln!(out, "{}", draw(seed)?.0.save(&folder.join(seed.to_string()))?.display())?;
         }
+        return Ok(ExitCode::SUCCESS);
     }
+    writeln!(out, "{:13} {:>25} {:>25}", "", "urgent releases", "worst ordinary release")?;
+    let columns = format!(" {:>7} {:>8} {:>8}", "ratio", "C99", "limit");
+    writeln!(out, "{:>6} {:6}{columns}{columns} {:>6}  fleet", "seed", "result", "took")?;
+    let rate_aloud = |seed| -> Result<Rating> {
+        let rating = rate(seed)?;
+        writeln!(std::io::stdout(), "{rating}")?;
+        Ok(rating)
+    };
+    let ratings = seeds::map(args.seeds.range()?, args.seeds.threads()?, |it| is_chosen(&it).then(|| rate_aloud(it)));
+    let ratings: Vec<_> = ratings.into_iter().flatten().collect::<Result<_>>()?;
     for place in Place::ALL {
         let here: Vec<_> = ratings.iter().filter(|rating| place_of(rating.seed) == place).collect();
         let near = here.iter().filter(|rating| rating.is_near()).count();
@@ -71,8 +75,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let passes = count > 0 && broken == 0 && near * 100 >= count * MIN_PERCENT_NEAR;
     writeln!(
         out,
-        "{}: {broken} of {count} fleets break a promise, and {near} have a ratio of at most {MAX_RATIO} \
-         ({MIN_PERCENT_NEAR}% must)",
+        "{}: {broken} of {count} fleets break a promise, and {near} are near the limit ({MIN_PERCENT_NEAR}% must)",
         if passes { "PASS" } else { "FAIL" }
     )?;
     Ok(ExitCode::from(u8::from(!passes)))
@@ -101,6 +104,7 @@ pub struct Rating {
     /// The first broken promise, or why the run failed.
     pub broken: Option<String>,
     description: String,
+    took: Duration,
 }
 
 /// A C99 beside the ideal relay's.
@@ -114,12 +118,14 @@ pub struct Shortfall {
 
 /// Draws a seed's fleet, runs it and compares it with the ideal relay.
 pub fn rate(seed: u64) -> Result<Rating> {
+    let began = Instant::now();
     let (scenario, description) = draw(seed).with_context(|| format!("cannot draw seed {seed}"))?;
     let scenario = Arc::new(scenario);
-    let (events, crash) = match sim::run(scenario.clone(), &sim::Options::default()) {
-        Ok(events) => (events, None),
-        Err(error) => (Vec::new(), Some(format!("{error:#}"))),
-    };
+    let (events, crash) =
+        match sim::run(scenario.clone(), &sim::Options { stops_early: true, ..sim::Options::default() }) {
+            Ok(events) => (events, None),
+            Err(error) => (Vec::new(), Some(format!("{error:#}"))),
+        };
     let scores = score::judge_with_limit(&scenario, events.into_iter().map(Ok))?.scores;
     let frame_us = scenario.links.iter().map(|link| link.airtime_us(link.mtu)).max().unwrap_or(0);
     let shortfall = |summary: &Summary| Shortfall::of(summary, SLACK_S.max(seconds(SLACK_FRAMES * frame_us)));
@@ -127,7 +133,7 @@ pub fn rate(seed: u64) -> Result<Rating> {
     let ordinary =
         ordinary.filter(|summary| summary.eligible > 0).map(shortfall).max_by(|a, b| a.ratio.total_cmp(&b.ratio));
     let broken = crash.or_else(|| broken_promise(&scores));
-    Ok(Rating { seed, urgent: shortfall(&scores.urgent["all"]), ordinary, broken, description })
+    Ok(Rating { seed, urgent: shortfall(&scores.urgent["all"]), ordinary, broken, description, took: began.elapsed() })
 }
 
 /// Reach counts only for releases that the ideal relay delivers with half of the time to spare.
@@ -158,21 +164,22 @@ impl Shortfall {
 
 impl Rating {
     pub fn is_near(&self) -> bool {
-        self.urgent.ratio <= MAX_RATIO
+        self.urgent.ratio <= MAX_URGENT_RATIO && self.ordinary.is_none_or(|it| it.ratio <= MAX_ORDINARY_RATIO)
     }
 }
 
 impl fmt::Display for Rating {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{:6}", self.seed)?;
+        let speed = if self.is_near() { "near" } else { "slow" };
+        write!(f, "{:6} {:6}", self.seed, if self.broken.is_some() { "BROKEN" } else { speed })?;
         for shortfall in [Some(self.urgent), self.ordinary] {
             match shortfall {
                 Some(Shortfall { ratio, c99_s, limit_s }) => write!(f, " {ratio:7.1} {c99_s:8.2} {limit_s:8.2}")?,
-                None => write!(f, "{:26}", "")?,
+                None => write!(f, " {0:>7} {0:>8} {0:>8}", "-")?,
             }
         }
-        write!(f, "  {}", self.description)?;
-        self.broken.iter().try_for_each(|broken| write!(f, "\n{:6} BROKEN {broken}", ""))
+        write!(f, " {:6.1}  {}", self.took.as_secs_f64(), self.description)?;
+        self.broken.iter().try_for_each(|broken| write!(f, "; {}", broken.replace('\n', " ")))
     }
 }
 
@@ -187,6 +194,19 @@ mod tests {
             assert_eq!(scenario.spec, again.spec);
             let scores = score::judge_with_limit(&scenario, []).unwrap().scores;
             assert!(scores.urgent["all"].c99_limit.0.is_some_and(f64::is_finite), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn stopping_early_changes_no_score() {
+        for seed in [80_018, 80_025, 80_036, 80_047] {
+            let scenario = Arc::new(draw(seed).unwrap().0);
+            let [(early, fewer_bytes), (whole, bytes)] = [true, false].map(|stops_early| {
+                let events = sim::run(scenario.clone(), &sim::Options { stops_early, ..Default::default() }).unwrap();
+                let scores = score::judge(&scenario, events.into_iter().map(Ok)).unwrap().scores;
+                (serde_json::json!((scores.promises, scores.releases)), scores.issuer_sent_bytes.values().sum::<u64>())
+            });
+            assert!(early == whole && fewer_bytes < bytes, "seed {seed}");
         }
     }
 

@@ -7,7 +7,6 @@
 use anyhow::Result;
 
 use super::sizes::Sizes;
-use crate::link::{Link, Receiver};
 use crate::scenario::DeviceId;
 use crate::score::world::World;
 use crate::score::{ALLOWANCE, Time};
@@ -17,8 +16,6 @@ use crate::sim::is_beam;
 const FLOOR_US: Time = ALLOWANCE * 2 / 5;
 /// The most that they leave to all ordinary classes together.
 const MOST_FLOORS: f64 = 0.5;
-/// Over more frames than this, runs of loss even out.
-const MOST_DRAWN_FRAMES: u64 = 512;
 
 /// A class that some listener lacks.
 #[derive(Clone, Copy)]
@@ -91,19 +88,6 @@ pub fn share(demands: &[Demand], class: usize, bytes_per_us: f64) -> f64 {
         own = if demand.class == class { (floor, root) } else { own };
     }
     own.0 + (1.0 - floors) * own.1 / roots
-}
-
-/// The share of frames that arrive until a listener has `bytes`, with runs of loss drawn as the simulator draws them.
-pub fn arriving(link: &Link, loss: f64, bytes: u64, seed: u64) -> f64 {
-    let frames = bytes.div_ceil(link.mtu as u64);
-    if frames > MOST_DRAWN_FRAMES || loss >= 1.0 {
-        return 1.0 - loss;
-    }
-    let (mut receiver, mut sent, mut arrived) = (Receiver::new(seed), 0, 0);
-    while arrived < frames {
-        (sent, arrived) = (sent + 1, arrived + u64::from(!receiver.loses(loss, link.loss_burst)));
-    }
-    arrived as f64 / f64::from(sent)
 }
 
 #[cfg(test)]

@@ -1,8 +1,8 @@
 //! An ideal relay, as a fluid model of the whole scenario. Its contact is the limit for C50 and C99.
 //!
 //! It knows who has what, so it sends no beacons, requests or proofs, nothing collides, and one frame serves all who
-//! hear it. It pays for what no relay can avoid: the patches and one statement, framing, the mean loss, latency,
-//! backoff, duty cycles, the turns that liars take, and processor and sync times. Each radio takes in one class at a
+//! hear it. It pays for what no relay can avoid: the patches and one statement, framing, runs of loss, latency,
+//! backoff, duty cycles, the airtime that liars take, and processor and sync times. Each radio takes in one class at a
 //! time: urgent first, and then the shortest remaining work first. Devices pass on only what they have active.
 //! A [beam] is the exception, since its sender cannot know who listens.
 
@@ -24,12 +24,14 @@ use super::stays::{Company, Stay};
 use super::world::World;
 use super::{NEVER, Time};
 use crate::harness::TaskKind;
-use crate::link::{AIFS_US, Access, CONTENTION_SLOTS, Link, SLOT_US};
+use crate::link::{AIFS_US, Access, CONTENTION_SLOTS, Link, Receiver, SLOT_US};
 use crate::scenario::{Action, DeviceId, Fault};
 use crate::sim::{Costs, is_beam};
 
 /// A durable activation syncs the bundle, its directory and the floor.
 const ACTIVATION_SYNCS: u64 = 3;
+/// Over more frames than this, runs of loss even out.
+const MOST_DRAWN_FRAMES: u64 = 512;
 
 /// What happens to a device, in the order that it does at one instant.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -73,7 +75,8 @@ struct Device<'a> {
     holdings: Vec<Holding>,
     /// The classes that it takes.
     classes: Vec<usize>,
-    is_liar: bool,
+    /// The most of the air that it takes, if it is a liar.
+    airtime: Option<f64>,
     stays: Vec<&'a Stay>,
     ahead: &'a [Stay],
     transfers: Vec<Transfer>,
@@ -87,7 +90,8 @@ struct Device<'a> {
 struct Senders {
     /// How many have each version active.
     holders: BTreeMap<usize, u32>,
-    liars: u32,
+    /// The most of the air that each liar takes.
+    liars: Vec<f64>,
 }
 
 struct Ideal<'a> {
@@ -142,11 +146,14 @@ impl<'a> Ideal<'a> {
             scenario.bundles.iter().map(|bundle| names.partition_point(|name| **name < *bundle.class)).collect();
         let history = |class| (0..class_of.len()).filter(|bundle| class_of[*bundle] == class).collect();
         let histories: Vec<_> = (0..names.len()).map(history).collect();
-        let liars = world.hostile(|table| table.ratio.is_none());
+        let airtime = |id| {
+            let tables = scenario.hostile_tables(id).iter().map(|table| &scenario.spec.hostile[*table]);
+            tables.filter(|table| table.ratio.is_none()).map(|table| table.airtime.unwrap_or(1.0)).reduce(|a, b| a + b)
+        };
         let device = |id| Device {
             holdings: vec![Holding::default(); names.len()],
             classes: (0..names.len()).filter(|it| world.is_scored(id) && scenario.takes(id, names[*it])).collect(),
-            is_liar: liars.binary_search(&id).is_ok(),
+            airtime: airtime(id),
             ahead: world.stays.of(id),
             ..Device::default()
         };
@@ -310,14 +317,13 @@ impl<'a> Ideal<'a> {
                 if let Some((&bundle, _)) = senders.holders.iter().rfind(helps) {
                     newest = newest.max(Some(bundle));
                     let holders = senders.holders.iter().filter(helps).map(|(_, count)| count).sum();
-                    let (goodput, loss) = (goodput(link, holders, senders.liars), f64::from(stay.loss));
+                    let (goodput, loss) = (goodput(link, holders, &senders.liars), f64::from(stay.loss));
                     if is_beam(link) {
                         beams.push((link, transfers.len(), goodput, loss));
                         continue;
                     }
-                    let rate = goodput * (1.0 - loss);
                     // A device has one radio on a shared link, and each wire to itself.
-                    offers.push(((stay.link, if link.shared { 0 } else { place }), transfers.len(), rate));
+                    offers.push(((stay.link, if link.shared { 0 } else { place }), transfers.len(), goodput, loss));
                 }
             }
             let Some(newest) = newest else { continue };
@@ -340,23 +346,27 @@ impl<'a> Ideal<'a> {
         }
 
         let rank = |place: usize| (!transfers[place].is_urgent, transfers[place].bytes_left as u64);
-        offers.retain(|(.., rate)| *rate > 0.0);
-        offers.sort_by(|a, b| (a.0, rank(a.1)).cmp(&(b.0, rank(b.1))).then(b.2.total_cmp(&a.2)));
+        offers.retain(|(.., loss)| *loss < 1.0);
+        offers.sort_by(|a, b| {
+            (a.0, rank(a.1)).cmp(&(b.0, rank(b.1))).then((b.2 * (1.0 - b.3)).total_cmp(&(a.2 * (1.0 - a.3))))
+        });
         offers.dedup_by_key(|(radio, ..)| *radio);
-        let mut offers: Vec<_> =
-            offers.iter().map(|&((link, _), place, rate)| (&links[link as usize], place, rate)).collect();
+        let mut offers: Vec<_> = offers
+            .iter()
+            .map(|&((link, _), place, goodput, loss)| (&links[link as usize], place, goodput, loss))
+            .collect();
         if !beams.is_empty() {
             let active = |id: DeviceId, class: usize| self.devices[id.index()].holdings[class].active;
             let demands = self.audience.demands(self.world, &self.histories, &mut self.sizes, active)?;
             offers.extend(beams.into_iter().map(|(link, place, goodput, loss)| {
-                let Transfer { target, bytes, .. } = transfers[place];
-                let share = beam::share(&demands, self.class_of[target], goodput * (1.0 - link.loss));
-                let seed = self.world.scenario.spec.seed ^ ((id.index() as u64) << 32 | target as u64);
-                (link, place, goodput * share * beam::arriving(link, loss, bytes, seed))
+                let class = self.class_of[transfers[place].target];
+                (link, place, goodput * beam::share(&demands, class, goodput * (1.0 - link.loss)), loss)
             }));
         }
-        for (link, place, rate) in offers {
+        for (link, place, goodput, loss) in offers {
             let (transfer, latency_us) = (&mut transfers[place], link.latency_us);
+            let seed = self.world.scenario.seed_for(id, "ideal", transfer.target as u64);
+            let rate = goodput * arriving(link, loss, transfer.bytes, seed);
             let is_first = transfer.bytes_per_us == 0.0;
             transfer.latency_us = if is_first { latency_us } else { transfer.latency_us.min(latency_us) };
             transfer.bytes_per_us += rate;
@@ -370,7 +380,7 @@ impl Senders {
     fn among(devices: &[Device], link: &Link, members: &mut dyn Iterator<Item = DeviceId>) -> Self {
         let mut senders = Self::default();
         for device in members.filter(|id| link.may_send(*id)).map(|id| &devices[id.index()]) {
-            senders.liars += u32::from(device.is_liar && link.shared);
+            senders.liars.extend(device.airtime.filter(|_| link.shared));
             for bundle in device.holdings.iter().filter_map(|holding| holding.active) {
                 *senders.holders.entry(bundle).or_default() += 1;
             }
@@ -379,11 +389,26 @@ impl Senders {
     }
 }
 
-/// The bytes a microsecond that holders can send in full frames, while each liar takes as many turns as each of them.
-fn goodput(link: &Link, holders: u32, liars: u32) -> f64 {
+/// The bytes a microsecond that holders can send in full frames. Each liar takes its airtime, or an equal turn if that is less.
+fn goodput(link: &Link, holders: u32, liars: &[f64]) -> f64 {
     let backoff_us = if link.access == Access::Csma { AIFS_US + (CONTENTION_SLOTS - 1) * SLOT_US / 2 } else { 0 };
-    let (holders, liars, turn_us) =
-        (f64::from(holders), f64::from(liars), (link.airtime_us(link.mtu) + backoff_us) as f64);
-    let round_us = (turn_us * (holders + liars)).max(link.spacing_us(link.mtu) as f64);
+    let (holders, turn_us) = (f64::from(holders), (link.airtime_us(link.mtu) + backoff_us) as f64);
+    let taken: f64 = liars.iter().map(|airtime| airtime.min(1.0 / (holders + liars.len() as f64))).sum();
+    let round_us = (turn_us * holders / (1.0 - taken)).max(link.spacing_us(link.mtu) as f64);
     holders * link.mtu as f64 / round_us
+}
+
+/// The share of frames that arrive until a listener has `bytes`, with runs of loss drawn as the simulator draws them.
+fn arriving(link: &Link, loss: f64, bytes: u64, seed: u64) -> f64 {
+    let frames = bytes.div_ceil(link.mtu as u64);
+    if frames > MOST_DRAWN_FRAMES || loss >= 1.0 {
+        return 1.0 - loss;
+    }
+    let (mut receiver, mut sent, mut arrived) = (Receiver::new(seed), 0, 0);
+    // The first frame may meet a run that has already begun.
+    receiver.loses(loss, 1.0);
+    while arrived < frames {
+        (sent, arrived) = (sent + 1, arrived + u64::from(!receiver.loses(loss, link.loss_burst)));
+    }
+    arrived as f64 / f64::from(sent)
 }

@@ -4,10 +4,10 @@ use crate::scenario::{Action, Behaviour, LinkSpec};
 use crate::score::{judge_with_limit, seconds};
 use crate::sim::Rig;
 
-/// Three trucks, and a link that carries 10,000 B a second after its framing and its loss.
+/// Three trucks, and a link that carries 10,000 B a second after its framing.
 fn rig() -> Rig {
     let mut rig = Rig::seeded(1).trucks(3);
-    let link = LinkSpec { rate_bps: 200_000, mtu: 800, frame_overhead: 200, loss: 0.5, ..LinkSpec::default() };
+    let link = LinkSpec { rate_bps: 100_000, mtu: 800, frame_overhead: 200, ..LinkSpec::default() };
     rig.spec.links.insert("v2v".into(), link);
     rig
 }
@@ -46,9 +46,10 @@ fn an_urgent_patch_goes_first_and_then_the_shortest_work() {
 }
 
 #[test]
-fn liars_take_turns_and_a_duty_cycle_leaves_gaps() {
-    for (duty_cycle, expected_s) in [(None, 30.0), (Some(0.1), 100.0)] {
+fn liars_take_turns_within_their_airtime_and_a_duty_cycle_leaves_gaps() {
+    for (duty_cycle, airtime, expected_s) in [(None, None, 30.0), (None, Some(0.1), 12.5), (Some(0.1), None, 100.0)] {
         let mut rig = rig().hostile("t1 t2", Behaviour::Junk, None);
+        rig.spec.hostile[0].airtime = airtime;
         rig.spec.links.get_mut("v2v").unwrap().duty_cycle = duty_cycle;
         rig.publish("a", 99_750);
         rig.wait(5.0);
@@ -67,4 +68,23 @@ fn a_wiped_device_needs_the_whole_bundle_and_a_slow_one_needs_its_syncs() {
     rig.wait(5.0);
     rig.meet("issuer t0 t1", 700.0);
     assert_eq!([limits_s(&rig, 0), limits_s(&rig, 1)], [[3.0], [13.0]]);
+}
+
+#[test]
+fn runs_of_loss_lengthen_the_tail_on_a_shared_link() {
+    // Ten frames must arrive, and each takes two tries. With runs of eight, the first takes five.
+    let [single, runs] = [(1.0, 1.6), (8.0, 1.84)].map(|(loss_burst, mean_s)| {
+        let mut rig = rig();
+        rig.spec.devices[0].count = 200;
+        rig.spec.links.entry("v2v".into()).and_modify(|it| (it.loss, it.loss_burst) = (0.5, Some(loss_burst)));
+        rig.publish("a", 7_870);
+        rig.wait(5.0);
+        rig.meet("issuer t0..t199", 700.0);
+        let outcomes = judge_with_limit(&rig.scenario(), []).unwrap().outcomes.remove(0);
+        let mut limits_s: Vec<_> = outcomes.iter().map(|it| seconds(it.contact_limit.unwrap())).collect();
+        limits_s.sort_by(f64::total_cmp);
+        assert!((limits_s.iter().sum::<f64>() / 200.0 - mean_s).abs() < 0.25, "{limits_s:?}");
+        limits_s[197]
+    });
+    assert!(single < 3.0 && runs > 3.5, "{single} and {runs}");
 }
