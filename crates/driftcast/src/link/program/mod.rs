@@ -2,6 +2,7 @@
 //!
 //! Each connection is one core link. A frame is made only against credit, so nothing queues on the way to the modem.
 
+mod credit;
 mod message;
 
 use std::collections::BTreeMap;
@@ -20,6 +21,7 @@ use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use socket2::{Domain, SockAddr, Socket, Type};
 
+use self::credit::Credit;
 pub use self::message::{Description, Message};
 use super::{Inbox, Transport, Wiring, at_start};
 
@@ -44,9 +46,16 @@ pub(super) struct Programs {
 struct Connection {
     socket: Socket,
     medium: Option<(LinkId, Description)>,
-    credit_frames: u32,
+    credit: Credit,
     /// The program has given more credit than it reads, and the socket holds no more.
     is_full: bool,
+}
+
+impl Connection {
+    fn is_stuck(&self, now: Uptime) -> bool {
+        let is_unread = self.is_full && self.medium.is_some_and(|(_, it)| self.credit.patience_ends_at(&it) <= now);
+        is_unread || self.credit.is_overdue()
+    }
 }
 
 impl Programs {
@@ -62,7 +71,8 @@ impl Programs {
             if self.connections.len() == MAX_CONNECTIONS {
                 refuse(&socket, &format!("a link takes {MAX_CONNECTIONS} connections"));
             } else if let Ok(key) = watch(&self.epoll, &socket) {
-                self.connections.insert(key, Connection { socket, medium: None, credit_frames: 0, is_full: false });
+                self.connections
+                    .insert(key, Connection { socket, medium: None, credit: Credit::default(), is_full: false });
             }
         }
     }
@@ -105,7 +115,7 @@ impl Programs {
                 }
             }
             (Message::Frame(_), None) => wiring.counts().dropped_frames += 1,
-            (Message::Credit(frames), _) => from.credit_frames = from.credit_frames.saturating_add(frames),
+            (Message::Credit(frames), _) => from.credit.add(wiring.now.uptime, frames),
             (Message::Up(description), Some((_, old))) if description == old => {}
             (Message::Up(description), _) => {
                 self.close(wiring, from);
@@ -114,6 +124,7 @@ impl Programs {
                 let round_trip_us = round_trip.map(|time| time.as_micros() as u64);
                 wiring.measure(link, node::Path { round_trip_us, ..Default::default() });
                 from.medium = Some((link, description));
+                from.credit.wait_from(wiring.now.uptime);
                 self.by_link.insert(link, key);
             }
             (Message::Down(reason), _) => {
@@ -127,7 +138,7 @@ impl Programs {
 
     fn go_down(&mut self, wiring: &mut Wiring, connection: &mut Connection, reason: Option<String>) {
         self.close(wiring, connection);
-        connection.credit_frames = 0;
+        connection.credit = Credit::default();
         self.last_reason = reason;
     }
 
@@ -176,9 +187,12 @@ fn refuse(mut socket: &Socket, cause: &str) {
 }
 
 impl Transport for Programs {
-    fn maintain(&mut self, _wiring: &mut Wiring, _network_changed: bool) -> io::Result<()> {
+    fn maintain(&mut self, wiring: &mut Wiring, _network_changed: bool) -> io::Result<()> {
         if self.listener.is_none() {
             self.listener = Some(listen(&self.path, &self.epoll)?);
+        }
+        if self.connections.values().any(|connection| connection.is_stuck(wiring.now.uptime)) {
+            return Err(io::Error::other("a program has stopped giving credit, or reading frames"));
         }
         if self.is_up() {
             return Ok(());
@@ -207,8 +221,8 @@ impl Transport for Programs {
     }
 
     fn ready_at(&self, to: LinkId) -> Option<Uptime> {
-        let connection = self.by_link.get(&to).and_then(|key| self.connections.get(key));
-        connection.is_some_and(|connection| connection.credit_frames > 0 && !connection.is_full).then_some(Uptime(0))
+        let connection = self.connections.get(self.by_link.get(&to)?).filter(|connection| !connection.is_full)?;
+        Some(connection.credit.ready_at(&connection.medium?.1))
     }
 
     fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic) {
@@ -219,7 +233,7 @@ impl Transport for Programs {
             return;
         }
         match tell(&connection.socket, Message::Frame(frame)) {
-            Ok(_) => connection.credit_frames -= 1,
+            Ok(_) => connection.credit.spend(wiring.now.uptime),
             Err(error) => {
                 wiring.count_send_error(&error);
                 connection.is_full = true;
