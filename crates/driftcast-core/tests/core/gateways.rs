@@ -1,6 +1,7 @@
 //! A gateway's memory does not follow the number of its wires, or what they claim to have.
 
-use driftcast_core::node::{JobKind, LinkConfig, LinkId, LinkKind};
+use driftcast_core::node::{Job, JobKind, LinkConfig, LinkId, LinkKind};
+use driftcast_core::payload::SUBTREE_LEAVES;
 use driftcast_core::wire::{LeafMap, Request};
 
 use crate::rig::*;
@@ -124,4 +125,34 @@ fn a_wire_that_is_forwarded_to_costs_little_memory() {
     });
     assert!(sent_bytes.iter().all(|bytes| *bytes > 2000), "{sent_bytes:?}");
     assert!(memory.bytes_max < 12_000 * WIRES as u64, "{memory:?}");
+}
+
+#[test]
+fn a_holder_sends_nearly_all_that_it_mints_however_slow_its_processor() {
+    let mut signer = Signer::new(256, 0);
+    let published = signer.whole("maps", &noise(1, 8_000_000), false);
+    let geometry = published.payloads[0].0.geometry();
+    let needed_mints = u64::from(geometry.blocks * geometry.block_symbols.div_ceil(SUBTREE_LEAVES));
+    let fast = LinkConfig { rate_bps: 10_000_000_000, ..wire() };
+    for mint_ms in [5, 40, 300] {
+        let (mut holder, mut device) =
+            (Device::new(&signer, 1, fast).holding(&published), Device::new(&signer, 2, fast));
+        let (mut mints, mut running, mut frame) = (0, None, Vec::new());
+        for now_ms in 0..needed_mints * mint_ms * 3 / 2 + 1_000 {
+            holder.now.uptime.0 += 1_000;
+            device.pass(1_000);
+            if let Some((_, job)) = running.take_if(|(done_ms, _): &mut (u64, Job)| *done_ms <= now_ms) {
+                mints += u64::from(job.kind() == JobKind::Mint);
+                holder.node.finish(holder.now, job.run(&holder.disk));
+            }
+            running = running.or_else(|| holder.node.poll_job().map(|job| (now_ms + mint_ms, job)));
+            while let Some(request) = device.speak() {
+                holder.node.receive(holder.now, holder.link, &request);
+            }
+            while holder.node.poll_frame(holder.now, holder.link, &mut frame).is_some() {
+                device.hear(&frame);
+            }
+        }
+        assert!(device.has(&published) && mints <= needed_mints * 7 / 5, "{mints} mints of {mint_ms} ms");
+    }
 }

@@ -16,11 +16,15 @@ use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subt
 /// Minting keeps this far ahead of the link.
 const AHEAD_US: u64 = 20_000;
 const MAX_BATCHES: usize = 24;
+/// The most subtrees that one stream waits for. More would only queue, and be out of date when their turn came.
+const MAX_ORDERS: usize = 8;
 const ORIGIN_DRAWS: usize = 6;
 
 struct Batch {
     leaves: Range<u32>,
     subtree: Option<Arc<Subtree>>,
+    /// Whether any of its symbols have been sent.
+    is_begun: bool,
 }
 
 pub struct SymbolSource {
@@ -123,7 +127,7 @@ impl SymbolSource {
             if self.batches[place].subtree.is_none() {
                 let leaves = self.substitute(effects.mints, self.batches[place].leaves.clone());
                 let subtree = effects.mints.get(holding, leaves.start >> SUBTREE_HEIGHT, self.link);
-                self.batches[place] = Batch { leaves, subtree };
+                (self.batches[place].leaves, self.batches[place].subtree) = (leaves, subtree);
             }
         }
     }
@@ -170,23 +174,37 @@ impl SymbolSource {
         while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < self.ahead_leaves {
             tries -= 1;
             let Some(block) = self.short_block() else { return };
-            self.next_block = (block + 1) % self.geometry.blocks;
-            // A batch that is no longer wanted is worth keeping only for the last few symbols of a transfer.
-            if self.batches.len() >= 4
-                && let Some(idle) = self.batches.iter().position(|batch| self.wanted_of(batch) == 0)
-            {
-                self.batches.remove(idle);
-            }
-            if self.batches.len() >= MAX_BATCHES {
+            if !self.make_room() {
                 return;
             }
+            self.next_block = (block + 1) % self.geometry.blocks;
             let Some(leaves) = self.next_leaves(view, block) else {
                 self.owed.remove(&block);
                 continue;
             };
             self.mints += 1;
-            self.batches.push_back(Batch { leaves, subtree: None });
+            self.batches.push_back(Batch { leaves, subtree: None, is_begun: false });
         }
+    }
+
+    /// Returns whether another subtree may be ordered.
+    ///
+    /// An asker that gets nothing tries other blocks, and comes back. So a batch that is not wanted just now is kept, or
+    /// a slow processor would never finish one in time. What is left of a block that was served in full is worth keeping
+    /// only for the last few symbols of a transfer.
+    fn make_room(&mut self) -> bool {
+        if self.batches.iter().filter(|batch| batch.subtree.is_none()).count() >= MAX_ORDERS {
+            return false;
+        }
+        let is_idle = |batch: &Batch| batch.subtree.is_some() && self.wanted_of(batch) == 0;
+        let leftover = self.batches.iter().position(|batch| batch.is_begun && is_idle(batch));
+        let dropped = match self.batches.len() {
+            ..4 => None,
+            MAX_BATCHES.. => leftover.or_else(|| self.batches.iter().position(is_idle)),
+            _ => leftover,
+        };
+        dropped.inspect(|place| drop(self.batches.remove(*place)));
+        self.batches.len() < MAX_BATCHES
     }
 
     /// The next block in turn that is owed more than has been ordered for it.
@@ -230,6 +248,7 @@ impl SymbolSource {
             return false;
         };
         self.batches[place].leaves.start += sent;
+        self.batches[place].is_begun = true;
         if self.batches[place].leaves.is_empty() {
             self.batches.remove(place);
         }
