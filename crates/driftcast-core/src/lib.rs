@@ -79,6 +79,7 @@ mod ids;
 pub mod log;
 mod memo;
 pub mod node;
+pub mod pace;
 pub mod parcel;
 pub mod patch;
 pub mod payload;

@@ -14,7 +14,6 @@ pub mod kiss;
 mod line;
 mod multicast;
 mod options;
-mod pace;
 pub mod program;
 mod resolve;
 mod spec;
@@ -129,7 +128,7 @@ impl Link {
     /// or serial port is no failure: the link comes up when it does.
     pub fn new(spec: LinkSpec, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
         let transport: Result<Box<dyn Transport>> = match &spec.medium {
-            Medium::Udp { bind, peers } => udp::Udp::new(&spec, bind, peers, waker).map(|udp| Box::new(udp) as _),
+            Medium::Udp { bind, peers } => udp::Udp::new(bind, peers, waker).map(|udp| Box::new(udp) as _),
             Medium::Multicast { group, interface } => {
                 multicast::Multicast::new(*group, interface.clone()).map(|group| Box::new(group) as _)
             }

@@ -7,11 +7,11 @@ use std::path::Path as FilePath;
 use anyhow::Result;
 use driftcast_core::budget::Meter;
 use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Silence, Traffic};
+use driftcast_core::pace::Pacer;
 use driftcast_core::{Now, Uptime};
 use tracing::{Level, debug, enabled, info, warn};
 
 use super::budget::Budget;
-use super::pace::Pacer;
 use super::turns::Turns;
 use super::{Direction, LinkSpec, Transport, TransportReport};
 
@@ -45,7 +45,7 @@ impl Accounts {
             outlets: BTreeSet::new(),
             stale: BTreeSet::new(),
             turns: Turns::default(),
-            pacer: Pacer::new(spec.rate_bps),
+            pacer: Pacer::default(),
             budget: Budget::open(data, &spec, now)?,
             allowed: (true, true),
             silences: BTreeMap::new(),
@@ -212,7 +212,7 @@ impl Wiring<'_> {
         if self.accounts.budget.as_mut().is_some_and(|budget| !budget.meter.send(wire_bytes, traffic)) {
             return false;
         }
-        self.accounts.pacer.spend(self.now.uptime, wire_bytes as u64);
+        self.accounts.pacer.spend(self.now.uptime, wire_bytes, self.accounts.spec.rate_bps);
         self.accounts.report.sent_frames += 1;
         self.accounts.report.sent_bytes += wire_bytes as u64;
         true

@@ -16,7 +16,6 @@ mod group;
 mod idle;
 mod leaves;
 mod outbox;
-mod pacer;
 mod peer;
 mod proofs;
 mod requests;
@@ -38,7 +37,6 @@ use fastrand::Rng;
 pub use self::advert::is_pressing;
 use self::carousel::Carousel;
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
-use self::pacer::Pacer;
 use self::peer::Peer;
 pub use self::requests::Arrival;
 use self::shared::Shared;
@@ -49,6 +47,7 @@ pub use self::view::{Effects, View};
 use super::LinkStatus;
 use super::agenda::News;
 use crate::Uptime;
+use crate::pace::Pacer;
 use crate::payload::{PayloadId, Subtree};
 use crate::wire::Part;
 
@@ -214,7 +213,7 @@ impl Link {
             return None;
         }
         self.sent.count(out);
-        self.pacer.sent(&ceiling, now, out.len());
+        self.pacer.spend(now, out.len() + ceiling.frame_overhead, ceiling.rate_bps);
         Some(traffic)
     }
 

@@ -4,10 +4,10 @@ use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::SocketAddr;
 
 use driftcast_core::Uptime;
+use driftcast_core::pace::Pacer;
 
 use super::guests::host_of;
 use crate::link::Wiring;
-use crate::link::pace::Pacer;
 
 const CHALLENGE_GAP_US: u64 = 200_000;
 /// Challenges take at most one part in this many of the link's rate.
@@ -24,9 +24,9 @@ pub struct Door {
 }
 
 impl Door {
-    pub fn new(rate_bps: u64) -> Self {
+    pub fn new() -> Self {
         // Trucks that lost their gateway together also come back together.
-        let pacer = Pacer::by_the_second(rate_bps / CHALLENGE_RATE_DIVISOR);
+        let pacer = Pacer::by_the_second();
         Self { next_answer: vec![Uptime(0); SLOTS], slots: RandomState::new(), pacer }
     }
 
@@ -36,7 +36,7 @@ impl Door {
             && self.take_turn(now, to, CHALLENGE_GAP_US)
             && self.may_spend(wiring, to, wire_bytes);
         if may {
-            self.pacer.spend(now, wire_bytes as u64);
+            self.pacer.spend(now, wire_bytes, wiring.spec().rate_bps / CHALLENGE_RATE_DIVISOR);
         }
         may
     }

@@ -29,7 +29,7 @@ use super::cookie::Cookies;
 use super::datagram;
 use super::options::MAX_MTU;
 use super::resolve::{Name, look_up};
-use super::{Direction, Inbox, LinkSpec, Transport, Wiring, at_start};
+use super::{Direction, Inbox, Transport, Wiring, at_start};
 use crate::daemon::Waker;
 
 /// Never used twice, and higher for a later peer.
@@ -51,7 +51,7 @@ pub struct Udp {
 }
 
 impl Udp {
-    pub fn new(spec: &LinkSpec, bind: &str, peers: &[String], waker: &Waker) -> anyhow::Result<Self> {
+    pub fn new(bind: &str, peers: &[String], waker: &Waker) -> anyhow::Result<Self> {
         let mut bind = Name::new(bind);
         // Looked up in place this once, so that a port in use stops the daemon before it starts.
         bind.addresses = look_up(&bind.text);
@@ -65,7 +65,7 @@ impl Udp {
         }
         let mut secret = [0; 64];
         getrandom::fill(&mut secret)?;
-        let (cookies, door) = (Cookies::new(&secret), Door::new(spec.rate_bps));
+        let (cookies, door) = (Cookies::new(&secret), Door::new());
         Ok(Self { bind, port, named, table: Table::new(), strangers: None, cookies, door, waker: waker.clone() })
     }
 
