@@ -15,7 +15,7 @@ install -m 644 /var/lib/driftcast-issuer/trust.json /etc/driftcast/
 ip link set lo multicast on
 echo 'link = ["multicast://239.255.74.1:7400?interface=lo"]' >>/etc/driftcast/issuer.toml
 cat >>/etc/driftcast/device.toml <<'END'
-link = ["multicast://239.255.74.1:7400?interface=lo", "serial:///dev/ttyS1?direction=receive"]
+link = ["multicast://239.255.74.1:7400?interface=lo", "serial:///dev/ttyS1?direction=receive", "serial:///dev/ttyUSB0"]
 hook = ["revocations=systemctl reload nginx"]
 END
 runuser -u driftcast -- driftcast device init --config /etc/driftcast/device.toml
@@ -28,7 +28,11 @@ eventually 'curl -s 127.0.0.1:7401/status | jq -e ".hooks.revocations.state == \
 runuser -u www-data -- cmp /etc/services /var/lib/driftcast/active/revocations
 journalctl -u nginx | grep Reloaded
 driftcast device status --config /etc/driftcast/device.toml
-curl -s 127.0.0.1:7401/status | jq -e 'all(.transports[]; .up)'
+curl -s 127.0.0.1:7401/status | jq -e '[.transports[].up] == [true, true, false]'
+
+echo "a USB modem that is plugged in after the start is used"
+tee /sys/bus/usb/devices/*-*/authorized <<<1
+eventually 'curl -s 127.0.0.1:7401/status | jq -e ".transports[2] | .up and .sent_frames > 0" >/dev/null'
 
 echo "the watchdog leaves a healthy daemon alone, and replaces a frozen one"
 first=$(main_pid)

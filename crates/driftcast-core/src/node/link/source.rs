@@ -8,7 +8,7 @@ use fastrand::Rng;
 
 use super::leaves::LeafSet;
 use super::proofs::{ProofPlanner, Run, Written};
-use super::{Effects, LinkConfig, LinkId, View};
+use super::{Effects, LinkConfig, LinkId, LinkKind, View};
 use crate::node::Counters;
 use crate::node::mints::Mints;
 use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
@@ -45,6 +45,8 @@ pub struct SymbolSource {
     /// The same for those that were substitutes, until the cursor has skipped them.
     borrowed: LeafSet,
     next_block: u32,
+    /// A wire is served one block after another, so that its peer solves each while the next arrives.
+    is_in_order: bool,
     batches: VecDeque<Batch>,
     pub proofs: ProofPlanner,
     /// Subtrees ordered since the owner last reset this.
@@ -78,6 +80,7 @@ impl SymbolSource {
             borrowed: LeafSet::default(),
             // Many holders that each get a thin share of a channel would otherwise all stay in the first block.
             next_block: rng.u32(..geometry.blocks),
+            is_in_order: config.kind == LinkKind::Wire,
             batches: VecDeque::new(),
             proofs: ProofPlanner::default(),
             mints: 0,
@@ -177,7 +180,7 @@ impl SymbolSource {
             if !self.make_room() {
                 return;
             }
-            self.next_block = (block + 1) % self.geometry.blocks;
+            self.next_block = (block + u32::from(!self.is_in_order)) % self.geometry.blocks;
             let Some(leaves) = self.next_leaves(view, block) else {
                 self.owed.remove(&block);
                 continue;
