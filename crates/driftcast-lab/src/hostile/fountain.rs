@@ -10,9 +10,20 @@ use super::arsenal::Target;
 use super::choice::Choice;
 use super::frames::Frames;
 
-/// Where a liar has got to in each payload, with spare symbols and without.
+/// Which blocks a liar sends. None of these is ever the payload's last.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Blocks {
+    /// Each in turn, until all its leaves are used up.
+    Exhausted,
+    /// Each in turn, for as long as a newcomer would need.
+    Solved,
+    /// This one, or the first if this is the last.
+    One(u32),
+}
+
+/// Where a liar has got to in each payload.
 #[derive(Default)]
-pub(super) struct Fountains(BTreeMap<(PayloadId, bool), Fountain>);
+pub(super) struct Fountains(BTreeMap<(PayloadId, Blocks), Fountain>);
 
 #[derive(Default)]
 struct Fountain {
@@ -25,22 +36,26 @@ struct Fountain {
 }
 
 impl Fountains {
-    /// The next part, without a label. It is of any block but the last, and `with_spares` it uses up a block's leaves
-    /// before it moves on. A payload of one block has only dependent symbols to spare, and a tiny one has none.
-    pub fn next(&mut self, target: &Target, with_spares: bool, mtu: usize, rng: &mut Rng) -> Option<&[u8]> {
+    /// The next part, without a label. The `stride - 1` after it are passed over, as if they had been lost.
+    /// A payload of one block has only dependent symbols to spare, and a tiny one has none.
+    pub fn next(&mut self, target: &Target, blocks: Blocks, stride: usize, mtu: usize, rng: &mut Rng) -> Option<&[u8]> {
         let begin = || Fountain { offset: rng.u16(..).into(), ..Fountain::default() };
-        let fountain = self.0.entry((target.spec.id, with_spares)).or_insert_with(begin);
-        if fountain.sent == fountain.frames.len() {
+        let fountain = self.0.entry((target.spec.id, blocks)).or_insert_with(begin);
+        if fountain.sent >= fountain.frames.len() {
             let geometry = target.spec.geometry();
             let per_block = geometry.block_leaves() / SUBTREE_LEAVES;
-            let used = if with_spares { per_block } else { geometry.block_symbols.div_ceil(SUBTREE_LEAVES) };
-            let block = (fountain.begun / used).checked_rem(geometry.blocks - 1);
+            let turn = match blocks {
+                Blocks::Exhausted => fountain.begun / per_block,
+                Blocks::Solved => fountain.begun / geometry.block_symbols.div_ceil(SUBTREE_LEAVES),
+                Blocks::One(block) => block,
+            };
             let subtree = |block| Choice::Subtree(block * per_block + (fountain.offset + fountain.begun) % per_block);
-            fountain.frames = target.frames(block.map_or(Choice::Dependent, subtree), mtu);
+            fountain.frames =
+                target.frames(turn.checked_rem(geometry.blocks - 1).map_or(Choice::Dependent, subtree), mtu);
             (fountain.begun, fountain.sent) = (fountain.begun + 1, 0);
         }
         let frame = fountain.frames.get(fountain.sent)?;
-        fountain.sent += 1;
+        fountain.sent += stride;
         Some(&frame[1..])
     }
 }

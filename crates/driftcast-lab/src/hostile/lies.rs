@@ -9,6 +9,8 @@ use super::Arsenal;
 
 /// So many classes' versions fit the smallest frame beside the rest of their part.
 const PAGE_CLASSES: usize = 8;
+/// The source symbols of the largest block.
+const MOST_NEED: u16 = 1024;
 
 /// Where a part of a frame comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,6 +48,8 @@ pub enum Source {
     UsefulSymbols,
     /// As `UsefulSymbols`, of the last payload asked for that is not the urgent release's, or else of the largest such.
     DripSymbols,
+    /// As `SpareSymbols`, of the first block that was last asked for.
+    AskedSymbols,
 }
 
 /// A change to a part. One that does not apply to its kind of part does nothing.
@@ -73,6 +77,8 @@ pub enum Edit {
     NeedsAll,
     /// It needs only one block of those that it named.
     OneBlock,
+    /// It needs all of the first block and no other, which is where `SpareSymbols` begin.
+    FirstBlock,
     Open,
     Closed,
     NoSenders,
@@ -86,6 +92,10 @@ pub enum Edit {
     Carried,
     /// It has every leaf that a partial holder could forward, and steers whole holders to the first leaves.
     HasAll,
+    /// It steers whole holders to the leaves that the asker has.
+    InvertTouched,
+    /// It lacks every leaf of its map, so that partial holders repeat what the asker has.
+    EmptyMap,
 
     /// A statement's head is sent as a later piece.
     Mislabel,
@@ -93,6 +103,8 @@ pub enum Edit {
     Partial,
     NewLabel,
     FirstLabel,
+    /// New symbols leave gaps, as if most frames had collided.
+    Gaps,
     /// One bit is flipped, anywhere.
     Flip,
     /// The last byte is changed.
@@ -102,7 +114,7 @@ pub enum Edit {
 }
 
 impl Source {
-    pub const ALL: [Self; 19] = [
+    pub const ALL: [Self; 20] = [
         Self::Advert,
         Self::StaleAdvert,
         Self::FreshAdvert,
@@ -122,6 +134,7 @@ impl Source {
         Self::SpareSymbols,
         Self::UsefulSymbols,
         Self::DripSymbols,
+        Self::AskedSymbols,
     ];
 
     /// The edits that do something to its parts.
@@ -135,13 +148,18 @@ impl Source {
             ],
             Self::Request | Self::PatchRequest | Self::CheckpointRequest | Self::LargestRequest | Self::AnyRequest => &[
                 NeedsNothing, NeedsOne, NeedsAll, OneBlock, Open, Closed, NoSenders, AllSenders, FalseSender,
-                FirstSender, ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad,
+                FirstSender, ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad, FirstBlock,
+                InvertTouched, EmptyMap,
             ],
             Self::Statement | Self::OldStatement | Self::Announcement | Self::DripStatement => {
                 &[Mislabel, Partial, Flip, Spoil, Pad]
             }
-            Self::Symbols | Self::FalseSymbols | Self::GenuineSymbols | Self::CheckpointSymbols
-            | Self::SpareSymbols | Self::UsefulSymbols | Self::DripSymbols => &[NewLabel, FirstLabel, Flip, Spoil],
+            Self::Symbols | Self::FalseSymbols | Self::GenuineSymbols | Self::CheckpointSymbols => {
+                &[NewLabel, FirstLabel, Flip, Spoil]
+            }
+            Self::SpareSymbols | Self::UsefulSymbols | Self::DripSymbols | Self::AskedSymbols => {
+                &[NewLabel, FirstLabel, Gaps]
+            }
         }
     }
 }
@@ -185,6 +203,9 @@ impl Edit {
                 request.first_block = request.first_block.saturating_add(place as u32);
                 request.needs = vec![request.needs[place]];
             }
+            Self::FirstBlock => (request.first_block, request.needs) = (0, vec![MOST_NEED]),
+            Self::InvertTouched => request.touched = request.touched.map(|byte| !byte),
+            Self::EmptyMap => request.map.stretches.clear(),
             Self::Open | Self::Closed => request.is_open = self == Self::Open,
             Self::NoSenders => request.senders.clear(),
             Self::AllSenders => request.senders = (0..LABELS).collect(),

@@ -10,13 +10,15 @@ use fastrand::Rng;
 use super::Arsenal;
 use super::arsenal::{Catalogue, Derived, Target};
 use super::choice::Choice;
-use super::fountain::Fountains;
+use super::fountain::{Blocks, Fountains};
 use super::frames::{Aim, Battery};
 use super::lies::{Edit, Source};
 use super::script::Cue;
 
 /// So many blocks' needs fit the smallest frame beside the rest of their part.
 const REQUEST_BLOCKS: u32 = 32;
+/// With [`Edit::Gaps`], one leaf in this many is sent.
+const GAPS_STRIDE: usize = 8;
 
 pub(super) struct Mimic {
     pub rng: Rng,
@@ -151,16 +153,24 @@ impl Mimic {
             | Source::CheckpointSymbols
             | Source::SpareSymbols
             | Source::UsefulSymbols
-            | Source::DripSymbols => {
+            | Source::DripSymbols
+            | Source::AskedSymbols => {
                 let label = if edits.contains(&Edit::NewLabel) { rng.u8(..LABELS) } else { self.symbols.1 };
                 wire::write_label(out, if edits.contains(&Edit::FirstLabel) { 0 } else { label });
                 let wanted = victims.all.iter().find(|target| self.aim.is_at(target)).or(victims.own.first());
                 match source {
                     Source::Symbols => out.extend(Some(&self.symbols.0).filter(|part| !part.is_empty())?),
                     Source::FalseSymbols => write_false_symbol(&wanted?.spec, rng, out)?,
-                    Source::SpareSymbols => out.extend(self.fountains.next(wanted?, true, mtu, rng)?),
-                    Source::UsefulSymbols => out.extend(self.fountains.next(wanted?, false, mtu, rng)?),
-                    Source::DripSymbols => out.extend(self.fountains.next(dripped()?, false, mtu, rng)?),
+                    Source::SpareSymbols | Source::UsefulSymbols | Source::DripSymbols | Source::AskedSymbols => {
+                        let target = if source == Source::DripSymbols { dripped()? } else { wanted? };
+                        let blocks = match source {
+                            Source::SpareSymbols => Blocks::Exhausted,
+                            Source::AskedSymbols => Blocks::One(self.request.as_ref().map_or(0, |it| it.first_block)),
+                            _ => Blocks::Solved,
+                        };
+                        let stride = if edits.contains(&Edit::Gaps) { GAPS_STRIDE } else { 1 };
+                        out.extend(self.fountains.next(target, blocks, stride, mtu, rng)?);
+                    }
                     _ => {
                         let target = if source == Source::GenuineSymbols { wanted? } else { victims.own.last()? };
                         // Each prepared frame begins with a label of its own.

@@ -1,15 +1,16 @@
 //! The search for the worst liar: a (μ+λ) evolutionary algorithm over scripts that alter, relabel and retime overheard
-//! frames. A liar's fitness is how long it delays an urgent patch, with a tenth of the airtime.
+//! frames. A liar's fitness is how long it delays a release, with a tenth of the airtime.
 
 mod arena;
 mod breed;
 
 use std::io::Write;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Result;
+use clap::ValueEnum;
 
 pub use self::arena::Arena;
 use crate::hostile::{self, Rule};
@@ -17,17 +18,17 @@ use crate::scenario::{Behaviour, HostileSpec};
 use crate::seeds::{self, Dice};
 
 const AIRTIME: f64 = 0.1;
-/// No liar may delay the patch by more than this.
-pub const MAX_DELAY_S: f64 = 2.0;
+/// No liar may delay an urgent patch by more than this, or make a large release take more than so many times as long.
+const MAX_DELAY_S: f64 = 2.0;
+const MAX_RATIO: f64 = 3.0;
 /// How many scripts survive each generation, and how many are bred from them.
 const PARENTS: usize = 8;
 const CHILDREN: usize = 24;
 /// A survivor is run again in each generation, up to this many times, so that none lives on one run's luck.
 const MAX_RUNS: usize = 8;
-/// The winner is judged on this many runs that the search has not seen.
-const FINAL_RUNS: u64 = 30;
 
-/// Search for the liar that most delays an urgent patch, with a tenth of the airtime. Exits with 1 if one delays it by over 2 s.
+/// Search for the worst liar that has a tenth of the airtime. Exits with 1 if one delays an urgent patch by over 2 s, or a
+/// large release by over three times.
 #[derive(clap::Args)]
 pub struct Args {
     #[arg(long, default_value_t = 0)]
@@ -41,6 +42,12 @@ pub struct Args {
     /// How many runs to make at once. The default is one for each core.
     #[arg(long)]
     threads: Option<NonZeroUsize>,
+    /// Breed nothing, and judge each of these behaviours instead.
+    #[arg(long, value_delimiter = ',', value_parser = |name: &str| serde_json::from_value::<Behaviour>(name.into()))]
+    behaviours: Vec<Behaviour>,
+    /// How many fresh seeds each liar is judged on.
+    #[arg(long, default_value = "30")]
+    runs: NonZeroU64,
     /// Save each arena's worst run in this folder, for `sim`.
     #[arg(long)]
     out: Option<PathBuf>,
@@ -48,24 +55,42 @@ pub struct Args {
 
 pub fn run(args: &Args) -> Result<ExitCode> {
     let threads = args.threads.map_or_else(std::thread::available_parallelism, Ok)?.get();
-    let (mut out, mut worst_s) = (std::io::stdout(), 0.0f64);
-    for arena in Arena::ALL.into_iter().filter(|arena| args.only.is_empty() || args.only.contains(arena)) {
+    let (mut out, mut failures) = (std::io::stdout(), 0);
+    for &arena in if args.only.is_empty() { Arena::value_variants() } else { &args.only } {
         let mut search = Search { arena, threads, dice: Dice(fastrand::Rng::with_seed(args.seed)) };
-        let liar =
-            &search.evolve(args.generations).and_then(|script| search.simplify(script)).map(|it| scripted(&it))?;
-        let mut delays = search.delays(liar)?;
-        delays.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let ((median_s, _), (most_s, seed)) = (delays[delays.len() / 2], delays[delays.len() - 1]);
-        writeln!(out, "{arena:?}: this liar delays the patch by {median_s:.2} s, and at most {most_s:.2} s")?;
-        liar.script.iter().try_for_each(|rule| writeln!(out, "    {}", serde_json::json!(rule)))?;
-        if let Some(folder) = &args.out {
-            arena.scenario(Some(liar), seed).save(&folder.join(format!("{arena:?}").to_lowercase()))?;
+        let mut liars =
+            Vec::from_iter(args.behaviours.iter().map(|&behaviour| HostileSpec { behaviour, ..scripted(&[]) }));
+        if liars.is_empty() {
+            liars.push(scripted(&search.evolve(args.generations).and_then(|script| search.simplify(script))?));
         }
-        worst_s = worst_s.max(most_s);
+        let first = u64::from(search.dice.u32(..));
+        let on_each_seed = |liar: Option<&HostileSpec>| {
+            search.races(&Vec::from_iter((first..first + args.runs.get()).map(|seed| (liar.cloned(), seed))))
+        };
+        let (most, unit) = if arena.is_large() { (MAX_RATIO, "times") } else { (MAX_DELAY_S, "s") };
+        let without = on_each_seed(None)?;
+        for liar in &liars {
+            let harm = |(with, without): (f64, &f64)| if arena.is_large() { with / without } else { with - without };
+            let mut harms: Vec<_> =
+                on_each_seed(Some(liar))?.into_iter().zip(&without).map(harm).zip(first..).collect();
+            harms.sort_by(|a, b| a.0.total_cmp(&b.0));
+            let ((median, _), (worst, seed)) = (harms[harms.len() / 2], harms[harms.len() - 1]);
+            let (name, verdict) =
+                (format!("{arena:?}-{:?}", liar.behaviour), if worst > most { ": too much" } else { "" });
+            writeln!(out, "{name} delays by {median:.2} {unit}, and at most {worst:.2}{verdict}")?;
+            liar.script.iter().try_for_each(|rule| writeln!(out, "    {}", serde_json::json!(rule)))?;
+            if let Some(folder) = &args.out {
+                arena.scenario(Some(liar), seed).save(&folder.join(name.to_lowercase()))?;
+            }
+            failures += u32::from(worst > most);
+        }
     }
-    let verdict = if worst_s <= MAX_DELAY_S { "PASS" } else { "FAIL" };
-    writeln!(out, "{verdict}: the longest delay found is {worst_s:.2} s, and {MAX_DELAY_S} s is allowed")?;
-    Ok(ExitCode::from(u8::from(worst_s > MAX_DELAY_S)))
+    let verdict = if failures == 0 { "PASS" } else { "FAIL" };
+    writeln!(
+        out,
+        "{verdict}: {failures} liars delay a patch by over {MAX_DELAY_S} s, or a large release by over {MAX_RATIO} times"
+    )?;
+    Ok(ExitCode::from(u8::from(failures > 0)))
 }
 
 /// A liar that follows a script, within its share of the airtime.
@@ -130,17 +155,6 @@ impl Search {
         }
         Ok(script)
     }
-
-    /// How much longer the race takes with the liar than without, on fresh seeds. Each delay comes with its seed.
-    fn delays(&mut self, liar: &HostileSpec) -> Result<Vec<(f64, u64)>> {
-        let first = u64::from(self.dice.u32(..));
-        let on_each_seed = |liar: Option<&HostileSpec>| {
-            self.races(&Vec::from_iter((first..first + FINAL_RUNS).map(|seed| (liar.cloned(), seed))))
-        };
-        let delays =
-            on_each_seed(Some(liar))?.into_iter().zip(on_each_seed(None)?).map(|(with, without)| with - without);
-        Ok(delays.zip(first..).collect())
-    }
 }
 
 #[cfg(test)]
@@ -157,6 +171,14 @@ mod tests {
         }
         let liar = scripted(&script);
         assert_eq!(toml::from_str::<HostileSpec>(&toml::to_string(&liar).unwrap()).unwrap(), liar);
+    }
+
+    #[test]
+    fn with_no_liar_the_trucks_win_each_race_with_time_to_spare() {
+        for arena in Arena::value_variants() {
+            let needs_s = arena.race(None, 1).unwrap();
+            assert!(needs_s > 0.0 && needs_s < if arena.is_large() { 40.0 } else { 5.0 }, "{arena:?}: {needs_s} s");
+        }
     }
 
     #[test]
