@@ -4,7 +4,7 @@ use driftcast_core::statement::{PublicKey, Release, ReleaseBody, ReleaseKey, Roo
 use driftcast_core::{ClassName, Timestamp, Version};
 
 use crate::error::At;
-use crate::keys::{Custody, Key, Keyring};
+use crate::keys::{Custody, Key, NewKeys};
 use crate::ledger::{self, Ledger, signed_roots};
 use crate::marks::{Mark, Source};
 use crate::state::{Doubt, Entry, Signed, State};
@@ -61,9 +61,10 @@ impl Issuer {
         if state.memory.doubt != Doubt::None && !change.unheard {
             return Err(IssuerError::Unheard);
         }
+        let mut keys = NewKeys::new(&*self.disk);
         let mut generate = |role, replaced: Option<PublicKey>| {
             let inherited = || replaced.and_then(|key| keyring.get(key)).map(Key::custody).unwrap_or_default();
-            change.custody.clone().unwrap_or_else(inherited).generate(role, entropy)
+            keys.generate(&change.custody.clone().unwrap_or_else(inherited), role, entropy)
         };
         let own = trust.root().release_keys.iter().find(|listed| listed.classes.is_empty());
         let release = generate("release", own.map(|listed| listed.key))?;
@@ -79,8 +80,8 @@ impl Issuer {
             self.override_doubt(now)?;
         }
         let _lock = self.lock()?;
-        Keyring::add(&*self.disk, &self.paths.keys(), "release", &release)?;
-        Keyring::add(&*self.disk, &self.paths.keys(), "heartbeat", &heartbeat)?;
+        keys.save(&self.paths.keys())?;
+        keys.keep();
         proposal.write(&*self.disk, &self.paths.proposal())?;
         Ok(proposal)
     }

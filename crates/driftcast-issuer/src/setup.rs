@@ -9,7 +9,7 @@ use driftcast_store::{Access, Disk, Lock};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::keys::{Custody, Key, Keyring};
+use crate::keys::{Custody, Key, Keyring, NewKeys};
 use crate::ledger::signed_roots;
 use crate::state::{self, Found, Memory, Signed, State};
 use crate::store::{self, Directory, Store};
@@ -28,7 +28,7 @@ pub struct Setup {
     pub root_keys: Vec<PublicKey>,
     /// How many root keys must sign a root.
     pub threshold: u8,
-    /// How the keys that are made here are protected.
+    /// How the keys that are made here are protected. A root key is never made in the online keys' token.
     pub custody: Custody,
     /// Where to keep the state, if other machines are to share it.
     pub store: Option<Arc<dyn Store>>,
@@ -75,9 +75,11 @@ impl Issuer {
     ) -> Result<Self> {
         let issuer = Self::new(disk, paths, setup.mtu, setup.store.clone())?;
         issuer.refuse_existing(&[])?;
-        let mut generate = |role| setup.custody.generate(role, entropy);
-        let roots = (0..setup.new_root_keys).map(|_| generate("root")).collect::<Result<Vec<_>>>()?;
-        let (release, heartbeat) = (generate("release")?, generate("heartbeat")?);
+        let mut keys = NewKeys::new(&*issuer.disk);
+        let roots = (0..setup.new_root_keys).map(|_| keys.generate(setup.custody.for_root(), "root", entropy));
+        let roots = roots.collect::<Result<Vec<_>>>()?;
+        let release = keys.generate(&setup.custody, "release", entropy)?;
+        let heartbeat = keys.generate(&setup.custody, "heartbeat", entropy)?;
         let body = RootBody {
             epoch: 1,
             issued: now,
@@ -99,13 +101,17 @@ impl Issuer {
         }
 
         let lock = issuer.claim(&[])?;
-        let online = [("release", &release), ("heartbeat", &heartbeat)];
-        for (role, key) in roots.iter().map(|key| ("root", key)).chain(online) {
-            Keyring::add(&*issuer.disk, &paths.keys(), role, key)?;
-        }
+        keys.save(&paths.keys())?;
         proposal.write(&*issuer.disk, &paths.proposal())?;
         floor::write(&*issuer.disk, paths, &state)?;
-        issuer.write_settings()?;
+        // A write that fails may still have made the directory an issuer's, which needs its keys.
+        let written = issuer.write_settings();
+        if files::exists(&*issuer.disk, &paths.settings()).unwrap_or(true) {
+            keys.keep();
+        } else {
+            drop(keys);
+        }
+        written?;
         drop(lock);
         if proposal.is_sealed() {
             issuer.accept(&proposal, now)?;

@@ -56,6 +56,7 @@ const TOKEN: &str = r#"
     export SOFTHSM2_CONF=$PWD/softhsm.conf; mkdir tokens; echo "directories.tokendir = $PWD/tokens" >softhsm.conf
     softhsm2-util --init-token --free --label 'our fleet' --pin 246810 --so-pin 135791
     module=module-path=/usr/lib/softhsm/libsofthsm2.so; token="pkcs11:token=our%20fleet?$module"
+    p11() { pkcs11-tool --module /usr/lib/softhsm/libsofthsm2.so --token-label 'our fleet' --login --pin 246810 "$@"; }
 "#;
 
 #[test]
@@ -65,8 +66,10 @@ fn every_role_signs_in_a_token_and_no_secret_reaches_a_file() {
         refused "0 tokens match" dc issuer init issuer --token "pkcs11:token=other?$module"
         refused /none.so dc issuer init issuer --token 'pkcs11:?module-path=/none.so'
         refused "URI is malformed" dc issuer init issuer --token 'pkcs11:token=a b?pin-value=246810'; lacks 246810 said
-        dc issuer init issuer --stamp-bits 8 --token "$token&pin-value=246810"
-        root=$(jq -r .uri issuer/keys/root-*.key); rm issuer/keys/root-*.key; echo 'deny 1' >list
+        public=$(dc issuer keygen root.key --token "$token&pin-value=246810"); root=$(jq -r .uri root.key)
+        dc issuer init issuer --stamp-bits 8 --token "$token&pin-value=246810" --root-key "$public"
+        DRIFTCAST_PIN=246810 dc issuer sign issuer/next-root --key root.key; dc issuer accept issuer issuer/next-root
+        echo 'deny 1' >list
         dc issuer status issuer
         refused DRIFTCAST_PIN_FILE dc issuer publish issuer list list
         DRIFTCAST_PIN=000000 refused "PIN is wrong" dc issuer publish issuer list list
@@ -95,5 +98,50 @@ fn a_rotation_moves_plain_keys_into_a_token() {
         echo 246810 >pin; sed -i -e '1s/^/\xef\xbb\xbf/' -e 's/$/\r/' root.key
         dc issuer rotate issuer --key root.key --token "$token&pin-source=file:$PWD/pin"
         lacks secret issuer/keys; delivers 'deny 18'"#;
+    holds(&[TOKEN, script].concat());
+}
+
+#[test]
+#[ignore = "needs softhsm2 and opensc"]
+fn a_token_gets_no_root_key_and_keeps_no_key_of_a_command_that_failed() {
+    let script = r#"
+        export DRIFTCAST_PIN=246810; touch file
+        refused threshold dc issuer init issuer --token "$token" --threshold 3
+        refused file/floor dc issuer init issuer --token "$token" --floor file/floor
+        mkdir -p issuer/next-root/blocked
+        refused next-root dc issuer init issuer --token "$token"; rm -r issuer/next-root
+        refused file/a.key dc issuer keygen file/a.key --token "$token"
+        p11 --list-objects >left; ls issuer/keys >>left; lacks . left
+
+        dc issuer init issuer --stamp-bits 8 --token "$token"; mv issuer/keys/root-*.key root.key
+        p11 --list-objects >before; lacks driftcast-root before; lacks secret issuer/keys
+        refused "root" dc issuer rotate issuer --key issuer/keys/release-*.key
+        diff <(sort before) <(p11 --list-objects | sort)
+        dc issuer rotate issuer --key root.key; delivers 'deny 17'"#;
+    holds(&[TOKEN, script].concat());
+}
+
+#[test]
+#[ignore = "needs softhsm2 and opensc"]
+fn a_key_that_wants_its_pin_for_each_signature_signs() {
+    let script = r#"
+        p11 --keypairgen --key-type EC:edwards25519 --label root --id 02 --usage-sign --always-auth >made
+        dc issuer init issuer --stamp-bits 8 --root-key "$(awk '/EC_POINT/ { print substr($2, length($2) - 63); exit }' made)"
+        printf '#!/bin/sh\necho 246810\n' >pin; chmod +x pin
+        dc issuer sign issuer/next-root --key "pkcs11:object=root?module-name=SoftHSM2&pin-source=|$PWD/pin"
+        dc issuer accept issuer issuer/next-root; delivers 'deny 17'"#;
+    holds(&[TOKEN, script].concat());
+}
+
+#[test]
+#[ignore = "needs softhsm2"]
+fn another_card_neither_stops_signing_nor_is_given_the_pin() {
+    let script = r#"
+        export DRIFTCAST_PIN=246810
+        refused "0 tokens match" dc issuer keygen a.key --token "pkcs11:slot-description=Another?$module"
+        dc issuer init issuer --stamp-bits 8 --token "pkcs11:library-manufacturer=SoftHSM?$module"; ours=$(echo tokens/*)
+        softhsm2-util --init-token --free --label visitor --pin 111111 --so-pin 135791; delivers 'deny 17'
+        mv "$ours" unplugged; refused "0 tokens match" dc issuer publish issuer list issuer/trust.json; mv unplugged "$ours"
+        softhsm2-util --init-token --free --label 'our fleet' --pin 111111 --so-pin 135791; delivers 'deny 18'"#;
     holds(&[TOKEN, script].concat());
 }

@@ -4,8 +4,10 @@
 //! so keys can be listed without any secret, and a key is unlocked only when it first signs.
 
 mod encrypted;
+mod new;
 mod prompt;
 mod token;
+mod uri;
 
 use std::path::{Path, PathBuf};
 
@@ -18,7 +20,8 @@ use serde::{Deserialize, Serialize};
 use crate::error::At;
 use crate::{Entropy, IssuerError, Result, files};
 use encrypted::Encrypted;
-use token::Uri;
+pub use new::NewKeys;
+use uri::Uri;
 
 const EXPECTED: &str = "a Driftcast secret key";
 
@@ -53,6 +56,11 @@ pub enum Custody {
 }
 
 impl Custody {
+    /// Where a root key belongs when the online keys are here. Whoever holds a token's PIN can use all of its keys.
+    pub fn for_root(&self) -> &Self {
+        if matches!(self, Self::Token(_)) { &Self::Plain } else { self }
+    }
+
     /// Makes a key. In a token, its label starts with `driftcast-` and `role`.
     pub fn generate(&self, role: &str, entropy: Entropy<'_>) -> Result<Key> {
         let (public, secret) = match self {
@@ -62,7 +70,8 @@ impl Custody {
                 (key.verifying_key(), Secret::Encrypted(Encrypted::new(&key, entropy())?))
             }
             Self::Token(uri) => {
-                let (public, uri) = Uri::parse(uri)?.generate(role, &entropy()[..8])?;
+                let (public, uri) =
+                    token::generate(&Uri::parse(uri)?.edited(&uri::OF_KEY, &[]), role, &entropy()[..8])?;
                 (public, Secret::Token(uri))
             }
         };
@@ -95,7 +104,7 @@ impl Key {
         match &self.secret {
             Secret::Plain(_) => Custody::Plain,
             Secret::Encrypted(_) => Custody::Passphrase,
-            Secret::Token(uri) => Custody::Token(uri.of_token()),
+            Secret::Token(uri) => Custody::Token(uri.edited(&uri::OF_KEY, &[]).to_string()),
         }
     }
 }
@@ -131,7 +140,7 @@ impl signature::Signer<Signature> for Key {
         let signed = match &self.secret {
             Secret::Plain(key) => Ok(key.sign(message)),
             Secret::Encrypted(key) => key.unlock(Some(&self.public)).map(|key| key.sign(message)),
-            Secret::Token(uri) => uri.sign(&self.public, message),
+            Secret::Token(uri) => token::sign(uri, &self.public, message),
         };
         signed.map_err(signature::Error::from_source)
     }
@@ -176,9 +185,9 @@ pub fn write(disk: &dyn Disk, path: &Path, key: &Key) -> Result<()> {
 
 /// Opens a key's file, or the key that `path` names if it is a PKCS#11 URI.
 pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
-    if let Some(uri) = path.to_str().filter(|text| text.starts_with(token::SCHEME)) {
-        let uri = Uri::parse(uri)?;
-        return Ok(Key { public: uri.public_key()?, secret: Secret::Token(uri) });
+    if let Some(uri) = path.to_str().filter(|text| text.starts_with(uri::SCHEME)) {
+        let (public, uri) = token::look_up(&Uri::parse(uri)?)?;
+        return Ok(Key { public, secret: Secret::Token(uri) });
     }
     let damaged = || IssuerError::Damaged { path: path.into(), expected: EXPECTED };
     if let Ok(blocks) = pem::parse_many(disk.read(path).at(path)?)
@@ -190,7 +199,7 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
     let key = match file.place {
         Place::Secret(secret) => Some(SigningKey::from_bytes(&secret).into()),
         Place::Uri(uri) => {
-            let (public, uri) = (VerifyingKey::from_bytes(&file.public).ok(), Uri::parse(&uri).ok());
+            let (public, uri) = (VerifyingKey::from_bytes(&file.public).ok(), Uri::parse_stored(&uri).ok());
             public.zip(uri).map(|(public, uri)| Key { public, secret: Secret::Token(uri) })
         }
     };
@@ -214,14 +223,17 @@ impl Keyring {
         Ok(Self(keys))
     }
 
+    fn path(dir: &Path, role: &str, key: &Key) -> PathBuf {
+        dir.join(format!("{role}-{}.key", hex::encode(&key.public().0[..8])))
+    }
+
     pub fn add(disk: &dyn Disk, dir: &Path, role: &str, key: &Key) -> Result<PublicKey> {
-        let public = key.public();
-        let path = dir.join(format!("{role}-{}.key", hex::encode(&public.0[..8])));
+        let path = Self::path(dir, role, key);
         disk.create_dir_all(dir, Access::Private).at(dir)?;
         if !files::exists(disk, &path)? {
             write(disk, &path, key)?;
         }
-        Ok(public)
+        Ok(key.public())
     }
 
     pub fn get(&self, public: PublicKey) -> Option<&Key> {

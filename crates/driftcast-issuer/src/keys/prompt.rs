@@ -21,7 +21,11 @@ pub(super) fn from_environment(variable: &str) -> Result<Option<Phrase>, KeyErro
 /// The first line of a file.
 pub(super) fn from_file(path: &Path) -> Result<Phrase, KeyError> {
     let text = std::fs::read_to_string(path).map_err(|cause| KeyError::SecretFile { path: path.into(), cause })?;
-    Ok(Phrase::new(Phrase::new(text).trim_start_matches('\u{feff}').lines().next().unwrap_or_default().into()))
+    Ok(first_line(text))
+}
+
+pub(super) fn first_line(text: String) -> Phrase {
+    Phrase::new(Phrase::new(text).trim_start_matches('\u{feff}').lines().next().unwrap_or_default().into())
 }
 
 /// Asks for `what` without echo. Where nobody can answer, the error says that `variable` would do.

@@ -89,6 +89,9 @@ impl InitArgs {
             }
             trust => writeln!(stdout(), "fleet {}: give {} to its devices", trust?.fleet(), paths.trust().display())?,
         }
+        if setup.new_root_keys > 0 && *setup.custody.for_root() != setup.custody {
+            eprintln!("note: root keys are plain files, since this machine can use every key in its token");
+        }
         if setup.new_root_keys > 0 {
             eprintln!("note: only a rotation needs {}; keep them offline", paths.keys().join("root-*.key").display());
         }
@@ -176,10 +179,11 @@ pub struct KeygenArgs {
 
 impl KeygenArgs {
     pub fn run(self) -> Result<()> {
-        // A key that a token has made would be left there without a file.
         ensure!(!self.key_file.exists(), "{} already exists", self.key_file.display());
-        let key = self.custody.chosen().unwrap_or_default().generate("key", &mut entropy)?;
+        let mut made = keys::NewKeys::new(&RealDisk);
+        let key = made.generate(&self.custody.chosen().unwrap_or_default(), "key", &mut entropy)?;
         keys::write(&RealDisk, &self.key_file, &key)?;
+        made.keep();
         Ok(writeln!(stdout(), "{}", hex::encode(PublicKey::from(&key).0))?)
     }
 }
