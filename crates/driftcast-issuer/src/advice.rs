@@ -43,7 +43,27 @@ pub fn why_large(old: &[u8], new: &[u8]) -> String {
         return format!("{format} hides what changed; {PUBLISH_PLAIN}");
     }
     let (old, new) = (patch::content(old), patch::content(new));
+    let known: HashSet<_> = hidden_base64(&old).collect();
+    if is_large(hidden_base64(&new).filter(|run| !known.contains(run)).map(|run| run.len() as u64).sum()) {
+        return "its base64 is escaped or in UTF-16, so a device cannot undo it; write it plainly in UTF-8, or publish \
+                what it encodes"
+            .into();
+    }
     cause_in_content(&old[..old.len().min(SAMPLE_BYTES)], &new[..new.len().min(SAMPLE_BYTES)]).into()
+}
+
+/// The long runs of base64 that are broken up by escapes such as `\/` or `%2B`, or by the zero bytes of UTF-16.
+fn hidden_base64(bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let is_escape = |byte: &u8| b"\\%&\0".contains(byte);
+    let is_between =
+        move |byte: &u8| !(byte.is_ascii_alphanumeric() || b"+/-_=#;\r\n".contains(byte) || is_escape(byte));
+    bytes.split(is_between).filter(move |run| {
+        // Unlike a list of names or numbers, base64 has long lines with many letters of each case.
+        let count = |is_it: fn(&u8) -> bool| run.iter().filter(|byte| is_it(byte)).count();
+        let (digits, lines) = (count(u8::is_ascii_alphanumeric), 1 + count(|byte| *byte == b'\n'));
+        let rarer_case = count(u8::is_ascii_uppercase).min(count(u8::is_ascii_lowercase));
+        run.len() > 4096 && run.iter().any(is_escape) && digits > 56 * lines && 6 * rarer_case > digits
+    })
 }
 
 fn cause_in_content(old: &[u8], new: &[u8]) -> &'static str {
@@ -154,6 +174,22 @@ mod tests {
             bytes
         };
         assert!(advice(noise(1), noise(2)).contains("encrypted"));
+
+        type Form = fn(String) -> Vec<u8>;
+        let forms: [Form; 4] = [
+            |text| format!(r#"{{"list": "{}"}}"#, text.replace('/', r"\/")).into(),
+            |text| format!(r#"{{"list": "{}"}}"#, text.replace('+', r"\u002B")).into(),
+            |text| format!("<list>{}</list>", text.replace('+', "&#43;")).into(),
+            |text| text.encode_utf16().flat_map(u16::to_be_bytes).collect(),
+        ];
+        for form in forms {
+            let hidden = |bytes: &[u8]| form(base64::Engine::encode(&base64::prelude::BASE64_STANDARD, bytes));
+            assert!(advice(hidden(&noise(1)), hidden(&noise(1)[1..])).contains("base64 is escaped"));
+        }
+        let (wide, other) = (forms[3], rows(2, |_| String::new()).concat());
+        let encoded = |text: &str| wide(base64::Engine::encode(&base64::prelude::BASE64_STANDARD, text));
+        assert!(advice(encoded(&other), encoded(&other[1..])).contains("base64 is escaped"));
+        assert!(advice(wide(list.concat().replace(',', "")), wide(other.replace(',', ""))).contains("much of the"));
 
         let bzip2 = |text: String| {
             let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::best());

@@ -45,3 +45,12 @@ fn a_bundle_larger_than_the_memory_is_fetched_carried_and_served() {
     assert!(succeeds(&mut limited(&stopped.command("status"))).contains("current"));
     has_it_within_bounds(&stopped, &stopped.start(&NO_LINKS));
 }
+
+#[test]
+fn the_search_for_private_keys_does_not_hold_what_a_file_unpacks_to() {
+    let (fleet, mut encoder) = (Fleet::new(), zstd::Encoder::new(Vec::new(), 1).unwrap());
+    std::io::copy(&mut std::io::Read::take(std::io::repeat(0), 1_100_000_000), &mut encoder).unwrap();
+    fs::write(fleet.path("bomb"), encoder.finish().unwrap()).unwrap();
+    let mut publish = limited(fleet.issuer("publish").arg("list").arg(fleet.path("bomb")));
+    support::fails(publish.env("RAYON_NUM_THREADS", "2"), "cannot be searched");
+}

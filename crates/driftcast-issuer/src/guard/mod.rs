@@ -10,7 +10,7 @@ mod tests;
 
 use driftcast_core::ClassName;
 
-use containers::{MAX_DEPTH, MAX_UNPACKED_BYTES};
+use containers::{MAX_DEPTH, MAX_NESTED_BYTES, MAX_UNPACKED_BYTES};
 
 /// A bundle that is about to be published, and what the issuer has published before.
 #[derive(Clone, Copy, Debug)]
@@ -56,8 +56,9 @@ pub enum Refusal {
         inside: Vec<String>,
     },
     #[error(
-        "the bundle unpacks to over {MAX_UNPACKED_BYTES} bytes or over {MAX_DEPTH} layers, so it cannot be searched \
-         for private keys; pass --allow-private-key to publish it unsearched"
+        "the bundle unpacks to over {MAX_UNPACKED_BYTES} bytes or over {MAX_DEPTH} layers, or has a packed member of over \
+         {MAX_NESTED_BYTES} bytes, so it cannot be searched for private keys; pass --allow-private-key to publish \
+         it unsearched"
     )]
     Unsearchable,
     #[error("the bundle is empty, which would clear {0} on every device; pass --allow-shrink if that is meant")]

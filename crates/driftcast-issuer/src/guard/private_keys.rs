@@ -49,7 +49,7 @@ const FORMS: &[(&str, &str)] = &[
 /// A placeholder such as `XXXX...` has fewer different characters than this, and a real key has more.
 const MIN_DISTINCT_CHARS: usize = 8;
 /// A file in a tar archive starts at a multiple of this.
-const TAR_BLOCK_BYTES: usize = 512;
+pub(super) const TAR_BLOCK_BYTES: usize = 512;
 
 static PATTERNS: LazyLock<Vec<(&str, Regex)>> = LazyLock::new(|| {
     let compile = |pattern: &str| Regex::new(&format!("(?s-u){}", pattern.replace("<len>", LENGTH)));

@@ -125,9 +125,33 @@ fn gzip(bytes: &[u8]) -> Vec<u8> {
     encoder.finish().unwrap()
 }
 
+fn key() -> Vec<u8> {
+    [&b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20"[..], &[7; 32], &[0; 999]].concat()
+}
+
+#[test]
+fn a_key_is_found_wherever_the_pieces_of_a_long_stream_meet() {
+    use base64::Engine;
+    let mut noise = vec![0; 9_000_000];
+    fastrand::Rng::with_seed(1).fill(&mut noise);
+    let zstd = |bytes: &[u8]| zstd::encode_all(bytes, 1).unwrap();
+    let forms = |end: &[u8]| {
+        let long = zstd(&[&noise, &zstd(&[end, &[0; 999]].concat())[..], &[0; 1 << 20]].concat());
+        let long = [gzip(&[&noise, end].concat()), long];
+        let text = base64::prelude::BASE64_STANDARD.encode(&long[0]);
+        let wide = format!("\u{feff}{text}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        long.into_iter().chain([text.into(), wide]).map(|inner: Vec<u8>| zstd(&inner))
+    };
+    assert!(forms(b"harmless").all(|bundle| search(&bundle).is_ok()));
+    let across = [1, 9, 47].map(|before| zstd(&[&vec![b'.'; (8 << 20) - before], &key()[..], &[0; 1 << 20]].concat()));
+    for (index, bundle) in forms(&key()).chain(across).enumerate() {
+        assert!(matches!(search(&bundle), Err(Refusal::PrivateKey { .. })), "form {index}");
+    }
+}
+
 #[test]
 fn a_refusal_says_where_the_key_is() {
-    let key = [&b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20"[..], &[7; 32], &[0; 999]].concat();
+    let key = key();
     let message = search(&zstd::encode_all(&gzip(&key)[..], 3).unwrap()).unwrap_err().to_string();
     assert!(message.contains("private key (PKCS#8, inside gzip"), "{message}");
 }
