@@ -126,7 +126,7 @@ fn a_token_gets_no_root_key_and_keeps_no_key_of_a_command_that_failed() {
 fn a_key_that_wants_its_pin_for_each_signature_signs() {
     let script = r#"
         p11 --keypairgen --key-type EC:edwards25519 --label root --id 02 --usage-sign --always-auth >made
-        dc issuer init issuer --stamp-bits 8 --root-key "$(awk '/EC_POINT/ { print substr($2, length($2) - 63); exit }' made)"
+        dc issuer init issuer --stamp-bits 8 --root-key "$(awk '/EC_POINT:/ { print substr($2, length($2) - 63); exit }' made)"
         printf '#!/bin/sh\necho 246810\n' >pin; chmod +x pin
         dc issuer sign issuer/next-root --key "pkcs11:object=root?module-name=SoftHSM2&pin-source=|$PWD/pin"
         dc issuer accept issuer issuer/next-root; delivers 'deny 17'"#;

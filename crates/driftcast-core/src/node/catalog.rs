@@ -239,19 +239,21 @@ impl Catalog {
         self.fresh_heartbeat.take_if(|heartbeat| !clock.is_after_start(heartbeat.time));
         for (id, class) in &mut self.classes {
             let fresh = class.targets().filter(|release| class.dates.is_fresh(release.issued, clock));
-            let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
+            // A heartbeat leaves out the classes that have ended.
+            let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
+            let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id).or(retirement));
             class.vouched = fresh.map(|release| release.version).chain(listed).min();
         }
     }
 
     /// Whether a class may be waiting for a fresh heartbeat before its first activation.
     pub fn awaits_vouching(&self) -> bool {
-        !self.enrolled && self.classes.values().any(|class| class.floor.is_none() && class.targets().next().is_some())
+        !self.enrolled && self.classes.values().any(|class| !class.has_sure_floor() && class.targets().next().is_some())
     }
 
     /// Whether `release` is sure not to be older than anything that the device ever had. That needs the floor, or a
     /// statement signed after the node started.
     pub fn vouches_for(&self, class: &Class, release: &Release) -> bool {
-        self.enrolled || class.floor.is_some() || class.vouched.is_some_and(|vouched| vouched <= release.version)
+        self.enrolled || class.has_sure_floor() || class.vouched.is_some_and(|vouched| vouched <= release.version)
     }
 }

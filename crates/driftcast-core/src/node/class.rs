@@ -92,6 +92,12 @@ impl Class {
         self.active.as_ref().map_or(Version::NONE, |release| release.version)
     }
 
+    /// Whether a device that once lost its floor can rely on this class's again. A heartbeat also leaves out a class of
+    /// which the issuer is unsure, so the retirement that such a device took may have been a replay.
+    pub fn has_sure_floor(&self) -> bool {
+        self.floor.is_some() && !self.active.as_ref().is_some_and(|active| active.retires)
+    }
+
     pub fn newest_version(&self) -> Version {
         self.newest.as_ref().map_or(Version::NONE, |release| release.version)
     }

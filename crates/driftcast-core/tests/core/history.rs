@@ -133,6 +133,32 @@ fn a_delegate_that_a_rotation_keeps_is_still_heard_and_one_that_it_drops_is_refu
 }
 
 #[test]
+fn a_device_without_its_floor_takes_a_retirement_on_a_fresh_heartbeat_but_no_replay_after_it() {
+    let mut signer = Signer::new(1400, 4);
+    signer.whole("old", b"first", false);
+    let retirement = signer.retire("old");
+    let mut truck = Device::new(&signer, 1, radio(1400));
+    truck.pass(3_600_000_000);
+    truck.is_enrolled = false;
+    truck.restart();
+    truck = truck.holding(&retirement);
+    assert_eq!(state(&truck, "old"), ClassState::Waiting);
+
+    // The device does not hear that the class was revived and retired again.
+    let (heartbeat, replay) = (truck.now.wall_ms + 2_000, signer.whole("old", b"back", false));
+    signer.retire("old");
+    truck.pass(2_000_000);
+    truck.hear_statement(&signer.heartbeat(heartbeat));
+    for _ in 0..2 {
+        assert_eq!(state(&truck, "old"), ClassState::Retired);
+        truck.pass(2_000_000);
+        truck.restart();
+    }
+    truck = truck.holding(&replay);
+    assert_eq!(state(&truck, "old"), ClassState::Waiting);
+}
+
+#[test]
 fn a_retired_class_frees_its_slot_and_storage_and_no_replay_brings_it_back() {
     let mut signer = Signer::new(1400, 4);
     let old = signer.whole("old", &noise(1, 50_000), true);

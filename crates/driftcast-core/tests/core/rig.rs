@@ -200,7 +200,8 @@ impl Signer {
 
     pub fn heartbeat(&mut self, at_ms: i64) -> Statement {
         self.time = Timestamp::from_unix_ms(at_ms);
-        let newest = self.last.values().map(|last| Listing::of(&last.release)).collect();
+        let live = self.last.values().filter(|last| !last.release.retires);
+        let newest = live.map(|last| Listing::of(&last.release)).collect();
         self.beats = self.time.0.max(self.beats + 1);
         let body = HeartbeatBody { counter: Version::new(self.trust.epoch(), self.beats), time: self.time, newest };
         stamped(Unstamped::heartbeat(&body, &self.trust, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits)

@@ -85,24 +85,26 @@ impl Overview {
         if self.taken_classes().next().is_none() {
             return vec!["no bundle is active".into()];
         }
+        let hook_fault = |name: &ClassName, due| match self.hooks.get(name)? {
+            hook if hook.state == HookState::Failed => Some(format!("{name}: its hook has failed")),
+            hook if hook.is_failing() => Some(format!("{name}: its hook is not known to work")),
+            hook => (hook.version < due).then(|| format!("{name}: its hook has not run for the active version")),
+        };
         let fault = |(name, class): (&ClassName, &ClassStatus)| {
             Some(match (class.version, class.confirmed_age_s) {
                 _ if class.state == ClassState::Rejected => {
                     format!("{name}: the newest version is rejected: {}", class.note.as_deref().unwrap_or_default())
                 }
+                _ if class.state == ClassState::Retired => return hook_fault(name, class.newest_version?),
                 (None, _) => format!("{name}: no bundle is active"),
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
                     format!("{name}: last known to be the newest {} ago", text::span(age_s))
                 }
-                (Some(active), _) => match self.hooks.get(name)? {
-                    hook if hook.state == HookState::Failed => format!("{name}: its hook has failed"),
-                    hook if hook.is_failing() => format!("{name}: its hook is not known to work"),
-                    hook if hook.version < active => format!("{name}: its hook has not run for the active version"),
-                    _ => return None,
-                },
+                (Some(active), _) => return hook_fault(name, active),
             })
         };
-        self.taken_classes().filter_map(fault).collect()
+        let classes = self.report.status.classes.iter();
+        classes.filter(|(_, class)| class.state != ClassState::Relaying).filter_map(fault).collect()
     }
 }

@@ -228,3 +228,24 @@ fn a_hook_that_could_never_run_is_refused() {
         fails(device.run_command(&[""; 0]).args(flags), cause);
     }
 }
+
+#[test]
+fn a_retirement_runs_the_hook_and_its_failure_is_seen() {
+    let rig = Rig::new();
+    let hook =
+        script(&rig, r#"echo "$DRIFTCAST_RETIRED:${#DRIFTCAST_SHA256}" >last; [ -e "$DRIFTCAST_FILE" -o -e fixed ]"#);
+    let _daemon = rig.start(&[hook]);
+    rig.deliver("other", b"one");
+    hook_when(&rig, rig.deliver("crl", b"one"), "succeeded");
+    assert_eq!(read(&rig, "last"), ":64\n");
+
+    succeeds(rig.fleet.issuer("retire").arg("crl"));
+    wait_until("the class is retired", || rig.device.status()["classes"]["crl"]["state"] == "retired");
+    let version = rig.device.status()["classes"]["crl"]["newest_version"].as_u64().unwrap();
+    hook_when(&rig, version, "failed");
+    fails(rig.device.command("status").arg("--max-age=1h"), "crl: its hook has failed");
+    touch(&rig, "fixed");
+    hook_when(&rig, version, "succeeded");
+    succeeds(rig.device.command("status").arg("--max-age=1h"));
+    assert_eq!((read(&rig, "last"), rig.get("/bundles/crl", &[]).status().as_u16()), ("1:0\n".into(), 404));
+}

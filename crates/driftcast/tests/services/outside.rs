@@ -56,6 +56,44 @@ fn opa_changes_its_decision_by_long_polling_and_does_not_spin() {
 }
 
 #[test]
+#[ignore = "needs opa"]
+fn opa_unloads_a_retired_class_keeps_the_others_and_loads_it_again_when_it_is_revived() {
+    let (rig, opa_at) = (Rig::new(), address());
+    let _daemon = rig.start(&[]);
+    let publish = |class: &str| {
+        let source = rig.fleet.path(class);
+        fs::create_dir_all(&source).unwrap();
+        fs::write(source.join("rule.rego"), format!("package {class}\nopen := true\n")).unwrap();
+        fs::write(source.join(".manifest"), json!({ "roots": [class] }).to_string()).unwrap();
+        succeeds(&mut command(&rig, &format!("opa build --bundle {class} --output built.tar.gz")));
+        rig.deliver(class, &fs::read(rig.fleet.path("built.tar.gz")).unwrap());
+        let polling =
+            json!({"long_polling_timeout_seconds": 60, "min_delay_seconds": 3_600, "max_delay_seconds": 3_600});
+        json!({"service": "local", "resource": format!("bundles/{class}"), "polling": polling})
+    };
+    let config = json!({
+        "services": {"local": {"url": format!("http://{}", rig.api)}},
+        "bundles": {"door": publish("door"), "gate": publish("gate")},
+    });
+    fs::write(rig.fleet.path("opa.json"), config.to_string()).unwrap();
+    let run = format!("opa run --server --addr {opa_at} --config-file opa.json --skip-version-check");
+    let _opa = Process::spawn(&mut command(&rig, &run), rig.fleet.path("opa.log"));
+    let enforces = |expected: Value| {
+        wait_until(&format!("OPA's data is {expected}"), || {
+            let text =
+                client().get(format!("http://{opa_at}/v1/data")).call().and_then(|r| r.into_body().read_to_string());
+            text.is_ok_and(|text| serde_json::from_str::<Value>(&text).unwrap()["result"] == expected)
+        });
+    };
+    let both = json!({"door": {"open": true}, "gate": {"open": true}});
+    enforces(both.clone());
+    succeeds(rig.fleet.issuer("retire").arg("door"));
+    enforces(json!({"gate": {"open": true}}));
+    publish("door");
+    enforces(both);
+}
+
+#[test]
 #[ignore = "needs openssl"]
 fn openssl_refuses_a_certificate_that_was_revoked_through_the_mesh() {
     let rig = Rig::new();

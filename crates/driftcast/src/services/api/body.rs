@@ -18,9 +18,9 @@ impl Body {
         Self { source: Box::new(source), len }
     }
 
-    pub fn whole(text: String) -> Self {
-        let len = text.len() as u64;
-        Self::new(Cursor::new(text), Some(len))
+    pub fn whole(bytes: impl AsRef<[u8]> + Send + 'static) -> Self {
+        let len = bytes.as_ref().len() as u64;
+        Self::new(Cursor::new(bytes), Some(len))
     }
 }
 

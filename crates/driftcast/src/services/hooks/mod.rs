@@ -1,4 +1,4 @@
-//! Hooks: a command for a class, run after each activation until it succeeds.
+//! Hooks: a command for a class, run after each activation or retirement until it succeeds.
 //!
 //! Nothing is queued. A hook is due whenever its record does not show a success for the file that
 //! is active now, so a crash at any point can only make it run again.
@@ -24,7 +24,7 @@ const SLOWEST_RETRY: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, Default, Args)]
 pub struct HookArgs {
-    /// Run COMMAND, with no shell, after each activation of CLASS, until it succeeds; one for each class
+    /// Run COMMAND, with no shell, after each activation or retirement of CLASS, until it succeeds; one for each class
     #[arg(long, value_name = "CLASS=COMMAND")]
     hook: Vec<Program>,
 
@@ -85,7 +85,8 @@ async fn attempt(hook: &Program, active: &Active, time_limit: Duration, data: &P
     record::write(data, class, record);
     let run = async {
         let turn = Turn::take(&record::lock_path(data, class)).await?;
-        let mut command = hook.command(&active.path, active.version, &active.sha256);
+        let mut command = hook.command(&active.path, active.version, active.sha256.as_deref().unwrap_or_default());
+        command.env("DRIFTCAST_RETIRED", if active.sha256.is_none() { "1" } else { "" });
         command.stdin(turn.as_stdin()?);
         hook.spawn(command)?.succeeds_within(time_limit).await
     };
