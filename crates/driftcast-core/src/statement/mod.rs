@@ -47,6 +47,8 @@ pub enum StatementError {
     KeyNotAllowed,
     #[error("the root has {have} of the {need} signatures that it needs from the {whose} root keys")]
     TooFewSignatures { have: usize, need: usize, whose: &'static str },
+    #[error("the device already knows 64 classes")]
+    TooManyClasses,
     #[error("the key could not sign: {0}")]
     CannotSign(String),
     #[error("{0}")]

@@ -49,9 +49,6 @@ pub struct ImportReport {
     pub refused: Vec<String>,
 }
 
-/// The one refusal that a later statement can lift.
-const NO_ROOM: StatementError = StatementError::Invalid("the device already knows 64 classes");
-
 enum Dropped {
     NotNewer,
     Refused(StatementError),
@@ -186,7 +183,7 @@ impl Admission {
         let release = Release::open(&cx.catalog.trust, statement)?;
         let is_live = cx.catalog.classes.get(&release.class.id()).is_some_and(|class| class.is_live());
         if !is_live && !release.retires && !cx.catalog.has_room() {
-            return Err(NO_ROOM);
+            return Err(StatementError::TooManyClasses);
         }
         if is_live && release.retires {
             // A release that was refused for want of room may fit now.
@@ -290,7 +287,10 @@ impl Context<'_> {
 
     fn refused(&mut self, error: &StatementError) {
         let refused = &mut self.agenda.counters.refused;
-        *if *error == NO_ROOM { &mut refused.too_many_classes } else { &mut refused.bad_statement } += 1;
+        match error {
+            StatementError::TooManyClasses => refused.too_many_classes += 1,
+            _ => refused.bad_statement += 1,
+        }
         if error.needs_upgrade() && self.catalog.unreadable.replace(error.clone()).is_none() {
             self.agenda.report_trouble(error.to_string());
         }
