@@ -64,16 +64,23 @@ fn keep_higher(marks: &mut BTreeMap<ClassName, Mark>, class: ClassName, mark: Ma
     }
 }
 
+/// Whether `file` is `whole` with some or all of its bytes not yet written, which read as zeros or not at all.
+fn is_unfinished(file: &[u8], whole: &[u8]) -> bool {
+    file.len() <= whole.len() && file.iter().zip(whole).all(|(byte, right)| byte == right || *byte == 0)
+}
+
 /// What the two copies hold.
 pub(crate) struct Found {
     pub copies: [Option<FloorRecord>; 2],
     /// Whether there is a copy at all, even a damaged one.
     pub any_file: bool,
+    /// Whether the second copy is what a power cut leaves of the first one's twin before its sync.
+    pub is_second_unfinished: bool,
 }
 
 impl Found {
     pub fn read(disk: &dyn Disk, paths: &Paths) -> Result<Self, StoreError> {
-        let mut found = Self { copies: [None, None], any_file: false };
+        let mut found = Self { copies: [None, None], any_file: false, is_second_unfinished: false };
         let mut failure = None;
         for (copy, path) in found.copies.iter_mut().zip(paths.floor_copies()) {
             match sealed::read(disk, &path)? {
@@ -85,6 +92,11 @@ impl Found {
                 Sealed::Unreadable(cause) => failure = Some(cannot("read", &path)(cause)),
             }
             found.any_file = true;
+        }
+        if let [Some(_), None] = found.copies {
+            let [first, second] = paths.floor_copies().map(|path| disk.read(&path).ok());
+            found.is_second_unfinished =
+                first.zip(second).is_some_and(|(first, second)| is_unfinished(&second, &first));
         }
         match failure {
             // The floor may be intact, behind a permission or a failing cable: never replace it.

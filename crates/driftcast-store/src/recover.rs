@@ -121,7 +121,7 @@ impl Store {
             return Ok(());
         }
         let merged = found.merged().unwrap_or_default();
-        if found.copies.contains(&None) {
+        if found.copies.contains(&None) && !found.is_second_unfinished {
             let dir = paths.floor.display();
             self.repairs.push(format!("one copy of the floor in {dir} was lost; the other stands"));
         }

@@ -197,3 +197,16 @@ fn a_floor_inside_the_data_directory_is_refused() {
     device.paths.floor = device.paths.data.join("floor");
     assert!(matches!(device.open(&TRUST, NO_CAP), Err(StoreError::FloorInsideData { .. })));
 }
+
+#[test]
+fn a_second_floor_copy_that_a_power_cut_left_unwritten_is_no_loss_but_damage_is_reported() {
+    let device = Device::holding(1, &[&bundle("list", 1)]);
+    let [first, second] = ["floor-a", "floor-b"].map(|name| device.paths.floor.join(name));
+    let whole = device.disk.read(&first).unwrap();
+    let flipped = [&whole[..100], &[whole[100].wrapping_add(1).max(1)], &whole[101..]].concat();
+    for (bytes, warnings) in [(Vec::new(), 0), (whole[..100].to_vec(), 0), (vec![0; whole.len()], 0), (flipped, 1)] {
+        device.disk.replace(&second, bytes.into(), Access::Public).unwrap();
+        assert_eq!(device.start().0.repairs().len(), warnings);
+        assert_eq!(device.disk.read(&second).unwrap(), whole);
+    }
+}
