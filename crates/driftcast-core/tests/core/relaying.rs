@@ -169,7 +169,8 @@ fn a_device_that_only_ever_patched_brings_a_new_neighbour_up_to_date() {
     let second = signer.step("policy", &edited(first.bundle.clone(), 1), false);
     let mut truck = Device::new(&signer, 1, radio(1400)).holding(&first);
     fetch(&mut Device::new(&signer, 2, radio(1400)).holding(&second), &mut truck, &second, 0.2, 1.0);
-    assert!(truck.node.counters().symbols_accepted <= 4);
+    let needed = second.payloads[1].0.geometry().block_symbols;
+    assert!(truck.node.counters().symbols_accepted <= u64::from(needed) + 1);
     fetch(&mut truck, &mut Device::new(&signer, 3, radio(1400)), &second, 0.2, 2.0);
 }
 

@@ -1,4 +1,7 @@
+use std::collections::BTreeSet;
+
 use driftcast_core::node::ClassState;
+use driftcast_core::statement::Statement;
 use driftcast_core::storage::Key;
 
 use crate::rig::*;
@@ -93,8 +96,18 @@ fn a_week_of_bundles_stays_under_the_cap_and_leaves_nothing_behind() {
     meet(&mut [&mut holder, &mut truck], 0.2, 3.0, |_| false);
     assert!(last.iter().all(|published| truck.has(published)));
     assert!(truck.files().peak_bytes <= 700_000);
-    let most = 3 * 3 * (1 + driftcast_core::log::FORMER_CHECKPOINTS);
-    assert!(truck.files().objects.len() <= most, "a release, a payload and a Merkle cap for each checkpoint");
+    // The files are exactly the releases that are kept, each with its whole payload and its Merkle cap.
+    let files = truck.files();
+    let stored = files.objects.iter().filter(|(key, _)| matches!(key, Key::Release(..)));
+    let releases =
+        stored.map(|(_, bytes)| signer.trust.verify_release(&Statement::from_bytes(bytes).unwrap()).unwrap());
+    let mut expected = BTreeSet::new();
+    for release in releases {
+        let id = release.checkpoint.payload.id;
+        expected.extend([Key::Release(release.class.clone(), release.version), Key::Payload(id), Key::MerkleCap(id)]);
+    }
+    assert_eq!(files.objects.keys().cloned().collect::<BTreeSet<_>>(), expected);
+    assert!(expected.len() <= 3 * 3 * (1 + driftcast_core::log::FORMER_CHECKPOINTS));
 }
 
 #[test]
