@@ -73,11 +73,13 @@
 
 mod blob;
 pub mod budget;
+mod cancel;
 mod encoding;
 mod hash;
 mod ids;
 pub mod log;
 mod memo;
+pub mod memory;
 pub mod node;
 pub mod pace;
 pub mod parcel;
@@ -89,6 +91,7 @@ pub mod wire;
 
 pub use blob::{Blob, ReadAt};
 pub use bytes::Bytes;
+pub use cancel::is_cancelled;
 pub use hash::sha256;
 pub use ids::{BadClassName, Boot, ClassId, ClassName, Now, Timestamp, Uptime, Version};
 #[cfg(feature = "lab")]

@@ -1,6 +1,7 @@
 //! What a node asks of its store, and what the store hands it at start.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -86,6 +87,14 @@ pub trait Storage: Send + Sync {
     /// Frees a draft's space if it can. The next start does so in any case.
     fn discard(&self, draft: &Draft);
 
+    /// Keeps all of `source` in a file that has no name, and goes when the result is dropped. Unlike other changes,
+    /// it may come from any thread, though from only one for each class.
+    fn scratch(&self, _class: &ClassName, source: &mut dyn Read) -> Result<Blob, StorageError> {
+        let mut bytes = Vec::new();
+        source.read_to_end(&mut bytes)?;
+        Ok(Bytes::from(bytes).into())
+    }
+
     /// Succeeds if the object is absent.
     fn remove(&self, key: &Key) -> Result<(), StorageError>;
 
@@ -102,7 +111,8 @@ pub trait Storage: Send + Sync {
         false
     }
 
-    /// Runs the operator's check on a bundle's draft, and gives the reason if it fails. It may take long.
+    /// Runs the operator's check on a bundle's draft, and gives the reason if it fails. It may take long, and
+    /// should give up once [`crate::is_cancelled`].
     fn run_check(&self, _release: &Release) -> Result<(), String> {
         Ok(())
     }
@@ -193,13 +203,15 @@ pub struct Recovered {
     pub notes: Option<Bytes>,
     /// The driver fills this in, since a store does not know it.
     pub boot: Boot,
+    /// The driver fills this in too: each [`Job::memory_risk`](crate::node::Job::memory_risk) that a program died in.
+    pub fatal: Vec<(ClassName, Version)>,
 }
 
 impl Recovered {
     /// The state of a device that has just been enrolled.
     pub fn enrolled(trust: Trust) -> Self {
         let floor = Floor { enrolled: true, ..Floor::default() };
-        let boot = Boot::default();
-        Self { trust, floor, active: vec![], releases: vec![], payloads: vec![], journals: vec![], notes: None, boot }
+        let (active, releases, payloads, journals, notes, boot, fatal) = Default::default();
+        Self { trust, floor, active, releases, payloads, journals, notes, boot, fatal }
     }
 }

@@ -3,9 +3,13 @@
 mod material;
 
 use driftcast_core::log::{self, FORMER_CHECKPOINTS};
+use driftcast_core::memory::{self, SMALLEST_LIMIT_BYTES};
+use driftcast_core::patch::{Base, Needs};
 use driftcast_core::payload::PayloadSpec;
 use driftcast_core::statement::{Delivery, Release};
 use driftcast_core::{Bytes, Timestamp, patch, sha256};
+
+use serde::{Deserialize, Serialize};
 
 use self::material::Material;
 use crate::Stage;
@@ -47,6 +51,16 @@ pub(crate) struct Built {
     pub added: Vec<Added>,
     /// What a device with the previous version fetches, if it can patch.
     pub patch_bytes: Option<u64>,
+    pub memory: Memory,
+}
+
+/// The least `--memory-mb`, in bytes, with which a device takes a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    /// If it fetches the whole.
+    pub whole_bytes: u64,
+    /// If it patches the version before, where it can.
+    pub patch_bytes: Option<u64>,
 }
 
 /// A recent release, and the step from it to the new bundle. The step is empty if they are the same.
@@ -66,6 +80,7 @@ pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -
         Some(start) => start.material.advance(start.step.clone(), bundle, progress),
         None => Material::whole(bundle, site.restart_position, progress),
     };
+    let material = material.within_small_memory(bundle, progress);
     let earlier = start.as_ref().map(|start| &start.release.delivery);
     let start = start.as_ref().filter(|start| start.step.is_empty() || !material.layout.segments.is_empty());
     // The earlier steps were replayed before they were signed, and cost milliseconds each.
@@ -83,7 +98,14 @@ pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -
         delivery.tail = if step.len() <= TAIL_MAX_BYTES { step.to_vec() } else { Vec::new() };
         delivery.recent_bytes = Some(if step.is_empty() { 0 } else { site.recent_bytes(&material) });
     }
-    arrives.then(|| Built { delivery, added, patch_bytes: start.map(|start| start.step.len() as u64) })
+    let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);
+    let patching = |start: &Start<'_>| {
+        let patches: Vec<_> = log::patches(&start.step).flatten().collect();
+        limit(Needs::of(Base::Version(start.old.len() as u64), &patches, bundle.len() as u64).least_bytes())
+    };
+    let memory =
+        Memory { whole_bytes: limit(material.memory_bytes(bundle.len() as u64)), patch_bytes: start.map(patching) };
+    arrives.then(|| Built { delivery, added, patch_bytes: start.map(|start| start.step.len() as u64), memory })
 }
 
 /// A release's bundle: the saved one, or else what its payloads give.

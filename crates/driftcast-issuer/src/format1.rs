@@ -66,6 +66,7 @@ impl From<Line> for Record {
             bundle_bytes: line.bundle_bytes,
             whole_bytes: line.whole_bytes,
             patch_bytes: line.patch_bytes,
+            memory: None,
             key: None,
             machine: None,
         }

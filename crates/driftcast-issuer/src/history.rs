@@ -40,6 +40,9 @@ pub struct Record {
     pub whole_bytes: u64,
     /// What a device with the previous version fetches, if it can patch.
     pub patch_bytes: Option<u64>,
+    /// The memory that devices need, if the issuer worked that out when it signed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory: Option<crate::Memory>,
     /// The public key that signed it, in hexadecimal. Format 1 recorded none.
     pub key: Option<String>,
     /// The machine that signed it, as given to [`Issuer::on_machine`]. Nothing proves it.
@@ -59,6 +62,7 @@ impl Record {
             bundle_bytes: body.len,
             whole_bytes: body.whole().map(|spec| spec.len).sum(),
             patch_bytes,
+            memory: None,
             key: Some(hex::encode(key.0)),
             machine: issuer.machine.clone(),
         }

@@ -119,10 +119,24 @@ impl Layout {
         } else if is_overdue {
             next.move_small_checkpoint(bundle_bytes, compress);
         }
-        next.cut();
-        next.merge();
-        next.forget();
-        next
+        next.tidied()
+    }
+
+    /// Where the step that made the newest version ends.
+    pub(crate) fn tip(&self) -> u64 {
+        self.steps().last().map_or(self.log_start, |step| step.end)
+    }
+
+    /// The same log, with the newest version as its checkpoint.
+    pub(crate) fn with_checkpoint_at_tip(&self, checkpoint: Whole) -> Self {
+        Self { checkpoint_position: self.tip(), checkpoint, ..self.clone() }.tidied()
+    }
+
+    fn tidied(mut self) -> Self {
+        self.cut();
+        self.merge();
+        self.forget();
+        self
     }
 
     fn is_small(&self) -> bool {

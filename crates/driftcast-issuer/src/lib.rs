@@ -69,6 +69,7 @@ mod stamp;
 mod state;
 pub mod store;
 
+pub use build::Memory;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
 pub use files::Paths;

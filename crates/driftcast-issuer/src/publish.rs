@@ -160,7 +160,7 @@ impl Issuer {
         let (key, plan) = (self.admit(&ledger, class)?, plan(&ledger, class, decision.now)?);
         let shelf = Shelf::open(self, &plan.trust, class, plan.entry.as_ref())?;
         let (body, _, built) = self.build(class, &plan, &shelf, decision, progress)?;
-        Ok(Record::new(&body, built.patch_bytes, key.public(), self))
+        Ok(Record { memory: Some(built.memory), ..Record::new(&body, built.patch_bytes, key.public(), self) })
     }
 
     /// The bundle of one of the class's recent versions, or with `None` of its newest.
@@ -225,7 +225,7 @@ impl Issuer {
         progress(Stage::Signing);
         let release = self.sign(&body, &plan.trust, key)?;
         let files = shelf.add(&body, &bundle, &built.added, ticket.number)?;
-        let record = Record::new(&body, built.patch_bytes, key.public(), self);
+        let record = Record { memory: Some(built.memory), ..Record::new(&body, built.patch_bytes, key.public(), self) };
         Ok(Draft { publication: Publication { release, record, follows: plan.follows }, plan, files })
     }
 

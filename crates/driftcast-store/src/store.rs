@@ -1,6 +1,6 @@
 //! A running device's store: activation, and the node's cache of releases and payloads.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
@@ -21,6 +21,8 @@ use crate::recover::holds;
 
 /// A Merkle cap this small is built again in less time than slow flash takes for a sync.
 const CHEAP_MERKLE_CAP_BYTES: usize = 128;
+/// A scratch file is written this much at a time.
+const SCRATCH_STEP_BYTES: u64 = 1 << 20;
 
 /// A device's files, locked against a second daemon. See [`Store::enrol`] and [`Store::open`].
 pub struct Store {
@@ -37,6 +39,7 @@ pub trait BundleCheck: Send + Sync {
     fn covers(&self, class: &ClassName) -> bool;
 
     /// Tests the bundle in `file`, whose signature and hash are right, and gives the reason if it must not be used.
+    /// It should give up once [`driftcast_core::is_cancelled`].
     fn run(&self, release: &Release, file: &Path) -> Result<(), String>;
 }
 
@@ -230,6 +233,22 @@ impl Storage for Store {
         if self.disk.len_bytes(&path).is_some() {
             let _ = self.disk.remove(&path);
         }
+    }
+
+    fn scratch(&self, class: &ClassName, source: &mut dyn Read) -> Result<Blob, StorageError> {
+        // No class has such a name, and the next start removes what a crash leaves in that directory.
+        let (disk, path) = (&self.disk, self.paths.staged_dir().join(format!("{class}@scratch")));
+        let mut copy = || {
+            self.begin().and_then(|_state| disk.write(&path, Bytes::new(), Access::Public))?;
+            let mut piece = Vec::new();
+            while source.take(SCRATCH_STEP_BYTES).read_to_end(&mut piece)? > 0 {
+                self.begin().and_then(|_state| disk.append(&path, std::mem::take(&mut piece).into()))?;
+            }
+            disk.open(&path)
+        };
+        let copied = copy().map_err(changing(&path));
+        let _ = self.begin_removal().and_then(|_state| disk.remove(&path));
+        copied
     }
 
     fn remove(&self, key: &Key) -> Result<(), StorageError> {

@@ -1,11 +1,12 @@
-//! The daemon's memory does not grow with the bundles that it fetches, imports or exports.
+//! The daemon's memory does not grow with the bundles that it fetches, patches, imports or exports.
 
 mod support;
 
 use std::fs;
+use std::io::Write;
 use std::process::Command;
 
-use support::{Device, Fleet, Process, address, noise, succeeds, udp};
+use support::{Device, Fleet, Process, address, noise, succeeds, udp, wait_until};
 
 const MAX_PEAK_BYTES: u64 = 48_000_000;
 const NO_LINKS: [&str; 0] = [];
@@ -53,4 +54,65 @@ fn the_search_for_private_keys_does_not_hold_what_a_file_unpacks_to() {
     fs::write(fleet.path("bomb"), encoder.finish().unwrap()).unwrap();
     let mut publish = limited(fleet.issuer("publish").arg("list").arg(fleet.path("bomb")));
     support::fails(publish.env("RAYON_NUM_THREADS", "2"), "cannot be searched");
+}
+
+/// A gzip file of `len` bytes of rows, in which `edit` is changed.
+fn gzip(len: usize, edit: u8) -> Vec<u8> {
+    let mut rows: Vec<u8> = (0..len / 32).flat_map(|row| format!("route {row:016} is closed\n").into_bytes()).collect();
+    rows[len / 2] = edit;
+    let mut encoder = flate2::write::GzEncoder::new(Vec::new(), flate2::Compression::new(6));
+    encoder.write_all(&rows).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn the_smallest_device_takes_every_version_of_every_form_and_publish_says_what_patching_needs() {
+    let (fleet, issuer_at) = (Fleet::new(), address());
+    let _issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
+    let start = |name: &str| {
+        let device = fleet.device(name);
+        let daemon = device.start_as(device.run_command(&[udp(address(), &[issuer_at])]).arg("--memory-mb=32"));
+        (device, daemon)
+    };
+    let words = |len: usize, edit: u8| -> Vec<u8> {
+        let word = |pick: &u8| format!("word{} ", u32::from(*pick) * 7919).into_bytes();
+        let mut text: Vec<u8> = noise(len / 8, 1).iter().flat_map(word).take(len).collect();
+        text[len / 2] = edit;
+        text
+    };
+    let forms =
+        |edit| [("small", words(137_000, edit)), ("large", words(20_000_000, edit)), ("gzip", gzip(16_000_000, edit))];
+    let (old, _daemon) = start("old");
+    for edit in [b'a', b'b'] {
+        for (class, bundle) in forms(edit) {
+            fs::write(fleet.path("next"), &bundle).unwrap();
+            let output = fleet.issuer("publish").arg(class).arg(fleet.path("next")).output().unwrap();
+            let [said, warned] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+            assert!(said.contains("memory  32 MB for the whole"), "{said}{warned}");
+            assert_eq!(warned.contains("warning: the patch needs"), class == "gzip" && edit == b'b', "{warned}");
+            old.wait_for(class, &bundle);
+        }
+    }
+    let (new, _daemon) = start("new");
+    forms(b'b').iter().for_each(|(class, bundle)| new.wait_for(class, bundle));
+}
+
+#[test]
+fn a_daemon_that_runs_out_of_memory_in_a_job_takes_that_release_another_way() {
+    let (fleet, issuer_at) = (Fleet::new(), address());
+    let (truck, _issuer) = (fleet.device("truck"), fleet.start_issuer(&[udp(issuer_at, &[])]));
+    // The limit is lowered behind its back, so it believes that it has the memory.
+    let start = || {
+        let daemon = truck.start_as(truck.run_command(&[udp(address(), &[issuer_at])]).arg("--memory-mb=200"));
+        succeeds(Command::new("prlimit").arg("--data=80000000").arg(format!("--pid={}", daemon.id())));
+        daemon
+    };
+    let (mut daemon, versions) = (start(), [b'a', b'b'].map(|edit| gzip(30_000_000, edit)));
+    fleet.publish("policy", &versions[0]);
+    truck.wait_for("policy", &versions[0]);
+    fleet.publish("policy", &versions[1]);
+    wait_until("the daemon has died", || !daemon.is_alive());
+    let daemon = start();
+    truck.wait_for("policy", &versions[1]);
+    assert!(daemon.log().contains("policy: the daemon died while it made version"));
 }

@@ -37,9 +37,9 @@ impl News {
 }
 
 impl Agenda {
-    pub fn new(job_memory_bytes: u64) -> Self {
+    pub fn new(memory_bytes: u64) -> Self {
         let (timers, events, counters, news) = Default::default();
-        let jobs = Queue::new(job_memory_bytes);
+        let jobs = Queue::new(memory_bytes);
         Self { jobs, timers, events, counters, news, plan_is_stale: true, has_new_heartbeat: false }
     }
 

@@ -46,6 +46,11 @@ pub struct Class {
 pub struct Work {
     /// Whether a bundle is being assembled or activated.
     pub busy: bool,
+    /// The version that it was last busy with.
+    pub building: Version,
+    /// Whether work on an in-between release has given way to a later one since the last activation. That happens only
+    /// once, or in a storm of urgent releases none would ever be finished.
+    pub has_given_way: bool,
     pub retry_at: Uptime,
     /// Patching to this release gave the wrong bytes, so only its own checkpoint is trusted.
     pub unpatchable: Version,
@@ -183,6 +188,7 @@ impl Class {
         self.fallback
             .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
         self.cooling.retain(|(version, _)| *version > release.version);
+        self.work.has_given_way = false;
         self.bounds = vec![release.clone()];
         self.active = Some(release);
     }

@@ -70,14 +70,6 @@ impl Default for Config {
     }
 }
 
-impl Config {
-    /// What patching may use. The rest is for the program itself and for payloads that are arriving meanwhile.
-    fn job_memory_bytes(&self) -> u64 {
-        const RESERVED_BYTES: u64 = 32_000_000;
-        self.memory_bytes.saturating_sub(RESERVED_BYTES).max(self.memory_bytes / 4)
-    }
-}
-
 /// Something that a driver may want to log or act on.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {

@@ -50,7 +50,7 @@ impl Payloads {
             partial.last_useful_at = now;
             agenda.counters.damaged_files += u64::from(!partial.replay_journal(bytes));
             payloads.holdings.insert(id, Holding::new(spec, PayloadState::Partial(partial.into()), 0));
-            spill::review(&mut payloads.holdings, agenda.jobs.memory_in_use().0, urgency);
+            spill::review(&mut payloads.holdings, agenda.jobs.pressure_bytes(), urgency);
         }
         payloads
     }
@@ -196,7 +196,7 @@ impl Payloads {
 
     /// Spills what there is no memory for, and starts the writes that are due.
     pub fn flush_journals(&mut self, now: Uptime, even_if_early: bool, urgency: &impl Urgency, agenda: &mut Agenda) {
-        spill::review(&mut self.holdings, agenda.jobs.memory_in_use().0, urgency);
+        spill::review(&mut self.holdings, agenda.jobs.pressure_bytes(), urgency);
         // A journal written after the whole payload would be left behind.
         let partials = self.holdings.values_mut().filter_map(Holding::partial_mut);
         for partial in partials.filter(|partial| partial.stage != Stage::Finishing) {

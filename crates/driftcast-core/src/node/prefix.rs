@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::Blob;
 use crate::payload::PayloadSpec;
 use crate::payload::linear::{self, Equations};
 use crate::storage::{Key, Storage};
@@ -77,8 +78,16 @@ impl Pieces {
         self.0.iter().filter_map(stored).collect()
     }
 
+    /// The bytes, which stay in their file if they are all in one.
+    pub fn open(&self, storage: &dyn Storage) -> Option<Blob> {
+        match &self.0[..] {
+            [Piece::Stored(spec, range)] => Some(storage.open(&Key::Payload(spec.id)).ok()?.slice(range.clone())),
+            _ => self.to_vec(storage).map(|bytes| Bytes::from(bytes).into()),
+        }
+    }
+
     /// Appends the bytes in `wanted`.
-    fn read(&self, wanted: Range<u64>, storage: &dyn Storage, out: &mut Vec<u8>) -> Option<()> {
+    pub fn read(&self, wanted: Range<u64>, storage: &dyn Storage, out: &mut Vec<u8>) -> Option<()> {
         let (mut at, full_len) = (0, out.len() as u64 + wanted.end - wanted.start);
         for piece in &self.0 {
             let (start, end) = (wanted.start.saturating_sub(at), wanted.end.saturating_sub(at).min(piece.len()));

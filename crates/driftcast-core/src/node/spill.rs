@@ -31,15 +31,15 @@ impl PartialPayload {
     }
 }
 
-/// Spills the payloads that were useful longest ago. `job_bytes` is what jobs hold meanwhile.
-pub fn review(holdings: &mut BTreeMap<PayloadId, Holding>, job_bytes: u64, urgency: &impl Urgency) {
+/// Spills the payloads that were useful longest ago. `pressure_bytes` is what jobs and a low limit take of their room.
+pub fn review(holdings: &mut BTreeMap<PayloadId, Holding>, pressure_bytes: u64, urgency: &impl Urgency) {
     let partial = holdings.iter_mut().filter_map(|(id, holding)| Some((*id, holding.partial_mut()?)));
     let mut partials: Vec<_> = partial.map(|(id, partial)| (partial.keep_within_bound(), id, partial)).collect();
     partials.sort_by_key(|(_, _, partial)| partial.last_useful_at);
     let begun = partials.iter().filter(|(_, _, partial)| partial.held_bytes() > REVIEW_BYTES);
     // If they cannot all be kept whole, room is left for a job that solves one of them again and stores it.
     let do_all_fit = begun.map(|(_, _, partial)| partial.geometry.len).sum::<u64>() <= WHOLE_BYTES;
-    let room_bytes = if do_all_fit { ALL_BYTES.saturating_sub(job_bytes).max(LARGE_BYTES) } else { LARGE_BYTES };
+    let room_bytes = if do_all_fit { ALL_BYTES.saturating_sub(pressure_bytes).max(LARGE_BYTES) } else { LARGE_BYTES };
     let mut total_bytes: u64 = partials.iter().map(|(_, _, partial)| partial.held_bytes()).sum();
     for (_, _, partial) in &mut partials {
         if total_bytes > room_bytes {

@@ -1,6 +1,6 @@
 //! The libraries that compress a run of bytes, with every setting spelt out.
 
-use std::io::{Read, Write};
+use std::io::{BufRead, Read, Write};
 
 use liblzma::stream::{Filters, LzmaOptions, MatchFinder, Mode, Stream};
 use ppmd_rust::{Ppmd7Decoder, Ppmd7Encoder};
@@ -20,6 +20,10 @@ const WORK_PER_BYTE_WRITTEN: usize = 40;
 const MAX_WORK: usize = 40 << 20;
 /// zstd's optimal parser does that much work on this many bytes.
 const MAX_OPTIMAL_BYTES: usize = 1 << 20;
+/// PPMd's model is at most this large, so that the smallest device has the memory for it.
+pub(super) const MAX_MODEL_BYTES: usize = 4 << 20;
+/// The first issuers of format 2 went up to this, and their checkpoints stay valid.
+pub(super) const FIRST_MAX_MODEL_BYTES: usize = 16 << 20;
 const CHUNK_BYTES: usize = 1 << 14;
 const LZMA_DICTIONARY_BYTES: usize = 1 << 20;
 
@@ -76,7 +80,7 @@ impl Slow {
     }
 
     /// Compresses as much of the start of `bytes` as its time allows, and says how much that was.
-    pub fn compress_head(self, bytes: &[u8]) -> (usize, Vec<u8>) {
+    pub fn compress_head(self, bytes: &[u8], max_model_bytes: usize) -> (usize, Vec<u8>) {
         const IN_MEMORY: &str = "the settings are in range, and a vector takes every write";
         let bytes = &bytes[..bytes.len().min(MAX_SLOW_BYTES)];
         match self {
@@ -85,7 +89,7 @@ impl Slow {
                 (len, settings.compress(&bytes[..len], &[]))
             }
             Self::Ppmd(order) => {
-                let memory = model_bytes(bytes.len());
+                let memory = model_bytes(bytes.len(), max_model_bytes);
                 let mut encoder = Ppmd7Encoder::new(Vec::new(), order.into(), memory as u32).expect(IN_MEMORY);
                 let len = feed(&mut encoder, bytes, |encoder| encoder.get_ref().len());
                 let header = encoding::encode(&(FORM_PPMD, len, order, memory.ilog2() as u8));
@@ -105,7 +109,7 @@ impl Slow {
 fn feed<W: Write>(encoder: &mut W, bytes: &[u8], written: impl Fn(&W) -> usize) -> usize {
     let mut len = 0;
     for chunk in bytes.chunks(CHUNK_BYTES) {
-        if len + WORK_PER_BYTE_WRITTEN * written(encoder) > MAX_WORK {
+        if len + WORK_PER_BYTE_WRITTEN * written(encoder) > MAX_WORK || crate::is_cancelled() {
             break;
         }
         encoder.write_all(chunk).expect("a vector takes every write");
@@ -114,9 +118,14 @@ fn feed<W: Write>(encoder: &mut W, bytes: &[u8], written: impl Fn(&W) -> usize) 
     len
 }
 
-/// PPMd's memory for `len` bytes. No other codec takes more.
-pub(super) fn model_bytes(len: usize) -> usize {
-    (64 * len.clamp(1 << 10, 1 << 18)).next_power_of_two()
+/// PPMd's memory for `len` bytes.
+pub(super) fn model_bytes(len: usize, max_bytes: usize) -> usize {
+    (64 * len.clamp(1 << 10, max_bytes / 64)).next_power_of_two()
+}
+
+/// The most that any codec takes to compress `len` bytes, beside its output.
+pub(super) fn encoder_bytes(len: usize) -> usize {
+    model_bytes(len, MAX_MODEL_BYTES).max(8 * len.min(LZMA_DICTIONARY_BYTES))
 }
 
 fn lzma_filters(len: usize) -> Filters {
@@ -142,7 +151,7 @@ pub(super) struct Packed<'a> {
     order: u8,
     /// The memory that the decoder takes beside its output.
     pub work_bytes: usize,
-    data: &'a [u8],
+    pub data: &'a [u8],
 }
 
 impl<'a> Packed<'a> {
@@ -154,7 +163,7 @@ impl<'a> Packed<'a> {
             FORM_ZSTD => (zstd_len(data)?, 0, 0),
             FORM_PPMD => {
                 let (len, order, memory_log): (usize, u8, u8) = take(&mut data)?;
-                let memory = 1usize.checked_shl(memory_log.into()).filter(|bytes| *bytes <= model_bytes(usize::MAX));
+                let memory = 1usize.checked_shl(memory_log.into()).filter(|bytes| *bytes <= FIRST_MAX_MODEL_BYTES);
                 (len, order, memory.ok_or(PatchError::Malformed)?)
             }
             FORM_LZMA => (take(&mut data)?, 0, LZMA_DICTIONARY_BYTES),
@@ -162,6 +171,17 @@ impl<'a> Packed<'a> {
         };
         let is_bounded = matches!(form, super::FORM_STORED | FORM_ZSTD) || len <= MAX_SLOW_BYTES;
         is_bounded.then_some(Self { form, len, order, work_bytes, data }).ok_or(PatchError::Malformed)
+    }
+
+    /// The content of a slow codec's `data`.
+    pub fn slow_reader<'d>(&self, data: impl BufRead + Send + 'd) -> Result<Box<dyn Read + Send + 'd>, PatchError> {
+        let len = self.len as u64;
+        if self.form == FORM_PPMD {
+            let decoder = Ppmd7Decoder::new(data, self.order.into(), self.work_bytes as u32);
+            return Ok(Box::new(decoder.map_err(|_| PatchError::Malformed)?.take(len)));
+        }
+        let stream = Stream::new_raw_decoder(&lzma_filters(self.len)).map_err(|_| PatchError::Malformed)?;
+        Ok(Box::new(liblzma::bufread::XzDecoder::new_stream(data, stream).take(len)))
     }
 
     /// Appends the content to `out`, which may grow to `max_len`.
@@ -176,12 +196,7 @@ impl<'a> Packed<'a> {
                 cursor.set_position(start as u64);
                 zstd::zstd_safe::decompress(&mut cursor, self.data).ok()
             }
-            FORM_PPMD => Ppmd7Decoder::new(self.data, self.order.into(), self.work_bytes as u32)
-                .ok()
-                .and_then(|mut decoder| read(&mut decoder)),
-            FORM_LZMA => Stream::new_raw_decoder(&lzma_filters(self.len))
-                .ok()
-                .and_then(|stream| read(&mut liblzma::bufread::XzDecoder::new_stream(self.data, stream))),
+            FORM_PPMD | FORM_LZMA => read(&mut self.slow_reader(self.data)?),
             _ => read(&mut { self.data }),
         };
         if done.is_some() && out.len() == end { Ok(()) } else { Err(PatchError::Malformed) }

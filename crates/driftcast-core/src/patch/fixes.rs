@@ -107,15 +107,15 @@ fn best_prefix(scores: impl Iterator<Item = i64>) -> usize {
 
 type Body<'a> = (usize, bool, [&'a [u8]; 3]);
 
-/// The memory that [`apply`] takes.
-pub(super) fn memory(mut body: &[u8]) -> Result<usize, PatchError> {
+/// The length of the new version, and the memory that [`apply`] takes beside it.
+pub(super) fn sizes(mut body: &[u8]) -> Result<(usize, usize), PatchError> {
     let (new_len, _, columns): Body<'_> = take(&mut body)?;
-    let (mut expanded, mut work) = (new_len, 0);
+    let (mut expanded, mut work) = (0usize, 0);
     for column in columns {
         let (len, work_bytes) = whole::sizes(column)?;
         (expanded, work) = (expanded.saturating_add(len), work.max(work_bytes));
     }
-    Ok(expanded.saturating_add(work))
+    Ok((new_len, expanded.saturating_add(work)))
 }
 
 pub(super) fn apply(old: &[u8], mut body: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {

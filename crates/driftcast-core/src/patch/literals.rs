@@ -19,6 +19,9 @@ const LEARNING_SHIFT: u32 = 15;
 /// Log-odds are in units of 1/256 of a bit, up to this size.
 const MAX_LOGIT: i32 = 12 * 256;
 
+/// The model looks back this far, for the start of the line.
+pub(super) const CONTEXT_BYTES: usize = 255;
+
 /// The log-odds of a probability, by its top 12 bits.
 static LOGITS: [i16; 4096] = {
     let mut table = [0; 4096];
@@ -67,7 +70,9 @@ struct Context {
 
 impl Context {
     fn after(bytes: &[u8]) -> Self {
-        bytes[bytes.len().saturating_sub(255)..].iter().fold(Self::default(), |context, &byte| context.then(byte))
+        bytes[bytes.len().saturating_sub(CONTEXT_BYTES)..]
+            .iter()
+            .fold(Self::default(), |context, &byte| context.then(byte))
     }
 
     fn then(self, byte: u8) -> Self {
@@ -97,8 +102,16 @@ impl LiteralModel {
 
     /// A model with room to study and code `bytes` bytes in all.
     pub fn new(bytes: usize) -> Self {
-        let slots = (32 * bytes).next_power_of_two().clamp(1 << 10, Self::MAX_SLOTS);
-        Self { slots: vec![[Odds::EVEN; 16]; slots], weights: [[FIRST_WEIGHT; TRUST_LEVELS]; CONTEXTS] }
+        Self { slots: vec![[Odds::EVEN; 16]; Self::slots(bytes)], weights: [[FIRST_WEIGHT; TRUST_LEVELS]; CONTEXTS] }
+    }
+
+    /// The memory that [`Self::new`] takes.
+    pub fn memory(bytes: usize) -> usize {
+        Self::slots(bytes) * size_of::<[Odds; 16]>()
+    }
+
+    fn slots(bytes: usize) -> usize {
+        (32 * bytes).next_power_of_two().clamp(1 << 10, Self::MAX_SLOTS)
     }
 
     /// Learns from `text[start..]`.

@@ -12,12 +12,14 @@
 //! assert_eq!(patch::apply(&old, &step, new.len()), Ok(new));
 //! ```
 
+mod chain;
 mod codec;
 mod coder;
 mod differ;
 mod fixes;
 mod literals;
 mod matcher;
+mod needs;
 mod prefixed;
 mod script;
 mod stream;
@@ -28,8 +30,15 @@ mod wrap;
 
 use bytes::Bytes;
 
+use self::codec::{FIRST_MAX_MODEL_BYTES, MAX_MODEL_BYTES};
+use crate::Blob;
+pub(crate) use chain::apply_lazily;
+pub use needs::{Base, HEAD_BYTES, Needs};
 pub use stream::decompress_reader;
 pub use wrap::{Obstacle, content, obstacle};
+
+/// What the first issuers of format 2 gave PPMd beyond what it has now.
+pub(crate) const LARGE_MODEL_BYTES: usize = FIRST_MAX_MODEL_BYTES - MAX_MODEL_BYTES;
 
 const FORM_STORED: u8 = 0;
 const FORM_ZSTD: u8 = 1;
@@ -117,43 +126,48 @@ fn apply_plain(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, Patc
 ///
 /// A patch that would be refused unread counts as 0.
 pub fn memory_to_apply(old_len: usize, patch: &[u8], max_len: usize) -> usize {
-    let memory = match patch {
-        [FORM_SCRIPT, body @ ..] => script::memory(old_len, body, max_len),
-        [FORM_BULK_SCRIPT, body @ ..] => script::bulk_memory(old_len, body, max_len),
-        [FORM_FIXES, body @ ..] => fixes::memory(body),
-        [FORM_PREFIXED, frame @ ..] => codec::zstd_len(frame),
-        [FORM_WRAPPED, body @ ..] => wrap::memory(body),
-        _ => whole::memory(patch),
-    };
-    memory.unwrap_or(0)
+    needs::Cost::of(old_len, patch, max_len).map_or(0, |cost| cost.total_bytes())
 }
 
-/// Compresses `bytes` into a checkpoint, adding one byte at worst. Every machine gets the same result.
+/// Compresses `bytes` into a checkpoint, adding one byte at worst. Every machine gets the same result, and the
+/// smallest device can expand it.
 pub fn compress(bytes: &[u8]) -> Vec<u8> {
-    let is_sound = |wrapped: &Vec<u8>| decompress(wrapped, bytes.len()).is_ok_and(|expanded| expanded == bytes);
-    wrap::compress(bytes).filter(is_sound).unwrap_or_else(|| whole::compress(bytes))
+    let is_sound = |wrapped: &Vec<u8>| {
+        let needs = Needs::of(Base::Checkpoint(wrapped, wrapped.len() as u64), &[], bytes.len() as u64);
+        needs.least_bytes() <= crate::memory::WHOLE_ALLOWANCE_BYTES
+            && decompress(wrapped, bytes.len()).is_ok_and(|expanded| expanded == bytes)
+    };
+    wrap::compress(bytes, MAX_MODEL_BYTES).filter(is_sound).unwrap_or_else(|| whole::compress(bytes))
 }
 
 /// Makes the checkpoint of `bytes` that `is_right` accepts, by each method that an issuer has ever used.
-pub fn reproduce(bytes: &[u8], mut is_right: impl FnMut(&[u8]) -> bool) -> Option<Vec<u8>> {
-    let methods = [
-        wrap::compress,
-        |bytes: &[u8]| Some(whole::compress(bytes)),
-        |bytes: &[u8]| Some(whole::compress_as_format_1(bytes)),
-    ];
-    methods.into_iter().filter_map(|method| method(bytes)).find(|checkpoint| is_right(checkpoint))
+pub fn reproduce(bytes: &[u8], is_right: impl FnMut(&[u8]) -> bool) -> Option<Vec<u8>> {
+    reproduce_with(bytes, true, is_right)
 }
 
-/// About the most memory that [`reproduce`] takes beside a bundle of `len` bytes, its result included.
-/// `checkpoint_len` is the length of the checkpoint that is sought.
-pub fn memory_to_reproduce(len: usize, checkpoint_len: usize) -> usize {
-    if checkpoint_len > len {
-        // It is stored, which only the quick compressor's tables and its attempt are needed to find out.
-        return checkpoint_len + codec::model_bytes(len) / 4;
-    }
-    // Any small bundle may be compressed, and so hold far more than its length.
-    let unwrapped = wrap::MAX_CHECKPOINT_CONTENT_BYTES.min(len.saturating_mul(wrap::TYPICAL_RATIO));
-    unwrapped + codec::model_bytes(len.max(unwrapped)) + checkpoint_len
+/// As [`reproduce`]. The methods with a large model take [`LARGE_MODEL_BYTES`] more than [`memory_to_reproduce`].
+pub(crate) fn reproduce_with(
+    bytes: &[u8],
+    may_use_large_model: bool,
+    mut is_right: impl FnMut(&[u8]) -> bool,
+) -> Option<Vec<u8>> {
+    let methods: [&dyn Fn() -> Option<Vec<u8>>; 5] = [
+        &|| wrap::compress(bytes, MAX_MODEL_BYTES),
+        &|| Some(whole::compress(bytes)),
+        &|| may_use_large_model.then(|| wrap::compress(bytes, FIRST_MAX_MODEL_BYTES))?,
+        &|| may_use_large_model.then(|| whole::compress_with(bytes, FIRST_MAX_MODEL_BYTES)),
+        &|| Some(whole::compress_as_format_1(bytes)),
+    ];
+    let mut made = methods.into_iter().take_while(|_| !crate::is_cancelled()).filter_map(|method| method());
+    made.find(|checkpoint| is_right(checkpoint))
+}
+
+/// About the most memory that [`reproduce_with`] takes beside `bundle`, for a checkpoint of `checkpoint_len`.
+pub(crate) fn memory_to_reproduce(bundle: &[u8], checkpoint_len: usize) -> usize {
+    let unwrapped = wrap::likely_content_bytes(bundle);
+    // Unwrapping holds the content twice. Then the best result so far is held beside the next one.
+    let compressing = codec::encoder_bytes(bundle.len().max(unwrapped)) + 2 * checkpoint_len;
+    unwrapped + unwrapped.max(compressing)
 }
 
 /// Reverses [`compress`], producing at most `max_len` bytes.
@@ -167,6 +181,11 @@ pub fn decompress_shared(bytes: &Bytes, max_len: usize) -> Result<Bytes, PatchEr
         [FORM_STORED, body @ ..] if body.len() <= max_len => Ok(bytes.slice_ref(body)),
         _ => decompress(bytes, max_len).map(Bytes::from),
     }
+}
+
+/// The content of a checkpoint that did not compress.
+pub(crate) fn stored(checkpoint: &Blob) -> Option<Blob> {
+    (checkpoint.slice(0..1).to_bytes().ok()? == [FORM_STORED][..]).then(|| checkpoint.slice(1..u64::MAX))
 }
 
 fn shorter(a: Vec<u8>, b: Vec<u8>) -> Vec<u8> {

@@ -11,6 +11,7 @@ use super::{FORM_BULK_SCRIPT, FORM_SCRIPT, PatchError, whole, within};
 
 /// The model is slow, so it takes at most this many literals, and studies at most as many bytes.
 pub(super) const MAX_MODELLED_BYTES: usize = 1 << 16;
+pub(super) const MAX_MODEL_BYTES: usize = LiteralModel::MAX_BYTES;
 
 /// How the literals of a script are sent.
 #[derive(Clone, Copy)]
@@ -110,7 +111,7 @@ pub(super) fn encode(old: &[u8], new: &[u8], edits: &[Edit], literals: Literals)
         Literals::Modelled { sample_bytes } => {
             let mut encoder = Encoder::new(vec![FORM_SCRIPT]);
             encode_steps(&mut encoder, old.len(), edits);
-            let mut model = trained_model(&mut encoder, old, edits, sample_bytes);
+            let mut model = Samples::code(&mut encoder, old.len(), edits, sample_bytes).study(old);
             for (run, _) in runs(edits) {
                 model.code(&mut encoder, &new[..run.start], &mut new[run].to_vec());
             }
@@ -157,26 +158,45 @@ fn encode_steps(encoder: &mut Encoder, old_len: usize, edits: &[Edit]) {
     }
 }
 
+/// A script whose literals are modelled, decoded as far as those.
+pub(super) struct Modelled<'a> {
+    pub edits: Vec<Edit>,
+    pub samples: Samples,
+    pub decoder: Decoder<'a>,
+}
+
+impl<'a> Modelled<'a> {
+    pub fn decode(old_len: usize, body: &'a [u8], max_len: usize) -> Result<Self, PatchError> {
+        let mut decoder = Decoder::new(body);
+        let edits = decode_steps(&mut decoder, old_len, max_len)?;
+        if literal_count(&edits) > MAX_MODELLED_BYTES {
+            return Err(PatchError::Malformed);
+        }
+        Ok(Self { samples: Samples::code(&mut decoder, old_len, &edits, 0), edits, decoder })
+    }
+}
+
 /// Applies the body of a script whose literals are modelled.
 pub(super) fn apply(old: &[u8], body: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
-    let mut decoder = Decoder::new(body);
-    let edits = decode_steps(&mut decoder, old.len(), max_len)?;
-    if literal_count(&edits) > MAX_MODELLED_BYTES {
-        return Err(PatchError::Malformed);
-    }
-    let mut model = trained_model(&mut decoder, old, &edits, 0);
+    let Modelled { edits, samples, mut decoder } = Modelled::decode(old.len(), body, max_len)?;
+    let mut model = samples.study(old);
     let new = rebuild(old, &edits, |before, run| model.code(&mut decoder, before, run));
     if decoder.is_at_end() { Ok(new) } else { Err(PatchError::Malformed) }
 }
 
-/// Applies the body of a script whose literals are compressed in bulk.
-pub(super) fn apply_bulk(old: &[u8], body: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+/// The edits and the literals of a script whose literals are compressed in bulk.
+pub(super) fn decode_bulk(old_len: usize, body: &[u8], max_len: usize) -> Result<(Vec<Edit>, Vec<u8>), PatchError> {
     let (steps, joined) = split_bulk(body)?;
     let mut decoder = Decoder::new(steps);
-    let edits = decode_steps(&mut decoder, old.len(), max_len)?;
+    let edits = decode_steps(&mut decoder, old_len, max_len)?;
     let count = literal_count(&edits);
     let joined = whole::decompress(joined, count).ok().filter(|joined| joined.len() == count && decoder.is_at_end());
-    let (joined, mut used) = (joined.ok_or(PatchError::Malformed)?, 0);
+    Ok((edits, joined.ok_or(PatchError::Malformed)?))
+}
+
+/// Applies the body of a script whose literals are compressed in bulk.
+pub(super) fn apply_bulk(old: &[u8], body: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    let ((edits, joined), mut used) = (decode_bulk(old.len(), body, max_len)?, 0);
     Ok(rebuild(old, &edits, |_, run| {
         run.copy_from_slice(&joined[used..][..run.len()]);
         used += run.len();
@@ -189,22 +209,26 @@ fn split_bulk(body: &[u8]) -> Result<(&[u8], &[u8]), PatchError> {
     parts.ok_or(PatchError::Malformed)
 }
 
-/// The memory that [`apply`] takes.
-pub(super) fn memory(old_len: usize, body: &[u8], max_len: usize) -> Result<usize, PatchError> {
-    Ok(memory_of_steps(old_len, body, max_len)? + LiteralModel::MAX_BYTES)
+/// How large the parts of a script are once it is decoded.
+pub(super) struct Size {
+    /// The length of the version that it makes.
+    pub len: usize,
+    pub edits: usize,
+    pub literals: usize,
+    /// The memory that decoding the literals takes.
+    pub work_bytes: usize,
 }
 
-/// The memory that [`apply_bulk`] takes.
-pub(super) fn bulk_memory(old_len: usize, body: &[u8], max_len: usize) -> Result<usize, PatchError> {
-    let (steps, joined) = split_bulk(body)?;
-    Ok(memory_of_steps(old_len, steps, max_len)?.saturating_add(whole::memory(joined)?))
+pub(super) fn size(old_len: usize, body: &[u8], max_len: usize) -> Result<Size, PatchError> {
+    let Modelled { edits, samples, .. } = Modelled::decode(old_len, body, max_len)?;
+    let (len, work_bytes) = (edits.last().map_or(0, Edit::new_end), LiteralModel::memory(samples.modelled_bytes));
+    Ok(Size { len, edits: edits.len(), literals: literal_count(&edits), work_bytes })
 }
 
-/// The memory for the list of edits, and for the version that they make.
-fn memory_of_steps(old_len: usize, steps: &[u8], max_len: usize) -> Result<usize, PatchError> {
-    let (mut count, mut len) = (0, 0);
-    read_steps(&mut Decoder::new(steps), old_len, max_len, |edit| (count, len) = (count + 1, edit.new_end()))?;
-    Ok(count * size_of::<Edit>() + len)
+pub(super) fn bulk_size(old_len: usize, body: &[u8], max_len: usize) -> Result<Size, PatchError> {
+    let ((steps, joined), mut edits, mut len) = (split_bulk(body)?, 0, 0);
+    read_steps(&mut Decoder::new(steps), old_len, max_len, |edit| (edits, len) = (edits + 1, edit.new_end()))?;
+    whole::sizes(joined).map(|(literals, work_bytes)| Size { len, edits, literals, work_bytes })
 }
 
 fn decode_steps(decoder: &mut Decoder, old_len: usize, max_len: usize) -> Result<Vec<Edit>, PatchError> {
@@ -257,24 +281,43 @@ fn rebuild(old: &[u8], edits: &[Edit], mut fill: impl FnMut(&[u8], &mut [u8])) -
     new
 }
 
-/// Codes the size of the sample, and trains a model on the old bytes around each run of literals.
-fn trained_model(coder: &mut impl Coder, old: &[u8], edits: &[Edit], sample_bytes: usize) -> LiteralModel {
-    let size =
-        code_symbol(coder, &mut [Odds::EVEN; 8], 3, sample_bytes.checked_ilog2().map_or(0, |log| log as usize - 9));
-    let sample_bytes = if size == 0 { 0 } else { 512 << size };
-    let ends = std::iter::once(0).chain(edits.iter().map(Edit::old_end));
-    let mut places: Vec<usize> =
-        runs(edits).zip(ends).filter(|((run, _), _)| !run.is_empty()).map(|(_, end)| end).collect();
-    places.sort_unstable();
-    let width = (sample_bytes / places.len().max(1)).min(old.len());
-    let mut model = LiteralModel::new(width * places.len() + literal_count(edits));
-    let mut studied = 0;
-    for place in places {
-        let start = place.saturating_sub(width / 2).min(old.len() - width).max(studied);
-        studied = old.len().min(start + width);
-        model.study(&old[..studied], start);
+/// What the model studies of the old version: the bytes around each run of literals.
+pub(super) struct Samples {
+    pub stretches: Vec<Range<usize>>,
+    /// About how many bytes the model studies and codes.
+    modelled_bytes: usize,
+}
+
+impl Samples {
+    /// Codes the size of the sample. A decoder ignores `sample_bytes`.
+    fn code(coder: &mut impl Coder, old_len: usize, edits: &[Edit], sample_bytes: usize) -> Self {
+        let size = sample_bytes.checked_ilog2().map_or(0, |log| log as usize - 9);
+        let size = code_symbol(coder, &mut [Odds::EVEN; 8], 3, size);
+        let sample_bytes = if size == 0 { 0 } else { 512 << size };
+        let ends = std::iter::once(0).chain(edits.iter().map(Edit::old_end));
+        let mut places: Vec<usize> =
+            runs(edits).zip(ends).filter(|((run, _), _)| !run.is_empty()).map(|(_, end)| end).collect();
+        places.sort_unstable();
+        let (width, mut studied) = ((sample_bytes / places.len().max(1)).min(old_len), 0);
+        let around = |place: &usize| {
+            let start = place.saturating_sub(width / 2).min(old_len - width).max(studied);
+            studied = old_len.min(start + width);
+            start..studied
+        };
+        let stretches = places.iter().map(around).filter(|stretch| !stretch.is_empty()).collect();
+        Self { stretches, modelled_bytes: width * places.len() + literal_count(edits) }
     }
-    model
+
+    /// A model that has studied nothing yet.
+    pub fn model(&self) -> LiteralModel {
+        LiteralModel::new(self.modelled_bytes)
+    }
+
+    fn study(&self, old: &[u8]) -> LiteralModel {
+        let mut model = self.model();
+        self.stretches.iter().for_each(|stretch| model.study(&old[..stretch.end], stretch.start));
+        model
+    }
 }
 
 /// Each edit, with the run of literals before it as a range of the new version.

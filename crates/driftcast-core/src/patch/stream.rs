@@ -1,33 +1,68 @@
 //! Decompression of a bundle that is too large to hold in memory.
 
-use std::io::{self, Read};
+use std::io::{self, Cursor, Read};
 
-use super::codec::MAX_SLOW_BYTES;
+use super::codec::{MAX_SLOW_BYTES, Packed};
 use super::whole::{self, WINDOW_LOG};
-use super::{FORM_JOINED, FORM_STORED, FORM_ZSTD};
+use super::{FORM_JOINED, FORM_LZMA, FORM_PPMD, FORM_STORED, FORM_ZSTD};
 
-/// Reverses [`super::compress`] as the result is read, in about 25 MB at most.
-///
-/// `None` if the data is in a form that must be expanded whole. Such a form holds 8 MiB at most.
-pub fn decompress_reader(mut source: impl Read + Send + 'static) -> io::Result<Option<Box<dyn Read + Send>>> {
-    let mut form = read_byte(&mut source)?;
-    let mut head = Vec::new();
-    if form == FORM_JOINED {
-        let (_len, head_len) = (read_number(&mut source)?, read_number(&mut source)?);
-        source.by_ref().take(head_len.min(MAX_SLOW_BYTES as u64)).read_to_end(&mut head)?;
-        head = whole::decompress(&head, MAX_SLOW_BYTES).map_err(io::Error::other)?;
-        form = read_byte(&mut source)?;
+type Reader = Box<dyn Read + Send>;
+
+/// Reverses [`super::compress`] as the result is read. `None` if the data is in a form that must be expanded whole.
+pub fn decompress_reader(mut source: impl Read + Send + 'static) -> io::Result<Option<Reader>> {
+    let form = read_byte(&mut source)?;
+    if form != FORM_JOINED {
+        return part(form, source);
     }
-    let head = io::Cursor::new(head);
-    Ok(match form {
-        FORM_STORED => Some(Box::new(head.chain(source))),
+    let (_len, head_len) = (read_number(&mut source)?, read_number(&mut source)?);
+    let mut head = Vec::new();
+    source.by_ref().take(head_len.min(MAX_SLOW_BYTES as u64)).read_to_end(&mut head)?;
+    let mut head = Cursor::new(head);
+    let (head, tail) = (part(read_byte(&mut head)?, head)?, part(read_byte(&mut source)?, source)?);
+    Ok(head.zip(tail).map(|(head, tail)| Box::new(Joined { head: Some(head), tail }) as Reader))
+}
+
+/// The memory that [`decompress_reader`] takes for a checkpoint that starts with `head`, if it can read that.
+pub(super) fn memory(head: &[u8]) -> Option<usize> {
+    let (len, work_bytes) = whole::sizes(head).ok()?;
+    let window_bytes = if let [FORM_ZSTD | FORM_JOINED, ..] = head { len.min(1 << WINDOW_LOG) } else { 0 };
+    Some(work_bytes.max(window_bytes))
+}
+
+fn part(form: u8, mut source: impl Read + Send + 'static) -> io::Result<Option<Reader>> {
+    Ok(Some(match form {
+        FORM_STORED => Box::new(source),
         FORM_ZSTD => {
             let mut decoder = zstd::Decoder::new(source)?;
             decoder.window_log_max(WINDOW_LOG)?;
-            Some(Box::new(head.chain(decoder)))
+            Box::new(decoder)
         }
-        _ => None,
-    })
+        FORM_PPMD | FORM_LZMA => {
+            let mut bytes = vec![form];
+            source.by_ref().take(MAX_SLOW_BYTES as u64).read_to_end(&mut bytes)?;
+            let packed = Packed::parse(&bytes).map_err(io::Error::other)?;
+            packed.slow_reader(Cursor::new(packed.data.to_vec())).map_err(io::Error::other)?
+        }
+        _ => return Ok(None),
+    }))
+}
+
+/// Unlike [`io::Chain`], it frees the first decoder's model before the second fills its window.
+struct Joined {
+    head: Option<Reader>,
+    tail: Reader,
+}
+
+impl Read for Joined {
+    fn read(&mut self, out: &mut [u8]) -> io::Result<usize> {
+        match self.head.as_mut().map(|head| head.read(out)) {
+            None | Some(Ok(0)) if !out.is_empty() => {
+                self.head = None;
+                self.tail.read(out)
+            }
+            read => read.unwrap_or(Ok(0)),
+        }
+    }
 }
 
 fn read_byte(source: &mut impl Read) -> io::Result<u8> {

@@ -69,6 +69,26 @@ proptest! {
     }
 
     #[test]
+    fn a_chain_of_scripts_reads_anywhere_as_the_version_that_they_make(
+        (old, new) in versions(), (_, last) in versions(), size in 10..=16u32, start in 0..4000u64, len in 0..4000u64,
+        flip in 1..=255u8
+    ) {
+        let last = [&new[new.len() / 2..], &last[..last.len() / 8], &new[..]].concat();
+        let script = |old: &[u8], new: &[u8], literals| script::encode(old, new, &Index::new(old).edits(new, 8), literals);
+        let (bulk, modelled) = (Literals::Bulk(whole::compress), Literals::Modelled { sample_bytes: 1 << size });
+        let mut patches = [script(&old, &new, modelled), script(&new, &old, bulk), script(&old, &last, modelled)];
+        let apply = |patches: &[Vec<u8>; 3]| apply_lazily(Bytes::from(old.clone()).into(), &patches.each_ref().map(|it| &it[..]));
+        let (lazy, whole) = (apply(&patches).unwrap(), Blob::from(Bytes::from(last)));
+        for range in [0..u64::MAX, start..start + len] {
+            prop_assert_eq!(lazy.slice(range.clone()).to_bytes().unwrap(), whole.slice(range).to_bytes().unwrap());
+        }
+        let damaged = &mut patches[size as usize % 3];
+        let at = start as usize % damaged.len();
+        damaged[at] ^= flip;
+        prop_assert!(apply(&patches).is_none_or(|lazy| lazy.slice(start..start + len).to_bytes().is_ok()));
+    }
+
+    #[test]
     fn every_form_rebuilds_the_new_version_and_survives_damage(
         (old, mut new) in versions(), period in 3..200usize, at in any::<usize>(), flip in 1..=255u8
     ) {
@@ -76,7 +96,7 @@ proptest! {
         let columns = fixes::Columns::new(&old, &new, &Index::new(&old).edits(&new, 4));
         let mut patches = vec![prefixed::encode(&old, &new, usize::MAX)];
         patches.extend(columns.map(|columns| columns.encode(|bytes| [&[FORM_STORED], bytes].concat())));
-        patches.extend([codec::Slow::Ppmd(4), codec::Slow::Lzma].map(|codec| codec.compress_head(&new).1));
+        patches.extend([codec::Slow::Ppmd(4), codec::Slow::Lzma].map(|codec| codec.compress_head(&new, MAX_MODEL_BYTES).1));
         for mut patch in patches {
             prop_assert_eq!(&apply(&old, &patch, new.len()).unwrap(), &new);
             prop_assert!(memory_to_apply(old.len(), &patch, new.len()) >= new.len());
@@ -212,20 +232,27 @@ fn a_checkpoint_does_not_jump_at_any_size() {
     }
 }
 
+fn streamed(checkpoint: Vec<u8>) -> Vec<u8> {
+    let mut expanded = Vec::new();
+    decompress_reader(std::io::Cursor::new(checkpoint)).unwrap().unwrap().read_to_end(&mut expanded).unwrap();
+    expanded
+}
+
 #[test]
-fn a_large_checkpoint_expands_the_same_as_a_stream() {
-    for (bundle, form) in [(prose(9 << 20), FORM_JOINED), (id_list(0..60_000), FORM_ZSTD), (noise(1, 99), FORM_STORED)]
-    {
+fn every_plain_checkpoint_expands_as_a_stream_within_the_allowance() {
+    let bundles = [
+        (prose(9 << 20), FORM_JOINED),
+        (prose(300_000), FORM_PPMD),
+        (counted_rows(0..30_000), FORM_LZMA),
+        (id_list(0..300_000), FORM_ZSTD),
+        (noise(1, 99), FORM_STORED),
+    ];
+    for (bundle, form) in bundles {
         let checkpoint = compress(&bundle);
-        assert_eq!(checkpoint[0], form);
-        assert_eq!(
-            memory_to_apply(0, &checkpoint[..32], usize::MAX).max(99),
-            memory_to_apply(0, &checkpoint, usize::MAX)
-        );
-        let mut expanded = Vec::new();
-        let mut reader = decompress_reader(std::io::Cursor::new(checkpoint)).unwrap().unwrap();
-        reader.read_to_end(&mut expanded).unwrap();
-        assert!(expanded == bundle);
+        let needs = |head| Needs::of(Base::Checkpoint(head, checkpoint.len() as u64), &[], bundle.len() as u64);
+        assert_eq!((checkpoint[0], needs(&checkpoint[..HEAD_BYTES as usize])), (form, needs(&checkpoint)));
+        assert!(needs(&checkpoint).streamed_bytes.unwrap() <= crate::memory::WHOLE_ALLOWANCE_BYTES);
+        assert!(streamed(checkpoint) == bundle);
     }
 }
 
@@ -249,13 +276,25 @@ fn golden_checkpoints_are_the_same_on_every_machine() {
     let expected = [
         "1:2d2d979c652ded84",
         "1:43e889e43b72b788",
-        "4:1e100260ab3f46a9",
+        "4:d8b96f957ecb52c4",
         "5:1e40e8efbb88eaba",
-        "4:b3c29bffc8050b39",
+        "4:c0f45bbb291df98c",
         "1:4783e2e9f81fec7f",
-        "6:1416f8a61e41769e",
+        "6:164a05ef8b1b892f",
     ];
     assert_eq!(digests, expected);
+}
+
+/// The digests are those that the first release of format 2 gave.
+#[test]
+fn golden_checkpoints_with_a_large_model_can_be_reproduced_and_streamed() {
+    let digests = ["1e100260ab3f46a9", "b3c29bffc8050b39", "1416f8a61e41769e"];
+    for (input, expected) in [rules(30_000), prose(300_000), prose(9 << 20)].iter().zip(digests) {
+        let checkpoint = reproduce(input, |checkpoint| digest(checkpoint) == expected).unwrap();
+        let needs = Needs::of(Base::Checkpoint(&checkpoint, checkpoint.len() as u64), &[], input.len() as u64);
+        assert!(needs.least_bytes() <= crate::memory::SAFE_JOB_BYTES, "{needs:?}");
+        assert!(streamed(checkpoint) == *input);
+    }
 }
 
 /// One input for each of format 1's four settings, with the digests that its release gave.

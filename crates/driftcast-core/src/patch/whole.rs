@@ -7,7 +7,7 @@
 use zstd::zstd_safe::CParameter::{EnableLongDistanceMatching, WindowLog};
 use zstd::zstd_safe::Strategy;
 
-use super::codec::{Packed, Slow, Zstd};
+use super::codec::{MAX_MODEL_BYTES, Packed, Slow, Zstd};
 use super::{FORM_JOINED, FORM_STORED, PatchError, shorter, take, within};
 use crate::encoding;
 
@@ -34,13 +34,18 @@ const LEAST_GAIN: usize = 50;
 /// The best slow codec takes as much as its time allows, and zstd takes the rest. So a checkpoint grows smoothly
 /// with its bundle, and does not jump at the size where a codec becomes too slow.
 pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
+    compress_with(bytes, MAX_MODEL_BYTES)
+}
+
+/// As [`compress`], with another limit on PPMd's model.
+pub(super) fn compress_with(bytes: &[u8], max_model_bytes: usize) -> Vec<u8> {
     let quick = compress_quickly(bytes);
     // Bytes that zstd cannot shorten at all are noise, unless they are too few for it.
     if quick.len() > bytes.len() && bytes.len() > SLOW_PROBE_BYTES {
         return quick;
     }
     let probe = middle(bytes, SLOW_PROBE_BYTES);
-    let tried = SLOW.map(|codec| (codec, codec.compress_head(probe).1));
+    let tried = SLOW.map(|codec| (codec, codec.compress_head(probe, max_model_bytes).1));
     let (codec, best) = tried.into_iter().min_by_key(|(_, packed)| packed.len()).expect("there are codecs");
     if probe.len() == bytes.len() {
         return shorter(quick, best);
@@ -51,7 +56,7 @@ pub(super) fn compress(bytes: &[u8]) -> Vec<u8> {
     if (saved_in_probe * LEAST_GAIN) as u64 * (head_len as u64) < quick_probe_len as u64 * bytes.len() as u64 {
         return quick;
     }
-    let (head_len, head) = codec.compress_head(bytes);
+    let (head_len, head) = codec.compress_head(bytes, max_model_bytes);
     if head_len == bytes.len() {
         return shorter(quick, head);
     }
@@ -110,11 +115,6 @@ pub(super) fn decompress(bytes: &[u8], max_len: usize) -> Result<Vec<u8>, PatchE
         Ok(()) if out.len() == len => Ok(out),
         _ => Err(PatchError::Malformed),
     }
-}
-
-/// The memory that [`decompress`] takes.
-pub(super) fn memory(bytes: &[u8]) -> Result<usize, PatchError> {
-    sizes(bytes).map(|(len, work_bytes)| len.saturating_add(work_bytes))
 }
 
 /// The length of the content, and the memory that its decoder takes.

@@ -169,42 +169,18 @@ fn a_full_disk_gives_up_cache_for_the_devices_own_updates_and_takes_it_back_late
         assert!(device.holding(&maps).files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id)));
     }
 }
-
 #[test]
-fn a_patch_that_needs_too_much_memory_gives_way_to_the_checkpoint_or_is_reported_and_blocks_nothing() {
+fn a_payload_that_a_power_cut_tore_before_its_sync_is_discarded_and_fetched_again() {
     let mut signer = Signer::new(1400, 0);
-    let mut maps = noise(1, LARGE_BYTES);
-    let first = signer.whole("maps", &maps, false);
-    let config = Config { memory_bytes: 48_000_000, ..Config::default() };
-    let mut device = Device::with_config(&signer, 1, radio(1400), config).holding(&first);
-    assert!(device.has(&first));
-
-    maps[7] ^= 1;
-    let second = signer.step_and_checkpoint("maps", &maps);
-    let mut holder = Device::new(&signer, 2, radio(1400)).holding(&second);
-    fetch(&mut holder, &mut device, &second, 0.0, 120.0);
-    assert!(device.node.counters().symbols_accepted > 6_000, "it came by the checkpoint");
-
-    maps[8] ^= 1;
-    let (third, urgent) = (signer.step("maps", &maps, false), signer.whole("list", b"DENY 17", true));
-    let device = device.holding(&third).holding(&urgent);
-    let status = device.status("maps");
-    assert!(device.has(&second) && device.has(&urgent) && status.state == ClassState::NoRoom);
-    assert!(status.note.unwrap().contains("more memory"));
-    assert!(device.files().objects.contains_key(&Key::Payload(third.payloads[1].0.id)), "it is still relayed");
-}
-
-#[test]
-fn a_small_patch_of_a_compressed_bundle_is_judged_by_what_it_expands_to() {
-    let mut signer = Signer::new(1400, 0);
-    let mut text = noise(1, 6_000_000).iter().map(|byte| b'a' + byte % 16).collect::<Vec<_>>();
-    let first = signer.whole("rules", &zstd::bulk::compress(&text, 3).unwrap(), false);
-    text.splice(1_000..1_000, *b"a new rule");
-    let second = signer.step("rules", &zstd::bulk::compress(&text, 3).unwrap(), false);
-    for (memory_bytes, state) in [(44_000_000, ClassState::NoRoom), (200_000_000, ClassState::Current)] {
-        let device = Device::with_config(&signer, 1, radio(1400), Config { memory_bytes, ..Config::default() });
-        let device = device.holding(&first).holding(&second);
-        assert_eq!(device.status("rules").state, state, "{:?}", second.payloads[1].0);
-        assert!(device.has(&first) || device.has(&second));
+    let published = signer.whole("maps", &noise(1, 200_000), false);
+    let (key, whole) = (Key::Payload(published.payloads[0].0.id), &published.payloads[0].1);
+    for torn in [Vec::new(), whole[..100_000].to_vec(), [&whole[..512], &[0; 512], &whole[1024..]].concat()] {
+        let config = Config { classes: Some([name("list")].into()), ..Config::default() };
+        let mut device = Device::with_config(&signer, 1, radio(1400), config).holding(&published);
+        device.files().objects.insert(key.clone(), torn.into());
+        device.restart();
+        assert_eq!((device.files().objects.get(&key), device.node.counters().damaged_files), (None, 1));
+        let device = device.holding(&published);
+        assert_eq!(device.files().objects.get(&key), Some(whole));
     }
 }

@@ -9,6 +9,7 @@ mod golden;
 mod history;
 mod jobs;
 mod liars;
+mod memory;
 mod relaying;
 mod rig;
 mod stalls;

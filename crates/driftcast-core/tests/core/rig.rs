@@ -268,6 +268,8 @@ pub struct Files {
     pub is_full: bool,
     pub size_bytes: Option<usize>,
     pub reads_fail: bool,
+    /// Every bundle has a check, which passes unless it is cancelled.
+    pub has_checks: bool,
     /// The next read of this file finds it damaged, and by the one after it has been repaired.
     pub briefly_damaged: Option<Key>,
 }
@@ -362,6 +364,14 @@ impl Storage for Memory {
         })
     }
 
+    fn has_check(&self, _: &ClassName) -> bool {
+        self.0.lock().unwrap().has_checks
+    }
+
+    fn run_check(&self, _: &Release) -> Result<(), String> {
+        if driftcast_core::is_cancelled() { Err("it was killed".into()) } else { Ok(()) }
+    }
+
     fn withdraw(&self, class: &ClassName) -> Result<(), StorageError> {
         self.change(0, |files| drop(files.active.remove(class)))
     }
@@ -397,6 +407,8 @@ pub struct Device {
     /// Background jobs never finish, as on a device whose cores are all busy.
     pub is_overloaded: bool,
     pub config: Config,
+    /// What its next start is told that it died in.
+    pub fatal: Vec<(ClassName, Version)>,
     link_config: LinkConfig,
     seed: u64,
 }
@@ -423,6 +435,7 @@ impl Device {
             is_enrolled: true,
             is_overloaded: false,
             config,
+            fatal: Vec::new(),
             link_config,
             seed,
         }
@@ -437,7 +450,7 @@ impl Device {
     /// Starts again from what is on its disk, without warning.
     pub fn restart(&mut self) {
         let (trust, files) = (self.node.trust().clone(), self.disk.0.lock().unwrap());
-        let mut recovered = Recovered::enrolled(trust.clone());
+        let mut recovered = Recovered { fatal: self.fatal.clone(), ..Recovered::enrolled(trust.clone()) };
         (recovered.floor.enrolled, recovered.floor.versions) = (self.is_enrolled, files.floor.clone());
         recovered.active = files.active.values().map(|active| active.0.clone()).collect();
         for (key, bytes) in &files.objects {

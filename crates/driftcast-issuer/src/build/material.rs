@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use driftcast_core::memory::WHOLE_ALLOWANCE_BYTES;
+use driftcast_core::patch::{Base, Needs};
 use driftcast_core::payload::{CODEC_LINEAR, Coder, Geometry, PayloadSpec};
 use driftcast_core::statement::{Checkpoint, Delivery};
 use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, log, patch, sha256};
@@ -84,6 +86,24 @@ impl Material {
         let mut steps = self.steps.clone();
         steps.insert(self.layout.position, step);
         Self { layout, checkpoint, steps }
+    }
+
+    /// The memory that a new device needs to arrive at the bundle, which is `bundle_bytes` long.
+    pub fn memory_bytes(&self, bundle_bytes: u64) -> u64 {
+        let steps = self.between(self.layout.checkpoint_position, self.layout.position);
+        let patches: Vec<_> = log::patches(&steps).flatten().collect();
+        Needs::of(Base::Checkpoint(&self.checkpoint, self.checkpoint.len() as u64), &patches, bundle_bytes)
+            .least_bytes()
+    }
+
+    /// Makes `bundle` the checkpoint if the smallest device could not get there from the present one. The steps stay,
+    /// for the devices that can apply them.
+    pub fn within_small_memory(self, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
+        if self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
+            return self;
+        }
+        let (whole, checkpoint) = compress(bundle, progress);
+        Self { layout: self.layout.with_checkpoint_at_tip(whole), checkpoint, ..self }
     }
 
     /// Codes each payload that `earlier` does not have already.

@@ -24,7 +24,7 @@ pub struct Clock {
 
 /// A hardware clock counts only if it has about the time, in UTC or any zone. One with no battery starts again from a
 /// fixed date, and the system then resumes from the last time that it saved.
-fn this_boot() -> Boot {
+pub(super) fn this_boot() -> Boot {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|text| driftcast_core::sha256(&text));
     let number = |rtc: &fs::DirEntry, name| fs::read_to_string(rtc.path().join(name)).ok()?.trim().parse::<u64>().ok();
     let wall_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();

@@ -105,13 +105,13 @@ fn listen(data: &Path, name: &'static str, mode: u32, handle: Handle) -> io::Res
     fs::set_permissions(&address.path, Permissions::from_mode(mode))?;
     listener.listen(BACKLOG)?;
     let (served, handle) = (Served { address, listener: listener.clone() }, Arc::new(handle));
-    thread::Builder::new().name("control".into()).spawn(move || {
+    super::thread("control").spawn(move || {
         loop {
             match listener.accept() {
                 // Each client's thread holds one reference. One that is turned away reads the disk.
                 Ok((client, _)) if Arc::strong_count(&handle) <= MAX_CLIENTS => {
                     let (client, handle) = (UnixStream::from(client), handle.clone());
-                    let _ = thread::Builder::new().name("client".into()).spawn(move || reply(&client, name, &handle));
+                    let _ = super::thread("client").spawn(move || reply(&client, name, &handle));
                 }
                 Ok(_) => {}
                 Err(error) if error.kind() == ErrorKind::InvalidInput => return,

@@ -13,7 +13,8 @@ use driftcast_core::node::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 use driftcast_core::storage::Storage;
 use tracing::debug;
 
-use super::{Waker, sys};
+use super::risk::Risks;
+use super::{Waker, memory, sys};
 
 /// Eight measured slower than four.
 const MAX_SMALL_THREADS: usize = 4;
@@ -44,20 +45,26 @@ pub struct Lanes {
 #[derive(Clone)]
 struct Worker {
     storage: Arc<dyn Storage>,
+    risks: Risks,
     done: Sender<Outcome>,
     waker: Waker,
 }
 
 impl Lanes {
-    pub fn start(storage: Arc<dyn Storage>, waker: &Waker) -> io::Result<Self> {
+    pub fn start(storage: Arc<dyn Storage>, risks: Risks, waker: &Waker) -> io::Result<Self> {
         let (done, outcomes) = channel();
-        let worker = Worker { storage, done, waker: waker.clone() };
+        let worker = Worker { storage, risks, done, waker: waker.clone() };
         let lane = |lane: Lane, name: &str, threads: usize| {
             let (jobs, queue) = channel();
             let queue = Arc::new(Mutex::new(queue));
             for _ in 0..threads {
                 let (queue, worker) = (queue.clone(), worker.clone());
-                thread::Builder::new().name(name.into()).spawn(move || worker.serve(lane, &queue))?;
+                let serve = move || {
+                    let _scratch =
+                        (lane == Lane::Compute && !memory::is_charged_unused()).then(sys::keep_scratch_space);
+                    worker.serve(lane == Lane::Background, &queue)
+                };
+                super::thread(name).spawn(serve)?;
             }
             io::Result::Ok(jobs)
         };
@@ -79,19 +86,28 @@ impl Lanes {
         self.index_jobs += usize::from(job.kind() == JobKind::Index);
         let lane = match job.lane() {
             Lane::Disk => &self.disk,
+            // These can take many seconds, and must hold up neither urgent work nor the work on blocks.
+            Lane::Compute if matches!(job.kind(), JobKind::Assemble | JobKind::Recompress) => {
+                &self.thread_for_one_job("bundle", !job.is_urgent())
+            }
             Lane::Compute if job.bytes() <= SMALL_JOB_BYTES => &self.small_compute,
             Lane::Compute => &self.compute,
             Lane::Background => &self.background,
-            Lane::Outside => &self.thread_for_one_job(),
+            Lane::Outside => &self.thread_for_one_job("check", false),
         };
         lane.send(job).expect("a lane's threads outlive its sender");
     }
 
     /// Falls back on the background lane if the system has no thread to spare.
-    fn thread_for_one_job(&self) -> Sender<Job> {
+    fn thread_for_one_job(&self, name: &str, gives_way: bool) -> Sender<Job> {
         let ((jobs, queue), worker) = (channel(), self.worker.clone());
-        let serve = move || worker.serve(Lane::Outside, &Mutex::new(queue));
-        thread::Builder::new().name("check".into()).spawn(serve).map_or_else(|_| self.background.clone(), |_| jobs)
+        let serve = move || worker.serve(gives_way, &Mutex::new(queue));
+        super::thread(name).spawn(serve).map_or_else(|_| self.background.clone(), |_| jobs)
+    }
+
+    /// Call it at a stop, which leaves background jobs unfinished through no fault of theirs.
+    pub fn forget_risks(&self) {
+        self.worker.risks.forget(|_| true);
     }
 
     /// A job's panic is raised again here: the node would otherwise wait for that job for ever.
@@ -108,19 +124,18 @@ fn is_foreground(lane: Lane) -> bool {
 }
 
 impl Worker {
-    fn serve(&self, lane: Lane, queue: &Mutex<Receiver<Job>>) {
-        if lane == Lane::Background {
+    fn serve(&self, gives_way: bool, queue: &Mutex<Receiver<Job>>) {
+        if gives_way {
             // On Linux this lowers the one thread. If it is refused, the work only competes as an equal.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
         }
-        let _scratch = (lane == Lane::Compute).then(sys::keep_scratch_space);
         let next = || queue.lock().ok()?.recv().ok();
         while let Some(job) = next() {
             let (lane, kind, bytes, started) = (job.lane(), job.kind(), job.bytes(), Instant::now());
             if bytes >= LARGE_JOB_BYTES && matches!(kind, JobKind::Seal | JobKind::Assemble) {
                 sys::release_free_memory();
             }
-            let outcome = catch_unwind(AssertUnwindSafe(|| job.run(&*self.storage)));
+            let outcome = catch_unwind(AssertUnwindSafe(|| self.risks.run(job, &*self.storage)));
             debug!("{kind:?} of {bytes} bytes took {:.1?}", started.elapsed());
             if self.done.send((lane, kind, outcome)).is_err() {
                 break;

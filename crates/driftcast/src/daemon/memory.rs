@@ -5,13 +5,30 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
-/// The least of this process's data limit, the limits of its control groups, and half of the machine's memory.
+/// A limit on the address space also counts the program's file and its libraries.
+const MAPPED_FILES_BYTES: u64 = 32_000_000;
+
+/// The least of this process's limits, those of its control groups, and half of the machine's memory.
 pub fn memory_limit_bytes() -> u64 {
     let machine = rustix::system::sysinfo();
-    let half_bytes = machine.totalram as u64 * u64::from(machine.mem_unit) / 2;
+    enforced_limit_bytes().min(machine.totalram as u64 * u64::from(machine.mem_unit) / 2)
+}
+
+/// What the kernel will not let this process pass, whatever an operator has stated.
+pub(crate) fn enforced_limit_bytes() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = group_limit_bytes(&groups, Path::new("/sys/fs/cgroup")).into_iter();
-    limits.chain(getrlimit(Resource::Data).current).fold(half_bytes, u64::min)
+    limits.chain(mapping_limit_bytes()).min().unwrap_or(u64::MAX)
+}
+
+/// Whether memory that is set aside and never touched counts against a limit.
+pub(super) fn is_charged_unused() -> bool {
+    mapping_limit_bytes().is_some()
+}
+
+fn mapping_limit_bytes() -> Option<u64> {
+    let addresses = getrlimit(Resource::As).current.map(|bytes| bytes.saturating_sub(MAPPED_FILES_BYTES));
+    getrlimit(Resource::Data).current.into_iter().chain(addresses).min()
 }
 
 /// `groups` has a line of `ID:CONTROLLERS:PATH` for each hierarchy. A group's limit binds the groups below it too.

@@ -9,6 +9,7 @@ mod memory;
 mod relay;
 mod report;
 pub(crate) mod retry;
+mod risk;
 mod sentry;
 mod sys;
 mod wait;
@@ -19,17 +20,26 @@ use std::sync::mpsc::channel;
 use anyhow::{Context, Result, ensure};
 use driftcast_core::node::Config;
 use driftcast_core::statement::Trust;
+use driftcast_core::storage::Recovered;
 use driftcast_store::{BundleCheck, Paths, RealDisk, Store};
 use tracing::warn;
 
 pub use clock::Clock;
 pub use handle::Handle;
+pub(crate) use memory::enforced_limit_bytes;
 pub use memory::memory_limit_bytes;
 pub use report::{DaemonState, IssuerReport, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
 pub use wait::Waker;
 
 use crate::link::{Link, LinkSpec};
+
+/// A limit on the process's data counts every thread's whole stack, and no thread of the daemon goes deep.
+const STACK_BYTES: usize = 512 * 1024;
+
+fn thread(name: &str) -> std::thread::Builder {
+    std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES)
+}
 
 /// What a daemon starts with.
 pub struct Setup {
@@ -69,10 +79,15 @@ impl Daemon {
         let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
-        let node = clock.start_node(config, recovered, getrandom::u64()?);
+        let risks = risk::Risks::new(&paths.data, config.memory_bytes);
+        let fatal = risks.fatal();
+        for (class, version) in fatal.iter().filter(|it| recovered.floor.versions.get(&it.0) < Some(&it.1)) {
+            warn!("{class}: the daemon died while it made version {version}, and will use little memory for that now");
+        }
+        let node = clock.start_node(config, Recovered { fatal, ..recovered }, getrandom::u64()?);
 
         let (requests, inbox) = channel();
-        let lanes = lanes::Lanes::start(store.clone(), &waker).context("cannot start threads")?;
+        let lanes = lanes::Lanes::start(store.clone(), risks, &waker).context("cannot start threads")?;
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
         Ok(Self { relay, handle, paths })

@@ -27,6 +27,8 @@ const BLIND_LOOK_TICKS: u64 = 10;
 /// Without its saved tree, a payload cannot be served after the next start until the tree has been built again,
 /// and that may be during a pass of a few seconds.
 const INDEX_GRACE_US: u64 = 5_000_000;
+/// A daemon that has had no job for this many ticks is unlikely to need most of its code soon.
+const RESTING_TICKS: u64 = 10;
 
 pub type Request = Box<dyn FnOnce(&mut Relay, Now) + Send>;
 
@@ -43,8 +45,8 @@ pub struct Relay {
     inbox: Inbox,
     next_tick: Uptime,
     network_changed: bool,
-    /// Whether jobs have run since the heap's free pages were last given back.
-    heap_is_slack: bool,
+    /// How many ticks have passed with no job.
+    idle_ticks: u64,
 }
 
 impl Relay {
@@ -68,7 +70,7 @@ impl Relay {
             inbox: Inbox::default(),
             next_tick: Uptime(0),
             network_changed: false,
-            heap_is_slack: true,
+            idle_ticks: 0,
         }
     }
 
@@ -130,15 +132,18 @@ impl Relay {
         for link in &mut self.links {
             link.maintain(&mut self.node, now, network_changed);
         }
-        if !self.node.is_busy() && std::mem::take(&mut self.heap_is_slack) {
-            sys::release_free_memory();
+        self.idle_ticks = if self.node.is_busy() { 0 } else { self.idle_ticks + 1 };
+        match self.idle_ticks {
+            1 => sys::release_free_memory(),
+            RESTING_TICKS => sys::release_code(),
+            _ => {}
         }
     }
 
     fn exchange_jobs(&mut self, now: Now) {
         while let Some(done) = self.lanes.poll() {
             self.node.finish(now, done);
-            self.heap_is_slack = true;
+            self.idle_ticks = 0;
         }
         while let Some(job) = self.node.poll_job() {
             self.lanes.submit(job);
@@ -174,6 +179,7 @@ impl Relay {
             self.node.flush(self.clock.now());
             self.finish_jobs(started.uptime + grace_us)?;
         }
+        self.lanes.forget_risks();
         info!("stopped");
         Ok(())
     }

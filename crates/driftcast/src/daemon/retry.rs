@@ -21,7 +21,7 @@ pub fn until_done<T: Send + Sync + 'static>(
     }
     let slot = Arc::new(OnceLock::new());
     let wanted = Arc::downgrade(&slot);
-    thread::Builder::new().name("retry".into()).spawn(move || {
+    super::thread("retry").spawn(move || {
         loop {
             thread::sleep(PERIOD);
             let Some(slot) = wanted.upgrade() else { return };

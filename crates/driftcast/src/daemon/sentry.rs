@@ -42,7 +42,7 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
             }
         }
     };
-    std::thread::Builder::new().name("sentry".into()).spawn(watch).map(drop)
+    super::thread("sentry").spawn(watch).map(drop)
 }
 
 /// Whether a file has changed in a way that `event` does not explain. `known` becomes `seen`.

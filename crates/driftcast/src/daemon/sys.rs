@@ -12,15 +12,25 @@ const MAPPED_BYTES: usize = 256 * 1_024;
 /// Each is half of [`MAPPED_BYTES`]: 4 MB in all, of which only what is used becomes resident.
 const SCRATCH_BLOCKS: usize = 32;
 
+/// The kernel's bound on the clock's error starts here, and comes back here when the clock is set or left alone.
+const UNKNOWN_ERROR_US: libc::c_long = 16_000_000;
+
 /// Whether a time service has told the kernel that the wall clock is synchronised.
+///
+/// As in systemd, the bound on the error decides. `STA_UNSYNC` does not, since chrony leaves that set unless it is
+/// to have the kernel write the hardware clock.
 pub fn wall_clock_is_synchronised() -> bool {
     // SAFETY: `timex` is plain integers, so all zeros is a valid value, and with `modes` zero the
     // call only fills it in.
-    let (state, status) = unsafe {
+    let (state, timex) = unsafe {
         let mut timex: libc::timex = std::mem::zeroed();
-        (libc::adjtimex(&raw mut timex), timex.status)
+        (libc::adjtimex(&raw mut timex), timex)
     };
-    state != -1 && state != libc::TIME_ERROR && status & libc::STA_UNSYNC == 0
+    state != -1 && is_synchronised(&timex)
+}
+
+fn is_synchronised(timex: &libc::timex) -> bool {
+    timex.maxerror < UNKNOWN_ERROR_US
 }
 
 /// Left alone, glibc raises its threshold for mapping blocks to the size of the largest one freed,
@@ -28,9 +38,13 @@ pub fn wall_clock_is_synchronised() -> bool {
 pub fn tune_allocator() {
     OWNS_ALLOCATOR.store(true, Ordering::Relaxed);
     #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets a parameter of the allocator, under the allocator's own lock.
+    // SAFETY: it only sets parameters of the allocator, under the allocator's own lock.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES as libc::c_int);
+        // Each further heap would be charged for the most that it has ever held.
+        if super::memory::is_charged_unused() {
+            libc::mallopt(libc::M_ARENA_MAX, 1);
+        }
     }
 }
 
@@ -53,5 +67,39 @@ pub fn release_free_memory() {
     // SAFETY: it touches only free memory, under the allocator's own locks.
     unsafe {
         libc::malloc_trim(0);
+    }
+}
+
+/// Unmaps the program's code, which the kernel maps again from its cache as it is used.
+///
+/// The kernel maps the neighbours of each page that is touched, and is slow to reclaim mapped code. Most of that is
+/// code for starting, or for other commands.
+pub fn release_code() {
+    let is_ours = OWNS_ALLOCATOR.load(Ordering::Relaxed);
+    let Some(maps) = is_ours.then(|| std::fs::read_to_string("/proc/self/maps").ok()).flatten() else { return };
+    let range = |line: &str| {
+        let (start, end) = line.split_once(' ')?.0.split_once('-')?;
+        Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
+    };
+    let here = release_code as fn() as usize;
+    if let Some(code) = maps.lines().filter_map(range).find(|range| range.contains(&here)) {
+        // SAFETY: this mapping is the program's code, which is never written to and so reads the same afterwards.
+        unsafe { libc::madvise(code.start as *mut libc::c_void, code.len(), libc::MADV_DONTNEED) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_small_bound_on_the_error_counts_as_synchronised_whatever_the_flag_says() {
+        // SAFETY: `timex` is plain integers.
+        let mut timex: libc::timex = unsafe { std::mem::zeroed() };
+        for (status, maxerror, expected) in [(libc::STA_UNSYNC, 9_000, true), (0, 9_000, true), (0, 16_000_000, false)]
+        {
+            (timex.status, timex.maxerror) = (status, maxerror);
+            assert_eq!(is_synchronised(&timex), expected);
+        }
     }
 }

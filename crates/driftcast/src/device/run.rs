@@ -6,7 +6,7 @@ use driftcast_store::{RealDisk, StoreError, inspect};
 use tracing::info;
 
 use super::RunArgs;
-use crate::daemon::{Setup, memory_limit_bytes, retry};
+use crate::daemon::{Setup, enforced_limit_bytes, memory_limit_bytes, retry};
 use crate::services::checks::Checker;
 use crate::services::{Served, hooks};
 use crate::{files, link};
@@ -53,7 +53,7 @@ pub fn check(args: &RunArgs) -> Result<()> {
 fn setup(args: &RunArgs) -> Result<Setup> {
     args.hooks.check(&args.keep.class)?;
     args.checks.validate(&args.keep.class)?;
-    let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| mb * 1_000_000);
+    let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
     let (trust, links) = (files::read_trust(&args.trust)?, args.links.specs()?);
     args.place.refuse_other_programs_files()?;
     Ok(Setup { paths: args.place.paths()?, trust, config: Config { memory_bytes, ..args.keep.config() }, links })

@@ -8,13 +8,15 @@ use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
-use driftcast_issuer::{Content, Decision, Follows, Issuer, Record, Stage, advice};
+use driftcast_issuer::{Content, Decision, Follows, Issuer, Memory, Record, Stage, advice};
 
 use super::{Reach, list, now};
 use crate::files;
 
 /// The slowest link that Driftcast is built for.
 const SLOW_LINK_BPS: u64 = 4000;
+/// The memory that Driftcast is built to run in.
+const USUAL_MEMORY_BYTES: u64 = 48_000_000;
 /// A version further ahead than this comes from a clock that was set back, which waiting would not mend.
 const LONGEST_LEAD_CS: u64 = 500;
 
@@ -81,6 +83,7 @@ impl DecisionArgs {
 
     fn report(&self, record: &Record) -> Result<()> {
         let text = if self.json { serde_json::to_string(record)? } else { summary(record, self.dry_run) };
+        record.memory.and_then(memory_warning).inspect(|warning| eprintln!("warning: {warning}"));
         Ok(writeln!(stdout(), "{text}")?)
     }
 
@@ -222,7 +225,21 @@ fn summary(record: &Record, is_dry_run: bool) -> String {
         Some(bytes) => airtime(bytes),
     };
     let (sha256, whole) = (hex::encode(record.sha256), airtime(record.whole_bytes));
-    format!("{headline}\n  sha256  {sha256}\n  bundle  {bundle_bytes} bytes\n  whole   {whole}\n  patch   {patch}")
+    let memory = record.memory.map_or_else(String::new, |Memory { whole_bytes, patch_bytes }| {
+        let patching = patch_bytes.map_or_else(String::new, |bytes| format!(", {} MB to patch", bytes / 1_000_000));
+        format!("\n  memory  {} MB for the whole{patching}", whole_bytes / 1_000_000)
+    });
+    format!(
+        "{headline}\n  sha256  {sha256}\n  bundle  {bundle_bytes} bytes\n  whole   {whole}\n  patch   {patch}{memory}"
+    )
+}
+
+fn memory_warning(memory: Memory) -> Option<String> {
+    let mb = memory.patch_bytes.filter(|bytes| *bytes > USUAL_MEMORY_BYTES)? / 1_000_000;
+    Some(format!(
+        "the patch needs {mb} MB of memory, so devices with less will fetch the whole. Small changes to a file that \
+         is neither compressed nor base64 need little"
+    ))
 }
 
 /// Over 100 publications a second push the counter ahead of the clock. An issuer that then lost all of its state

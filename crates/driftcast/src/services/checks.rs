@@ -12,7 +12,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail};
 use clap::Args;
 use driftcast_core::statement::Release;
-use driftcast_core::{ClassName, Version};
+use driftcast_core::{ClassName, Version, is_cancelled};
 use driftcast_store::disk::if_present;
 use driftcast_store::{BundleCheck, Summed};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,8 @@ const SETTINGS_NAME: &str = "@commands";
 const MAX_REASON_BYTES: u64 = 500;
 /// How long output is still read after the check has ended, in case something that it started has the pipe open.
 const LAST_OUTPUT: Duration = Duration::from_millis(100);
+/// How often a running check is asked whether its bundle is still wanted.
+const CANCEL_POLL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Default, PartialEq, Args, Serialize, Deserialize)]
 pub struct CheckArgs {
@@ -144,10 +146,16 @@ impl Checker {
     fn judge(&self, check: &Program, release: &Release, file: &Path) -> Result<()> {
         let (runtime, mut stopping) =
             (tokio::runtime::Builder::new_current_thread().enable_all().build()?, self.stopping.subscribe());
+        let cancelled = async {
+            while !is_cancelled() {
+                tokio::time::sleep(CANCEL_POLL).await;
+            }
+        };
         runtime.block_on(async {
             tokio::select! {
                 verdict = self.test(check, release, file) => verdict,
                 _ = stopping.wait_for(|is_stopping| *is_stopping) => bail!("the daemon is stopping"),
+                () = cancelled => bail!("a later version has come"),
             }
         })
     }
@@ -164,7 +172,7 @@ impl BundleCheck for Checker {
         // The node knows the verdict too, so a record that cannot be written matters only after a restart.
         let record = folder(&self.data).join(release.class.as_str());
         match &verdict {
-            Err(reason) if !*self.stopping.borrow() => {
+            Err(reason) if !*self.stopping.borrow() && !is_cancelled() => {
                 let rejection = Summed::new(Rejection { version: release.version, reason: reason.clone() });
                 let _ = serde_json::to_vec(&rejection).map(|json| files::write(&record, json));
             }

@@ -61,6 +61,25 @@ fn a_check_that_hangs_is_killed_and_holds_up_neither_another_class_nor_a_stop() 
 }
 
 #[test]
+fn the_check_of_a_superseded_version_is_killed_and_rejects_nothing() {
+    let rig = Rig::new();
+    let _daemon =
+        rig.start(&["--check=policy=sh -c 'grep -q good || { echo $$ >pid; exec sleep 300; }'", "--check-timeout=1h"]);
+    for (number, flags) in [&[][..], &["--urgent"]].into_iter().enumerate() {
+        let pid = || fs::read_to_string(rig.fleet.path("pid")).unwrap_or_default();
+        rig.fleet.publish_with("policy", b"it hangs", flags);
+        wait_until("the check has begun", || pid().ends_with('\n'));
+        let good = format!("good {number}");
+        rig.fleet.publish_with("policy", good.as_bytes(), &["--urgent"]);
+        rig.device.wait_for("policy", good.as_bytes());
+        let stat = format!("/proc/{}/stat", pid().trim());
+        wait_until("the check is gone", || !fs::read_to_string(&stat).is_ok_and(|stat| !stat.contains(") Z ")));
+        assert!(!rig.device.data.join("checks/policy").exists());
+        fs::remove_file(rig.fleet.path("pid")).unwrap();
+    }
+}
+
+#[test]
 fn a_check_that_failed_for_a_passing_reason_is_run_again() {
     let rig = Rig::new();
     let _daemon = rig.start(&["--check=policy=test -e mended"]);

@@ -1,14 +1,19 @@
 //! Jobs that turn payloads into a bundle, and a version back into a checkpoint.
 
+use std::io::Read;
+
 use bytes::Bytes;
 
-use super::draft::{STEP_BYTES, WHOLE_BYTES};
-use super::payload::is_payload;
+use super::draft::WHOLE_BYTES;
+use super::install::Stage;
+use super::payload::{examine, is_payload};
+use crate::memory::STEP_BYTES;
 use crate::node::prefix::{Loaded, Pieces};
+use crate::patch::{Base, Needs};
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 use crate::storage::{Storage, StorageError, VerifiedBundle};
-use crate::{MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
+use crate::{Blob, MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
 
 /// One job writes about this much, so that a long replay can be overtaken and loses nothing to a new release.
 const SLICE_BYTES: u64 = 128_000_000;
@@ -50,6 +55,14 @@ pub struct Waypoint {
     pub is_far: bool,
 }
 
+/// What a route takes.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Need {
+    pub memory_bytes: u64,
+    /// Room on the disk for the checkpoint's version, if that is too large for the memory.
+    pub scratch_bytes: u64,
+}
+
 pub struct Assemble {
     pub release: Release,
     pub origin: Origin,
@@ -58,25 +71,33 @@ pub struct Assemble {
     pub may_pause: bool,
     /// Whether to stop at the checkpoint's version, so that the device can make the checkpoint itself.
     pub pauses_at_checkpoint: bool,
-    /// The most memory that the job may use.
-    pub memory_bytes: u64,
+    /// What it is known to need, and has been given room for.
+    pub need: Need,
+    /// If holding whole versions takes more memory than this, they stay on the disk.
+    pub limit_bytes: u64,
 }
 
 pub enum Assembled {
     Bundle(VerifiedBundle),
+    /// The bundle will be made as it is written.
+    Streaming(Box<Stage>),
     Paused(Waypoint),
     /// A payload could not be read, or what was read is not the payload.
     Unread(PayloadSpec),
     BaseDamaged(Release),
     BaseUnreadable(StorageError),
-    /// Its patches need this much memory, which is more than it was given.
-    NeedsMemory(u64),
+    /// It needs more than it was given.
+    Needs(Need),
+    /// The disk did not take the checkpoint's version.
+    NoScratch(StorageError),
+    Cancelled,
     /// Everything read was sound, yet the result is not the bundle.
     WrongBytes,
 }
 
-/// What a recipe names, as it was read.
+/// What a recipe names, as far as it has been read.
 struct Inputs {
+    /// Empty until [`Recipe::read_start`].
     start: Vec<Bytes>,
     is_compressed: bool,
     steps: Vec<Bytes>,
@@ -90,68 +111,94 @@ impl Recipe {
         self.steps.sources().chain(checkpoint.into_iter().flat_map(Pieces::sources))
     }
 
-    /// The least memory that making a bundle of `len` bytes takes, as far as lengths tell.
-    pub fn least_memory_bytes(&self, len: u64) -> u64 {
-        let patching_bytes = if self.steps.len() > 0 { len + 3 * self.steps.len() } else { 0 };
-        match &self.start {
-            Start::Active(base) => base.len + patching_bytes,
-            Start::Bytes(bytes) => bytes.len() as u64 + patching_bytes,
-            Start::Compressed(_) if patching_bytes == 0 && len > WHOLE_BYTES && self.sources().count() == 1 => {
-                STEP_BYTES
-            }
-            Start::Compressed(pieces) => pieces.len() + len + patching_bytes,
-        }
+    /// The least that making a bundle of `len` bytes takes, as far as lengths tell.
+    pub fn least_need(&self, len: u64, limit_bytes: u64) -> Need {
+        let start_bytes = match &self.start {
+            Start::Active(base) => base.len,
+            Start::Bytes(bytes) => bytes.len() as u64,
+            Start::Compressed(pieces) => pieces.len(),
+        };
+        let (log_bytes, is_compressed) = (2 * self.steps.len(), matches!(self.start, Start::Compressed(_)));
+        let whole_bytes = start_bytes + log_bytes + if log_bytes > 0 || is_compressed { len } else { 0 };
+        let memory_bytes = match whole_bytes {
+            _ if self.is_large_checkpoint(len) => WHOLE_BYTES.min(limit_bytes),
+            bytes if bytes > limit_bytes => log_bytes + len.min(STEP_BYTES),
+            bytes => bytes,
+        };
+        Need { memory_bytes, scratch_bytes: 0 }
     }
 
-    /// The version compressed, or `None` if that does not give `checkpoint`.
-    pub fn compress(&self, checkpoint: &PayloadSpec, storage: &dyn Storage) -> Option<Bytes> {
-        let inputs = self.read(storage).ok()?;
-        let bundle = inputs.replay(inputs.steps.iter().map(Bytes::len).sum(), MAX_BUNDLE_BYTES)?;
+    /// Expanding one straight to the disk costs no more time than expanding it in memory.
+    fn is_large_checkpoint(&self, len: u64) -> bool {
+        matches!(self.start, Start::Compressed(_)) && self.steps.len() == 0 && len > WHOLE_BYTES
+    }
+
+    /// The version compressed, or `None` if that does not give the checkpoint of `release`. The error is the memory that
+    /// this takes, if that is more than `granted_bytes`. It leaves out the methods that take more than `limit_bytes`.
+    pub fn compress(
+        &self,
+        release: &Release,
+        (granted_bytes, limit_bytes): (u64, u64),
+        storage: &dyn Storage,
+    ) -> Result<Option<Bytes>, u64> {
+        let checkpoint = &release.checkpoint.payload;
+        let Ok((mut inputs, needs)) = self.measure(release.len, storage) else { return Ok(None) };
+        let fit = |bytes: u64| if bytes <= granted_bytes { Ok(()) } else { Err(bytes) };
+        fit(needs.in_memory_bytes)?;
+        let read = self.read_start(&mut inputs, storage).ok();
+        let bundle = read.and_then(move |()| inputs.replay(self.steps.len() as usize, MAX_BUNDLE_BYTES));
+        let Some(bundle) = bundle else { return Ok(None) };
+        let measure = || (bundle.len() + patch::memory_to_reproduce(&bundle, checkpoint.len as usize)) as u64;
+        let least_bytes = *memo::recall(&encoding::encode(&("to reproduce", checkpoint)), &[&bundle], measure);
+        let with_large_model = least_bytes + patch::LARGE_MODEL_BYTES as u64;
+        let may_use_large_model = with_large_model <= limit_bytes;
+        fit(if may_use_large_model { with_large_model } else { least_bytes })?;
         let is_right = |bytes: &[u8]| checkpoint.matches(&sha256(bytes));
-        let reproduce = || patch::reproduce(&bundle, is_right).map(|bytes| memo::share(bytes.into()));
-        Option::clone(&memo::recall(&encoding::encode(&("reproduce", checkpoint)), &[&bundle], reproduce))
+        let reproduce =
+            || patch::reproduce_with(&bundle, may_use_large_model, is_right).map(|bytes| memo::share(bytes.into()));
+        let name = encoding::encode(&("reproduce", checkpoint, may_use_large_model));
+        Ok(Option::clone(&memo::recall(&name, &[&bundle], reproduce)))
     }
 
-    fn read(&self, storage: &dyn Storage) -> Result<Inputs, Assembled> {
-        let mut payloads = self.steps.load(storage).map_err(Assembled::Unread)?;
-        let steps = payloads.iter().map(Loaded::piece).collect();
-        let start = match &self.start {
-            Start::Active(base) => vec![storage.read_active(&base.class).map_err(|error| match error {
-                StorageError::Missing => Assembled::BaseDamaged(base.clone()),
-                error => Assembled::BaseUnreadable(error),
-            })?],
+    /// Reads the steps, and no more of the start than shows what they all take.
+    fn measure(&self, len: u64, storage: &dyn Storage) -> Result<(Inputs, Needs), Assembled> {
+        let payloads = self.steps.load(storage).map_err(Assembled::Unread)?;
+        let (steps, mut head): (Vec<_>, _) = (payloads.iter().map(Loaded::piece).collect(), Vec::new());
+        let base = match &self.start {
+            Start::Active(base) => Base::Version(base.len),
+            Start::Bytes(bytes) => Base::Version(bytes.len() as u64),
+            Start::Compressed(pieces) => {
+                let unread = || pieces.sources().next().copied().map_or(Assembled::WrongBytes, Assembled::Unread);
+                pieces.read(0..pieces.len().min(patch::HEAD_BYTES), storage, &mut head).ok_or_else(unread)?;
+                Base::Checkpoint(&head, pieces.len())
+            }
+        };
+        let measure = || Needs::of(base, &log::patches(&steps.concat()).flatten().collect::<Vec<_>>(), len);
+        let needs = *memo::recall(&encoding::encode(&("needs", base, len)), &steps.iter().collect::<Vec<_>>(), measure);
+        let is_compressed = matches!(self.start, Start::Compressed(_));
+        Ok((Inputs { start: Vec::new(), is_compressed, steps, payloads }, needs))
+    }
+
+    fn read_start(&self, inputs: &mut Inputs, storage: &dyn Storage) -> Result<(), Assembled> {
+        inputs.start = match &self.start {
+            Start::Active(base) => vec![storage.read_active(&base.class).map_err(|error| unread_base(base, error))?],
             Start::Bytes(bytes) => vec![bytes.clone()],
             Start::Compressed(pieces) => {
                 let loaded = pieces.load(storage).map_err(Assembled::Unread)?;
                 let start = loaded.iter().map(Loaded::piece).collect();
-                payloads.extend(loaded);
+                inputs.payloads.extend(loaded);
                 start
             }
         };
-        Ok(Inputs { start, is_compressed: matches!(self.start, Start::Compressed(_)), steps, payloads })
+        Ok(())
     }
 }
 
-impl Inputs {
-    /// About the most memory that [`Self::replay`] takes with these inputs, for versions of about `len` bytes.
-    fn memory_bytes(&self, len: u64) -> u64 {
-        let measure = || {
-            let (log, max_len) = (self.steps.concat(), MAX_BUNDLE_BYTES as usize);
-            let start_bytes: usize = self.start.iter().map(Bytes::len).sum();
-            let old_len = if self.is_compressed { len as usize } else { start_bytes };
-            let first = self.start.first().filter(|_| self.is_compressed);
-            let expanding = first.map(|checkpoint| patch::memory_to_apply(0, checkpoint, max_len));
-            let patching = log::patches(&log).flatten().enumerate().map(|(step, patch)| {
-                // The start is counted once below, and each later step has another version to read from.
-                let read_bytes = if step > 0 || self.is_compressed { old_len.max(len as usize) } else { 0 };
-                read_bytes + patch::memory_to_apply(old_len, patch, max_len).max(len as usize)
-            });
-            (start_bytes + 3 * log.len() + patching.chain(expanding).max().unwrap_or(0)) as u64
-        };
-        let name = encoding::encode(&("memory", self.is_compressed, self.start.len(), len));
-        *memo::recall(&name, &self.start.iter().chain(&self.steps).collect::<Vec<_>>(), measure)
-    }
+fn unread_base(base: &Release, error: StorageError) -> Assembled {
+    if error == StorageError::Missing { Assembled::BaseDamaged(base.clone()) } else { Assembled::BaseUnreadable(error) }
+}
 
+impl Inputs {
     /// The version after the first `log_bytes` of the steps, which may be `max_len` long at most.
     fn replay(&self, log_bytes: usize, max_len: u64) -> Option<Bytes> {
         let replay = || -> Option<Bytes> {
@@ -175,27 +222,89 @@ impl Assemble {
         (is_plain && self.recipe.sources().eq([checkpoint])).then_some(checkpoint)
     }
 
-    pub fn run(&self, storage: &dyn Storage) -> Assembled {
-        let inputs = match self.recipe.read(storage) {
-            Ok(inputs) => inputs,
+    pub fn run(&self, granted_bytes: u64, storage: &dyn Storage) -> Assembled {
+        let (mut inputs, needs) = match self.recipe.measure(self.release.len, storage) {
+            Ok(measured) => measured,
             Err(failure) => return failure,
         };
-        let needed_bytes = inputs.memory_bytes(self.release.len);
-        if let Some(assembled) = (needed_bytes <= self.memory_bytes).then(|| self.build(&inputs)).flatten() {
-            return assembled;
-        }
-        // Only now is it worth hashing the inputs. Not their files: a damaged one may have been repaired meanwhile.
-        if let Some(damaged) = inputs.payloads.iter().find(|loaded| !is_payload(&loaded.spec, &loaded.bytes)) {
-            return Assembled::Unread(damaged.spec);
-        }
-        match &self.recipe.start {
-            Start::Active(base) if super::active_is_damaged(base, storage) => Assembled::BaseDamaged(base.clone()),
-            Start::Active(base) if memo::sha256(&inputs.start[0]) != base.sha256 => {
-                Assembled::BaseUnreadable(StorageError::Io(format!("a read of {} went wrong", base.class)))
+        let must_stream = needs.in_memory_bytes > self.limit_bytes || self.recipe.is_large_checkpoint(self.release.len);
+        let streamed_bytes = needs.streamed_bytes.filter(|bytes| must_stream && *bytes < needs.in_memory_bytes);
+        let need = match streamed_bytes {
+            Some(memory_bytes) => Need { memory_bytes, scratch_bytes: needs.scratch_bytes },
+            None => Need { memory_bytes: needs.in_memory_bytes, scratch_bytes: 0 },
+        };
+        let made = if need.memory_bytes > granted_bytes || need.scratch_bytes > self.need.scratch_bytes {
+            // Damage to an input can make it seem to need anything.
+            return self.damaged_payload(&inputs, storage).unwrap_or(Assembled::Needs(need));
+        } else if streamed_bytes.is_some() {
+            // One bad read must not be taken for a release that can never be built.
+            let stream = || self.stream(&inputs, need, storage);
+            stream().or_else(stream)
+        } else if let Err(failure) = self.recipe.read_start(&mut inputs, storage) {
+            return failure;
+        } else {
+            self.build(&inputs)
+        };
+        match made {
+            Some(made @ (Assembled::Bundle(_) | Assembled::Streaming(_) | Assembled::Paused(_))) => made,
+            _ if crate::is_cancelled() => Assembled::Cancelled,
+            // Only now is it worth hashing the inputs.
+            failure => {
+                let damaged = self.damaged_payload(&inputs, storage).or_else(|| self.damaged_base(&inputs, storage));
+                damaged.or(failure).unwrap_or(Assembled::WrongBytes)
             }
-            _ if needed_bytes > self.memory_bytes => Assembled::NeedsMemory(needed_bytes),
-            _ => Assembled::WrongBytes,
         }
+    }
+
+    /// A payload that was loaded is judged by those bytes, since its file may have been repaired meanwhile.
+    fn damaged_payload(&self, inputs: &Inputs, storage: &dyn Storage) -> Option<Assembled> {
+        let is_sound = |spec: &PayloadSpec| match inputs.payloads.iter().any(|loaded| loaded.spec == *spec) {
+            true => inputs.payloads.iter().all(|loaded| loaded.spec != *spec || is_payload(spec, &loaded.bytes)),
+            false => examine(spec, storage).is_ok(),
+        };
+        self.recipe.sources().find(|spec| !is_sound(spec)).copied().map(Assembled::Unread)
+    }
+
+    fn damaged_base(&self, inputs: &Inputs, storage: &dyn Storage) -> Option<Assembled> {
+        let Start::Active(base) = &self.recipe.start else { return None };
+        if super::active_is_damaged(base, storage) {
+            return Some(Assembled::BaseDamaged(base.clone()));
+        }
+        let is_misread = inputs.start.first().is_some_and(|bytes| memo::sha256(bytes) != base.sha256);
+        is_misread.then(|| Assembled::BaseUnreadable(StorageError::Io(format!("a read of {} went wrong", base.class))))
+    }
+
+    /// Sets the bundle up to be made as it is written, with no version in memory.
+    fn stream(&self, inputs: &Inputs, need: Need, storage: &dyn Storage) -> Option<Assembled> {
+        let (release, log) = (&self.release, inputs.steps.concat());
+        if let Some(checkpoint) = self.plain_checkpoint() {
+            return Stage::of_checkpoint(release, checkpoint, need.memory_bytes, storage).map(Assembled::Streaming);
+        }
+        let patches = log::patches(&log).collect::<Result<Vec<_>, _>>().ok()?;
+        let base = match &self.recipe.start {
+            Start::Active(base) => storage.open_active(&base.class).map_err(|error| unread_base(base, error)),
+            Start::Bytes(bytes) => Ok(bytes.clone().into()),
+            Start::Compressed(pieces) => self.expand(pieces.open(storage)?, storage)?.map_err(Assembled::NoScratch),
+        };
+        let bundle = match base {
+            Ok(base) => patch::apply_lazily(base, &patches)?,
+            Err(failure) => return Some(failure),
+        };
+        // Only here can a wrong result be traced to its cause, so it is read through once before it is written.
+        match bundle.sha256() {
+            Ok(sha256) if bundle.len() != release.len || sha256 != release.sha256 => None,
+            Ok(_) => Some(Assembled::Streaming(Stage::of_verified(release, bundle, need.memory_bytes))),
+            Err(error) => Some(Assembled::BaseUnreadable(error.into())),
+        }
+    }
+
+    /// A checkpoint's version, in a file that can be read at any place.
+    fn expand(&self, checkpoint: Blob, storage: &dyn Storage) -> Option<Result<Blob, StorageError>> {
+        if let Some(stored) = patch::stored(&checkpoint) {
+            return Some(Ok(stored));
+        }
+        let reader = patch::decompress_reader(checkpoint).ok()??;
+        Some(storage.scratch(&self.release.class, &mut crate::cancel::Cancellable(reader.take(MAX_BUNDLE_BYTES))))
     }
 
     fn build(&self, inputs: &Inputs) -> Option<Assembled> {

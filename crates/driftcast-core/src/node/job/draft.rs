@@ -4,12 +4,12 @@ use bytes::Bytes;
 use sha2::{Digest, Sha256};
 
 use crate::memo;
+use crate::memory::STEP_BYTES;
 use crate::storage::{Draft, Storage, StorageError};
 
-/// A payload or bundle of up to this size is held in memory whole, and written in one step.
+/// A payload or bundle of up to this size is held in memory whole, and written in one step. A larger one is written
+/// [`STEP_BYTES`] at a time.
 pub const WHOLE_BYTES: u64 = 8 << 20;
-/// A larger one is written this much at a time.
-pub const STEP_BYTES: u64 = 3 << 20;
 
 pub struct Drafting {
     draft: Draft,

@@ -1,21 +1,24 @@
 //! Takes a bundle to the disk, past the operator's check if there is one, and makes it active.
 
-use std::io::{Cursor, Read};
+use std::io::Read;
 
 use super::draft::{Drafting, WHOLE_BYTES};
 use super::queue::Memory;
 use super::{Fault, Task, payload};
-use crate::patch;
+use crate::memory::STEP_BYTES;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
+use crate::{Blob, patch};
 
-/// A large bundle on its way to the disk. It is verified by what is written, at the last step.
+/// A bundle on its way to the disk. It is verified by what is written, at the last step.
 pub struct Stage {
     pub release: Release,
-    /// The checkpoint that it is being decompressed from, or `None` if it is in memory.
+    /// The checkpoint that it is being decompressed from, or `None` if the source has been seen to give the bundle.
     checkpoint: Option<PayloadSpec>,
     source: Box<dyn Read + Send>,
+    /// The memory that the source and a step take.
+    held_bytes: u64,
     drafting: Drafting,
     is_second_try: bool,
 }
@@ -25,6 +28,8 @@ pub enum Installed {
     Active,
     /// It needs this job next.
     Unfinished(Box<Task>),
+    /// Its draft is gone, and it will not become active by this work.
+    Discarded,
     Rejected(String),
     /// The checkpoint is sound, yet it does not give the bundle.
     WrongBytes,
@@ -37,42 +42,38 @@ pub fn first_task(bundle: VerifiedBundle) -> Task {
     if bundle.release().len <= WHOLE_BYTES {
         return Task::Activate(bundle);
     }
-    Task::Stage(Stage::new(bundle.release().clone(), None, Box::new(Cursor::new(bundle.bytes().clone()))))
+    let (release, bytes) = (bundle.release(), bundle.bytes().clone());
+    Task::Stage(Stage::of_verified(release, bytes.into(), release.len + STEP_BYTES))
 }
 
 impl Stage {
-    fn new(release: Release, checkpoint: Option<PayloadSpec>, source: Box<dyn Read + Send>) -> Box<Self> {
-        let drafting = Drafting::new(Draft::Bundle(release.class.clone()), release.len);
-        Box::new(Self { release, checkpoint, source, drafting, is_second_try: false })
+    /// `bundle` has been seen to be the release's.
+    pub fn of_verified(release: &Release, bundle: Blob, held_bytes: u64) -> Box<Self> {
+        Box::new(Self::new(release, Box::new(bundle), held_bytes))
     }
 
-    /// `None` if the checkpoint is small enough to expand in memory, or must be.
-    pub fn start(release: &Release, checkpoint: &PayloadSpec, storage: &dyn Storage) -> Option<Installed> {
-        Self::open(release, checkpoint, false, storage)
-    }
-
-    fn open(
+    /// `None` if the checkpoint cannot be read.
+    pub fn of_checkpoint(
         release: &Release,
         checkpoint: &PayloadSpec,
-        is_second_try: bool,
+        held_bytes: u64,
         storage: &dyn Storage,
-    ) -> Option<Installed> {
-        let stored = (release.len > WHOLE_BYTES).then(|| storage.open(&Key::Payload(checkpoint.id)))?;
-        Some(match stored.and_then(|stored| Ok(patch::decompress_reader(stored)?)).transpose()? {
-            Ok(source) => {
-                let stage = Self { is_second_try, ..*Self::new(release.clone(), Some(*checkpoint), source) };
-                Installed::Unfinished(Task::Stage(stage.into()).into())
-            }
-            Err(_) => Installed::Unread(checkpoint.id, payload::diagnose(checkpoint, storage)),
-        })
+    ) -> Option<Box<Self>> {
+        let source = patch::decompress_reader(storage.open(&Key::Payload(checkpoint.id)).ok()?).ok()??;
+        Some(Box::new(Self { checkpoint: Some(*checkpoint), ..Self::new(release, source, held_bytes) }))
+    }
+
+    fn new(release: &Release, source: Box<dyn Read + Send>, held_bytes: u64) -> Self {
+        let drafting = Drafting::new(Draft::Bundle(release.class.clone()), release.len);
+        Self { release: release.clone(), checkpoint: None, source, held_bytes, drafting, is_second_try: false }
     }
 
     pub fn step_bytes(&self) -> u64 {
-        self.drafting.step_bytes()
+        self.drafting.left_bytes().min(STEP_BYTES)
     }
 
     pub fn memory(&self) -> Memory {
-        Memory::Held(self.step_bytes() + if self.checkpoint.is_some() { 0 } else { self.release.len })
+        Memory::Held(self.held_bytes)
     }
 
     pub fn run(mut self: Box<Self>, storage: &dyn Storage) -> Installed {
@@ -101,12 +102,17 @@ impl Stage {
     }
 
     /// One bad read must not be taken for a release that can never be built, so a sound checkpoint gets a second try.
-    fn blame(&self, storage: &dyn Storage) -> Installed {
-        let Some(checkpoint) = &self.checkpoint else { return Installed::WrongBytes };
-        match payload::examine(checkpoint, storage) {
+    fn blame(self: Box<Self>, storage: &dyn Storage) -> Installed {
+        let Self { release, checkpoint, source, held_bytes, is_second_try, .. } = *self;
+        drop(source);
+        let misread = || Installed::Refused(StorageError::Io(format!("a read of {} went wrong", release.class)));
+        let Some(checkpoint) = checkpoint else { return misread() };
+        match payload::examine(&checkpoint, storage) {
             Err(fault) => Installed::Unread(checkpoint.id, fault),
-            Ok(()) if self.is_second_try => Installed::WrongBytes,
-            Ok(()) => Self::open(&self.release, checkpoint, true, storage).unwrap_or(Installed::WrongBytes),
+            Ok(()) if is_second_try => Installed::WrongBytes,
+            Ok(()) => Self::of_checkpoint(&release, &checkpoint, held_bytes, storage).map_or_else(misread, |stage| {
+                Installed::Unfinished(Task::Stage(Box::new(Self { is_second_try: true, ..*stage })).into())
+            }),
         }
     }
 }
@@ -126,6 +132,7 @@ pub fn activate(bundle: VerifiedBundle, storage: &dyn Storage) -> Installed {
 pub fn vet(bundle: VerifiedBundle, storage: &dyn Storage) -> Installed {
     match storage.run_check(bundle.release()) {
         Ok(()) => Installed::Unfinished(Task::Activate(bundle).into()),
+        Err(_) if crate::is_cancelled() => Installed::Unfinished(Task::Discard(bundle.release().clone()).into()),
         Err(reason) => Installed::Rejected(reason),
     }
 }

@@ -8,10 +8,11 @@ mod queue;
 mod seal;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
-pub use self::assemble::{Assemble, Assembled, Origin, Recipe, Start, Waypoint};
+pub use self::assemble::{Assemble, Assembled, Need, Origin, Recipe, Start, Waypoint};
 pub use self::draft::WHOLE_BYTES;
 pub use self::install::{Installed, Stage, first_task};
 pub use self::payload::{Fault, Solve, Solved};
@@ -24,7 +25,7 @@ use crate::payload::{
 };
 use crate::statement::{Release, Trust};
 use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
-use crate::{ClassName, Uptime, memo};
+use crate::{ClassName, Uptime, Version, cancel, memo};
 
 /// How many bytes of a RaptorQ payload take as long to index, and to mint a subtree from, as one byte of a linear one.
 const LINEAR_INDEX_COST: u64 = 3;
@@ -72,6 +73,7 @@ pub enum JobKind {
 pub struct Job {
     task: Task,
     load: Load,
+    is_cancelled: Arc<AtomicBool>,
 }
 
 /// The result of a job, for [`super::Node::finish`].
@@ -110,24 +112,27 @@ pub enum Task {
         block: Bytes,
     },
     Assemble(Assemble),
-    Recompress {
-        spec: PayloadSpec,
-        /// `None` if there is not the memory for it, so that the checkpoint is fetched as after any other failure.
-        recipe: Option<Recipe>,
-        memory_bytes: u64,
-    },
+    Recompress(Recompress),
     Stage(Box<Stage>),
     Vet(VerifiedBundle),
     Activate(VerifiedBundle),
-    /// Removes the draft of a bundle that will not become active.
+    /// Ends the work on a bundle, and removes its draft if it has one.
     Discard(Release),
-    /// Stands in for an activation that has been superseded while it waited.
-    Abandon(Release),
     Withdraw(ClassName),
     CheckActive(Release),
     CheckPayload(PayloadSpec),
     /// Finds out whether a payload that gave wrong bytes is damaged.
     Diagnose(PayloadSpec),
+}
+
+/// Makes a release's checkpoint, so that it need not be fetched.
+pub struct Recompress {
+    pub release: Release,
+    pub recipe: Recipe,
+    /// What it is known to need.
+    pub memory_bytes: u64,
+    /// The most that it may ever be given.
+    pub limit_bytes: u64,
 }
 
 pub enum Outcome {
@@ -166,10 +171,31 @@ pub enum Outcome {
     },
     Assembled(Assemble, Assembled),
     Recompressed(PayloadId, Option<Candidate>),
+    /// It was cancelled, or needs more memory than it was given.
+    Postponed(Recompress),
     Installed(Release, Installed),
     Withdrawn(ClassName, Result<(), StorageError>),
     ActiveDamaged(Release),
     PayloadFailed(PayloadId, Fault),
+}
+
+impl Outcome {
+    /// Planning takes too long to follow every job, so the kinds that come by the thousand are listed here.
+    pub(super) fn may_change_plan(&self) -> bool {
+        !matches!(
+            self,
+            Self::Nothing
+                | Self::Written(..)
+                | Self::Journaled { .. }
+                | Self::Synced(_)
+                | Self::Removed(..)
+                | Self::Solved { .. }
+                | Self::Indexed { .. }
+                | Self::Minted { .. }
+                | Self::Sealed { result: Sealed::Unfinished(_), .. }
+                | Self::Installed(_, Installed::Unfinished(_))
+        )
+    }
 }
 
 impl Job {
@@ -188,22 +214,31 @@ impl Job {
         self.task.measure().1
     }
 
+    /// Whether it leads to an urgent version that the device lacks.
+    pub fn is_urgent(&self) -> bool {
+        self.load.is_urgent
+    }
+
+    /// The release that it works on, if it takes so much of the memory that a program which dies in it may have died
+    /// of that. See [`crate::storage::Recovered::fatal`].
+    pub fn memory_risk(&self) -> Option<(&ClassName, Version)> {
+        self.task.release().filter(|_| self.load.is_risky).map(|release| (&release.class, release.version))
+    }
+
+    /// As [`Self::run`], but long work stops early if the node finds it superseded, or needs its memory for urgent
+    /// work. How far it gets then depends on real time, so a simulator has no use for this.
+    pub fn run_until_cancelled(self, storage: &dyn Storage) -> Done {
+        let is_cancelled = self.is_cancelled.clone();
+        cancel::watching(&is_cancelled, || self.run(storage))
+    }
+
     /// Does the work. The result goes to [`super::Node::finish`].
     pub fn run(self, storage: &dyn Storage) -> Done {
         let mint = match &self.task {
             Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
-        Done { outcome: self.task.run(storage, self.load.is_urgent), mint, load: self.load }
-    }
-
-    /// A bundle may wait long for the disk, and must not become active once a later release has replaced it.
-    pub(super) fn drop_if_superseded(&mut self, is_superseded: impl FnOnce(&Release) -> bool) {
-        if let Task::Activate(bundle) = &self.task
-            && is_superseded(bundle.release())
-        {
-            self.task = Task::Abandon(bundle.release().clone());
-        }
+        Done { outcome: self.task.run(storage, self.load), mint, load: self.load }
     }
 
     /// Lets a mint work from memory if `solved` has its block.
@@ -232,7 +267,7 @@ impl Task {
             Self::Write(_, bytes) | Self::Journal { bytes, .. } => (JobKind::Write, bytes.len() as u64),
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
-            Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) | Self::Abandon(_) => (JobKind::Remove, 0),
+            Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) => (JobKind::Remove, 0),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
@@ -244,7 +279,7 @@ impl Task {
                 (JobKind::Mint, cost * spec.geometry().block_bytes() as u64 + subtree_bytes)
             }
             Self::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
-            Self::Recompress { spec, .. } => (JobKind::Recompress, spec.len),
+            Self::Recompress(job) => (JobKind::Recompress, job.release.checkpoint.payload.len),
             Self::Stage(stage) => (JobKind::Activate, stage.step_bytes()),
             Self::Activate(bundle) => (JobKind::Activate, bundle.bytes().len() as u64),
             Self::Vet(bundle) => (JobKind::Check, bundle.release().len),
@@ -256,12 +291,9 @@ impl Task {
     fn memory(&self) -> Memory {
         match self {
             Self::Seal(seal) => Memory::Plain(seal.step_bytes()),
-            Self::Assemble(assemble) => match assemble.plain_checkpoint() {
-                Some(_) if assemble.release.len > WHOLE_BYTES => Memory::Plain(WHOLE_BYTES),
-                Some(checkpoint) => Memory::Plain(checkpoint.len + assemble.release.len),
-                None => Memory::Patching(assemble.memory_bytes),
-            },
-            Self::Recompress { memory_bytes, .. } => Memory::Patching(*memory_bytes),
+            Self::Assemble(job) if job.plain_checkpoint().is_some() => Memory::Plain(job.need.memory_bytes),
+            Self::Assemble(job) => Memory::Patching(job.need.memory_bytes),
+            Self::Recompress(job) => Memory::Patching(job.memory_bytes),
             Self::Stage(stage) => stage.memory(),
             Self::Activate(bundle) => Memory::Held(bundle.bytes().len() as u64),
             _ => Memory::Little,
@@ -271,7 +303,8 @@ impl Task {
     /// The payload that it works on.
     fn payload(&self) -> Option<&PayloadSpec> {
         match self {
-            Self::Journal { spec, .. } | Self::Solve(Solve { spec, .. }) | Self::Recompress { spec, .. } => Some(spec),
+            Self::Journal { spec, .. } | Self::Solve(Solve { spec, .. }) => Some(spec),
+            Self::Recompress(job) => Some(&job.release.checkpoint.payload),
             Self::Index(spec) | Self::Mint { spec, .. } | Self::CheckPayload(spec) | Self::Diagnose(spec) => Some(spec),
             Self::Seal(seal) => Some(&seal.spec),
             _ => None,
@@ -281,7 +314,7 @@ impl Task {
     /// The release whose bundle it works on.
     fn release(&self) -> Option<&Release> {
         match self {
-            Self::Assemble(Assemble { release, .. }) => Some(release),
+            Self::Assemble(Assemble { release, .. }) | Self::Recompress(Recompress { release, .. }) => Some(release),
             Self::Stage(stage) => Some(&stage.release),
             Self::Vet(bundle) | Self::Activate(bundle) => Some(bundle.release()),
             _ => None,
@@ -293,11 +326,12 @@ impl Task {
             Self::Write(written, _) => written == key,
             Self::Journal { spec, .. } => *key == Key::Journal(spec.id),
             Self::Seal(seal) => *key == Key::Payload(seal.spec.id),
+            Self::Recompress(job) => *key == Key::Payload(job.release.checkpoint.payload.id),
             _ => false,
         }
     }
 
-    fn run(self, storage: &dyn Storage, is_urgent: bool) -> Outcome {
+    fn run(self, storage: &dyn Storage, load: Load) -> Outcome {
         match self {
             // No two devices have the same notes.
             Self::Write(Key::Notes, bytes) => Outcome::Written(Key::Notes, storage.write(&Key::Notes, bytes)),
@@ -316,7 +350,7 @@ impl Task {
             }
             Self::Seal(mut seal) => {
                 // An urgent payload is about to be outlasted by its bundle, and must not wait for more syncs.
-                seal.outlasts_journal &= !is_urgent;
+                seal.outlasts_journal &= !load.is_urgent;
                 Outcome::Sealed { spec: seal.spec, was_adopted: seal.was_adopted, result: seal.run(storage) }
             }
             Self::Index(spec) => {
@@ -326,22 +360,14 @@ impl Task {
             Self::MintSolved { spec, subtree, covering_span, block } => {
                 mint(&spec, subtree, covering_span, Some(block), storage)
             }
-            Self::Assemble(job) => assemble(job, storage),
-            Self::Recompress { spec, recipe, .. } => {
-                let made = recipe
-                    .and_then(|recipe| recipe.compress(&spec, storage))
-                    .map(|bytes| ParcelPayload { bytes, merkle_cap: None }.into());
-                Outcome::Recompressed(spec.id, made)
-            }
+            Self::Assemble(job) => assemble(job, load.granted_bytes, storage),
+            Self::Recompress(job) => recompress(job, load.granted_bytes, storage),
             Self::Stage(stage) => Outcome::Installed(stage.release.clone(), stage.run(storage)),
             Self::Vet(bundle) => Outcome::Installed(bundle.release().clone(), install::vet(bundle, storage)),
             Self::Activate(bundle) => Outcome::Installed(bundle.release().clone(), install::activate(bundle, storage)),
             Self::Discard(release) => {
                 storage.discard(&Draft::Bundle(release.class.clone()));
-                Outcome::Nothing
-            }
-            Self::Abandon(release) => {
-                Outcome::Installed(release.clone(), Installed::Unfinished(Self::Discard(release).into()))
+                Outcome::Installed(release, Installed::Discarded)
             }
             Self::Withdraw(class) => Outcome::Withdrawn(class.clone(), storage.withdraw(&class)),
             Self::CheckActive(release) if active_is_damaged(&release, storage) => Outcome::ActiveDamaged(release),
@@ -366,16 +392,22 @@ fn mint(
     }
 }
 
-fn assemble(job: Assemble, storage: &dyn Storage) -> Outcome {
-    let streamed = job.plain_checkpoint().and_then(|checkpoint| Stage::start(&job.release, checkpoint, storage));
-    if let Some(started) = streamed {
-        return Outcome::Installed(job.release, started);
+fn assemble(job: Assemble, granted_bytes: u64, storage: &dyn Storage) -> Outcome {
+    match job.run(granted_bytes, storage) {
+        Assembled::Unread(spec) => {
+            Outcome::Installed(job.release, Installed::Unread(spec.id, payload::diagnose(&spec, storage)))
+        }
+        result => Outcome::Assembled(job, result),
     }
-    let result = job.run(storage);
-    if let Assembled::Unread(spec) = result {
-        return Outcome::Installed(job.release, Installed::Unread(spec.id, payload::diagnose(&spec, storage)));
+}
+
+fn recompress(job: Recompress, granted_bytes: u64, storage: &dyn Storage) -> Outcome {
+    let spec = job.release.checkpoint.payload;
+    match job.recipe.compress(&job.release, (granted_bytes, job.limit_bytes), storage) {
+        Err(memory_bytes) => Outcome::Postponed(Recompress { memory_bytes, ..job }),
+        Ok(None) if cancel::is_cancelled() => Outcome::Postponed(job),
+        Ok(made) => Outcome::Recompressed(spec.id, made.map(|bytes| ParcelPayload { bytes, merkle_cap: None }.into())),
     }
-    Outcome::Assembled(job, result)
 }
 
 /// A read that fails for another reason than a missing file proves nothing, and must not take policy away.

@@ -1,17 +1,21 @@
-//! The order of a node's jobs: strict priority without preemption, within each lane's workers and the memory.
+//! The order of a node's jobs: strict priority, within each lane's workers and the memory.
 //!
 //! A job is handed out only when its lane can start it, so a driver needs no order of its own. Priority is judged
-//! at that moment, since a release may turn urgent while its jobs wait. Long work on the disk comes in steps.
+//! at that moment, since a release may turn urgent while its jobs wait. Long work on the disk comes in steps,
+//! and long work on the processor is cancelled if urgent work needs its memory.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::{Job, Lane, Task, WHOLE_BYTES};
+use super::{Job, JobKind, Lane, Task, WHOLE_BYTES};
+use crate::memory;
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::storage::Key;
 
-/// How many [`Lane::Compute`] jobs run at once. With one, a long patch would keep an urgent job from starting, and
-/// each further one keeps a block's scratch space.
+/// How many [`Lane::Compute`] jobs on blocks run at once, since each keeps a block's scratch space. Those on whole
+/// bundles can take many seconds, so they are counted apart, and the urgent ones among them apart again.
 pub const COMPUTE_WORKERS: usize = 2;
 /// Beyond those, jobs are given out until they come to this much. A job on a small block takes about as long as the
 /// trip through the node's thread that starts the next, and a driver with more cores can run several.
@@ -19,6 +23,8 @@ const COMPUTE_AHEAD_BYTES: u64 = 2_000_000;
 const MAX_COMPUTE_JOBS: usize = 8;
 /// Work on a payload or bundle of this size takes milliseconds, and must not wait behind work that takes seconds.
 pub const SMALL_BYTES: u64 = 128 * 1024;
+/// A job that needs no more memory than this never waits for it.
+const LITTLE_BYTES: u64 = 4 * SMALL_BYTES;
 
 /// Says which work leads to an urgent version that the device lacks.
 pub trait Urgency {
@@ -40,10 +46,29 @@ enum Priority {
 /// What a job takes up until it is done.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Load {
+    number: u64,
     lane: Lane,
+    is_on_bundle: bool,
     pub is_urgent: bool,
     bytes: u64,
     memory: Memory,
+    /// The memory that it may use, which can be more than it was known to need.
+    pub granted_bytes: u64,
+    pub is_risky: bool,
+}
+
+struct Running {
+    load: Load,
+    /// The release that it works on.
+    release: Option<Release>,
+    is_recompressing: bool,
+    is_cancelled: Arc<AtomicBool>,
+}
+
+impl Running {
+    fn cancel(&self) {
+        self.is_cancelled.store(true, Ordering::Relaxed);
+    }
 }
 
 /// The memory that a job needs.
@@ -59,25 +84,51 @@ pub enum Memory {
     Held(u64),
 }
 
+impl Memory {
+    fn bytes(self) -> u64 {
+        match self {
+            Self::Little => 0,
+            Self::Plain(bytes) | Self::Patching(bytes) | Self::Held(bytes) => bytes,
+        }
+    }
+}
+
+/// The memory that jobs hold.
+#[derive(Clone, Copy, Default)]
+struct InUse {
+    /// What those hold that need no patching.
+    plain_bytes: u64,
+    all_bytes: u64,
+}
+
 pub struct Queue {
     waiting: VecDeque<Task>,
-    running: Vec<Load>,
-    /// What all jobs together may hold.
-    memory_bytes: u64,
+    running: Vec<Running>,
+    /// How many jobs have been given out.
+    given: u64,
+    /// The device's limit on memory.
+    limit_bytes: u64,
     /// Whether the last look found nothing to start, and nothing has changed since.
     is_blocked: bool,
 }
 
 impl Queue {
-    pub fn new(memory_bytes: u64) -> Self {
+    pub fn new(limit_bytes: u64) -> Self {
         let (waiting, running) = Default::default();
-        Self { waiting, running, memory_bytes, is_blocked: false }
+        Self { waiting, running, given: 0, limit_bytes, is_blocked: false }
     }
 
     pub fn push(&mut self, task: Task) {
         match &task {
             // A removal overtakes other jobs, so none that it overtakes may make the file again.
-            Task::Remove(key) => self.waiting.retain(|earlier| !earlier.writes(key)),
+            Task::Remove(key) => {
+                self.waiting.retain(|earlier| !earlier.writes(key));
+                let makes_it = |release: &Release| *key == Key::Payload(release.checkpoint.payload.id);
+                let recompressing = self.running.iter().filter(|running| running.is_recompressing);
+                recompressing
+                    .filter(|running| running.release.as_ref().is_some_and(makes_it))
+                    .for_each(Running::cancel);
+            }
             Task::Sync if self.waiting.iter().any(|earlier| matches!(earlier, Task::Sync)) => return,
             _ => {}
         }
@@ -92,9 +143,7 @@ impl Queue {
     }
 
     pub fn finish(&mut self, load: Load) {
-        if let Some(place) = self.running.iter().position(|running| *running == load) {
-            self.running.swap_remove(place);
-        }
+        self.running.retain(|running| running.load.number != load.number);
         self.is_blocked = false;
     }
 
@@ -107,31 +156,113 @@ impl Queue {
         self.waiting.is_empty() && self.running.is_empty()
     }
 
+    /// Ends the work on the bundles of some releases. Each ends in a [`Task::Discard`], unless it is done first.
+    pub fn cancel(&mut self, is_unwanted: impl Fn(&Release) -> bool) {
+        self.interrupt(&is_unwanted);
+        self.discard_waiting(|task| !matches!(task, Task::Recompress(_)) && task.release().is_some_and(&is_unwanted));
+    }
+
+    /// As [`Self::cancel`], for only the jobs that are running.
+    pub fn interrupt(&self, is_unwanted: impl Fn(&Release) -> bool) {
+        let on_bundles = self.running.iter().filter(|running| !running.is_recompressing);
+        on_bundles.filter(|running| running.release.as_ref().is_some_and(&is_unwanted)).for_each(Running::cancel);
+    }
+
+    fn discard_waiting(&mut self, is_unwanted: impl Fn(&Task) -> bool) {
+        for task in &mut self.waiting {
+            if let Some(release) = task.release().filter(|_| is_unwanted(task)) {
+                (*task, self.is_blocked) = (Task::Discard(release.clone()), false);
+            }
+        }
+    }
+
     /// The best job that can start now.
     pub fn pop(&mut self, urgency: &impl Urgency) -> Option<Job> {
         if self.is_blocked {
             return None;
         }
-        let in_use = self.memory_in_use();
+        let is_starved = self.make_way_for_urgent(urgency);
+        let in_use = self.in_use();
         let startable = self.waiting.iter().enumerate().filter_map(|(place, task)| {
-            let bytes = task.measure().1;
-            let lane = Some(task.lane()).filter(|lane| self.has_worker(*lane, bytes))?;
             let priority = priority(task, urgency);
-            let load = Load { lane, bytes, is_urgent: priority == Priority::Urgent, memory: task.memory() };
-            (self.has_memory(load, in_use) && !self.awaits_urgent(lane, priority)).then_some((priority, place, load))
+            let load = self.load(task, priority == Priority::Urgent, in_use)?;
+            let takes_memory = !matches!(load.memory, Memory::Held(_)) && load.memory.bytes() > LITTLE_BYTES;
+            let must_wait = self.awaits_urgent(load.lane, priority) || is_starved && takes_memory && !load.is_urgent;
+            (self.has_worker(load) && !must_wait).then_some((priority, place, load))
         });
         let best = startable.min_by_key(|(priority, place, _)| (*priority, *place));
         self.is_blocked = best.is_none();
         let (_, place, load) = best?;
-        self.running.push(load);
-        Some(Job { task: self.waiting.remove(place)?, load })
+        let (task, is_cancelled) = (self.waiting.remove(place)?, Arc::<AtomicBool>::default());
+        let (release, is_recompressing) = (task.release().cloned(), matches!(task, Task::Recompress(_)));
+        self.running.push(Running { load, release, is_recompressing, is_cancelled: is_cancelled.clone() });
+        self.given += 1;
+        Some(Job { task, load, is_cancelled })
     }
 
-    fn has_worker(&self, lane: Lane, bytes: u64) -> bool {
-        let running = self.running.iter().filter(|running| running.lane == lane);
-        let (count, total_bytes) = running.fold((0, bytes), |(count, sum), running| (count + 1, sum + running.bytes));
-        match lane {
+    /// Cancels the ordinary work that holds memory, if urgent work is short of it. Returns whether it is.
+    fn make_way_for_urgent(&mut self, urgency: &impl Urgency) -> bool {
+        let in_use = self.in_use();
+        let is_urgent = |task: &Task| priority(task, urgency) == Priority::Urgent;
+        if !self.waiting.iter().any(|task| self.free_bytes(task.memory(), true, in_use).is_none() && is_urgent(task)) {
+            return false;
+        }
+        let is_ordinary = |running: &&Running| {
+            running.is_recompressing || running.release.as_ref().is_some_and(|release| !urgency.of_release(release))
+        };
+        self.running.iter().filter(|running| running.load.is_on_bundle).filter(is_ordinary).for_each(Running::cancel);
+        self.discard_waiting(|task| {
+            matches!(task.memory(), Memory::Held(bytes) if bytes > LITTLE_BYTES) && !is_urgent(task)
+        });
+        true
+    }
+
+    /// `None` if there is not the memory for it.
+    fn load(&self, task: &Task, is_urgent: bool, in_use: InUse) -> Option<Load> {
+        let ((kind, bytes), memory) = (task.measure(), task.memory());
+        let (is_on_bundle, budget_bytes) =
+            (matches!(kind, JobKind::Assemble | JobKind::Recompress), memory::for_jobs(self.limit_bytes));
+        let (free_bytes, share_bytes) = (self.free_bytes(memory, is_urgent, in_use)?, budget_bytes / 8);
+        // Patches may need more than their lengths show, and with a fair share most jobs need not be run twice.
+        let granted_bytes = memory.bytes().max(if is_on_bundle { free_bytes.min(share_bytes) } else { 0 });
+        let is_risky = is_on_bundle && memory.bytes() > share_bytes.max(memory::SAFE_JOB_BYTES);
+        Some(Load {
+            number: self.given,
+            lane: task.lane(),
+            is_on_bundle,
+            is_urgent,
+            bytes,
+            memory,
+            granted_bytes,
+            is_risky,
+        })
+    }
+
+    /// The memory that is free for a job, if it can start. One that is too large for its bound may still run alone.
+    fn free_bytes(&self, memory: Memory, is_urgent: bool, in_use: InUse) -> Option<u64> {
+        let reserve_bytes = if is_urgent { memory::for_urgent_jobs(self.limit_bytes) } else { 0 };
+        let free_bytes = (memory::for_jobs(self.limit_bytes) + reserve_bytes).saturating_sub(in_use.all_bytes);
+        let can_start = match memory {
+            Memory::Little | Memory::Held(_) | Memory::Plain(..=LITTLE_BYTES) | Memory::Patching(..=LITTLE_BYTES) => {
+                true
+            }
+            Memory::Plain(bytes)
+                if !is_urgent && in_use.plain_bytes > 0 && in_use.plain_bytes + bytes > WHOLE_BYTES =>
+            {
+                false
+            }
+            Memory::Plain(bytes) | Memory::Patching(bytes) => in_use.all_bytes == 0 || bytes <= free_bytes,
+        };
+        can_start.then_some(free_bytes)
+    }
+
+    fn has_worker(&self, load: Load) -> bool {
+        let group = |load: &Load| (load.lane == Lane::Compute && load.is_on_bundle).then_some(load.is_urgent);
+        let rivals = self.loads().filter(|other| other.lane == load.lane && group(other) == group(&load));
+        let (count, total_bytes) = rivals.fold((0, load.bytes), |(count, sum), other| (count + 1, sum + other.bytes));
+        match load.lane {
             Lane::Disk | Lane::Background => count == 0,
+            Lane::Compute if group(&load) == Some(true) => true,
             Lane::Compute => count < COMPUTE_WORKERS || count < MAX_COMPUTE_JOBS && total_bytes <= COMPUTE_AHEAD_BYTES,
             Lane::Outside => true,
         }
@@ -140,31 +271,29 @@ impl Queue {
     /// Anticipatory scheduling: urgent work on the processor is about to need the disk, and a sync cannot be cut short.
     fn awaits_urgent(&self, lane: Lane, priority: Priority) -> bool {
         let is_coming = |running: &Load| running.is_urgent && running.lane == Lane::Compute;
-        lane == Lane::Disk && priority > Priority::Urgent && self.running.iter().any(is_coming)
+        lane == Lane::Disk && priority > Priority::Urgent && self.loads().any(is_coming)
     }
 
-    /// What jobs hold that need no patching, and what the others hold.
-    pub fn memory_in_use(&self) -> (u64, u64) {
+    fn loads(&self) -> impl Iterator<Item = &Load> {
+        self.running.iter().map(|running| &running.load)
+    }
+
+    /// How much less memory there is for the payloads that are arriving than there is on an idle, ample device.
+    pub fn pressure_bytes(&self) -> u64 {
+        let InUse { plain_bytes, all_bytes } = self.in_use();
+        plain_bytes.max(memory::shortfall(self.limit_bytes, all_bytes))
+    }
+
+    fn in_use(&self) -> InUse {
         let held = self.waiting.iter().map(Task::memory).filter(|memory| matches!(memory, Memory::Held(_)));
-        let add = |(plain, patching): (u64, u64), memory| match memory {
-            Memory::Little => (plain, patching),
-            Memory::Plain(bytes) | Memory::Held(bytes) => (plain + bytes, patching),
-            Memory::Patching(bytes) => (plain, patching.saturating_add(bytes)),
-        };
-        held.chain(self.running.iter().map(|running| running.memory)).fold((0, 0), add)
-    }
-
-    /// A job that is too large for its bound may still run alone.
-    fn has_memory(&self, load: Load, (plain, patching): (u64, u64)) -> bool {
-        let fits = |used: u64, bytes: u64, bound: u64| used == 0 || used.saturating_add(bytes) <= bound;
-        match load.memory {
-            Memory::Little | Memory::Held(_) => true,
-            Memory::Plain(bytes) | Memory::Patching(bytes) if bytes <= 4 * SMALL_BYTES => true,
-            Memory::Plain(bytes) if !load.is_urgent && !fits(plain, bytes, WHOLE_BYTES) => false,
-            Memory::Plain(bytes) | Memory::Patching(bytes) => {
-                fits(plain.saturating_add(patching), bytes, self.memory_bytes)
-            }
-        }
+        let running = self.loads().map(|load| (load.memory, load.granted_bytes));
+        held.map(|memory| (memory, memory.bytes())).chain(running).fold(
+            InUse::default(),
+            |sum, (memory, granted_bytes)| InUse {
+                plain_bytes: sum.plain_bytes + if let Memory::Patching(_) = memory { 0 } else { memory.bytes() },
+                all_bytes: sum.all_bytes.saturating_add(granted_bytes),
+            },
+        )
     }
 }
 

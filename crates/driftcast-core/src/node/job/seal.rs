@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::draft::{Drafting, STEP_BYTES, WHOLE_BYTES};
+use super::draft::{Drafting, WHOLE_BYTES};
 use super::payload::{Solve, Solved, open_merkle_cap};
+use crate::memory::STEP_BYTES;
 use crate::node::prefix::Prefix;
 use crate::parcel::Candidate;
 use crate::payload::{MerkleCap, PayloadSpec};

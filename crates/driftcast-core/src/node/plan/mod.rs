@@ -18,9 +18,9 @@ use super::Config;
 use super::catalog::{Catalog, Class};
 use super::holding::Holdings;
 use super::library::Library;
-use crate::ClassId;
 use crate::parcel::Candidate;
 use crate::payload::{PayloadId, PayloadSpec};
+use crate::{ClassId, memory};
 
 /// Left free for the floor, the notes and the store's own small files.
 const RESERVED_BYTES: u64 = 128 * 1024;
@@ -71,15 +71,22 @@ impl Inputs<'_> {
         for (id, mut routes) in self.targets(&libraries, contested) {
             let class = &classes[&id];
             let (is_newest, mut short_bytes) = (routes[0].release.version == class.newest_version(), u64::MAX);
-            let over_bytes =
-                |route: &Route| self.setbacks.memory_bytes(route).saturating_sub(self.config.job_memory_bytes());
+            let limit_bytes = self.config.memory_bytes;
+            let over_bytes = |route: &Route| {
+                let job_limit_bytes = self.setbacks.job_limit_bytes(&route.release, limit_bytes);
+                let need_bytes = self.setbacks.need(route, limit_bytes).memory_bytes.max(job_limit_bytes);
+                memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes)
+            };
             if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
                 plan.short_of_memory.extend(is_newest.then_some((id, least_bytes)));
                 continue;
             }
             routes.retain(|route| over_bytes(route) == 0);
             let fits = |route: &Route| {
-                room.admit_route(id, class, route).inspect_err(|by| short_bytes = short_bytes.min(*by)).is_ok()
+                let scratch_bytes = self.setbacks.need(route, limit_bytes).scratch_bytes;
+                room.admit_route(id, class, route, scratch_bytes)
+                    .inspect_err(|by| short_bytes = short_bytes.min(*by))
+                    .is_ok()
             };
             if let Some(route) = routes.into_iter().find(fits) {
                 plan.chosen.push((id, route));

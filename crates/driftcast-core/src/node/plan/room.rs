@@ -58,7 +58,7 @@ impl<'a> Room<'a> {
     }
 
     /// Admits the way to a release and asks for it, or says by how many bytes it does not fit.
-    pub fn admit_route(&mut self, id: ClassId, class: &Class, route: &Route) -> Result<(), u64> {
+    pub fn admit_route(&mut self, id: ClassId, class: &Class, route: &Route, scratch_bytes: u64) -> Result<(), u64> {
         let (library, release) = (&self.libraries[&id], &route.release);
         let mut payloads = route.payloads.clone();
         // Neighbours may have dropped a former checkpoint, so fetching one must leave room for the release's own.
@@ -67,7 +67,9 @@ impl<'a> Room<'a> {
         {
             payloads.extend(release.whole().filter(|spec| !route.payloads.contains(spec)));
         }
-        self.admit(id, &payloads, (class.active.as_ref().map_or(0, |active| active.len), release.len))?;
+        self.lasting_bytes += scratch_bytes;
+        self.admit(id, &payloads, (class.active.as_ref().map_or(0, |active| active.len), release.len))
+            .inspect_err(|_| self.lasting_bytes -= scratch_bytes)?;
         // Of two whole bundles, the one that has begun to come goes on alone. Sharing a slow link, in a storm of
         // releases, neither would be done before it is gone.
         let has_begun = |other: &&Release| {

@@ -3,11 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::routes::Route;
-use crate::node::job::Origin;
+use crate::node::job::{Need, Origin};
 use crate::node::timers::RETRY_US;
 use crate::payload::PayloadId;
 use crate::statement::Release;
-use crate::{ClassId, Uptime, Version};
+use crate::{ClassId, ClassName, Uptime, Version, memory};
 
 /// A payload that cannot be read for this long is fetched again, as its sectors may be bad for good.
 const UNREADABLE_LIMIT_US: u64 = 30_000_000;
@@ -24,7 +24,9 @@ pub struct Setbacks {
     barred: BTreeMap<PayloadId, Uptime>,
     rejections: BTreeMap<(ClassId, Version), Rejection>,
     /// What each way to a release has turned out to need, once its patches were read.
-    memory_bytes: BTreeMap<(ClassId, Version, Origin), u64>,
+    needs: BTreeMap<(ClassId, Version, Origin), Need>,
+    /// The releases whose jobs may have taken more memory than there is, since the program died in them.
+    fatal: Vec<(ClassName, Version)>,
 }
 
 /// A run of failed reads.
@@ -40,6 +42,10 @@ pub struct Rejection {
 }
 
 impl Setbacks {
+    pub fn new(fatal: Vec<(ClassName, Version)>) -> Self {
+        Self { fatal, ..Self::default() }
+    }
+
     /// Notes a failed read, and says whether it is time to give the file up.
     pub fn note_unreadable(&mut self, now: Uptime, id: PayloadId) -> bool {
         self.unreadable.retain(|_, spell| now.since(spell.last) < 3 * RETRY_US);
@@ -78,20 +84,29 @@ impl Setbacks {
         self.rejections.get(&(release.class.id(), release.version))
     }
 
-    pub fn note_memory(&mut self, release: &Release, origin: Origin, bytes: u64) {
-        self.memory_bytes.insert((release.class.id(), release.version, origin), bytes);
+    pub fn note_need(&mut self, release: &Release, origin: Origin, need: Need) {
+        self.needs.insert((release.class.id(), release.version, origin), need);
     }
 
-    /// The memory that a route needs, as far as is known.
-    pub fn memory_bytes(&self, route: &Route) -> u64 {
-        let found = self.memory_bytes.get(&(route.release.class.id(), route.release.version, route.origin));
-        found.copied().unwrap_or(0).max(route.recipe.least_memory_bytes(route.release.len))
+    /// The most memory that a job on `release` may use, on a device with this limit.
+    pub fn job_limit_bytes(&self, release: &Release, limit_bytes: u64) -> u64 {
+        let was_fatal =
+            self.fatal.iter().any(|(class, version)| (class, *version) == (&release.class, release.version));
+        memory::for_jobs(limit_bytes).min(if was_fatal { memory::SAFE_JOB_BYTES } else { u64::MAX })
+    }
+
+    /// What a route needs, as far as is known.
+    pub fn need(&self, route: &Route, limit_bytes: u64) -> Need {
+        let found = self.needs.get(&(route.release.class.id(), route.release.version, route.origin)).copied();
+        found.unwrap_or_else(|| {
+            route.recipe.least_need(route.release.len, self.job_limit_bytes(&route.release, limit_bytes))
+        })
     }
 
     /// Forgets the releases that the device would no longer activate.
     pub fn retain_releases(&mut self, is_target: impl Fn(ClassId, Version) -> bool) {
         self.rejections.retain(|(class, version), _| is_target(*class, *version));
-        self.memory_bytes.retain(|(class, version, _), _| is_target(*class, *version));
+        self.needs.retain(|(class, version, _), _| is_target(*class, *version));
     }
 
     /// Lifts the bars that have run out, and returns when the plan should next be made for a bar or a recheck.

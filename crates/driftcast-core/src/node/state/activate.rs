@@ -29,9 +29,12 @@ impl State {
                 }
                 if is_target {
                     class.work.busy = true;
-                    return self.agenda.queue(first_task(bundle));
+                    self.agenda.queue(first_task(bundle));
                 }
             }
+            Assembled::Streaming(stage) => self.go_on(release, Task::Stage(stage)),
+            Assembled::Cancelled => self.go_on(release, Task::Discard(release.clone())),
+            Assembled::NoScratch(error) => self.refused(now, release, &error),
             Assembled::Paused(waypoint) => class.work.waypoint = Some(waypoint),
             Assembled::Unread(spec) => self.give_up(spec.id),
             Assembled::BaseDamaged(base) => self.withdraw(&base),
@@ -39,11 +42,25 @@ impl State {
                 class.work.retry_at = now + RETRY_US;
                 self.files.failed(now, &error, &mut self.agenda);
             }
-            Assembled::NeedsMemory(bytes) => self.setbacks.note_memory(release, job.origin, bytes),
+            Assembled::Needs(need) => self.setbacks.note_need(release, job.origin, need),
             Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
             Assembled::WrongBytes => (class.work.unpatchable, class.work.waypoint) = (release.version, None),
         }
-        self.agenda.plan_is_stale = true;
+    }
+
+    /// Queues the next job on a bundle, unless its release has been superseded on the way.
+    fn go_on(&mut self, release: &Release, task: Task) {
+        let class = self.class_of(release);
+        class.work.busy = true;
+        let is_target = class.targets().any(|target| target == release);
+        self.agenda.jobs.resume(if is_target { task } else { Task::Discard(release.clone()) });
+    }
+
+    fn refused(&mut self, now: Uptime, release: &Release, error: &StorageError) {
+        if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(now, Blocked::Bundle(release))) {
+            self.class_of(release).work.retry_at = now + RETRY_US;
+            self.files.failed(now, error, &mut self.agenda);
+        }
     }
 
     fn note_broken(&mut self, release: &Release) {
@@ -55,19 +72,17 @@ impl State {
 
     pub(super) fn installed(&mut self, now: Now, release: Release, result: Installed) {
         let (uptime, class) = (now.uptime, self.class_of(&release));
-        let is_target = class.targets().any(|target| *target == release);
-        class.work.busy = is_target && matches!(result, Installed::Unfinished(_));
+        class.work.busy = false;
         match result {
-            Installed::Unfinished(task) if is_target => return self.agenda.jobs.resume(*task),
-            // It has been superseded on its way.
-            Installed::Unfinished(_) => self.agenda.queue(Task::Discard(release.clone())),
-            Installed::Active => return self.activated(now, release),
+            Installed::Unfinished(task) => self.go_on(&release, *task),
+            Installed::Discarded => {}
+            Installed::Active => self.activated(now, release),
             Installed::Rejected(reason) => {
                 let message = format!("{} version {} is rejected: {reason}", release.class, release.version);
                 if self.setbacks.reject(uptime, &release, reason) {
                     self.agenda.report_trouble(message);
                 }
-                self.agenda.queue(Task::Discard(release.clone()));
+                self.go_on(&release, Task::Discard(release.clone()));
                 self.agenda.timers.set_by(Timer::Soon, uptime);
             }
             Installed::WrongBytes => self.note_broken(&release),
@@ -77,14 +92,8 @@ impl State {
                 }
                 self.payload_failed(uptime, id, fault);
             }
-            Installed::Refused(error) => {
-                if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(uptime, Blocked::Bundle(&release))) {
-                    self.class_of(&release).work.retry_at = uptime + RETRY_US;
-                    self.files.failed(uptime, &error, &mut self.agenda);
-                }
-            }
+            Installed::Refused(error) => self.refused(uptime, &release, &error),
         }
-        self.agenda.plan_is_stale = true;
     }
 
     fn activated(&mut self, now: Now, release: Release) {
@@ -106,7 +115,6 @@ impl State {
         if class.active.take_if(|active| active == release).is_some() {
             self.agenda.counters.damaged_files += 1;
             self.agenda.queue(Task::Withdraw(release.class.clone()));
-            self.agenda.plan_is_stale = true;
         }
     }
 }

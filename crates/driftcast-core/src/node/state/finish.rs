@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::State;
 use super::work::Blocked;
 use crate::node::holding::PayloadState;
-use crate::node::job::{Done, Fault, Outcome, Sealed, Solved, Task};
+use crate::node::job::{Done, Fault, Outcome, Recompress, Sealed, Solved, Task};
 use crate::node::partial::Stage;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::node::{Event, LinkId};
@@ -35,6 +35,7 @@ impl State {
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
         );
         let has_read = matches!(done.outcome, Outcome::Minted { .. } | Outcome::Indexed { .. });
+        self.agenda.plan_is_stale |= done.outcome.may_change_plan();
         let subtree = self.take_outcome(now, done.outcome);
         if has_read {
             // A failed read may be followed by no write for hours, and trouble that is over must not be shown.
@@ -76,10 +77,10 @@ impl State {
                     self.files.failed_removals.insert(key);
                 }
             }
-            Outcome::TrustSaved(epoch, Ok(())) => (self.files.saved_epoch, self.agenda.plan_is_stale) = (epoch, true),
+            Outcome::TrustSaved(epoch, Ok(())) => self.files.saved_epoch = epoch,
             Outcome::TrustSaved(_, Err(error)) => {
                 if let StorageError::NoRoom(_) = error {
-                    self.agenda.plan_is_stale |= self.make_room(uptime, Blocked::Roots);
+                    self.make_room(uptime, Blocked::Roots);
                 }
                 self.files.failed(uptime, &error, &mut self.agenda);
                 self.files.trust_failed = true;
@@ -92,6 +93,7 @@ impl State {
             }
             Outcome::Assembled(job, result) => self.assembled(uptime, job, result),
             Outcome::Recompressed(id, made) => self.recompressed(id, made),
+            Outcome::Postponed(job) => self.postponed(job),
             Outcome::Installed(release, result) => self.installed(now, release, result),
             Outcome::Withdrawn(class, result) => {
                 self.agenda.events.push_back(Event::Withdrawn { class });
@@ -147,13 +149,22 @@ impl State {
         false
     }
 
+    /// Without the memory to make a checkpoint, it is fetched as after any other failure.
+    fn postponed(&mut self, job: Recompress) {
+        let id = job.release.checkpoint.payload.id;
+        if job.memory_bytes > job.limit_bytes {
+            self.recompressed(id, None);
+        } else if self.payloads.partial(id).is_some_and(|partial| partial.stage == Stage::Finishing) {
+            self.agenda.queue(Task::Recompress(job));
+        }
+    }
+
     fn recompressed(&mut self, id: PayloadId, made: Option<Candidate>) {
         let Some(partial) = self.payloads.partial_mut(id).filter(|partial| partial.stage == Stage::Finishing) else {
             return;
         };
         partial.offer(made.as_slice());
         partial.stage = Stage::Collecting;
-        self.agenda.plan_is_stale = true;
         if made.is_none() {
             self.note_unmade(id);
         }
@@ -167,7 +178,7 @@ impl State {
             return;
         };
         match result {
-            Sealed::Unfinished(seal) => return self.agenda.jobs.resume(Task::Seal(seal)),
+            Sealed::Unfinished(seal) => self.agenda.jobs.resume(Task::Seal(seal)),
             Sealed::Stored(merkle_cap) => {
                 let (tree, received) = (std::mem::replace(&mut partial.tree, Tree::new(&spec)), partial.touched);
                 self.payloads.hold(spec, tree, merkle_cap, received, &mut self.agenda);
@@ -197,7 +208,6 @@ impl State {
                 self.unreadable(now, spec.id, &error);
             }
         }
-        self.agenda.plan_is_stale = true;
     }
 
     pub(super) fn payload_failed(&mut self, now: Uptime, id: PayloadId, fault: Fault) {

@@ -47,14 +47,14 @@ pub struct State {
 
 impl State {
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let Recovered { trust, floor, active, releases, payloads, journals, notes, boot } = recovered;
+        let Recovered { trust, floor, active, releases, payloads, journals, notes, boot, fatal } = recovered;
         let notes = notes.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default();
         let files = Files::restore(&releases, trust.epoch());
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
         let clock = Clock::new(notes.clock, boot, now);
         let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
         notes.remind(&mut catalog, &clock, now.uptime);
-        let mut agenda = Agenda::new(config.job_memory_bytes());
+        let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
         let find_spec = |id| {
             let releases = catalog.classes.values().flat_map(Class::known_releases);
@@ -62,8 +62,8 @@ impl State {
         };
         let urgency = Urgent { catalog: &catalog, wanted: &[] };
         let payloads = Payloads::restore(now.uptime, (payloads, journals), find_spec, &urgency, &mut agenda);
-        let (admission, mints, setbacks, wanted, planned_bytes) = Default::default();
-        let rng = Rng::with_seed(seed);
+        let (admission, mints, wanted, planned_bytes) = Default::default();
+        let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
         let mut state = Self {
             config,
             clock,

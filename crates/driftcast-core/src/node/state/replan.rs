@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::State;
 use crate::node::history::History;
 use crate::node::holding::{Holding, PayloadState};
-use crate::node::job::{Assemble, Origin, Task, Waypoint};
+use crate::node::job::{Assemble, Origin, Recompress, Task, Waypoint};
 use crate::node::library::Library;
 use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::routes::Route;
@@ -14,7 +14,7 @@ use crate::node::timers::Timer;
 use crate::parcel::Candidate;
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
-use crate::{ClassId, Now, Uptime, patch};
+use crate::{ClassId, Now, Uptime};
 
 impl State {
     pub fn replan_if_stale(&mut self, now: Now) {
@@ -41,7 +41,12 @@ impl State {
         let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
         partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class, offered));
         self.payloads.partial_tags = partial.iter().map(|(spec, _)| spec.id.tag()).collect();
-        chosen.sort_by_key(|(_, route)| std::cmp::Reverse(route.release.version));
+        // The newest goes first, unless an in-between release gave way to one that was then superseded in its turn.
+        chosen.sort_by_key(|(id, route)| {
+            let class = &self.catalog.classes[id];
+            let is_owed = class.work.has_given_way && class.targets().all(|it| it.version != class.work.building);
+            (!is_owed || class.fallback() != Some(&route.release), std::cmp::Reverse(route.release.version))
+        });
         for (class, route) in chosen {
             self.assemble_if_ready(now, class, route);
         }
@@ -53,9 +58,10 @@ impl State {
 
     fn forget_superseded(&mut self, now: Uptime) {
         let classes = &self.catalog.classes;
-        self.setbacks.retain_releases(|id, version| {
-            classes.get(&id).is_some_and(|class| class.targets().any(|target| target.version == version))
-        });
+        let is_target =
+            |id, version| classes.get(&id).is_some_and(|class| class.targets().any(|target| target.version == version));
+        self.setbacks.retain_releases(is_target);
+        self.agenda.jobs.cancel(|release| !is_target(release.class.id(), release.version));
         for class in self.catalog.classes.values_mut() {
             let (current, end) =
                 (class.releases().cloned().collect(), class.newest.as_ref().map(|newest| newest.position()));
@@ -113,40 +119,35 @@ impl State {
         let is_named = |release: &&Release| release.checkpoint.payload == *spec;
         let remaking = |release: &Release| {
             let recipe = plan::remaking(&library, class, release)?;
-            let compressing_bytes = patch::memory_to_reproduce(release.len as usize, spec.len as usize) as u64;
-            Some((recipe.least_memory_bytes(release.len) + release.len + compressing_bytes, recipe))
+            let limit_bytes = self.setbacks.job_limit_bytes(release, self.config.memory_bytes);
+            Some(Recompress { release: release.clone(), recipe, memory_bytes: 0, limit_bytes })
         };
-        let recipe = class.releases().filter(is_named).find_map(remaking);
+        let job = class.releases().filter(is_named).find_map(remaking);
         let prefix = library.prefix(spec);
         let new = || Holding::new(*spec, PayloadState::Partial(PartialPayload::new(spec).into()), 0);
         let Some(partial) = self.payloads.holdings.entry(spec.id).or_insert_with(new).partial_mut() else { return };
         partial.set_prefix(prefix);
         partial.offer(offered);
-        if let Some((memory_bytes, recipe)) =
-            recipe.filter(|_| partial.stage == Stage::Collecting && partial.candidate.is_none())
-        {
+        if let Some(job) = job.filter(|_| partial.stage == Stage::Collecting && partial.candidate.is_none()) {
             (partial.tried_recompressing, partial.stage) = (true, Stage::Finishing);
-            let fits = memory_bytes <= self.config.job_memory_bytes();
-            self.agenda.queue(Task::Recompress {
-                spec: *spec,
-                recipe: fits.then_some(recipe),
-                memory_bytes: if fits { memory_bytes } else { 0 },
-            });
+            self.agenda.queue(Task::Recompress(job));
         }
         self.payloads.advance(now.uptime, spec.id, &mut self.agenda);
     }
 
     fn assemble_if_ready(&mut self, now: Now, id: ClassId, route: Route) {
-        // Patches may need more than their lengths show, and with a fair share most jobs need not be run twice.
-        let memory_bytes = self.setbacks.memory_bytes(&route).max(self.config.job_memory_bytes() / 8);
+        let need = self.setbacks.need(&route, self.config.memory_bytes);
+        let limit_bytes = self.setbacks.job_limit_bytes(&route.release, self.config.memory_bytes);
         let (class, Route { release, origin, recipe, payloads, .. }) = (&self.catalog.classes[&id], route);
-        if class.work.busy
-            || self.setbacks.rejection(&release).is_some_and(|rejection| rejection.retry_at > now.uptime)
+        if self.setbacks.rejection(&release).is_some_and(|rejection| rejection.retry_at > now.uptime)
             || !payloads.iter().all(|spec| self.payloads.is_whole(spec.id))
             || !self.catalog.vouches_for(class, &release)
             || release.version.epoch() > self.files.saved_epoch
         {
             return;
+        }
+        if class.work.busy {
+            return self.overtake(id, &release);
         }
         if class.work.retry_at > now.uptime {
             return self.agenda.timers.set_by(Timer::Retry, class.work.retry_at);
@@ -158,14 +159,28 @@ impl State {
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);
         let lacks_checkpoint = !self.payloads.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
         let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;
-        self.catalog.classes.entry(id).and_modify(|class| class.work.busy = true);
+        self.catalog
+            .classes
+            .entry(id)
+            .and_modify(|class| (class.work.busy, class.work.building) = (true, release.version));
         self.agenda.queue(Task::Assemble(Assemble {
             release,
             origin,
             recipe,
             may_pause,
             pauses_at_checkpoint,
-            memory_bytes,
+            need,
+            limit_bytes,
         }));
+    }
+
+    /// Stops long work on an in-between release, such as its check, when a later release is ready to be made.
+    fn overtake(&mut self, id: ClassId, later: &Release) {
+        let Some(class) = self.catalog.classes.get_mut(&id) else { return };
+        let is_in_between = class.fallback().is_some_and(|fallback| fallback.version == class.work.building);
+        if is_in_between && later.version > class.work.building && !class.work.has_given_way {
+            class.work.has_given_way = true;
+            self.agenda.jobs.interrupt(|release| release.class == later.class);
+        }
     }
 }

@@ -41,10 +41,6 @@ pub enum Blocked<'a> {
 impl State {
     pub fn poll_job(&mut self) -> Option<Job> {
         let mut job = self.agenda.jobs.pop(&Urgent { catalog: &self.catalog, wanted: &self.wanted })?;
-        job.drop_if_superseded(|release| {
-            let class = self.catalog.classes.get(&release.class.id());
-            !class.is_some_and(|class| class.targets().any(|target| target == release))
-        });
         job.supply_solved_block(|id, block| self.payloads.partial(id)?.solved(block).cloned());
         Some(job)
     }

@@ -3,11 +3,12 @@
 //! These formats choose matches by adaptive prices, so only the same code and settings give the same bytes. The
 //! issuer searches for the settings, and the patch names them.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 
 use liblzma::stream::{Filters, LzmaOptions, PRESET_EXTREME, Stream};
 use zstd::zstd_safe::CParameter::{ChecksumFlag, CompressionLevel};
 
+use crate::cancel::Cancellable;
 use crate::patch::matcher::common_prefix;
 use crate::patch::{PatchError, take};
 
@@ -141,7 +142,7 @@ impl<'a> Settings<'a> {
                 } else {
                     let mut encoder = zstd::Encoder::with_context(out, &mut context);
                     encoder.set_pledged_src_size((input != ZstdInput::Stream).then_some(content.len() as u64))?;
-                    encoder.write_all(content)?;
+                    io::copy(&mut Cancellable(content), &mut encoder)?;
                     encoder.finish()?;
                 }
                 Ok(context.sizeof())
@@ -149,7 +150,8 @@ impl<'a> Settings<'a> {
             Self::Xz { preset, is_extreme, head, tail } => {
                 let options = LzmaOptions::new_preset(u32::from(preset) | if is_extreme { PRESET_EXTREME } else { 0 })?;
                 let stream = Stream::new_raw_encoder(Filters::new().lzma2(&options))?;
-                io::copy(&mut head.chain(liblzma::bufread::XzEncoder::new_stream(content, stream)).chain(tail), out)?;
+                let block = liblzma::bufread::XzEncoder::new_stream(BufReader::new(Cancellable(content)), stream);
+                io::copy(&mut head.chain(block).chain(tail), out)?;
                 // The hash table is twice the dictionary. The window and the tree are touched only as they fill.
                 let dictionary = 1usize << XZ_DICTIONARY_LOGS[usize::from(preset)];
                 Ok(2 * dictionary + 10 * content.len().min(dictionary) + (1 << 20))

@@ -18,9 +18,9 @@ use crate::{MAX_BUNDLE_BYTES, encoding};
 use library::Settings;
 
 /// A checkpoint is what a device falls back on, so it must expand in little memory.
-pub(super) const MAX_CHECKPOINT_CONTENT_BYTES: usize = 8 << 20;
+const MAX_CHECKPOINT_CONTENT_BYTES: usize = 8 << 20;
 /// Few real files compress to less than this fraction.
-pub(super) const TYPICAL_RATIO: usize = 16;
+const TYPICAL_RATIO: usize = 16;
 /// The header gives memory in this unit, so that it takes one byte.
 const MEMORY_UNIT_BYTES: usize = 1 << 20;
 
@@ -42,6 +42,8 @@ struct Unwrapped {
     pieces: Vec<u8>,
     /// How much of the bundle was wrapped.
     wrapped_bytes: usize,
+    /// Whether a wrapper lies inside another, so that wrapping holds a second copy of the content.
+    is_nested: bool,
 }
 
 /// `content` is what [`library::decode`] found in `bundle`.
@@ -49,6 +51,7 @@ fn unwrap(bundle: &[u8], content: Option<&[u8]>) -> Unwrapped {
     let found = pieces::unwrap(content.unwrap_or(bundle), max_content_bytes(bundle.len()));
     Unwrapped {
         wrapped_bytes: if content.is_some() { bundle.len() } else { found.wrapped_bytes },
+        is_nested: found.is_nested || content.is_some(),
         pieces: found.pieces,
     }
 }
@@ -78,13 +81,13 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Patch> {
     if from.wrapped_bytes + to.wrapped_bytes == 0 {
         return None;
     }
-    let is_mostly_wrapped = to.wrapped_bytes > new.len() / 2;
+    let (is_mostly_wrapped, copies) = (to.wrapped_bytes > new.len() / 2, 1 + usize::from(to.is_nested));
     let (from, to) = (from.pieces, to.pieces);
     let inner = differ::diff(&from, &to);
     let stages = [
         2 * from.len(),
         from.len() + memory_to_apply(from.len(), &inner, to.len()),
-        2 * to.len() + library_bytes + new.len(),
+        copies * to.len() + library_bytes + new.len(),
     ];
     drop((from, to));
     let bytes = seal(stages.into_iter().max()?, settings, &inner);
@@ -92,17 +95,27 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Patch> {
     apply(old, &[&bytes], new.len()).is_ok_and(|result| result == new).then_some(Patch { bytes, is_unrivalled })
 }
 
-/// A checkpoint of the unwrapped bundle, if that is worth a device's time.
-pub(super) fn compress(bundle: &[u8]) -> Option<Vec<u8>> {
+/// About the most that [`compress`] unwraps `bundle` to, or 0 if it does not try.
+pub(super) fn likely_content_bytes(bundle: &[u8]) -> usize {
     if bundle.len() > 2 * MAX_CHECKPOINT_CONTENT_BYTES || !pieces::has_wrapper(bundle) {
+        return 0;
+    }
+    // Base64 shrinks as it is undone, and what a signed token compresses is small.
+    let ratio = if deflate::find(bundle, 0).is_some() { TYPICAL_RATIO } else { 1 };
+    MAX_CHECKPOINT_CONTENT_BYTES.min(ratio * bundle.len()).max(bundle.len())
+}
+
+/// A checkpoint of the unwrapped bundle, if that is worth a device's time.
+pub(super) fn compress(bundle: &[u8], max_model_bytes: usize) -> Option<Vec<u8>> {
+    if likely_content_bytes(bundle) == 0 {
         return None;
     }
     let found = pieces::unwrap(bundle, MAX_CHECKPOINT_CONTENT_BYTES);
     if found.wrapped_bytes < bundle.len() / 2 || found.pieces.len() > MAX_CHECKPOINT_CONTENT_BYTES {
         return None;
     }
-    let inner = whole::compress(&found.pieces);
-    let memory = whole::memory(&inner).ok()?.max(2 * found.pieces.len() + bundle.len());
+    let inner = whole::compress_with(&found.pieces, max_model_bytes);
+    let memory = memory_to_apply(0, &inner, usize::MAX).max(2 * found.pieces.len() + bundle.len());
     drop(found);
     let rival_len = whole::compress_quickly(bundle).len();
     Some(seal(memory, Settings::None, &inner)).filter(|checkpoint| checkpoint.len() < rival_len - rival_len / 32)
@@ -124,6 +137,10 @@ pub(super) fn memory(mut body: &[u8]) -> Result<usize, PatchError> {
 pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec<u8>, PatchError> {
     let (mut pieces, mut settings) = (unwrap_old(old).pieces, Settings::None);
     for (index, mut patch) in patches.iter().copied().enumerate() {
+        // Cancelled unwrapping leaves the wrong pieces, which no patch may build on.
+        if crate::is_cancelled() {
+            return Err(PatchError::WrongBase);
+        }
         let (_form, _memory): (u8, usize) = take(&mut patch)?;
         settings = Settings::read(&mut patch)?;
         let len = if index + 1 == patches.len() { max_len } else { MAX_BUNDLE_BYTES as usize };

@@ -25,6 +25,7 @@ pub(super) struct Found {
     /// How much of the outermost layer was wrapped.
     pub wrapped_bytes: usize,
     pub recipe_bytes: usize,
+    pub is_nested: bool,
     /// Whether something stayed wrapped for lack of room.
     pub ran_out: bool,
 }
@@ -46,6 +47,7 @@ pub(super) fn has_wrapper(bytes: &[u8]) -> bool {
 pub(super) fn unwrap(bytes: &[u8], room: usize) -> Found {
     let mut unwrapper = Unwrapper { found: Found::default(), room };
     unwrapper.layer(bytes, 0);
+    unwrapper.found.pieces.shrink_to_fit();
     unwrapper.found
 }
 
@@ -69,6 +71,7 @@ impl Unwrapper {
             let mut from = start + 1;
             if let Some(undone) = undo(&bytes[start..], &mut self.room) {
                 self.found.wrapped_bytes += if depth == 0 { undone.len } else { 0 };
+                self.found.is_nested |= depth > 0;
                 self.found.recipe_bytes += undone.recipe.len();
                 encoding::append(&mut self.found.pieces, &(Plain(&bytes[plain_start..start]), kind));
                 encoding::append(&mut self.found.pieces, &Plain(&undone.recipe));

@@ -113,18 +113,28 @@ fn golden_wrappers_are_undone_and_redone_the_same_on_every_machine() {
         format!("{}:{}", digest(&unwrap_old(bundle).pieces), digest(&patch::compress(bundle)))
     });
     let expected = [
-        "dfb81a6b030f2773:b7c94eb81e794530",
-        "ebd719b896a924f0:1ab411eb49e45e92",
-        "7d5616091312f42d:49714f24a3465d87",
-        "b41f2f3009f36c84:37e515f4fc798d2e",
-        "e61a51ca5637951f:4c85c287de3288bf",
-        "fae86d49a285aa38:cca1a36ec3d8fd9b",
+        "dfb81a6b030f2773:228bb576a41eae51",
+        "ebd719b896a924f0:6a0f0dfec6c66513",
+        "7d5616091312f42d:ef716c87ebee8889",
+        "b41f2f3009f36c84:a06c497d5ec73794",
+        "e61a51ca5637951f:df47be373abc2ce2",
+        "fae86d49a285aa38:5aedb6c75fe77c69",
         "1fd90c9b8704164f:19d30f14f19dee71",
         "1fd90c9b8704164f:f2c34d2f999640a3",
-        "17f0efd9c9f9937f:64869e71cb3195c0",
-        "6a7fb1caf3c88278:00bcd2503b728a63",
+        "17f0efd9c9f9937f:b2a30cb188c7580b",
+        "6a7fb1caf3c88278:3c27254706f8db12",
     ];
     assert_eq!(digests.collect::<Vec<_>>(), expected);
+    // The first release of format 2 made these, with a larger model.
+    for (bundle, expected) in [(SAMPLES[0], "b7c94eb81e794530"), (&texts[0], "64869e71cb3195c0")] {
+        assert!(patch::reproduce(bundle, |checkpoint| digest(checkpoint) == expected).is_some());
+    }
+}
+
+#[test]
+fn a_checkpoint_stays_wrapped_if_the_smallest_device_could_not_wrap_it_again() {
+    let forms = [1 << 20, 7 << 20].map(|len| patch::compress(&gzip(&prose(len), 1))[0] == FORM_WRAPPED);
+    assert_eq!(forms, [true, false]);
 }
 
 #[test]

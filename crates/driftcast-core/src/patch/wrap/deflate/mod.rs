@@ -127,7 +127,7 @@ fn describe(bytes: &[u8], content: &[u8], profile: usize) -> Option<Vec<u8>> {
     let mut model = Model::new(content, profile, 0);
     let (mut blocks, mut corrections, mut gap) = (Vec::new(), Vec::new(), 0usize);
     while !block.is_last {
-        block.read(&mut reader)?;
+        block.read(&mut reader).filter(|()| !crate::is_cancelled())?;
         block.describe(&mut blocks);
         if block.kind == Kind::Stored {
             model.skip(block.tokens.len());
@@ -159,7 +159,7 @@ pub(super) fn redo(recipe: &[u8], content: &[u8], out: &mut Vec<u8>, max_len: us
     let (mut writer, mut block) = (BitWriter::new(out), Block::default());
     while !block.is_last {
         let count = block.read_description(&mut blocks).filter(|count| *count <= MAX_BLOCK_TOKENS);
-        let count = count.ok_or(PatchError::Malformed)?;
+        let count = count.filter(|_| !crate::is_cancelled()).ok_or(PatchError::Malformed)?;
         if block.kind == Kind::Stored {
             let stored = model.rest().get(..count).ok_or(PatchError::Malformed)?;
             block.tokens.extend(stored.iter().copied().map(Token::Literal));

@@ -1,0 +1,184 @@
+//! Devices with little memory, and the work that gives way to urgent or later work.
+
+use driftcast_core::node::{ClassState, Config, Job, JobKind, Lane};
+use driftcast_core::storage::Key;
+
+use crate::rig::*;
+
+fn device(signer: &Signer, memory_mb: u64) -> Device {
+    Device::with_config(signer, 1, radio(1400), Config { memory_bytes: memory_mb * 1_000_000, ..Config::default() })
+}
+
+fn text(seed: u64, len: usize) -> Vec<u8> {
+    noise(seed, len).iter().map(|byte| b'a' + byte % 16).collect()
+}
+
+/// Versions of a compressed file, whose patches take about 22 MB.
+fn compressed(seed: u64, count: usize) -> Vec<Vec<u8>> {
+    let mut content = text(seed, 6_000_000);
+    let next = |_| {
+        content.splice(1_000..1_000, *b"a new rule");
+        zstd::bulk::compress(&content, 3).unwrap()
+    };
+    (0..count).map(next).collect()
+}
+
+/// Runs every job but those that `is_held` picks, and returns those.
+fn work_but(device: &mut Device, is_held: impl Fn(&Job) -> bool) -> Vec<Job> {
+    let mut held = Vec::new();
+    while let Some(job) = device.node.poll_job() {
+        if is_held(&job) { held.push(job) } else { finish(device, job) }
+    }
+    held
+}
+
+fn finish(device: &mut Device, job: Job) {
+    device.node.finish(device.now, job.run_until_cancelled(&device.disk));
+}
+
+#[test]
+fn the_smallest_device_patches_a_bundle_larger_than_its_memory_from_its_own_version_or_the_checkpoint() {
+    for mut bundle in [text(1, 24_000_000), noise(1, 8_000_000), text(2, 8_000_000)] {
+        let mut signer = Signer::new(1400, 0);
+        let first = signer.whole("maps", &bundle, false);
+        let (mut old, mut last) = (device(&signer, 32).holding(&first), first.clone());
+        for step in 1..3 {
+            bundle.splice(step * 3_000_000..step * 3_000_000 + 7, text(9, 40));
+            last = signer.step("maps", &bundle, false);
+            old = old.holding(&last);
+            assert!(old.has(&last), "{:?}", old.status("maps"));
+        }
+        let new = device(&signer, 32).holding(&last);
+        assert!(new.has(&last), "{:?}", new.status("maps"));
+    }
+}
+
+#[test]
+fn a_damaged_base_is_found_out_when_the_versions_stay_on_the_disk() {
+    let (mut signer, mut bundle) = (Signer::new(1400, 0), noise(1, 12_000_000));
+    let first = signer.whole("maps", &bundle, false);
+    let device = device(&signer, 32).holding(&first);
+    device.files().active.get_mut(&name("maps")).unwrap().1 = noise(2, bundle.len()).into();
+    bundle[7] ^= 1;
+    let second = signer.step("maps", &bundle, false);
+    let device = device.holding(&second);
+    assert!(device.has(&second), "{:?}", device.status("maps"));
+    assert_eq!(device.node.counters().damaged_files, 1);
+}
+
+#[test]
+fn a_patch_that_needs_too_much_memory_gives_way_to_the_checkpoint_or_is_reported_and_blocks_nothing() {
+    let (mut signer, versions) = (Signer::new(1400, 0), compressed(1, 3));
+    let first = signer.whole("maps", &versions[0], false);
+    let mut small = device(&signer, 32).holding(&first);
+    let second = signer.step_and_checkpoint("maps", &versions[1]);
+    let mut holder = Device::new(&signer, 2, radio(1400)).holding(&second);
+    fetch(&mut holder, &mut small, &second, 0.0, 120.0);
+    assert!(small.node.counters().symbols_accepted > 2_000, "it came by the checkpoint");
+
+    // No issuer makes such a release any more.
+    let (third, urgent) = (signer.step("maps", &versions[2], false), signer.whole("list", b"DENY 17", true));
+    let small = small.holding(&third).holding(&urgent);
+    let status = small.status("maps");
+    assert!(small.has(&second) && small.has(&urgent) && status.state == ClassState::NoRoom);
+    assert!(small.files().objects.contains_key(&Key::Payload(third.payloads[1].0.id)), "it is still relayed");
+    let short_bytes: u64 = status.note.unwrap().split(' ').find_map(|word| word.parse().ok()).unwrap();
+    let enough = device(&signer, 32 + short_bytes.div_ceil(1_000_000)).holding(&second).holding(&third);
+    assert!(enough.has(&third), "{:?}", enough.status("maps"));
+}
+
+#[test]
+fn a_job_that_the_program_died_in_is_not_given_that_memory_again() {
+    let (mut signer, versions) = (Signer::new(1400, 0), compressed(1, 2));
+    let first = signer.whole("maps", &versions[0], false);
+    let mut device = device(&signer, 128).holding(&first);
+    let second = signer.step_and_checkpoint("maps", &versions[1]);
+    let mut parcel = second.parcel();
+    parcel.payloads.remove(0);
+    device.node.import(device.now, parcel);
+    let risky = work_but(&mut device, |job| job.memory_risk().is_some());
+    assert_eq!(risky[0].memory_risk(), Some((&name("maps"), second.release.version)));
+
+    device.fatal = vec![(name("maps"), second.release.version)];
+    device.restart();
+    assert!(device.has(&first));
+    assert!(device.holding(&second).has(&second));
+}
+
+#[test]
+fn long_patches_hold_up_no_urgent_release_whether_it_needs_a_worker_or_their_memory() {
+    let (mut signer, versions) = (Signer::new(1400, 0), compressed(1, 2));
+    let classes = ["a", "b", "c", "rules"];
+    let first = classes.map(|class| signer.whole(class, &versions[0], false));
+    let second = classes.map(|class| signer.step(class, &versions[1], class == "rules"));
+    let list = signer.whole("list", &text(3, 50_000), true);
+    for (memory_mb, patched_at_once) in [(100, 2), (48, 1)] {
+        let mut device = first.iter().fold(device(&signer, memory_mb), Device::holding);
+        second[..3].iter().for_each(|published| drop(device.node.import(device.now, published.parcel())));
+        let is_long = |job: &Job| job.memory_risk().is_some() && !job.is_urgent();
+        let long = work_but(&mut device, is_long);
+        assert_eq!(long.len(), patched_at_once);
+
+        device.node.import(device.now, list.parcel());
+        assert!(work_but(&mut device, is_long).is_empty() && device.has(&list));
+
+        device.node.import(device.now, second[3].parcel());
+        assert!(work_but(&mut device, is_long).is_empty());
+        let had_room = device.has(&second[3]);
+        assert_eq!(had_room, memory_mb == 100);
+        long.into_iter().for_each(|job| finish(&mut device, job));
+        let later = work_but(&mut device, is_long);
+        assert!(device.has(&second[3]));
+        assert_eq!(
+            second[..3].iter().any(|published| device.has(published)),
+            had_room,
+            "only a lack of memory cancels"
+        );
+        later.into_iter().for_each(|job| finish(&mut device, job));
+        device.work();
+        assert!(second.iter().all(|published| device.has(published)));
+    }
+}
+
+#[test]
+fn patching_to_a_superseded_version_is_cancelled() {
+    let (mut signer, versions) = (Signer::new(1400, 0), compressed(1, 2));
+    let first = signer.whole("maps", &versions[0], false);
+    let (second, third) = (signer.step("maps", &versions[1], false), signer.whole("maps", b"DENY ALL", true));
+    let mut device = device(&signer, 1000).holding(&first);
+    device.node.import(device.now, second.parcel());
+    let stale = work_but(&mut device, |job| job.kind() == JobKind::Assemble).remove(0);
+    device.node.import(device.now, third.parcel());
+    work_but(&mut device, |_| false);
+    finish(&mut device, stale);
+    let next = device.node.poll_job().unwrap();
+    assert_eq!(next.kind(), JobKind::Remove, "it made no version to go on from");
+    finish(&mut device, next);
+    device.work();
+    assert!(device.has(&third));
+}
+
+#[test]
+fn the_check_of_an_urgent_version_gives_way_to_a_later_one_but_a_storm_does_not_stop_every_check() {
+    for (count, first_active) in [(2, 1), (5, 0)] {
+        let mut signer = Signer::new(1400, 0);
+        let mut device = Device::new(&signer, 1, radio(1400));
+        device.files().has_checks = true;
+        let (mut check, mut versions, mut activated) = (None, Vec::new(), Vec::new());
+        for number in 0..=count {
+            if number < count {
+                versions.push(signer.whole("list", &[number], true));
+                device.node.import(device.now, versions[number as usize].parcel());
+            }
+            // Each check ends only after the next release has come.
+            let begun = work_but(&mut device, |job| job.lane() == Lane::Outside).pop();
+            check.take().into_iter().for_each(|job| finish(&mut device, job));
+            check = begun.or(work_but(&mut device, |job| job.lane() == Lane::Outside).pop());
+            activated.extend(versions.iter().position(|published| device.has(published)));
+        }
+        assert_eq!(activated.first(), Some(&first_active));
+        check.into_iter().for_each(|job| finish(&mut device, job));
+        device.work();
+        assert!(device.has(versions.last().unwrap()));
+    }
+}
