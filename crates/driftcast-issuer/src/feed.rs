@@ -46,7 +46,7 @@ impl Heard {
 
     /// Whether the issuer should hear of the node again after `event`.
     pub fn changes_with(event: &Event) -> bool {
-        matches!(event, Event::Learned { .. } | Event::Rotated { .. })
+        matches!(event, Event::Learned { .. } | Event::Rotated { .. } | Event::Contradicted)
     }
 
     /// [`Self::of`] the node, if `event` changed it.

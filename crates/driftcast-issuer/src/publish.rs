@@ -259,6 +259,7 @@ impl Issuer {
             len: bundle.len() as u64,
             sha256: sha256(&bundle),
             repeats: None,
+            lineage: Default::default(),
             retires,
             delivery: built.delivery.clone(),
         };

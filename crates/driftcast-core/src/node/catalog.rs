@@ -29,6 +29,10 @@ pub struct Catalog {
     /// Why a statement that the fleet's keys signed could not be read.
     pub unreadable: Option<StatementError>,
     pub digest: [u8; 4],
+    /// Another root for the newest epoch. Devices that took it refuse every statement of this one's keys.
+    pub twin_root: Option<Statement>,
+    /// Whether the node takes no class, as the issuer's does.
+    is_issuers: bool,
 }
 
 impl Catalog {
@@ -49,6 +53,8 @@ impl Catalog {
             enrolled: floor.enrolled,
             unreadable: None,
             digest: [0; 4],
+            twin_root: None,
+            is_issuers: config.classes.as_ref().is_some_and(|classes| classes.is_empty()),
         };
         for (name, version) in &floor.versions {
             catalog.entry(name, config).floor = Some(*version);
@@ -110,7 +116,7 @@ impl Catalog {
             }
             class.vouched = None;
         }
-        (self.heartbeat, self.fresh_heartbeat, self.unreadable) = (None, None, None);
+        (self.heartbeat, self.fresh_heartbeat, self.unreadable, self.twin_root) = (None, None, None, None);
         self.refresh();
     }
 
@@ -139,15 +145,41 @@ impl Catalog {
 
     /// Takes a statement as its class's [rival](Class::rival), or returns `None` if its head shows it to be none. The
     /// head's signature must have been checked.
-    pub fn take_rival(&mut self, statement: &Statement) -> Option<Result<(), StatementError>> {
+    pub fn take_rival(&mut self, statement: &Statement) -> Option<Result<Release, StatementError>> {
         let head = statement.head();
         let lead = ReleaseLead::peek(&head).filter(|_| head.kind == Kind::Release)?;
-        let class = self.classes.get_mut(&ClassId::of(lead.class)).filter(|class| class.may_be_rival(&head))?;
+        let class = self.classes.get_mut(&ClassId::of(lead.class)).filter(|class| class.may_be_rival(&head, lead))?;
         Some(Release::open(&self.trust, statement).and_then(|release| {
             let contradicts =
                 class.name == release.class && class.newest.iter().any(|newest| !newest.may_follow(&release));
-            contradicts.then(|| class.rival = Some(release)).ok_or(NO_RIVAL)
+            contradicts.then(|| class.rival.insert(release).clone()).ok_or(NO_RIVAL)
         }))
+    }
+
+    fn may_be_twin_root(&self, head: &Head<'_>) -> bool {
+        let [_, .., newest] = self.trust.roots() else { return false };
+        self.twin_root.is_none() && head.version.epoch() == self.trust.epoch() && !head.is_like(&newest.head())
+    }
+
+    /// Takes a root of the newest epoch, if it is valid and differs in more than its seal.
+    pub fn take_twin_root(&mut self, statement: &Statement) -> Result<(), StatementError> {
+        let earlier = &self.trust.roots()[..self.trust.roots().len() - 1];
+        let twin = Trust::from_roots(earlier.iter().chain([statement]).cloned())?;
+        (!twin.continues(&self.trust)).then(|| self.twin_root = Some(statement.clone())).ok_or(NO_RIVAL)
+    }
+
+    /// Notes that the driver has handed over this statement.
+    pub fn note_imported(&mut self, statement: &Statement) {
+        for class in self.classes.values_mut() {
+            class.is_newest_imported |= class.newest.as_ref().is_some_and(|newest| newest.statement() == statement);
+        }
+    }
+
+    /// Whether a class's newest release may go on a one-way link. A thief cannot reach the issuer's beam, so of what the
+    /// issuer's node has only heard, it lends the beam to a delegate's releases alone.
+    pub fn may_beam(&self, class: &Class) -> bool {
+        let is_delegates = |release: &Release| self.trust.signer_of(release).is_some_and(|key| !key.classes.is_empty());
+        !self.is_issuers || class.is_newest_imported || class.newest.iter().all(is_delegates)
     }
 
     /// The active releases that the device keeps against the issuer's word. The issuer may have forgotten them.
@@ -182,10 +214,10 @@ impl Catalog {
                 head.version <= class.active_version()
                     || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
             });
-            (is_superseded || !self.upholds(head, lead)) && !class.is_some_and(|class| class.may_be_rival(head))
+            (is_superseded || !self.upholds(head, lead)) && !class.is_some_and(|class| class.may_be_rival(head, lead))
         };
         match head.kind {
-            Kind::Root => head.version.epoch() <= self.trust.epoch(),
+            Kind::Root => head.version.epoch() <= self.trust.epoch() && !self.may_be_twin_root(head),
             Kind::Release => ReleaseLead::peek(head).is_none_or(is_old_release),
             _ if head.version.epoch() < self.trust.epoch() => true,
             Kind::Heartbeat => head.version <= self.heartbeat_counter(),

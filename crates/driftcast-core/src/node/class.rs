@@ -5,7 +5,7 @@ use super::dates::Dates;
 use super::history::History;
 use super::job::Waypoint;
 use crate::payload::PayloadId;
-use crate::statement::{Head, Release};
+use crate::statement::{Head, Release, ReleaseLead};
 use crate::{ClassName, Timestamp, Uptime, Version};
 
 /// How long an in-between release that made no progress is refused, so that others get a turn.
@@ -31,9 +31,10 @@ pub struct Class {
     /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
     pub fallback: Option<(Release, Uptime)>,
     pub history: History,
-    /// In a class that is only relayed, as all are at the issuer: a release that contradicts the newest, for which some
-    /// device refuses that. It is shown to the driver, and is neither fetched nor passed on.
+    /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
     pub rival: Option<Release>,
+    /// Whether the driver has imported the newest release, wherever the node first heard it.
+    pub is_newest_imported: bool,
     /// The last version that a heartbeat gave for this class while it was active here, and that heartbeat's time.
     pub confirmed: Option<(Version, Timestamp)>,
     pub dates: Dates,
@@ -86,6 +87,7 @@ impl Class {
             fallback: None,
             history: History::default(),
             rival: None,
+            is_newest_imported: false,
             confirmed: None,
             dates: Dates::default(),
             work: Work::default(),
@@ -122,13 +124,20 @@ impl Class {
         self.bounds.iter().all(|bound| release.may_follow(bound))
     }
 
-    /// Whether a head may be a better rival than the one known: the newest's version on another statement, or a
-    /// version of an older epoch that is above what the newest repeats.
-    pub fn may_be_rival(&self, head: &Head<'_>) -> bool {
-        let Some(newest) = self.newest.as_ref().filter(|_| !self.takes) else { return false };
+    /// Whether a head may be a better rival than the one known. Every node takes a release with an urgent version that
+    /// the newest leaves out, unless it would activate that. A node that only relays the class, as the issuer's does,
+    /// also takes the newest's version on another statement, and an older epoch's that is above what the newest repeats.
+    pub fn may_be_rival(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
+        let Some(newest) = &self.newest else { return false };
+        let is_left_out = lead.urgent > newest.urgent
+            && head.version < newest.version
+            && head.version.epoch() == newest.version.epoch()
+            && !self.lacks_urgent(lead.urgent)
+            && self.active_version() != head.version;
         let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());
         let is_forgotten = head.version > newest.decision() && head.version.epoch() < newest.version.epoch();
-        (is_forgotten || is_twin()) && self.rival.as_ref().is_none_or(|rival| head.version > rival.version)
+        (is_left_out || (!self.takes && (is_forgotten || is_twin())))
+            && self.rival.as_ref().is_none_or(|rival| head.version > rival.version)
     }
 
     /// Whether the class counts against the limit of 64.
@@ -174,7 +183,7 @@ impl Class {
                 self.cooling.truncate(MAX_COOLING);
             }
         } else if let Some(old) = self.newest.replace(release) {
-            self.rival = None;
+            (self.rival, self.is_newest_imported) = (None, false);
             if self.lacks_urgent(old.urgent) {
                 self.fallback.get_or_insert((old, now));
             }

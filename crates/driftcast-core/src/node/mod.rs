@@ -55,7 +55,8 @@ use crate::{ClassName, Now, Uptime, Version};
 /// What an operator chooses for a node.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// The classes to activate, or `None` for all. Others are relayed if they fit.
+    /// The classes to activate, or `None` for all. Others are relayed if they fit. A node that takes no class is an
+    /// issuer's: on a one-way link it sends only the releases that were imported into it, and those of delegates.
     pub classes: Option<BTreeSet<ClassName>>,
     /// The most that the node may have on disk.
     pub storage_cap_bytes: u64,
@@ -80,6 +81,8 @@ pub enum Event {
         /// Its version.
         version: Version,
     },
+    /// The node has heard a [rival release](Node::rival_releases) or a [twin root](Node::twin_root).
+    Contradicted,
     /// The active bundle was damaged, and is out of sight until it has been rebuilt.
     Withdrawn {
         /// Its class.
@@ -291,10 +294,15 @@ impl Node {
         self.state.catalog.classes.values().filter_map(|class| class.newest.as_ref())
     }
 
-    /// Releases that contradict the newest of a class which this node only relays: another bundle with its version, or
-    /// a later decision than the one that it repeats. Their keys may since have been revoked.
+    /// Releases that contradict the newest of their class: one with an urgent version that it leaves out, another bundle
+    /// with its version, or a later decision than the one that it repeats. Their keys may since have been revoked.
     pub fn rival_releases(&self) -> impl Iterator<Item = &Release> {
         self.state.catalog.classes.values().filter_map(|class| class.rival.as_ref())
+    }
+
+    /// A second valid root for the newest epoch, if one has been heard.
+    pub fn twin_root(&self) -> Option<&crate::statement::Statement> {
+        self.state.catalog.twin_root.as_ref()
     }
 
     /// The newest heartbeat of the current epoch.

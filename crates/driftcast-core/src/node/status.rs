@@ -180,6 +180,12 @@ impl Sources<'_> {
     fn dispute(&self, class: &Class) -> Option<String> {
         if let Some(newest) = class.newest.as_ref().filter(|newest| !class.admits(newest)) {
             let (version, decision) = (newest.version, newest.decision());
+            if let Some(urgent) = class.bounds.iter().map(|bound| bound.urgent).find(|urgent| *urgent > newest.urgent) {
+                return Some(format!(
+                    "version {version} only repeats or follows versions before the urgent version {urgent}, which this \
+                     device keeps; publish the class again, urgently"
+                ));
+            }
             return Some(format!(
                 "version {version} only repeats version {decision}, and this device has had a later decision, which it \
                  keeps; publish the class again"

@@ -4,7 +4,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use super::fields::Fields;
-use super::{Delivery, Head, Kind, SecretKey, Statement, StatementError, Trust, Unstamped, require};
+use super::{Delivery, Head, Kind, Lineage, Rank, SecretKey, Statement, StatementError, Trust, Unstamped, require};
 use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
 
 /// The ids of a release's fields. Both are critical.
@@ -30,6 +30,8 @@ pub struct ReleaseBody {
     pub repeats: Option<Version>,
     /// The class ends: devices remove its bundle. The release's own bundle is empty.
     pub retires: bool,
+    /// The decisions that it replaces.
+    pub lineage: Lineage,
     /// How the bundle travels.
     pub delivery: Delivery,
 }
@@ -74,13 +76,14 @@ impl ReleaseBody {
         self.repeats.unwrap_or(self.version)
     }
 
-    /// Whether a device that has had `floor` may move to this release. Neither the version nor the decision may go
-    /// back, and one decision has one outcome.
+    /// Whether a device that has had `floor` may move to this release, by [`Rank::may_follow`].
     pub fn may_follow(&self, floor: &Self) -> bool {
-        let is_later = self.version > floor.version && self.decision() > floor.decision();
-        let is_same =
-            self.decision() == floor.decision() && (self.sha256, self.retires) == (floor.sha256, floor.retires);
-        is_later || (is_same && self.version >= floor.version)
+        self.rank().may_follow(&floor.rank())
+    }
+
+    fn rank(&self) -> Rank<([u8; 32], bool)> {
+        let content = (self.sha256, self.retires);
+        Rank { version: self.version, decision: self.decision(), urgent: self.urgent, content }
     }
 
     /// The body in the newest format.
@@ -92,6 +95,7 @@ impl ReleaseBody {
         self.delivery.write(&mut out, &mut fields);
         fields.put(REPEATS, self.repeats);
         fields.put(RETIRES, self.retires.then_some(()));
+        self.lineage.write(self.decision(), &mut fields);
         fields.write(&mut out);
         out
     }
@@ -106,10 +110,11 @@ impl ReleaseBody {
             encoding::take(&mut bytes).ok_or(StatementError::Malformed)?;
         let (delivery, mut fields) = Delivery::read(format, bytes)?;
         let (repeats, retires) = (fields.take(REPEATS)?, fields.take::<()>(RETIRES)?.is_some());
+        let lineage = Lineage::read(repeats.unwrap_or(version), &mut fields)?;
         fields.refuse_critical()?;
         let issued = Timestamp(version.counter().wrapping_sub(early as u64));
         let (class, urgent) = class.parse().ok().zip(urgent_of(version, back)).ok_or(StatementError::Malformed)?;
-        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, delivery })
+        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, delivery })
     }
 
     fn validate(&self) -> Result<(), StatementError> {

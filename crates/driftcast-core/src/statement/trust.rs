@@ -4,7 +4,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Head, Heartbeat, Kind, Release, RootBody, RootDraft, SecretKey, Signer, Statement, StatementError};
+use super::{
+    Head, Heartbeat, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement, StatementError,
+};
 use crate::Version;
 
 /// A hash of the fleet's first root. Every signature covers it.
@@ -93,6 +95,11 @@ impl Trust {
     pub fn verify_heartbeat(&self, statement: &Statement) -> Result<Heartbeat, StatementError> {
         self.check_kind(statement, Kind::Heartbeat)?;
         Heartbeat::open(statement)
+    }
+
+    /// The key that signed a release, as the root of its epoch lists it.
+    pub fn signer_of(&self, release: &Release) -> Option<&ReleaseKey> {
+        self.root_at(release.version.epoch()).ok()?.release_keys.get(usize::from(release.statement().head().signer))
     }
 
     /// Whether a release still counts under the newest root. One of an older epoch does if every later root lists its

@@ -233,3 +233,75 @@ fn statements_of_format_1_still_verify() {
     let heartbeat = trust.verify_heartbeat(&statement("heartbeat: ")).unwrap();
     assert!(heartbeat.listing(release.class.id()).unwrap().names(&release));
 }
+
+/// An urgent release, and an ordinary one with a higher version whose signer did not know of it.
+fn forked(signer: &mut Signer) -> (Published, Published) {
+    let mut unaware = Signer::new(1400, 4);
+    unaware.time.0 += 5;
+    (signer.whole("list", b"deny 17", true), unaware.whole("list", b"allow 17", false))
+}
+
+#[test]
+fn a_device_keeps_its_urgent_version_against_a_release_that_leaves_it_out() {
+    let mut signer = Signer::new(1400, 4);
+    let (deny, allow) = forked(&mut signer);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&deny).holding(&allow);
+    for _ in 0..2 {
+        let status = truck.status("list");
+        assert!(truck.has(&deny) && status.state == ClassState::Disputed);
+        assert!(status.note.unwrap().contains(&format!("urgent version {}", deny.release.version)));
+        truck.restart();
+    }
+    signer.time.0 += 10;
+    let later = signer.whole("list", b"deny 17, allow 18", false);
+    assert!(truck.holding(&later).has(&later));
+}
+
+#[test]
+fn a_defended_release_reaches_the_issuer_through_a_device_that_has_taken_its_rival() {
+    for kind in [LinkKind::Wire, LinkKind::Shared] {
+        let (mut signer, link) = (Signer::new(1400, 4), LinkConfig { kind, ..radio(1400) });
+        let (deny, allow) = forked(&mut signer);
+        let mut truck = Device::new(&signer, 1, link).holding(&deny);
+        let mut gateway = Device::new(&signer, 2, link).holding(&allow);
+        let config = Config { classes: Some([].into()), ..truck.config.clone() };
+        let mut issuer = Device::with_config(&signer, 3, link, config).holding(&allow);
+        let has_rival = |device: &Device| device.node.rival_releases().eq([&deny.release]);
+        meet(&mut [&mut gateway, &mut truck], 0.0, 5.0, |devices| has_rival(devices[0]));
+        meet(&mut [&mut issuer, &mut gateway], 0.0, 5.0, |devices| has_rival(devices[0]));
+        assert!(has_rival(&issuer) && truck.has(&deny), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_device_that_cannot_verify_its_neighbours_shows_them_its_root_and_they_note_a_twin() {
+    let (mut signer, mut restored) = (Signer::new(1400, 4), Signer::new(1400, 4));
+    let delegate = ReleaseKey { key: (&SigningKey::from_bytes(&[42; 32])).into(), classes: vec![name("maps")] };
+    signer.rotate(&[]);
+    let twin = restored.rotate(&[delegate]);
+    let mut gateway = Device::new(&signer, 1, radio(1400));
+    let mut truck = Device::new(&restored, 2, radio(1400));
+    signer.key = SigningKey::from_bytes(&[43; 32]);
+    let unknown_key = statement::Signer { fleet: signer.trust.fleet(), key: &signer.key, index: 0 };
+    let body = restored.whole("list", b"deny 17", true).release.to_bytes();
+    truck.hear_statement(&stamped(Unstamped::sign(Kind::Release, &body, unknown_key, 1400).unwrap(), 4));
+    meet(&mut [&mut gateway, &mut truck], 0.0, 5.0, |_| false);
+    assert_eq!(gateway.node.twin_root(), Some(&twin));
+}
+
+#[test]
+fn an_issuers_node_beams_only_what_it_was_given() {
+    let mut signer = Signer::new(1400, 4);
+    let heard = signer.whole("list", b"allow all", true);
+    let beam = LinkConfig { kind: LinkKind::SendOnly, ..radio(1400) };
+    let config = Config { classes: Some([].into()), ..Config::default() };
+    let mut issuer = Device::with_config(&signer, 1, beam, config);
+    let wire = issuer.node.add_link(issuer.now, LinkConfig { kind: LinkKind::Wire, ..radio(1400) });
+    for frame in wire::statement_frames(heard.release.statement(), 1400).unwrap() {
+        issuer.node.receive(issuer.now, wire, &frame);
+    }
+    let mut outpost = Device::new(&signer, 2, LinkConfig { kind: LinkKind::ReceiveOnly, ..beam });
+    meet(&mut [&mut issuer, &mut outpost], 0.0, 5.0, |_| false);
+    assert_eq!([&issuer, &outpost].map(|device| device.node.newest_releases().count()), [1, 0]);
+    fetch(&mut issuer.holding(&heard), &mut outpost, &heard, 0.0, 5.0);
+}

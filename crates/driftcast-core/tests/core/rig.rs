@@ -146,6 +146,7 @@ impl Signer {
             len: bundle.len() as u64,
             sha256: sha256(bundle),
             repeats: None,
+            lineage: Default::default(),
             retires: false,
             delivery: Delivery::new(
                 Checkpoint { position, payload: payloads[0].0 },

@@ -254,6 +254,7 @@ impl Device {
                     let (class, version) = (release.class.to_string(), release.version.0);
                     self.record(now_us, EventKind::Learned { class, version });
                 }
+                node::Event::Contradicted => self.trace(now_us, || "heard a contradiction"),
                 node::Event::Rotated { epoch } => self.trace(now_us, || format!("learned epoch {epoch}")),
             }
         }

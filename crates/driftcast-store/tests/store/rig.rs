@@ -51,6 +51,7 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         len: bytes.len() as u64,
         sha256: sha256(&bytes),
         repeats: None,
+        lineage: Default::default(),
         retires: false,
         delivery: Delivery::new(Checkpoint { position: 0, payload }, 0, vec![]),
     };

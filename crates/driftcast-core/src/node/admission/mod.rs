@@ -2,12 +2,14 @@
 
 mod assemblies;
 mod limiter;
+mod objections;
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::assemblies::{Assemblies, Placed};
 use self::limiter::{Mark, VerifyLimiter};
+use self::objections::Objections;
 use super::agenda::Agenda;
 use super::catalog::{Catalog, NO_RIVAL};
 use super::class::{Class, STUCK_US};
@@ -25,6 +27,7 @@ use crate::{ClassId, Uptime, Version};
 pub struct Admission {
     limiter: VerifyLimiter,
     assemblies: Assemblies,
+    objections: Objections,
 }
 
 /// What admission reads of the node, and what it changes.
@@ -72,6 +75,7 @@ impl Admission {
     }
 
     pub fn check_waiting_heads(&mut self, cx: &mut Context<'_>, now: Uptime) {
+        self.objections.send(cx.agenda);
         while let Some(bytes) = self.limiter.next_turn(now) {
             if let Ok(head) = Head::parse(&bytes)
                 && let Some(mark) = self.screen_head(cx, now, &head)
@@ -119,7 +123,10 @@ impl Admission {
         match cx.check_signature(head) {
             Ok(()) if head.has_more() => self.assemblies.insert(head, &mut cx.agenda.counters.refused),
             Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
-            Err(_) => self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused),
+            Err(_) => {
+                self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused);
+                self.objections.show_root(&cx.catalog.trust, now, cx.agenda);
+            }
         }
     }
 
@@ -136,7 +143,19 @@ impl Admission {
     /// Steps 6 and 7, for a statement that is news and whose head's signature is right.
     fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
         if let Some(outcome) = cx.catalog.take_rival(&statement) {
-            return outcome;
+            let release = outcome?;
+            if cx.catalog.trust.upholds(&release) {
+                self.objections.raise(&statement, now, cx.agenda);
+            }
+            cx.agenda.events.push_back(Event::Contradicted);
+            return Ok(());
+        }
+        if statement.head().kind == Kind::Root && statement.head().version.epoch() == cx.catalog.trust.epoch() {
+            self.limiter.charge(now, cx.catalog.trust.roots().len() as u64 + endorsement_checks(&statement));
+            cx.catalog.take_twin_root(&statement)?;
+            self.objections.raise(&statement, now, cx.agenda);
+            cx.agenda.events.push_back(Event::Contradicted);
+            return Ok(());
         }
         match statement.head().kind {
             Kind::Root => self.accept_root(cx, now, statement.clone()),
@@ -152,21 +171,23 @@ impl Admission {
         cx.catalog.refresh();
         self.assemblies.retain(|head| !cx.catalog.has_passed(head));
         cx.agenda.counters.statements_accepted += 1;
-        let news = &mut cx.agenda.news.get_or_insert_default().statements;
-        if statement.head().kind == Kind::Heartbeat {
-            // No advert can ask for these, and the issuer cannot settle a dispute that it never hears of.
-            news.extend(cx.catalog.kept().map(|release| release.statement().clone()));
+        // No advert can ask for these, and the issuer cannot settle a dispute that it never hears of.
+        let is_heartbeat = statement.head().kind == Kind::Heartbeat;
+        let class = ReleaseLead::peek(&statement.head()).map(|lead| ClassId::of(lead.class));
+        for kept in cx.catalog.kept().filter(|kept| is_heartbeat || class == Some(kept.class.id())) {
+            self.objections.raise(kept.statement(), now, cx.agenda);
         }
-        news.push(statement);
+        cx.agenda.news.get_or_insert_default().statements.push(statement);
         Ok(())
     }
 
     fn accept_root(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
-        let checks = statement.to_bytes().len() as u64 / 96;
+        let checks = endorsement_checks(&statement);
         self.limiter.charge(now, checks);
         cx.agenda.counters.signature_checks += checks;
         cx.catalog.trust.extend(statement)?;
         cx.catalog.rotated();
+        self.objections = Objections::default();
         self.limiter.forget_bad();
         cx.agenda.queue(Task::SaveTrust(cx.catalog.trust.clone()));
         cx.agenda.events.push_back(Event::Rotated { epoch: cx.catalog.trust.epoch() });
@@ -216,11 +237,12 @@ impl Admission {
     pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, statements: Vec<Statement>) -> ImportReport {
         let mut report = ImportReport::default();
         for statement in statements {
-            match self.import_statement(cx, now, statement) {
+            match self.import_statement(cx, now, statement.clone()) {
                 Ok(()) => report.accepted += 1,
                 Err(Dropped::NotNewer) => report.not_newer += 1,
                 Err(Dropped::Refused(error)) => report.refused.push(error.to_string()),
             }
+            cx.catalog.note_imported(&statement);
         }
         report
     }
@@ -237,6 +259,11 @@ impl Admission {
         self.accept(cx, now, statement)
             .map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
     }
+}
+
+/// Each endorsement of a root is a key and a signature.
+fn endorsement_checks(root: &Statement) -> u64 {
+    root.to_bytes().len() as u64 / 96
 }
 
 impl Context<'_> {
@@ -263,7 +290,8 @@ impl Context<'_> {
                     return Err(StatementError::Invalid("the device already knows 256 live and retired classes").into());
                 }
                 class.map_or(is_upheld, |class| {
-                    (is_upheld && self.would_take(now, class, head.version, lead.urgent)) || class.may_be_rival(head)
+                    (is_upheld && self.would_take(now, class, head.version, lead.urgent))
+                        || class.may_be_rival(head, lead)
                 })
             }
             _ => !catalog.has_passed(head),

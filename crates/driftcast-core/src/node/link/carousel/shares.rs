@@ -168,7 +168,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, rush: &mut Rush, uptime: Up
 
 /// Each class's newest release, and the active one of a relay that does not have the newest yet.
 fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
-    view.catalog.classes.values().flat_map(|class| {
+    view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(|class| {
         let is_in_force =
             |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
         class.newest.iter().chain(class.active.iter().filter(is_in_force))
