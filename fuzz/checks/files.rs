@@ -92,5 +92,5 @@ pub fn issuer_files(data: &[u8]) {
             assert_eq!(exported(&issuer, "list"), Some((publication.release, bundle)));
         }
     }
-    let _ = Proposal::read(&disk, &paths.proposal()).and_then(|proposal| issuer.accept(&proposal, now));
+    let _ = Proposal::read(&disk, &paths.proposal()).and_then(|proposal| issuer.accept(&proposal));
 }

@@ -13,7 +13,7 @@ use driftcast_issuer::{Change, Setup, keys};
 use driftcast_store::{FakeDisk, Paths, Snapshot, StoreError};
 
 use super::support::station::{Contact, RADIO, Station, device_config};
-use super::support::{Rig, START, noise, quick};
+use super::support::{Rig, START, noise, quick, revocation};
 
 pub static SCENE: LazyLock<Scene> = LazyLock::new(Scene::new);
 
@@ -79,7 +79,7 @@ impl Scene {
         releases.extend(export().statements.iter().filter_map(|statement| rig.trust().verify_release(statement).ok()));
         record(Contact { kinds: [LinkKind::SendOnly, LinkKind::ReceiveOnly], mtu: 340, seconds: 1, ..brief });
         let later = rig.stolen();
-        later.rotate(&Change { overrule: true, ..Change::default() });
+        later.rotate(&revocation());
         let overruling = later.issuer.export().unwrap();
 
         rig.disk.remove_tree(&rig.paths.relay().data);

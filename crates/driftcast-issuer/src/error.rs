@@ -42,16 +42,29 @@ pub enum IssuerError {
     #[error("{0} has the highest version of this epoch, so a key was probably stolen; run `driftcast issuer revoke`")]
     VersionsUsedUp(ClassName),
     #[error(
-        "this issuer was rebuilt, restored or copied, so the fleet may have later releases or keys than it knows of. \
-         Let `driftcast issuer run` hear a gateway first. If that cannot be done, and no other copy of the issuer is \
-         in use, pass --unheard"
+        "this issuer was rebuilt, restored or copied, so the fleet may have a later root than it knows of, and no note \
+         beside a root key says otherwise. Let `driftcast issuer run` hear a gateway first, check that no device shows \
+         an epoch after {0}, and pass --unheard"
     )]
-    Unheard,
+    Unheard(u32),
+    #[error(
+        "{} says that this key has signed a root for epoch {epoch} already, and a second one would split the fleet. Let \
+         `driftcast issuer run` hear a device that has it, or put a newer trust.json in the issuer's directory. If that \
+         root never reached a device, delete the note", note.display()
+    )]
+    EpochTaken { note: PathBuf, epoch: u32 },
+    #[error(
+        "version {1} is not the winner in {0}, or some devices would refuse it. See `driftcast issuer status`, or \
+         publish the class again"
+    )]
+    NotInForce(ClassName, Version),
+    #[error("version {0} is not the last that the log has of any class, so it would not be signed again")]
+    NoCandidate(Version),
     #[error("no heartbeat is signed, since this issuer cannot know that any release is the newest")]
     NothingToConfirm,
     #[error(
-        "{class} was not published: a publication that began later committed first, as version {by}, and this one \
-         would have undone it. Check that the bundle includes that change, and publish it again"
+        "{class} was not published: one that overlapped it or began later committed first, as version {by}, and this \
+         one would have undone it. Check that the bundle includes that change, and publish it again"
     )]
     Superseded { class: ClassName, by: Version },
     #[error("this issuer has published no class {0}")]
@@ -76,6 +89,11 @@ pub enum IssuerError {
     Moved(String),
     #[error("{0} still holds this issuer's state, and other machines may be using it; nothing was moved")]
     StillShared(String),
+    #[error(
+        "{0}; nothing was moved, since other machines may still reach that store. If it is gone for good, take away \
+         every machine's access to it, and pass --without-store"
+    )]
+    MaybeShared(Box<IssuerError>),
     #[error("the new root is signed, but one of the old root keys must sign it once more to seal it")]
     Unsealed,
     #[error("the new root follows epoch {proposed}, but this issuer is at epoch {current}; start the rotation again")]

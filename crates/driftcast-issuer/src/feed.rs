@@ -14,7 +14,9 @@ use driftcast_core::statement::{Heartbeat, Release, Trust};
 use driftcast_core::{Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
-use crate::{Cursor, Issuer, IssuerError, Result};
+use crate::issuer::Issuer;
+use crate::outbox::{self, Cursor};
+use crate::{IssuerError, Result};
 
 /// How often a running issuer signs a heartbeat.
 pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
@@ -32,6 +34,7 @@ pub struct Heard {
     trust: Trust,
     releases: Vec<Release>,
     heartbeat: Option<Heartbeat>,
+    has_twin_root: bool,
     payload_losses: u64,
 }
 
@@ -40,8 +43,8 @@ impl Heard {
     pub fn of(node: &Node) -> Self {
         let (trust, releases) =
             (node.trust().clone(), node.newest_releases().chain(node.rival_releases()).cloned().collect());
-        let heartbeat = node.heartbeat().cloned();
-        Self { trust, releases, heartbeat, payload_losses: node.payload_losses() }
+        let (heartbeat, has_twin_root) = (node.heartbeat().cloned(), node.twin_root().is_some());
+        Self { trust, releases, heartbeat, has_twin_root, payload_losses: node.payload_losses() }
     }
 
     /// Whether the issuer should hear of the node again after `event`.
@@ -58,8 +61,6 @@ impl Heard {
 /// One for each start of the relay node.
 pub struct Feed {
     issuer: Issuer,
-    /// The era of doubt, if any, in which the node started without a heartbeat.
-    blank_in: Option<u32>,
     cursor: Mutex<Cursor>,
     cache_cursor: Mutex<Cursor>,
     heartbeat_at: Mutex<Uptime>,
@@ -73,19 +74,12 @@ impl Feed {
     pub fn new(issuer: Issuer) -> Self {
         Self {
             issuer,
-            blank_in: None,
             cursor: Mutex::default(),
             cache_cursor: Mutex::default(),
             heartbeat_at: Mutex::default(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
         }
-    }
-
-    /// As [`Self::new`], for a driver that has not opened the node's store yet. If the issuer is in doubt, the node will
-    /// start without its saved heartbeat, so the issuer can tell that it has heard a fleet which has nothing new.
-    pub fn before_node(issuer: Issuer) -> Self {
-        Self { blank_in: issuer.blank_relay(), ..Self::new(issuer) }
     }
 
     /// The issuer that it reads.
@@ -127,7 +121,7 @@ impl Feed {
     /// What this machine has of a shared store, and what it has published without it. A store that is out may take
     /// seconds to fail, so a driver with one calls this on a thread of its own. It may repeat [`Self::news`].
     pub fn cached_news(&self) -> Option<Parcel> {
-        self.issuer.cached_news(&mut locked(&self.cache_cursor))
+        outbox::cached_news(&self.issuer.0, &mut locked(&self.cache_cursor))
     }
 
     /// A heartbeat, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
@@ -153,7 +147,17 @@ impl Feed {
             *locked(&self.cache_cursor) = Cursor::default();
             *locked(&self.cursor) = Cursor::default();
         }
-        self.issuer.adopt_since(self.blank_in, &heard.trust, &heard.releases, heard.heartbeat.as_deref())
+        let adopt = |issuer: &Issuer| {
+            issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())?;
+            if heard.has_twin_root { issuer.report_twin_root(heard.trust.epoch()) } else { Ok(()) }
+        };
+        if self.issuer.shared_address().is_none() {
+            return adopt(&self.issuer);
+        }
+        // The floor learns first, since a publication during an outage goes by it, and a store takes long to fail.
+        let alone = self.issuer.without_store();
+        let _ = adopt(&alone);
+        adopt(&self.issuer).inspect_err(|_| drop(alone.finish()))
     }
 
     fn retry_soon(&self, now: Now, error: &IssuerError) {

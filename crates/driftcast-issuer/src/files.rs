@@ -1,9 +1,9 @@
-//! Where an issuer's files are, and the two forms that they take: checksummed binary, and JSON for people.
+//! Where an issuer's files are, and the two forms that they take: under a checksum, and plain JSON for people.
 
 use std::path::{Path, PathBuf};
 
-use driftcast_store::sealed::{self, Sealed};
-use driftcast_store::{Access, Disk};
+use driftcast_core::Bytes;
+use driftcast_store::{Access, Disk, StoreError, sealed};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +11,8 @@ use crate::error::At;
 use crate::{IssuerError, Result};
 
 const JSON_FORMAT: u32 = 1;
+/// The format of the state, the floor and the files that they name.
+const STATE_FORMAT: u32 = 3;
 
 /// The places of an issuer's files on one machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -61,9 +63,9 @@ impl Paths {
         self.dir.join("catalog")
     }
 
-    /// Stands in for the head of a shared store that is out.
-    pub(crate) fn outage(&self) -> PathBuf {
-        self.dir.join("outage")
+    /// Lists the last decisions that this machine made through a shared store.
+    pub(crate) fn authored(&self) -> PathBuf {
+        self.dir.join("authored.json")
     }
 
     /// Two copies, written in this order.
@@ -72,18 +74,50 @@ impl Paths {
     }
 }
 
-/// `None` if the file is missing or damaged.
-pub(crate) fn read_sealed<T: DeserializeOwned>(disk: &dyn Disk, path: &Path) -> Result<Option<T>> {
-    match sealed::read(disk, path)? {
-        Sealed::Intact(body) => Ok(Some(sealed::decode(&body, path)?)),
-        Sealed::Missing | Sealed::Damaged => Ok(None),
-        Sealed::Unreadable(error) => Err(error).at(path),
+/// What a sealed file of the issuer turned out to hold.
+pub(crate) enum Found<T> {
+    /// It is missing or damaged.
+    Nothing,
+    Format1(Bytes),
+    Intact(T),
+}
+
+impl<T> Found<T> {
+    pub fn format_1(self) -> Option<Bytes> {
+        match self {
+            Self::Format1(body) => Some(body),
+            Self::Nothing | Self::Intact(_) => None,
+        }
+    }
+
+    pub fn intact(self) -> Option<T> {
+        match self {
+            Self::Intact(value) => Some(value),
+            Self::Nothing | Self::Format1(_) => None,
+        }
     }
 }
 
-pub(crate) fn write_sealed(disk: &dyn Disk, path: &Path, value: &impl Serialize) -> Result<()> {
-    let body = postcard::to_stdvec(value).expect("our types always serialise");
-    disk.replace(path, sealed::seal(&body), Access::Public).at(path)
+/// JSON under a checksum and a format number.
+pub(crate) fn encode(value: &impl Serialize) -> Bytes {
+    sealed::seal_as(STATE_FORMAT, &serde_json::to_vec(value).expect("our types always serialise"))
+}
+
+/// `Old` is the file's shape in format 2. What is intact and cannot be understood is an error, since it must not be
+/// written over.
+pub(crate) fn decode<T, Old>(bytes: Option<&Bytes>, path: &Path) -> Result<Found<T>>
+where
+    T: DeserializeOwned + From<Old>,
+    Old: DeserializeOwned,
+{
+    let parsed = match bytes.and_then(sealed::unseal) {
+        None => return Ok(Found::Nothing),
+        Some((1, body)) => return Ok(Found::Format1(body)),
+        Some((2, body)) => serde_json::from_slice::<Old>(&body).map(T::from),
+        Some((STATE_FORMAT, body)) => serde_json::from_slice(&body),
+        Some((format, _)) => return Err(IssuerError::UnknownFormat { path: path.into(), format }),
+    };
+    Ok(Found::Intact(parsed.map_err(|_| StoreError::UnknownContents { path: path.into() })?))
 }
 
 #[derive(Serialize, Deserialize)]

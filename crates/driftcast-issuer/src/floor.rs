@@ -1,4 +1,4 @@
-//! The floor: this machine's copy of the newest state that it has seen, kept outside the issuer's directory.
+//! The floor: this machine's replica of the state, kept outside the issuer's directory.
 //!
 //! It mends a directory that was restored or damaged, and stands in for a shared store that is out. Each of its two
 //! files names the identity that the file system gave it, so a floor that was itself copied or restored is noticed.
@@ -11,13 +11,22 @@ use driftcast_store::{Access, Disk};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::state::{self, Found, State};
-use crate::{Paths, Result};
+use crate::files::{self, Found};
+use crate::state::State;
+use crate::{Paths, Result, format2};
 
 #[derive(Serialize, Deserialize)]
 struct File<S> {
     identity: Option<String>,
+    /// The shared store, which a directory that was restored from before a move does not know of.
+    address: Option<String>,
     state: S,
+}
+
+impl From<File<format2::State>> for File<State> {
+    fn from(File { identity, address, state }: File<format2::State>) -> Self {
+        Self { identity, address, state: state.into() }
+    }
 }
 
 pub(crate) struct Floor {
@@ -26,6 +35,7 @@ pub(crate) struct Floor {
     pub is_copy: bool,
     /// Both files hold the state.
     pub is_whole: bool,
+    pub address: Option<String>,
 }
 
 /// The caller holds the directory's lock.
@@ -33,7 +43,7 @@ pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
     // A process that was killed may have left a rename that can be seen but is not durable.
     if_present(disk.sync_dir(&paths.floor)).at(&paths.floor)?;
     let [first, second] = paths.floor_copies().map(|path| match disk.read_if_present(&path) {
-        Ok(bytes) => Ok(Ok((state::decode::<File<State>>(bytes.as_ref(), &path)?, path))),
+        Ok(bytes) => Ok(Ok((files::decode::<File<State>, File<format2::State>>(bytes.as_ref(), &path)?, path))),
         Err(error) => Ok(Err(error).at(path)),
     });
     let [first, second]: [Result<Result<_>>; 2] = [first, second];
@@ -45,28 +55,28 @@ pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
         first => first,
     };
     Ok(match found {
-        Found::Intact(File { identity, state }) => {
+        Found::Intact(File { identity, address, state }) => {
             let is_copy = identity.zip(disk.identity(&path).at(&path)?).is_some_and(|(then, now)| then != now);
-            Floor { state: Found::Intact(state), is_copy, is_whole }
+            Floor { state: Found::Intact(state), is_copy, is_whole, address }
         }
-        Found::Format1(body) => Floor { state: Found::Format1(body), is_copy: false, is_whole },
-        Found::Nothing => Floor { state: Found::Nothing, is_copy: false, is_whole },
+        Found::Format1(body) => Floor { state: Found::Format1(body), is_copy: false, is_whole, address: None },
+        Found::Nothing => Floor { state: Found::Nothing, is_copy: false, is_whole, address: None },
     })
 }
 
 /// The caller holds the directory's lock.
-pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State) -> Result<()> {
+pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State, address: Option<String>) -> Result<()> {
     disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
     for path in paths.floor_copies() {
         let temp = temp_path(&path);
-        let placed = stage(disk, &temp, state).and_then(|()| disk.rename(&temp, &path));
+        let placed = stage(disk, &temp, state, address.clone()).and_then(|()| disk.rename(&temp, &path));
         placed.inspect_err(|_| drop(disk.remove(&temp))).at(path)?;
     }
     disk.sync_dir(&paths.floor).at(&paths.floor)
 }
 
-fn stage(disk: &dyn Disk, temp: &Path, state: &State) -> io::Result<()> {
+fn stage(disk: &dyn Disk, temp: &Path, state: &State, address: Option<String>) -> io::Result<()> {
     disk.write(temp, Default::default(), Access::Public)?;
-    disk.append(temp, state::encode(&File { identity: disk.identity(temp)?, state }))?;
+    disk.append(temp, files::encode(&File { identity: disk.identity(temp)?, address, state }))?;
     disk.sync_file(temp)
 }

@@ -1,4 +1,4 @@
-//! Reads the catalog, floor and log of format 1 into a [`State`]. Its payload files stay where they are.
+//! Reads the catalog, floor and log of format 1 into a [`State`], by way of format 2. Its payload files stay where they are.
 
 use std::collections::BTreeMap;
 
@@ -8,10 +8,12 @@ use driftcast_store::{Disk, Summed, sealed};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
-use crate::marks::{Heard, Mark, Source};
-use crate::shelf::{self, FORMAT_1_TICKET};
-use crate::state::{Entry, Signed, State};
-use crate::{IssuerError, Paths, Record, Result};
+use crate::format2::{self, Entry, Heard, Mark};
+use crate::history::Source;
+use crate::log::Record;
+use crate::shelf::{self, FORMAT_1_NUMBER};
+use crate::state::{Signed, State, statements};
+use crate::{IssuerError, Paths, Result};
 
 #[derive(Default, Deserialize)]
 struct Catalog {
@@ -83,12 +85,12 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
     let has_floor = floor.is_some();
     let catalog: Catalog = catalog.map_or(Ok(Catalog::default()), |body| sealed::decode(body, &paths.catalog()))?;
     let floor: Floor = floor.map_or(Ok(Floor::default()), |body| sealed::decode(body, &paths.floor))?;
-    let mut state = State { heartbeat: floor.heartbeat, ..State::default() };
-    state.memory.is_partial = !floor.is_complete;
+    let mut chain = State::default();
     for roots in [catalog.roots, floor.roots] {
         let roots: Vec<_> = roots.into_iter().map(Signed).collect();
-        state.extend_roots(&roots).ok_or_else(|| IssuerError::OtherFleet(paths.floor.clone()))?;
+        chain.extend_roots(&roots).ok_or_else(|| IssuerError::OtherFleet(paths.floor.clone()))?;
     }
+    let mut state = format2::State { heartbeat: floor.heartbeat, roots: chain.roots, ..Default::default() };
     let path = paths.dir.join("log.jsonl");
     let mut records = Vec::new();
     for line in disk.read_if_present(&path).at(&path)?.unwrap_or_default().split(|byte| *byte == b'\n') {
@@ -96,11 +98,12 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
     }
     state.log = records.into_iter().collect();
     if state.roots.is_empty() {
-        return Ok(state);
+        return Ok(state.into());
     }
 
-    let trust = Trust::from_roots(state.roots.iter().map(|root| root.0.clone()))?;
-    let mut is_floor_old = false;
+    let (trust, mut newest) = (Trust::from_roots(statements(&state.roots))?, BTreeMap::new());
+    // A floor that is not complete was made after a loss, and lists only the classes that were published since.
+    let (era, mut is_floor_old) = (u64::from(has_floor && !floor.is_complete), false);
     for (statement, _, line) in catalog.entries {
         let release = trust.verify_release(&statement)?;
         let (version, marks) = (release.version, floor.classes.get(&release.class).copied().unwrap_or_default());
@@ -108,10 +111,10 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
         let is_unmarked =
             (marks.is_pending && marks.spent == version) || (marks.spent < version && version == floor.rotation);
         is_floor_old |= version > marks.spent && !is_unmarked;
-        let era = (is_unmarked || marks.published.is_some() || !has_floor).then_some(0);
-        let files = shelf::names_of(&release).map(|name| (name, FORMAT_1_TICKET)).collect();
-        let entry = Entry { mark: Mark::from(&*release), release: Signed(statement), ticket: 0, era, files };
-        state.enter(release.class.clone(), entry);
+        let era = (is_unmarked || marks.published.is_some()).then_some(era);
+        let files = shelf::names_of(&release).map(|name| (name, FORMAT_1_NUMBER)).collect();
+        newest.insert(release.class.clone(), version);
+        state.entries.insert(release.class.clone(), Entry { release: Signed(statement), era, files });
         state.log.add(line.into());
     }
     for (class, marks) in &floor.classes {
@@ -119,15 +122,16 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
             if crate::ledger::is_delegated(trust.root(), class) { Source::Colleague } else { Source::Stranger };
         for (known, source) in [(marks.published, Source::Forgotten), (marks.heard, heard_from)] {
             let Some((version, urgent, position)) = known else { continue };
-            if state.newest(class).is_none_or(|newest| newest.version < version) {
-                let (issued, sha256) = (Timestamp(version.counter()), [0; 32]);
-                let mark = Mark { version, decision: version, urgent, issued, position, sha256, retires: false };
-                state.hear(class, Heard { mark, source });
+            if newest.get(class).is_none_or(|newest| *newest < version) {
+                let issued = Timestamp(version.counter());
+                let mark = Mark { version, decision: version, urgent, issued, position, ..Mark::default() };
+                newest.insert(class.clone(), version);
+                state.heard.insert(class.clone(), Heard { mark, source });
             }
         }
     }
-    if !has_floor || is_floor_old {
-        state.doubt_everything();
-    }
-    Ok(state)
+    let is_restored = !has_floor || is_floor_old;
+    state.memory.era = era + u64::from(is_restored);
+    state.memory.doubt = if is_restored { "open" } else { "none" }.into();
+    Ok(state.into())
 }

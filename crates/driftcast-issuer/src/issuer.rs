@@ -1,128 +1,103 @@
-//! The [`Issuer`], and what it reports and vouches for.
+//! The [`Issuer`]: every operation that the crate offers, each carried out by the module that it names.
 
-use std::collections::BTreeMap;
+use std::path::Path;
 use std::sync::Arc;
 
-use driftcast_core::statement::{HeartbeatBody, Listing, Release, RootBody, Statement, Trust, Unstamped};
-use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{HeartbeatBody, Release, Statement, Trust, TrustFile};
+use driftcast_core::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
-use serde::Serialize;
 
-use crate::keys::{Key, Keyring};
-use crate::ledger::{self, Ledger};
-use crate::marks::Source;
-use crate::shelf::{self, Shelf};
-use crate::stamp::stamp;
-use crate::state::{Doubt, State};
-use crate::store::{Directory, Store};
-use crate::{IssuerError, Paths, Result, files};
+use crate::keys::Key;
+use crate::log::Record;
+use crate::machine::Machine;
+use crate::outbox::{self, Cursor};
+use crate::proposal::Proposal;
+use crate::publish::{self, Content, Decision, Publication, Start};
+use crate::rotate::{self, Candidate, Change, Rotation};
+use crate::setup::{self, Joining, Setup};
+use crate::stage::Stage;
+use crate::state::State;
+use crate::status::{self, ClassReport, Status};
+use crate::store::{self, Store};
+use crate::{Entropy, IssuerError, Paths, Result, hearing, signing, upkeep};
 
 /// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
 #[derive(Clone)]
-pub struct Issuer {
-    pub(crate) disk: Arc<dyn Disk>,
-    pub(crate) paths: Paths,
-    /// The fleet's smallest frame.
-    pub(crate) mtu: usize,
-    /// The store, or with a shared one its cache.
-    pub(crate) local: Directory,
-    pub(crate) remote: Option<Arc<dyn Store>>,
-    /// Whether to leave `remote` alone, and go by the floor.
-    pub(crate) is_cut_off: bool,
-    pub(crate) machine: Option<String>,
-}
-
-/// How far the issuer's release of a class can be relied on.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Standing {
-    /// It is the last that was signed.
-    Current,
-    /// It is the last that was signed, and it ended the class.
-    Ended,
-    /// The newest release is from another listed key: a delegate's, or to a delegate the issuer's.
-    Delegated,
-    /// The issuer lacks the newest release that it signed, or its payloads: it was restored, rebuilt or damaged.
-    Behind,
-    /// Devices have a later or different release, which this issuer's key signed and its log does not list.
-    Overtaken,
-    /// The issuer lost its floor or was copied, or the class was delegated, so a later release may exist.
-    Unknown,
-    /// It is signed, but is not sent until the floor can record it: the disk is full or failing.
-    Unsent,
-    /// A later root has replaced the key that signed it, so devices with that root refuse it.
-    Retired,
-}
-
-/// What the issuer knows of one class.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
-pub struct ClassReport {
-    /// The class's name.
-    pub class: ClassName,
-    /// The newest version known, wherever it is.
-    pub version: Version,
-    /// The newest version that this issuer has, if any.
-    pub own_version: Option<Version>,
-    /// The size of that version's bundle, unless it ended the class.
-    pub bundle_bytes: Option<u64>,
-    /// How far that version can be relied on.
-    pub standing: Standing,
-    /// Whether heartbeats vouch for it.
-    pub vouched: bool,
-    /// A version that this issuer's key signed elsewhere. Only a new root clears it.
-    pub suspected_theft: Option<Version>,
-}
-
-/// Everything that `issuer status` shows, read at one moment.
-#[derive(Clone, Debug)]
-pub struct Status {
-    /// The chain of roots.
-    pub trust: Trust,
-    /// Whether the issuer may have forgotten a release or a root.
-    pub doubt: Doubt,
-    /// Every class of which a release is known to exist.
-    pub classes: Vec<ClassReport>,
-}
+pub struct Issuer(pub(crate) Machine);
 
 impl Issuer {
+    /// Starts a new fleet. If the keys made here are below the threshold, the first root waits in
+    /// [`Paths::proposal`] for the others, and nothing can be published before [`Self::accept`].
+    pub fn init(
+        disk: Arc<dyn Disk>,
+        paths: &Paths,
+        setup: &Setup,
+        now: Timestamp,
+        entropy: Entropy<'_>,
+    ) -> Result<Self> {
+        setup::init(disk, paths, setup, now, entropy).map(Self)
+    }
+
+    /// Makes a directory for an existing fleet: for another machine that shares its store, for the holder of a
+    /// delegated key, or after losing all but the keys. In the last case the issuer counts as restored.
+    pub fn join(disk: Arc<dyn Disk>, paths: &Paths, joining: Joining, file: &TrustFile, keys: &[Key]) -> Result<Self> {
+        setup::join(disk, paths, joining, file, keys).map(Self)
+    }
+
+    /// Opens an issuer's directory. A shared store is reached as [`store::connect`] says, when it is first needed.
+    pub fn open(disk: Arc<dyn Disk>, dir: &Path) -> Result<Self> {
+        Self::open_with(disk, dir, store::connect)
+    }
+
+    /// As [`Self::open`], with another way to reach the shared store.
+    pub fn open_with(
+        disk: Arc<dyn Disk>,
+        dir: &Path,
+        connect: impl FnOnce(&str) -> Result<Arc<dyn Store>>,
+    ) -> Result<Self> {
+        setup::open(disk, dir, connect).map(Self)
+    }
+
+    /// Copies the state to `store`, which other machines can then join, and returns the issuer that uses it. Handles on
+    /// the directory stop working.
+    ///
+    /// An issuer that has a shared store already copies what this machine has of it, and then counts as restored. That
+    /// is the way back from a bucket that was lost. The old store must answer that it is empty, unless the caller
+    /// knows that it is gone for good and calls this on [`Self::without_store`].
+    pub fn move_to(&self, store: Arc<dyn Store>) -> Result<Self> {
+        setup::move_to(&self.0, store).map(Self)
+    }
+
     /// Where its files are.
     pub fn paths(&self) -> &Paths {
-        &self.paths
+        &self.0.paths
     }
 
     /// Names this machine in the log's records.
     pub fn on_machine(self, name: impl Into<String>) -> Self {
-        Self { machine: Some(name.into()), ..self }
+        Self(Machine { name: Some(name.into()), ..self.0 })
     }
 
     /// The address of the shared store, or `None` if the state is in the directory.
     pub fn shared_address(&self) -> Option<String> {
-        self.remote.as_ref().map(|store| store.address())
+        self.0.shared_address()
     }
 
     /// The same issuer, going by what this machine last saw of the shared store. It signs no heartbeat, and what it
     /// publishes reaches the store when this machine next does. Without a shared store it is no different.
     pub fn without_store(&self) -> Self {
-        Self { is_cut_off: self.remote.is_some(), ..self.clone() }
-    }
-
-    pub(crate) fn shared(&self) -> Option<&dyn Store> {
-        self.remote.as_deref().filter(|_| !self.is_cut_off)
-    }
-
-    pub(crate) fn store(&self) -> &dyn Store {
-        self.shared().unwrap_or(&self.local)
+        Self(self.0.without_store())
     }
 
     /// The chain of roots, as in `trust.json`.
     pub fn trust(&self) -> Result<Trust> {
-        Ok(self.read()?.trust)
+        Ok(self.0.read()?.trust)
     }
 
-    /// Fails if the floor or the trust file cannot be brought up to date. Until the floor can be, nothing is signed,
-    /// but what was published before can be read and sent.
-    pub fn finish(&self) -> Result<()> {
-        self.hand_out(&self.ledger()?)
+    /// Reads the state afresh.
+    pub fn status(&self) -> Result<Status> {
+        status::status(&self.0)
     }
 
     /// The classes of [`Self::status`].
@@ -130,113 +105,143 @@ impl Issuer {
         Ok(self.status()?.classes)
     }
 
-    /// Reads the state afresh.
-    pub fn status(&self) -> Result<Status> {
-        let ledger = self.read()?;
-        let mut classes = Vec::new();
-        let unsent = ledger.unsent.iter().map(|(class, mark)| (class, *mark));
-        for (class, newest) in ledger.state.classes().chain(unsent).collect::<BTreeMap<_, _>>() {
-            let own = ledger.releases.get(class);
-            let standing = match ledger.standing(class) {
-                Standing::Current if self.lacks_payloads(&ledger, class)? => Standing::Behind,
-                standing => standing,
-            };
-            classes.push(ClassReport {
-                class: class.clone(),
-                version: newest.version,
-                own_version: own.map(|release| release.version),
-                bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
-                standing,
-                vouched: ledger.vouched(class).is_some(),
-                suspected_theft: ledger.state.suspects.get(class).copied(),
-            });
-        }
-        Ok(Status { doubt: ledger.state.memory.doubt, trust: ledger.trust, classes })
+    /// Everything that this issuer has published, oldest first. A page that is lost or damaged is left out.
+    pub fn history(&self) -> Result<Vec<Record>> {
+        self.0.read()?.state.log.read(&self.0.stores)
     }
 
-    /// Only a directory is looked at, since only that is restored apart from its floor.
-    fn lacks_payloads(&self, ledger: &Ledger, class: &ClassName) -> Result<bool> {
-        let shelf = Shelf::of_newest(self, class, ledger.state.entries.get(class));
-        for spec in ledger.releases[class].payloads().filter(|_| self.remote.is_none()) {
-            let Some(name) = shelf.locate(&shelf::payload_names(spec)[0]) else { return Ok(true) };
-            if !files::exists(&*self.disk, &self.paths.dir.join(name))? {
-                return Ok(true);
-            }
+    /// Merges this machine's replica with the store's, and signs again each winner that devices would refuse.
+    ///
+    /// It fails if the floor or the trust file cannot be brought up to date. Until the floor can be, nothing is signed,
+    /// but what was published before can be read and sent.
+    pub fn finish(&self) -> Result<()> {
+        self.0.hand_out(&signing::renewed_ledger(&self.0)?)
+    }
+
+    /// Tries each kind of request on a shared store, and names one that it refuses or gets wrong.
+    pub fn check_store(&self) -> Result<()> {
+        self.0.stores.shared().map_or(Ok(()), Store::check)
+    }
+
+    /// Puts back from this machine's cache whatever a shared store has lost. Returns the classes that cannot be sent.
+    pub fn mend(&self) -> Result<Vec<ClassName>> {
+        upkeep::mend(&self.0.stores, &self.0.read()?)
+    }
+
+    /// Publishes `bundle` as the next version of `class`: [`Self::begin`], and then [`Self::decide`].
+    pub fn publish(&self, class: &ClassName, bundle: Bytes, urgent: bool, now: Timestamp) -> Result<Publication> {
+        publish::check_size(&bundle)?;
+        self.decide(self.begin(class)?, &Decision { content: Content::Bundle(bundle), urgent, now }, &|_| ())
+    }
+
+    /// Notes what the class holds. Call it as soon as a publication is asked for, before its bundle is read.
+    pub fn begin(&self, class: &ClassName) -> Result<Start> {
+        publish::begin(&self.0, class)
+    }
+
+    /// Signs and commits the next version of the start's class. Any number of threads, processes and machines may do so
+    /// at once. It fails with [`IssuerError::Superseded`] if the class has changed since the start; an urgent decision
+    /// fails only if that change was urgent too.
+    pub fn decide(&self, start: Start, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
+        publish::decide(&self.0, &start, decision, progress)
+    }
+
+    /// The record that [`Self::decide`] would make now. Nothing is signed, and no version is used.
+    pub fn rehearse(&self, class: &ClassName, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Record> {
+        publish::rehearse(&self.0, class, decision, progress)
+    }
+
+    /// The bundle of one of the class's recent versions, or with `None` of its newest.
+    pub fn bundle(&self, class: &ClassName, version: Option<Version>) -> Result<Bytes> {
+        publish::bundle(&self.0, class, version)
+    }
+
+    /// Accepts that the decision which was first signed as `winner` has won the class's conflict. It fails if another
+    /// has, or if some devices would not take it.
+    pub fn settle(&self, class: &ClassName, winner: Version) -> Result<()> {
+        let ledger = signing::renewed_ledger(&self.0)?;
+        let known = ledger.state.classes.get(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
+        let mut history = known.history.clone();
+        if !history.accept(&ledger.trusts(class), winner) {
+            return Err(IssuerError::NotInForce(class.clone(), winner));
         }
-        Ok(false)
+        self.change(|state| state.classes.entry(class.clone()).or_default().history.accepted.extend(&history.accepted))
+    }
+
+    /// Takes the operator's word that nothing was signed since this state was saved, as after moving the directory to
+    /// another disk. The issuer then goes on as it did before it was restored.
+    pub fn resume(&self) -> Result<()> {
+        self.change(|state| state.restores.resume())
+    }
+
+    /// Takes note that the relay has a neighbour, from which it has had time to learn a later root.
+    pub fn report_neighbour(&self) -> Result<()> {
+        self.change(|state| state.restores.note_neighbour())
+    }
+
+    /// Takes note that `epoch` has a second root, which a node of this fleet has verified.
+    pub fn report_twin_root(&self, epoch: u32) -> Result<()> {
+        self.change(|state| state.twin_epoch = state.twin_epoch.max(epoch))
+    }
+
+    /// Adds to the history the statements that a node of this fleet has verified, so that later versions outrank them.
+    /// What follows from that shows in [`Self::status`].
+    pub fn adopt(&self, trust: &Trust, releases: &[Release], heartbeat: Option<&HeartbeatBody>) -> Result<()> {
+        let adopt = |state: &mut State| {
+            state.heartbeat = state.heartbeat.max(heartbeat.map_or(Version::NONE, |heartbeat| heartbeat.counter));
+            hearing::learn_from_fleet(state, (trust, releases), &|| self.0.keyring(), self.paths())
+        };
+        self.0.transact(adopt).map_err(IssuerError::into_cause)
     }
 
     /// Signs that the versions known to be the newest were so at `now`, which must be read before the call.
     ///
-    /// The store is read afresh, so this fails while a shared store is out. It also fails if the issuer has forgotten
-    /// something and can vouch for no class: such a heartbeat would only displace a better one.
+    /// The store is read afresh, so this fails while a shared store is out. It also fails if the issuer was restored
+    /// and can vouch for no class: such a heartbeat would only displace a better one.
     pub fn heartbeat(&self, now: Timestamp) -> Result<Statement> {
-        let mut drafted = None;
-        let committed = self.transact(|state| {
-            drafted = None;
-            drafted = Some(self.draft_heartbeat(state, now)?);
+        signing::heartbeat(&self.0, now)
+    }
+
+    /// The roots, and each class's release with its payloads. A class that is [`crate::Standing::Behind`] is left out.
+    pub fn export(&self) -> Result<Parcel> {
+        outbox::export(&self.0)
+    }
+
+    /// What `cursor` has not seen yet. With no news, this costs one read of the store's head.
+    ///
+    /// A damaged payload is left out: the relay has its own copy or fetches one, and a publication replaces it.
+    /// While the floor cannot be written, this gives all that may be sent, and from then on that failure.
+    pub fn news(&self, cursor: &mut Cursor) -> Result<Option<Parcel>> {
+        outbox::news(&self.0, cursor)
+    }
+
+    /// The decisions that a revocation could sign again: the last that the log has of each class.
+    pub fn candidates(&self) -> Result<Vec<Candidate>> {
+        rotate::candidates(&self.0)
+    }
+
+    /// Makes new online keys and the root that lists them, and saves it in [`crate::Paths::proposal`]. It is signed
+    /// with `root_keys` and with any root keys in the directory. Nothing changes for the fleet until [`Self::accept`].
+    pub fn propose(
+        &self,
+        change: &Change,
+        root_keys: &[Key],
+        now: Timestamp,
+        entropy: Entropy<'_>,
+    ) -> Result<Proposal> {
+        rotate::propose(&self.0, change, root_keys, now, entropy)
+    }
+
+    /// Moves to a sealed root. The root and the releases signed under it are committed together.
+    pub fn accept(&self, proposal: &Proposal) -> Result<Rotation> {
+        rotate::accept(&self.0, proposal)
+    }
+
+    fn change(&self, change: impl Fn(&mut State)) -> Result<()> {
+        let change = |state: &mut State| {
+            change(state);
             Ok(())
-        });
-        let (ledger, body, key) = match (committed.map_err(IssuerError::into_cause), drafted) {
-            (Ok(()), Some(drafted)) => drafted,
-            // The floor alone is a full record, so a directory that has no room does not stop heartbeats.
-            (Err(IssuerError::Io { .. }), Some(drafted)) if self.remote.is_none() => {
-                self.record(&drafted.0.state)?;
-                drafted
-            }
-            (committed, _) => return Err(committed.expect_err("a change that was committed has run")),
         };
-        stamp(Unstamped::heartbeat(&body, &ledger.trust, &key, self.mtu)?, ledger.trust.root().stamp_bits)
-    }
-
-    fn draft_heartbeat(&self, state: &mut State, now: Timestamp) -> Result<(Ledger, HeartbeatBody, Key)> {
-        let mut ledger = self.verify(state.clone())?;
-        let epoch = ledger.trust.epoch();
-        let no_key = || IssuerError::NoKey { dir: self.paths.keys(), what: "heartbeats".into(), epoch };
-        let key = self.keyring()?.get(ledger.trust.root().heartbeat_key).ok_or_else(no_key)?.clone();
-        let vouched = ledger.releases.keys().filter_map(|class| ledger.vouched(class));
-        let newest: Vec<_> = vouched.map(|release| Listing::of(release)).take(MAX_CLASSES).collect();
-        if self.is_cut_off || (newest.is_empty() && state.memory.era > 0) {
-            return Err(IssuerError::NothingToConfirm);
-        }
-        let last = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
-        let counter = Version::new(epoch, now.0.max(last + 1));
-        (state.heartbeat, ledger.state.heartbeat) = (counter, counter);
-        Ok((ledger, HeartbeatBody { counter, time: now, newest }, key))
-    }
-
-    pub(crate) fn keyring(&self) -> Result<Keyring> {
-        Keyring::load(&*self.disk, &self.paths.keys())
-    }
-
-    pub(crate) fn release_key(&self, root: &RootBody, class: &ClassName) -> Result<Key> {
-        let keyring = self.keyring()?;
-        let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
-        allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {
-            dir: self.paths.keys(),
-            what: format!("the class {class}"),
-            epoch: root.epoch,
-        })
-    }
-}
-
-impl Ledger {
-    pub fn standing(&self, class: &ClassName) -> Standing {
-        match (self.state.heard.get(class).map(|heard| heard.source), self.releases.get(class)) {
-            _ if self.unsent.contains_key(class) => Standing::Unsent,
-            (Some(Source::Colleague), _) => Standing::Delegated,
-            (Some(Source::Forgotten), _) => Standing::Behind,
-            (Some(Source::Stranger), _) => Standing::Overtaken,
-            (None, Some(own)) if !self.trust.upholds(own) => Standing::Retired,
-            (None, _) if !self.state.is_certain(class) => Standing::Unknown,
-            (None, Some(own)) if own.retires => Standing::Ended,
-            (None, _) => Standing::Current,
-        }
-    }
-
-    /// The release that a heartbeat may call the class's newest.
-    fn vouched(&self, class: &ClassName) -> Option<&Release> {
-        let is_sure = self.standing(class) == Standing::Current && !ledger::is_delegated(self.trust.root(), class);
-        self.releases.get(class).filter(|_| is_sure)
+        self.0.transact(change).map_err(IssuerError::into_cause)
     }
 }

@@ -36,6 +36,7 @@
 //! |---|---|
 //! | start a fleet, or add a machine | [`Issuer::init`], [`Issuer::join`], [`Issuer::move_to`] |
 //! | publish, roll back or retire | [`guard::check`], [`Issuer::begin`], [`Issuer::decide`] |
+//! | accept the outcome of a conflict | [`Issuer::settle`] |
 //! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
 //! | drive a relay node | [`Feed`] |
 //! | see how things stand | [`Issuer::status`], [`Issuer::history`] |
@@ -45,12 +46,15 @@
 #![deny(missing_docs)]
 
 pub mod advice;
+mod authorship;
 mod build;
+mod epoch_note;
 mod error;
 mod feed;
 mod files;
 mod floor;
 mod format1;
+mod format2;
 pub mod guard;
 mod hearing;
 mod history;
@@ -58,30 +62,41 @@ mod issuer;
 pub mod keys;
 pub mod layout;
 mod ledger;
-mod marks;
+mod log;
+mod machine;
 mod outbox;
 mod proposal;
 mod publish;
+mod restores;
 mod rotate;
 mod setup;
 mod shelf;
+mod signing;
+mod stage;
 mod stamp;
 mod state;
+mod status;
 pub mod store;
+mod stores;
+mod trust_file;
+mod upkeep;
 
 pub use build::Memory;
+pub use epoch_note::EpochNote;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
 pub use files::Paths;
-pub use history::Record;
-pub use issuer::{ClassReport, Issuer, Standing, Status};
+pub use issuer::Issuer;
+pub use ledger::Standing;
+pub use log::Record;
 pub use outbox::Cursor;
 pub use proposal::Proposal;
-pub use publish::{Content, Decision, Follows, Publication, Stage, Ticket};
-pub use rotate::{Change, Rotation};
+pub use publish::{Content, Decision, Follows, Publication, Start};
+pub use rotate::{Candidate, Change, Revocation, Rotation};
 pub use setup::{Joining, Setup};
 pub use shelf::KEPT_VERSIONS;
-pub use state::Doubt;
+pub use stage::Stage;
+pub use status::{ClassReport, Conflict, Contender, Status};
 
 /// A source of 32 secret random bytes at a time.
 pub type Entropy<'a> = &'a mut dyn FnMut() -> [u8; 32];

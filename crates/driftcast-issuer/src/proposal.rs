@@ -3,13 +3,15 @@
 use std::path::Path;
 
 use driftcast_core::statement::{RootBody, RootDraft, Statement, StatementError, Trust, Unstamped};
-use driftcast_store::{Disk, StoreError};
+use driftcast_store::sealed::{self, Sealed};
+use driftcast_store::{Access, Disk};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+use crate::history::Fingerprint;
 use crate::keys::Key;
 use crate::stamp::stamp;
-use crate::{IssuerError, Result, files};
+use crate::{IssuerError, Result};
 
 /// A root that is not in force yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -21,31 +23,39 @@ pub struct Proposal {
     /// See [`crate::Change::overrule`].
     pub(crate) overrule: bool,
     sealed: Option<Statement>,
+    /// Set for a revocation: the decisions from other machines that the operator trusts. In the file it follows the
+    /// rest, since earlier programs wrote none.
+    #[serde(skip)]
+    pub(crate) trusted: Option<Vec<Fingerprint>>,
 }
 
 impl Proposal {
     pub(crate) fn new(old: Option<&Trust>, body: RootBody, mtu: usize, overrule: bool) -> Result<Self> {
         body.validate()?;
         let roots = old.map_or_else(Vec::new, |old| old.roots().to_vec());
-        Ok(Self { roots, draft: RootDraft::new(body), mtu, overrule, sealed: None })
+        Ok(Self { roots, draft: RootDraft::new(body), mtu, overrule, sealed: None, trusted: None })
     }
 
     /// Reads a file that [`Self::write`] wrote.
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
         disk.read_range(path, 0..0).at(path)?;
-        match files::read_sealed(disk, path) {
-            Ok(Some(proposal)) => Ok(proposal),
-            // The operator names this file, and may have named a catalog or a floor.
-            Ok(None) | Err(IssuerError::Store(StoreError::UnknownContents { .. })) => {
-                Err(IssuerError::Damaged { path: path.into(), expected: "a proposed root" })
-            }
-            Err(error) => Err(error),
-        }
+        let parse = |body: &[u8]| {
+            let (proposal, rest): (Self, _) = postcard::take_from_bytes(body).ok()?;
+            Some(Self { trusted: if rest.is_empty() { None } else { postcard::from_bytes(rest).ok()? }, ..proposal })
+        };
+        // The operator names this file, and may have named a catalog or a floor.
+        let proposal = match sealed::read(disk, path)? {
+            Sealed::Intact(body) => parse(&body),
+            Sealed::Missing | Sealed::Damaged => None,
+            Sealed::Unreadable(error) => return Err(error).at(path),
+        };
+        proposal.ok_or_else(|| IssuerError::Damaged { path: path.into(), expected: "a proposed root" })
     }
 
     /// Replaces the file atomically.
     pub fn write(&self, disk: &dyn Disk, path: &Path) -> Result<()> {
-        files::write_sealed(disk, path, self)
+        let body = postcard::to_stdvec(&(self, &self.trusted)).expect("our types always serialise");
+        disk.replace(path, sealed::seal(&body), Access::Public).at(path)
     }
 
     /// Whether accepting it will overrule whatever was signed elsewhere.

@@ -1,27 +1,45 @@
-//! Deciding what a class holds: take a ticket, build the payloads, sign, and commit by one swap of the head.
+//! Deciding what a class holds: note what it holds now, build the payloads, sign, and commit by one swap of the head.
 
-use driftcast_core::statement::{Release, ReleaseBody, Trust, Unstamped};
+use std::time::Instant;
+
+use driftcast_core::statement::{Lineage, Release, ReleaseBody, Trust};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
 use crate::build::{self, Built, Site};
+use crate::history::{History, Mark, Source};
 use crate::keys::Key;
 use crate::ledger::{self, Ledger};
-use crate::marks::{self, Mark, Source};
-use crate::shelf::{Files, Shelf};
-use crate::stamp::stamp;
-use crate::state::{Doubt, Entry, Signed, State};
-use crate::{Issuer, IssuerError, Record, Result, Standing};
+use crate::log::Record;
+use crate::machine::Machine;
+use crate::shelf::Shelf;
+use crate::stage::Stage;
+use crate::state::{Entry, Files};
+use crate::status::{self, Conflict};
+use crate::{IssuerError, Result, authorship, signing, upkeep};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
 const MAX_NAMES: usize = 256;
 
-/// A publication's place in line, as in Lamport's bakery. It orders publications without comparing any clocks.
+/// What a class held when a publication was asked for. The publication replaces that, and nothing later.
 #[derive(Debug)]
-pub struct Ticket {
+pub struct Start {
     class: ClassName,
-    number: u64,
-    /// The first ticket that had not been given out when it began. Whoever has that or a higher one may have begun later.
-    first_rival: u64,
+    /// The machine's own replica at that moment, and the store's first answer.
+    cached: History,
+    first_read: History,
+    /// How long that answer took, in centiseconds.
+    waited_cs: u64,
+    /// The latest time that a shared store's clock showed.
+    store_time: Option<Timestamp>,
+    is_blind: bool,
+}
+
+impl Start {
+    /// Whether the issuer was restored since it last published the class. A device that has an urgent release which the
+    /// issuer has forgotten then gives way only to another urgent one.
+    pub fn is_blind(&self) -> bool {
+        self.is_blind
+    }
 }
 
 /// What a class is to hold.
@@ -55,44 +73,37 @@ pub struct Publication {
     pub record: Record,
     /// What the issuer knew of the version before.
     pub follows: Follows,
+    /// Why the stores could not be tidied afterwards. The release stands all the same.
+    pub trouble: Option<String>,
 }
 
 /// What the issuer knew of the version before a publication.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Follows {
     /// It was this issuer's own or a delegate's, or there was none.
     Own,
     /// The relay heard it, and this issuer has no record of signing it.
     Heard(Version),
-    /// The issuer has lost some of its state, or the class was delegated.
+    /// There were several, and the publication settles their conflict.
+    Conflict(Conflict),
+    /// The issuer was restored, and may have forgotten it.
     Unknown,
-}
-
-/// What a publication is busy with.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Stage {
-    /// Finding the difference from an earlier version.
-    Comparing,
-    /// Compressing the whole bundle.
-    Compressing,
-    /// Coding the payloads, and checking that they give the bundle.
-    Coding,
-    /// Signing, and searching for the proof of work.
-    Signing,
 }
 
 /// All that a release takes from the state. While this stays the same, a signed release is still the right one.
 #[derive(PartialEq, Eq)]
 struct Plan {
     trust: Trust,
-    /// The class's entry, whose files are kept in any case.
+    /// The class's own release, whose files are kept in any case.
     entry: Option<Entry>,
     /// Where the log starts again, if it does. It must not fork, so it goes on only from a release that is the last.
     restart_position: u64,
     continues_log: bool,
+    may_exist: bool,
     version: Version,
-    /// The newest urgent version that the release includes, or `None` if one may have been missed.
-    included_urgent: Option<Version>,
+    issued: Timestamp,
+    urgent: Version,
+    lineage: Lineage,
     follows: Follows,
 }
 
@@ -103,202 +114,221 @@ struct Draft {
     files: Files,
 }
 
-impl Issuer {
-    /// Publishes `bundle` as the next version of `class`: [`Self::begin`], and then [`Self::decide`].
-    pub fn publish(&self, class: &ClassName, bundle: Bytes, urgent: bool, now: Timestamp) -> Result<Publication> {
-        check_size(&bundle)?;
-        self.decide(self.begin(class)?, &Decision { content: Content::Bundle(bundle), urgent, now }, &|_| ())
-    }
-
-    /// Takes a place in line. Call it as soon as a publication is asked for, before its bundle is read.
-    pub fn begin(&self, class: &ClassName) -> Result<Ticket> {
-        let mut first_rival = None;
-        let take = |state: &mut State| {
-            let first_rival = *first_rival.get_or_insert(state.tickets + 1);
-            self.admit(&self.verify(state.clone())?, class)?;
-            state.tickets += 1;
-            Ok(Ticket { class: class.clone(), number: state.tickets, first_rival })
-        };
-        self.transact(take).map_err(IssuerError::into_cause)
-    }
-
-    /// Signs and commits the next version of the ticket's class. Any number of threads, processes and machines may do
-    /// so at once. It fails with [`IssuerError::Superseded`] if one of the class that began later commits first.
-    /// Of two whose calls of [`Self::begin`] overlap, either may count as the later.
-    pub fn decide(&self, ticket: Ticket, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
-        let (class, mut draft) = (&ticket.class, None::<Draft>);
-        let publication = self.transact(|state| {
-            if let Some(draft) = draft.as_ref().filter(|draft| state.log.recent().contains(&draft.publication.record)) {
-                return Ok(draft.publication.clone());
-            }
-            if let Some(later) = state.entries.get(class).filter(|entry| entry.ticket >= ticket.first_rival) {
-                return Err(IssuerError::Superseded { class: class.clone(), by: later.mark.decision });
-            }
-            let ledger = self.verify(state.clone())?;
-            let (key, plan) = (self.admit(&ledger, class)?, plan(&ledger, class, decision.now)?);
-            let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
-                Some(same) => draft.insert(same),
-                None => draft.insert(self.draft(&ticket, plan, decision, &key, progress)?),
-            };
-            let (release, era) = (&publication.release, Some(state.memory.era));
-            let (signed, mark) = (Signed(release.statement().clone()), Mark::from(&**release));
-            state.enter(
-                class.clone(),
-                Entry { release: signed, mark, ticket: ticket.number, era, files: files.clone() },
-            );
-            state.log.add(publication.record.clone());
-            Ok(publication.clone())
-        })?;
-        // The release stands whether or not this works, and the next one tries again.
-        let _ = self.tidy(class);
-        Ok(publication)
-    }
-
-    /// The record that [`Self::decide`] would make now. Nothing is signed, and no version is used.
-    pub fn rehearse(&self, class: &ClassName, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Record> {
-        let ledger = self.read()?;
-        let (key, plan) = (self.admit(&ledger, class)?, plan(&ledger, class, decision.now)?);
-        let shelf = Shelf::open(self, &plan.trust, class, plan.entry.as_ref())?;
-        let (body, _, built) = self.build(class, &plan, &shelf, decision, progress)?;
-        Ok(Record { memory: Some(built.memory), ..Record::new(&body, built.patch_bytes, key.public(), self) })
-    }
-
-    /// The bundle of one of the class's recent versions, or with `None` of its newest.
-    pub fn bundle(&self, class: &ClassName, version: Option<Version>) -> Result<Bytes> {
-        let ledger = self.read()?;
-        let entry = ledger.state.entries.get(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
-        let shelf = Shelf::open(self, &ledger.trust, class, Some(entry))?;
-        self.earlier_bundle(class, &shelf, version.unwrap_or(entry.mark.version))
-    }
-
-    fn earlier_bundle(&self, class: &ClassName, shelf: &Shelf<'_>, version: Version) -> Result<Bytes> {
-        let kept = || shelf.releases.iter().filter(|release| !release.retires);
-        // Only the last repeat of a decision is kept, and the log has the others.
-        let is_repeat = |record: &&Record| record.class == *class && record.version == version;
-        let release = match kept().find(|release| [release.version, release.decision()].contains(&version)) {
-            Some(release) => Some(release),
-            None => self.history()?.iter().find(is_repeat).filter(|record| record.resigned).and_then(|record| {
-                kept().find(|kept| kept.sha256 == record.sha256 && (kept.decision()..kept.version).contains(&version))
-            }),
-        };
-        let bundle = release.and_then(|release| build::bundle_of(release, shelf));
-        shelf.check()?;
-        bundle.ok_or_else(|| IssuerError::NoVersion {
-            class: class.clone(),
-            version,
-            kept: kept().map(|release| release.version).filter(|kept| *kept != version).collect(),
-        })
-    }
-
-    /// Checks that `class` can be published, and finds the key to sign it with.
-    fn admit(&self, ledger: &Ledger, class: &ClassName) -> Result<Key> {
-        let (key, state) = (self.release_key(ledger.trust.root(), class)?, &ledger.state);
-        if state.memory.doubt == Doubt::Open {
-            return Err(IssuerError::Unheard);
-        }
-        // What a revoked key made up does not use up the fleet's classes.
-        let in_use = |(known, newest): &(&ClassName, Mark)| {
-            newest.version.epoch() == ledger.trust.epoch() || state.entries.contains_key(known)
-        };
-        let others = || state.classes().filter(in_use).filter(|(known, _)| *known != class);
-        if state.newest(class).is_none_or(|newest| newest.retires) {
-            if others().filter(|(_, newest)| !newest.retires).count() >= MAX_CLASSES || others().count() >= MAX_NAMES {
-                return Err(IssuerError::TooManyClasses(class.clone()));
-            }
-            if let Some((twin, _)) = others().find(|(known, _)| known.id() == class.id()) {
-                return Err(IssuerError::ClassCollision(class.clone(), twin.clone()));
-            }
-        }
-        Ok(key)
-    }
-
-    fn draft(
-        &self,
-        ticket: &Ticket,
-        plan: Plan,
-        decision: &Decision,
-        key: &Key,
-        progress: &dyn Fn(Stage),
-    ) -> Result<Draft> {
-        let shelf = Shelf::open(self, &plan.trust, &ticket.class, plan.entry.as_ref())?;
-        let (body, bundle, built) = self.build(&ticket.class, &plan, &shelf, decision, progress)?;
-        progress(Stage::Signing);
-        let release = self.sign(&body, &plan.trust, key)?;
-        let files = shelf.add(&body, &bundle, &built.added, ticket.number)?;
-        let record = Record { memory: Some(built.memory), ..Record::new(&body, built.patch_bytes, key.public(), self) };
-        Ok(Draft { publication: Publication { release, record, follows: plan.follows }, plan, files })
-    }
-
-    fn build(
-        &self,
-        class: &ClassName,
-        plan: &Plan,
-        shelf: &Shelf<'_>,
-        decision: &Decision,
-        progress: &dyn Fn(Stage),
-    ) -> Result<(ReleaseBody, Bytes, Built)> {
-        let (bundle, retires) = match &decision.content {
-            Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
-            Content::Earlier(_) if plan.entry.is_none() => return Err(IssuerError::NoClass(class.clone())),
-            Content::Earlier(version) => (self.earlier_bundle(class, shelf, *version)?, false),
-            Content::Nothing if plan.included_urgent.is_some() && plan.entry.is_none() => {
-                return Err(IssuerError::NoClass(class.clone()));
-            }
-            Content::Nothing => (Bytes::new(), true),
-        };
-        let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
-        let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: self.mtu, now: decision.now };
-        let built = build::build(&site, &bundle, progress);
-        shelf.check()?;
-        let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;
-        let body = ReleaseBody {
-            class: class.clone(),
-            version: plan.version,
-            urgent: plan.included_urgent.filter(|_| !decision.urgent).unwrap_or(plan.version),
-            issued: decision.now,
-            len: bundle.len() as u64,
-            sha256: sha256(&bundle),
-            repeats: None,
-            lineage: Default::default(),
-            retires,
-            delivery: built.delivery.clone(),
-        };
-        Ok((body, bundle, built))
-    }
-
-    pub(crate) fn sign(&self, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
-        let statement = stamp(Unstamped::release(body, trust, key, self.mtu)?, trust.root().stamp_bits)?;
-        Ok(trust.verify_release(&statement)?)
-    }
+/// Nothing is written, so no slow or repeated request can move the start.
+pub(crate) fn begin(machine: &Machine, class: &ClassName) -> Result<Start> {
+    let (asked, cached) = (Instant::now(), machine.stores.shared().map(|_| machine.cached()).transpose()?);
+    let (state, answered) = machine.first_read()?;
+    let waited_cs = answered.saturating_duration_since(asked).as_millis() as u64 / 10;
+    let (cached, first_read) = (cached.as_ref().unwrap_or(&state).history(class).clone(), state.history(class).clone());
+    let is_blind = state.restores.may_lack_release(class);
+    admit(machine, &machine.verify(state)?, class)?;
+    Ok(Start { class: class.clone(), cached, first_read, waited_cs, store_time: machine.store_time(), is_blind })
 }
 
-fn check_size(bundle: &Bytes) -> Result<()> {
-    let len = bundle.len() as u64;
-    if len > MAX_BUNDLE_BYTES { Err(IssuerError::TooLarge(len)) } else { Ok(()) }
+pub(crate) fn decide(
+    machine: &Machine,
+    start: &Start,
+    decision: &Decision,
+    progress: &dyn Fn(Stage),
+) -> Result<Publication> {
+    let (class, mut draft) = (&start.class, None::<Draft>);
+    // Devices would take a release that is dated ahead of its time to be younger than it is.
+    let now = start.store_time.map_or(decision.now, |latest| decision.now.min(latest));
+    let seen = start.cached.as_seen(&start.first_read, decision.now, start.waited_cs);
+    let publication = machine.transact(|state| {
+        if let Some(Draft { publication, .. }) = &draft
+            && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
+        {
+            return Ok(publication.clone());
+        }
+        if let Some(unseen) = state.history(class).unseen(&seen, decision.urgent) {
+            return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
+        }
+        let ledger = machine.verify(state.clone())?;
+        let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision.urgent, now)?);
+        let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
+            Some(same) => draft.insert(same),
+            None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
+        };
+        let entry = Entry::new(&publication.release, files.clone());
+        state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
+        state.restores.note_publication(class);
+        state.log.add(publication.record.clone());
+        Ok(publication.clone())
+    })?;
+    let tidy = || {
+        if machine.stores.remote.is_some() {
+            authorship::note(machine, class, &Mark::from(&*publication.release))?;
+        }
+        upkeep::tidy(&machine.stores, &machine.ledger()?, class)
+    };
+    Ok(Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication })
 }
 
-fn plan(ledger: &Ledger, class: &ClassName, now: Timestamp) -> Result<Plan> {
-    let (state, entry, heard) = (&ledger.state, ledger.state.entries.get(class), ledger.state.heard.get(class));
-    let known: Vec<_> = entry.map(|entry| entry.mark).into_iter().chain(heard.map(|heard| heard.mark)).collect();
-    // A delegate goes on signing by its clock, and could never again outrank a leap.
-    let leaps = state.memory.doubt == Doubt::Overridden
-        && !state.remembers(class)
-        && !ledger::is_delegated(ledger.trust.root(), class);
-    let version = marks::next_version(&known, ledger.trust.epoch(), now, leaps)
-        .ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
-    let (standing, is_certain) = (ledger.standing(class), state.is_certain(class));
-    let is_last = matches!(standing, Standing::Current | Standing::Ended);
+pub(crate) fn rehearse(
+    machine: &Machine,
+    class: &ClassName,
+    decision: &Decision,
+    progress: &dyn Fn(Stage),
+) -> Result<Record> {
+    let ledger = machine.read()?;
+    let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision.urgent, decision.now)?);
+    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
+    let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
+    Ok(record(machine, &body, &built, &key))
+}
+
+pub(crate) fn bundle(machine: &Machine, class: &ClassName, version: Option<Version>) -> Result<Bytes> {
+    let ledger = machine.read()?;
+    let (entry, own) = ledger.own(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
+    let shelf = Shelf::open(&machine.stores, &ledger.trust, class, Some(entry))?;
+    earlier_bundle(machine, &shelf, version.unwrap_or(own.version))
+}
+
+/// A decision that lost a conflict is on a shelf of its own, and the operator may prefer it.
+fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, version: Version) -> Result<Bytes> {
+    let (class, Ledger { state, trust, .. }) = (shelf.class, machine.read()?);
+    let entries = state.classes.get(class).into_iter().flat_map(|class| &class.entries);
+    let others = entries.filter(|entry| !entry.files.is_empty());
+    let others =
+        others.map(|entry| Shelf::open(&machine.stores, &trust, class, Some(entry))).collect::<Result<Vec<_>>>()?;
+    let kept = || {
+        let releases = [shelf].into_iter().chain(&others).flat_map(|it| it.releases.iter().map(move |own| (own, it)));
+        releases.filter(|(release, _)| !release.retires)
+    };
+    let first_version = |release: &Release| Mark::from(&**release).id().version;
+    // Only the last repeat of a decision is kept, and the log has the others.
+    let is_repeat = |record: &&Record| record.class == *class && record.version == version && record.resigned;
+    let found = match kept().find(|(release, _)| [release.version, first_version(release)].contains(&version)) {
+        Some(found) => Some(found),
+        None => state.log.read(&machine.stores)?.iter().find(is_repeat).and_then(|record| {
+            kept().find(|(kept, _)| {
+                kept.sha256 == record.sha256 && (first_version(kept)..kept.version).contains(&version)
+            })
+        }),
+    };
+    let bundle = found.map(|(release, shelf)| (build::bundle_of(release, shelf), shelf));
+    bundle.iter().try_for_each(|(_, shelf)| shelf.check())?;
+    bundle.and_then(|(bundle, _)| bundle).ok_or_else(|| {
+        let kept: std::collections::BTreeSet<_> = kept().map(|(release, _)| release.version).collect();
+        let kept = kept.into_iter().rev().filter(|kept| *kept != version).collect();
+        IssuerError::NoVersion { class: class.clone(), version, kept }
+    })
+}
+
+/// Checks that `class` can be published, and finds the key to sign it with.
+fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
+    let key = signing::release_key(machine, ledger.trust.root(), class)?;
+    // What a revoked key made up does not use up the fleet's classes.
+    let in_use = ledger.classes.iter().filter(|(known, verdict)| {
+        *known != class && (verdict.newest.0.rank.version.epoch() == ledger.trust.epoch() || verdict.own.is_some())
+    });
+    let others = || in_use.clone().map(|(known, verdict)| (known, verdict.newest.0.retires()));
+    if ledger.classes.get(class).is_none_or(|verdict| verdict.newest.0.retires()) {
+        if others().filter(|(_, is_retired)| !is_retired).count() >= MAX_CLASSES || others().count() >= MAX_NAMES {
+            return Err(IssuerError::TooManyClasses(class.clone()));
+        }
+        if let Some((twin, _)) = others().find(|(known, _)| known.id() == class.id()) {
+            return Err(IssuerError::ClassCollision(class.clone(), twin.clone()));
+        }
+    }
+    Ok(key)
+}
+
+fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, now: Timestamp) -> Result<Plan> {
+    let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
+    let version = history.next_version(ledger.trust.epoch(), now);
+    let version = version.ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
+    let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
+    let is_last = |(_, own): &(Entry, Release)| {
+        newest.is_some_and(|(_, source)| *source == Source::Log)
+            && !restores.may_lack_release(class)
+            && (ledger.trust.upholds(own) || !ledger.may_be_superseded(class, own))
+    };
+    let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
+    let is_new = newest.is_none()
+        && restores.found.is_empty()
+        && !machine.stores.is_cut_off
+        && !roots.any(|root| ledger::is_delegated(root, class));
+    let is_certain = is_new || own.is_some_and(is_last);
+    // A delegate that takes a class over knows nothing of the urgent version that devices may be keeping.
+    let takes_over = newest.is_none() && ledger::is_delegated(ledger.trust.root(), class);
+    let (lineage, included) = history.succession();
     Ok(Plan {
         trust: ledger.trust.clone(),
-        entry: entry.cloned(),
-        restart_position: marks::restart_position(&known, (!is_certain).then_some(version)),
-        continues_log: is_certain && entry.is_some_and(|entry| !entry.mark.retires),
+        entry: own.map(|(entry, _)| entry.clone()),
+        restart_position: history.restart_position((!is_certain).then_some(version)),
+        continues_log: is_certain && own.is_some_and(|(_, own)| !own.retires),
+        may_exist: newest.is_some() || restores.may_lack_release(class) || takes_over,
         version,
-        included_urgent: is_last.then(|| entry.map_or(Version::NONE, |entry| entry.mark.urgent)),
-        follows: match heard {
-            Some(heard) if heard.source == Source::Stranger => Follows::Heard(heard.mark.version),
-            None if !is_certain => Follows::Unknown,
-            _ => Follows::Own,
+        issued: now,
+        urgent: if is_urgent || takes_over { version } else { included.min(version) },
+        lineage,
+        follows: match (status::conflict(ledger, class), newest) {
+            (Some(conflict), _) => Follows::Conflict(conflict),
+            (None, Some((mark, Source::Stranger))) => Follows::Heard(mark.rank.version),
+            (None, _) if restores.may_lack_release(class) => Follows::Unknown,
+            (None, _) => Follows::Own,
         },
     })
+}
+
+fn sign_draft(
+    machine: &Machine,
+    class: &ClassName,
+    plan: Plan,
+    content: &Content,
+    key: &Key,
+    progress: &dyn Fn(Stage),
+) -> Result<Draft> {
+    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
+    let (body, bundle, built) = build(machine, &plan, &shelf, content, progress)?;
+    progress(Stage::Signing);
+    let release = signing::sign(machine, &body, &plan.trust, key)?;
+    let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key));
+    let publication = Publication { release, record, follows: plan.follows.clone(), trouble: None };
+    Ok(Draft { publication, plan, files })
+}
+
+fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: &Key) -> Record {
+    Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key.public(), machine.name.as_deref()) }
+}
+
+fn build(
+    machine: &Machine,
+    plan: &Plan,
+    shelf: &Shelf<'_>,
+    content: &Content,
+    progress: &dyn Fn(Stage),
+) -> Result<(ReleaseBody, Bytes, Built)> {
+    let class = shelf.class;
+    let (bundle, retires) = match content {
+        Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
+        Content::Earlier(version) if plan.entry.is_some() => (earlier_bundle(machine, shelf, *version)?, false),
+        Content::Nothing if plan.may_exist => (Bytes::new(), true),
+        Content::Earlier(_) | Content::Nothing => return Err(IssuerError::NoClass(class.clone())),
+    };
+    let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
+    let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };
+    let built = build::build(&site, &bundle, progress);
+    shelf.check()?;
+    let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;
+    let body = ReleaseBody {
+        class: class.clone(),
+        version: plan.version,
+        urgent: plan.urgent,
+        issued: plan.issued,
+        len: bundle.len() as u64,
+        sha256: sha256(&bundle),
+        repeats: None,
+        retires,
+        lineage: plan.lineage.clone(),
+        delivery: built.delivery.clone(),
+    };
+    Ok((body, bundle, built))
+}
+
+pub(crate) fn check_size(bundle: &Bytes) -> Result<()> {
+    let len = bundle.len() as u64;
+    if len > MAX_BUNDLE_BYTES { Err(IssuerError::TooLarge(len)) } else { Ok(()) }
 }

@@ -1,23 +1,30 @@
 //! Moving to a new root: new online keys, and each class's newest release signed again with them.
 
-use driftcast_core::statement::{PublicKey, Release, ReleaseBody, ReleaseKey, RootBody, Trust};
+use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, RootBody, Trust};
 use driftcast_core::{ClassName, Timestamp, Version};
 
+use crate::epoch_note::EpochNote;
 use crate::error::At;
+use crate::history::Source;
 use crate::keys::{Custody, Key, NewKeys};
-use crate::ledger::{self, Ledger, signed_roots};
-use crate::marks::{Mark, Source};
-use crate::state::{Doubt, Entry, Signed, State};
-use crate::{Entropy, Issuer, IssuerError, Proposal, Record, Result};
+use crate::ledger::{Ledger, Standing};
+use crate::log::Record;
+use crate::machine::Machine;
+use crate::proposal::Proposal;
+use crate::signing::Repeater;
+use crate::state::{State, signed_roots};
+use crate::status::Contender;
+use crate::{Entropy, IssuerError, Result, authorship};
 
 /// What a new root changes, besides replacing the issuer's own release and heartbeat keys.
 #[derive(Clone, Debug, Default)]
 pub struct Change {
-    /// The operator decides that each class is to hold this issuer's last release of it, urgently, whatever was signed
-    /// elsewhere. Without this, those releases are only repeated, and a device that has a later one keeps it.
-    pub overrule: bool,
-    /// The operator knows that the fleet has no later root, although the issuer is in doubt and has not heard it.
+    /// Set if the old keys were stolen.
+    pub revocation: Option<Revocation>,
+    /// The operator knows that the fleet has no later root, although the issuer was restored.
     pub unheard: bool,
+    /// The notes of those root keys that are kept outside the issuer's directory.
+    pub notes: Vec<EpochNote>,
     /// Root keys and delegated keys to drop.
     pub remove: Vec<PublicKey>,
     /// Keys that others hold, each limited to some classes.
@@ -32,6 +39,28 @@ pub struct Change {
     pub custody: Option<Custody>,
 }
 
+/// After a theft, a decision of the old keys counts only if the revocation signs it again. It does so for those that
+/// were made on this machine, since a thief may have written the others to a shared store.
+#[derive(Clone, Debug, Default)]
+pub struct Revocation {
+    /// The operator decides that each class is to hold its [`Candidate`], urgently, whatever was signed elsewhere.
+    /// Without this, candidates are only repeated, and a device that has a later release keeps it.
+    pub overrule: bool,
+    /// The versions of candidates from other machines that the operator trusts.
+    pub trusted: Vec<Version>,
+}
+
+/// The last decision that the log has of a class.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// Its class.
+    pub class: ClassName,
+    /// The signed facts of it.
+    pub decision: Contender,
+    /// Whether it is known to have been made on this machine.
+    pub is_made_here: bool,
+}
+
 /// What accepting a root did.
 #[derive(Clone, Debug)]
 pub struct Rotation {
@@ -39,172 +68,183 @@ pub struct Rotation {
     pub trust: Trust,
     /// The releases that were signed again.
     pub resigned: Vec<Record>,
-    /// Classes of which devices have a release that this issuer's key signed elsewhere. It may be a thief's or a
-    /// forgotten one, so devices keep it until the operator decides.
+    /// Classes of which devices may have a thief's release. They keep it until the operator decides.
     pub disputed: Vec<ClassName>,
     /// The other classes whose newest release may not be the one held here. They must be published anew.
     pub left_behind: Vec<ClassName>,
 }
 
-impl Issuer {
-    /// Makes new online keys and the root that lists them, and saves it in [`crate::Paths::proposal`]. It is signed
-    /// with `root_keys` and with any root keys in the directory. Nothing changes for the fleet until [`Self::accept`].
-    pub fn propose(
-        &self,
-        change: &Change,
-        root_keys: &[Key],
-        now: Timestamp,
-        entropy: Entropy<'_>,
-    ) -> Result<Proposal> {
-        let (Ledger { state, trust, .. }, keyring) = (self.ledger()?, self.keyring()?);
-        // Two roots for one epoch would split the fleet for good.
-        if state.memory.doubt != Doubt::None && !change.unheard {
-            return Err(IssuerError::Unheard);
+pub(crate) fn candidates(machine: &Machine) -> Result<Vec<Candidate>> {
+    let ledger = machine.read()?;
+    let candidate = |class: &ClassName| {
+        let mark = &ledger.own(class)?.0.mark;
+        let is_made_here = authorship::is_made_here(machine, class, mark);
+        Some(Candidate { class: class.clone(), decision: mark.into(), is_made_here })
+    };
+    Ok(ledger.classes.keys().filter_map(candidate).collect())
+}
+
+pub(crate) fn propose(
+    machine: &Machine,
+    change: &Change,
+    root_keys: &[Key],
+    now: Timestamp,
+    entropy: Entropy<'_>,
+) -> Result<Proposal> {
+    let (ledger, keyring, paths) = (machine.ledger()?, machine.keyring()?, &machine.paths);
+    refuse_second_root(machine, &ledger, change)?;
+    let own_marks = || ledger.classes.values().filter_map(|verdict| Some(&verdict.own.as_ref()?.0.mark));
+    let mut trusted = Vec::new();
+    for version in change.revocation.iter().flat_map(|revocation| &revocation.trusted) {
+        let named = || own_marks().filter(|mark| [mark.rank.version, mark.id().version].contains(version));
+        named().next().ok_or(IssuerError::NoCandidate(*version))?;
+        trusted.extend(named().map(|mark| mark.fingerprint()));
+    }
+
+    let (old, mut keys) = (ledger.trust.root(), NewKeys::new(&*machine.disk));
+    let mut generate = |role, replaced: Option<PublicKey>| {
+        let inherited = || replaced.and_then(|key| keyring.get(key)).map(Key::custody).unwrap_or_default();
+        keys.generate(&change.custody.clone().unwrap_or_else(inherited), role, entropy)
+    };
+    let own = old.release_keys.iter().find(|listed| listed.classes.is_empty());
+    let release = generate("release", own.map(|listed| listed.key))?;
+    let heartbeat = generate("heartbeat", Some(old.heartbeat_key))?;
+    let now = machine.store_time().map_or(now, |latest| now.min(latest));
+    let body = next_root(old, change, release.public(), heartbeat.public(), now)?;
+    let overrule = change.revocation.as_ref().is_some_and(|revocation| revocation.overrule);
+    let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu, overrule)?;
+    proposal.trusted = change.revocation.as_ref().map(|_| trusted);
+    let mut signers = root_keys.to_vec();
+    for (_, key) in keyring.0 {
+        signers.extend(proposal.wants(&key)?.then_some(key));
+    }
+    proposal.sign(&signers)?;
+    let _lock = machine.lock()?;
+    keys.save(&paths.keys())?;
+    keys.keep();
+    proposal.write(&*machine.disk, &paths.proposal())?;
+    Ok(proposal)
+}
+
+/// Hearing a neighbour proves nothing about the rest of the fleet, so it takes a root key's note or the operator's word
+/// to show that a restored issuer has forgotten no root. A key that has never rotated has no note. Since it may also
+/// have lost one, that counts only together with a neighbour.
+fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Result<()> {
+    let (fleet, epoch) = (ledger.trust.fleet().to_string(), ledger.trust.epoch());
+    let may_lack_root = ledger.state.restores.may_lack_root();
+    // A root that still waits in the directory was never put into force, so the operator may start again.
+    let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
+    let waiting = waiting.filter(|waiting| !may_lack_root && waiting.body().epoch == epoch + 1);
+    let mut is_vouched_for = change.unheard;
+    for note in &change.notes {
+        match note.last_epoch(&fleet) {
+            Some(last) if last > epoch => {
+                let taken = || Err(IssuerError::EpochTaken { note: note.path().into(), epoch: last });
+                waiting.as_ref().map_or_else(taken, |waiting| note.check(waiting))?;
+            }
+            Some(last) => is_vouched_for |= last == epoch,
+            None => is_vouched_for |= epoch == 1 && !ledger.state.restores.is_unheard(),
         }
-        let mut keys = NewKeys::new(&*self.disk);
-        let mut generate = |role, replaced: Option<PublicKey>| {
-            let inherited = || replaced.and_then(|key| keyring.get(key)).map(Key::custody).unwrap_or_default();
-            keys.generate(&change.custody.clone().unwrap_or_else(inherited), role, entropy)
+    }
+    if may_lack_root && !is_vouched_for { Err(IssuerError::Unheard(epoch)) } else { Ok(()) }
+}
+
+pub(crate) fn accept(machine: &Machine, proposal: &Proposal) -> Result<Rotation> {
+    let (trust, mut made) = (proposal.trust()?, None::<Rotation>);
+    let (roots, mut repeater) = (signed_roots(&trust), Repeater::new(machine));
+    let rotation = machine.transact(|state| {
+        if let Some(made) = made.as_ref().filter(|_| state.roots.starts_with(&roots)) {
+            return Ok(made.clone());
+        }
+        if state.roots.first().is_some_and(|first| *first != roots[0]) {
+            return Err(IssuerError::OtherFleet(machine.paths.proposal()));
+        }
+        if state.roots != roots[..roots.len() - 1] {
+            return Err(IssuerError::StaleProposal { proposed: trust.epoch() - 1, current: state.roots.len() as u32 });
+        }
+        require_online_keys(machine, trust.root())?;
+        state.roots.clone_from(&roots);
+        state.rotations.insert(trust.epoch());
+        state.restores.note_rotation();
+        let resigned = match &proposal.trusted {
+            // An earlier program's proposal may overrule without saying that it revokes.
+            None if !proposal.overrule => repeater.renew(state)?,
+            _ => carry_over_trusted(machine, state, proposal, &mut repeater)?,
         };
-        let own = trust.root().release_keys.iter().find(|listed| listed.classes.is_empty());
-        let release = generate("release", own.map(|listed| listed.key))?;
-        let heartbeat = generate("heartbeat", Some(trust.root().heartbeat_key))?;
-        let body = next_root(trust.root(), change, release.public(), heartbeat.public(), now)?;
-        let mut proposal = Proposal::new(Some(&trust), body, self.mtu, change.overrule)?;
-        let mut signers = root_keys.to_vec();
-        for (_, key) in keyring.0 {
-            signers.extend(proposal.wants(&key)?.then_some(key));
-        }
-        proposal.sign(&signers)?;
-        if change.unheard {
-            self.override_doubt(now)?;
-        }
-        let _lock = self.lock()?;
-        keys.save(&self.paths.keys())?;
-        keys.keep();
-        proposal.write(&*self.disk, &self.paths.proposal())?;
-        Ok(proposal)
-    }
+        Ok(made.insert(describe(machine.verify(state.clone())?, resigned)).clone())
+    })?;
+    let finished = machine.ledger().and_then(|ledger| machine.hand_out(&ledger));
+    finished.map_err(|error| IssuerError::Unfinished(error.into()))?;
+    // What is left over can sign nothing that a device with the new root accepts.
+    let _ = discard_retired(machine, &trust);
+    Ok(rotation)
+}
 
-    /// Moves to a sealed root. The root and the releases signed under it are committed together.
-    pub fn accept(&self, proposal: &Proposal, now: Timestamp) -> Result<Rotation> {
-        let (trust, mut made) = (proposal.trust()?, None::<Rotation>);
-        let (roots, mut signed) = (signed_roots(&trust), Vec::new());
-        let rotation = self.transact(|state| {
-            if let Some(made) = made.as_ref().filter(|_| state.roots.starts_with(&roots)) {
-                return Ok(made.clone());
-            }
-            if state.roots.first().is_some_and(|first| *first != roots[0]) {
-                return Err(IssuerError::OtherFleet(self.paths.proposal()));
-            }
-            if state.roots != roots[..roots.len() - 1] {
-                let current = state.roots.len() as u32;
-                return Err(IssuerError::StaleProposal { proposed: trust.epoch() - 1, current });
-            }
-            self.require_online_keys(trust.root())?;
-            let mut rotation =
-                Rotation { trust: trust.clone(), resigned: Vec::new(), disputed: Vec::new(), left_behind: Vec::new() };
-            if !state.roots.is_empty() {
-                if state.memory.doubt == Doubt::Open {
-                    return Err(IssuerError::Unheard);
-                }
-                self.carry_over(state, &mut rotation, proposal.overrule, now, &mut signed)?;
-            }
-            state.extend_roots(&roots);
-            // The new epoch outranks whatever was forgotten.
-            state.memory.doubt = Doubt::None;
-            Ok(made.insert(rotation).clone())
-        })?;
-        self.finish().map_err(|error| IssuerError::Unfinished(error.into()))?;
-        // What is left over can sign nothing that a device with the new root accepts.
-        let _ = self.discard_retired(&trust);
-        Ok(rotation)
-    }
-
-    /// Signs again each release that is known to be its class's newest. `signed` keeps them for another attempt.
-    fn carry_over(
-        &self,
-        state: &mut State,
-        rotation: &mut Rotation,
-        overrule: bool,
-        now: Timestamp,
-        signed: &mut Vec<Release>,
-    ) -> Result<()> {
-        let (old, trust) = (self.verify(state.clone())?, &rotation.trust);
-        let version = Version::new(trust.epoch(), now.0);
-        state.memory.is_partial |= old.trust.root().release_keys.iter().any(|listed| !listed.classes.is_empty());
-        for (class, _) in old.state.classes() {
-            let (own, source) = (old.releases.get(class), old.state.heard.get(class).map(|heard| heard.source));
-            let is_delegated = ledger::is_delegated(old.trust.root(), class);
-            if own.is_some_and(|own| trust.upholds(own)) && source.is_none() {
-                continue;
-            }
-            if is_delegated {
-                // Its delegate may have signed releases that were never heard here.
-                state.entries.entry(class.clone()).and_modify(|entry| entry.era = None);
-            }
-            let is_last = old.state.remembers(class) && !is_delegated && own.is_some_and(|own| old.trust.upholds(own));
-            match (own, source) {
-                (Some(own), None | Some(Source::Stranger)) if is_last && (source.is_none() || overrule) => {
-                    let body = match overrule {
-                        true => ReleaseBody { version, urgent: version, repeats: None, ..(**own).clone() },
-                        false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },
-                    };
-                    let key = self.release_key(trust.root(), class)?;
-                    if !signed.iter().any(|release| **release == body) {
-                        signed.push(self.sign(&body, trust, &key)?);
-                    }
-                    let release = signed.iter().find(|release| ***release == body).expect("it was just signed");
-                    let (release, mark) = (Signed(release.statement().clone()), Mark::from(&body));
-                    state.enter(class.clone(), Entry { release, mark, ..old.state.entries[class].clone() });
-                    let record = Record { resigned: true, ..Record::new(&body, Some(0), key.public(), self) };
-                    state.log.add(record.clone());
-                    rotation.resigned.push(record);
-                }
-                (_, Some(Source::Stranger)) => rotation.disputed.push(class.clone()),
-                // The releases of a delegate that the new root keeps stay in force.
-                (_, Some(Source::Colleague))
-                    if is_delegated && keeps_delegates(old.trust.root(), trust.root(), class) => {}
-                (_, Some(Source::Colleague)) => {
-                    state.heard.entry(class.clone()).and_modify(|heard| heard.source = Source::Forgotten);
-                    rotation.left_behind.push(class.clone());
-                }
-                _ => rotation.left_behind.push(class.clone()),
-            }
+/// Signs again each candidate that is trusted and known to be the last, and leaves no other of the old keys trusted.
+fn carry_over_trusted(
+    machine: &Machine,
+    state: &mut State,
+    proposal: &Proposal,
+    repeater: &mut Repeater<'_>,
+) -> Result<Vec<Record>> {
+    let (old, mut records) = (machine.verify(state.clone())?, Vec::new());
+    state.revoked_below = old.trust.epoch();
+    let version = Version::new(old.trust.epoch(), old.trust.root().issued.0);
+    for (class, verdict) in &old.classes {
+        let Some((entry, own)) = &verdict.own else { continue };
+        let is_trusted = old.trusts(class)(&entry.mark)
+            && (authorship::is_made_here(machine, class, &entry.mark)
+                || proposal.trusted.iter().flatten().any(|trusted| *trusted == entry.mark.fingerprint()));
+        let is_last = old.offered(class).is_some() || (proposal.overrule && verdict.newest.1 == Source::Stranger);
+        if !is_trusted || !is_last || old.may_be_superseded(class, own) {
+            continue;
         }
-        Ok(())
+        let body = match proposal.overrule {
+            true => {
+                let (lineage, _) = old.state.history(class).succession();
+                ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
+            }
+            false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },
+        };
+        records.push(repeater.repeat(state, &old.trust, &body, &entry.files)?);
     }
+    Ok(records)
+}
 
-    /// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.
-    fn require_online_keys(&self, root: &RootBody) -> Result<()> {
-        let keyring = self.keyring()?;
-        let own = root.release_keys.iter().filter(|listed| listed.classes.is_empty()).map(|listed| listed.key);
-        match own.chain([root.heartbeat_key]).all(|key| keyring.get(key).is_some()) {
-            true => Ok(()),
-            false => Err(IssuerError::NoKey { dir: self.paths.keys(), what: "releases".into(), epoch: root.epoch }),
+fn describe(ledger: Ledger, resigned: Vec<Record>) -> Rotation {
+    let (mut disputed, mut left_behind) = (Vec::new(), Vec::new());
+    for (class, verdict) in &ledger.classes {
+        match ledger.standing(class) {
+            _ if verdict.outcome.winner.is_none() => disputed.push(class.clone()),
+            Standing::Overtaken => disputed.push(class.clone()),
+            Standing::Current | Standing::Ended | Standing::Delegated => {}
+            _ => left_behind.push(class.clone()),
         }
     }
+    Rotation { trust: ledger.trust, resigned, disputed, left_behind }
+}
 
-    /// Removes the proposal and the online keys of earlier epochs. Root keys are never removed.
-    fn discard_retired(&self, trust: &Trust) -> Result<()> {
-        let roots =
-            (1..=trust.epoch()).map(|epoch| trust.root_at(epoch)).collect::<std::result::Result<Vec<_>, _>>()?;
-        for (path, key) in self.keyring()?.0 {
-            let key = key.public();
-            let was_root = roots.iter().any(|root| root.root_keys.contains(&key));
-            if !was_root && !is_online(trust.root(), key) && roots.iter().any(|root| is_online(root, key)) {
-                self.disk.remove(&path).at(path)?;
-            }
-        }
-        self.disk.remove(&self.paths.proposal()).at(self.paths.proposal())
+/// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.
+fn require_online_keys(machine: &Machine, root: &RootBody) -> Result<()> {
+    let keyring = machine.keyring()?;
+    let own = root.release_keys.iter().filter(|listed| listed.classes.is_empty()).map(|listed| listed.key);
+    match own.chain([root.heartbeat_key]).all(|key| keyring.get(key).is_some()) {
+        true => Ok(()),
+        false => Err(IssuerError::NoKey { dir: machine.paths.keys(), what: "releases".into(), epoch: root.epoch }),
     }
 }
 
-/// Whether `new` upholds whatever a delegate of `class` signed under `old`.
-fn keeps_delegates(old: &RootBody, new: &RootBody, class: &ClassName) -> bool {
-    let is_kept = |key| new.release_keys.iter().any(|listed| listed.key == key && listed.allows(class));
-    let mut delegates = old.release_keys.iter().filter(|listed| listed.classes.contains(class));
-    new.stamp_bits <= old.stamp_bits && delegates.all(|listed| is_kept(listed.key))
+/// Removes the proposal and the online keys of earlier epochs. Root keys are never removed.
+fn discard_retired(machine: &Machine, trust: &Trust) -> Result<()> {
+    let roots = (1..=trust.epoch()).map(|epoch| trust.root_at(epoch)).collect::<std::result::Result<Vec<_>, _>>()?;
+    for (path, key) in machine.keyring()?.0 {
+        let key = key.public();
+        let was_root = roots.iter().any(|root| root.root_keys.contains(&key));
+        if !was_root && !is_online(trust.root(), key) && roots.iter().any(|root| is_online(root, key)) {
+            machine.disk.remove(&path).at(path)?;
+        }
+    }
+    machine.disk.remove(&machine.paths.proposal()).at(machine.paths.proposal())
 }
 
 fn is_online(root: &RootBody, key: PublicKey) -> bool {

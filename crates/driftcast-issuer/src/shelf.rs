@@ -1,7 +1,7 @@
 //! The files behind a class's recent releases: their payloads, their bundles, and the list of those releases.
 //!
-//! A file's name has the ticket of the publication that saved it. Once a later ticket has committed, no publication
-//! with an earlier one can, so an earlier file that nothing names is garbage for good and anyone may remove it.
+//! A file's name has a number: the version of the publication that saved it. A publication commits only above every
+//! version that the store has, so a file with a lower number that nothing names is garbage, and anyone may remove it.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -13,21 +13,20 @@ use driftcast_core::{Bytes, ClassName, sha256};
 use driftcast_store::{locked, sealed};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{self, Entry, Signed};
+use crate::state::{Entry, Files, Signed};
 use crate::store::Store;
-use crate::{Issuer, IssuerError, Result, build};
+use crate::stores::Stores;
+use crate::{IssuerError, Result, build, files};
 
 /// How many versions of a class can be rolled back to, or be the start of a step.
 pub const KEPT_VERSIONS: usize = 16;
 /// Fewer are kept once their bundles pass this, but never fewer than two.
 const KEPT_BYTES: u64 = 256_000_000;
-/// The ticket of the files that format 1 wrote, which all classes share.
-pub(crate) const FORMAT_1_TICKET: u64 = 0;
+/// The number of the files that format 1 wrote, which all classes share.
+pub(crate) const FORMAT_1_NUMBER: u64 = 0;
 /// How the name of the list of earlier releases ends.
 const EARLIER: &str = ".earlier";
-
-/// The ticket under which each of a class's files was saved, by its name without the ticket.
-pub(crate) type Files = BTreeMap<String, u64>;
+const BUNDLE: &str = ".bundle";
 
 /// The releases before an entry's, newest first, and their files.
 #[derive(Default, Serialize, Deserialize)]
@@ -41,11 +40,16 @@ fn dir_of(class: &ClassName) -> String {
 }
 
 /// A file's name in the store.
-pub(crate) fn stored_name(class: &ClassName, name: &str, ticket: u64) -> String {
-    match ticket {
-        FORMAT_1_TICKET => format!("payloads/{name}"),
-        _ => format!("{}/{ticket}-{name}", dir_of(class)),
+pub(crate) fn stored_name(class: &ClassName, name: &str, number: u64) -> String {
+    match number {
+        FORMAT_1_NUMBER => format!("payloads/{name}"),
+        _ => format!("{}/{number}-{name}", dir_of(class)),
     }
+}
+
+/// The number in a file's name in the store.
+pub(crate) fn number_of(stored: &str) -> Option<u64> {
+    stored.rsplit('/').next()?.split_once('-')?.0.parse().ok()
 }
 
 /// The names of a payload's bytes and of its Merkle cap.
@@ -54,7 +58,7 @@ pub(crate) fn payload_names(spec: &PayloadSpec) -> [String; 2] {
 }
 
 fn bundle_name(sha256: &[u8; 32]) -> String {
-    format!("{}.bundle", hex::encode(sha256))
+    hex::encode(sha256) + BUNDLE
 }
 
 pub(crate) fn names_of(release: &ReleaseBody) -> impl Iterator<Item = String> {
@@ -63,8 +67,8 @@ pub(crate) fn names_of(release: &ReleaseBody) -> impl Iterator<Item = String> {
 
 /// One class's files.
 pub(crate) struct Shelf<'a> {
-    issuer: &'a Issuer,
-    class: &'a ClassName,
+    stores: &'a Stores,
+    pub class: &'a ClassName,
     files: Files,
     /// Newest first.
     pub releases: Vec<Release>,
@@ -76,19 +80,20 @@ pub(crate) struct Shelf<'a> {
 
 impl<'a> Shelf<'a> {
     /// Only the entry's own files.
-    pub fn of_newest(issuer: &'a Issuer, class: &'a ClassName, entry: Option<&Entry>) -> Self {
+    pub fn of_newest(stores: &'a Stores, class: &'a ClassName, entry: Option<&Entry>) -> Self {
         let files = entry.map(|entry| entry.files.clone()).unwrap_or_default();
-        Self { issuer, class, files, releases: Vec::new(), is_complete: false, failure: Mutex::default() }
+        Self { stores, class, files, releases: Vec::new(), is_complete: false, failure: Mutex::default() }
     }
 
     /// The entry's release and those before it, as far as their list is intact.
-    pub fn open(issuer: &'a Issuer, trust: &Trust, class: &'a ClassName, entry: Option<&Entry>) -> Result<Self> {
-        let mut shelf = Self::of_newest(issuer, class, entry);
+    pub fn open(stores: &'a Stores, trust: &Trust, class: &'a ClassName, entry: Option<&Entry>) -> Result<Self> {
+        let mut shelf = Self::of_newest(stores, class, entry);
         let name = shelf.files.keys().find(|name| name.ends_with(EARLIER));
         let list = name.map(|name| shelf.read(name, |list| sealed::unseal(list).is_some())).transpose()?;
         shelf.is_complete = list != Some(None);
         let list = list.flatten();
-        let earlier: Earlier = state::decode(list.as_ref(), Path::new(&dir_of(class)))?.intact().unwrap_or_default();
+        let earlier =
+            files::decode::<Earlier, Earlier>(list.as_ref(), Path::new(&dir_of(class)))?.intact().unwrap_or_default();
         // The store is not trusted with what a rollback will sign, so each release is verified again.
         for signed in entry.map(|entry| &entry.release).into_iter().chain(&earlier.releases) {
             shelf.releases.extend(trust.verify_release(&signed.0).ok().filter(|release| release.class == *class));
@@ -99,17 +104,17 @@ impl<'a> Shelf<'a> {
 
     /// The name in the store of a file on this shelf.
     pub fn locate(&self, name: &str) -> Option<String> {
-        self.files.get(name).map(|ticket| stored_name(self.class, name, *ticket))
+        self.files.get(name).map(|number| stored_name(self.class, name, *number))
     }
 
     /// The names in the store of all of them.
-    pub fn stored_names(&self) -> impl Iterator<Item = String> {
-        self.files.iter().map(|(name, ticket)| stored_name(self.class, name, *ticket))
+    fn stored_names(&self) -> impl Iterator<Item = String> {
+        self.files.iter().map(|(name, number)| stored_name(self.class, name, *number))
     }
 
     /// `None` if the file is missing or not intact.
     pub fn read(&self, name: &str, is_intact: impl Fn(&Bytes) -> bool) -> Result<Option<Bytes>> {
-        self.locate(name).map_or(Ok(None), |name| self.issuer.fetch(&name, is_intact))
+        self.locate(name).map_or(Ok(None), |name| self.stores.fetch(&name, is_intact))
     }
 
     pub fn read_payload(&self, spec: &PayloadSpec) -> Result<Option<Bytes>> {
@@ -133,13 +138,7 @@ impl<'a> Shelf<'a> {
     }
 
     /// Saves what a new release adds, and returns the files of its entry.
-    pub fn add(
-        &self,
-        body: &ReleaseBody,
-        bundle: &Bytes,
-        payloads: &[(PayloadSpec, [Bytes; 2])],
-        ticket: u64,
-    ) -> Result<Files> {
+    pub fn add(&self, body: &ReleaseBody, bundle: &Bytes, payloads: &[(PayloadSpec, [Bytes; 2])]) -> Result<Files> {
         let mut total_bytes = body.len;
         let fits = |(index, release): &(usize, &Release)| {
             total_bytes += release.len;
@@ -147,36 +146,42 @@ impl<'a> Shelf<'a> {
         };
         let kept = self.releases.iter().take(KEPT_VERSIONS - 1).enumerate().take_while(fits);
         let kept: Vec<_> = kept.map(|(_, release)| release).collect();
-        let held = |name: String| self.files.get(&name).map(|ticket| (name, *ticket));
+        let held = |name: String| self.files.get(&name).map(|number| (name, *number));
         let earlier = Earlier {
             releases: kept.iter().map(|release| Signed(release.statement().clone())).collect(),
             files: kept.iter().flat_map(|release| names_of(release)).filter_map(held).collect(),
         };
         let payloads = payloads.iter().flat_map(|(spec, bytes)| payload_names(spec).into_iter().zip(bytes.clone()));
-        let list = state::encode(&earlier);
+        let list = files::encode(&earlier);
         let list_name = hex::encode(&sha256(&list)[..8]) + EARLIER;
         let others = [(bundle_name(&body.sha256), bundle.clone()), (list_name, list)];
         let added: BTreeMap<_, _> = payloads.chain(others).collect();
 
-        let stored = added.iter().map(|(name, bytes)| (stored_name(self.class, name, ticket), bytes.clone()));
-        self.issuer.save(&stored.collect::<Vec<_>>())?;
-        Ok(names_of(body).filter_map(held).chain(added.into_keys().map(|name| (name, ticket))).collect())
+        let number = body.version.0;
+        let stored = added.iter().map(|(name, bytes)| (stored_name(self.class, name, number), bytes.clone()));
+        // The payloads give the bundle, so a small patch need not wait for it to cross a slow link.
+        let (bundles, needed): (Vec<_>, Vec<_>) = stored.partition(|(name, _)| name.ends_with(BUNDLE));
+        self.stores.save(&needed, &bundles)?;
+        Ok(names_of(body).filter_map(held).chain(added.into_keys().map(|name| (name, number))).collect())
     }
 
     /// Whether the file `stored` may belong to this shelf. A later publication may have removed the list of earlier
     /// releases while it still names their files, so without the list nothing can be ruled out.
     pub fn may_name(&self, stored: &str) -> bool {
         let file = stored.rsplit('/').next().unwrap_or(stored);
-        let name = file.split_once('-').map_or(file, |(_ticket, name)| name);
+        let name = file.split_once('-').map_or(file, |(_number, name)| name);
         !self.is_complete || self.locate(name).is_some_and(|located| located == stored)
     }
 
-    /// Removes from `store` the class's files that are not on this shelf, up to those of `ticket`.
-    pub fn sweep(&self, store: &dyn Store, ticket: u64) -> Result<()> {
-        let ticket_of = |name: &str| name.rsplit('/').next()?.split_once('-')?.0.parse::<u64>().ok();
-        let mut garbage = store.list(&dir_of(self.class))?;
-        garbage.retain(|name| ticket_of(name).is_some_and(|saved| saved <= ticket) && !self.may_name(name));
-        store.remove(&garbage)
+    /// The files that `store` has of the class, on this shelf or not.
+    pub fn listing(&self, store: &dyn Store) -> Result<Vec<String>> {
+        store.list(&dir_of(self.class))
+    }
+
+    /// Gives `store` each file of this shelf that the directory has, unless it is `listed` there already.
+    pub fn restock(&self, store: &dyn Store, listed: &[String], with_bundles: bool) -> Result<()> {
+        let is_wanted = |name: &String| !listed.contains(name) && (with_bundles || !name.ends_with(BUNDLE));
+        self.stores.upload(store, self.stored_names().filter(is_wanted))
     }
 }
 
@@ -187,59 +192,5 @@ impl build::Shelf for Shelf<'_> {
 
     fn bundle(&self, hash: &[u8; 32]) -> Option<Bytes> {
         self.or_missing(self.read(&bundle_name(hash), |bytes| sha256(bytes) == *hash))
-    }
-}
-
-impl Issuer {
-    /// Reads a file from the directory, which for a shared store is a cache, and failing that from the shared store.
-    pub(crate) fn fetch(&self, name: &str, is_intact: impl Fn(&Bytes) -> bool) -> Result<Option<Bytes>> {
-        let local = self.local.get(name);
-        let Some(shared) = self.shared() else {
-            return Ok(local?.filter(is_intact));
-        };
-        if let Some(bytes) = local.ok().flatten().filter(&is_intact) {
-            return Ok(Some(bytes));
-        }
-        let bytes = shared.get(name)?.filter(is_intact);
-        if let Some(bytes) = &bytes {
-            let _ = self.local.put(&[(name.into(), bytes.clone())]);
-        }
-        Ok(bytes)
-    }
-
-    /// Saves files in the store, and in the cache if there is room.
-    pub(crate) fn save(&self, files: &[(String, Bytes)]) -> Result<()> {
-        match self.shared() {
-            Some(shared) => rayon::join(|| shared.put(files), || self.local.put(files)).0,
-            None => self.local.put(files),
-        }
-    }
-
-    /// Brings the trust file up to date, and removes the files that no recent release of `class` names.
-    pub(crate) fn tidy(&self, class: &ClassName) -> Result<()> {
-        let ledger = self.ledger()?;
-        let open = |class| Shelf::open(self, &ledger.trust, class, ledger.state.entries.get(class));
-        let (shelf, ticket) = (open(class)?, ledger.state.entries.get(class).map_or(0, |entry| entry.ticket));
-        let stores = || self.shared().into_iter().chain([&self.local as _]);
-        stores().try_for_each(|store| shelf.sweep(store, ticket))?;
-
-        let mut of_format_1 = self.local.list("payloads")?;
-        for class in ledger.state.entries.keys() {
-            if !of_format_1.is_empty() {
-                let shelf = open(class)?;
-                of_format_1.retain(|name| !shelf.may_name(name));
-            }
-        }
-        stores().try_for_each(|store| store.remove(&of_format_1))
-    }
-
-    /// Copies to `store` those of a class's files that this directory has.
-    pub(crate) fn upload(&self, store: &dyn Store, trust: &Trust, class: &ClassName, entry: &Entry) -> Result<()> {
-        self.upload_files(store, Shelf::open(&self.without_store(), trust, class, Some(entry))?.stored_names())
-    }
-
-    pub(crate) fn upload_files(&self, store: &dyn Store, names: impl Iterator<Item = String>) -> Result<()> {
-        let read = |name: String| Ok(self.local.get(&name)?.map(|bytes| (name, bytes)));
-        store.put(&names.filter_map(|name| read(name).transpose()).collect::<Result<Vec<_>>>()?)
     }
 }

@@ -45,7 +45,7 @@ fn a_format_1_issuer_opens_and_goes_on_with_its_log_and_its_proposed_root() {
 
     let next = issuer.publish(&class("revocations"), list(304), false, Timestamp(0)).unwrap().release;
     assert!(next.version > old.version && (next.checkpoint, next.urgent) == (old.checkpoint, old.urgent));
-    let rotation = issuer.accept(&Proposal::read(&disk, Path::new("/signed-root")).unwrap(), old.issued).unwrap();
+    let rotation = issuer.accept(&Proposal::read(&disk, Path::new("/signed-root")).unwrap()).unwrap();
     assert_eq!((rotation.trust.epoch(), rotation.resigned.len()), (3, 2));
     assert_eq!(exported(&issuer, "revocations").unwrap().1, list(304));
 }
@@ -61,22 +61,22 @@ fn the_second_copy_of_a_format_1_floor_is_enough() {
 fn a_catalog_or_floor_of_a_newer_format_is_refused_and_left_alone() {
     for name in ["/issuer/catalog", "/issuer.floor/issuer-a"] {
         let (disk, issuer) = fixture();
-        let checksum = hex::encode(driftcast_core::sha256(b"3\nunheard of"));
-        disk.replace(Path::new(name), format!("driftcast-store 3 {checksum}\nunheard of").into(), Access::Public)
+        let checksum = hex::encode(driftcast_core::sha256(b"4\nunheard of"));
+        disk.replace(Path::new(name), format!("driftcast-store 4 {checksum}\nunheard of").into(), Access::Public)
             .unwrap();
         let files = disk.files();
         let refused = issuer.publish(&class("revocations"), list(1), false, Timestamp(0)).unwrap_err();
-        assert!(matches!(refused, IssuerError::UnknownFormat { format: 3, .. }), "{refused}");
+        assert!(matches!(refused, IssuerError::UnknownFormat { format: 4, .. }), "{refused}");
         assert_eq!(disk.files(), files);
     }
 }
 
 #[test]
-fn a_format_1_issuer_without_its_floor_is_in_doubt_until_it_is_resumed() {
+fn a_format_1_issuer_without_its_floor_confirms_nothing_until_it_is_resumed() {
     let (disk, issuer) = fixture();
     disk.remove_tree(Path::new("/issuer.floor"));
     let publish = || issuer.publish(&class("revocations"), list(304), false, Timestamp(0));
-    assert!(matches!(publish(), Err(IssuerError::Unheard)));
+    assert!(matches!(issuer.heartbeat(Timestamp(0)), Err(IssuerError::NothingToConfirm)));
     issuer.resume().unwrap();
     assert!(publish().unwrap().record.patch_bytes.is_some());
 }

@@ -54,7 +54,7 @@ fn publish_second(rig: &Rig) -> Result<(), IssuerError> {
 
 fn rotate(rig: &Rig) -> Result<(), IssuerError> {
     let proposal = rig.issuer.propose(&Change::default(), &[], rig.tick(), &mut || rig.secret())?;
-    rig.issuer.accept(&proposal, rig.tick()).map(drop)
+    rig.issuer.accept(&proposal).map(drop)
 }
 
 #[test]
@@ -114,7 +114,6 @@ fn an_issuer_that_has_no_room_to_repair_its_floor_or_its_trust_file_starts_and_s
         assert!(publish_second(&rig).is_err() && rig.issuer.heartbeat(rig.tick()).is_err());
 
         rig.disk.set_full(false);
-        rig.override_doubt();
         publish_second(&rig).unwrap();
         assert_eq!(rig.handed_out(), trust);
     }

@@ -5,7 +5,7 @@ mod support;
 use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, StatementError};
 use driftcast_core::{Timestamp, Version};
 use driftcast_issuer::{Change, IssuerError, Proposal, Setup, Standing};
-use support::{Rig, class, noise, quick, versions};
+use support::{Rig, class, noise, quick, revocation, versions};
 
 #[test]
 fn rotation_signs_the_same_release_again_and_removes_the_old_keys() {
@@ -28,7 +28,7 @@ fn offline_holders_sign_in_turn_and_fewer_than_the_threshold_change_nothing() {
     let [a, b, c, d] = std::array::from_fn(|_| spare.key());
     let root_keys = [&a, &b, &c].map(PublicKey::from).into();
     let rig = Rig::with(1, &Setup { new_root_keys: 0, root_keys, threshold: 2, ..quick() });
-    let accept = |proposal: &Proposal| rig.issuer.accept(proposal, rig.tick());
+    let accept = |proposal: &Proposal| rig.issuer.accept(proposal);
     let too_few = |result| matches!(result, Err(IssuerError::Statement(StatementError::TooFewSignatures { .. })));
 
     let mut first = Proposal::read(&rig.disk, &rig.paths.proposal()).unwrap();
@@ -47,7 +47,7 @@ fn offline_holders_sign_in_turn_and_fewer_than_the_threshold_change_nothing() {
     second.sign(&[b]).unwrap();
     assert_eq!(accept(&second).unwrap().resigned.len(), 1);
     assert!(matches!(accept(&second), Err(IssuerError::StaleProposal { .. })));
-    assert!(matches!(spare.issuer.accept(&second, rig.tick()), Err(IssuerError::OtherFleet(_))));
+    assert!(matches!(spare.issuer.accept(&second), Err(IssuerError::OtherFleet(_))));
 }
 
 #[test]
@@ -62,7 +62,7 @@ fn revocation_outranks_the_highest_version_of_a_thief_with_the_issuers_own_bundl
     let refused = rig.issuer.publish(&class("list"), v2.clone(), false, rig.tick());
     assert!(matches!(refused, Err(IssuerError::VersionsUsedUp(_))));
 
-    assert_eq!(rig.rotate(&Change { overrule: true, ..Change::default() }).disputed, [class("made-up")]);
+    assert_eq!(rig.rotate(&revocation()).disputed, [class("made-up")]);
     let (release, bundle) = rig.exported("list").unwrap();
     assert!(release.version > forged.version && release.urgent == release.version && bundle == v1);
     assert_eq!((rig.standing("list"), rig.vouched("list")), (Standing::Current, Some(release.version)));
@@ -77,7 +77,7 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
     let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
     rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
     let delegate = rig.delegate(&key);
-    rig.trust().verify_release(delegate.publish("maps", &v2).statement()).unwrap();
+    let delegated = rig.trust().verify_release(delegate.publish("maps", &v2).statement()).unwrap();
     assert!(matches!(delegate.issuer.publish(&class("list"), v2, false, rig.tick()), Err(IssuerError::NoKey { .. })));
 
     assert_eq!(rig.vouched("maps"), None, "the issuer never heard the delegate's release");
@@ -90,5 +90,5 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
     assert_eq!(rig.vouched("maps"), None, "taking the class back does not make the old release the newest");
     assert_eq!(rig.rotate(&Change::default()).left_behind, [class("maps")]);
     let own = rig.publish("maps", &v1);
-    assert_eq!((rig.vouched("maps"), own.urgent), (Some(own.version), own.version));
+    assert!(rig.vouched("maps") == Some(own.version) && own.may_follow(&delegated));
 }

@@ -8,7 +8,7 @@ use driftcast_core::{Bytes, Timestamp, Version};
 use driftcast_issuer::keys::Key;
 use driftcast_issuer::{Change, Standing};
 use support::station::{BEAM, Contact, RADIO, Station};
-use support::{Rig, START, class, noise, versions};
+use support::{Rig, START, class, noise, revocation, versions};
 
 const YEAR: u64 = 365 * 86_400 * 100;
 
@@ -25,10 +25,6 @@ fn signed(rig: &Rig, body: &ReleaseBody, key: &Key, index: u8) -> Statement {
     let unstamped = Unstamped::sign(Kind::Release, &body.to_bytes(), signer, 200).unwrap();
     let nonce = unstamped.search(rig.trust().root().stamp_bits, 0..).unwrap();
     unstamped.stamp(nonce)
-}
-
-fn revocation() -> Change {
-    Change { overrule: true, ..Change::default() }
 }
 
 fn catches_up_from_one_neighbour(contact: Contact) {
@@ -184,7 +180,6 @@ fn a_device_follows_an_issuer_that_was_restored_and_then_wiped() {
 
     drop(relay);
     rig.wipe();
-    rig.override_doubt();
     rig.publish("list", &v4);
     Station::relay(&rig).0.meet(&mut device, BEAM);
     assert_eq!(device.active("list"), Some(v4));

@@ -121,7 +121,7 @@ fn a_publication_fails_if_one_that_began_later_commits_first_whatever_the_clocks
 }
 
 #[test]
-fn a_publication_goes_on_from_an_earlier_one_or_a_rotation_that_commits_while_it_builds() {
+fn an_urgent_publication_goes_on_from_an_ordinary_one_or_a_rotation_that_commits_while_it_builds() {
     let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
     rig.publish("list", &v1);
     let [first, second] = [(); 2].map(|()| rig.issuer.begin(&class("list")).unwrap());
@@ -133,7 +133,7 @@ fn a_publication_goes_on_from_an_earlier_one_or_a_rotation_that_commits_while_it
             rig.rotate(&Change::default());
         }
     };
-    let last = rig.issuer.decide(second, &decision(&v3), &interrupt).unwrap().release;
+    let last = rig.issuer.decide(second, &Decision { urgent: true, ..decision(&v3) }, &interrupt).unwrap().release;
     assert_eq!(last.version.epoch(), 2);
     assert_eq!(patched(&rig.issuer.export().unwrap(), &last, v2, earlier.get().unwrap().position()), v3);
 }
@@ -202,18 +202,16 @@ fn publications_at_once_on_a_real_disk_form_one_log_and_keys_are_private() {
     let (paths, rig) = (Paths::beside(dir.path().join("issuer")), Rig::new(1));
     let issuer = &Issuer::init(Arc::new(RealDisk), &paths, &quick(), START, &mut || rig.secret()).unwrap();
     let outcomes = std::thread::scope(|scope| {
-        let start = |bundle: Bytes| {
-            let ticket = issuer.begin(&class("list")).unwrap();
-            scope.spawn(move || (issuer.decide(ticket, &decision(&bundle), &|_| ()), bundle))
+        let publish = |bundle: &Bytes| issuer.decide(issuer.begin(&class("list"))?, &decision(bundle), &|_| ());
+        // Each of the other seven can overtake it once.
+        let persist = move |bundle: &Bytes| {
+            (0..8).map(|_| publish(bundle)).find(|it| !matches!(it, Err(IssuerError::Superseded { .. })))
         };
+        let start = |bundle: Bytes| scope.spawn(move || (persist(&bundle).unwrap().unwrap().release, bundle));
         versions::<8>().map(start).map(|thread| thread.join().unwrap())
     });
-    assert!(outcomes[7].0.is_ok(), "the last to begin cannot be superseded");
-    let published = outcomes.into_iter().filter_map(|(outcome, bundle)| match outcome {
-        Err(IssuerError::Superseded { .. }) => None,
-        outcome => Some((outcome.unwrap().release, bundle)),
-    });
-    let published: Vec<_> = published.collect();
+    let mut published = Vec::from(outcomes);
+    published.sort_by_key(|(release, _)| release.version);
     assert!(published.is_sorted_by(|(a, _), (b, _)| a.version < b.version && a.position() < b.position()));
     assert_eq!(issuer.history().unwrap().len(), published.len());
     let (parcel, (newest, newest_bundle)) = (issuer.export().unwrap(), published.last().unwrap());
@@ -272,7 +270,6 @@ fn the_trust_file_keeps_a_release_that_the_issuer_has_forgotten() {
     let (rig, [v1]) = (Rig::new(1), versions());
     let forgotten = rig.publish("list", &v1);
     rig.wipe();
-    rig.override_doubt();
     let newest = [forgotten, rig.publish("maps", &v1)];
     let text = String::from_utf8(rig.disk.peek(&rig.paths.trust()).unwrap().into()).unwrap();
     assert_eq!(TrustFile::from_json(&text).unwrap().newest, newest);

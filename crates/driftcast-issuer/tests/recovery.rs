@@ -5,7 +5,7 @@ mod support;
 use std::sync::Arc;
 
 use driftcast_core::{Bytes, Timestamp};
-use driftcast_issuer::{Change, Content, Cursor, Decision, Doubt, Issuer, IssuerError, Paths, Proposal, Standing};
+use driftcast_issuer::{Change, Content, Cursor, Decision, Issuer, IssuerError, Paths, Proposal, Standing};
 use driftcast_store::{Access, Disk, FakeDisk, RealDisk};
 use support::{Rig, START, class, noise, quick, versions};
 
@@ -75,7 +75,7 @@ fn a_power_cut_at_any_point_of_a_rotation_leaves_one_epoch_with_its_releases_and
         let start = rig.disk.operations();
         rig.disk.stop_after(operations);
         let proposal = rig.issuer.propose(&Change::default(), &[], rig.tick(), &mut || rig.secret());
-        let result = proposal.and_then(|proposal| rig.issuer.accept(&proposal, rig.tick()));
+        let result = proposal.and_then(|proposal| rig.issuer.accept(&proposal));
         let was_whole = rig.disk.operations() - start <= operations && result.is_ok();
         rig.disk.power_cut();
 
@@ -100,7 +100,7 @@ fn an_init_that_was_cut_short_can_be_finished() {
         let issuer = Issuer::open(Arc::new(disk.clone()), &paths.dir).or_else(|_| init()).unwrap();
         if issuer.trust().is_err() {
             assert!(!was_reported);
-            issuer.accept(&Proposal::read(&disk, &paths.proposal()).unwrap(), START).unwrap();
+            issuer.accept(&Proposal::read(&disk, &paths.proposal()).unwrap()).unwrap();
         }
         assert_eq!(issuer.publish(&class("a"), Bytes::new(), false, START).unwrap().release.position(), 0);
         was_reported
@@ -153,7 +153,7 @@ fn a_snapshot_that_looks_intact_adopts_what_it_hears_but_does_not_vouch_for_it()
     assert_eq!((rotation.resigned.len(), rotation.disputed), (0, vec![class("list")]));
     let next = restored.publish("list", &v3);
     assert!(next.version > lost.version && next.log_start > lost.position());
-    assert_eq!(next.urgent, next.version, "an urgent version may have been missed");
+    assert!(next.may_follow(&lost));
 }
 
 #[test]
@@ -170,17 +170,22 @@ fn a_snapshot_that_looks_intact_signs_above_what_it_forgot_although_its_versions
 }
 
 #[test]
-fn a_twin_of_the_newest_release_is_disputed_and_not_vouched_for() {
-    let (rig, [v1, v2]) = (Rig::new(1), versions());
-    let copy = rig.stolen();
-    let (own, twin) = (rig.publish("list", &v1), copy.publish("list", &v2));
-    assert_eq!(own.version, twin.version);
-    assert!(rig.hear(&twin));
-    assert_eq!(rig.vouched("list"), None);
+fn a_twin_of_the_newest_release_raises_both_alarms_and_stops_its_version_from_being_confirmed() {
+    for [mine, theirs] in [[0, 1], [1, 0]] {
+        let (rig, lists) = (Rig::new(1), versions::<2>());
+        let copy = rig.stolen();
+        let (own, twin) = (rig.publish("list", &lists[mine]), copy.publish("list", &lists[theirs]));
+        assert_eq!(own.version, twin.version);
+        rig.hear(&twin);
+        assert_eq!(rig.vouched("list"), None);
+        let (sent, report) = (rig.exported("list"), &rig.issuer.classes().unwrap()[0]);
+        assert!(report.conflict.is_some() && report.suspected_theft == Some(twin.version));
+        assert!(sent.is_none_or(|(sent, bundle)| sent.may_follow(&twin) && bundle == lists[mine]));
+    }
 }
 
 #[test]
-fn a_wiped_issuer_signs_nothing_until_told_to_and_then_outranks_all_it_forgot_whatever_its_clock_said() {
+fn a_wiped_issuers_revocation_beats_all_that_it_forgot_once_it_hears_of_that_whatever_its_clock_said() {
     // It is right, a day fast, in 2090 or in 1970, first when the forgotten release is signed and then after the wipe.
     let dates = [START.0, START.0 + 8_640_000, 378_691_200_000, 5].map(Timestamp);
     for (before, after) in dates.map(|date| (date, START)).into_iter().chain(dates.map(|date| (START, date))) {
@@ -192,25 +197,22 @@ fn a_wiped_issuer_signs_nothing_until_told_to_and_then_outranks_all_it_forgot_wh
         rig.wipe();
         rig.disk.replace(&rig.paths.trust(), first_file.into(), Access::Public).unwrap();
         rig.clock.set(after);
-
-        assert!(matches!(rig.issuer.publish(&class("list"), v3.clone(), true, after), Err(IssuerError::Unheard)));
-        let propose = || rig.issuer.propose(&Change::default(), &[], after, &mut || rig.secret());
-        assert!(matches!(propose(), Err(IssuerError::Unheard)));
         assert!(matches!(rig.issuer.heartbeat(after), Err(IssuerError::NothingToConfirm)));
-        rig.override_doubt();
-        assert!(matches!(propose(), Err(IssuerError::Unheard)), "a later root may still exist");
 
-        let next = rig.publish("list", &v3);
-        assert!(next.version > lost.version && next.log_start > lost.position() && next.urgent == next.version);
-        let counter = |heartbeat| trust.verify_heartbeat(&heartbeat).unwrap().counter;
-        assert!(counter(rig.issuer.heartbeat(after).unwrap()) > counter(old_heartbeat));
+        rig.publish_urgent("list", &v3);
+        let old_heartbeat = trust.verify_heartbeat(&old_heartbeat).unwrap();
+        rig.issuer.adopt(&trust, std::slice::from_ref(&lost), Some(&old_heartbeat)).unwrap();
+        let (next, bundle) = rig.exported("list").unwrap();
+        assert!(next.may_follow(&lost) && bundle == v3, "{before:?} {after:?}");
+        assert!(trust.verify_heartbeat(&rig.issuer.heartbeat(after).unwrap()).unwrap().counter > old_heartbeat.counter);
         assert_eq!((rig.vouched("list"), rig.vouched("other")), (Some(next.version), None));
-        assert_eq!(rig.publish("list", &v2).urgent, next.version);
+        assert_eq!(rig.issuer.classes().unwrap()[0].suspected_theft, None);
+        assert!(rig.publish("list", &v2).may_follow(&next));
     }
 }
 
 #[test]
-fn a_wiped_issuer_has_heard_the_fleet_once_it_has_a_heartbeat_and_all_that_it_lists() {
+fn hearing_the_fleet_shows_a_wiped_issuer_what_to_outrank_but_not_that_it_knows_the_last_root() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     let first_file = rig.trust().to_json();
     let ahead = rig.issuer.publish(&class("list"), v1, false, Timestamp(START.0 + 8_640_000)).unwrap().release;
@@ -218,22 +220,20 @@ fn a_wiped_issuer_has_heard_the_fleet_once_it_has_a_heartbeat_and_all_that_it_li
     let heartbeat = trust.verify_heartbeat(&rig.issuer.heartbeat(rig.tick()).unwrap()).unwrap();
     rig.wipe();
     rig.disk.replace(&rig.paths.trust(), first_file.into(), Access::Public).unwrap();
-    for (releases, doubt) in [(vec![], Doubt::Open), (vec![ahead.clone()], Doubt::None)] {
-        rig.issuer.adopt(&trust, &releases, Some(&heartbeat)).unwrap();
-        assert_eq!(rig.issuer.status().unwrap().doubt, doubt);
-    }
+    rig.issuer.adopt(&trust, std::slice::from_ref(&ahead), Some(&heartbeat)).unwrap();
     let report = &rig.issuer.classes().unwrap()[0];
     assert_eq!((report.standing, report.suspected_theft, report.vouched), (Standing::Behind, None, false));
     let next = rig.publish("list", &v2).version;
     assert!(next > ahead.version && next.counter() < ahead.version.counter() + 100);
 
-    rig.disk.remove_tree(&rig.paths.floor);
-    rig.issuer.adopt(&trust, &[], Some(&heartbeat)).unwrap();
-    assert_eq!(rig.issuer.status().unwrap().doubt, Doubt::Open, "its relay has had that heartbeat since before");
+    let proposed = rig.issuer.propose(&Change::default(), &[], rig.tick(), &mut || rig.secret());
+    assert!(matches!(proposed, Err(IssuerError::Unheard(1))));
+    assert_eq!(rig.rotate(&Change { unheard: true, ..Change::default() }).trust.epoch(), 2);
+    assert_eq!(rig.rotate(&Change::default()).trust.epoch(), 3);
 }
 
 #[test]
-fn a_copy_confirms_and_signs_nothing_until_the_operator_says_that_it_was_a_move() {
+fn a_copy_confirms_nothing_and_signs_no_root_until_the_operator_says_that_it_was_a_move() {
     let (dir, rig, [v1, v2]) = (tempfile::tempdir().unwrap(), Rig::new(1), versions());
     let paths = ["issuer", "copy"].map(|name| Paths::beside(dir.path().join(name)));
     let original = Issuer::init(Arc::new(RealDisk), &paths[0], &quick(), START, &mut || rig.secret()).unwrap();
@@ -248,7 +248,8 @@ fn a_copy_confirms_and_signs_nothing_until_the_operator_says_that_it_was_a_move(
     // Its relay was copied with it, and what that holds is not word from the fleet.
     copy.adopt(&trust, std::slice::from_ref(&release), Some(&own_heartbeat)).unwrap();
     assert!(matches!(copy.heartbeat(START), Err(IssuerError::NothingToConfirm)));
-    assert!(matches!(copy.publish(&class("list"), v2.clone(), true, START), Err(IssuerError::Unheard)));
+    let proposed = copy.propose(&Change::default(), &[], START, &mut || rig.secret());
+    assert!(matches!(proposed, Err(IssuerError::Unheard(1))));
     assert!(copy.export().unwrap().statements.contains(release.statement()), "it still relays");
     assert!(original.classes().unwrap()[0].vouched);
 
@@ -303,14 +304,14 @@ fn a_snapshot_from_before_a_rotation_does_not_carry_its_old_policy_into_the_next
     rig.publish("list", &v1);
     let restored = rig.stolen();
     rig.rotate(&Change::default());
-    rig.publish_urgent("list", &v2);
+    let lost = rig.publish_urgent("list", &v2);
 
     restored.issuer.adopt(&rig.trust(), &[], None).unwrap();
     let rotation = restored.rotate(&Change::default());
     assert_eq!((rotation.resigned.len(), rotation.left_behind), (0, vec![class("list")]));
     assert_eq!((restored.standing("list"), restored.vouched("list")), (Standing::Retired, None));
     let next = restored.publish("list", &v3);
-    assert_eq!((next.urgent, restored.vouched("list")), (next.version, Some(next.version)));
+    assert!(next.may_follow(&lost) && restored.vouched("list") == Some(next.version));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use driftcast_lab::explore::histories;
 use driftcast_lab::explore::history::Step::*;
-use driftcast_lab::explore::history::{Level, Parts, Step, Who, check};
+use driftcast_lab::explore::history::{Level, Parts, Reach, Step, Who, check};
 
 const ISSUER: Who = Who::Site(0);
 const TRUCK: Who = Who::Device(0);
@@ -47,22 +47,35 @@ fn an_old_floor_is_noticed_after_the_data_was_restored_and_fetched_again() {
 }
 
 #[test]
-fn an_issuer_does_not_take_its_own_relays_old_heartbeat_for_having_heard_the_fleet() {
+fn an_issuer_that_has_heard_the_fleet_still_confirms_only_what_it_has_published_since() {
     holds(&[MEET, Rebuild { site: 0, from_old_trust: true }, MEET, Lose(ISSUER, Parts::Floor), PUBLISH]);
 }
 
 #[test]
 fn a_rebuilt_issuer_hears_of_a_version_that_only_a_devices_minimum_remembers() {
     let leap =
-        [Lose(ISSUER, Parts::Floor), TakeOver { site: 0 }, Publish { site: 0, class: 1, urgent: false, again: false }];
+        [SetClock { of: ISSUER, error_ms: 90_000_000 }, Publish { site: 0, class: 1, urgent: false, again: false }];
     let forget = [Lose(TRUCK, Parts::Floor), Lose(TRUCK, Parts::Data), Rebuild { site: 0, from_old_trust: true }];
     holds(&[&leap[..], &[Meet(ISSUER, Who::Device(1)), PUBLISH, MEET], &forget].concat());
 }
 
 #[test]
 fn a_backup_that_is_put_into_a_rebuilt_issuer_confirms_nothing_that_was_superseded() {
-    let before = [Lose(ISSUER, Parts::Floor), TakeOver { site: 0 }, PUBLISH, BackUp(ISSUER), PUBLISH, MEET];
+    let before = [Lose(ISSUER, Parts::Floor), PUBLISH, BackUp(ISSUER), PUBLISH, MEET];
     let (rebuild, restore) = (Rebuild { site: 0, from_old_trust: true }, Restore(ISSUER, Parts::Data, Level::Files));
     holds(&[&before[..], &[rebuild, MEET, restore, MEET]].concat());
     holds(&[&before[..], &[rebuild, restore, MEET]].concat());
+}
+
+#[test]
+fn a_revocation_during_an_outage_outlasts_a_routine_release_through_the_bucket() {
+    let revoke = [Connect { site: 1, reach: Reach::Out }, Publish { site: 1, class: 0, urgent: true, again: false }];
+    let routine = [Meet(Who::Site(1), TRUCK), Publish { site: 0, class: 0, urgent: false, again: false }, MEET];
+    holds(&[&[PUBLISH, Share][..], &revoke, &routine].concat());
+}
+
+#[test]
+fn a_second_root_for_an_epoch_raises_an_alarm_and_a_further_rotation_heals_it() {
+    let (restore, rotate) = (Restore(ISSUER, Parts::Both, Level::Blocks), Rotate { site: 0 });
+    holds(&[PUBLISH, BackUp(ISSUER), rotate, MEET, restore, LoseNote, rotate, Meet(ISSUER, Who::Device(1))]);
 }

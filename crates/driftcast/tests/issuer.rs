@@ -270,14 +270,14 @@ fn rebuild_from(fleet: &Fleet, backup: &Path) {
     succeeds(fleet.issuer("join").arg("--trust").arg(backup.join("trust.json")).args(keys));
 }
 
-fn wait_until_it_has_heard(fleet: &Fleet) {
+fn wait_until_it_has_heard(fleet: &Fleet, sign: &str) {
     wait_until("the issuer has heard the fleet", || {
-        succeeds(fleet.issuer("status").arg("--json")).contains(r#""doubt":"none""#)
+        String::from_utf8_lossy(&fleet.issuer("status").arg("--json").output().unwrap().stdout).contains(sign)
     });
 }
 
 #[test]
-fn a_rebuilt_issuer_refuses_to_sign_and_then_outranks_a_release_from_a_fast_clock() {
+fn a_rebuilt_issuer_outranks_a_release_from_a_fast_clock() {
     for waits in [true, false] {
         let fleet = Fleet::new();
         copy(&fleet.path("issuer"), &fleet.path("backup"));
@@ -288,17 +288,22 @@ fn a_rebuilt_issuer_refuses_to_sign_and_then_outranks_a_release_from_a_fast_cloc
         succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
         succeeds(device.command("import").arg(fleet.path("parcel")));
         rebuild_from(&fleet, &fleet.path("backup"));
-        fails(fleet.issuer("publish").arg("list").arg(file(&fleet, b"wanted")), "hear a gateway first");
 
         if !waits {
             fleet.publish_with("list", b"wanted", &["--unheard"]);
         }
         let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
         if waits {
-            wait_until_it_has_heard(&fleet);
+            wait_until_it_has_heard(&fleet, "behind");
             fleet.publish("list", b"wanted");
         }
         device.wait_for("list", b"wanted");
+        if !waits {
+            let winner = log(&fleet)[0]["version"].to_string();
+            fails(&mut fleet.issuer("status"), &format!("conflict in list: version {winner} (urgent"));
+            fails(fleet.issuer("settle").args(["list", "17"]), "is not the winner");
+            succeeds(fleet.issuer("settle").args(["list", &winner]));
+        }
         assert_eq!(complaints(&mut fleet.issuer("status")), "");
     }
 }
@@ -315,14 +320,15 @@ fn an_issuer_rebuilt_from_before_a_rotation_makes_no_second_root() {
     fails(&mut fleet.issuer("rotate"), "hear a gateway first");
 
     let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
-    wait_until_it_has_heard(&fleet);
-    assert!(succeeds(&mut fleet.issuer("rotate")).contains("epoch 3"));
+    wait_until_it_has_heard(&fleet, r#""epoch":2"#);
+    fails(&mut fleet.issuer("rotate"), "an epoch after 2");
+    assert!(succeeds(fleet.issuer("rotate").arg("--unheard")).contains("epoch 3"));
     fleet.publish("list", b"wanted");
     device.wait_for("list", b"wanted");
 }
 
 #[test]
-fn a_restored_copy_that_lacks_nothing_signs_again_once_a_device_has_told_it_so() {
+fn a_restored_copy_warns_and_publishes_without_having_heard_anyone() {
     let (fleet, at) = (Fleet::new(), address());
     fleet.publish("list", b"first");
     let device = fleet.device("device");
@@ -337,9 +343,9 @@ fn a_restored_copy_that_lacks_nothing_signs_again_once_a_device_has_told_it_so()
 
     let issuer = fleet.start_issuer(&[udp(at, &[])]);
     wait_until("the issuer warns", || issuer.log().contains("rebuilt, restored or copied"));
-    fails(fleet.issuer("publish").arg("list").arg(file(&fleet, b"second")), "hear a gateway first");
-    let _daemon = device.start(&[udp(address(), &[at])]);
-    wait_until_it_has_heard(&fleet);
+    assert!(succeeds(fleet.issuer("status").arg("--json")).contains(r#""doubt":"open""#));
     fleet.publish("list", b"second");
+    let _daemon = device.start(&[udp(address(), &[at])]);
+    wait_until_it_has_heard(&fleet, r#""doubt":"none""#);
     device.wait_for("list", b"second");
 }

@@ -157,7 +157,7 @@ fn an_issuer_without_online_keys_makes_no_root_until_told_that_the_fleet_has_no_
     fs::rename(fleet.trust(), fleet.path("trust.json")).unwrap();
     ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
     assert!(
-        complaints(fleet.issuer("join").arg("--trust").arg(fleet.path("trust.json"))).contains("has heard a gateway")
+        complaints(fleet.issuer("join").arg("--trust").arg(fleet.path("trust.json"))).contains("no class is confirmed")
     );
     assert!(complaints(&mut fleet.issuer("status")).contains("no release key of epoch 1"));
     fails(fleet.issuer("rotate").arg("--key").arg(&key), "--unheard");

@@ -131,7 +131,7 @@ impl Class {
         let Some(newest) = &self.newest else { return false };
         let is_left_out = lead.urgent > newest.urgent
             && head.version < newest.version
-            && head.version.epoch() == newest.version.epoch()
+            && head.version.epoch() >= if self.takes { newest.version } else { newest.decision() }.epoch()
             && !self.lacks_urgent(lead.urgent)
             && self.active_version() != head.version;
         let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());

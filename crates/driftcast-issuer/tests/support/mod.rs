@@ -11,7 +11,7 @@ use driftcast_core::payload::PayloadSpec;
 use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version, log, patch, sha256};
 use driftcast_issuer::keys::Key;
-use driftcast_issuer::{Change, Issuer, IssuerError, Joining, Paths, Rotation, Setup, Standing};
+use driftcast_issuer::{Change, Issuer, IssuerError, Joining, Paths, Revocation, Rotation, Setup, Standing};
 use driftcast_store::FakeDisk;
 
 /// In January 2027.
@@ -27,6 +27,11 @@ pub struct Rig {
 
 pub fn quick() -> Setup {
     Setup { stamp_bits: 6, ..Setup::default() }
+}
+
+/// A rotation after a theft, by which the operator overrules the thief.
+pub fn revocation() -> Change {
+    Change { revocation: Some(Revocation { overrule: true, ..Revocation::default() }), ..Change::default() }
 }
 
 impl Rig {
@@ -73,11 +78,6 @@ impl Rig {
         self.disk.remove_tree(&self.paths.floor);
     }
 
-    /// Has an issuer that is in doubt sign all the same.
-    pub fn override_doubt(&self) {
-        self.issuer.override_doubt(self.clock.get()).unwrap();
-    }
-
     /// A second later than the last time.
     pub fn tick(&self) -> Timestamp {
         self.clock.set(Timestamp(self.clock.get().0 + 100));
@@ -111,7 +111,7 @@ impl Rig {
 
     pub fn rotate(&self, change: &Change) -> Rotation {
         let proposal = self.issuer.propose(change, &[], self.tick(), &mut || self.secret()).unwrap();
-        self.issuer.accept(&proposal, self.tick()).unwrap()
+        self.issuer.accept(&proposal).unwrap()
     }
 
     /// Returns whether the issuer newly reports it as signed elsewhere.

@@ -7,7 +7,7 @@ use anyhow::Result;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::{Now, Timestamp, sha256};
-use driftcast_issuer::{Feed, Heard, Issuer, IssuerError};
+use driftcast_issuer::{Content, Decision, Feed, Heard, Issuer, IssuerError};
 use driftcast_store::Disk;
 
 use super::clocks::Clocks;
@@ -186,8 +186,6 @@ impl Errand {
         events: &mut Vec<EventKind>,
     ) -> Result<Option<Parcel>> {
         let issuer = self.feed.issuer();
-        // The scenario's operator does not wait for an issuer that has lost its state to hear the fleet.
-        issuer.override_doubt(now)?;
         match deed {
             Deed::Publish { bundle } => match publish(scenario, issuer, bundle, now) {
                 // The directory was restored from before a rotation, so the operator makes new keys.
@@ -216,6 +214,9 @@ impl Errand {
 pub(super) fn publish(scenario: &Scenario, issuer: &Issuer, bundle: usize, issued: Timestamp) -> Result<EventKind> {
     let (bytes, about) = (scenario.read_bundle(bundle)?, &scenario.bundles[bundle]);
     let sha256 = Digest(sha256(&bytes));
-    let version = issuer.publish(&about.class.parse()?, bytes, about.urgent, issued)?.release.version.0;
+    let start = issuer.begin(&about.class.parse()?)?;
+    // The operator passes `--unheard`, and does not wait for an issuer that has lost its state to hear the fleet.
+    let decision = Decision { content: Content::Bundle(bytes), urgent: about.urgent || start.is_blind(), now: issued };
+    let version = issuer.decide(start, &decision, &|_| ())?.release.version.0;
     Ok(EventKind::Published { bundle, class: about.class.clone(), version, sha256 })
 }

@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::{Timestamp, Version, sha256};
-use driftcast_issuer::{Change, Issuer, Record};
+use driftcast_issuer::{Change, Issuer, Record, Revocation};
 use driftcast_store::disk::parent;
 use driftcast_store::{Disk, FakeDisk};
 
@@ -27,9 +27,10 @@ pub(super) fn rotate(
     now: Timestamp,
 ) -> Result<Vec<EventKind>> {
     let mut rng = fastrand::Rng::with_seed(scenario.seed_for(DeviceId::ISSUER, "keys", issuer.trust()?.epoch().into()));
-    let change = Change { overrule: after_theft, unheard: true, ..Change::default() };
+    let revocation = after_theft.then(|| Revocation { overrule: true, ..Revocation::default() });
+    let change = Change { revocation, unheard: true, ..Change::default() };
     let mut entropy = || std::array::from_fn(|_| rng.u8(..));
-    let rotation = issuer.accept(&issuer.propose(&change, &[], now, &mut entropy)?, now)?;
+    let rotation = issuer.accept(&issuer.propose(&change, &[], now, &mut entropy)?)?;
     let event = |Record { class, version, sha256, .. }| EventKind::Resigned {
         class: class.into(),
         version: version.0,
@@ -46,7 +47,6 @@ pub(super) fn steal(disk: &dyn Disk, issuer: &Issuer, now: Timestamp) -> Result<
     let is_the_issuers = |path: &Path| !path.starts_with(&relay.data) && !path.starts_with(&relay.floor);
     write_tree(&copy, root, &read_tree(disk, parent(&issuer.paths().dir), is_the_issuers)?)?;
     let (thief, mut events) = (Issuer::open(Arc::new(copy), &issuer_paths(root).dir)?, Vec::new());
-    thief.override_doubt(now)?;
     let bundle = Bytes::from_static(b"let the thief in");
     for class in thief.classes()?.into_iter().map(|report| report.class) {
         // The first spends the version. The second has today's date, without which ages would be unknown.

@@ -32,6 +32,9 @@ pub struct IssuerReport {
     pub store_ok: bool,
     /// Whether the issuer's key has signed a release that is not in its log.
     pub suspected_theft: bool,
+    /// How many conflicts wait for the operator: one for each such class, and one for twin roots.
+    #[serde(default)]
+    pub conflicts: usize,
     /// How many classes wait for the operator.
     pub classes_in_doubt: usize,
 }

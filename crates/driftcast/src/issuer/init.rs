@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::MIN_MTU;
 use driftcast_core::statement::PublicKey;
-use driftcast_issuer::{Doubt, Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
+use driftcast_issuer::{Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
 use driftcast_store::RealDisk;
 
 use super::{CustodyArgs, Place, can_publish, entropy, now, public_key, read_keys, roots};
@@ -122,8 +122,8 @@ impl JoinArgs {
         };
         let status = Issuer::join(Arc::new(RealDisk), &self.place.paths()?, joining, &file, &keys)?.status()?;
         writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
-        if status.doubt == Doubt::Open {
-            eprintln!("note: nothing is signed here until `driftcast issuer run` has heard a gateway");
+        if status.is_restored {
+            eprintln!("note: no class is confirmed until it has been published again");
         }
         if !can_publish(status.trust.root(), &keys) {
             eprintln!("note: nothing can be published here until a release key is added, or made by a rotation");
@@ -137,6 +137,10 @@ pub struct MoveArgs {
     #[command(flatten)]
     place: Place,
 
+    /// Move although the old bucket does not answer; first make sure that no machine can ever write to it again
+    #[arg(long)]
+    without_store: bool,
+
     /// Where to keep the state from now on, reached as the AWS_* variables say
     #[arg(long, value_name = "s3://BUCKET/PREFIX")]
     state: String,
@@ -147,6 +151,7 @@ impl MoveArgs {
         let issuer = self.place.open()?;
         let is_running = control::is_listening(&issuer.paths().relay().data);
         ensure!(!is_running, "stop `driftcast issuer run` first, and start it again with the AWS_* variables");
+        let issuer = if self.without_store { issuer.without_store() } else { issuer };
         let moved = issuer.move_to(store::connect(&self.state)?)?;
         writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
         super::status::warn(&moved)

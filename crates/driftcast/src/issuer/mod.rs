@@ -32,17 +32,19 @@ pub enum Command {
     Rollback(publish::RollbackArgs),
     /// End a class: devices remove its bundle, and free its slot and storage
     Retire(publish::RetireArgs),
+    /// Accept the outcome of a conflict between decisions for a class, as `status` shows it
+    Settle(publish::SettleArgs),
     /// Send what is published, and a heartbeat every minute, until stopped
     Run(run::RunArgs),
     /// List what was published
     Log(log::LogArgs),
-    /// Show the keys in force, and whether each class is current; fails if a theft is suspected
+    /// Show the keys in force, and whether each class is current; fails on a conflict or a suspected theft
     Status(status::StatusArgs),
     /// Write every class's newest release to a file, for `driftcast device import`
     Export(export::ExportArgs),
     /// Replace the issuer's online keys, and sign each class's newest release again
     Rotate(roots::RotateArgs),
-    /// Rotate after a theft, and name the classes in which devices may hold what a stolen key signed
+    /// Rotate after a theft, sign again only what is trusted, and name the classes that may hold a thief's release
     Revoke(roots::RevokeArgs),
     /// Make a secret key for a root holder or a delegate, and print its public key
     Keygen(init::KeygenArgs),
@@ -65,6 +67,7 @@ impl Command {
             Self::Publish(args) => args.run(),
             Self::Rollback(args) => args.run(),
             Self::Retire(args) => args.run(),
+            Self::Settle(args) => args.run(),
             Self::Run(args) => args.run(),
             Self::Log(args) => args.run(),
             Self::Status(args) => args.run(),

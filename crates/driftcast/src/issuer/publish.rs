@@ -8,9 +8,9 @@ use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
-use driftcast_issuer::{Content, Decision, Follows, Issuer, Memory, Record, Stage, advice};
+use driftcast_issuer::{Content, Decision, Follows, Issuer, Memory, Record, Stage, Start, advice};
 
-use super::{Reach, list, now};
+use super::{Reach, list, now, status};
 use crate::files;
 
 /// The slowest link that Driftcast is built for.
@@ -37,7 +37,7 @@ struct DecisionArgs {
     #[arg(long)]
     dry_run: bool,
 
-    /// Sign although this issuer has lost state and has not heard the fleet; no other copy of it may be in use
+    /// If this issuer was restored, make the release urgent, so that it also replaces an urgent one that was forgotten
     #[arg(long, conflicts_with = "dry_run")]
     unheard: bool,
 
@@ -47,30 +47,35 @@ struct DecisionArgs {
 }
 
 impl DecisionArgs {
-    /// Takes a place in line before `content` is called, since reading and checking a bundle may take long.
+    /// Notes what the class holds before `content` is called, since reading and checking a bundle may take long.
     fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Record> {
         // A release that was dated after a slow store's answer would look younger than it is.
         let now = now();
-        if self.unheard {
-            issuer.override_doubt(now)?;
-        }
-        let ticket = (!self.dry_run).then(|| issuer.begin(&self.class)).transpose()?;
-        let decision = Decision { content: content()?, urgent: self.urgent, now };
+        let start = (!self.dry_run).then(|| issuer.begin(&self.class)).transpose()?;
+        let urgent = self.urgent || (self.unheard && start.as_ref().is_some_and(Start::is_blind));
+        let decision = Decision { content: content()?, urgent, now };
         let progress = |stage| {
             if !self.json || stderr().is_terminal() {
                 eprintln!("{}...", doing(stage));
             }
         };
-        let Some(ticket) = ticket else { return Ok(issuer.rehearse(&self.class, &decision, &progress)?) };
-        let publication = issuer.decide(ticket, &decision, &progress)?;
+        let Some(start) = start else { return Ok(issuer.rehearse(&self.class, &decision, &progress)?) };
+        let publication = issuer.decide(start, &decision, &progress)?;
         wait_for_clock(publication.record.version);
         match publication.follows {
             Follows::Own => {}
             Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
+            Follows::Conflict(conflict) => {
+                eprintln!("note: this settles a conflict: {}", status::contenders(&conflict))
+            }
             Follows::Unknown => eprintln!(
-                "note: this issuer does not know the last version of {}, so this one is whole and urgent",
-                self.class
+                "note: this issuer was restored, so check that the bundle includes whatever it has forgotten of {}.{}",
+                self.class,
+                if urgent { "" } else { " A device keeps a forgotten urgent release until you publish with --urgent." }
             ),
+        }
+        if let Some(trouble) = publication.trouble {
+            eprintln!("warning: the release stands, but the issuer's files could not be tidied: {trouble}");
         }
         if self.reach.without_store && issuer.shared_address().is_some() {
             eprintln!(
@@ -116,6 +121,27 @@ pub struct RetireArgs {
 impl RetireArgs {
     pub fn run(self) -> Result<()> {
         self.decision.run(Content::Nothing)
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct SettleArgs {
+    #[command(flatten)]
+    reach: Reach,
+
+    /// The class
+    class: ClassName,
+
+    /// The winner's version, as `status` names it, so that no conflict is accepted unseen
+    version: u64,
+}
+
+impl SettleArgs {
+    pub fn run(self) -> Result<()> {
+        self.reach.with_issuer(|issuer| {
+            issuer.settle(&self.class, Version(self.version))?;
+            Ok(writeln!(stdout(), "{} keeps the decision of version {}", self.class, self.version)?)
+        })
     }
 }
 

@@ -5,11 +5,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use driftcast_core::Version;
 use driftcast_core::statement::{PublicKey, ReleaseKey};
-use driftcast_issuer::{Change, Issuer, Proposal};
+use driftcast_issuer::{Change, EpochNote, Issuer, Proposal, Revocation};
 use driftcast_store::RealDisk;
 
-use super::status::describe_root;
+use super::status::{describe_decision, describe_root};
 use super::{CustodyArgs, Place, entropy, list, now, public_key, read_keys};
 
 #[derive(Debug, Args)]
@@ -41,7 +42,7 @@ pub struct RotateArgs {
     #[arg(long, value_name = "BITS")]
     new_stamp_bits: Option<u8>,
 
-    /// Go on although this issuer has lost state and has not heard the fleet; no device may show a later epoch
+    /// Go on although this issuer was restored, and no root key's note shows the last epoch; no device may show a later one
     #[arg(long)]
     unheard: bool,
 
@@ -51,18 +52,20 @@ pub struct RotateArgs {
 
 impl RotateArgs {
     pub fn run(self) -> Result<()> {
-        self.rotate(false, "the keys have not changed")
+        self.rotate(None, "the keys have not changed")
     }
 
-    fn rotate(self, overrule: bool, otherwise: &str) -> Result<()> {
+    fn rotate(self, revocation: Option<Revocation>, otherwise: &str) -> Result<()> {
         let issuer = self.place.open()?;
         let (keys, trust) = (read_keys(&self.key)?, issuer.trust()?);
         for (path, key) in self.key.iter().zip(keys.iter().map(PublicKey::from)) {
             let is_root = trust.root().root_keys.contains(&key) || self.add_root_key.contains(&key);
             ensure!(is_root, "{} is not one of the old or new root keys; `issuer status` lists them", path.display());
         }
+        let mut notes = read_notes(&self.key, Some(&issuer.paths().dir))?;
         let change = Change {
-            overrule,
+            revocation,
+            notes: notes.clone(),
             unheard: self.unheard,
             custody: self.custody.chosen(),
             remove: self.remove,
@@ -72,6 +75,11 @@ impl RotateArgs {
             stamp_bits: self.new_stamp_bits,
         };
         let proposal = issuer.propose(&change, &keys, now(), &mut entropy)?;
+        if issuer.status()?.is_restored {
+            let epoch = proposal.body().epoch;
+            eprintln!("warning: this issuer was restored. If a device has epoch {epoch} already, rotate once more");
+        }
+        write_notes(&mut notes, &proposal);
         if proposal.is_sealed() {
             return accept(&issuer, &proposal);
         }
@@ -88,14 +96,35 @@ pub struct RevokeArgs {
     #[command(flatten)]
     rotation: RotateArgs,
 
-    /// Put every class back to its last line in `issuer log`, urgently; check first that the log lacks no release
+    /// Put every class back to its last line in `issuer log`, urgently, where that is trusted
     #[arg(long)]
     overrule: bool,
+
+    /// Trust a class's last decision although another machine made it; may be repeated
+    #[arg(long, value_name = "VERSION")]
+    trust: Vec<u64>,
+
+    /// List what would be signed again, and change nothing
+    #[arg(long)]
+    dry_run: bool,
 }
 
 impl RevokeArgs {
     pub fn run(self) -> Result<()> {
-        self.rotation.rotate(self.overrule, "nothing is revoked, and the stolen key still works")?;
+        let trusted: Vec<_> = self.trust.into_iter().map(Version).collect();
+        for candidate in self.rotation.place.open()?.candidates()? {
+            let verdict = match (candidate.is_made_here, trusted.contains(&candidate.decision.version)) {
+                (true, _) => "trusted, since it was made here",
+                (false, true) => "trusted, as you said",
+                (false, false) => "not trusted without --trust, since a thief could have put it in the log",
+            };
+            writeln!(stdout(), "{} {}: {verdict}", candidate.class, describe_decision(&candidate.decision))?;
+        }
+        if self.dry_run {
+            return Ok(());
+        }
+        let revocation = Revocation { overrule: self.overrule, trusted };
+        self.rotation.rotate(Some(revocation), "nothing is revoked, and the stolen key still works")?;
         if !self.overrule {
             eprintln!(
                 "note: the old keys are revoked, but a device that has a later release from them keeps it. If the \
@@ -131,7 +160,10 @@ impl SignArgs {
             ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", path.display());
         }
         if !keys.is_empty() {
+            let mut notes = read_notes(&self.key, None)?;
+            notes.iter().try_for_each(|note| note.check(&proposal))?;
             proposal.sign(&keys)?;
+            write_notes(&mut notes, &proposal);
             proposal.write(&RealDisk, &self.proposal)?;
         }
         ask_for_signatures(&proposal, &self.proposal)
@@ -154,7 +186,7 @@ impl AcceptArgs {
 }
 
 fn accept(issuer: &Issuer, proposal: &Proposal) -> Result<()> {
-    let rotation = issuer.accept(proposal, now())?;
+    let rotation = issuer.accept(proposal)?;
     let mut out = stdout().lock();
     writeln!(out, "fleet {}\n{}", rotation.trust.fleet(), describe_root(rotation.trust.root()))?;
     for record in &rotation.resigned {
@@ -174,12 +206,27 @@ fn accept(issuer: &Issuer, proposal: &Proposal) -> Result<()> {
     }
     ensure!(
         rotation.disputed.is_empty(),
-        "the keys have changed, but these classes are disputed: {}. Devices hold releases of them that are not in \
-         this issuer's log, and it cannot tell a thief's from one that it has forgotten. Say what each should hold, \
+        "the keys have changed, but these classes are disputed: {}. Devices may hold releases of them that were \
+         not made on this machine, and it cannot tell a thief's from one of your own. Say what each should hold, \
          with `driftcast issuer publish --urgent`, `rollback --urgent` or `retire`",
         list(&rotation.disputed)
     );
     Ok(())
+}
+
+/// A key in a token has no file to keep a note beside, and one in the issuer's directory is restored with that.
+fn read_notes(keys: &[PathBuf], issuer: Option<&Path>) -> Result<Vec<EpochNote>> {
+    let issuer = issuer.map(Path::canonicalize).transpose()?;
+    let files = keys.iter().filter_map(|key| key.canonicalize().ok()).filter(|key| key.is_file());
+    let outside = files.filter(|key| issuer.as_ref().is_none_or(|issuer| !key.starts_with(issuer)));
+    outside.map(|key| Ok(EpochNote::beside(&RealDisk, &key)?)).collect()
+}
+
+/// A key on a read-only medium must still be able to revoke.
+fn write_notes(notes: &mut [EpochNote], proposal: &Proposal) {
+    for error in notes.iter_mut().filter_map(|note| note.record(&RealDisk, proposal).err()) {
+        eprintln!("warning: this epoch is not noted beside the key, so a restored issuer could sign it again: {error}");
+    }
 }
 
 /// Says what a proposal needs next.

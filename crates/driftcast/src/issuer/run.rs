@@ -7,13 +7,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
+use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
-use driftcast_issuer::{Doubt, Feed, Heard, IssuerError, relay_config};
+use driftcast_issuer::{Feed, Heard, IssuerError, relay_config};
 use driftcast_store::{RealDisk, Store};
 use tracing::{info, warn};
 
 use super::Place;
-use super::status::{doubts, is_in_doubt, is_suspect};
+use super::status::{describe_lost_payloads, doubts, is_in_doubt, is_suspect};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, Served, hooks::HookArgs};
@@ -26,6 +27,8 @@ const SHARED_NEWS_PERIOD: Duration = Duration::from_millis(200);
 const TROUBLE_PERIOD: Duration = Duration::from_millis(500);
 /// How often the relay is asked what it has heard, when no event says so. It tells of no heartbeat.
 const LISTEN_PERIOD: Duration = Duration::from_secs(10);
+/// How often a bucket is checked for files that it has lost, at the cost of one listing for each class.
+const MEND_PERIOD: Duration = Duration::from_secs(3600);
 const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
@@ -47,7 +50,7 @@ impl RunArgs {
         let (paths, trust, links) = (issuer.paths().relay(), issuer.without_store().trust()?, self.links.specs()?);
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
-        let feed = Arc::new(Feed::before_node(issuer));
+        let feed = Arc::new(Feed::new(issuer));
         let setup = Setup { paths, trust, config: relay_config(), links };
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
 
@@ -57,6 +60,7 @@ impl RunArgs {
         supply("news", if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD }, &feed, daemon.handle(), Feed::news)?;
         if is_shared {
             supply("cached news", NEWS_PERIOD, &feed, daemon.handle(), |feed| Ok(feed.cached_news()))?;
+            mend(feed.clone())?;
         }
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
         listen(feed, daemon.handle())?;
@@ -98,12 +102,29 @@ fn supply(
     Ok(())
 }
 
+/// Puts back what the bucket has lost, as to a lifecycle rule.
+fn mend(feed: Arc<Feed>) -> Result<()> {
+    thread::Builder::new().name("mend".into()).spawn(move || {
+        loop {
+            let lacking = feed.issuer().mend();
+            lacking.iter().flatten().for_each(|class| warn!("{}", describe_lost_payloads(class)));
+            // The other threads report an outage.
+            thread::sleep(if lacking.is_ok() { MEND_PERIOD } else { MEND_PERIOD / 60 });
+        }
+    })?;
+    Ok(())
+}
+
 /// Tells the issuer what its relay learns, the operator each new doubt about a class, and the metrics how things stand.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
     let (events, mut told) = (relay.subscribe(), Vec::new());
-    // Returns whether the issuer is waiting to hear the fleet.
+    // Returns whether the issuer is waiting for a neighbour.
+    let mut had_neighbour = false;
     let mut hear = move |feed: &Feed| -> Result<bool> {
-        let heard = feed.hear(&relay.with_node(|node, _| Heard::of(node))?);
+        let look =
+            |node: &mut Node, now| (Heard::of(node), node.status(now).links.iter().any(|link| link.neighbours > 0));
+        let (heard, has_neighbour) = relay.with_node(look)?;
+        let heard = feed.hear(&heard);
         let status = feed.issuer().status();
         let store_ok = heard.is_ok() && status.is_ok();
         let status = status.or_else(|_| feed.issuer().without_store().status())?;
@@ -111,12 +132,19 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
         relay.tell_of_issuer(IssuerReport {
             store_ok,
             suspected_theft: classes.clone().any(is_suspect),
+            conflicts: classes.clone().filter(|report| report.conflict.is_some()).count()
+                + usize::from(status.has_twin_roots),
             classes_in_doubt: classes.filter(|report| is_in_doubt(report)).count(),
         });
         let doubts = doubts(&status);
         doubts.iter().filter(|doubt| !told.contains(*doubt)).for_each(|doubt| warn!("{doubt}"));
         told = doubts;
-        Ok(heard.map(|()| status.doubt == Doubt::Open)?)
+        heard?;
+        // A neighbour that was there at the last look too has had time to pass on its roots.
+        if std::mem::replace(&mut had_neighbour, has_neighbour) && status.is_unheard {
+            feed.issuer().report_neighbour()?;
+        }
+        Ok(status.is_unheard)
     };
     thread::Builder::new().name("listen".into()).spawn(move || {
         let mut was_recorded = true;

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use driftcast_core::ClassName;
 use driftcast_core::statement::RootBody;
-use driftcast_issuer::{ClassReport, Doubt, Issuer, Proposal, Standing, Status, keys};
+use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Proposal, Standing, Status, keys};
 use driftcast_store::{Disk, RealDisk};
 
 use super::{Reach, can_publish, date, list};
@@ -31,25 +32,40 @@ impl StatusArgs {
     }
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
-        let (status, mut out) = (issuer.status()?, stdout().lock());
-        let Status { trust, doubt, classes } = &status;
-        if let Err(error) = issuer.finish() {
+        // It may sign a winner again, so it comes first. An outage is reported below, as a failure.
+        let finished = issuer.finish();
+        if let Err(error @ IssuerError::Unavailable { .. }) = finished {
+            return Err(error.into());
+        }
+        let (mut status, mut out) = (issuer.status()?, stdout().lock());
+        if let Err(error) = finished {
             eprintln!("warning: the issuer's files cannot be brought up to date, so signing may fail: {error}");
+        }
+        match issuer.check_store().and_then(|()| issuer.mend()) {
+            Err(error) => eprintln!("warning: {error}"),
+            Ok(lacking) => {
+                for report in status.classes.iter_mut().filter(|report| lacking.contains(&report.class)) {
+                    eprintln!("warning: {}", describe_lost_payloads(&report.class));
+                    report.standing = Standing::Behind;
+                }
+            }
         }
         if let Some(trouble) = relay_trouble(issuer) {
             eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
         }
-        for warning in key_warnings(issuer, trust.root()).chain(describe_doubt(*doubt)) {
+        let Status { trust, classes, .. } = &status;
+        for warning in key_warnings(issuer, trust.root()).chain(describe_restore(&status)) {
             eprintln!("warning: {warning}");
         }
-        let theft = describe_theft(&status);
         if self.json {
             let json = serde_json::json!({
                 "fleet": trust.fleet().to_string(),
                 "epoch": trust.epoch(),
                 "state": issuer.shared_address(),
-                "doubt": doubt,
-                "suspected_theft": theft.is_some(),
+                "doubt": if status.is_unheard { "open" } else { "none" },
+                "restored": status.is_restored,
+                "twin_roots": status.has_twin_roots,
+                "suspected_theft": classes.iter().any(is_suspect),
                 "classes": classes,
             });
             writeln!(out, "{json}")?;
@@ -58,7 +74,8 @@ impl StatusArgs {
             writeln!(out, "fleet {}{}\n{}", trust.fleet(), kept.unwrap_or_default(), describe_root(trust.root()))?;
             classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
         }
-        ensure!(theft.is_none(), "{}", theft.unwrap_or_default());
+        let alarms = alarms(&status);
+        ensure!(alarms.is_empty(), "{}", alarms.join("\n"));
         Ok(())
     }
 }
@@ -90,7 +107,54 @@ fn relay_trouble(issuer: &Issuer) -> Option<String> {
 /// A sentence for each reason why devices may not have what this issuer takes them to have.
 pub(super) fn doubts(status: &Status) -> Vec<String> {
     let classes = status.classes.iter().filter(|report| is_in_doubt(report)).map(describe_class);
-    describe_doubt(status.doubt).into_iter().chain(classes).chain(describe_theft(status)).collect()
+    describe_restore(status).into_iter().chain(classes).chain(alarms(status)).collect()
+}
+
+/// A sentence for each reason why `issuer status` fails.
+fn alarms(status: &Status) -> Vec<String> {
+    let twins = status.has_twin_roots.then(|| {
+        let epoch = status.trust.epoch();
+        format!(
+            "conflict: epoch {epoch} has two roots, so the fleet is split. Run `driftcast issuer rotate` to heal it"
+        )
+    });
+    let classes = status.classes.iter().filter_map(|ClassReport { class, conflict, lapsed, .. }| match conflict {
+        Some(conflict) => Some(describe_conflict(class, conflict)),
+        None => {
+            lapsed.then(|| format!("new devices cannot get {class}, since its keys were replaced. Publish it again"))
+        }
+    });
+    twins.into_iter().chain(classes).chain(describe_theft(status)).collect()
+}
+
+fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {
+    let remedy = match conflict.winner.as_ref().filter(|_| conflict.is_in_force) {
+        Some(Contender { version, .. }) => {
+            format!("Publish the class again, or accept that with `driftcast issuer settle ISSUER {class} {version}`")
+        }
+        None => "Devices may disagree until you publish the class again, roll it back or retire it".into(),
+    };
+    format!("conflict in {class}: {}. {remedy}", contenders(conflict))
+}
+
+pub(super) fn contenders(Conflict { winner, losers, .. }: &Conflict) -> String {
+    let losers = losers.iter().map(describe_decision).collect::<Vec<_>>().join(" and ");
+    match winner {
+        Some(winner) => format!("{} wins over {losers}, without having replaced it", describe_decision(winner)),
+        None => format!("a revoked key signed {losers}, and no decision is trusted"),
+    }
+}
+
+pub(super) fn describe_decision(Contender { version, issued_unix_ms, urgent, sha256_start }: &Contender) -> String {
+    let urgent = if *urgent { "urgent, " } else { "" };
+    format!("version {version} ({urgent}of {}, sha256 {})", date(*issued_unix_ms), hex::encode(&sha256_start[..6]))
+}
+
+pub(super) fn describe_lost_payloads(class: &ClassName) -> String {
+    format!(
+        "the bucket has lost the files of {class}, perhaps to a lifecycle rule. Run `driftcast issuer status` on a \
+         machine that has them, which puts them back, or publish the class again"
+    )
 }
 
 pub(super) fn warn(issuer: &Issuer) -> Result<()> {
@@ -119,10 +183,10 @@ fn describe_theft(status: &Status) -> Option<String> {
     (!classes.is_empty()).then(|| format!("suspected theft: {sign}, of {}. {remedy}", list(&classes)))
 }
 
-fn describe_doubt(doubt: Doubt) -> Option<String> {
-    let text = "this issuer was rebuilt, restored or copied, so it confirms nothing, and refuses to sign until \
-                `driftcast issuer run` has heard a gateway. If it was only moved, run `driftcast issuer resume`";
-    (doubt == Doubt::Open).then(|| text.into())
+fn describe_restore(status: &Status) -> Option<String> {
+    let text = "this issuer was rebuilt, restored or copied, so it confirms a class only once that has been published \
+                again. If it was only moved, run `driftcast issuer resume`";
+    status.is_restored.then(|| text.into())
 }
 
 fn describe_class(report: &ClassReport) -> String {

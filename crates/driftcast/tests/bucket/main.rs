@@ -166,11 +166,9 @@ fn a_publisher_that_dies_or_stalls_at_any_request_neither_holds_up_another_nor_u
         slowest = slowest.max(began.elapsed());
         // The requests that were held now reach the server, even though their sender may be dead.
         drop(release);
-        let is_acknowledged = slow.wait().unwrap().success();
+        slow.wait().unwrap();
         let last = second.log().pop().unwrap();
-        // A publisher that stalls before its first look at the store begins later, as far as anyone can tell.
-        let began_later = is_acknowledged && step == 0;
-        assert!(is_small(&record) && (last == record || began_later), "step {step}: {last} follows {record}");
+        assert!(is_small(&record) && last == record, "step {step}: {last} follows {record}");
         assert_eq!(confirmed(&second), last["version"].as_u64());
     }
     println!("the slowest urgent patch took {slowest:?} from the command's start to the gateway");
@@ -234,7 +232,7 @@ fn a_lost_bucket_is_filled_again_from_a_machine_and_a_wiped_machine_loses_nothin
     let first = Machine::new(&fleet, &empty, "issuer");
     fails(&mut first.publishing("list", &list(1)), "no intact state");
     succeeds(first.command("move").args(["--state", STATE]));
-    fails(&mut first.publishing("list", &list(1)), "hear a gateway first");
+    assert_eq!(confirmed(&first), None);
     succeeds(&mut first.command("resume"));
     assert!(is_small(&first.add(&fleet, &empty, "third").publish("list", &list(1))));
 }

@@ -6,6 +6,7 @@ use anyhow::Result;
 use driftcast_core::Bytes;
 use driftcast_core::node::{ClassState, Config};
 use driftcast_core::statement::{Release, Trust};
+use driftcast_issuer::ClassReport;
 use driftcast_store::{Paths, Store};
 
 use super::Parts;
@@ -79,6 +80,14 @@ impl Device {
 
     fn shown(&self, release: &Release) -> Option<Bytes> {
         self.machine.disk.peek(&paths().active(&release.class))
+    }
+
+    /// It has what an issuer that has met it, and raises no alarm, calls current. Without its floor it may still be waiting.
+    pub fn check_agrees(&self, report: &ClassReport) -> Result<()> {
+        let has = self.had.get(&report.class).map(|(version, _)| *version);
+        require(self.is_floorless || has == Some(report.version), "silent", || {
+            format!("{} has {has:?}, and no alarm says that it differs from {report:?}", self.name)
+        })
     }
 
     /// After the calm, it has each last publication, freshly confirmed and with its exact age.

@@ -1,9 +1,10 @@
-//! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer and overlapping publications.
+//! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer, outages and overlapping publications.
 //!
 //! This is model-based testing. Each step is drawn without regard to the others, so no combination is left out. The real
 //! issuer, store and node carry it out, and an `oracle` that knows the true time and order judges them. Machines meet by
 //! exchanging parcels: links add nothing to these faults, and the simulator's seeds cover them.
 
+mod bucket;
 mod device;
 mod machine;
 mod oracle;
@@ -15,7 +16,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use driftcast_core::lab::{self, Memo};
-use driftcast_issuer::IssuerError;
 use fastrand::Rng;
 
 use self::signatures::Signatures;
@@ -24,7 +24,7 @@ use super::Failure;
 
 const CLASSES: [&str; 2] = ["list", "maps"];
 const DEVICES: usize = 3;
-/// The issuer, and a copy of it.
+/// The issuer, and a copy of it or a machine that shares its bucket.
 const SITES: usize = 2;
 const SECOND_MS: i64 = 1000;
 const DAY_MS: i64 = 86_400 * SECOND_MS;
@@ -57,10 +57,16 @@ pub enum Step {
     Rotate {
         site: usize,
     },
-    /// The operator stops every other copy, and has this one sign without having heard the fleet.
-    TakeOver {
+    /// Loses the note beside the root key, so that a restored issuer can sign a second root for an epoch.
+    LoseNote,
+    /// Moves the first site's state to the bucket, and has the second machine join it.
+    Share,
+    Connect {
         site: usize,
+        reach: Reach,
     },
+    BackUpBucket,
+    RestoreBucket,
     Meet(Who, Who),
     /// A hostile or stale relay hands over something that was once passed on.
     Replay {
@@ -99,6 +105,15 @@ pub enum Parts {
     Both,
 }
 
+/// How a site reaches the bucket. While it is out, the site publishes without it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    Up,
+    Out,
+    /// Each write is made, and reported to have failed.
+    LosesReplies,
+}
+
 /// Whether files are copied, or the blocks under them, which no program can notice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Level {
@@ -110,12 +125,17 @@ pub enum Level {
 pub fn draw(seed: u64) -> Vec<Step> {
     let mut rng = Rng::with_seed(seed);
     // Swarm testing: a history that leaves some kinds of fault out goes deeper into the others, with fewer excuses.
-    let faults: Vec<u8> = (0..8).filter(|_| rng.bool()).collect();
+    let faults: Vec<u8> = (0..10).filter(|_| rng.bool()).collect();
+    let is_shared = faults.iter().any(|kind| *kind >= 8);
     let draw_step = |_| match faults.get(rng.usize(..faults.len() * 3 + 1)) {
         Some(kind) => fault(*kind, &mut rng),
         None => routine(&mut rng),
     };
-    (0..20 + seed % 61).map(draw_step).collect()
+    let mut steps: Vec<_> = (0..20 + seed % 61).map(draw_step).collect();
+    if is_shared {
+        steps.insert(rng.usize(..8), Step::Share);
+    }
+    steps
 }
 
 fn who(rng: &mut Rng) -> Who {
@@ -123,7 +143,7 @@ fn who(rng: &mut Rng) -> Who {
 }
 
 fn site(rng: &mut Rng) -> usize {
-    usize::from(rng.u8(..4) == 0)
+    usize::from(rng.u8(..3) == 0)
 }
 
 fn pick<T: Copy>(rng: &mut Rng, choices: &[T]) -> T {
@@ -159,10 +179,17 @@ fn fault(kind: u8, rng: &mut Rng) -> Step {
         (4, _) => Step::Lose(device, parts),
         (5, 0) => Step::Lose(of, Parts::Floor),
         (5, 1) => Step::Rebuild { site, from_old_trust: rng.bool() },
-        (5, _) => Step::TakeOver { site },
+        (5, 2) => Step::LoseNote,
+        (5, _) => Step::Rotate { site },
         (6, 0 | 1) => Step::Begin { site, class: rng.usize(..CLASSES.len()) },
         (6, _) => Step::Finish { site },
-        _ => Step::Copy(level),
+        (7, _) => Step::Copy(level),
+        (8, _) => Step::Connect {
+            site: rng.usize(..SITES),
+            reach: pick(rng, &[Reach::Up, Reach::Out, Reach::Out, Reach::LosesReplies]),
+        },
+        (_, 0 | 1) => Step::BackUpBucket,
+        _ => Step::RestoreBucket,
     }
 }
 
@@ -170,11 +197,8 @@ fn fault(kind: u8, rng: &mut Rng) -> Step {
 pub fn check(steps: &[Step]) -> Option<Failure> {
     let run = || {
         let mut world = World::new()?;
-        match steps.iter().try_for_each(|step| world.take(*step)) {
-            // An issuer that finds two different roots for one epoch in its files rightly refuses to run.
-            Err(error) if world.is_forked && matches!(error.downcast_ref(), Some(IssuerError::OtherFleet(_))) => Ok(()),
-            outcome => outcome.and_then(|()| world.calm()),
-        }
+        steps.iter().try_for_each(|step| world.take(*step))?;
+        world.calm()
     };
     let memo: Arc<dyn Memo> = Arc::new(Signatures::default());
     match catch_unwind(AssertUnwindSafe(|| lab::with(&memo, run))) {

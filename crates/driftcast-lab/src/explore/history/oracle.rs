@@ -25,9 +25,8 @@ pub(super) struct Publication {
     pub release: Release,
     pub bundle: Bytes,
     pub at_ms: i64,
-    /// The earlier ones that the issuer was bound to outrank, since it knew of them or was told to win regardless.
+    /// The earlier ones of its class that it replaced: those that its issuer knew, and all that they replaced.
     pub outranks: Known,
-    pub was_told_to_win: bool,
     /// The latest moment, by the true clock or by its own date, at which the issuer called it the newest.
     pub confirmed_ms: i64,
 }
@@ -35,8 +34,8 @@ pub(super) struct Publication {
 #[derive(Default)]
 pub(super) struct Oracle {
     pub publications: Vec<Publication>,
-    /// What rotations have signed again.
-    pub repeats: Vec<Release>,
+    /// Every release that a site has sent, including those that it signed again.
+    signed: Vec<Release>,
 }
 
 pub(super) fn require(holds: bool, kind: &str, detail: impl FnOnce() -> String) -> Result<()> {
@@ -44,40 +43,55 @@ pub(super) fn require(holds: bool, kind: &str, detail: impl FnOnce() -> String) 
 }
 
 impl Oracle {
-    pub fn publish(&mut self, release: Release, bundle: Bytes, at_ms: i64, outranks: Known) -> Result<usize> {
-        for earlier in outranks.iter().map(|place| &self.publications[*place].release) {
-            require(earlier.class != release.class || release.may_follow(earlier), "acknowledged", || {
+    pub fn publish(&mut self, release: Release, bundle: Bytes, at_ms: i64, known: &Known) -> Result<usize> {
+        // It can name only what it has seen, as in a trust file that outlived its records.
+        let is_named = |earlier: &Release| {
+            let mut named = release.lineage.replaces.iter().flatten();
+            named.any(|id| id.version == earlier.version && earlier.sha256.starts_with(&id.content))
+        };
+        let known =
+            known | &(0..self.publications.len()).filter(|it| is_named(&self.publications[*it].release)).collect();
+        let known = known.iter().filter(|place| self.publications[**place].release.class == release.class);
+        let mut outranks = Known::new();
+        for (place, Publication { release: earlier, outranks: before, .. }) in
+            known.map(|it| (it, &self.publications[*it]))
+        {
+            outranks.extend(before.iter().chain([place]));
+            require(release.may_follow(earlier), "acknowledged", || {
                 format!("{} {} was acknowledged, but loses to {}", release.class, release.version, earlier.version)
             })?;
         }
         let confirmed_ms = at_ms.max(release.issued.unix_ms());
-        self.publications.push(Publication { release, bundle, at_ms, outranks, was_told_to_win: false, confirmed_ms });
+        self.publications.push(Publication { release, bundle, at_ms, outranks, confirmed_ms });
         Ok(self.publications.len() - 1)
+    }
+
+    pub fn note_signed<'a>(&mut self, releases: impl Iterator<Item = &'a Release>) {
+        let new: Vec<_> = releases.filter(|release| !self.signed.contains(release)).cloned().collect();
+        self.signed.extend(new);
     }
 
     /// The publication that a release makes or repeats.
     pub fn identify(&self, release: &Release) -> Option<usize> {
-        let key = |release: &Release| (release.class.clone(), release.decision(), release.sha256);
+        let first_version = |release: &Release| release.lineage.restates.map_or(release.decision(), |(first, _)| first);
+        let key = |release: &Release| (release.class.clone(), first_version(release), release.sha256);
         self.publications.iter().position(|publication| key(&publication.release) == key(release))
     }
 
     /// Checks a heartbeat of an issuer that has these publications in its records.
     pub fn confirm(&mut self, heartbeat: &Heartbeat, known: &Known, at_ms: i64) -> Result<()> {
-        let signed = self.publications.iter().map(|publication| &publication.release).chain(&self.repeats);
+        let signed = self.publications.iter().map(|publication| &publication.release).chain(&self.signed);
         let is_listed = |it: &&Release| heartbeat.listing(it.class.id()).is_some_and(|listing| listing.names(it));
-        for release in &signed.filter(is_listed).cloned().collect::<Vec<_>>() {
-            let later = known.iter().map(|place| &self.publications[*place].release);
-            let mut later = later.filter(|later| later.class == release.class && later.decision() > release.decision());
-            require(later.next().is_none(), "confirmed", || {
+        for place in signed.filter(is_listed).filter_map(|release| self.identify(release)).collect::<Known>() {
+            let is_superseded = known.iter().any(|later| self.publications[*later].outranks.contains(&place));
+            let Publication { release, confirmed_ms, .. } = &mut self.publications[place];
+            require(!is_superseded, "confirmed", || {
                 format!(
                     "a heartbeat confirms {} {}, which its issuer knows to be superseded",
                     release.class, release.version
                 )
             })?;
-            if let Some(place) = self.identify(release) {
-                let confirmed_ms = &mut self.publications[place].confirmed_ms;
-                *confirmed_ms = at_ms.max(heartbeat.time.unix_ms()).max(*confirmed_ms);
-            }
+            *confirmed_ms = at_ms.max(heartbeat.time.unix_ms()).max(*confirmed_ms);
         }
         Ok(())
     }
@@ -94,10 +108,16 @@ impl Oracle {
     /// Checks a device's move from one version and publication to another.
     pub fn check_move(&self, name: &str, from: (Version, usize), to: (Version, usize)) -> Result<()> {
         require(to.0 > from.0 || to == from, "monotonic", || format!("{name} went from {from:?} to {to:?}"))?;
-        let (had, has) = (&self.publications[from.1], &self.publications[to.1]);
-        // A copy of the issuer that could not know of an earlier publication may have signed below it.
-        let was_blind = !had.outranks.contains(&to.1) && has.release.version > had.release.version;
-        require(to.1 >= from.1 || was_blind, "undone", || format!("{name} went back from {from:?} to {to:?}"))
+        let includes = |place: usize| &self.publications[place].outranks | &Known::from([place]);
+        let (had, has) = (includes(from.1), includes(to.1));
+        let is_urgent =
+            |place: &usize| self.publications[*place].release.urgent == self.publications[*place].release.version;
+        // Only a decision under a later root overrules an urgent one without being or including another.
+        let is_answered = !had.difference(&has).any(is_urgent)
+            || has.difference(&had).any(is_urgent)
+            || to.0.epoch() > from.0.epoch();
+        let is_earlier = to.1 != from.1 && had.contains(&to.1);
+        require(is_answered && !is_earlier, "undone", || format!("{name} went back from {from:?} to {to:?}"))
     }
 
     /// Checks the ages of a device whose clock has been right at some time that it remembers.

@@ -1,35 +1,37 @@
 //! One machine that acts as the issuer.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use driftcast_core::statement::TrustFile;
 use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp};
+use driftcast_issuer::keys::{self, Key};
 use driftcast_issuer::{
-    Content, Decision, Doubt, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Setup, Ticket, keys,
-    relay_config,
+    Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Setup, Start, relay_config,
 };
 use driftcast_store::{Disk, Store};
 
+use super::bucket::{Bucket, Port};
 use super::machine::{Backup, Machine};
 use super::oracle::{Known, Oracle, require};
-use super::{Level, Parts};
+use super::{CLASSES, Level, Parts};
+use crate::locked;
 
 /// What a site's records hold.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Records {
     known: Known,
-    /// Files showed that it may have forgotten something, and it has met nobody since.
-    must_hear: bool,
-    /// The publications that the operator told it to outrank without having heard of them.
-    overrules: Known,
+    /// The classes that it has not published since files showed that it may have forgotten something.
+    unsure: BTreeSet<String>,
 }
 
 pub(super) struct Site {
     pub machine: Machine<Records>,
+    pub port: Arc<Port>,
     feed: Arc<Feed>,
-    /// Slow publications, oldest first, and whether one of the class that began later has committed.
-    tickets: Vec<(Ticket, ClassName, bool)>,
+    /// Slow publications, oldest first, each with the number of publications that had been made when it began.
+    jobs: Vec<(Start, ClassName, usize)>,
 }
 
 fn paths() -> Paths {
@@ -42,39 +44,46 @@ fn new_machine() -> Machine<Records> {
 
 /// A refusal that tells the operator what to do is a right answer.
 pub(super) fn unless_refused<T>(outcome: Result<T, IssuerError>) -> Result<Option<T>> {
+    use IssuerError::*;
     match outcome {
-        Err(
-            IssuerError::NoClass(_) | IssuerError::Unheard | IssuerError::NoKey { .. } | IssuerError::Superseded { .. },
-        ) => Ok(None),
+        Err(NoClass(_) | Unheard(_) | EpochTaken { .. } | NoKey { .. } | Superseded { .. } | Unavailable { .. }) => {
+            Ok(None)
+        }
         outcome => Ok(Some(outcome?)),
     }
 }
 
 impl Site {
-    pub fn found(true_ms: i64, entropy: Entropy<'_>) -> Result<Self> {
+    pub fn found(bucket: &Arc<Bucket>, true_ms: i64, entropy: Entropy<'_>) -> Result<Self> {
         let (machine, setup) = (new_machine(), Setup { stamp_bits: 0, ..Setup::default() });
         machine.disk.set_identity(0);
         Issuer::init(Arc::new(machine.disk.clone()), &paths(), &setup, Timestamp::from_unix_ms(true_ms), entropy)?;
-        Self::start(machine, true_ms)
+        Self::start(machine, Port::to(bucket), true_ms)
     }
 
-    fn start(mut machine: Machine<Records>, true_ms: i64) -> Result<Self> {
-        let issuer = Issuer::open(Arc::new(machine.disk.clone()), &paths().dir)?;
-        let (relay, trust) = (paths().relay(), issuer.trust()?);
+    fn start(mut machine: Machine<Records>, port: Arc<Port>, true_ms: i64) -> Result<Self> {
+        let issuer = Issuer::open_with(Arc::new(machine.disk.clone()), &paths().dir, |_| Ok(port.clone()))?;
+        let (relay, trust) = (paths().relay(), issuer.without_store().trust()?);
         Store::enrol(&machine.disk, &relay, &trust)?;
         // Opening has joined the directory and the floor, so a floor that was put back no longer lacks anything.
-        machine.contents.floor.must_hear &= machine.contents.data.must_hear;
+        let contents = &mut machine.contents;
+        contents.floor.unsure = &contents.floor.unsure & &contents.data.unsure;
         machine.start(true_ms, &relay, &trust, relay_config())?;
-        Ok(Self { machine, feed: Arc::new(Feed::new(issuer)), tickets: Vec::new() })
+        Ok(Self { machine, port, feed: Arc::new(Feed::new(issuer)), jobs: Vec::new() })
     }
 
-    pub fn issuer(&self) -> &Issuer {
-        self.feed.issuer()
+    /// As the operator would use it: without the store if that is out.
+    pub fn issuer(&self) -> Issuer {
+        if self.port.is_out() { self.feed.issuer().without_store() } else { self.feed.issuer().clone() }
+    }
+
+    pub fn is_shared(&self) -> bool {
+        self.feed.issuer().shared_address().is_some()
     }
 
     pub fn restart(mut self, true_ms: i64) -> Result<Self> {
         self.machine.cut_power();
-        Self::start(self.machine, true_ms)
+        Self::start(self.machine, self.port, true_ms)
     }
 
     /// Puts back `parts` of a backup, or with none loses them.
@@ -85,19 +94,35 @@ impl Site {
         level: Level,
         true_ms: i64,
     ) -> Result<Self> {
+        // With a bucket, the directory is only a cache.
+        if self.is_shared() {
+            self.machine.contents.data = Records::default();
+        }
         self.machine.restore(backup, parts);
         if parts != Parts::Data && (backup.is_none() || level == Level::Files) {
             self.machine.disk.set_identity(true_ms as u64);
-            self.update(|records| *records = Records { must_hear: true, overrules: Known::new(), ..records.clone() });
+            self.update(|records| records.unsure = CLASSES.map(String::from).into());
         }
-        Self::start(self.machine, true_ms)
+        Self::start(self.machine, self.port, true_ms)
     }
 
     pub fn copy(&self, level: Level, true_ms: i64) -> Result<Self> {
-        let machine = new_machine();
+        let (machine, port) = (new_machine(), Port::to(&self.port.bucket));
         machine.disk.set_identity(self.machine.disk.identity(&paths().dir)?.unwrap_or_default().parse()?);
-        let blank = Self { machine, feed: self.feed.clone(), tickets: Vec::new() };
+        let blank = Self { machine, port, feed: self.feed.clone(), jobs: Vec::new() };
         blank.restore(Some(&self.machine.back_up()), Parts::Both, level, true_ms)
+    }
+
+    /// Moves the state to the bucket, and returns this site with a second one that has joined it.
+    pub fn share(mut self, true_ms: i64) -> Result<[Self; 2]> {
+        self.port = Port::to(&self.port.bucket);
+        self.issuer().move_to(self.port.clone())?;
+        *locked(&self.port.bucket.known) = self.known();
+        let first = self.restart(true_ms)?;
+        let (machine, port, file) = (new_machine(), Port::to(&first.port.bucket), first.trust_file()?);
+        let sharing = Joining::Sharing(port.clone());
+        Issuer::join(Arc::new(machine.disk.clone()), &paths(), sharing, &file, &first.listed_keys(&file)?)?;
+        Ok([first, Self::start(machine, port, true_ms)?])
     }
 
     pub fn trust_file(&self) -> Result<TrustFile> {
@@ -105,53 +130,71 @@ impl Site {
         Ok(TrustFile::from_json(str::from_utf8(&self.machine.disk.read(&paths().trust())?)?)?)
     }
 
-    pub fn rebuild(mut self, file: &TrustFile, true_ms: i64) -> Result<Self> {
-        let (disk, root) = (self.machine.disk.clone(), file.trust.root());
-        let mut held = Vec::new();
+    /// The keys that it holds of the file's newest root.
+    fn listed_keys(&self, file: &TrustFile) -> Result<Vec<Key>> {
+        let (disk, root, mut held) = (&self.machine.disk, file.trust.root(), Vec::new());
         for entry in disk.list(&paths().keys())? {
-            let key = keys::read(&disk, &paths().keys().join(entry.name))?;
+            let key = keys::read(disk, &paths().keys().join(entry.name))?;
             let mut listed = root.release_keys.iter().map(|listed| &listed.key).chain(&root.root_keys);
             held.extend(
                 (listed.any(|listed| *listed == key.public()) || root.heartbeat_key == key.public()).then_some(key),
             );
         }
-        self.machine.restore(None, Parts::Both);
-        self.update(|records| records.must_hear = true);
-        Issuer::join(Arc::new(disk), &paths(), Joining::Alone { mtu: MIN_MTU }, file, &held)?;
-        Self::start(self.machine, true_ms)
+        Ok(held)
     }
 
-    fn update(&mut self, change: impl Fn(&mut Records)) {
-        change(&mut self.machine.contents.data);
-        change(&mut self.machine.contents.floor);
-    }
-
-    fn known(&self) -> Known {
-        &self.machine.contents.data.known | &self.machine.contents.floor.known
-    }
-
-    pub fn must_hear(&self) -> bool {
-        self.machine.contents.data.must_hear && self.machine.contents.floor.must_hear
-    }
-
-    pub fn has_met_someone(&mut self) {
-        self.update(|records| records.must_hear = false);
-    }
-
-    pub fn take_over(&mut self, true_ms: i64, oracle: &Oracle) -> Result<()> {
-        if self.issuer().status()?.doubt == Doubt::Open {
-            self.issuer().override_doubt(self.date(true_ms))?;
-            // No version outranks a later root's releases, and the operator has to know that there is none.
-            let (epoch, all) = (self.issuer().trust()?.epoch(), oracle.publications.iter().enumerate());
-            let earlier: Known =
-                all.filter(|(_, it)| it.release.version.epoch() <= epoch).map(|(place, _)| place).collect();
-            self.update(|records| (records.must_hear, records.overrules) = (false, earlier.clone()));
+    /// The operator copies the new keys after a rotation.
+    pub fn give_keys(&self, other: &Self) -> Result<()> {
+        for key in self.listed_keys(&self.trust_file()?)? {
+            let path = paths().keys().join(hex::encode(key.public().0));
+            if other.machine.disk.peek(&path).is_none() {
+                keys::write(&other.machine.disk, &path, &key)?;
+            }
         }
         Ok(())
     }
 
+    pub fn rebuild(mut self, file: &TrustFile, true_ms: i64) -> Result<Self> {
+        let is_sharing = self.is_shared() && !self.port.is_out();
+        let held = self.listed_keys(&if is_sharing { self.trust_file()? } else { file.clone() })?;
+        let joining = if is_sharing { Joining::Sharing(self.port.clone()) } else { Joining::Alone { mtu: MIN_MTU } };
+        self.machine.restore(None, Parts::Both);
+        self.update(|records| records.unsure = CLASSES.map(String::from).into());
+        Issuer::join(Arc::new(self.machine.disk.clone()), &paths(), joining, file, &held)?;
+        Self::start(self.machine, self.port, true_ms)
+    }
+
+    /// With a bucket, only the floor records anything.
+    fn update(&mut self, change: impl Fn(&mut Records)) {
+        if !self.is_shared() {
+            change(&mut self.machine.contents.data);
+        }
+        change(&mut self.machine.contents.floor);
+    }
+
+    /// Merges what the oracle knows of the site's records with the bucket's, as the site's next request will.
+    fn known(&mut self) -> Known {
+        let (is_shared, contents) = (self.is_shared(), &mut self.machine.contents);
+        if !is_shared {
+            return &contents.data.known | &contents.floor.known;
+        }
+        if !self.port.is_out() {
+            let mut stored = locked(&self.port.bucket.known);
+            stored.extend(&contents.floor.known);
+            contents.floor.known.clone_from(&stored);
+        }
+        contents.floor.known.clone()
+    }
+
+    /// A bucket is sure of itself whatever becomes of a machine.
+    fn is_unsure(&self, class: &str) -> bool {
+        let contents = &self.machine.contents;
+        !self.is_shared() && contents.data.unsure.contains(class) && contents.floor.unsure.contains(class)
+    }
+
     pub fn lacks_keys(&self, class: &ClassName, true_ms: i64) -> bool {
-        let errors = [self.issuer().begin(class).err(), self.issuer().heartbeat(self.date(true_ms)).err()];
+        let now = self.date(true_ms);
+        let errors = [self.issuer().begin(class).err(), self.issuer().heartbeat(now).err()];
         errors.iter().any(|error| matches!(error, Some(IssuerError::NoKey { .. })))
     }
 
@@ -159,56 +202,43 @@ impl Site {
         Timestamp::from_unix_ms(self.machine.now(true_ms).wall_ms)
     }
 
-    pub fn begin(&mut self, class: &ClassName) -> Result<()> {
-        self.tickets.extend(unless_refused(self.issuer().begin(class))?.map(|ticket| (ticket, class.clone(), false)));
+    pub fn begin(&mut self, class: &ClassName, oracle: &Oracle) -> Result<()> {
+        let start = unless_refused(self.issuer().begin(class))?;
+        self.jobs.extend(start.map(|start| (start, class.clone(), oracle.publications.len())));
         Ok(())
     }
 
     /// Commits the oldest slow publication.
     pub fn finish(&mut self, bundle: Bytes, true_ms: i64, oracle: &mut Oracle) -> Result<()> {
-        let Some((ticket, _, is_overtaken)) = self.tickets.drain(..self.tickets.len().min(1)).next() else {
-            return Ok(());
-        };
-        let is_acknowledged = self.decide(ticket, (bundle, false), true_ms, oracle)?;
+        let Some((start, class, earlier)) = self.jobs.drain(..self.jobs.len().min(1)).next() else { return Ok(()) };
+        let is_overtaken = self.known().range(earlier..).any(|it| oracle.publications[*it].release.class == class);
+        let is_acknowledged = self.decide(start, (bundle, false), true_ms, oracle)?;
         require(!is_acknowledged || !is_overtaken, "overtaken", || "a slow publication undid a later one".into())
     }
 
-    /// An empty bundle retires the class. Returns whether the publication was acknowledged.
-    pub fn publish(
-        &mut self,
-        class: &ClassName,
-        what: (Bytes, bool),
-        true_ms: i64,
-        oracle: &mut Oracle,
-    ) -> Result<bool> {
-        let Some(ticket) = unless_refused(self.issuer().begin(class))? else { return Ok(false) };
-        let is_acknowledged = self.decide(ticket, what, true_ms, oracle)?;
-        self.tickets.iter_mut().for_each(|(_, slow, is_overtaken)| *is_overtaken |= is_acknowledged && slow == class);
-        Ok(is_acknowledged)
+    /// An empty bundle retires the class.
+    pub fn publish(&mut self, class: &ClassName, what: (Bytes, bool), true_ms: i64, oracle: &mut Oracle) -> Result<()> {
+        let start = unless_refused(self.issuer().begin(class))?;
+        start.map_or(Ok(()), |start| self.decide(start, what, true_ms, oracle).map(drop))
     }
 
+    /// Returns whether the publication was acknowledged.
     fn decide(
         &mut self,
-        ticket: Ticket,
+        start: Start,
         (bundle, urgent): (Bytes, bool),
         true_ms: i64,
         oracle: &mut Oracle,
     ) -> Result<bool> {
         let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle.clone()) };
         let decision = Decision { content, urgent, now: self.date(true_ms) };
-        let Some(made) = unless_refused(self.issuer().decide(ticket, &decision, &|_| ()))? else { return Ok(false) };
-        require(!self.must_hear(), "unheard", || "an issuer that had forgotten published at once".into())?;
-        // An issuer that is told to win signs a century ahead of its clock. It cannot also beat an earlier such release
-        // that it has forgotten, if its clock has gone back since.
-        let can_beat = |place: &usize| {
-            let earlier = &oracle.publications[*place];
-            earlier.release.issued < made.release.issued || !earlier.was_told_to_win
-        };
-        let outranks =
-            self.machine.contents.floor.overrules.iter().copied().filter(can_beat).chain(self.known()).collect();
-        let place = oracle.publish(made.release, bundle, true_ms, outranks)?;
-        oracle.publications[place].was_told_to_win = self.issuer().status()?.doubt == Doubt::Overridden;
-        self.update(|records| records.known.extend([place]));
+        let Some(made) = unless_refused(self.issuer().decide(start, &decision, &|_| ()))? else { return Ok(false) };
+        let class = made.release.class.clone();
+        let place = oracle.publish(made.release, bundle, true_ms, &self.known())?;
+        self.update(|records| {
+            records.known.insert(place);
+            records.unsure.remove(class.as_str());
+        });
         Ok(true)
     }
 
@@ -217,21 +247,26 @@ impl Site {
         self.machine.work(true_ms);
         loop {
             let node = self.machine.node();
-            self.feed.hear(&Heard::of(node))?;
+            unless_refused(self.feed.hear(&Heard::of(node)))?;
             let heard: Known =
                 node.newest_releases().chain(node.rival_releases()).filter_map(|it| oracle.identify(it)).collect();
             self.update(|records| records.known.extend(&heard));
-            let Some(parcel) = unless_refused(self.feed.poll(self.machine.now(true_ms)))?.flatten() else {
+            let known = self.known();
+            let parcel = unless_refused(self.feed.poll(self.machine.now(true_ms)))?.flatten();
+            let Some(parcel) = parcel.or_else(|| self.is_shared().then(|| self.feed.cached_news())?) else {
                 return Ok(());
             };
             let trust = self.machine.node().trust();
             for heartbeat in parcel.statements.iter().filter_map(|statement| trust.verify_heartbeat(statement).ok()) {
-                require(heartbeat.newest.is_empty() || !self.must_hear(), "unheard", || {
-                    "an issuer that had forgotten confirms".into()
-                })?;
-                oracle.confirm(&heartbeat, &self.known(), true_ms)?;
+                for class in CLASSES.iter().filter(|class| self.is_unsure(class)) {
+                    require(heartbeat.listing(class.parse::<ClassName>()?.id()).is_none(), "unheard", || {
+                        format!("an issuer that had forgotten confirms {class}")
+                    })?;
+                }
+                oracle.confirm(&heartbeat, &known, true_ms)?;
             }
             self.machine.import(true_ms, parcel);
+            oracle.note_signed(self.machine.node().newest_releases());
         }
     }
 }

@@ -1,16 +1,21 @@
 //! Carries out a history's steps.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Trust, TrustFile};
+use driftcast_core::statement::TrustFile;
 use driftcast_core::{Bytes, ClassName};
-use driftcast_issuer::{Change, Doubt};
+use driftcast_issuer::{Change, EpochNote, Standing};
+use driftcast_store::FakeDisk;
 use fastrand::Rng;
 
+use super::bucket::Bucket;
 use super::device::Device;
 use super::oracle::{Oracle, require};
 use super::site::{Site, unless_refused};
-use super::{CLASSES, DEVICES, Level, SECOND_MS, SITES, Step, Who};
+use super::{CLASSES, DEVICES, Level, Reach, SECOND_MS, SITES, Step, Who};
+use crate::locked;
 
 const START_MS: i64 = 1_800_000_000_000;
 /// Each step takes this long, which is more than right clocks differ by.
@@ -22,10 +27,12 @@ pub(super) struct World {
     devices: Vec<Device>,
     oracle: Oracle,
     first_trust: TrustFile,
-    /// The longest chain of roots that was ever made.
-    newest_trust: Trust,
-    /// Whether two issuers that could not know of each other have each made a root for one epoch.
-    pub is_forked: bool,
+    bucket: Arc<Bucket>,
+    has_shared: bool,
+    /// Holds the note beside the root key.
+    offline: FakeDisk,
+    /// The last epoch that the note has recorded.
+    noted_epoch: u32,
     /// Whether every issuer's clock and memory have been sound, so that a fresh statement names the newest version.
     is_issuer_sound: bool,
     passed_on: Vec<Parcel>,
@@ -40,7 +47,8 @@ fn class(number: usize) -> Result<ClassName> {
 impl World {
     pub fn new() -> Result<Self> {
         let mut rng = Rng::with_seed(0);
-        let site = Site::found(START_MS, &mut || std::array::from_fn(|_| rng.u8(..)))?;
+        let bucket = Bucket::new()?;
+        let site = Site::found(&bucket, START_MS, &mut || std::array::from_fn(|_| rng.u8(..)))?;
         let first_trust = site.trust_file()?;
         let devices = (0..DEVICES).map(|number| Device::enrol(number, first_trust.trust.clone(), START_MS));
         Ok(Self {
@@ -48,9 +56,11 @@ impl World {
             sites: [Some(site), None],
             devices: devices.collect::<Result<_>>()?,
             oracle: Oracle::default(),
-            newest_trust: first_trust.trust.clone(),
             first_trust,
-            is_forked: false,
+            bucket,
+            has_shared: false,
+            offline: FakeDisk::new(0),
+            noted_epoch: 1,
             is_issuer_sound: true,
             passed_on: Vec::new(),
             bundles: 0,
@@ -76,6 +86,22 @@ impl World {
             | Step::BackUp(Who::Device(number))
             | Step::Restore(Who::Device(number), ..)
             | Step::Lose(Who::Device(number), _) => self.befall_device(number, step)?,
+            Step::LoseNote => (self.offline, self.noted_epoch) = (FakeDisk::new(0), 1),
+            Step::Share if !std::mem::replace(&mut self.has_shared, true) => {
+                if let Some(site) = self.sites[0].take() {
+                    self.sites = site.share(self.true_ms)?.map(Some);
+                }
+            }
+            Step::Share => {}
+            Step::Connect { site, reach } => {
+                self.sites[site].iter().for_each(|site| *locked(&site.port.reach) = reach);
+                self.is_issuer_sound &= reach != Reach::Out;
+            }
+            Step::BackUpBucket => self.bucket.back_up(),
+            Step::RestoreBucket => {
+                self.bucket.restore();
+                self.is_issuer_sound = false;
+            }
             Step::Copy(level) => {
                 self.sites[1] = self.sites[0].as_ref().map(|site| site.copy(level, self.true_ms)).transpose()?;
                 self.is_issuer_sound = false;
@@ -91,8 +117,7 @@ impl World {
             | Step::Retire { site: number, .. }
             | Step::Begin { site: number, .. }
             | Step::Finish { site: number }
-            | Step::Rotate { site: number }
-            | Step::TakeOver { site: number } => {
+            | Step::Rotate { site: number } => {
                 self.sites[number] = self.sites[number].take().map(|site| self.befall_site(site, step)).transpose()?;
             }
         }
@@ -160,16 +185,9 @@ impl World {
             Step::Retire { class: number, .. } => {
                 site.publish(&class(number)?, (Bytes::new(), false), true_ms, &mut self.oracle)?;
             }
-            Step::Begin { class: number, .. } => site.begin(&class(number)?)?,
+            Step::Begin { class: number, .. } => site.begin(&class(number)?, &self.oracle)?,
             Step::Finish { .. } => site.finish(self.new_bundle(), true_ms, &mut self.oracle)?,
             Step::Rotate { .. } => self.rotate(&site, false)?,
-            Step::TakeOver { .. } => {
-                self.sites = Default::default();
-                // The operator's word covers the roots too: there is no later one than this issuer has.
-                if site.issuer().trust()?.continues(&self.newest_trust) {
-                    site.take_over(true_ms, &self.oracle)?;
-                }
-            }
             _ => return site.restart(true_ms),
         }
         Ok(site)
@@ -180,17 +198,23 @@ impl World {
         format!("deny truck {}\n", self.bundles).into()
     }
 
+    /// A rotation has no `--without-store`.
     fn rotate(&mut self, site: &Site, unheard: bool) -> Result<()> {
-        let (issuer, now, change) = (site.issuer(), site.date(self.true_ms), Change { unheard, ..Change::default() });
-        let proposal = issuer.propose(&change, &[], now, &mut || std::array::from_fn(|_| self.rng.u8(..)));
-        let Some(rotation) = unless_refused(proposal.and_then(|proposal| issuer.accept(&proposal, now)))? else {
+        if site.is_shared() && site.port.is_out() {
             return Ok(());
-        };
-        require(unheard || !site.must_hear(), "unheard", || "an issuer that had forgotten rotated at once".into())?;
-        self.is_forked |= !rotation.trust.continues(&self.newest_trust);
-        self.newest_trust = rotation.trust;
-        self.oracle.repeats.extend(site.trust_file()?.newest);
-        Ok(())
+        }
+        let (issuer, mut note) = (site.issuer(), EpochNote::beside(&self.offline, "/root.key".as_ref())?);
+        let (change, now) =
+            (Change { unheard, notes: vec![note.clone()], ..Change::default() }, site.date(self.true_ms));
+        let proposal = issuer.propose(&change, &[], now, &mut || std::array::from_fn(|_| self.rng.u8(..)));
+        let Some(proposal) = unless_refused(proposal)? else { return Ok(()) };
+        note.record(&self.offline, &proposal)?;
+        let epoch = issuer.accept(&proposal)?.trust.epoch();
+        require(epoch > std::mem::replace(&mut self.noted_epoch, epoch), "forked", || {
+            format!("a second root was signed for epoch {epoch}, against the root key's note")
+        })?;
+        let mut partners = self.sites.iter().flatten().filter(|other| site.is_shared() && other.is_shared());
+        partners.try_for_each(|other| site.give_keys(other))
     }
 
     fn give(&mut self, from: Who, to: Who) -> Result<()> {
@@ -210,7 +234,6 @@ impl World {
             }
             Who::Site(number) => {
                 self.sites[number].iter_mut().filter(|_| !parcel.statements.is_empty()).try_for_each(|site| {
-                    site.has_met_someone();
                     site.machine.import(self.true_ms, parcel.clone());
                     site.confer(self.true_ms, &mut self.oracle)
                 })
@@ -218,36 +241,50 @@ impl World {
         }
     }
 
-    /// One issuer is left, every clock is set, and the operator does as the issuer says until each class is published.
+    /// The bucket works, a copy is stopped, every clock is set, and the operator does as the issuer says until each class
+    /// is published.
     pub fn calm(&mut self) -> Result<()> {
-        let number = usize::from(self.sites[0].is_none());
-        let everyone = || (0..DEVICES).map(Who::Device).chain([Who::Site(number)]);
-        let meet_all = || everyone().chain(everyone()).map(move |device| Step::Meet(Who::Site(number), device));
-        if self.is_forked {
-            return Ok(());
-        }
+        let everyone = || (0..DEVICES).map(Who::Device).chain((0..SITES).map(Who::Site));
+        let meet_all = || everyone().chain(everyone()).map(|other| Step::Meet(Who::Site(0), other));
+        (0..SITES).try_for_each(|site| self.take(Step::Connect { site, reach: Reach::Up }))?;
         everyone().try_for_each(|who| self.take(Step::Synchronise(who)))?;
-        if number == 0 && self.sites[1].is_some() {
-            self.take(Step::Meet(Who::Site(0), Who::Site(1)))?;
+        self.take(Step::Meet(Who::Site(0), Who::Site(1)))?;
+        if !self.sites.iter().flatten().all(Site::is_shared) {
             self.sites[1] = None;
         }
         meet_all().try_for_each(|step| self.take(step))?;
 
-        let Some(mut site) = self.sites[number].take() else { return Ok(()) };
-        site.take_over(self.true_ms, &self.oracle)?;
-        if site.lacks_keys(&class(0)?, self.true_ms) {
-            self.rotate(&site, site.issuer().status()?.doubt != Doubt::None)?;
+        let Some(mut site) = self.sites[0].take() else { return Ok(()) };
+        let status = site.issuer().status()?;
+        let is_split = self.devices.iter().any(|device| device.machine.node().trust().root() != status.trust.root());
+        require(!is_split || status.has_twin_roots, "forked", || "the fleet is split, and no alarm says so".into())?;
+        for report in status
+            .classes
+            .iter()
+            .filter(|report| !is_split && report.standing == Standing::Current && report.conflict.is_none())
+        {
+            self.devices.iter().try_for_each(|device| device.check_agrees(report))?;
+        }
+        if status.has_twin_roots || site.lacks_keys(&class(0)?, self.true_ms) {
+            // Every device has been heard, so a later root that the note knows of never reached one.
+            (self.offline, self.noted_epoch) = (FakeDisk::new(0), 1);
+            self.rotate(&site, true)?;
         }
         let first = self.oracle.publications.len();
         for number in 0..CLASSES.len() {
             site.publish(&class(number)?, (self.new_bundle(), true), self.true_ms, &mut self.oracle)?;
         }
-        self.sites[number] = Some(site);
+        self.sites[0] = Some(site);
         require(self.oracle.publications.len() == first + CLASSES.len(), "convergence", || {
             "the issuer is stuck".into()
         })?;
         for _ in 0..2 {
             [Step::Pass { ms: 60 * SECOND_MS }].into_iter().chain(meet_all()).try_for_each(|step| self.take(step))?;
+        }
+        for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
+            let status = status?;
+            let is_quiet = !status.has_twin_roots && status.classes.iter().all(|report| report.conflict.is_none());
+            require(is_quiet, "convergence", || format!("an alarm outlasts its remedy: {:?}", status.classes))?;
         }
         self.devices
             .iter()

@@ -26,6 +26,7 @@ const DEVICE: &[Column<Overview>] = &[
     ("issuer_suspected_theft", "1 if the issuer's key signed a release that is not in its log", |all| {
         Some(all.report.issuer?.suspected_theft.into())
     }),
+    ("issuer_conflicts", "Classes or roots in conflict", |all| Some(all.report.issuer?.conflicts as f64)),
     ("issuer_classes_in_doubt", "Classes that wait for the operator", |all| {
         Some(all.report.issuer?.classes_in_doubt as f64)
     }),

@@ -7,12 +7,15 @@ use std::path::Path;
 
 use driftcast_core::statement::{PublicKey, ReleaseBody};
 use driftcast_core::{Bytes, ClassName, Version, sha256};
+use driftcast_store::sealed;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Issuer, Result, state};
+use crate::build::Memory;
+use crate::stores::Stores;
+use crate::{Result, files};
 
-/// The state keeps at least this many records, by which a writer whose reply was lost finds its own commit.
+/// The state keeps at least this many records, so that the floor has them too.
 const KEPT_RECORDS: usize = 64;
 const PAGE_RECORDS: usize = 64;
 
@@ -30,7 +33,7 @@ pub struct Record {
     pub issued_unix_ms: i64,
     /// Whether it goes ahead of other traffic.
     pub urgent: bool,
-    /// Signed again under a new root, with the same bundle and issue time.
+    /// Signed again, with the same bundle and issue time: under a new root, or above a rival that it beats.
     pub resigned: bool,
     /// Whether it ends the class.
     pub retires: bool,
@@ -42,15 +45,15 @@ pub struct Record {
     pub patch_bytes: Option<u64>,
     /// The memory that devices need, if the issuer worked that out when it signed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub memory: Option<crate::Memory>,
+    pub memory: Option<Memory>,
     /// The public key that signed it, in hexadecimal. Format 1 recorded none.
     pub key: Option<String>,
-    /// The machine that signed it, as given to [`Issuer::on_machine`]. Nothing proves it.
+    /// The machine that signed it, as given to [`crate::Issuer::on_machine`]. Nothing proves it.
     pub machine: Option<String>,
 }
 
 impl Record {
-    pub(crate) fn new(body: &ReleaseBody, patch_bytes: Option<u64>, key: PublicKey, issuer: &Issuer) -> Self {
+    pub(crate) fn new(body: &ReleaseBody, patch_bytes: Option<u64>, key: PublicKey, machine: Option<&str>) -> Self {
         Self {
             class: body.class.clone(),
             version: body.version,
@@ -64,7 +67,7 @@ impl Record {
             patch_bytes,
             memory: None,
             key: Some(hex::encode(key.0)),
-            machine: issuer.machine.clone(),
+            machine: machine.map(Into::into),
         }
     }
 }
@@ -93,31 +96,47 @@ impl Log {
         }
     }
 
+    /// The union. What one replica has moved to a page, the other may still have among its recent records. Those are
+    /// dropped only once they have been seen in that page.
+    pub fn merge(&mut self, other: Self, stores: &Stores) {
+        let is_same = self.recent == other.recent;
+        let (own, others): (BTreeSet<_>, BTreeSet<_>) = (self.pages.iter().collect(), other.pages.iter().collect());
+        let turned = own.symmetric_difference(&others).filter(|_| !is_same && !other.recent.is_empty());
+        let paged: Vec<_> = turned.flat_map(|hash| read_page(stores, hash).unwrap_or_default()).collect();
+        let added: Vec<_> = other.pages.iter().filter(|hash| !own.contains(hash)).cloned().collect();
+        self.pages.extend(added);
+        other.recent.into_iter().for_each(|record| self.add(record));
+        self.recent.retain(|record| !paged.contains(record));
+    }
+
     /// The files that hold the older records.
     pub fn page_names(&self) -> impl Iterator<Item = String> {
-        self.pages.iter().map(|hash| format!("log/{hash}"))
+        self.pages.iter().map(|hash| page_name(hash))
     }
 
     /// Takes out the older records once there are enough, as a file that must be saved before the state is.
     pub fn turn_page(&mut self) -> Option<(String, Bytes)> {
         let older = self.recent.len().checked_sub(KEPT_RECORDS).filter(|older| *older >= PAGE_RECORDS)?;
-        let page = state::encode(&self.recent.drain(..older).collect::<Vec<_>>());
+        let page = files::encode(&self.recent.drain(..older).collect::<Vec<_>>());
         self.pages.push(hex::encode(&sha256(&page)[..8]));
         Some((self.page_names().last()?, page))
     }
-}
 
-impl Issuer {
-    /// Everything that this issuer has published, oldest first. A page that is lost or damaged is left out.
-    pub fn history(&self) -> Result<Vec<Record>> {
-        let log = self.read()?.state.log;
-        let read = |name: String| -> Result<Vec<Record>> {
-            let page = self.fetch(&name, |page| driftcast_store::sealed::unseal(page).is_some())?;
-            Ok(state::decode(page.as_ref(), Path::new(&name))?.intact().unwrap_or_default())
-        };
-        let pages = log.page_names().collect::<Vec<_>>().into_par_iter().map(read).collect::<Result<Vec<_>>>()?;
-        let (mut records, mut seen) = ([pages.concat(), log.recent].concat(), BTreeSet::new());
+    /// Every record, oldest first. A page that is lost or damaged is left out.
+    pub fn read(self, stores: &Stores) -> Result<Vec<Record>> {
+        let pages = self.pages.par_iter().map(|hash| read_page(stores, hash)).collect::<Result<Vec<_>>>()?;
+        let (mut records, mut seen) = ([pages.concat(), self.recent].concat(), BTreeSet::new());
         records.retain(|record| seen.insert((record.class.clone(), record.version, record.sha256)));
         Ok(records)
     }
+}
+
+fn page_name(hash: &str) -> String {
+    format!("log/{hash}")
+}
+
+fn read_page(stores: &Stores, hash: &str) -> Result<Vec<Record>> {
+    let name = page_name(hash);
+    let page = stores.fetch(&name, |page| sealed::unseal(page).is_some())?;
+    Ok(files::decode::<_, Vec<Record>>(page.as_ref(), Path::new(&name))?.intact().unwrap_or_default())
 }

@@ -1,0 +1,91 @@
+//! Which decisions were made knowing of which: the graph that their `replaces` fields draw.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftcast_core::statement::DecisionId;
+use driftcast_core::{Timestamp, Version};
+
+use super::mark::Mark;
+
+/// One release for each decision. Every edge leads to a lower version, so one pass from the top visits any ancestry.
+pub struct Graph<'a>(pub BTreeMap<DecisionId, &'a Mark>);
+
+/// All that some decisions replace, directly or through others.
+#[derive(Default)]
+pub struct Ancestry {
+    named: BTreeSet<DecisionId>,
+    /// Where the chain leads to a decision that is not in the graph: its version, and the urgent version of its child.
+    gaps: Vec<(Version, Version)>,
+}
+
+impl Ancestry {
+    /// A gap is taken to hide every lower version, except one whose urgent version shows that it was left out.
+    fn hides(&self, version: Version, urgent: Version) -> bool {
+        self.gaps.iter().any(|(gap, included)| version < *gap && urgent <= *included)
+    }
+
+    pub fn has(&self, mark: &Mark) -> bool {
+        self.named.contains(&mark.id()) || self.hides(mark.id().version, mark.urgent())
+    }
+}
+
+impl<'a> Graph<'a> {
+    /// Walks down from the decisions that `starts` picks. Returns those of them that no other replaces, highest first.
+    pub fn walk(&self, starts: impl Fn(&DecisionId) -> bool) -> (Vec<&'a Mark>, Ancestry) {
+        let (mut heads, mut ancestry) = (Vec::new(), Ancestry::default());
+        for (id, mark) in self.0.iter().rev() {
+            match (ancestry.has(mark), starts(id)) {
+                (false, false) => continue,
+                (false, true) => heads.push(*mark),
+                (true, _) => {}
+            }
+            let Some(replaced) = &mark.lineage.replaces else {
+                ancestry.gaps.push((id.version, mark.urgent()));
+                continue;
+            };
+            for parent in replaced.iter().filter(|parent| parent.version < id.version) {
+                ancestry.named.insert(*parent);
+                ancestry.gaps.extend((!self.0.contains_key(parent)).then(|| (parent.version, mark.urgent())));
+            }
+        }
+        (heads, ancestry)
+    }
+
+    /// The decisions that no other names. A new one names them all, since a gap that hides one may close later.
+    pub fn unnamed(&self) -> Vec<DecisionId> {
+        let replaced = self
+            .0
+            .iter()
+            .flat_map(|(id, mark)| mark.lineage.replaces.iter().flatten().filter(|parent| parent.version < id.version));
+        let replaced: BTreeSet<_> = replaced.collect();
+        self.0.keys().filter(|id| !replaced.contains(id)).copied().collect()
+    }
+
+    /// The urgent decisions that `head` is or includes, latest first. Two such lists compare as the latest decision that
+    /// only one of them has, so a wrong clock never lets an urgent decision beat one that replaced it.
+    pub fn urgent_decisions(
+        &self,
+        head: &Mark,
+        is_trusted: impl Fn(&DecisionId) -> bool,
+    ) -> Vec<(Timestamp, DecisionId)> {
+        let (_, ancestry) = self.walk(|id| *id == head.id());
+        let is_included = |mark: &Mark| mark.id() == head.id() || ancestry.has(mark);
+        let trusted = || self.0.iter().filter(|(id, _)| is_trusted(id)).map(|(_, mark)| *mark);
+        let urgent = || trusted().filter(|mark| mark.is_urgent());
+        let mut found: Vec<_> =
+            urgent().filter(|mark| is_included(mark)).map(|mark| (mark.issued, mark.id())).collect();
+
+        // An urgent decision that is known only by its version was made no later than any that includes it.
+        let missing = trusted().map(Mark::urgent).filter(|version| !urgent().any(|it| it.id().version == *version));
+        for version in missing.filter(|version| *version != Version::NONE).collect::<BTreeSet<_>>() {
+            let heirs = || trusted().filter(|mark| mark.urgent() == version);
+            let is_named = ancestry.named.iter().any(|id| id.version == version);
+            if is_named || heirs().any(is_included) || ancestry.hides(version, version) {
+                let issued = heirs().map(|heir| heir.issued).fold(Timestamp(version.counter()), Ord::min);
+                found.push((issued, DecisionId { version, content: [0; 2] }));
+            }
+        }
+        found.sort_unstable_by(|one, other| other.cmp(one));
+        found
+    }
+}

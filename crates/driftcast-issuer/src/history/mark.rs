@@ -1,0 +1,69 @@
+//! What a history keeps of one release.
+
+use driftcast_core::statement::{DecisionId, Lineage, Rank, ReleaseBody};
+use driftcast_core::{Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+/// The start of a bundle's SHA-256, and whether the release retires its class.
+pub type Digest = ([u8; 8], bool);
+
+/// A decision, with enough of its bundle's hash that no other can pass for it.
+pub type Fingerprint = (Version, Digest);
+
+/// The signed facts of a release, without its payloads. Marks are ordered by version.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Mark {
+    pub rank: Rank<Digest>,
+    pub issued: Timestamp,
+    /// Where its patch log ends.
+    pub position: u64,
+    pub lineage: Lineage,
+}
+
+impl From<&ReleaseBody> for Mark {
+    fn from(body: &ReleaseBody) -> Self {
+        let content = (std::array::from_fn(|place| body.sha256[place]), body.retires);
+        let rank = Rank { version: body.version, decision: body.decision(), urgent: body.urgent, content };
+        Self { rank, issued: body.issued, position: body.position(), lineage: body.lineage.clone() }
+    }
+}
+
+impl Mark {
+    /// The decision that the release makes, or signs again.
+    pub fn id(&self) -> DecisionId {
+        let [first, second, ..] = self.rank.content.0;
+        let version = self.lineage.restates.map_or(self.rank.decision, |(version, _)| version);
+        DecisionId { version, content: [first, second] }
+    }
+
+    /// The newest urgent version that the decision was or included when it was made.
+    pub fn urgent(&self) -> Version {
+        self.lineage.restates.map_or(self.rank.urgent, |(_, urgent)| urgent)
+    }
+
+    pub fn fingerprint(&self) -> Fingerprint {
+        (self.id().version, self.rank.content)
+    }
+
+    pub fn is_urgent(&self) -> bool {
+        self.urgent() == self.id().version
+    }
+
+    pub fn retires(&self) -> bool {
+        self.rank.content.1
+    }
+}
+
+/// How a release came into a history. Where two replicas differ, the first in this order counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Source {
+    /// One of this issuer's machines signed it, and logged it.
+    Log,
+    /// It was heard, and another listed key signed it: a delegate's, or to a delegate the issuer's.
+    Colleague,
+    /// It was heard, and this issuer probably signed it before it was restored.
+    Forgotten,
+    /// It was heard, and this issuer's key signed it somewhere else: perhaps for a thief.
+    Stranger,
+}

@@ -1,0 +1,203 @@
+//! The history of one class: a set of signed decisions that only grows, and what follows from it. Nothing here does I/O.
+//!
+//! The directory, the bucket and each machine's floor hold replicas, which [merge](History::merge) by union. The class
+//! is a multi-value register: it holds the decisions that no other replaces. If there are several, they are in
+//! conflict, and [`History::outcome`] says which wins.
+
+mod graph;
+mod mark;
+#[cfg(test)]
+mod model_check;
+mod start;
+mod versions;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftcast_core::Version;
+use driftcast_core::statement::{DecisionId, Lineage, Rank};
+use serde::{Deserialize, Serialize};
+
+use self::graph::Graph;
+pub use self::mark::{Fingerprint, Mark, Source};
+
+/// A replica drops the marks of older decisions, whose lines stay in the log. The gap that this leaves hides them.
+const KEPT_LOGGED: usize = 64;
+/// A thief can sign any number of releases, so those that were only heard have a smaller room of their own.
+const KEPT_HEARD: usize = 8;
+
+/// Whether a release counts. After a revocation, those of the old keys do not.
+pub type Trusts<'a> = &'a dyn Fn(&Mark) -> bool;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct History {
+    pub marks: BTreeMap<Mark, Source>,
+    /// The decisions whose defeat the operator has accepted.
+    pub accepted: BTreeSet<DecisionId>,
+}
+
+/// What a class holds, and what is in conflict with that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Outcome {
+    /// The winning decision's highest release, from the log if it is there. `None` if no decision is trusted.
+    pub winner: Option<(Mark, Source)>,
+    /// The decisions that the winner did not know of, until the operator accepts that they lost.
+    pub losers: Vec<Mark>,
+    /// The releases whose holders would refuse the winner.
+    pub obstacles: Vec<Mark>,
+}
+
+impl Outcome {
+    /// One release of each decision that is in conflict with the winner.
+    pub fn rivals(&self) -> Vec<&Mark> {
+        let rivals = self.obstacles.iter().chain(&self.losers).map(|mark| (mark.id(), mark));
+        rivals.collect::<BTreeMap<_, _>>().into_values().collect()
+    }
+}
+
+/// A release that signs the winning decision again.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Renewal {
+    pub mark: Mark,
+    /// The highest rival, if the release outranks one. Without one it only repeats its decision.
+    pub outranks: Option<Mark>,
+}
+
+impl History {
+    pub fn add(&mut self, mark: Mark, source: Source) {
+        self.marks.entry(mark).and_modify(|known| *known = source.min(*known)).or_insert(source);
+    }
+
+    /// The union.
+    pub fn merge(&mut self, other: &Self) {
+        other.marks.iter().for_each(|(mark, source)| self.add(mark.clone(), *source));
+        self.accepted.extend(&other.accepted);
+    }
+
+    /// Drops the oldest marks, so that a replica stays small.
+    pub fn compact(&mut self) {
+        let logged = self.marks.values().filter(|source| **source == Source::Log).count();
+        let mut excess = [(self.marks.len() - logged).saturating_sub(KEPT_HEARD), logged.saturating_sub(KEPT_LOGGED)];
+        if excess == [0, 0] {
+            return;
+        }
+        let (live, winner) = (self.live(), self.outcome(&|_| true).winner.map(|(mark, _)| mark));
+        self.marks.retain(|mark, source| {
+            let is_logged = *source == Source::Log;
+            let excess = &mut excess[usize::from(is_logged)];
+            let is_recent = std::mem::replace(excess, excess.saturating_sub(1)) == 0;
+            is_recent || (is_logged && live.contains(mark)) || winner.as_ref() == Some(mark)
+        });
+        let ids: BTreeSet<_> = self.marks.keys().map(Mark::id).collect();
+        self.accepted.retain(|id| ids.contains(id));
+    }
+
+    /// The releases that may yet be sent, built on or outranked, so that their statements and files are needed.
+    pub fn live(&self) -> BTreeSet<Mark> {
+        let (graph, logged) = (self.graph(), self.ids(|_, source| source == Source::Log));
+        let heads = [graph.walk(|_| true).0, graph.walk(|id| logged.contains(id)).0].concat();
+        let highest_decision = self.marks.keys().max_by_key(|mark| mark.rank.decision);
+        heads.into_iter().chain(highest_decision).chain(self.marks.keys().next_back()).cloned().collect()
+    }
+
+    /// Whether the release is in the set, or is of a decision that one in the set has replaced.
+    pub fn knows(&self, mark: &Mark) -> bool {
+        self.marks.contains_key(mark) || (self.is_outranked(mark) && self.graph().walk(|_| true).1.has(mark))
+    }
+
+    fn is_outranked(&self, mark: &Mark) -> bool {
+        self.marks.keys().any(|known| known.rank.may_follow(&mark.rank))
+    }
+
+    /// Whether a release that is not in the set was made knowing of every decision in it.
+    pub fn is_replaced_by(&self, mark: &Mark) -> bool {
+        let mut graph = self.graph();
+        graph.0.insert(mark.id(), mark);
+        graph.walk(|_| true).0 == [mark]
+    }
+
+    /// Of the trusted decisions that no other replaces, the winner has the latest urgent decision that the others lack.
+    /// If they include the same ones, it is the latest itself.
+    pub fn outcome(&self, trusts: Trusts<'_>) -> Outcome {
+        let (graph, trusted) = (self.graph(), self.ids(|mark, _| trusts(mark)));
+        let is_trusted = |id: &DecisionId| trusted.contains(id);
+        let (mut heads, _) = graph.walk(is_trusted);
+        if heads.len() > 1 {
+            heads.sort_by_cached_key(|head| (graph.urgent_decisions(head, is_trusted), head.issued, head.id()));
+        }
+        let winner = heads.pop().and_then(|head| {
+            let releases = self.marks.iter().filter(|(mark, _)| mark.id() == head.id() && trusts(mark));
+            releases.max_by_key(|(_, source)| **source == Source::Log)
+        });
+        let untrusted = graph.walk(|_| true).0.into_iter().filter(|head| !is_trusted(&head.id()));
+        let losers = heads.into_iter().chain(untrusted).filter(|head| !self.accepted.contains(&head.id()));
+        let obstructs = |mark: &&Mark| {
+            let is_repeat = |winner: &Mark| mark.id() == winner.id() && mark.rank.content == winner.rank.content;
+            winner.is_some_and(|(winner, _)| !is_repeat(winner) && !winner.rank.may_follow(&mark.rank))
+        };
+        Outcome {
+            losers: losers.cloned().collect(),
+            obstacles: self.marks.keys().filter(obstructs).cloned().collect(),
+            winner: winner.map(|(mark, source)| (mark.clone(), *source)),
+        }
+    }
+
+    /// The release that would win if nothing had been heard or revoked. The next patch starts from it.
+    pub fn last_logged(&self) -> Option<Mark> {
+        let is_logged = |mark: &Mark| self.marks.get(mark) == Some(&Source::Log);
+        self.outcome(&is_logged).winner.map(|(mark, _)| mark)
+    }
+
+    /// Records that the operator accepts the outcome. It fails unless `version` won, and every device takes it.
+    pub fn accept(&mut self, trusts: Trusts<'_>, version: Version) -> bool {
+        let Outcome { winner, losers, obstacles } = self.outcome(trusts);
+        let is_in_force = winner.is_some_and(|(mark, _)| [mark.id().version, mark.rank.version].contains(&version))
+            && obstacles.is_empty();
+        self.accepted.extend(losers.iter().map(Mark::id).filter(|_| is_in_force));
+        is_in_force
+    }
+
+    /// The winner again, with a version of at least `lowest` in its epoch, and just above whatever stands in its way.
+    /// `None` if it was only heard, since it may be a thief's.
+    pub fn renewal(&self, trusts: Trusts<'_>, lowest: Version) -> Option<Renewal> {
+        let Outcome { winner: Some((winner, Source::Log)), mut obstacles, .. } = self.outcome(trusts) else {
+            return None;
+        };
+        let version = Version(self.marks.keys().next_back()?.rank.version.0.checked_add(1)?).max(lowest);
+        let mut mark = Mark { rank: Rank { version, ..winner.rank }, ..winner.clone() };
+        obstacles.retain(|obstacle| trusts(obstacle) && !mark.rank.may_follow(&obstacle.rank));
+        let outranks = obstacles.iter().max_by_key(|obstacle| obstacle.rank.decision).cloned();
+        if let Some(highest) = &outranks {
+            // The rest of a replica is not signed, so a release that is later by every signed measure is never undone.
+            let is_later = highest.id().version > winner.id().version
+                && highest.urgent() >= winner.urgent()
+                && highest.issued > winner.issued;
+            // Two issuers that share no store may know too little to agree, and must not outbid each other for ever.
+            let is_outbidding = winner.lineage.restates.is_some()
+                && highest.lineage.restates.is_some()
+                && self.marks[highest] != Source::Log;
+            if is_later || is_outbidding {
+                return None;
+            }
+            mark.rank.decision = Version(highest.rank.decision.max(winner.rank.decision).0 + 1);
+            mark.rank.urgent = obstacles.iter().map(|obstacle| obstacle.rank.urgent).fold(winner.rank.urgent, Ord::max);
+            mark.lineage.restates = Some((winner.id().version, winner.urgent()));
+        }
+        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks })
+    }
+
+    /// What a new decision says of this history: the decisions that it replaces, and the urgent version that it includes.
+    pub fn succession(&self) -> (Lineage, Version) {
+        let urgent = self.marks.keys().map(|mark| mark.rank.urgent).max().unwrap_or(Version::NONE);
+        (Lineage { replaces: Some(self.graph().unnamed()), restates: None }, urgent)
+    }
+
+    fn ids(&self, picks: impl Fn(&Mark, Source) -> bool) -> BTreeSet<DecisionId> {
+        self.marks.iter().filter(|(mark, source)| picks(mark, **source)).map(|(mark, _)| mark.id()).collect()
+    }
+
+    /// A thief can sign a release that claims to repeat any decision, so the log speaks for a decision if it can.
+    fn graph(&self) -> Graph<'_> {
+        let from = |is_logged| self.marks.iter().filter(move |(_, source)| (**source == Source::Log) == is_logged);
+        Graph(from(false).chain(from(true)).map(|(mark, _)| (mark.id(), mark)).collect())
+    }
+}

@@ -1,0 +1,343 @@
+//! Two machines, a bucket, a gateway and two trucks, with the real [`History`] in each replica and the real order of
+//! releases on each device. Files, keys and signatures are left out. The world also knows the truth about each decision.
+
+use std::collections::BTreeSet;
+
+use driftcast_core::statement::Rank;
+use driftcast_core::{Timestamp, Version};
+
+use crate::history::{History, Mark, Source};
+
+/// Longer than a prompt answer from a store, and shorter than [`SKEW_CS`].
+const TICK_CS: u64 = 200;
+const SKEW_CS: u64 = 500;
+const CENTURY_CS: u64 = 100 * 365 * 86_400 * 100;
+pub const GATEWAY: usize = 0;
+
+/// The rules of format 2's first issuer by which a revocation was undone. The check must fail with each of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum OldRule {
+    /// A publication starts when the bucket first answers.
+    StartsAtFirstAnswer,
+    /// A release that was only heard does not stop a publication that began before it.
+    IgnoresWhatWasHeard,
+    /// The highest version wins, at the issuer and on devices.
+    HighestVersionWins,
+    /// So too at the issuer, and the first restored machine to publish signs urgently, a century ahead.
+    LeapsACentury,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Order {
+    pub machine: usize,
+    pub is_urgent: bool,
+    /// Whether the machine's clock is five seconds behind.
+    pub is_skewed: bool,
+}
+
+/// How a commit's request to the bucket goes. One that is repeated does no more, since merging is a union.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Request {
+    Answered,
+    /// The bucket has the release, and the machine's floor does not.
+    ReplyLost,
+    /// The bucket is out, and the operator publishes without it.
+    Outage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Step {
+    Publish(Order, Request),
+    /// Starts a slow job, whose first request is answered at once or only at its commit.
+    Begin {
+        order: Order,
+        is_answered: bool,
+    },
+    Commit,
+    Sync(usize),
+    Rotate(usize),
+    /// A machine's daemon and the gateway tell each other what they have.
+    Confer(usize),
+    /// A parcel from a machine is carried to a truck.
+    Carry {
+        machine: usize,
+        truck: usize,
+    },
+    Meet(usize),
+    BackUp,
+    Restore {
+        machine: bool,
+        bucket: bool,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Replica {
+    pub history: History,
+    pub epoch: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Device {
+    pub active: Mark,
+    /// What it passes on besides.
+    newest: Mark,
+    epoch: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Job {
+    order: Order,
+    began: Timestamp,
+    began_cs: u64,
+    cached: History,
+    seen: Option<History>,
+    /// How many decisions had been made when it began.
+    earlier: usize,
+}
+
+/// The truth about one decision. Its place in the list is its bundle.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Truth {
+    pub is_urgent: bool,
+    /// Itself, and every decision that it replaced, directly or through others.
+    pub includes: BTreeSet<usize>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct World {
+    old_rule: Option<OldRule>,
+    true_cs: u64,
+    pub floors: [Replica; 2],
+    pub bucket: Replica,
+    /// Of the first machine and the bucket.
+    backup: [Replica; 2],
+    may_leap: Option<bool>,
+    /// What the note beside the root key says.
+    last_epoch: u32,
+    pub devices: [Device; 3],
+    job: Option<Job>,
+    pub truths: Vec<Truth>,
+    pub has_replaced_unseen: bool,
+    pub has_undone_urgent: bool,
+}
+
+pub fn bundle_of(mark: &Mark) -> usize {
+    mark.rank.content.0[0].into()
+}
+
+impl Replica {
+    fn merge(&mut self, other: &Self) {
+        self.history.merge(&other.history);
+        self.history.compact();
+        self.epoch = self.epoch.max(other.epoch);
+    }
+}
+
+impl World {
+    /// Every replica and device has one first decision.
+    pub fn new(is_urgent: bool, old_rule: Option<OldRule>) -> Self {
+        let (true_cs, mut replica) = (180_000_000_000, Replica { epoch: 1, ..Replica::default() });
+        let first = next_mark(&replica, 0, is_urgent, Timestamp(true_cs));
+        replica.history.add(first.clone(), Source::Log);
+        Self {
+            old_rule,
+            true_cs: true_cs + 100_000,
+            floors: [(); 2].map(|()| replica.clone()),
+            backup: [(); 2].map(|()| replica.clone()),
+            bucket: replica,
+            may_leap: None,
+            last_epoch: 1,
+            devices: [(); 3].map(|()| Device { active: first.clone(), newest: first.clone(), epoch: 1 }),
+            job: None,
+            truths: vec![Truth { is_urgent, includes: [0].into() }],
+            has_replaced_unseen: false,
+            has_undone_urgent: false,
+        }
+    }
+
+    pub fn take(&mut self, step: Step) {
+        match step {
+            Step::Publish(order, request) => {
+                let job = self.begin(order, request != Request::Outage);
+                let seen = job.seen.clone().or_else(|| Some(job.cached.clone()));
+                self.commit(Job { seen, ..job }, request);
+            }
+            Step::Begin { order, is_answered } if self.job.is_none() => self.job = Some(self.begin(order, is_answered)),
+            Step::Begin { .. } => {}
+            Step::Commit => self.job.take().into_iter().for_each(|job| self.commit(job, Request::Answered)),
+            Step::Sync(machine) => self.sync(machine),
+            Step::Rotate(machine) => {
+                self.sync(machine);
+                if self.floors[machine].epoch == self.last_epoch {
+                    self.last_epoch += 1;
+                    self.floors[machine].epoch += 1;
+                    self.sync(machine);
+                }
+            }
+            Step::Confer(machine) => {
+                self.hear(machine, GATEWAY);
+                self.renew(machine);
+                self.send(machine, GATEWAY);
+            }
+            Step::Carry { machine, truck } => self.send(machine, truck),
+            Step::Meet(truck) => self.meet(truck),
+            Step::BackUp => self.backup = [self.floors[0].clone(), self.bucket.clone()],
+            Step::Restore { machine, bucket } => {
+                if machine {
+                    self.floors[0] = self.backup[0].clone();
+                    self.job.take_if(|job| job.order.machine == 0);
+                    self.may_leap.get_or_insert(true);
+                }
+                if bucket {
+                    self.bucket = self.backup[1].clone();
+                }
+            }
+        }
+    }
+
+    /// Lets the bucket and every link work until nothing changes. Returns whether that point came.
+    pub fn calm(&mut self) -> bool {
+        (0..8).any(|_| {
+            let before = (self.floors.clone(), self.devices.clone());
+            for machine in 0..2 {
+                (0..3).for_each(|device| self.hear(machine, device));
+                self.sync(machine);
+                self.send(machine, GATEWAY);
+            }
+            [1, 2, 1].into_iter().for_each(|truck| self.meet(truck));
+            before == (self.floors.clone(), self.devices.clone())
+        })
+    }
+
+    /// What the class holds by one replica, and whether `issuer status` fails there.
+    pub fn verdict(&self, replica: &Replica) -> (Mark, Source, bool) {
+        if matches!(self.old_rule, Some(OldRule::HighestVersionWins | OldRule::LeapsACentury)) {
+            let highest = replica.history.marks.iter().max_by_key(|(mark, _)| mark.rank.decision).unwrap();
+            return (highest.0.clone(), *highest.1, false);
+        }
+        let outcome = replica.history.outcome(&|_| true);
+        let is_in_conflict = !outcome.rivals().is_empty();
+        let (winner, source) = outcome.winner.unwrap();
+        let is_lapsed = winner.rank.version.epoch() < replica.epoch;
+        (winner, source, is_in_conflict || is_lapsed)
+    }
+
+    fn begin(&mut self, order: Order, is_answered: bool) -> Job {
+        self.true_cs += TICK_CS;
+        let began = Timestamp(self.true_cs - u64::from(order.is_skewed) * SKEW_CS);
+        let cached = self.floors[order.machine].history.clone();
+        let seen = is_answered.then(|| cached.as_seen(&self.bucket.history, began, 0));
+        Job { order, began, began_cs: self.true_cs, cached, seen, earlier: self.truths.len() }
+    }
+
+    fn commit(&mut self, job: Job, request: Request) {
+        let (Order { machine, mut is_urgent, .. }, mut replica) = (job.order, self.floors[job.order.machine].clone());
+        if request != Request::Outage {
+            replica.merge(&self.bucket);
+        }
+        let mut seen = job.seen.unwrap_or_else(|| match self.old_rule {
+            Some(OldRule::StartsAtFirstAnswer) => replica.history.clone(),
+            _ => job.cached.as_seen(&self.bucket.history, job.began, self.true_cs - job.began_cs),
+        });
+        if self.old_rule == Some(OldRule::IgnoresWhatWasHeard) {
+            let heard = replica.history.marks.iter().filter(|(_, source)| **source != Source::Log);
+            heard.for_each(|(mark, source)| seen.add(mark.clone(), *source));
+        }
+        if replica.history.unseen(&seen, is_urgent).is_some() {
+            return;
+        }
+        let mut now = job.began;
+        if self.old_rule == Some(OldRule::LeapsACentury) && self.may_leap == Some(true) && machine == 0 {
+            (self.may_leap, is_urgent, now.0) = (Some(false), true, now.0 + CENTURY_CS);
+        }
+        let mark = Mark { issued: job.began, ..next_mark(&replica, self.truths.len(), is_urgent, now) };
+
+        let replaced = replica.history.marks.keys().flat_map(|mark| &self.truths[bundle_of(mark)].includes);
+        let mut includes: BTreeSet<_> = replaced.copied().collect();
+        let mut unseen = includes.iter().filter(|place| **place >= job.earlier);
+        self.has_replaced_unseen |= unseen.any(|place| !is_urgent || self.truths[*place].is_urgent);
+        includes.insert(self.truths.len());
+        self.truths.push(Truth { is_urgent, includes });
+        replica.history.add(mark, Source::Log);
+        if request != Request::Outage {
+            self.bucket = replica.clone();
+        }
+        if request != Request::ReplyLost {
+            self.floors[machine] = replica;
+        }
+    }
+
+    fn sync(&mut self, machine: usize) {
+        self.floors[machine].merge(&self.bucket);
+        self.renew(machine);
+        self.bucket = self.floors[machine].clone();
+    }
+
+    fn renew(&mut self, machine: usize) {
+        let Replica { history, epoch } = &mut self.floors[machine];
+        let outcome = history.outcome(&|_| true);
+        let is_lapsed = outcome.winner.is_some_and(|(winner, _)| winner.rank.version.epoch() < *epoch);
+        let is_obstructed = !outcome.obstacles.is_empty()
+            && !matches!(self.old_rule, Some(OldRule::HighestVersionWins | OldRule::LeapsACentury));
+        if let Some(renewal) =
+            history.renewal(&|_| true, Version::new(*epoch, 0)).filter(|_| is_lapsed || is_obstructed)
+        {
+            history.add(renewal.mark, Source::Log);
+        }
+    }
+
+    fn hear(&mut self, machine: usize, device: usize) {
+        let (floor, device) = (&mut self.floors[machine], &self.devices[device]);
+        floor.epoch = floor.epoch.max(device.epoch);
+        for mark in [&device.active, &device.newest] {
+            if !floor.history.knows(mark) {
+                floor.history.add(mark.clone(), Source::Stranger);
+            }
+        }
+    }
+
+    fn send(&mut self, machine: usize, device: usize) {
+        let (winner, source, _) = self.verdict(&self.floors[machine]);
+        self.receive(device, self.floors[machine].epoch, (source == Source::Log).then_some(&winner));
+    }
+
+    fn meet(&mut self, truck: usize) {
+        for (from, to) in [(truck, GATEWAY), (GATEWAY, truck)] {
+            let Device { active, newest, epoch } = self.devices[from].clone();
+            self.receive(to, epoch, [&active, &newest]);
+        }
+    }
+
+    fn receive<'a>(&mut self, device: usize, epoch: u32, marks: impl IntoIterator<Item = &'a Mark>) {
+        let device = &mut self.devices[device];
+        device.epoch = device.epoch.max(epoch);
+        for mark in marks.into_iter().filter(|mark| mark.rank.version.epoch() == device.epoch) {
+            if mark.rank.version > device.newest.rank.version {
+                device.newest = mark.clone();
+            }
+            let mut floor = device.active.rank;
+            if self.old_rule == Some(OldRule::HighestVersionWins) {
+                floor.urgent = Version::NONE;
+            }
+            if mark.rank.version > floor.version && mark.rank.may_follow(&floor) {
+                let overrules = mark.rank.decision.epoch() > floor.version.epoch();
+                self.has_undone_urgent |= !overrules && !answers(&self.truths, mark, bundle_of(&device.active));
+                device.active = mark.clone();
+            }
+        }
+    }
+}
+
+/// Whether `mark` includes every urgent decision that `earlier` does, or else an urgent one that `earlier` lacks.
+pub fn answers(truths: &[Truth], mark: &Mark, earlier: usize) -> bool {
+    let (has, had) = (&truths[bundle_of(mark)].includes, &truths[earlier].includes);
+    let is_urgent = |place: &usize| truths[*place].is_urgent;
+    !had.difference(has).any(is_urgent) || has.difference(had).any(is_urgent)
+}
+
+fn next_mark(Replica { history, epoch }: &Replica, bundle: usize, is_urgent: bool, now: Timestamp) -> Mark {
+    let (version, (lineage, included)) = (history.next_version(*epoch, now).unwrap(), history.succession());
+    let (urgent, content) = (if is_urgent { version } else { included }, ([bundle as u8; 8], false));
+    Mark { rank: Rank { version, decision: version, urgent, content }, issued: now, position: 0, lineage }
+}

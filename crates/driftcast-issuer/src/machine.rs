@@ -1,0 +1,277 @@
+//! One of the issuer's machines, and how it reads and changes the state: optimistic transactions over the store's head.
+//!
+//! A change reads the head, merges this machine's floor into it, and swaps the result in; if another writer came
+//! first, it starts again. The floor is written after the swap. With a directory as the store, nothing is acknowledged
+//! or sent before that, since only the floor would outlive a restored backup. A machine that is cut off from its
+//! shared store swaps its floor instead.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Instant;
+
+use driftcast_core::Timestamp;
+use driftcast_core::statement::Trust;
+use driftcast_store::{Disk, Lock, Wait};
+
+use crate::error::At;
+use crate::files::{self, Found};
+use crate::keys::Keyring;
+use crate::ledger::Ledger;
+use crate::shelf::Shelf;
+use crate::state::{State, statements};
+use crate::store::{Head, Store};
+use crate::stores::Stores;
+use crate::{IssuerError, Paths, Result, floor, format1, format2, hearing, trust_file};
+
+/// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
+const MAX_FAILED_WRITES: u32 = 3;
+/// Each lost race is another writer's success, so only a faulty store comes near this.
+const MAX_LOST_RACES: u32 = 200;
+
+#[derive(Clone)]
+pub(crate) struct Machine {
+    pub disk: Arc<dyn Disk>,
+    pub paths: Paths,
+    /// The fleet's smallest frame.
+    pub mtu: usize,
+    pub stores: Stores,
+    /// What the log calls it.
+    pub name: Option<String>,
+}
+
+/// The state, and the replicas that it was merged from.
+struct Reading {
+    state: State,
+    head: Option<Head>,
+    stored: Option<State>,
+    kept: Option<State>,
+    /// Whether the floor is the file that this machine wrote.
+    is_floor_sound: bool,
+    /// Whether both of its copies are also up to date in every other respect.
+    is_floor_whole: bool,
+}
+
+impl Machine {
+    pub fn without_store(&self) -> Self {
+        Self { stores: self.stores.without_shared(), ..self.clone() }
+    }
+
+    /// Applies `change` to the state and commits it. `change` runs again after every write that was not certainly
+    /// made, so it must change nothing once it finds its own work.
+    pub fn transact<T>(&self, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        let (mut failed_writes, mut has_written) = (0, false);
+        for _ in 0..MAX_LOST_RACES {
+            let unfinished =
+                |error, has_written| if has_written { IssuerError::Unfinished(Box::new(error)) } else { error };
+            let reading = self.gather().map_err(|error| unfinished(error, has_written))?;
+            let mut state = reading.state.clone();
+            let outcome = change(&mut state)?;
+            has_written |= state != reading.state;
+            let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);
+            match self.write(&reading, &mut state) {
+                Ok(true) => {}
+                Ok(false) => continue,
+                // A directory that has no room for what its floor already holds loses nothing.
+                Err(_) if self.stores.shared().is_none() && is_recorded(&state) => {}
+                Err(IssuerError::Unavailable { .. }) if failed_writes + 1 < MAX_FAILED_WRITES => {
+                    failed_writes += 1;
+                    continue;
+                }
+                Err(error @ IssuerError::NoConditionalWrites(_)) => return Err(error),
+                Err(error) => return Err(unfinished(error, has_written)),
+            }
+            let is_recorded = self.stores.is_cut_off || (reading.is_floor_whole && is_recorded(&state));
+            return match (if is_recorded { Ok(()) } else { self.record(&state) }, self.stores.shared()) {
+                (Err(error), None) => Err(unfinished(error, has_written)),
+                _ => Ok(outcome),
+            };
+        }
+        Err(IssuerError::Unavailable { address: self.stores.main().address(), cause: "it refuses every write".into() })
+    }
+
+    /// The state, brought up to date everywhere. If it cannot be, nothing may be signed.
+    pub fn ledger(&self) -> Result<Ledger> {
+        let ledger = self.verify(self.transact(|state| Ok(state.clone()))?)?;
+        // Whoever next reads the state tries again, and `Issuer::finish` reports it.
+        let _ = self.hand_out(&ledger);
+        Ok(ledger)
+    }
+
+    /// The state for showing and sending, which a full disk does not prevent.
+    pub fn read(&self) -> Result<Ledger> {
+        if self.stores.is_cut_off {
+            return self.verify(self.gather()?.state);
+        }
+        match self.ledger() {
+            Err(IssuerError::Io { .. }) => {}
+            ledger => return ledger,
+        }
+        let Reading { state, kept, is_floor_sound, .. } = self.gather()?;
+        let is_last_resort = |floor: &State| is_floor_sound && self.stores.remote.is_none() && !floor.roots.is_empty();
+        let Some(floor) = kept.filter(is_last_resort) else { return self.verify(state) };
+        let (whole, kept) = (self.verify(state.clone())?, self.verify(State { log: state.log, ..floor })?);
+        let own = whole.classes.keys().filter_map(|class| Some((class, whole.own(class)?)));
+        let unsent = own.filter(|(class, own)| kept.own(class) != Some(own));
+        Ok(Ledger { unsent: unsent.map(|(class, (_, own))| (class.clone(), own.version)).collect(), ..kept })
+    }
+
+    /// The state as the replicas have it, and when they had answered. The floor learns of it, and nothing else changes.
+    pub fn first_read(&self) -> Result<(State, Instant)> {
+        let (reading, answered) = (self.gather()?, Instant::now());
+        if self.stores.shared().is_some() && reading.kept.as_ref() != Some(&reading.state) {
+            // A publication that is refused for what it had not seen can then be run again.
+            let _ = self.record(&reading.state);
+        }
+        Ok((reading.state, answered))
+    }
+
+    /// The latest time that a shared store's clock can show, once it has answered. No statement is dated after it.
+    pub fn store_time(&self) -> Option<Timestamp> {
+        self.stores.shared()?.clock()
+    }
+
+    /// This machine's own replica, which never waits for a shared store.
+    pub fn cached(&self) -> Result<State> {
+        Ok(self.without_store().gather()?.state)
+    }
+
+    pub fn verify(&self, state: State) -> Result<Ledger> {
+        let trust = self.trust_of(&state)?;
+        Ok(Ledger::new(state, trust))
+    }
+
+    pub fn trust_of(&self, state: &State) -> Result<Trust> {
+        if state.roots.is_empty() {
+            return Err(IssuerError::NoRoot(self.paths.trust()));
+        }
+        Ok(Trust::from_roots(statements(&state.roots))?)
+    }
+
+    /// Reads the floor before the store, so a floor that is ahead shows a store that was set back, and not a race.
+    fn gather(&self) -> Result<Reading> {
+        let (disk, paths, stores) = (&*self.disk, &self.paths, &self.stores);
+        let lock = self.lock()?;
+        let (floor, handed_out) = (floor::read(disk, paths)?, disk.read_if_present(&paths.trust()).at(paths.trust())?);
+        let _lock = stores.shared().is_none().then_some(lock);
+        let head = if stores.is_cut_off { None } else { stores.main().head()? };
+        let stored = read_head(head.as_ref(), stores.main())?;
+        if let Found::Intact(State { moved_to: Some(address), .. }) = &stored {
+            return Err(IssuerError::Moved(address.clone()));
+        }
+
+        let is_floor_sound = matches!(floor.state, Found::Intact(_)) && !floor.is_copy;
+        let (stored, kept, is_migrated) = match (stored, floor.state) {
+            (Found::Intact(stored), kept) => (Some(stored), kept.intact(), false),
+            _ if stores.shared().is_some() => return Err(IssuerError::NoState(stores.main().address())),
+            (_, Found::Intact(kept)) => (None, Some(kept), false),
+            (Found::Nothing, Found::Nothing) => (None, None, false),
+            (catalog, kept) => {
+                // A directory with a key of a newer format is refused before anything in it changes.
+                self.keyring()?;
+                let [catalog, kept] = [catalog, kept].map(Found::format_1);
+                (None, Some(format1::migrate(disk, paths, catalog.as_ref(), kept.as_ref())?), true)
+            }
+        };
+        let mut state = match (stored.clone(), kept.clone()) {
+            (Some(stored), Some(kept)) => stored.merge(kept, stores).ok_or_else(|| self.other_fleet())?,
+            (stored, kept) => stored.or(kept).unwrap_or_default(),
+        };
+        // A shared store has forgotten nothing unless it was set back, whatever became of this machine.
+        let is_restored = match &stores.remote {
+            Some(_) => stored.as_ref().is_some_and(|stored| stored.generation < state.generation),
+            None => !is_floor_sound && !is_migrated,
+        };
+        if is_restored {
+            state.restores.notice();
+        }
+        // The trust file may be all that is left, or be a newer one that the operator put there.
+        if let Some(file) = trust_file::parse(handed_out, paths)? {
+            hearing::learn_from_file(&mut state, &file, &|| self.keyring(), paths)?;
+        }
+        let is_floor_whole = floor.is_whole && (stores.remote.is_none() || floor.address.is_some());
+        Ok(Reading { state, head, stored, kept, is_floor_sound, is_floor_whole })
+    }
+
+    /// Swaps in `state`, unless it is there already. Returns whether it is certainly there.
+    fn write(&self, reading: &Reading, state: &mut State) -> Result<bool> {
+        if self.stores.is_cut_off {
+            let _lock = self.lock()?;
+            let is_unchanged = floor::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
+            if is_unchanged && reading.kept.as_ref() != Some(state) {
+                floor::write(&*self.disk, &self.paths, state, self.shared_address())?;
+            }
+            return Ok(is_unchanged);
+        }
+        if reading.stored.as_ref() == Some(state) {
+            // A process that was killed may have left a rename that can be seen but is not durable.
+            return self.disk.sync_dir(&self.paths.dir).at(&self.paths.dir).map(|()| true);
+        }
+        let mut next = state.clone();
+        if let (Some(shared), Some(stored)) = (self.stores.shared(), &reading.stored) {
+            self.supply(shared, &reading.state, stored)?;
+        }
+        if let Some(page) = next.log.turn_page() {
+            // Racing writers turn the same page, and in a directory one must not replace it under the other.
+            let _lock = self.stores.shared().is_none().then(|| self.lock()).transpose()?;
+            self.stores.save(&[page], &[])?;
+        }
+        next.generation += 1;
+        let is_written = self.stores.main().swap(reading.head.as_ref(), files::encode(&next))?;
+        *state = next;
+        Ok(is_written)
+    }
+
+    /// Uploads the files of what this machine knows and `stored` lacks, such as a release made during an outage.
+    pub fn supply(&self, store: &dyn Store, known: &State, stored: &State) -> Result<()> {
+        let cache = self.stores.without_shared();
+        for (name, class) in &known.classes {
+            let is_stored = |entry| stored.classes.get(name).is_some_and(|stored| stored.entries.contains(entry));
+            for entry in class.entries.iter().filter(|entry| !entry.files.is_empty() && !is_stored(*entry)) {
+                let shelf = Shelf::open(&cache, &self.trust_of(known)?, name, Some(entry))?;
+                // A store that refuses a listing must not keep a revocation out of it.
+                shelf.restock(store, &shelf.listing(store).unwrap_or_default(), false)?;
+            }
+        }
+        let pages: Vec<_> = stored.log.page_names().collect();
+        cache.upload(store, known.log.page_names().filter(|page| !pages.contains(page)))
+    }
+
+    /// Brings the floor up to `state`.
+    pub fn record(&self, state: &State) -> Result<()> {
+        let _lock = self.lock()?;
+        let floor = floor::read(&*self.disk, &self.paths)?;
+        let merged = match floor.state.intact() {
+            Some(kept) => state.clone().merge(kept, &self.stores.without_shared()).ok_or_else(|| self.other_fleet())?,
+            None => state.clone(),
+        };
+        floor::write(&*self.disk, &self.paths, &merged, floor.address.or(self.shared_address()))
+    }
+
+    /// Brings the trust file up to the ledger.
+    pub fn hand_out(&self, ledger: &Ledger) -> Result<()> {
+        let _lock = self.lock()?;
+        trust_file::update(&*self.disk, &self.paths, ledger)
+    }
+
+    /// Guards the floor, the trust file and a directory's head. It is never held while a shared store is asked.
+    pub fn lock(&self) -> Result<Lock> {
+        self.disk.lock(&self.paths.dir, Wait::UntilFree).at(&self.paths.dir)
+    }
+
+    pub fn keyring(&self) -> Result<Keyring> {
+        Keyring::load(&*self.disk, &self.paths.keys())
+    }
+
+    pub fn shared_address(&self) -> Option<String> {
+        self.stores.remote.as_ref().map(|store| store.address())
+    }
+
+    fn other_fleet(&self) -> IssuerError {
+        IssuerError::OtherFleet(self.paths.floor.clone())
+    }
+}
+
+pub(crate) fn read_head(head: Option<&Head>, store: &dyn Store) -> Result<Found<State>> {
+    let path: PathBuf = Path::new(&store.address()).join("catalog");
+    files::decode::<State, format2::State>(head.map(|head| &head.bytes), &path)
+}

@@ -1,0 +1,83 @@
+//! The times that the issuer found itself restored, rebuilt or copied, and what the operator has said since.
+//!
+//! After a restore the history may lack decisions and roots. That blocks no publication. But no heartbeat confirms a
+//! class, and no rotation repeats it, until the operator has published it again. Every set here only grows.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{BuildHasher, RandomState};
+
+use driftcast_core::ClassName;
+use serde::{Deserialize, Serialize};
+
+type Ids = BTreeSet<u64>;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Restores {
+    pub found: Ids,
+    /// Those of which the operator has said that they lost nothing.
+    pub resumed: Ids,
+    /// Those since which the relay has had a neighbour.
+    pub heard: Ids,
+    /// Those that a rotation has followed.
+    pub rotated: Ids,
+    /// Those that a publication of the class has followed.
+    pub published: BTreeMap<ClassName, Ids>,
+}
+
+impl Restores {
+    /// A restore that nothing has followed yet stands for the next one too.
+    pub fn notice(&mut self) {
+        let answers = || self.published.values().chain([&self.resumed, &self.heard, &self.rotated]);
+        if self.found.iter().all(|found| answers().any(|answered| answered.contains(found))) {
+            // The id need only differ from every other, and nothing that is left of the state can make it.
+            self.found.insert(RandomState::new().hash_one(()));
+        }
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        self.found.extend(other.found);
+        self.resumed.extend(other.resumed);
+        self.heard.extend(other.heard);
+        self.rotated.extend(other.rotated);
+        other.published.into_iter().for_each(|(class, ids)| self.published.entry(class).or_default().extend(ids));
+    }
+
+    pub fn resume(&mut self) {
+        self.resumed.clone_from(&self.found);
+    }
+
+    pub fn note_neighbour(&mut self) {
+        self.heard.clone_from(&self.found);
+    }
+
+    pub fn note_rotation(&mut self) {
+        self.rotated.clone_from(&self.found);
+    }
+
+    pub fn note_publication(&mut self, class: &ClassName) {
+        if self.may_lack_release(class) {
+            self.published.insert(class.clone(), self.found.clone());
+        }
+    }
+
+    pub fn may_lack_anything(&self) -> bool {
+        self.open().next().is_some()
+    }
+
+    pub fn may_lack_root(&self) -> bool {
+        self.open().any(|id| !self.rotated.contains(id))
+    }
+
+    pub fn is_unheard(&self) -> bool {
+        self.open().any(|id| !self.rotated.contains(id) && !self.heard.contains(id))
+    }
+
+    /// Whether the class may have a release that is later than all in its history.
+    pub fn may_lack_release(&self, class: &ClassName) -> bool {
+        self.open().any(|id| self.published.get(class).is_none_or(|followed| !followed.contains(id)))
+    }
+
+    fn open(&self) -> impl Iterator<Item = &u64> {
+        self.found.difference(&self.resumed)
+    }
+}

@@ -1,0 +1,123 @@
+//! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
+
+use driftcast_core::statement::{HeartbeatBody, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped};
+use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
+
+use crate::history::Source;
+use crate::keys::Key;
+use crate::ledger::Ledger;
+use crate::log::Record;
+use crate::machine::Machine;
+use crate::stamp::stamp;
+use crate::state::{Entry, Files, State};
+use crate::{IssuerError, Result};
+
+pub(crate) fn release_key(machine: &Machine, root: &RootBody, class: &ClassName) -> Result<Key> {
+    let keyring = machine.keyring()?;
+    let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
+    allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {
+        dir: machine.paths.keys(),
+        what: format!("the class {class}"),
+        epoch: root.epoch,
+    })
+}
+
+pub(crate) fn sign(machine: &Machine, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
+    let statement = stamp(Unstamped::release(body, trust, key, machine.mtu)?, trust.root().stamp_bits)?;
+    Ok(trust.verify_release(&statement)?)
+}
+
+/// Signs bundles again that the log has already. It keeps its releases for a transaction that has to start again.
+pub(crate) struct Repeater<'a> {
+    machine: &'a Machine,
+    signed: Vec<Release>,
+}
+
+impl<'a> Repeater<'a> {
+    pub fn new(machine: &'a Machine) -> Self {
+        Self { machine, signed: Vec::new() }
+    }
+
+    /// Signs `body`, and enters it in `state` with the files of the release that it was made from.
+    pub fn repeat(&mut self, state: &mut State, trust: &Trust, body: &ReleaseBody, files: &Files) -> Result<Record> {
+        let key = release_key(self.machine, trust.root(), &body.class)?;
+        let release = match self.signed.iter().find(|release| ***release == *body) {
+            Some(release) => release.clone(),
+            None => sign(self.machine, body, trust, &key).inspect(|release| self.signed.push(release.clone()))?,
+        };
+        state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
+        let record =
+            Record { resigned: true, ..Record::new(body, Some(0), key.public(), self.machine.name.as_deref()) };
+        state.log.add(record.clone());
+        Ok(record)
+    }
+
+    /// Signs each winner again that devices would refuse as it is. One whose key is elsewhere is left to that machine.
+    pub fn renew(&mut self, state: &mut State) -> Result<Vec<Record>> {
+        let (ledger, mut records) = (self.machine.verify(state.clone())?, Vec::new());
+        for class in ledger.classes.keys() {
+            let Some((renewal, (entry, own))) = ledger.renewal(class).zip(ledger.own(class)) else { continue };
+            let (rank, lineage) = (renewal.mark.rank, renewal.mark.lineage);
+            let repeats = Some(rank.decision).filter(|decision| *decision != rank.version);
+            let body = ReleaseBody { version: rank.version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
+            match self.repeat(state, &ledger.trust, &body, &entry.files) {
+                Err(IssuerError::NoKey { .. }) => {}
+                record => records.push(record?),
+            }
+        }
+        Ok(records)
+    }
+}
+
+/// [`Machine::ledger`], with every winner in a form that devices take. A failure to sign one shows as a conflict.
+pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
+    let (ledger, mut repeater) = (machine.ledger()?, Repeater::new(machine));
+    let is_due = ledger.classes.keys().any(|class| ledger.renewal(class).is_some());
+    if is_due && machine.transact(|state| repeater.renew(state)).is_ok() { machine.ledger() } else { Ok(ledger) }
+}
+
+pub(crate) fn heartbeat(machine: &Machine, now: Timestamp) -> Result<Statement> {
+    let mut drafted = None::<(Ledger, HeartbeatBody, Key)>;
+    let committed = machine.transact(|state| {
+        let last = drafted.take().map(|(_, body, _)| body);
+        let now = machine.store_time().map_or(now, |latest| now.min(latest));
+        drafted = Some(draft_heartbeat(machine, state, now, last)?);
+        Ok(())
+    });
+    let (ledger, body, key) = match (committed.map_err(IssuerError::into_cause), drafted) {
+        (Ok(()), Some(drafted)) => drafted,
+        // The floor alone is a full record, so a directory that has no room does not stop heartbeats.
+        (Err(IssuerError::Io { .. }), Some(drafted)) if machine.stores.remote.is_none() => {
+            machine.record(&drafted.0.state)?;
+            drafted
+        }
+        (committed, _) => return Err(committed.expect_err("a change that was committed has run")),
+    };
+    stamp(Unstamped::heartbeat(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
+}
+
+/// `last` is the draft of an attempt whose write may have been made.
+fn draft_heartbeat(
+    machine: &Machine,
+    state: &mut State,
+    now: Timestamp,
+    last: Option<HeartbeatBody>,
+) -> Result<(Ledger, HeartbeatBody, Key)> {
+    let mut ledger = machine.verify(state.clone())?;
+    let epoch = ledger.trust.epoch();
+    let no_key = || IssuerError::NoKey { dir: machine.paths.keys(), what: "heartbeats".into(), epoch };
+    let key = machine.keyring()?.get(ledger.trust.root().heartbeat_key).ok_or_else(no_key)?.clone();
+    let vouched = ledger.classes.keys().filter_map(|class| ledger.vouched(class));
+    let newest: Vec<_> = vouched.map(|release| Listing::of(release)).take(MAX_CLASSES).collect();
+    if machine.stores.is_cut_off || (newest.is_empty() && state.restores.may_lack_anything()) {
+        return Err(IssuerError::NothingToConfirm);
+    }
+    let used = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
+    let is_committed = |last: &HeartbeatBody| (last.counter, last.counter.epoch()) == (state.heartbeat, epoch);
+    let counter = match last.filter(|last| is_committed(last) && last.newest == newest) {
+        Some(last) => last.counter,
+        None => Version::new(epoch, now.0.max(used + 1)),
+    };
+    (state.heartbeat, ledger.state.heartbeat) = (counter, counter);
+    Ok((ledger, HeartbeatBody { counter, time: now, newest }, key))
+}

@@ -1,0 +1,14 @@
+//! The steps of a publication, for showing its progress.
+
+/// What a publication is busy with.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// Finding the difference from an earlier version.
+    Comparing,
+    /// Compressing the whole bundle.
+    Compressing,
+    /// Coding the payloads, and checking that they give the bundle.
+    Coding,
+    /// Signing, and searching for the proof of work.
+    Signing,
+}

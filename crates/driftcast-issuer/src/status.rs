@@ -1,0 +1,136 @@
+//! What the issuer reports of itself.
+
+use driftcast_core::statement::Trust;
+use driftcast_core::{ClassName, Version};
+use serde::Serialize;
+
+use crate::history::Mark;
+use crate::ledger::{Ledger, Standing};
+use crate::machine::Machine;
+use crate::shelf::{self, Shelf};
+use crate::{Result, files};
+
+/// Everything that `issuer status` shows, read at one moment.
+#[derive(Clone, Debug)]
+pub struct Status {
+    /// The chain of roots.
+    pub trust: Trust,
+    /// Whether the issuer was restored, rebuilt or copied, and some class has not been published since.
+    pub is_restored: bool,
+    /// Whether its relay has had no neighbour since. That blocks no publication, only some rotations.
+    pub is_unheard: bool,
+    /// Whether two different roots exist for the newest epoch, so that the fleet is split until the next rotation.
+    pub has_twin_roots: bool,
+    /// Every class of which a release is known to exist.
+    pub classes: Vec<ClassReport>,
+}
+
+/// What the issuer knows of one class.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ClassReport {
+    /// The class's name.
+    pub class: ClassName,
+    /// The version that the class holds, wherever it was signed.
+    pub version: Version,
+    /// The newest version that this issuer has, if any.
+    pub own_version: Option<Version>,
+    /// The size of that version's bundle, unless it ended the class.
+    pub bundle_bytes: Option<u64>,
+    /// How far that version can be relied on.
+    pub standing: Standing,
+    /// Whether heartbeats vouch for it.
+    pub vouched: bool,
+    /// Whether a rotation has left the class with no release that a new device would take.
+    pub lapsed: bool,
+    /// A version that this issuer's key signed elsewhere. Only a new root clears it, or its arrival in the log.
+    pub suspected_theft: Option<Version>,
+    /// Decisions that wait for the operator to publish the class again, or to accept the outcome.
+    pub conflict: Option<Conflict>,
+}
+
+/// Decisions of which none knew of the others, or which a revoked key signed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Conflict {
+    /// The one that the class holds. `None` if a revocation has left no decision trusted.
+    pub winner: Option<Contender>,
+    /// The others.
+    pub losers: Vec<Contender>,
+    /// Whether every device takes the winner. Otherwise only a publication settles the conflict.
+    pub is_in_force: bool,
+}
+
+/// One decision in a conflict.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Contender {
+    /// The version with which it was first signed.
+    pub version: Version,
+    /// When it was asked for, by the clock of the machine that signed it.
+    pub issued_unix_ms: i64,
+    /// Whether it was urgent.
+    pub urgent: bool,
+    /// The start of its bundle's hash.
+    #[serde(with = "hex")]
+    pub sha256_start: [u8; 8],
+}
+
+impl From<&Mark> for Contender {
+    fn from(mark: &Mark) -> Self {
+        let (issued_unix_ms, sha256_start) = (mark.issued.unix_ms(), mark.rank.content.0);
+        Self { version: mark.id().version, issued_unix_ms, urgent: mark.is_urgent(), sha256_start }
+    }
+}
+
+pub(crate) fn conflict(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
+    let outcome = &ledger.classes.get(class)?.outcome;
+    let losers: Vec<_> = outcome.rivals().into_iter().map(Contender::from).collect();
+    let winner = outcome.winner.as_ref().map(|(mark, _)| mark.into());
+    let is_in_force = winner.is_some() && outcome.obstacles.is_empty();
+    (!losers.is_empty()).then_some(Conflict { winner, losers, is_in_force })
+}
+
+pub(crate) fn status(machine: &Machine) -> Result<Status> {
+    let (ledger, mut classes) = (machine.read()?, Vec::new());
+    let mut versions: std::collections::BTreeMap<_, _> =
+        ledger.classes.iter().map(|(class, verdict)| (class, verdict.newest.0.rank.version)).collect();
+    versions.extend(ledger.unsent.iter().map(|(class, version)| (class, *version)));
+    for (class, version) in versions {
+        let own = ledger.own(class).map(|(_, release)| release);
+        classes.push(ClassReport {
+            class: class.clone(),
+            version,
+            own_version: own.map(|release| release.version),
+            bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
+            standing: match ledger.standing(class) {
+                Standing::Current if lacks_payloads(machine, &ledger, class)? => Standing::Behind,
+                standing => standing,
+            },
+            vouched: ledger.vouched(class).is_some(),
+            lapsed: ledger.is_lapsed(class),
+            suspected_theft: ledger.suspected_theft(class),
+            conflict: conflict(&ledger, class),
+        });
+    }
+    let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));
+    let is_restored = if classes.is_empty() {
+        restores.may_lack_root()
+    } else {
+        own.any(|it| restores.may_lack_release(&it.class))
+    };
+    let has_twin_roots = ledger.state.twin_epoch == ledger.trust.epoch();
+    Ok(Status { is_restored, is_unheard: restores.is_unheard(), has_twin_roots, trust: ledger.trust, classes })
+}
+
+/// Only a directory is looked at, since each look at a shared store is billed. [`crate::Issuer::mend`] does that.
+fn lacks_payloads(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<bool> {
+    let Some((entry, release)) = ledger.own(class).filter(|_| machine.stores.remote.is_none()) else {
+        return Ok(false);
+    };
+    let shelf = Shelf::of_newest(&machine.stores, class, Some(entry));
+    for spec in release.payloads() {
+        let Some(name) = shelf.locate(&shelf::payload_names(spec)[0]) else { return Ok(true) };
+        if !files::exists(&*machine.disk, &machine.paths.dir.join(name))? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}

@@ -1,0 +1,63 @@
+//! The stores that one machine reaches: its directory, and a shared store if it has one, of which that is the cache.
+
+use std::sync::Arc;
+
+use driftcast_core::Bytes;
+
+use crate::Result;
+use crate::store::{Directory, Store};
+
+#[derive(Clone)]
+pub(crate) struct Stores {
+    pub local: Directory,
+    pub remote: Option<Arc<dyn Store>>,
+    /// Whether to leave `remote` alone.
+    pub is_cut_off: bool,
+}
+
+impl Stores {
+    /// The shared store, if it is to be used.
+    pub fn shared(&self) -> Option<&dyn Store> {
+        self.remote.as_deref().filter(|_| !self.is_cut_off)
+    }
+
+    /// The store that has the head, unless the machine is cut off.
+    pub fn main(&self) -> &dyn Store {
+        self.shared().unwrap_or(&self.local)
+    }
+
+    pub fn without_shared(&self) -> Self {
+        Self { is_cut_off: self.remote.is_some(), ..self.clone() }
+    }
+
+    /// Reads a file from the directory, and failing that from the shared store.
+    pub fn fetch(&self, name: &str, is_intact: impl Fn(&Bytes) -> bool) -> Result<Option<Bytes>> {
+        let local = self.local.get(name);
+        let Some(shared) = self.shared() else {
+            return Ok(local?.filter(is_intact));
+        };
+        if let Some(bytes) = local.ok().flatten().filter(&is_intact) {
+            return Ok(Some(bytes));
+        }
+        let bytes = shared.get(name)?.filter(is_intact);
+        if let Some(bytes) = &bytes {
+            let _ = self.local.put(&[(name.into(), bytes.clone())]);
+        }
+        Ok(bytes)
+    }
+
+    /// Saves files in the main store, and in the cache if there is room. `unhurried` ones go only to the directory.
+    pub fn save(&self, files: &[(String, Bytes)], unhurried: &[(String, Bytes)]) -> Result<()> {
+        let save_here = || self.local.put(&[files, unhurried].concat());
+        match self.shared() {
+            Some(shared) => rayon::join(|| shared.put(files), save_here).0,
+            None => save_here(),
+        }
+    }
+
+    /// Copies to `store` those of the files that the directory has.
+    pub fn upload(&self, store: &dyn Store, names: impl Iterator<Item = String>) -> Result<()> {
+        let read = |name: String| Ok(self.local.get(&name)?.map(|bytes| (name, bytes)));
+        store.put(&names.filter_map(|name| read(name).transpose()).collect::<Result<Vec<_>>>()?)
+    }
+}
