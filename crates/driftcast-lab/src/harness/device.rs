@@ -114,7 +114,7 @@ impl Device {
         let now = self.clocks.now(now_us);
         let Some(program) = &mut self.program else { return Ok(()) };
         if program.node.wake_at() <= now.uptime {
-            program.node.wake(now);
+            lab::with(&self.setup.memo, || program.node.wake(now));
         }
         self.budgets.update(now_us, &self.ports, program);
         if self.floods.due_us() <= now_us {
