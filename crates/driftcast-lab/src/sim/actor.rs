@@ -28,6 +28,8 @@ pub struct Actor<'a> {
     pub next_us: u64,
     /// The time of the latest step, and how many steps there have been at that time.
     stepped: (u64, u32),
+    /// Whether it has already acted for its next step, which then only deals with the medium.
+    has_acted: bool,
 }
 
 pub struct Arrival {
@@ -51,18 +53,43 @@ impl<'a> Actor<'a> {
             inbox: VecDeque::new(),
             next_us: 0,
             stepped: (NEVER, 0),
+            has_acted: false,
         }
     }
 
     /// When the actor next has something to do, at `now_us` or later.
     pub fn due_us(&self, now_us: u64) -> u64 {
-        let mut due_us = self.station.due_us().min(self.ahead.first().map_or(NEVER, |stay| stay.start_us));
-        due_us = due_us.min(self.inbox.front().map_or(NEVER, |arrival| arrival.at_us));
+        let arrival_us = self.inbox.front().map_or(NEVER, |arrival| arrival.at_us);
+        self.station.due_us().min(arrival_us).min(self.medium_due_us()).max(now_us)
+    }
+
+    /// When it next enters or leaves a channel, or may have a frame for one.
+    fn medium_due_us(&self) -> u64 {
+        let mut due_us = self.ahead.first().map_or(NEVER, |stay| stay.start_us);
         for (port, radio) in self.radios.iter().enumerate() {
             due_us = due_us.min(self.poll_at_us(port)).min(radio.loads_at_us());
             due_us = radio.seats.iter().fold(due_us, |due_us, seat| due_us.min(seat.stay.end_us));
         }
-        due_us.max(now_us)
+        due_us
+    }
+
+    pub fn has_arrival(&self, now_us: u64) -> bool {
+        self.inbox.front().is_some_and(|arrival| arrival.at_us <= now_us)
+    }
+
+    /// Takes its steps from `due_us` up to `last_us`, while the rest of its party is at `now_us`, and returns when it is
+    /// next due. It stops where it would touch the medium. Nothing can reach it sooner than its links' latency, which is
+    /// the lookahead of conservative parallel simulation.
+    pub fn run_ahead(&mut self, now_us: u64, mut due_us: u64, last_us: u64) -> Result<u64> {
+        let waits_for_turn = self.radios.iter().any(|radio| radio.waiting.is_some() && radio.csma.is_none());
+        let latency_us = self.radios.iter().map(|radio| radio.link.latency_us).min().filter(|_| !waits_for_turn);
+        let last_us = last_us.min(now_us + latency_us.unwrap_or(0)).min(self.goes_at_us());
+        while !self.has_acted && due_us <= last_us {
+            self.act(due_us)?;
+            self.has_acted = waits_for_turn || self.medium_due_us() <= due_us;
+            due_us = if self.has_acted { due_us } else { self.due_us(due_us) };
+        }
+        Ok(due_us)
     }
 
     /// When carrier sense next lets one of its radios send.
@@ -124,6 +151,9 @@ impl<'a> Actor<'a> {
 
     /// Hands the station each frame that has arrived and gets through, and runs it if it is due.
     pub fn act(&mut self, now_us: u64) -> Result<()> {
+        if std::mem::take(&mut self.has_acted) {
+            return Ok(());
+        }
         self.stepped = (now_us, if self.stepped.0 == now_us { self.stepped.1 + 1 } else { 0 });
         ensure!(self.stepped.1 < MAX_STEPS_AT_ONCE, "it is stuck at {} s: it keeps asking to run", seconds(now_us));
         while let Some(arrival) = self.inbox.pop_front_if(|arrival| arrival.at_us <= now_us) {

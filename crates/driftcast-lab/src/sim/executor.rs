@@ -17,6 +17,8 @@ use crate::scenario::{DeviceId, Scenario};
 
 /// How many windows may be under way at once. It bounds the memory that plans take.
 const MAX_OPEN_WINDOWS: usize = 256;
+/// A party of this weight has enough work for each frame to be worth spreading over threads.
+const HEAVY_WEIGHT: u32 = 200;
 
 /// A party's window, counted from the start of the run, and its place in that window.
 type TaskId = (usize, usize);
@@ -48,6 +50,8 @@ struct Board {
     ready: BinaryHeap<(bool, Reverse<usize>, usize, usize)>,
     /// Each device's latest task.
     latest: Vec<Option<TaskId>>,
+    /// How many threads have no party.
+    idle: usize,
     all_planned: bool,
     /// The earliest failure. Later windows are abandoned, so it is the same for any number of threads.
     failure: Option<(TaskId, Error)>,
@@ -56,6 +60,7 @@ struct Board {
 struct Executor<'e, 'a> {
     scenario: &'a Scenario,
     actors: &'e [Mutex<Actor<'a>>],
+    threads: usize,
     is_over: &'e (dyn Fn(u64) -> bool + Sync),
     board: Mutex<Board>,
     work_ready: Condvar,
@@ -72,8 +77,15 @@ pub fn execute<'a>(
     progress: &mut dyn FnMut(u64),
 ) -> Result<()> {
     let board = Mutex::new(Board { latest: vec![None; actors.len()], ..Board::default() });
-    let executor =
-        Executor { scenario, actors, is_over, board, work_ready: Condvar::new(), window_closed: Condvar::new() };
+    let executor = Executor {
+        scenario,
+        actors,
+        threads,
+        is_over,
+        board,
+        work_ready: Condvar::new(),
+        window_closed: Condvar::new(),
+    };
     std::thread::scope(|scope| {
         for _ in 0..threads {
             scope.spawn(|| executor.work());
@@ -111,14 +123,18 @@ impl Executor<'_, '_> {
         let mut board = locked(&self.board);
         while !board.all_planned {
             let Some((_, Reverse(number), _, place)) = board.ready.pop() else {
+                board.idle += 1;
                 board = self.work_ready.wait(board).unwrap_or_else(PoisonError::into_inner);
+                board.idle -= 1;
                 continue;
             };
             let id = (number, place);
             let abandoned = board.failure.as_ref().is_some_and(|(failed, _)| *failed < id);
+            let has_spare_threads = 2 * board.idle.saturating_sub(board.ready.len()) >= self.threads;
             let window = board.window(number);
             let (party, beamed) = (&mut window.tasks[place].party, window.beamed.clone());
             let (span_us, members) = ((window.from_us, party.until_us), std::mem::take(&mut party.members));
+            let fans_out = has_spare_threads && party.weight >= HEAVY_WEIGHT;
             if !board.ready.is_empty() {
                 self.work_ready.notify_one();
             }
@@ -126,7 +142,7 @@ impl Executor<'_, '_> {
             let outcome = if abandoned || (self.is_over)(span_us.0) {
                 Ok(Vec::new())
             } else {
-                self.run(&members, span_us, &beamed)
+                self.run(&members, span_us, &beamed, fans_out)
             };
             board = locked(&self.board);
             if board.finish(id, outcome) {
@@ -135,11 +151,19 @@ impl Executor<'_, '_> {
         }
     }
 
-    fn run(&self, members: &[DeviceId], span_us: (u64, u64), beamed: &[Broadcast]) -> Result<Vec<Broadcast>> {
+    fn run(
+        &self,
+        members: &[DeviceId],
+        span_us: (u64, u64),
+        beamed: &[Broadcast],
+        fans_out: bool,
+    ) -> Result<Vec<Broadcast>> {
         let mut guards: Vec<_> = members.iter().map(|member| locked(&self.actors[member.index()])).collect();
         let actors = guards.iter_mut().map(|guard| &mut **guard).collect();
+        let run = || Party::new(self.scenario, actors, span_us, beamed).run(fans_out);
+        // Work is handed to rayon's threads far sooner from one of them than from outside.
+        let run = AssertUnwindSafe(|| if fans_out { rayon::scope(|_| run()) } else { run() });
         // Otherwise the other threads would wait for this task for ever.
-        let run = AssertUnwindSafe(|| Party::new(self.scenario, actors, span_us, beamed).run());
         catch_unwind(run).unwrap_or_else(|_| {
             let name = self.scenario.roster.name(members[0]);
             Err(anyhow!("{name} or a device near it panicked, before {} s", crate::scenario::seconds(span_us.1)))

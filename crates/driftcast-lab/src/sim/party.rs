@@ -7,13 +7,14 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
+use rayon::prelude::*;
 
 use super::actor::Actor;
 use super::agenda::Agenda;
 use super::broadcast::{Broadcast, Listeners, is_beam, is_contended};
 use super::radio::Seat;
 use super::station::NEVER;
-use crate::scenario::{ChannelId, Scenario};
+use crate::scenario::{ChannelId, DeviceId, Scenario};
 use crate::schedule::Stay;
 
 struct Channel {
@@ -80,13 +81,17 @@ impl<'p, 'a> Party<'p, 'a> {
         party
     }
 
-    /// Runs all that happens before the end of the window, and returns what the issuer sent on its beams.
-    pub fn run(mut self) -> Result<Vec<Broadcast>> {
-        let count = self.actors.len();
+    /// Runs all that happens before the end of the window, and returns what the issuer sent on its beams. If it
+    /// `fans_out`, those who hear a frame take it in on many threads.
+    pub fn run(mut self, fans_out: bool) -> Result<Vec<Broadcast>> {
+        let (count, mut fanned_at_us) = (self.actors.len(), NEVER);
         while let (now_us, slot) = self.agenda.first()
             && now_us < self.until_us
         {
-            if slot < count {
+            if fans_out && slot < count && fanned_at_us != now_us && self.actors[slot].has_arrival(now_us) {
+                fanned_at_us = now_us;
+                self.fan_out(now_us)?;
+            } else if slot < count {
                 let (roster, id) = (&self.scenario.roster, self.actors[slot].id);
                 self.step(now_us, slot).with_context(|| format!("{} failed", roster.name(id)))?;
             } else if slot < 2 * count {
@@ -99,6 +104,20 @@ impl<'p, 'a> Party<'p, 'a> {
             actor.next_us = self.agenda.get(slot);
         }
         Ok(self.beamed)
+    }
+
+    fn fan_out(&mut self, now_us: u64) -> Result<()> {
+        // Hostile devices know at once what the issuer publishes, so nobody may get ahead of it.
+        let last_us = if self.actors[0].id == DeviceId::ISSUER { now_us } else { self.until_us - 1 };
+        let hearers = self.actors.iter_mut().enumerate().filter(|(_, actor)| actor.has_arrival(now_us));
+        let mut hearers: Vec<_> = hearers.map(|(slot, actor)| (slot, actor, self.agenda.get(slot))).collect();
+        hearers.par_iter_mut().try_for_each(|(_, actor, due_us)| {
+            let next_us = actor.run_ahead(now_us, *due_us, last_us);
+            *due_us = next_us.with_context(|| format!("{} failed", self.scenario.roster.name(actor.id)))?;
+            anyhow::Ok(())
+        })?;
+        hearers.into_iter().for_each(|(slot, _, due_us)| self.agenda.set(slot, due_us));
+        Ok(())
     }
 
     fn step(&mut self, now_us: u64, index: usize) -> Result<()> {

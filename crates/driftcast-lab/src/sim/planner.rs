@@ -22,6 +22,8 @@ pub struct Group {
     pub members: Vec<DeviceId>,
     /// Whether it must wait for the issuer: to hear its beams, or because hostile devices know what it publishes.
     pub follows_issuer: bool,
+    /// About how many frames its members take in for each that one of them sends.
+    pub weight: u32,
     /// The end of the window. A device that is alone runs on to the window of its next stay, so nobody waits for that.
     pub until_us: u64,
 }
@@ -91,12 +93,14 @@ impl<'a> Planner<'a> {
         let stays = &self.schedule.of(device).stays;
         let next = stays.get(stays.partition_point(|stay| stay.start_us < until_us));
         let until_us = next.map_or(self.scenario.duration_us, |stay| stay.start_us - stay.start_us % self.window_us);
-        Group { members: vec![device], follows_issuer: false, until_us }
+        Group { members: vec![device], follows_issuer: false, weight: 0, until_us }
     }
 
-    fn meets_hostile(&self, device: DeviceId, from_us: u64, until_us: u64) -> bool {
-        let mut begun = self.schedule.of(device).floods.iter().take_while(|flood| flood.start_us < until_us);
-        begun.any(|flood| flood.end_us > from_us) || !self.scenario.is_honest(device)
+    /// The sum of the ratios of the floods that a device must bear.
+    fn flooding(&self, device: DeviceId, from_us: u64, until_us: u64) -> Option<u32> {
+        let begun = self.schedule.of(device).floods.iter().take_while(|flood| flood.start_us < until_us);
+        let tables = begun.filter(|flood| flood.end_us > from_us).map(|flood| &self.scenario.spec.hostile[flood.table]);
+        tables.filter_map(|table| table.ratio).reduce(u32::saturating_add)
     }
 }
 
@@ -119,9 +123,11 @@ impl Iterator for Planner<'_> {
         members.sort_unstable();
         let mut parties = Vec::new();
         for members in members.chunk_by(|a, b| a.0 == b.0) {
-            let mut party = Group { members: Vec::new(), follows_issuer: false, until_us };
+            let mut party = Group { members: Vec::new(), follows_issuer: false, weight: 0, until_us };
             for &(_, device, on_beam) in members {
-                party.follows_issuer = party.follows_issuer || on_beam || self.meets_hostile(device, from_us, until_us);
+                let flooding = self.flooding(device, from_us, until_us);
+                party.follows_issuer |= on_beam || flooding.is_some() || !self.scenario.is_honest(device);
+                party.weight = party.weight.saturating_add(flooding.unwrap_or(0)).saturating_add(1);
                 party.members.push(device);
                 self.parents[device.index()] = device;
             }
