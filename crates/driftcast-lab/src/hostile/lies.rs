@@ -22,6 +22,8 @@ pub enum Source {
     FreshAdvert,
     /// The best request of the last frame that had any.
     Request,
+    /// The first request that it ever overheard.
+    FirstRequest,
     /// A request for all of the last urgent release's smallest payload, of its largest, of the largest of any
     /// release, and of any payload at all.
     PatchRequest,
@@ -114,11 +116,12 @@ pub enum Edit {
 }
 
 impl Source {
-    pub const ALL: [Self; 20] = [
+    pub const ALL: [Self; 21] = [
         Self::Advert,
         Self::StaleAdvert,
         Self::FreshAdvert,
         Self::Request,
+        Self::FirstRequest,
         Self::PatchRequest,
         Self::CheckpointRequest,
         Self::LargestRequest,
@@ -146,7 +149,8 @@ impl Source {
                 NewNonce, NewDigest, NoInventory, NewestInventory, EmptyInventory, LastPage, GivesAll, GivesNothing,
                 NoHeartbeat, FutureHeartbeat, NoEpoch, NextEpoch, LacksAll, LacksNothing, Flip, Pad,
             ],
-            Self::Request | Self::PatchRequest | Self::CheckpointRequest | Self::LargestRequest | Self::AnyRequest => &[
+            Self::Request | Self::FirstRequest | Self::PatchRequest | Self::CheckpointRequest | Self::LargestRequest
+            | Self::AnyRequest => &[
                 NeedsNothing, NeedsOne, NeedsAll, OneBlock, Open, Closed, NoSenders, AllSenders, FalseSender,
                 FirstSender, ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad, FirstBlock,
                 InvertTouched, EmptyMap,

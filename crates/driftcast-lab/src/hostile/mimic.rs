@@ -27,6 +27,7 @@ pub(super) struct Mimic {
     /// device that is behind, or of one that is not.
     adverts: Vec<Advert>,
     request: Option<Request>,
+    first_request: Option<Request>,
     /// The last part of symbols overheard, and its label.
     symbols: (Vec<u8>, u8),
     aim: Aim,
@@ -53,8 +54,19 @@ struct Victims {
 
 impl Mimic {
     pub fn new(mtu: usize, rng: Rng) -> Self {
-        let (adverts, request, symbols, aim, ordinary_aim, fountains) = Default::default();
-        Self { rng, mtu, adverts, request, symbols, aim, ordinary_aim, fountains, victims: Derived::NONE }
+        let (adverts, request, first_request, symbols, aim, ordinary_aim, fountains) = Default::default();
+        Self {
+            rng,
+            mtu,
+            adverts,
+            request,
+            first_request,
+            symbols,
+            aim,
+            ordinary_aim,
+            fountains,
+            victims: Derived::NONE,
+        }
     }
 
     /// Remembers a frame's parts, and tells `noticed` what kinds they were.
@@ -75,6 +87,7 @@ impl Mimic {
                     if request.priority < Priority::Urgent {
                         self.ordinary_aim = self.aim;
                     }
+                    self.first_request.get_or_insert_with(|| request.clone());
                     self.request = Some(request);
                     noticed(Cue::Request);
                 }
@@ -115,12 +128,14 @@ impl Mimic {
                 advert.write(out);
             }
             Source::Request
+            | Source::FirstRequest
             | Source::PatchRequest
             | Source::CheckpointRequest
             | Source::LargestRequest
             | Source::AnyRequest => {
                 let mut request = match source {
                     Source::Request => self.request.clone()?,
+                    Source::FirstRequest => self.first_request.clone()?,
                     Source::PatchRequest => demand(&victims.own.first()?.spec, rng),
                     Source::CheckpointRequest => demand(&victims.own.last()?.spec, rng),
                     Source::LargestRequest => demand(&victims.all.last()?.spec, rng),
