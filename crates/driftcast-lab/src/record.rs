@@ -52,6 +52,9 @@ pub enum EventKind {
     Learned {
         class: String,
         version: u64,
+        /// The newest urgent version that the release includes, if there is one and the harness can see it.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        urgent: Option<u64>,
     },
     Activated {
         class: String,

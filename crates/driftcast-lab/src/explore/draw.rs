@@ -41,7 +41,6 @@ pub(super) fn draw(seed: u64) -> Vec<Plan> {
     draw.rotations();
     draw.faults();
     draw.calm();
-    draw.mark_urgent_after_losses();
     let mut plans = vec![draw.plan.clone()];
     for _ in 0..PAIRINGS {
         // A meeting's end, or any moment in it, leaves devices with part of what they need.
@@ -250,21 +249,6 @@ impl Draw {
 
     fn clock_step(&mut self) -> f64 {
         self.rng.pick([2.0, 90.0, 86_400.0, 59.0 * YEAR_S]) * self.rng.pick([-1.0, 1.0])
-    }
-
-    /// An issuer that has lost its files may have forgotten an urgent version, and overruling a thief is urgent too.
-    /// Either way each class's next release includes an urgent version, which the scenario must say.
-    fn mark_urgent_after_losses(&mut self) {
-        let Spec { faults, bundles, rotations, .. } = &mut self.plan.spec;
-        let losses =
-            faults.iter().filter(|fault| fault.devices == ISSUER && fault.action.loses_data()).map(|it| it.at_s);
-        let revocations = rotations.iter().filter(|rotation| rotation.stolen_s.is_some()).map(|it| it.at_s);
-        for at_s in losses.chain(revocations) {
-            for class in self.largest.keys() {
-                let next = bundles.iter_mut().find(|it| it.class == *class && it.at_s >= Some(at_s));
-                next.into_iter().for_each(|bundle| bundle.urgent = true);
-            }
-        }
     }
 
     /// Everyone is within reach of the issuer, directly or down a line of relays.

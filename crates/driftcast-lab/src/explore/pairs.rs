@@ -160,7 +160,7 @@ impl Past {
                     (past.active, past.is_floorless, past.is_damaged) = (Some(*version), false, false);
                 }
                 EventKind::Withdrawn { class } if class == wanted => past.active = None,
-                EventKind::Learned { class, version } if class == wanted => {
+                EventKind::Learned { class, version, .. } if class == wanted => {
                     past.learned = past.learned.max(Some(*version))
                 }
                 EventKind::Stopped { cause: Action::Wipe } => past.is_floorless = true,

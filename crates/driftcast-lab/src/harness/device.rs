@@ -7,7 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::node::{self, LinkId, Node};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::{ClassName, lab};
+use driftcast_core::{ClassName, Version, lab};
 use driftcast_issuer::Heard;
 use driftcast_store::Store;
 
@@ -252,7 +252,8 @@ impl Device {
                 node::Event::Trouble { message } => self.record(now_us, EventKind::Trouble { message }),
                 node::Event::Learned { release } => {
                     let (class, version) = (release.class.to_string(), release.version.0);
-                    self.record(now_us, EventKind::Learned { class, version });
+                    let urgent = (release.urgent != Version::NONE).then_some(release.urgent.0);
+                    self.record(now_us, EventKind::Learned { class, version, urgent });
                 }
                 node::Event::Contradicted => self.trace(now_us, || "heard a contradiction"),
                 node::Event::Rotated { epoch } => self.trace(now_us, || format!("learned epoch {epoch}")),

@@ -124,7 +124,12 @@ impl<'a> Audit<'a> {
     fn ordinary_steps(&self, class: Class) -> impl Iterator<Item = (u64, usize)> + use<'a> {
         let (active, bundles) = (self.active.get(&class).copied(), &self.world.scenario.bundles);
         let history = self.ledger.history.get(&class).into_iter().flatten().copied();
-        history.filter(move |(version, _)| Some(*version) > active).take_while(|(_, bundle)| !bundles[*bundle].urgent)
+        // An issuer also marks a release as urgent when it overrules a thief, or may have forgotten an urgent one.
+        let signed = &self.ledger.urgent;
+        let is_ordinary = move |&(version, bundle): &(u64, usize)| {
+            !bundles[bundle].urgent && signed.get(&(class, version)).copied() <= active
+        };
+        history.filter(move |(version, _)| Some(*version) > active).take_while(is_ordinary)
     }
 
     fn superseded(&self, class: Class) -> Vec<usize> {

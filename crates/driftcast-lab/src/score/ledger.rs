@@ -48,6 +48,8 @@ impl Claim {
 pub(super) struct Ledger {
     /// The scenario's classes, then any others that the record names.
     pub classes: Vec<String>,
+    /// By class and version: the urgent version that a release includes, as the issuer's own node read it.
+    pub urgent: HashMap<(Class, u64), u64>,
     /// By device, in order.
     pub claims: Vec<Vec<(Time, Claim)>>,
     pub totals: BTreeMap<DeviceId, Totals>,
@@ -156,6 +158,10 @@ impl Ledger {
                 let class = self.class(&class);
                 self.stolen.insert((class, version), sha256);
             }
+            EventKind::Learned { class, version, urgent: Some(urgent) } if device == DeviceId::ISSUER => {
+                let class = self.class(&class);
+                self.urgent.insert((class, version), urgent);
+            }
             EventKind::Totals(totals) if scenario.is_honest(device) => {
                 ensure!(!self.totals.contains_key(&device), "{} has two totals", event.device);
                 for link in totals.sent_bytes.keys().chain(totals.received_bytes.keys()) {
@@ -168,7 +174,7 @@ impl Ledger {
                 let claim = Claim::Active { class: self.class(&class), version, sha256, at_start: false };
                 self.claims[device.index()].push((time, claim));
             }
-            EventKind::Learned { class, version } => {
+            EventKind::Learned { class, version, .. } => {
                 let claim = Claim::Learned { class: self.class(&class), version };
                 self.claims[device.index()].push((time, claim));
             }

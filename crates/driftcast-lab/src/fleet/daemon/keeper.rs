@@ -172,5 +172,9 @@ fn copy_log(stderr: ChildStderr, mut log: File, clock: Clock, reporter: &Reporte
 
 fn learned(line: &str) -> Option<EventKind> {
     let (start, version) = line.strip_suffix(" is announced")?.rsplit_once(": version ")?;
-    Some(EventKind::Learned { class: start.rsplit(' ').next()?.to_owned(), version: version.parse().ok()? })
+    Some(EventKind::Learned {
+        class: start.rsplit(' ').next()?.to_owned(),
+        version: version.parse().ok()?,
+        urgent: None,
+    })
 }
