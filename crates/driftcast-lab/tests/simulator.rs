@@ -59,6 +59,40 @@ fn assert_same(record: &[Event], expected: &[Event]) {
 }
 
 #[test]
+fn a_flooded_yard_has_the_same_record_when_its_frames_are_spread_over_threads() {
+    for access in [Access::Csma, Access::Turns] {
+        let mut rig = Rig::seeded(5).trucks(33).hostile("t30", Behaviour::Silencer, Some(20));
+        rig = rig.hostile("t31", Behaviour::Greedy, Some(1)).hostile("t32", Behaviour::Junk, None);
+        rig.spec.hostile[2].airtime = Some(0.1);
+        rig.spec.links.get_mut("v2v").unwrap().access = Some(access);
+        rig.begin_meeting("v2v", "t0..t19 t30..t32", 20.0);
+        rig.begin_meeting("v2v", "t15..t29", 20.0);
+        rig.publish("list", 3_000);
+        rig.publish("maps", 100_000);
+        rig.meet("issuer t0", 3.0);
+        rig.wait(17.0);
+        let options = Options { threads: 4, window_us: SECOND_US, ..Options::default() };
+        assert_same(rig.run_with(&options).events(), rig.run().events());
+    }
+}
+
+#[test]
+fn a_checkpoint_of_text_takes_the_time_of_its_codec() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    let words: Vec<String> = (0..500).map(|_| (0..rng.usize(2..10)).map(|_| rng.lowercase()).collect()).collect();
+    let text = Vec::from_iter((0..100_000).map(|_| words[rng.usize(..words.len())].as_str())).join(" ");
+    let [quick, slow] = [1.0, 11.0].map(|slowdown| {
+        let mut rig = Rig::seeded(1).trucks(1);
+        rig.spec.devices[0].slowdown = Some(slowdown);
+        rig.publish_bytes("list", text.clone().into(), true);
+        rig.meet("issuer t0", 10.0);
+        rig.run().activations_s("t0", "list")[0]
+    });
+    // Its 650 KB take about 100 ms to expand, and would be charged 2 ms by their length alone.
+    assert!((0.7..2.0).contains(&(slow - quick)), "{quick} and {slow}");
+}
+
+#[test]
 fn the_record_is_the_same_for_any_threads_and_windows() {
     let rig = eventful();
     let one_piece = rig.run_with(&Options { window_us: u64::MAX, ..Options::default() });

@@ -3,13 +3,28 @@
 //! It exists only with the `lab` feature.
 
 use std::any::Any;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use super::Effort;
 use crate::statement::Head;
 
 scoped_tls::scoped_thread_local!(static CURRENT: Arc<dyn Memo>);
+
+thread_local! {
+    pub(super) static SPENT: RefCell<Spent> = RefCell::default();
+}
+
+/// The amount of each [`Effort`], by its number.
+pub type Spent = [u64; Effort::QuickParse as usize + 1];
+
+/// Runs `work`, and says what it spent. A result that is recalled counts as if it had been worked out again.
+pub fn metered<T>(work: impl FnOnce() -> T) -> (T, Spent) {
+    let outer = SPENT.take();
+    (work(), SPENT.replace(outer))
+}
 
 /// Runs `work`, in which this thread's nodes, jobs and stores consult `memo`. Outside it they do their own work.
 pub fn with<T>(memo: &Arc<dyn Memo>, work: impl FnOnce() -> T) -> T {
@@ -71,7 +86,10 @@ pub fn recall<T: Any + Send + Sync>(
     inputs: &[&Bytes],
     mut compute: impl FnMut() -> T,
 ) -> Arc<T> {
-    memo.recall(name, inputs, &mut || Arc::new(compute())).downcast().expect("each name has one result type")
+    let remembered = memo.recall(name, inputs, &mut || Arc::new(metered(|| Arc::new(compute()))));
+    let (result, spent): &(Arc<T>, Spent) = remembered.downcast_ref().expect("each name has one result type");
+    SPENT.with_borrow_mut(|sums| sums.iter_mut().zip(spent).for_each(|(sum, more)| *sum += more));
+    result.clone()
 }
 
 /// The SHA-256 of `bytes`, by way of `memo`.

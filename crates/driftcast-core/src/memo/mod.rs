@@ -12,6 +12,30 @@ use bytes::Bytes;
 
 use crate::statement::Head;
 
+/// Work whose time depends on the form of a patch or a checkpoint, and not only on its bundle's length.
+#[derive(Clone, Copy, Debug)]
+pub enum Effort {
+    /// PPMd either way, or compressing with LZMA, in their own unit of work.
+    SlowCodec,
+    /// Bytes that come out of LZMA or xz.
+    Expand,
+    /// Bytes that a patch's model of literals studies or decodes.
+    Literals,
+    /// Bytes whose deflate stream is predicted, to undo it or to redo it.
+    Deflate,
+    /// Bytes that are compressed with an optimal parser: by zstd or xz at their high levels.
+    OptimalParse,
+    /// Bytes that they compress at their other levels, to wrap them again.
+    QuickParse,
+}
+
+/// Counts work, so that a simulator can charge time for it.
+#[cfg_attr(not(feature = "lab"), expect(unused_variables))]
+pub(crate) fn spend(effort: Effort, amount: usize) {
+    #[cfg(feature = "lab")]
+    lab::SPENT.with_borrow_mut(|spent| spent[effort as usize] += amount as u64);
+}
+
 /// The result of `compute`, which must depend only on `name` and the contents of `inputs`.
 #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
 pub(crate) fn recall<T: Any + Send + Sync>(name: &[u8], inputs: &[&Bytes], mut compute: impl FnMut() -> T) -> Arc<T> {

@@ -10,6 +10,7 @@ use zstd::zstd_safe::Strategy;
 
 use super::{FORM_LZMA, FORM_PPMD, FORM_ZSTD, PatchError, take, within};
 use crate::encoding;
+use crate::memo::{Effort, spend};
 
 /// A slow codec stops after this much, which bounds what must be expanded in one piece.
 pub(super) const MAX_SLOW_BYTES: usize = 8 << 20;
@@ -86,6 +87,7 @@ impl Slow {
         match self {
             Self::Zstd(settings) => {
                 let len = bytes.len().min(MAX_OPTIMAL_BYTES);
+                spend(Effort::OptimalParse, len);
                 (len, settings.compress(&bytes[..len], &[]))
             }
             Self::Ppmd(order) => {
@@ -115,6 +117,7 @@ fn feed<W: Write>(encoder: &mut W, bytes: &[u8], written: impl Fn(&W) -> usize) 
         encoder.write_all(chunk).expect("a vector takes every write");
         len += chunk.len();
     }
+    spend(Effort::SlowCodec, len + WORK_PER_BYTE_WRITTEN * written(encoder));
     len
 }
 
@@ -177,9 +180,11 @@ impl<'a> Packed<'a> {
     pub fn slow_reader<'d>(&self, data: impl BufRead + Send + 'd) -> Result<Box<dyn Read + Send + 'd>, PatchError> {
         let len = self.len as u64;
         if self.form == FORM_PPMD {
+            spend(Effort::SlowCodec, self.len + WORK_PER_BYTE_WRITTEN * self.data.len());
             let decoder = Ppmd7Decoder::new(data, self.order.into(), self.work_bytes as u32);
             return Ok(Box::new(decoder.map_err(|_| PatchError::Malformed)?.take(len)));
         }
+        spend(Effort::Expand, self.len);
         let stream = Stream::new_raw_decoder(&lzma_filters(self.len)).map_err(|_| PatchError::Malformed)?;
         Ok(Box::new(liblzma::bufread::XzDecoder::new_stream(data, stream).take(len)))
     }

@@ -6,6 +6,7 @@
 //! is in integers, so every machine agrees.
 
 use super::coder::{CERTAIN, Coder, Odds};
+use crate::memo::{Effort, spend};
 
 /// The lengths of the contexts that are made of the bytes just before.
 const ORDERS: [u32; 6] = [0, 1, 2, 3, 4, 6];
@@ -116,6 +117,7 @@ impl LiteralModel {
 
     /// Learns from `text[start..]`.
     pub fn study(&mut self, text: &[u8], start: usize) {
+        spend(Effort::Literals, text.len() - start);
         let mut context = Context::after(&text[..start]);
         for &byte in &text[start..] {
             context = context.then(self.code_byte(&mut Study, context, 0, byte));
@@ -124,6 +126,7 @@ impl LiteralModel {
 
     /// Codes a run of literals that follows `before`. A decoder overwrites `run`.
     pub fn code(&mut self, coder: &mut impl Coder, before: &[u8], run: &mut [u8]) {
+        spend(Effort::Literals, run.len());
         let mut context = Context::after(before);
         for (left, byte) in (1..=run.len()).rev().zip(run) {
             *byte = self.code_byte(coder, context, left.min(64) as u64, *byte);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use driftcast_core::lab;
+use driftcast_core::lab::{self, Spent};
 use driftcast_core::node::{Done, Job, JobKind, Lane};
 use driftcast_store::Store;
 
@@ -40,6 +40,8 @@ pub struct Finished {
     pub(super) life: u32,
     pub(super) kind: TaskKind,
     pub(super) bytes: u64,
+    /// The work that depended on the form of its patches or its checkpoint.
+    pub spent: Spent,
     /// The real time that it ran for, which only a trace shows.
     pub(super) took: Duration,
     pub(super) product: Product,
@@ -76,11 +78,11 @@ impl Task {
 
     pub fn run(self) -> Finished {
         let (kind, bytes, began) = (self.kind(), self.bytes(), Instant::now());
-        let product = match self.work {
-            Work::Job(job, store) => Product::Job(lab::with(&self.setup.memo, || job.run(&*store))),
-            Work::Errand(errand) => Product::Errand(errand.run(&self.setup.scenario)),
+        let (product, spent) = match self.work {
+            Work::Job(job, store) => lab::metered(|| Product::Job(lab::with(&self.setup.memo, || job.run(&*store)))),
+            Work::Errand(errand) => (Product::Errand(errand.run(&self.setup.scenario)), Spent::default()),
         };
-        Finished { life: self.life, kind, bytes, took: began.elapsed(), product }
+        Finished { life: self.life, kind, bytes, spent, took: began.elapsed(), product }
     }
 }
 

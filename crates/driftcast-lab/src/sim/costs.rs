@@ -1,5 +1,6 @@
 //! The virtual time that a task is charged. `docs/simulator.md` says how the rates were measured.
 
+use driftcast_core::lab::{Effort, Spent};
 use driftcast_core::node::JobKind;
 
 use crate::harness::TaskKind;
@@ -7,6 +8,16 @@ use crate::scenario::{DEFAULT_SYNC_US, DeviceId, Scenario};
 
 /// Signing, and the typical search for a stamp of 24 bits (one more than the default) on 8 cores, whatever the scenario's bits.
 const STAMP_US: u64 = 250_000;
+
+/// The nanoseconds that each unit of effort takes.
+const EFFORTS_NS: [(Effort, u64); 6] = [
+    (Effort::SlowCodec, 17),
+    (Effort::Expand, 5),
+    (Effort::Literals, 700),
+    (Effort::Deflate, 25),
+    (Effort::OptimalParse, 200),
+    (Effort::QuickParse, 20),
+];
 
 /// How fast one device's processor and disk are.
 #[derive(Clone, Copy)]
@@ -17,14 +28,22 @@ pub struct Costs {
 }
 
 impl Costs {
+    /// The issuer's, and those of a device that is not slowed down.
+    pub const STATED: Self = Self { slowdown: 1.0, sync_us: DEFAULT_SYNC_US };
+
     pub fn of(scenario: &Scenario, device: DeviceId) -> Self {
-        let of_issuer = Self { slowdown: 1.0, sync_us: DEFAULT_SYNC_US };
-        scenario.group(device).map_or(of_issuer, |group| Self { slowdown: group.slowdown, sync_us: group.sync_us })
+        scenario.group(device).map_or(Self::STATED, |group| Self { slowdown: group.slowdown, sync_us: group.sync_us })
     }
 
     /// The time that a task takes, apart from its syncs.
     pub fn work_us(self, kind: TaskKind, bytes: u64) -> u64 {
         (stated_us(kind, bytes) as f64 * self.slowdown) as u64
+    }
+
+    /// The further time for the codecs and wrappers that a task went through.
+    pub fn effort_us(self, spent: Spent) -> u64 {
+        let stated_ns: u64 = EFFORTS_NS.iter().map(|(effort, ns)| spent[*effort as usize] * ns).sum();
+        (stated_ns as f64 * self.slowdown / 1e3) as u64
     }
 
     /// How many disk operations fit into a time. About every second one is a sync, and the others take no time.

@@ -57,6 +57,7 @@ impl Honest {
         let allowed = death_us.map(|(at_us, _)| self.costs.disk_operations_in(at_us.saturating_sub(now_us + work_us)));
         allowed.into_iter().for_each(|allowed| self.disk.stop_after(allowed));
         let finished = task.run();
+        let work_us = work_us + self.costs.effort_us(finished.spent);
         self.disk.heal();
         let was_cut = allowed.is_some_and(|allowed| self.disk.operations() - operations > allowed);
         let end_us = if was_cut { NEVER } else { now_us + work_us + (self.disk.syncs() - syncs) * self.costs.sync_us };

@@ -9,6 +9,7 @@ use liblzma::stream::{Filters, LzmaOptions, PRESET_EXTREME, Stream};
 use zstd::zstd_safe::CParameter::{ChecksumFlag, CompressionLevel};
 
 use crate::cancel::Cancellable;
+use crate::memo::{Effort, spend};
 use crate::patch::matcher::common_prefix;
 use crate::patch::{PatchError, take};
 
@@ -74,6 +75,7 @@ fn decode_start(bundle: &[u8]) -> Option<Vec<u8>> {
     };
     let mut content = Vec::new();
     decoder.take(MAX_CONTENT_BYTES as u64 + 1).read_to_end(&mut content).ok()?;
+    spend(Effort::Expand, if bundle.starts_with(XZ_MAGIC) { content.len() } else { 0 });
     Some(content)
 }
 
@@ -121,6 +123,8 @@ impl<'a> Settings<'a> {
 
     /// Makes the bundle, which may be `max_len` long.
     pub fn encode(self, content: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+        let is_quick = matches!(self, Self::Zstd { level: ..13, .. } | Self::Xz { preset: ..4, is_extreme: false, .. });
+        spend(if is_quick { Effort::QuickParse } else { Effort::OptimalParse }, content.len());
         let mut out = Vec::new();
         self.run(content, &mut out).map_err(|_| PatchError::Malformed)?;
         crate::patch::within(out.len(), max_len).map(|_| out)

@@ -15,6 +15,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 
 use anyhow::Result;
+use driftcast_core::lab::Spent;
 use driftcast_core::node::JobKind;
 
 use self::beam::Audience;
@@ -64,6 +65,7 @@ struct Transfer {
     part: Option<usize>,
     is_urgent: bool,
     bytes: u64,
+    spent: Spent,
     bytes_left: f64,
     bytes_per_us: f64,
     latency_us: u64,
@@ -280,7 +282,10 @@ impl<'a> Ideal<'a> {
                 (holding.former, holding.partial) = (holding.received.replace(transfer.target), BTreeMap::new());
                 let (costs, len) = (Costs::of(self.world.scenario, id), self.world.bundles[transfer.target].len as u64);
                 let work_us = [JobKind::Assemble, JobKind::Activate].map(|job| costs.work_us(TaskKind::Job(job), len));
-                let delay_us = transfer.latency_us + work_us.iter().sum::<u64>() + ACTIVATION_SYNCS * costs.sync_us;
+                let delay_us = transfer.latency_us
+                    + work_us.iter().sum::<u64>()
+                    + costs.effort_us(transfer.spent)
+                    + ACTIVATION_SYNCS * costs.sync_us;
                 self.agenda.push(Reverse((now + delay_us as Time, id, Step::Activate(transfer.target))));
             }
         }
@@ -338,8 +343,8 @@ impl<'a> Ideal<'a> {
                 }
                 let part = route.is_whole.then_some(target);
                 let bytes_left = route.bytes as f64 - holding.partial.get(&part).unwrap_or(&0.0);
-                let (is_urgent, bytes) = (urgent.is_some(), route.bytes);
-                Ok(Transfer { target, part, is_urgent, bytes, bytes_left, bytes_per_us: 0.0, latency_us: 0 })
+                let (is_urgent, bytes, spent) = (urgent.is_some(), route.bytes, route.spent);
+                Ok(Transfer { target, part, is_urgent, bytes, spent, bytes_left, bytes_per_us: 0.0, latency_us: 0 })
             };
             let (direct, first) = (transfer(newest)?, transfer(urgent.unwrap_or(newest))?);
             transfers.push(if first.bytes_left < direct.bytes_left { first } else { direct });

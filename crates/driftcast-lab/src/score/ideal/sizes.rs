@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use anyhow::Result;
+use driftcast_core::lab::{Spent, metered};
 use driftcast_core::patch;
 use rayon::prelude::*;
 
@@ -20,12 +21,14 @@ pub struct Route {
     pub bytes: u64,
     /// Whether it is the whole bundle, of which a part is no use for another version.
     pub is_whole: bool,
+    /// The work of expanding it, or of applying its last patch.
+    pub spent: Spent,
 }
 
 pub struct Sizes<'a> {
     world: &'a World<'a>,
-    /// By bundle: the earlier bundles that a patch to it may start from, each with the patch's length.
-    steps: Vec<Vec<(usize, u64)>>,
+    /// By bundle: the earlier bundles that a patch to it may start from, each with the patch's length and its work.
+    steps: Vec<Vec<(usize, u64, Spent)>>,
     routes: HashMap<(Option<usize>, usize), Route>,
 }
 
@@ -37,8 +40,10 @@ impl<'a> Sizes<'a> {
             let (mut steps, new) = (Vec::new(), world.scenario.read_bundle(to)?);
             // A large step may only undo the one before it.
             for &from in history.iter().rev().filter(|from| **from < to).take(2) {
-                let len = patch::diff(&world.scenario.read_bundle(from)?, &new).len() as u64;
-                steps.push((from, len));
+                let old = world.scenario.read_bundle(from)?;
+                let step = patch::diff(&old, &new);
+                let len = step.len() as u64;
+                steps.push((from, len, metered(|| patch::apply(&old, &step, new.len())).1));
                 if len * SMALL_PATCH_RATIO < new.len() as u64 {
                     break;
                 }
@@ -56,11 +61,13 @@ impl<'a> Sizes<'a> {
         }
         let route = match from {
             None => {
-                let len = patch::compress(&self.world.scenario.read_bundle(to)?).len() as u64;
-                Route { bytes: STATEMENT_BYTES + len, is_whole: true }
+                let whole = patch::compress(&self.world.scenario.read_bundle(to)?);
+                let spent = metered(|| patch::decompress(&whole, self.world.bundles[to].len)).1;
+                Route { bytes: STATEMENT_BYTES + whole.len() as u64, is_whole: true, spent }
             }
             Some(from) => {
-                let patched = Route { bytes: STATEMENT_BYTES + self.shortest_path(from, to), is_whole: false };
+                let spent = self.steps[to].iter().min_by_key(|step| step.1).map_or_else(Spent::default, |step| step.2);
+                let patched = Route { bytes: STATEMENT_BYTES + self.shortest_path(from, to), is_whole: false, spent };
                 let is_small = patched.bytes * SMALL_PATCH_RATIO < self.world.bundles[to].len as u64;
                 if is_small { patched } else { std::cmp::min_by_key(patched, self.route(None, to)?, |it| it.bytes) }
             }
@@ -73,7 +80,7 @@ impl<'a> Sizes<'a> {
     fn shortest_path(&self, from: usize, to: usize) -> u64 {
         let mut costs = HashMap::from([(from, 0)]);
         for bundle in from + 1..=to {
-            let least = self.steps[bundle].iter().filter_map(|(base, len)| Some(costs.get(base)? + len)).min();
+            let least = self.steps[bundle].iter().filter_map(|(base, len, _)| Some(costs.get(base)? + len)).min();
             costs.extend(least.map(|least| (bundle, least)));
         }
         costs[&to]

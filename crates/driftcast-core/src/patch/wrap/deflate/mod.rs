@@ -12,6 +12,7 @@ mod predict;
 
 use super::pieces::Undone;
 use crate::encoding;
+use crate::memo::{Effort, spend};
 use crate::patch::{PatchError, take, within};
 use bits::{BitReader, BitWriter};
 use block::{Block, Kind, MAX_BLOCK_TOKENS, Token};
@@ -123,6 +124,7 @@ fn profiles_to_try(bytes: &[u8], content: &[u8]) -> impl Iterator<Item = usize> 
 
 /// The recipe: the profile, a list of blocks, and a list of corrections. `None` if the model takes too long.
 fn describe(bytes: &[u8], content: &[u8], profile: usize) -> Option<Vec<u8>> {
+    spend(Effort::Deflate, content.len());
     let (mut reader, mut block) = (BitReader::new(bytes), Block::default());
     let mut model = Model::new(content, profile, 0);
     let (mut blocks, mut corrections, mut gap) = (Vec::new(), Vec::new(), 0usize);
@@ -148,6 +150,7 @@ fn describe(bytes: &[u8], content: &[u8], profile: usize) -> Option<Vec<u8>> {
 
 /// Reverses [`undo`] at the end of `out`, which may grow to `max_len`.
 pub(super) fn redo(recipe: &[u8], content: &[u8], out: &mut Vec<u8>, max_len: usize) -> Result<(), PatchError> {
+    spend(Effort::Deflate, content.len());
     let mut corrections = recipe;
     let (profile, mut blocks): (usize, &[u8]) = take(&mut corrections)?;
     if profile >= PROFILES.len() {
