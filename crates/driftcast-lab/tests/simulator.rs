@@ -68,8 +68,9 @@ fn a_flooded_yard_has_the_same_record_when_its_frames_are_spread_over_threads() 
         rig.begin_meeting("v2v", "t0..t19 t30..t32", 20.0);
         rig.begin_meeting("v2v", "t15..t29", 20.0);
         rig.publish("list", 3_000);
+        rig.publish("rules", 10_000);
         rig.publish("maps", 100_000);
-        rig.meet("issuer t0", 3.0);
+        rig.meet("issuer t0 t29", 3.0);
         rig.wait(17.0);
         let options = Options { threads: 4, window_us: SECOND_US, ..Options::default() };
         assert_same(rig.run_with(&options).events(), rig.run().events());
