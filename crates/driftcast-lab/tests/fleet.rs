@@ -1,9 +1,12 @@
 //! The real fleet, through its command: processes, UDP on loopback, and real directories.
 
+#[path = "../../driftcast/tests/bucket/weed.rs"]
+mod weed;
+
 use std::fs;
-use std::net::{TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, TcpListener, UdpSocket};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Output, Stdio};
+use std::process::{Child, Command, Output};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -256,28 +259,6 @@ fn real_daemons_and_a_real_issuer_take_part_through_floods_and_faults() {
     assert!(yard.events("t6").contains(&EventKind::Started { active: Default::default() }));
 }
 
-/// SeaweedFS on loopback, and its S3 endpoint. It makes a bucket when that is first written to.
-fn start_store(yard: &Yard) -> (Host, String) {
-    let identity = r#"{"name": "a", "credentials": [{"accessKey": "a", "secretKey": "b"}], "actions": ["Admin"]}"#;
-    fs::create_dir(yard.path("store")).unwrap();
-    fs::write(yard.path("store/s3.json"), format!(r#"{{"identities": [{identity}]}}"#)).unwrap();
-    let flags = "-logtostderr server -dir=. -master.telemetry=false -s3 -s3.config=s3.json -s3.port.iceberg=0 -volume.max=100 \
-        -volume.minFreeSpace=0 -master.volumeSizeLimitMB=64 -filer.localSocket=filer.sock -s3.localSocket=s3.sock";
-    // The server takes seconds to bind, and meanwhile other tests may take the same ports of 127.0.0.1.
-    let [_, _, high, low] = std::process::id().to_be_bytes();
-    let ip = format!("127.77.{high}.{}", low.clamp(1, 254));
-    let (addresses, mut command) = (free_addresses(8), Command::new("weed"));
-    let ports: Vec<_> = addresses.lines().filter_map(|address| address.rsplit(':').next()).collect();
-    let names =
-        ["s3", "master", "volume", "filer"].map(|service| [".port", ".port.grpc"].map(|s| service.to_owned() + s));
-    command
-        .args(flags.split(' '))
-        .arg(format!("-ip={ip}"))
-        .args(names.concat().iter().zip(&ports).map(|(name, port)| format!("-{name}={port}")));
-    let store = command.current_dir(yard.path("store")).stderr(Stdio::null()).stdout(Stdio::null()).spawn().unwrap();
-    (Host(store), format!("http://{ip}:{}", ports[0]))
-}
-
 #[test]
 #[ignore = "needs weed, python3 with numpy, and the driftcast program, which `cargo test --workspace` builds"]
 fn the_second_issuer_publishes_and_delivers_when_the_first_one_s_machine_is_dead() {
@@ -285,18 +266,22 @@ fn the_second_issuer_publishes_and_delivers_when_the_first_one_s_machine_is_dead
     let text = fs::read_to_string(yard.path("scenario.toml")).unwrap();
     fs::write(yard.path("scenario.toml"), text.replace("at_s = 2", "at_s = 5").replace("at_s = 8", "at_s = 30"))
         .unwrap();
-    let (_store, endpoint) = start_store(&yard);
+    let mut store = weed::Weed::start(Ipv4Addr::from_bits(0x7F40_0000 | std::process::id()).into());
+    let endpoint = format!("http://{}", store.at);
     fs::write(yard.path("hosts"), free_addresses(2)).unwrap();
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + 60;
     let start = |index: usize| {
         let words = format!("fleet scenario.toml --out out --hosts hosts --index {index} --start-at {start_at}");
         let mut command = yard.lab(&format!("{words} --issuer-state s3://fleet/issuer"));
-        let variables = [("AWS_ENDPOINT_URL", &*endpoint), ("AWS_ACCESS_KEY_ID", "a"), ("AWS_SECRET_ACCESS_KEY", "b")];
-        Host(command.env_clear().env("PATH", "/usr/bin:/bin").envs(variables).spawn().unwrap())
+        command.env_clear().env("PATH", "/usr/bin:/bin").env("AWS_ENDPOINT_URL", &endpoint);
+        Host(command.envs(weed::KEYS).spawn().unwrap())
     };
     let [first, mut second] = [0, 1].map(start);
     let has = |host, text| yard.first_log(host).is_some_and(|log| fs::read_to_string(log).unwrap().contains(text));
-    wait_for("the first publication", || has(0, r#""bundle":1"#));
+    wait_for("the first publication", || {
+        store.assert_alive();
+        has(0, r#""bundle":1"#)
+    });
     drop(first);
     assert!(second.0.wait().unwrap().success());
     assert!(has(1, r#""bundle":2"#) && !has(0, r#""bundle":2"#));

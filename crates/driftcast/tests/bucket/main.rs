@@ -6,6 +6,7 @@ mod machine;
 mod server;
 #[path = "../support/mod.rs"]
 mod support;
+mod weed;
 
 use std::collections::BTreeSet;
 use std::process::Stdio;

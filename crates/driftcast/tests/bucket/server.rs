@@ -4,64 +4,28 @@ use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::process::Command;
 use std::sync::{Arc, Mutex};
+use std::thread;
 use std::time::Duration;
-use std::{fs, thread};
 
-use serde_json::json;
-use tempfile::TempDir;
+use crate::support::{address, driftcast, wait_until};
+use crate::weed::{KEYS, Weed};
 
-use crate::support::{Process, address, driftcast, wait_until};
-
-const SERVICES: [&str; 4] = ["master", "volume", "filer", "s3"];
-const ACCESS_KEY: &str = "driftcast";
-const SECRET_KEY: &str = "only-for-tests";
-
-/// SeaweedFS, which makes a bucket when it is first written to.
+/// A server that has taken its first writes, which are slow.
 pub struct Server {
     pub at: SocketAddr,
-    /// Keeps its port numbers from being given to another server.
-    held: [TcpListener; 8],
-    _process: Process,
-    _dir: TempDir,
+    _weed: Weed,
 }
 
 impl Server {
     pub fn start() -> Self {
-        let (dir, host) = (tempfile::tempdir().unwrap(), address().ip());
-        let identity = json!({
-            "name": "issuer",
-            "credentials": [{"accessKey": ACCESS_KEY, "secretKey": SECRET_KEY}],
-            "actions": ["Admin", "Read", "Write", "List"],
-        });
-        fs::write(dir.path().join("s3.json"), json!({"identities": [identity]}).to_string()).unwrap();
-        let mut command = Command::new("weed");
-        command.current_dir(&dir).args(["-logtostderr", "server", "-dir=.", "-s3", "-s3.config=s3.json"]);
-        command.args(["-master.telemetry=false", "-s3.port.iceberg=0", "-volume.minFreeSpace=0", "-volume.max=100"]);
-        command.args(["-master.volumeSizeLimitMB=64", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]);
-        command.arg(format!("-ip={host}"));
-        // The server names sockets in `/tmp` after its ports, so they must differ from any other test's.
-        let held = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-        let ports = held.each_ref().map(|listener| listener.local_addr().unwrap().port());
-        for (service, pair) in SERVICES.iter().zip(ports.chunks(2)) {
-            command.args([format!("-{service}.port={}", pair[0]), format!("-{service}.port.grpc={}", pair[1])]);
-        }
-        let (mut process, at) = (Process::spawn(&mut command, dir.path().join("log")), (host, ports[6]).into());
+        let (mut weed, dir) = (Weed::start(address().ip()), tempfile::tempdir().unwrap());
         wait_until("the S3 server takes a write", || {
-            assert!(process.is_alive(), "the S3 server has exited");
-            let mut init = client(at);
+            weed.assert_alive();
+            let mut init = client(weed.at);
             init.args(["issuer", "init", "--stamp-bits", "1", "--state", &format!("s3://fleet/{}", address().port())]);
             init.arg(tempfile::tempdir_in(&dir).unwrap().keep().join("ready")).output().unwrap().status.success()
         });
-        Self { at, held, _process: process, _dir: dir }
-    }
-}
-
-impl Drop for Server {
-    fn drop(&mut self) {
-        for (service, pair) in SERVICES.iter().zip(self.held.chunks(2)) {
-            let _ =
-                fs::remove_file(format!("/tmp/seaweedfs-{service}-grpc-{}.sock", pair[1].local_addr().unwrap().port()));
-        }
+        Self { at: weed.at, _weed: weed }
     }
 }
 
@@ -69,7 +33,7 @@ impl Drop for Server {
 pub fn client(endpoint: SocketAddr) -> Command {
     let mut command = driftcast();
     command.env_clear().env("RAYON_NUM_THREADS", "2").env("AWS_ENDPOINT_URL", format!("http://{endpoint}"));
-    command.env("AWS_ACCESS_KEY_ID", ACCESS_KEY).env("AWS_SECRET_ACCESS_KEY", SECRET_KEY);
+    command.envs(KEYS);
     command
 }
 
