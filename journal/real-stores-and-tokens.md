@@ -33,6 +33,12 @@ every later publication failed. Trying a true condition in each process would ad
 and a version to a versioned bucket. Instead, a refusal while the object is unchanged is itself the evidence. The client then
 tries the bare tag, after checking that the server refuses a false bare one. `init` and `move` make a true write at once.
 
+## Deleting
+
+The check of permissions tried a deletion, and so refused a server that has no batch deletion, although publishing works there.
+The library's 0.13 deletes only in batches, and its 0.14.3, which can do otherwise, needs a newer Rust than the project's
+oldest. So each file is deleted by a presigned request of its own.
+
 ## Defaults that contact a host
 
 Without keys the library asks the instance metadata service, and without a region it goes to `us-east-1`. An operator with

@@ -111,11 +111,8 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
         });
     }
     let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));
-    let is_restored = if classes.is_empty() {
-        restores.may_lack_root()
-    } else {
-        own.any(|it| restores.may_lack_release(&it.class))
-    };
+    let is_restored =
+        if classes.is_empty() { restores.may_lack_root() } else { own.any(|it| restores.may_lack_release(&it.class)) };
     let has_twin_roots = ledger.state.twin_epoch == ledger.trust.epoch();
     Ok(Status { is_restored, is_unheard: restores.is_unheard(), has_twin_roots, trust: ledger.trust, classes })
 }

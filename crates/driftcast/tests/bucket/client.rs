@@ -1,9 +1,15 @@
 //! The S3 client against servers and links that differ from the plain case.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
+use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::thread;
-use std::time::Duration;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, UNIX_EPOCH};
+use std::{fs, thread};
+
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::Trust;
+use driftcast_issuer::KEPT_VERSIONS;
 
 use crate::machine::{Machine, STATE};
 use crate::server::{Fate, Server};
@@ -55,8 +61,7 @@ fn a_server_that_wants_bare_tags_works_and_one_that_refuses_every_tag_is_not_mov
 fn a_missing_permission_is_named_at_the_start() {
     let (fleet, server) = (Fleet::new(), Server::start());
     let new = Machine::new(&fleet, &server, "new");
-    for (denied, permission) in
-        [("list-type", "s3:ListBucket"), ("?delete", "s3:DeleteObject"), ("PUT", "s3:PutObject")]
+    for (denied, permission) in [("list-type", "s3:ListBucket"), ("DELETE", "s3:DeleteObject"), ("PUT", "s3:PutObject")]
     {
         new.proxy.set(move |request| if request.contains(denied) { Fate::Refuse("403 Forbidden") } else { Fate::Pass });
         fails(new.command("init").args(["--state", STATE]), permission);
@@ -95,4 +100,50 @@ fn a_profile_is_refused_by_name_and_does_not_stop_a_publication_without_the_stor
     publish.env_remove("AWS_ACCESS_KEY_ID").env_remove("AWS_SECRET_ACCESS_KEY").env("AWS_PROFILE", "fleet");
     fails(&mut publish, "AWS_PROFILE is set");
     succeeds(publish.arg("--without-store"));
+}
+
+#[test]
+#[ignore = "needs weed"]
+fn old_files_are_removed_from_a_server_that_deletes_no_batches() {
+    let (fleet, server, deleted) = (Fleet::new(), Server::start(), Arc::new(Mutex::new(Vec::new())));
+    let (first, noted) = (Machine::first(&fleet, &server), deleted.clone());
+    first.proxy.set(move |request| {
+        let name = request.strip_prefix("DELETE /fleet/issuer/").and_then(|rest| rest.split_once('?'));
+        noted.lock().unwrap().extend(name.map(|(name, _)| name.to_owned()));
+        if request.starts_with("POST") { Fate::Refuse("501 Not Implemented") } else { Fate::Pass }
+    });
+    for edit in 0..=KEPT_VERSIONS as u64 + 2 {
+        first.publish("list", &noise(100, edit));
+    }
+    let deleted = deleted.lock().unwrap().clone();
+    assert!(deleted.iter().any(|name| name.ends_with(".bundle")), "{deleted:?}");
+    // A file that was not really removed would be listed, and deleted, again by the next publication.
+    assert_eq!(deleted.iter().collect::<BTreeSet<_>>().len(), deleted.len(), "{deleted:?}");
+}
+
+#[test]
+#[ignore = "needs weed and faketime"]
+fn a_machine_whose_clock_is_fast_dates_nothing_ahead_of_the_bucket() {
+    let (fleet, server) = (Fleet::new(), Server::start());
+    let first = Machine::first(&fleet, &server);
+    let fast = |command: &mut Command| {
+        let library = format!("/usr/lib/{}-linux-gnu/faketime/libfaketimeMT.so.1", std::env::consts::ARCH);
+        assert!(fs::exists(&library).unwrap(), "install faketime");
+        succeeds(command.env("LD_PRELOAD", library).env("FAKETIME", "+280").env("FAKETIME_DONT_FAKE_MONOTONIC", "1"))
+    };
+    let (parcel, now_ms) = (fleet.path("parcel"), || UNIX_EPOCH.elapsed().unwrap().as_millis() as i64);
+    let began_ms = now_ms() - 10;
+    fast(&mut first.command("rotate"));
+    fast(&mut first.publishing("list", b"deny 17"));
+    fast(first.command("export").arg(&parcel));
+    // The bucket's date is known to a second, and to the time that an answer took.
+    let span = began_ms..2 * now_ms() - began_ms + 1_000;
+
+    let trust = Trust::from_json(&fs::read_to_string(first.dir.join("trust.json")).unwrap()).unwrap();
+    let mut dates = vec![trust.root().issued];
+    for statement in Parcel::from_bytes(&fs::read(parcel).unwrap()).unwrap().statements {
+        dates.extend(trust.verify_release(&statement).map(|release| release.issued));
+        dates.extend(trust.verify_heartbeat(&statement).map(|heartbeat| heartbeat.time));
+    }
+    assert!(dates.len() == 3 && dates.iter().all(|date| span.contains(&date.unix_ms())), "{dates:?} in {span:?}");
 }

@@ -1,10 +1,44 @@
 //! Setting up the S3 client. It contacts only hosts that the operator has named.
 
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use driftcast_store::locked;
+use http::{Method, StatusCode};
 use object_store::aws::AmazonS3ConfigKey::{self, *};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::{ClientConfigKey, RetryConfig};
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService, ReqwestConnector,
+};
+use object_store::path::Path;
+use object_store::signer::Signer;
+use object_store::{ClientConfigKey, ClientOptions, Error, RetryConfig};
 
 use super::clock::Clock;
+
+/// A signed request must outlast any difference of clocks that the server allows.
+const SIGNATURE_LIFE: Duration = Duration::from_secs(3_600);
+
+/// The library's client, and the HTTP client under it.
+#[derive(Debug)]
+pub struct Client {
+    pub s3: AmazonS3,
+    http: HttpClient,
+}
+
+impl Client {
+    /// The library deletes only in batches, which some servers lack.
+    pub async fn delete(&self, path: &Path) -> object_store::Result<()> {
+        let failed = |cause: &dyn ToString| Error::Generic { store: "S3", source: cause.to_string().into() };
+        let url = self.s3.signed_url(Method::DELETE, path, SIGNATURE_LIFE).await?;
+        let request = http::Request::delete(url.as_str()).body(HttpRequestBody::empty());
+        let answer = self.http.execute(request.map_err(|error| failed(&error))?).await;
+        match answer.map_err(|error| failed(&error))?.status() {
+            status if status.is_success() || status == StatusCode::NOT_FOUND => Ok(()),
+            status => Err(failed(&format!("{path} was not deleted: {status}"))),
+        }
+    }
+}
 
 /// The settings in the `AWS_*` variables, or what is wrong with them.
 pub fn from_env() -> Result<AmazonS3Builder, String> {
@@ -39,7 +73,7 @@ fn complaint(builder: &AmazonS3Builder, has_profile: bool) -> Option<String> {
 }
 
 /// A client for `bucket` whose answers set `clock`.
-pub fn build(builder: AmazonS3Builder, bucket: &str, clock: &Clock) -> Result<AmazonS3, String> {
+pub fn build(builder: AmazonS3Builder, bucket: &str, clock: &Clock) -> Result<Client, String> {
     let endpoint = [S3Endpoint, Endpoint].iter().find_map(|key| builder.get_config_value(key));
     if let Some(endpoint) = &endpoint {
         // The library panics on its first request to an address that it cannot parse.
@@ -48,16 +82,53 @@ pub fn build(builder: AmazonS3Builder, bucket: &str, clock: &Clock) -> Result<Am
             return Err(format!("AWS_ENDPOINT_URL must have the form https://HOST[:PORT], and is {endpoint:?}"));
         }
     }
-    builder
+    let connector = Connector { clock: clock.clone(), last: Arc::default() };
+    let s3 = builder
         .with_bucket_name(bucket)
         // Each request has a limit of its own, which depends on its size.
-        .with_config(Client(ClientConfigKey::Timeout), "1day")
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day")
         .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
         // Other S3 clients take an `http://` endpoint as meant.
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
-        .with_http_connector(clock.clone())
+        .with_http_connector(connector.clone())
         .build()
-        .map_err(|error| error.to_string())
+        .map_err(|error| error.to_string())?;
+    let http = locked(&connector.last).take().expect("the builder makes the bucket's own HTTP client last");
+    Ok(Client { s3, http })
+}
+
+/// Makes HTTP clients as the library would, with the operator's settings, and keeps the last.
+#[derive(Clone, Debug)]
+struct Connector {
+    clock: Clock,
+    last: Arc<Mutex<Option<HttpClient>>>,
+}
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        let dated = Dated { client: ReqwestConnector::default().connect(options)?, clock: self.clock.clone() };
+        Ok(locked(&self.last).insert(HttpClient::new(dated)).clone())
+    }
+}
+
+/// A client that shows each answer's date to the clock.
+#[derive(Debug)]
+struct Dated {
+    client: HttpClient,
+    clock: Clock,
+}
+
+#[async_trait::async_trait]
+impl HttpService for Dated {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let asked = Instant::now();
+        let answer = self.client.execute(request).await?;
+        let date = answer.headers().get(http::header::DATE).and_then(|date| date.to_str().ok());
+        if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
+            self.clock.hear(date, asked, Instant::now());
+        }
+        Ok(answer)
+    }
 }
 
 #[cfg(test)]

@@ -5,10 +5,6 @@ use std::time::{Duration, Instant, SystemTime};
 
 use driftcast_core::Timestamp;
 use driftcast_store::locked;
-use object_store::ClientOptions;
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
-};
 
 /// A date is rounded down to this.
 const RESOLUTION: Duration = Duration::from_secs(1);
@@ -29,37 +25,11 @@ impl Clock {
     }
 
     /// The server wrote `date` between `asked` and `answered`.
-    fn hear(&self, date: SystemTime, asked: Instant, answered: Instant) {
+    pub fn hear(&self, date: SystemTime, asked: Instant, answered: Instant) {
         let latest = date + RESOLUTION + (answered - asked);
         // A slow answer says little, so an earlier bound stays while it agrees. Its margin covers the two clocks' drift.
         let earlier = self.latest_at(answered).filter(|earlier| *earlier >= date + RESOLUTION);
         *locked(&self.0) = Some((answered, earlier.map_or(latest, |earlier| earlier.min(latest))));
-    }
-}
-
-impl HttpConnector for Clock {
-    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Dated { client: ReqwestConnector::default().connect(options)?, clock: self.clone() }))
-    }
-}
-
-/// A client that shows each answer to the clock.
-#[derive(Debug)]
-struct Dated {
-    client: HttpClient,
-    clock: Clock,
-}
-
-#[async_trait::async_trait]
-impl HttpService for Dated {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Instant::now();
-        let answer = self.client.execute(request).await?;
-        let date = answer.headers().get(http::header::DATE).and_then(|date| date.to_str().ok());
-        if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
-            self.clock.hear(date, asked, Instant::now());
-        }
-        Ok(answer)
     }
 }
 

@@ -11,12 +11,13 @@ use std::time::Duration;
 use driftcast_core::{Bytes, Timestamp};
 use driftcast_store::locked;
 use futures_util::{StreamExt, TryStreamExt, stream};
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
 
+use self::client::Client;
 use self::clock::Clock;
 use super::{Head, Store};
 use crate::{IssuerError, Result};
@@ -32,7 +33,7 @@ const SLOWEST_BYTES_PER_S: u64 = 4_000;
 /// Some servers take seconds to refuse the loser of a race, so an unanswered swap looks at the head after this long.
 const SWAP_PATIENCE: Duration = Duration::from_millis(250);
 /// About what one object takes in a listing or in a request to delete it.
-const LISTED_BYTES: usize = 400;
+const LISTED_BYTES: usize = 600;
 /// More objects than a class keeps.
 const MOST_LISTED: usize = 250;
 const REQUESTS_AT_ONCE: usize = 8;
@@ -42,7 +43,7 @@ pub struct Bucket {
     address: String,
     prefix: Path,
     /// Bad settings fail each request and not the opening, so that they cannot stop a publication without the store.
-    client: std::result::Result<AmazonS3, String>,
+    client: std::result::Result<Client, String>,
     clock: Clock,
     runtime: Runtime,
     /// Spares the download of a head that has not changed.
@@ -92,7 +93,7 @@ impl Bucket {
         IssuerError::Unavailable { address: self.address(), cause: cause.to_string() }
     }
 
-    fn client(&self) -> Result<&AmazonS3> {
+    fn client(&self) -> Result<&Client> {
         self.client.as_ref().map_err(|cause| self.unavailable(cause))
     }
 
@@ -116,7 +117,7 @@ impl Bucket {
         let silence = async {
             sleep(ANSWER_LIMIT / 2).await;
             // This request queues behind the transfer, so it has longer than others.
-            while timeout(3 * ANSWER_LIMIT, client.head(&probe)).await.is_ok() {
+            while timeout(3 * ANSWER_LIMIT, client.s3.head(&probe)).await.is_ok() {
                 sleep(ANSWER_LIMIT).await;
             }
         };
@@ -135,7 +136,7 @@ impl Bucket {
         &self,
         bytes: usize,
         permission: &str,
-        work: impl AsyncFn(&AmazonS3) -> object_store::Result<T>,
+        work: impl AsyncFn(&Client) -> object_store::Result<T>,
     ) -> Result<T> {
         for _ in 0..2 {
             if let Some(done) = self.transfer(bytes, work(self.client()?)).await? {
@@ -150,7 +151,7 @@ impl Bucket {
         // Without the right to list, S3 refuses to say that an object is missing.
         let permission = "s3:GetObject and s3:ListBucket";
         let options = GetOptions::new().with_if_none_match(known.and_then(|known| known.tag.clone()));
-        let ask = async |client: &AmazonS3| Ok(client.get_opts(&self.path(name), options.clone()).await);
+        let ask = async |client: &Client| Ok(client.s3.get_opts(&self.path(name), options.clone()).await);
         let found = match self.twice(0, permission, ask).await? {
             Err(Error::NotModified { .. }) => return Ok(known.cloned()),
             Err(Error::NotFound { .. }) => return Ok(None),
@@ -165,7 +166,7 @@ impl Bucket {
     async fn put_if(&self, name: &str, old: Option<&str>, bytes: &Bytes) -> Result<bool> {
         let update = |tag: &str| PutMode::Update(UpdateVersion { e_tag: Some(tag.into()), version: None });
         let (path, mode) = (self.path(name), old.map_or(PutMode::Create, update));
-        let put = self.client()?.put_opts(&path, bytes.clone().into(), mode.into());
+        let put = self.client()?.s3.put_opts(&path, bytes.clone().into(), mode.into());
         match self.transfer(bytes.len(), put).await?.ok_or_else(|| self.no_answer())? {
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
             put => put.map(|_| true).map_err(|error| self.failed(error, "s3:PutObject")),
@@ -284,22 +285,22 @@ impl Store for Bucket {
         let total_bytes = files.iter().map(|(_, bytes)| bytes.len()).sum();
         self.runtime.block_on(self.twice(total_bytes, "s3:PutObject", async |client| {
             let put = async |(name, bytes): &(String, Bytes)| {
-                client.put(&self.path(name), bytes.clone().into()).await.map(drop)
+                client.s3.put(&self.path(name), bytes.clone().into()).await.map(drop)
             };
             stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
         }))
     }
 
     fn list(&self, dir: &str) -> Result<Vec<String>> {
-        let list = async |client: &AmazonS3| client.list_with_delimiter(Some(&self.path(dir))).await;
+        let list = async |client: &Client| client.s3.list_with_delimiter(Some(&self.path(dir))).await;
         let found = self.runtime.block_on(self.twice(MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list))?;
         Ok(found.objects.iter().filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
     }
 
     fn remove(&self, names: &[String]) -> Result<()> {
         self.runtime.block_on(self.twice(names.len() * LISTED_BYTES, "s3:DeleteObject", async |client| {
-            let paths: Vec<_> = names.iter().map(|name| Ok(self.path(name))).collect();
-            client.delete_stream(stream::iter(paths).boxed()).try_for_each(async |_| Ok(())).await
+            let delete = async |name: &String| client.delete(&self.path(name)).await;
+            stream::iter(names).map(delete).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
         }))
     }
 }
