@@ -22,7 +22,7 @@ from checker.record import Event, Recorder, load
 from checker.run import Run
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-UNSHARE = ["unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
+UNSHARE = ["setpriv", "--pdeathsig=KILL", "unshare", "--mount", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 
 def counts(names: list[str]) -> str:
@@ -40,7 +40,8 @@ def judge(events: list[Event]) -> bool:
     for claim in CLAIMS:
         found = list(claim(history))
         print(f"{'BROKEN' if found else 'holds '}  {claim.__name__}" + (f", {len(found)} times" if found else ""))
-        for complaint, evidence in found[:3]:
+        # One fault is read many times over, so the examples are spread out.
+        for complaint, evidence in found[:: len(found) // 3 + 1]:
             print(f"        {complaint}: {evidence}")
         holds &= not found
     if not holds:
@@ -50,13 +51,13 @@ def judge(events: list[Event]) -> bool:
     return not missed
 
 
-def play(program: Path, earlier: Path | None, folder: Path, seed: int, duration_s: float) -> None:
+def play(program: Path, earlier: Path | None, folder: Path, seed: int, duration_s: float, has_bucket: bool) -> None:
     # Out of the caller's job control, which may hang up on a daemon that it finds paused.
     os.setsid()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     # Otherwise a busy thread keeps the air waiting for 5 ms at each frame.
     sys.setswitchinterval(0.0005)
-    Run(Site(program, folder, Recorder(folder / "record.jsonl"), earlier), seed).play(duration_s)
+    Run(Site(program, folder, Recorder(folder / "record.jsonl"), earlier), seed, has_bucket).play(duration_s)
 
 
 def main() -> int:
@@ -65,6 +66,7 @@ def main() -> int:
     parser.add_argument("--duration", type=float, default=120, metavar="SECONDS", help="how long the faults go on")
     parser.add_argument("--program", type=Path, help="the driftcast binary; by default it is built")
     parser.add_argument("--earlier", type=Path, help="an earlier release's binary, to start from and to run beside")
+    parser.add_argument("--bucket", action="store_true", help="run two issuer machines that share SeaweedFS's S3 server")
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and disks of a run that passes too")
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="check an earlier run's record.jsonl")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
@@ -72,12 +74,14 @@ def main() -> int:
     if options.judge:
         return 0 if judge(load(options.judge)) else 1
     if options.inside:
-        play(options.program, options.earlier, options.inside, options.seed, options.duration)
+        play(options.program, options.earlier, options.inside, options.seed, options.duration, options.bucket)
         return 0
     if os.geteuid() != 0:
         parser.error("it needs root, to mount the disks whose power it cuts")
     if not LIBRARY.exists():
         parser.error("it needs Debian's faketime, to move the daemons' clocks")
+    if options.bucket and not shutil.which("weed"):
+        parser.error("--bucket needs SeaweedFS's weed")
     if not options.program:
         subprocess.run(["cargo", "build", "--release", "--locked", "-p", "driftcast"], cwd=REPOSITORY, check=True)
     program = options.program or Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"), "release/driftcast")

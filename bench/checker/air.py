@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 from check_vectors import h, uint
 
-from .record import ISSUER
+from .record import ISSUER, STANDBY
 from .tap import HAS_LINK, HEAD, NONCE_BYTES, SIGNED_AT, Tap
 
 LOOPBACK, GROUP = "127.0.0.1", "239.255.74.1"
@@ -101,7 +101,7 @@ class Air:
                         self.forward(key.data, frame)
 
     def forward(self, route: Route, frame: bytes) -> None:
-        if route.sender == ISSUER:
+        if route.sender in (ISSUER, STANDBY):
             self.tap.hear(frame, time.time())
             self.issuer_wire_bytes += len(frame) * route.is_wire
         if len(self.kept) < KEPT_FRAMES:

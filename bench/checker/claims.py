@@ -1,13 +1,16 @@
 """The claims of docs/checking.md. Each is a function of the record alone, and yields what contradicts it."""
 
+import math
+import re
 from bisect import bisect_left
 from collections.abc import Callable, Iterator
-from itertools import accumulate, pairwise
+from itertools import accumulate, combinations, pairwise
 from typing import Any
 
 from .air import BUDGET_BYTES, STAMP_BITS
-from .office import IN_DOUBT, OVERTAKEN
-from .record import ISSUER, Event, group
+from .knowledge import FOLLOW_S, Knowledge, is_urgent
+from .office import IN_DOUBT, NO_KEY, NO_STORE, OVERTAKEN
+from .record import BUCKET, ISSUER, STANDBY, WITNESS, Event, group
 
 # Signed times are in centiseconds.
 TICK_S = 0.02
@@ -16,10 +19,11 @@ CLOCK_STEP_S = 1.0
 # A write that a full disk refused is tried again within this time.
 RETRY_S = 2.0
 DAY_S = 86_400
+ISSUERS = (ISSUER, STANDBY)
 # After these faults a budget's file is older than its spending, or gone.
 LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
-# After these a device's disks no longer show what it had, or an issuer's what it signed.
-FORGET = ("wipe_all", "restore_without_floor", "rebuild", "restore_with_floor")
+# After these a device's disks no longer show what it had.
+FORGET = ("wipe_all", "restore_without_floor")
 # After these a device may not remember how its clock has moved.
 LOSE_CLOCK = (*LOSE_BUDGET, "corrupt", "corrupt_running", "full_disk")
 
@@ -31,7 +35,8 @@ class History:
         self.of = group(sorted(events, key=lambda event: event["t1"]), "kind")
         self.acked = [publish for publish in self.of["publish"] if publish["code"] == 0]
         self.submitted = {(publish["cls"], publish["sha"]): publish for publish in self.of["publish"]}
-        self.releases = {(release["cls"], release["version"]): release for release in self.of["signed"]}
+        self.releases = {(one["cls"], one["version"], one["sha"]): one for one in self.of["signed"]}
+        self.knowledge = Knowledge(self.of)
         self.bundles = group(self.of["signed"], "cls", "sha")
         self.damage = group(self.of["damage"], "node")
         self.reads = [read for read in self.of["read"] if read["sha"]] + list(self.hook_files())
@@ -57,18 +62,28 @@ class History:
         faults = (fault for fault in self.of["fault"] if fault["node"] == node and fault["name"] in names)
         return any(since < fault["t1"] and fault["t0"] < by for fault in faults)
 
-    def is_unguided(self, first: Event, second: Event) -> bool:
-        """Whether a device forgot everything between two reads, and a clock could make a replay look fresh."""
-        node, by = second["node"], second["t1"]
-        leads_s = [-one["error_s"] for one in self.wrong_clocks((node,), by)]
-        # No run lasts until a date that is a day ahead.
-        leads_s += [one["error_s"] for one in self.wrong_clocks((ISSUER,), by) if one["error_s"] < DAY_S]
-        return self.suffered(node, FORGET, first["t0"], by) and any(lead_s > 0 for lead_s in leads_s)
+    def may_take_replay(self, first: Event, second: Event) -> bool:
+        """Whether a device forgot everything between two reads, and an old statement could look fresh after that.
 
-    def signed_blind(self, first: Event, later: Event) -> bool:
-        """Whether the issuer forgot everything between two publications, of which the first was ahead of its clock."""
-        is_ahead = first["version"] % 2**40 / 100 > later["t0"] or self.wrong_clocks((ISSUER,), later["t1"])
-        return bool(is_ahead) and self.suffered(ISSUER, FORGET, first["t0"], later["t1"])
+        Its own clock must have been slow then, or an issuer's must have dated statements into that time.
+        """
+        node, by = second["node"], second["t1"]
+        wipes = [one["t0"] for one in self.of["fault"] if one["node"] == node and one["name"] in FORGET and first["t0"] < one["t1"]]
+        if (since := min(wipes, default=by)) >= by:
+            return False
+        fast = (one for one in self.knowledge.clock_errors(ISSUERS) if one["error_s"] > 0)
+        is_dated_then = any(one["t0"] + one["error_s"] < by + CLOCK_STEP_S and since < one["t1"] + one["error_s"] for one in fast)
+        return is_dated_then or min(self.knowledge.errors_during(node, since, by)) < 0
+
+    def is_earlier_build(self, read: Event) -> bool:
+        upgrades = (one["t1"] for one in self.of["upgraded"] if one["node"] == read["node"])
+        return bool(self.of["site"][0]["has_earlier"]) and read["t0"] < min(upgrades, default=math.inf) + FOLLOW_S
+
+    def published_as(self, shown: Event) -> Iterator[Event]:
+        """The publications whose bundles were signed with the version that an issuer's status shows."""
+        logged = ((cls, version, sha) for log in self.of["log"] for cls, version, sha in log["entries"])
+        shas = {sha for cls, version, sha in [*self.releases, *logged] if (cls, version) == (shown["cls"], shown["version"])}
+        return (publish for sha in shas if (publish := self.submitted.get((shown["cls"], sha))))
 
     def tampering(self, read: Event) -> Event | None:
         """The checker's own change to a file, if that is what was read from it."""
@@ -76,13 +91,14 @@ class History:
         return next((one for one in damage if one["sha"] == read["sha"]), None)
 
     def final(self, via: str) -> Iterator[tuple[Event, Event]]:
-        """For every class of every device, the last read at the end, and the highest version that was signed."""
-        end, signed = self.of["end"][0]["t1"], group(self.of["signed"] + self.acked, "cls")
+        """For every class of every device, the last read at the end, and what the issuer then calls the newest."""
+        end, verdicts = self.of["end"][0]["t1"], {shown["cls"]: shown for shown in self.of["verdict"]}
+        newest = {cls: shown | {"shas": [one["sha"] for one in self.published_as(shown)]} for cls, shown in verdicts.items()}
         reads = group((r for r in self.of["read"] if r["via"] == via and (via == "hook" or r["t0"] > end)), "node", "cls")
         for device in self.of["device"]:
             for cls in device["classes"]:
                 last = reads[device["node"], cls] or [{"node": device["node"], "cls": cls, "via": via, "sha": None}]
-                yield last[-1], max(signed[cls], key=lambda release: release["version"])
+                yield last[-1], newest[cls]
 
 
 def only_signed_bytes(history: History) -> Faults:
@@ -113,24 +129,63 @@ def never_backward(history: History) -> Faults:
             for read in (read for read in reads if read["via"] in vias):
                 count = bisect_left(ends, read["t0"])
                 is_older = count and max(history.versions(read)) < min(history.versions(highest[count - 1]))
-                if is_older and not history.is_unguided(highest[count - 1], read):
+                if is_older and not history.may_take_replay(highest[count - 1], read):
                     yield "an older version after a newer one", (highest[count - 1], read)
 
 
 def urgent_stands(history: History) -> Faults:
     """By content, whatever the versions say. No two publications have the same bytes."""
+    knowledge = history.knowledge
+
+    def is_defenceless(held: Event, read: Event) -> bool:
+        """Until the issuer has merged a conflict, only a device that remembers can refuse its loser, in one epoch."""
+        signed = (release for one in (held, read) for release in history.bundles[one["cls"], one["sha"]])
+        epochs = {release["version"] >> 40 for release in signed if release["t0"] < read["t1"]}
+        has_forgotten = history.suffered(read["node"], FORGET, held["t0"], read["t1"])
+        return len(epochs) > 1 or has_forgotten or history.is_earlier_build(read)
+
     files = (read for read in history.reads if read["via"] == "active" and not history.tampering(read))
     for reads in group((read for read in files if "told" not in read), "node", "cls").values():
         held: tuple[Event, Event] | None = None
         for read in reads:
             if not (publish := history.submitted.get((read["cls"], read["sha"]))):
                 continue
-            if held and held[0]["t1"] < read["t0"] and publish.get("begun_by", publish["t1"]) < held[1]["t0"]:
-                signed = publish | {"version": min(history.versions(read), default=0)}
-                if not history.is_unguided(held[0], read) and not history.signed_blind(signed, held[1]):
-                    yield "an earlier publication replaced an urgent one", (held[1], read)
-            elif publish["code"] == 0 and "--urgent" in publish["flags"]:
+            if held and held[0]["t1"] < read["t0"] and not knowledge.may_replace(publish, held[1]):
+                is_conflict = not knowledge.are_in_order(publish, held[1])
+                if not history.may_take_replay(held[0], read) and not (is_conflict and is_defenceless(held[0], read)):
+                    yield "an urgent bundle gave way to one that did not know of it", (held[1], publish, read)
+            elif publish["code"] == 0 and is_urgent(publish):
                 held = read, publish
+
+
+def merges_keep_urgent(history: History) -> Faults:
+    """What the issuer gives a class, once its machines have had the time to hear each other and the fleet."""
+    knowledge, acked = history.knowledge, group(history.acked, "cls")
+    for shown in history.of["merged"] + history.of["verdict"]:
+        for publish in (one for one in acked[shown["cls"]] if one["t1"] < shown["t0"]):
+            for winner in history.published_as(shown) if knowledge.keepers(publish, shown["t1"]) else []:
+                if is_urgent(publish) and not knowledge.may_replace(winner, publish):
+                    yield "an urgent bundle lost to one that did not know of it", (publish, winner, shown)
+                if winner["t1"] < publish["t0"] and knowledge.are_in_order(winner, publish):
+                    yield "a bundle lost to one that it had replaced", (publish, winner, shown)
+
+
+def conflicts_are_loud(history: History) -> Faults:
+    knowledge, acked = history.knowledge, group(history.acked, "cls")
+    for shown in (shown for shown in history.of["merged"] if not (shown["code"] and shown["is_doubted"])):
+        earlier = [publish for publish in acked[shown["cls"]] if publish["t1"] < shown["t0"]]
+        for pair in combinations(earlier[-2:], 2):
+            # One that every issuer has forgotten survives if it reached the device that suffers no fault.
+            witnessed = {read["sha"] for read in history.statuses if read["node"] == WITNESS}
+            survive = all(knowledge.keepers(one, shown["t1"]) or one["sha"] in witnessed for one in pair)
+            if survive and knowledge.are_concurrent(*pair):
+                yield "status does not fail on a conflict", (*pair, shown)
+    for shown in history.of["verdict"]:
+        if shown["code"] or shown["is_doubted"]:
+            yield "status fails after the operator has done what it asks", shown
+    for same in group(history.of["republished"], "cls").values():
+        if len(same) > len(history.of["device"]):
+            yield "publishing again does not settle the class", same[-1]
 
 
 def atomic_and_durable(history: History) -> Faults:
@@ -156,9 +211,9 @@ def damage_is_withdrawn(history: History) -> Faults:
 
 def honest_version(history: History) -> Faults:
     for read in history.reads:
-        if read.get("version") and history.releases.get((read["cls"], read["version"]), {}).get("sha") != read["sha"]:
+        if read.get("version") and (read["cls"], read["version"], read["sha"]) not in history.releases:
             yield "no release has this version and hash", read
-    known = set(history.releases) | {(publish["cls"], publish["version"]) for publish in history.acked}
+    known = {(one["cls"], one["version"]) for one in history.of["signed"] + history.acked}
     unanswered = {publish["cls"] for publish in history.of["publish"] if publish["code"]}
     for read in history.statuses:
         if (read["state"] == "current") != (read["newest"] == read["version"]):
@@ -168,17 +223,26 @@ def honest_version(history: History) -> Faults:
 
 
 def honest_age(history: History) -> Faults:
+    def is_known(publish: Event, by: float) -> bool:
+        """A machine cannot know what the other has published without the bucket, or what the bucket has lost."""
+        return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(publish, by)
+
     acked = group(history.acked, "cls")
     for signed in history.of["signed"]:
         if publish := history.submitted.get((signed["cls"], signed["sha"])):
-            errors_s = [0, *(one["error_s"] for one in history.wrong_clocks((ISSUER,), publish["t1"]))]
-            if not any(publish["t0"] - TICK_S <= signed["issued"] - error_s <= publish["t1"] for error_s in errors_s):
-                yield "the signed issue time is not when it was published", signed
+            errors_s = history.knowledge.errors_during(publish["node"], publish["t0"], publish["t1"])
+            spans = [(publish["t0"] + error_s, publish["t1"] + error_s) for error_s in errors_s]
+            if BUCKET in history.knowledge.places(publish) and not history.is_earlier_build(publish):
+                # The bucket's clock is right, and can be read to within a second and a round trip.
+                latest = 2 * publish["t1"] - publish["t0"] + CLOCK_STEP_S
+                spans = [(min(first, publish["t0"]), min(last, latest)) for first, last in spans]
+            if not any(first - TICK_S <= signed["issued"] <= last for first, last in spans):
+                yield "the signed issue time is not when it was published", (publish, signed)
     for read in history.statuses:
-        own, issuers = (history.wrong_clocks((node,), read["t1"]) for node in (read["node"], ISSUER))
+        own, issuers = (history.wrong_clocks(nodes, read["t1"]) for nodes in ((read["node"],), ISSUERS))
         # An issuer whose clock is slow tells devices nothing that theirs do not.
         issuers = [one for one in issuers if one["error_s"] > 0]
-        release, is_exact = history.releases.get((read["cls"], read["version"])), not own and not issuers
+        release, is_exact = history.releases.get((read["cls"], read["version"], read["sha"])), not own and not issuers
         if is_exact and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
         if not release or (own and history.suffered(read["node"], LOSE_CLOCK, own[0]["t0"], read["t1"])):
@@ -192,16 +256,19 @@ def honest_age(history: History) -> Faults:
             lead_s = max([0, *(one["error_s"] for one in issuers)]) + (TICK_S if is_exact else CLOCK_STEP_S)
             confirmed = read["t0"] - read["confirmed_age_s"] - lead_s
             for later in acked[read["cls"]]:
-                if later["version"] > read["version"] and later["t1"] < confirmed:
+                if later["version"] > read["version"] and later["t1"] < confirmed and is_known(later, read["t1"]):
                     yield "confirmed as the newest after it was superseded", (later, read)
 
 
 def converges(history: History) -> Faults:
     for via in ("active", "status", "api-bundle"):
         for read, newest in history.final(via):
-            is_newest = read["sha"] == newest["sha"] and read.get("version", newest["version"]) == newest["version"]
+            is_newest = read["sha"] in newest["shas"] and read.get("version", newest["version"]) == newest["version"]
             if not is_newest or read.get("state", "current") != "current":
                 yield "not the newest version at the end", (newest, read)
+    for same in group(history.of["verdict"], "cls").values():
+        if len({shown["version"] for shown in same}) > 1:
+            yield "the issuer's machines disagree at the end", same
     # The end comes later than the limit, by as long as the later stages take.
     yield from (("not within ten minutes", settled) for settled in history.of["settled"] if settled["late"])
 
@@ -261,34 +328,60 @@ def nothing_crashes(history: History) -> Faults:
 
 def no_version_signed_twice(history: History) -> Faults:
     logged = [{"cls": c, "version": v, "sha": sha} for log in history.of["log"] for c, v, sha in log["entries"]]
+
+    def is_blind(first: Event | None, later: Event | None) -> bool:
+        """Whether `later` may not have known of `first`, while its own clock had not passed that version."""
+        if not first or not later or history.knowledge.are_in_order(first, later):
+            return False
+        clock = later["t0"] + min(history.knowledge.errors_during(later["node"], later["t0"], later["t1"]))
+        return not first["version"] or bool(clock <= first["version"] % 2**40 / 100 + TICK_S)
+
     for same in group(history.of["signed"] + history.acked + logged, "cls", "version").values():
-        if len({one["sha"] for one in same}) > 1 or len({one["body"] for one in same if "body" in one}) > 1:
+        pairs = combinations((history.submitted.get((same[0]["cls"], sha)) for sha in {one["sha"] for one in same}), 2)
+        has_twins = any(not is_blind(one, other) and not is_blind(other, one) for one, other in pairs)
+        bodies = group((one for one in same if "body" in one), "sha").values()
+        if has_twins or any(len({one["body"] for one in alike}) > 1 for alike in bodies):
             yield "two releases have one version", same[:3]
     for publishes in group(history.acked, "cls").values():
         for later in publishes:
             higher = (one for one in publishes if one["t1"] < later["t0"] and one["version"] >= later["version"])
-            if any(not history.signed_blind(first, later) for first in higher):
-                yield "a later publication has a lower version", later
+            if first := next((first for first in higher if not is_blind(first, later)), None):
+                yield "a later publication has a lower version", (first, later)
 
 
 def publications_stand(history: History) -> Faults:
-    faults = [fault for fault in history.of["fault"] if fault["node"] == ISSUER]
+    faults = [fault for fault in history.of["fault"] if fault["node"] in ISSUERS]
+    outages = [cut for cut in history.of["cut"] if cut["of"] == BUCKET] + [f for f in faults if f["name"] == "flaky_bucket"]
     for publish in history.of["publish"]:
-        during = {fault["name"] for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]}
+        during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]
         rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
         overlaps = any(other["t0"] < publish["t1"] and publish["t0"] < other["t1"] for other in rivals)
-        is_told_why = (overlaps and OVERTAKEN in publish["error"]) or ("begun_by" in publish and IN_DOUBT in publish["error"])
-        if publish["code"] == 1 and not is_told_why and not during & {"full_disk", "power_cut"}:
+        # News of a publication that was made apart may arrive in the middle of the command.
+        named = [publish | {"version": int(version)} for version in re.findall(r"as version (\d+)", publish["error"])]
+        apart = (one for shown in named for one in history.published_as(shown))
+        causes = {
+            OVERTAKEN: overlaps or any(not history.knowledge.are_in_order(one, publish) for one in apart),
+            IN_DOUBT: "begun_by" in publish,
+            NO_STORE: BUCKET in history.knowledge.places(publish)
+            and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),
+            NO_KEY: history.knowledge.has_bucket and any(re.search("rotat|revoke", fault["name"]) for fault in during),
+        }
+        is_told_why = any(holds and words in publish["error"] for words, holds in causes.items())
+        has_disk = not any(one["node"] == publish["node"] and one["name"] in ("full_disk", "power_cut") for one in during)
+        if publish["code"] == 1 and not is_told_why and has_disk:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:
             yield "the reply has another hash", publish
+
+
+def decisions_survive(history: History) -> Faults:
     for log in history.of["log"]:
-        since = max((one["t1"] for one in history.damage[ISSUER] if one["t0"] < log["t1"]), default=0)
         entries = {tuple(entry) for entry in log["entries"]}
-        for publish in history.acked:
-            is_due = since < publish["t0"] and publish["t1"] < log["t0"]
+        for publish in (publish for publish in history.acked if publish["t1"] < log["t0"]):
+            keepers = history.knowledge.keepers(publish, log["t1"])
+            is_due = keepers if publish["cls"] in log["merged"] else keepers & {log["node"], BUCKET}
             if is_due and (publish["cls"], publish["version"], publish["sha"]) not in entries:
-                yield "acknowledged, but not in the log", publish
+                yield f"acknowledged, but not in the log of {log['node']}", publish
 
 
 def issuer_ignores_fleet(history: History) -> Faults:
@@ -304,6 +397,9 @@ CLAIMS: list[Claim] = [
     only_signed_bytes,
     never_backward,
     urgent_stands,
+    merges_keep_urgent,
+    conflicts_are_loud,
+    decisions_survive,
     atomic_and_durable,
     damage_is_withdrawn,
     honest_version,

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import Any
 
 from .machine import Machine, Site
+from .office import STREAMS
 
 HOOK = """#!/bin/sh
 unset LD_PRELOAD
@@ -114,12 +115,14 @@ class Device(Machine):
         measured = 0.0
         while not stop.wait(0.02):
             with self.in_use():
-                for cls in self.classes if self.booted else []:
+                is_due = time.time() > measured + 0.25
+                # The quiet classes are looked at less often, to leave the processor to the air.
+                for cls in self.classes[: None if is_due else len(STREAMS)] if self.booted else []:
                     identity = (self.life, *self.identity(cls))
                     if seen.get(cls) != identity:
                         seen[cls] = identity
                         self.read_active(cls)
-                if time.time() > measured + 0.25 and (files := self.steady_files()):
+                if is_due and (files := self.steady_files()):
                     measured = time.time()
                     self.record.add("stored", node=self.name, bytes=sum(files.values()))
 

@@ -4,9 +4,10 @@ from collections.abc import Iterator
 
 from . import claims
 from .claims import Claim, History
-from .record import Event
+from .record import AIR, BUCKET, ISSUER, STANDBY, Event
 
-NOBODYS = "0" * 64
+NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
+READINGS = ("read", "counters", "budget", "stored")
 
 
 def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
@@ -22,7 +23,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     old = next(r for r in history.of["signed"] if r["cls"] == file["cls"] and r["sha"] != file["sha"])
     other = next(release for release in history.of["signed"] if release["cls"] != file["cls"])
     stale = {"sha": old["sha"], "version": old["version"]}
-    publish, release = history.submitted[file["cls"], file["sha"]], history.releases[file["cls"], newest["version"]]
+    publish, release = history.submitted[file["cls"], file["sha"]], history.releases[file["cls"], newest["version"], file["sha"]]
     accepted = publish | {"code": 0, "version": newest["version"] + 1, "replied_sha": publish["sha"]}
     damage = {"kind": "damage", "node": file["node"], "cls": file["cls"], "sha": NOBODYS}
     ready = {"kind": "ready", "node": file["node"]}
@@ -37,7 +38,17 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.never_backward, "older", [at(1, status | stale)]
     yield claims.never_backward, "older", [at(1, body | {"sha": old["sha"]})]
     urgent = at(1, accepted | {"flags": ["--urgent"]})
-    yield claims.urgent_stands, "replaced", [urgent, at(2, file), at(3, file | {"sha": old["sha"]})]
+    revoked = file | {"node": "new-c", "sha": NOBODYS}
+    urgent, routine = urgent | {"sha": NOBODYS}, at(2, accepted | {"flags": [], "sha": SOMEBODYS, "begun_by": last})
+    early = [urgent, routine, release | {"sha": SOMEBODYS, "version": 1}]
+    yield claims.urgent_stands, "gave way", [*early, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})]
+    merged = at(5, newest | {"kind": "merged", "version": 1, "code": 0})
+    yield claims.merges_keep_urgent, "did not know", [*early, merged]
+    yield claims.merges_keep_urgent, "had replaced", [early[-1], at(0, routine), urgent, merged]
+    apart = [{"kind": "cut", "node": node, "of": end, "t0": last, "t1": last + 3} for node in (ISSUER, STANDBY) for end in (AIR, BUCKET)]
+    rival = at(2, accepted | {"flags": ["--without-store"], "sha": SOMEBODYS, "node": STANDBY})
+    yield claims.conflicts_are_loud, "on a conflict", [*apart, urgent | {"node": ISSUER}, rival, merged]
+    yield claims.conflicts_are_loud, "done what it asks", [newest | {"code": 1}]
     yield claims.atomic_and_durable, "gone", [at(1, file | {"sha": None})]
     for witness in (ready, status):
         yield claims.damage_is_withdrawn, "vouched", [at(1, damage), at(2, witness), at(3, file | {"sha": NOBODYS})]
@@ -47,10 +58,10 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.honest_age, "no age", [status | {"age_s": None}]
     yield claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})]
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
-    yield claims.converges, "not the newest", [at(1, accepted | {"sha": NOBODYS})]
+    yield claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})]
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
     yield claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}]
-    yield claims.hooks_run, "last hook", [at(1, accepted)]
+    yield claims.hooks_run, "last hook", [at(1, newest | {"version": old["version"]})]
     yield claims.hooks_run, "out of order", [at(1, hook), at(2, hook | stale)]
     yield claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}]
     yield claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": 2_000_001})]
@@ -64,8 +75,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.nothing_crashes, "sensor", [at(1, {"kind": "trouble", "node": "sensor", "what": "panicked"})]
     yield claims.no_version_signed_twice, "one version", [release | {"body": NOBODYS}]
     yield claims.no_version_signed_twice, "lower version", [at(1, accepted | {"version": 1})]
-    yield claims.publications_stand, "not in the log", [at(1, accepted), at(2, history.of["log"][-1])]
-    yield claims.publications_stand, "refused", [at(1, publish | {"code": 1})]
+    yield claims.decisions_survive, "not in the log", [at(1, accepted), at(2, history.of["log"][-1])]
+    yield claims.publications_stand, "refused", [at(1, publish | {"code": 1, "error": "no"})]
     yield claims.issuer_ignores_fleet, "files", [growth | {"t1": 0, "after": growth["after"] | {"guest": 9}}]
     yield claims.issuer_ignores_fleet, "sent", [growth | {"t1": 0, "sent_bytes": growth["fetched_bytes"]}]
 
@@ -78,6 +89,9 @@ def uncaught(events: list[Event]) -> tuple[int, list[str]]:
     """How many doctored records were tried, and those that passed."""
     # A wrong clock excuses much, so the lies are told of a run that had none.
     events = [event for event in events if event["kind"] != "clock"]
+    # Each lie is judged with the whole record, so the many readings from before the end are left out.
+    end = next(event["t1"] for event in events if event["kind"] == "end")
+    events = [event for event in events if event["kind"] not in READINGS or event["t1"] > end]
     told = list(lies(History(events)))
     missed = [
         f"{claim.__name__}: {words}"

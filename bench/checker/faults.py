@@ -8,16 +8,15 @@ import shutil
 import signal
 import threading
 import time
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .air import Air
 from .clock import ERRORS_S
 from .device import Device
 from .machine import Machine
-from .office import Office, Standby
-from .record import ISSUER
+from .record import AIR, ISSUER, STANDBY
 
 Fault = Callable[[], None]
 
@@ -27,7 +26,6 @@ class Faults:
 
     def __init__(self, machine: Machine, air: Air, stop: threading.Event, rng: random.Random) -> None:
         self.machine, self.air, self.stop, self.rng = machine, air, stop, rng
-        self.backups: list[Path] = []
         # Faults that come once, each with its time.
         self.planned: list[tuple[float, Fault]] = []
         # From when the wall clock may be wrong. Until then, and on other machines, ages must be exact.
@@ -42,21 +40,27 @@ class Faults:
         self.planned = sorted([*self.planned, (time.time() + after_s, fault)], key=lambda one: one[0])
 
     def next_fault(self, hand: list[Fault]) -> Fault:
-        if self.planned and time.time() > self.planned[0][0]:
+        if self.planned and (time.time() > self.planned[0][0] or self.stop.is_set()):
             return self.planned.pop(0)[1]
         if not hand:
             hand += self.rng.sample(self.deck(), len(self.deck()))
         return hand.pop()
 
+    def machines(self) -> Sequence[Machine]:
+        """Each fault is dealt to one of these."""
+        return [self.machine]
+
     def deal(self, gap_s: float) -> None:
         hand: list[Fault] = []
-        while not self.stop.wait(self.rng.uniform(0, 2 * gap_s)):
-            if not self.backups or self.rng.random() < 0.2:
+        while not self.stop.wait(self.rng.uniform(0, 2 * gap_s)) or self.planned:
+            self.machine = self.rng.choice(self.machines())
+            if not self.machine.backups or self.rng.random() < 0.2:
                 self.back_up()
             began, fault = time.time(), self.next_fault(hand)
             fault()
             self.machine.record.add("fault", began, node=self.machine.name, name=fault.__name__)
-        self.machine.clock.set(0)
+        for machine in self.machines():
+            machine.set_clock(0)
 
     def linger(self, most_s: float) -> None:
         self.stop.wait(self.rng.uniform(0, most_s))
@@ -91,16 +95,21 @@ class Faults:
         self.linger(6)
         self.machine.send(signal.SIGCONT)
 
+    @contextmanager
+    def off_the_air(self, machine: Machine) -> Iterator[None]:
+        self.air.cut.add(machine.name)
+        began = time.time()
+        yield
+        machine.record.add("cut", began, node=machine.name, of=AIR)
+        self.air.cut.discard(machine.name)
+
     def cut_off(self) -> None:
-        self.air.cut.add(self.machine.name)
-        self.linger(10)
-        self.air.cut.discard(self.machine.name)
+        with self.off_the_air(self.machine):
+            self.linger(10)
 
     def set_clock(self) -> None:
         """The clock stays wrong through the faults that follow."""
-        error_s = self.rng.choice(ERRORS_S)
-        self.machine.record.add("clock", node=self.machine.name, error_s=error_s)
-        self.machine.clock.set(error_s)
+        self.machine.set_clock(self.rng.choice(ERRORS_S))
 
     def flood(self) -> None:
         self.air.flood(self.machine.name, 10_000, self.rng)
@@ -131,7 +140,7 @@ class Faults:
         """The new build opens what the earlier one left, perhaps in the middle of a commit."""
         self.aim()
         with self.machine.switched_off(lose_power=self.rng.random() < 0.5):
-            self.machine.program = self.machine.site.program
+            self.machine.upgrade()
         self.come_back()
 
     def after_power_cut(self) -> None:
@@ -142,9 +151,9 @@ class Faults:
         backup = self.machine.folder / f"backup-{time.time_ns()}"
         with suppress(shutil.Error):
             shutil.copytree(self.machine.data, backup, ignore=shutil.ignore_patterns("*.sock"))
-        self.backups.append(backup)
-        if len(self.backups) > 3:
-            shutil.rmtree(self.backups.pop(1))
+        self.machine.backups.append(backup)
+        if len(self.machine.backups) > 3:
+            shutil.rmtree(self.machine.backups.pop(1))
 
     def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
         began = time.time()
@@ -159,7 +168,7 @@ class Faults:
         self.come_back()
 
     def restore(self) -> None:
-        self.replace([self.machine.data], self.rng.choice(self.backups))
+        self.replace([self.machine.data], self.rng.choice(self.machine.backups))
 
     def lose_floor(self) -> None:
         self.replace([self.machine.floor])
@@ -177,7 +186,7 @@ class Faults:
             content[at] ^= self.rng.randrange(1, 256)
             os.pwrite(file.fileno(), content[at : at + 1], at)
             os.fsync(file.fileno())
-            if cls or self.machine.name == ISSUER:
+            if cls or self.machine.name in (ISSUER, STANDBY):
                 self.damaged(began, cls, hashlib.sha256(content).hexdigest())
             if is_budget:
                 self.machine.record.add("budget-damage", began, node=self.machine.name)
@@ -247,7 +256,7 @@ class DeviceFaults(Faults):
         self.replace([self.machine.data, self.machine.floor])
 
     def restore_without_floor(self) -> None:
-        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.backups))
+        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.machine.backups))
 
     def corrupt_running(self) -> None:
         device = self.machine
@@ -260,82 +269,13 @@ class DeviceFaults(Faults):
 
     def back_up(self) -> None:
         super().back_up()
-        self.machine.run("device", "export", self.machine.data, self.backups[-1].with_suffix(".parcel"))
+        self.machine.run("device", "export", self.machine.data, self.machine.backups[-1].with_suffix(".parcel"))
 
     def old_parcel(self) -> None:
         """Genuine but superseded bundles, by USB stick, to a daemon that may be stopped."""
         is_stopped = self.rng.random() < 0.5
         if is_stopped:
             self.machine.stop()
-        self.machine.run("device", "import", self.machine.data, self.rng.choice(self.backups).with_suffix(".parcel"))
+        self.machine.run("device", "import", self.machine.data, self.rng.choice(self.machine.backups).with_suffix(".parcel"))
         if is_stopped:
             self.come_back()
-
-
-class OfficeFaults(Faults):
-    machine: Office
-
-    def __init__(self, office: Office, standby: Standby, air: Air, stop: threading.Event, rng: random.Random) -> None:
-        super().__init__(office, air, stop, rng)
-        self.standby = standby
-
-    def plan_run(self, duration_s: float) -> None:
-        """A short run deals few cards, so these come once in any case, in any order."""
-        faults = [self.rotate, self.revoke, self.overlap, self.copy, self.rebuild, self.restore_with_floor]
-        for fault in faults:
-            self.plan(duration_s * self.rng.uniform(0.1, 0.8), fault)
-        self.clock_fails_at = time.time() + duration_s / 2
-        self.plan(duration_s / 2, self.set_clock)
-
-    def deck(self) -> list[Fault]:
-        return [*super().deck(), self.kill_publishers, self.overlap, self.copy, self.rebuild, self.restore_with_floor]
-
-    def back_up(self) -> None:
-        super().back_up()
-        with suppress(shutil.Error):
-            shutil.copytree(self.machine.floor, self.backups[-1].with_suffix(".floor"))
-
-    def overlap(self) -> None:
-        self.machine.overlap("revocations", self.rng)
-
-    def copy(self) -> None:
-        with self.machine.switched_off(lose_power=False):
-            self.standby.copy(self.machine)
-        self.come_back()
-
-    def rebuild(self) -> None:
-        began = time.time()
-        with self.machine.switched_off(lose_power=False):
-            self.machine.rebuild()
-            self.damaged(began)
-        self.come_back()
-
-    def restore_with_floor(self) -> None:
-        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.backups), with_floor=True)
-
-    def kill_publishers(self) -> None:
-        for _ in range(3):
-            self.aim()
-            self.machine.kill_commands()
-
-    def after_power_cut(self) -> None:
-        # Reading the log may finish a publication, which needs room.
-        if not any((disk.root / "filler").exists() for disk in self.machine.disks):
-            self.machine.note_log()
-
-    def fragile(self) -> list[Path]:
-        """All but what docs/keys.md says to back up."""
-        vital = ("keys", "settings.json", "trust.json")
-        return [path for path in super().fragile() if path.relative_to(self.machine.data).parts[0] not in vital]
-
-    def new_keys(self, verb: str) -> None:
-        # Only this machine makes roots, so the fleet has no later one.
-        self.machine.must("issuer", verb, self.machine.data, "--key", self.machine.root_key, "--unheard")
-        # Earlier backups have retired keys.
-        self.backups.clear()
-
-    def rotate(self) -> None:
-        self.new_keys("rotate")
-
-    def revoke(self) -> None:
-        self.new_keys("revoke")

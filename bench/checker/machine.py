@@ -40,14 +40,26 @@ class Machine:
         self.daemon: subprocess.Popen[bytes] | None = None
         self.commands: set[subprocess.Popen[str]] = set()
         self.life = 0
+        self.backups: list[Path] = []
         # Whether a daemon has been ready since the disks were last off. Programs read `active/` only then.
         self.booted = False
         self.is_off, self.users, self.change = False, 0, threading.Condition()
 
+    def environment(self) -> dict[str, str]:
+        return self.clock.environment()
+
+    def set_clock(self, error_s: int) -> None:
+        self.record.add("clock", node=self.name, error_s=error_s)
+        self.clock.set(error_s)
+
+    def upgrade(self) -> None:
+        self.program = self.site.program
+        self.record.add("upgraded", node=self.name)
+
     def start(self) -> None:
         self.life += 1
         began = time.time()
-        environment = self.clock.environment() | {"LIFE": str(self.life), "HOOK_LOG": str(self.folder / "hooks.log")}
+        environment = self.environment() | {"LIFE": str(self.life), "HOOK_LOG": str(self.folder / "hooks.log")}
         with self.log.open("ab") as log, self.log.open("rb") as tail:
             tail.seek(0, os.SEEK_END)
             daemon = subprocess.Popen([self.program, *self.arguments], stdout=log, stderr=log, env=environment)
@@ -83,9 +95,9 @@ class Machine:
         self.record.add("stopped", began, node=self.name, life=self.life)
         self.daemon = None
 
-    def run(self, *arguments: str | Path) -> subprocess.CompletedProcess[str]:
+    def run(self, *arguments: str | Path, variables: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
         """Runs a command. One that the checker killed ends with -9; a crash or a hang is recorded."""
-        pipe, environment = subprocess.PIPE, self.clock.environment()
+        pipe, environment = subprocess.PIPE, self.environment() | (variables or {})
         with subprocess.Popen([self.program, *arguments], stdout=pipe, stderr=pipe, text=True, env=environment) as command:
             self.commands.add(command)
             try:

@@ -2,25 +2,23 @@
 
 import hashlib
 import json
-import os
 import random
+import re
 import shutil
 import tempfile
-import threading
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
 from .air import STAMP_BITS
+from .bucket import STATE, Gate
 from .machine import Machine, Site
-from .record import ISSUER, STANDBY, Event
+from .record import STANDBY, Event
 
-# From the two refusals that a sound issuer may give.
-IN_DOUBT, OVERTAKEN = "--unheard", "began later"
+# From the refusals that a sound issuer may give.
+IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = "--unheard", "began later", "is unavailable", "no intact key"
 
 
 @dataclass(frozen=True)
@@ -39,6 +37,9 @@ STREAMS = {
     "maps": Stream(1_500_000, 200_000, 10.0, 0.2, 0.4),
     "atlas": Stream(8_000_000, 50_000, 30.0, 0.0, 0.0),
 }
+# Classes that only a drill publishes.
+DRILLED = [f"drill-{number}" for number in range(7)]
+DRILL = Stream(2_000, 50, 0, 0, 0)
 
 
 def fresh(size_bytes: int, rng: random.Random) -> bytes:
@@ -47,17 +48,27 @@ def fresh(size_bytes: int, rng: random.Random) -> bytes:
 
 
 class Office(Machine):
-    def __init__(self, site: Site, links: list[str]) -> None:
-        super().__init__(site, ISSUER)
+    def __init__(self, site: Site, name: str, links: list[str], gate: Gate | None, first: "Office | None" = None) -> None:
+        """With `first`, it joins that machine's fleet."""
+        super().__init__(site, name)
+        self.gate, self.place = gate, ["--floor", str(self.floor), *(["--state", STATE] if gate else [])]
         self.arguments = ["issuer", "run", self.data, *(f"--link={link}" for link in links)]
-        self.sources: dict[str, bytes] = {}
-        self.must("issuer", "init", self.data, "--floor", self.floor, "--stamp-bits", str(STAMP_BITS))
-        shutil.copy(self.data / "trust.json", site.folder)
-        self.root_key = Path(shutil.move(next(self.data.glob("keys/root-*.key")), self.folder))
+        self.sources: dict[str, bytes] = first.sources if first else {}
+        self.acked: list[Event] = []
+        self.root_key = site.folder / "root.key"
+        if first:
+            self.join(first.data)
+        else:
+            self.must("issuer", "init", self.data, *self.place, "--stamp-bits", str(STAMP_BITS))
+            shutil.copy(self.data / "trust.json", site.folder)
+            shutil.move(next(self.data.glob("keys/root-*.key")), self.root_key)
+
+    def environment(self) -> dict[str, str]:
+        return super().environment() | (self.gate.environment() if self.gate else {})
 
     def next_bundle(self, cls: str, rng: random.Random) -> bytes:
         """No two are equal, so a bundle's hash tells which publication it came from."""
-        stream, old = STREAMS[cls], self.sources.get(cls)
+        stream, old = STREAMS.get(cls, DRILL), self.sources.get(cls)
         if old is None or rng.random() < stream.rewrite_share:
             old = fresh(stream.size_bytes, rng)
         at, removed = rng.randrange(len(old) - stream.edit_bytes), rng.randrange(stream.edit_bytes * 3 // 2)
@@ -65,79 +76,111 @@ class Office(Machine):
         self.sources[cls] = new
         return new
 
-    def publish(self, cls: str, rng: random.Random, urgent: bool = False) -> None:
-        """Does as docs/keys.md says if the issuer is in doubt: waits a moment for it to hear the fleet, and goes on."""
-        bundle, flags = self.next_bundle(cls, rng), ["--urgent"] * (urgent or rng.random() < STREAMS[cls].urgent_share)
+    def publish(self, cls: str, rng: random.Random, urgent: bool | None = None) -> None:
+        """Does as the manual says: an urgent publication goes on without a bucket that is out."""
+        flags = ["--urgent"] * (rng.random() < STREAMS[cls].urgent_share if urgent is None else urgent)
+        if NO_STORE in self.try_publishing(cls, rng, flags)["error"] and flags:
+            self.try_publishing(cls, rng, [*flags, "--without-store"])
+
+    def try_publishing(self, cls: str, rng: random.Random, flags: list[str]) -> Event:
+        """If the issuer is in doubt, it waits a moment for it to hear the fleet, and goes on."""
+        bundle = self.next_bundle(cls, rng)
         with tempfile.NamedTemporaryFile(dir=self.folder) as file:
             file.write(bundle)
             file.flush()
             for unheard in ([], [], ["--unheard"]):
                 publish = self.submit(cls, bundle, Path(file.name), [*flags, *unheard])
-                if IN_DOUBT not in publish["error"]:
+                if publish["code"] == 0 or IN_DOUBT not in publish["error"]:
                     break
                 time.sleep(1)
-            self.record.add("publish", publish.pop("t0"), **publish)
+        self.note(publish)
+        return publish
 
-    def submit(self, cls: str, bundle: bytes, file: Path, flags: list[str]) -> Event:
+    def submit(self, cls: str, bundle: bytes, file: Path, flags: list[str], variables: dict[str, str] | None = None) -> Event:
         with self.in_use():
             began = time.time()
-            done = self.run("issuer", "publish", self.data, cls, file, "--json", "--allow-shrink", *flags)
+            done = self.run("issuer", "publish", self.data, cls, file, "--json", "--allow-shrink", *flags, variables=variables)
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
         sent = {"t0": began, "t1": time.time(), "cls": cls, "sha": hashlib.sha256(bundle).hexdigest(), "flags": flags}
-        answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": done.stderr[-500:]}
-        return sent | answer | {"code": done.returncode}
+        error = done.stderr[-1000:] if done.returncode else ""
+        answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": error}
+        return sent | answer | {"code": done.returncode, "node": self.name}
 
-    def overlap(self, cls: str, rng: random.Random) -> None:
-        """A publication waits for its bundle on a pipe, and so has surely begun before an urgent one that overtakes it."""
-        bundle, pipe = self.next_bundle(cls, rng), self.folder / "pipe"
-        os.mkfifo(pipe)
-        with ThreadPoolExecutor() as pool:
-            slow, feed = pool.submit(self.submit, cls, bundle, pipe, []), None
-            while feed is None and not slow.done():
-                with suppress(OSError):
-                    feed = os.open(pipe, os.O_WRONLY | os.O_NONBLOCK)
-                time.sleep(0.01)
-            begun_by = time.time()
-            if feed is not None:
-                self.publish(cls, rng, urgent=True)
-                os.set_blocking(feed, True)
-                with suppress(BrokenPipeError), open(feed, "wb") as file:
-                    file.write(bundle)
-            publish = slow.result()
-        pipe.unlink()
-        self.record.add("publish", publish.pop("t0"), begun_by=begun_by, **publish)
+    def note(self, publish: Event) -> None:
+        self.record.add("publish", **publish)
+        self.acked += [publish] * (publish["code"] == 0)
+
+    def join(self, original: Path) -> None:
+        trust = original / "trust.json"
+        root = json.loads(trust.read_text())["roots"][-1]
+        keys = [f"--key={key}" for key in original.glob("keys/*.key") if key.stem.split("-")[1] in root]
+        self.must("issuer", "join", self.data, *self.place, "--trust", trust, *keys)
 
     def rebuild(self) -> None:
         """From the keys and the trust file alone. The machine must be switched off."""
         with tempfile.TemporaryDirectory(dir=self.folder) as kept:
             shutil.copy(self.data / "trust.json", kept)
-            root = json.loads((self.data / "trust.json").read_text())["roots"][-1]
-            listed = [key for key in self.data.glob("keys/*.key") if key.stem.split("-")[1] in root]
-            keys = [f"--key={shutil.copy(key, kept)}" for key in listed]
+            shutil.copytree(self.data / "keys", Path(kept, "keys"))
             for folder in (self.data, self.floor):
                 shutil.rmtree(folder, ignore_errors=True)
-            self.must("issuer", "join", self.data, "--floor", self.floor, "--trust", Path(kept, "trust.json"), *keys)
+            self.join(Path(kept))
 
-    def keep_publishing(self, cls: str, stop: threading.Event, rng: random.Random) -> None:
-        while not stop.wait(rng.expovariate(1 / STREAMS[cls].gap_s)):
-            self.publish(cls, rng)
+    def new_keys(self, verb: str) -> None:
+        """No backup from before the last root is ever restored on all machines, so the fleet has no later root."""
+        before = self.status()["epoch"]
+        command: list[str | Path] = ["issuer", verb, self.data, "--key", self.root_key, "--unheard"]
+        # No thief has written to the log, so the operator trusts what the other machine published too.
+        listed = self.run(*command, "--dry-run").stdout if verb == "revoke" and self.can_list() else ""
+        done = self.run(*command, *(f"--trust={version}" for version in re.findall(r"version (\d+).*not trusted", listed)))
+        # The command also fails if it has changed the keys, and a class needs the operator.
+        if self.status()["epoch"] != before + 1:
+            self.record.add("trouble", node=self.name, what=f"{verb} made no root: {done.stderr}")
 
-    def note_log(self) -> None:
-        began, lines = time.time(), self.must("issuer", "log", self.data, "--json").splitlines()
-        entries = [[entry["class"], entry["version"], entry["sha256"]] for entry in map(json.loads, lines)]
-        self.record.add("log", began, entries=entries)
+    def can_list(self) -> bool:
+        """An earlier build's `revoke` has no dry run."""
+        return "--dry-run" in self.must("issuer", "revoke", "--help")
+
+    def take_keys(self, other: "Office") -> None:
+        for key in other.data.glob("keys/*.key"):
+            if not (self.data / "keys" / key.name).exists():
+                Path(shutil.copy(key, self.data / "new-key")).rename(self.data / "keys" / key.name)
+        self.disks[0].sync()
+        # That brings the trust file up to the new root.
+        self.status()
+
+    def log_entries(self) -> list[tuple[str, int, str]]:
+        lines = self.must("issuer", "log", self.data, "--json").splitlines()
+        return [(entry["class"], entry["version"], entry["sha256"]) for entry in map(json.loads, lines)]
+
+    def note_log(self, merged: list[str] | None = None) -> None:
+        """`merged` has the classes for which every machine has had the time to hear the others."""
+        began = time.time()
+        self.record.add("log", began, node=self.name, entries=self.log_entries(), merged=merged or [])
 
     def status(self) -> dict[str, Any]:
-        status: dict[str, Any] = json.loads(self.must("issuer", "status", self.data, "--json"))
-        return status
+        done = self.run("issuer", "status", self.data, "--json")
+        if not done.stdout:
+            raise RuntimeError(f"issuer status failed on {self.name}: {done.stderr}")
+        status: dict[str, Any] = json.loads(done.stdout)
+        return status | {"code": done.returncode, "said": done.stderr[-1000:]}
 
-    def classes_in_doubt(self) -> Iterator[str]:
-        """Those that docs/keys.md tells the operator to publish again."""
+    @staticmethod
+    def standing(status: dict[str, Any], cls: str) -> Event:
+        """A class's version, and whether docs/keys.md tells the operator to publish it again."""
+        shown = next((shown for shown in status["classes"] if shown["class"] == cls), None)
+        is_sound = shown and shown["standing"] == "current" and shown["version"] >> 40 == status["epoch"]
+        is_doubted = not shown or not is_sound or bool(shown.get("conflict") or shown.get("lapsed"))
+        return {"version": shown and shown["version"], "is_doubted": is_doubted}
+
+    def note_status(self, kind: str, classes: list[str]) -> None:
+        began, status = time.time(), self.status()
+        for cls in classes:
+            self.record.add(kind, began, node=self.name, cls=cls, code=status["code"], said=status["said"], **self.standing(status, cls))
+
+    def classes_in_doubt(self, classes: list[str]) -> Iterator[str]:
         status = self.status()
         is_whole = self.run("issuer", "export", self.data, self.folder / "export").returncode == 0
-        sound = [shown for shown in status["classes"] if shown["standing"] == "current"]
-        names = {shown["class"] for shown in sound if shown["version"] >> 40 == status["epoch"]}
-        return (cls for cls in STREAMS if cls not in names or not is_whole)
+        return (cls for cls in classes if self.standing(status, cls)["is_doubted"] or not is_whole)
 
 
 class Standby(Machine):

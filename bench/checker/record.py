@@ -10,6 +10,10 @@ from typing import Any
 
 Event = dict[str, Any]
 ISSUER, STANDBY = "issuer", "standby"
+# A device beside the issuer's machines that suffers no fault, so that a drill's revocation is surely in the fleet.
+WITNESS = "depot"
+# What the issuer's machines can be cut off from.
+AIR, BUCKET = "air", "bucket"
 
 
 class Recorder:

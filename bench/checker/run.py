@@ -9,13 +9,15 @@ from collections.abc import Callable
 from functools import partial
 
 from .air import LOOPBACK, Air
+from .bucket import Bucket, Gate
 from .device import Device
-from .faults import DeviceFaults, Faults, OfficeFaults
-from .machine import Site
-from .office import STREAMS, Office, Standby
-from .record import ISSUER, STANDBY
+from .drills import BucketFaults, OfficeFaults
+from .faults import DeviceFaults, Faults
+from .machine import Machine, Site
+from .office import DRILLED, STREAMS, Office, Standby
+from .record import ISSUER, STANDBY, WITNESS
 
-ALL, SMALL = list(STREAMS), list(STREAMS)[:2]
+ALL, SMALL = [*STREAMS, *DRILLED], list(STREAMS)[:2]
 # Each device's classes and storage cap in MB. A small cap leaves no room to relay every other class.
 MESH = {
     "gate-a": (ALL, 40),
@@ -25,17 +27,20 @@ MESH = {
     "truck-c": (SMALL, 2),
     "sensor": (SMALL, 2),
     "outpost": (SMALL, 2),
+    WITNESS: (DRILLED, 2),
+    "annex": (DRILLED, 2),
 }
+UNHURT = [WITNESS, "annex"]
 WRONG_CLOCKS = ["gate-b", "truck-b", "sensor"]
 NEWCOMERS = ["new-a", "new-b", "new-c"]
 # In a run with an earlier release, these keep it to the end.
-NEVER_UPGRADED = ["gate-b", "truck-b", "outpost", *NEWCOMERS[:-1]]
+NEVER_UPGRADED = ["gate-b", "truck-b", "outpost", "annex", *NEWCOMERS[:-1]]
 # The promise: ten minutes of contact with a holder.
 CONTACT_S = 600
 
 
 class Run:
-    def __init__(self, site: Site, seed: int) -> None:
+    def __init__(self, site: Site, seed: int, has_bucket: bool) -> None:
         self.site, self.record, self.rng = site, site.record, random.Random(seed)
         self.over = threading.Event()
         self.air = air = Air(seed)
@@ -43,12 +48,24 @@ class Run:
         air.wire(ISSUER, "gate-b")
         air.wire(ISSUER, "outpost", one_way=True)
         air.wire(STANDBY, "gate-b")
+        for name in (ISSUER, STANDBY, "annex"):
+            air.wire(name, WITNESS)
         air.wire("truck-b", "sensor")
         air.radio(["gate-a", "gate-b", "truck-a", "truck-b", "truck-c", *NEWCOMERS])
-        self.office = Office(site, air.links[ISSUER])
-        self.standby = Standby(site, air.links[STANDBY])
+        self.record.add("site", has_bucket=has_bucket, has_earlier=bool(site.earlier))
+        # With a bucket, the time goes to the drills and not to the largest class.
+        self.streams = dict(list(STREAMS.items())[: -1 if has_bucket else None])
+        self.classes = [*self.streams, *DRILLED[: None if has_bucket else 3]]
+        self.bucket = Bucket(site) if has_bucket else None
+        self.offices = [Office(site, ISSUER, air.links[ISSUER], self.gate(ISSUER))]
+        if has_bucket:
+            self.offices.append(Office(site, STANDBY, air.links[STANDBY], self.gate(STANDBY), self.offices[0]))
+        self.standby = None if has_bucket else Standby(site, air.links[STANDBY])
         self.devices: list[Device] = []
         self.threads: list[threading.Thread] = []
+
+    def gate(self, name: str) -> Gate | None:
+        return Gate(self.bucket, name, self.own_rng()) if self.bucket else None
 
     def spawn(self, work: Callable[[], None]) -> threading.Thread:
         def guarded() -> None:
@@ -66,9 +83,10 @@ class Run:
         return random.Random(self.rng.random())
 
     def add_device(self, name: str, classes: list[str], cap_mb: int, links: list[str]) -> Device:
+        classes = [cls for cls in classes if cls in self.classes]
         device = Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), [*links, self.air.metered_link()])
-        if name not in [*MESH, *NEVER_UPGRADED]:
-            device.program = self.site.program
+        if name not in NEVER_UPGRADED and (name not in MESH or name == WITNESS):
+            device.upgrade()
         self.devices.append(device)
         device.start()
         self.spawn(partial(device.watch_files, self.over))
@@ -78,40 +96,70 @@ class Run:
 
     def drizzle(self, stop: threading.Event, rng: random.Random) -> None:
         while not stop.wait(0.05):
-            self.air.flood(rng.choice([ISSUER, *MESH]), 25, rng)
+            # Replays would bring news to an issuer that is meant to hear none.
+            if (name := rng.choice([ISSUER, *MESH])) != ISSUER or name not in self.air.cut:
+                self.air.flood(name, 25, rng)
+
+    def keep_publishing(self, cls: str, stop: threading.Event, rng: random.Random) -> None:
+        while not stop.wait(rng.expovariate(1 / STREAMS[cls].gap_s)):
+            rng.choice(self.offices).publish(cls, rng)
 
     def hurt(self, duration_s: float) -> None:
         calm = threading.Event()
         work: list[Callable[[], None]] = [partial(self.drizzle, calm, self.own_rng())]
-        for cls, stream in STREAMS.items():
-            work += [partial(self.office.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
-        dealers: list[Faults] = [DeviceFaults(device, self.air, calm, self.own_rng()) for device in self.devices]
-        office = OfficeFaults(self.office, self.standby, self.air, calm, self.own_rng())
-        office.plan_run(duration_s)
-        for dealer in [*dealers, office]:
+        for cls, stream in self.streams.items():
+            work += [partial(self.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
+        hurt = [device for device in self.devices if device.name not in UNHURT]
+        dealers: list[Faults] = [DeviceFaults(device, self.air, calm, self.own_rng()) for device in hurt]
+        for dealer in dealers:
             if dealer.machine.name in WRONG_CLOCKS:
                 dealer.clock_fails_at = 0
             if self.site.earlier and dealer.machine.name not in NEVER_UPGRADED:
                 dealer.plan(duration_s * self.rng.uniform(0.1, 0.6), dealer.upgrade)
-            work.append(partial(dealer.deal, 2.5 if dealer.machine is self.office else 1.5))
-        threads = [self.spawn(one) for one in work]
+            work.append(partial(dealer.deal, 1.5))
+        due = threading.Event()
+        tools = self.air, due, self.own_rng()
+        issuer = BucketFaults(self.offices, self.bucket, *tools) if self.bucket else OfficeFaults(self.offices, *tools)
+        issuer.standby, issuer.witness = self.standby, next(one for one in self.devices if one.name == WITNESS)
+        if self.site.earlier:
+            # The faults of the earlier issuer are known, so it suffers none.
+            issuer.plan(0, issuer.upgrade)
+        issuer.plan_run(duration_s)
+        threads, dealing = [self.spawn(one) for one in work], self.spawn(partial(issuer.deal, 2.5))
         time.sleep(duration_s)
+        # The load goes on until the issuer has had all that was planned for it.
+        due.set()
+        dealing.join()
         calm.set()
         for thread in threads:
             thread.join()
 
-    def settle(self, stage: str, devices: list[Device], newest: dict[str, int]) -> None:
-        """Waits for the newest versions and their hooks. The record decides whether they came."""
+    def newest(self) -> dict[str, int]:
+        """By the issuer's status, after the operator has done what that asks."""
+        # Publishing every class again would hide a device that is stuck until the next release.
+        for office in self.offices:
+            for cls in office.classes_in_doubt(self.classes):
+                self.record.add("republished", node=office.name, cls=cls)
+                office.publish(cls, self.rng, urgent=False)
+        return {shown["class"]: shown["version"] for shown in self.offices[0].status()["classes"]}
 
-        def is_settled(device: Device) -> bool:
+    def settle(self, stage: str, devices: list[Device], ask: Callable[[], dict[str, int]]) -> dict[str, int]:
+        """Waits for the versions that `ask` gives, and their hooks. The record decides whether they came."""
+
+        def is_settled(device: Device, newest: dict[str, int]) -> bool:
             shown = device.read_status().get("classes", {})
             hooked = {(run[3], int(run[4])) for run in device.hook_runs()}
             return all(shown.get(c, {}).get("version") == newest[c] and (c, newest[c]) in hooked for c in device.classes)
 
-        began, waiting = time.time(), devices
-        while (waiting := [device for device in waiting if not is_settled(device)]) and time.time() < began + CONTACT_S:
+        began, newest = time.time(), ask()
+        while time.time() < began + CONTACT_S:
+            waiting = [device for device in devices if not is_settled(device, newest)]
+            # A device that was cut off may have brought the issuer news of a conflict.
+            if newest == (newest := ask()) and not waiting:
+                break
             time.sleep(1)
         self.record.add("settled", began, stage=stage, late=[device.name for device in waiting])
+        return newest
 
     def await_quiet_issuer(self) -> None:
         """Gateways go on fetching what they only relay, and that is not the newcomers' doing."""
@@ -122,7 +170,7 @@ class Run:
 
     def issuer_files(self) -> dict[str, int]:
         """Without those that are being written, as the floor is at each heartbeat."""
-        while not (files := self.office.steady_files()):
+        while not (files := self.offices[0].steady_files()):
             time.sleep(0.1)
         return {name: length for name, length in files.items() if not name.endswith(".tmp")}
 
@@ -130,11 +178,11 @@ class Run:
         """Three new devices on the radio, and then one that talks to the issuer itself."""
         self.await_quiet_issuer()
         began, files, sent = time.time(), self.issuer_files(), self.air.issuer_wire_bytes
-        self.settle("newcomers", [self.add_device(name, ALL, 40, self.air.links[name]) for name in NEWCOMERS], newest)
+        self.settle("newcomers", [self.add_device(name, ALL, 40, self.air.links[name]) for name in NEWCOMERS], newest.copy)
         sent = self.air.issuer_wire_bytes - sent
         link = f"udp://{LOOPBACK}:0?peer={LOOPBACK}:{self.air.ears[ISSUER][0][1]}"
-        self.settle("guest", [self.add_device("guest", SMALL, 4, [link])], newest)
-        fetched = sum(len(bundle) for bundle in self.office.sources.values()) // 2
+        self.settle("guest", [self.add_device("guest", SMALL, 4, [link])], newest.copy)
+        fetched = sum(len(bundle) for bundle in self.offices[0].sources.values()) // 2
         fields = {"before": files, "after": self.issuer_files(), "sent_bytes": sent, "fetched_bytes": fetched}
         self.record.add("growth", began, **fields)
 
@@ -145,33 +193,34 @@ class Run:
             for cls in device.classes:
                 device.read_active(cls)
                 device.read_api(f"/bundles/{cls}")
-        self.office.note_log()
+        for office in self.offices:
+            office.note_status("verdict", self.classes)
+            office.note_log(merged=self.classes)
         self.over.set()
         for thread in self.threads:
             thread.join()
-        for machine in [self.office, self.standby, *self.devices]:
+        machines: list[Machine | None] = [*self.offices, self.standby, *self.devices]
+        for machine in filter(None, machines):
             machine.stop(signal.SIGTERM)
             for line in machine.log.read_text(errors="replace").splitlines():
                 if "panicked" in line:
                     self.record.add("trouble", node=machine.name, what=line)
         for device in self.devices:
             device.note_hooks()
+        if self.bucket:
+            self.bucket.stop()
         self.air.tap.write(self.record)
         self.record.add("junk", frames=self.air.junk_frames, stamped=self.air.stamped_forgeries)
 
     def play(self, duration_s: float) -> None:
         self.spawn(partial(self.air.carry, self.over))
-        self.office.start()
+        for office in self.offices:
+            office.start()
         for name, (classes, cap_mb) in MESH.items():
             self.add_device(name, classes, cap_mb, self.air.links[name])
-        # Twice, so that even the shortest run has a superseded version of each class.
-        for cls in ALL * 2:
-            self.office.publish(cls, self.rng)
+        # Twice, so that even the shortest run has a superseded version of each busy class.
+        for cls in [*self.streams, *self.classes]:
+            self.offices[0].publish(cls, self.rng, urgent=None if cls in STREAMS else False)
         self.hurt(duration_s)
-        # Publishing every class again would hide a device that is stuck until the next release.
-        for cls in self.office.classes_in_doubt():
-            self.office.publish(cls, self.rng)
-        newest = {shown["class"]: shown["version"] for shown in self.office.status()["classes"]}
-        self.settle("after the faults", self.devices, newest)
-        self.grow(newest)
+        self.grow(self.settle("after the faults", self.devices, self.newest))
         self.finish()
