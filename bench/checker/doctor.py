@@ -91,7 +91,7 @@ def uncaught(events: list[Event]) -> tuple[int, list[str]]:
     events = [event for event in events if event["kind"] != "clock"]
     # Each lie is judged with the whole record, so the many readings from before the end are left out.
     end = next(event["t1"] for event in events if event["kind"] == "end")
-    events = [event for event in events if event["kind"] not in READINGS or event["t1"] > end]
+    events = [event for event in events if event["kind"] not in READINGS or event["t1"] > end or event.get("via") == "hook"]
     told = list(lies(History(events)))
     missed = [
         f"{claim.__name__}: {words}"
