@@ -142,6 +142,8 @@ class Gate(ThreadingHTTPServer):
 
     def carry(self, method: str, path: str, body: bytes, headers: dict[str, str]) -> Reply | None:
         """A flaky gate delays requests and replies, loses replies, and reports errors that make the client repeat."""
+        # The server knows no keys, so signatures are taken off.
+        path = path.partition("?X-Amz-")[0]
         if HELD_KEY in headers.pop("authorization", ""):
             self.has_held.set()
             self.lets_through.wait()
