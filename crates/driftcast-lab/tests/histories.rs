@@ -79,3 +79,27 @@ fn a_second_root_for_an_epoch_raises_an_alarm_and_a_further_rotation_heals_it() 
     let (restore, rotate) = (Restore(ISSUER, Parts::Both, Level::Blocks), Rotate { site: 0 });
     holds(&[PUBLISH, BackUp(ISSUER), rotate, MEET, restore, LoseNote, rotate, Meet(ISSUER, Who::Device(1))]);
 }
+
+#[test]
+fn a_release_does_not_inherit_the_unknown_age_of_a_misdated_one_with_the_same_date() {
+    for wait_s in (40..60).step_by(2) {
+        let misdated = [SetClock { of: ISSUER, error_ms: 90_000 }, PUBLISH, MEET, Synchronise(ISSUER)];
+        // The calm publishes the class again, and one of these waits makes that fall on the first release's date.
+        holds(&[&misdated[..], &[Pass { ms: wait_s * 1000 }]].concat());
+    }
+}
+
+#[test]
+fn a_device_whose_clock_erred_as_the_issuers_did_remembers_how_long_it_has_had_a_release() {
+    for error_ms in [5000, 90_000] {
+        let [truck, issuer] = [TRUCK, ISSUER].map(|of| SetClock { of, error_ms });
+        holds(&[truck, issuer, PUBLISH, MEET, Pass { ms: 10_000 }, PowerCut(TRUCK)]);
+        holds(&[truck, issuer, MEET, PowerCut(TRUCK), PUBLISH, MEET, Pass { ms: 10_000 }, PowerCut(TRUCK)]);
+    }
+}
+
+#[test]
+fn a_device_that_has_lost_its_data_still_tells_the_issuer_which_decision_its_floor_keeps() {
+    let forgotten = [Publish { site: 1, class: 0, urgent: false, again: false }, Meet(Who::Site(1), TRUCK)];
+    holds(&[&[PUBLISH, Copy(Level::Blocks), Rotate { site: 0 }][..], &forgotten, &[Lose(TRUCK, Parts::Data)]].concat());
+}

@@ -182,11 +182,12 @@ impl Catalog {
         !self.is_issuers || class.is_newest_imported || class.newest.iter().all(is_delegates)
     }
 
-    /// The active releases that the device keeps against the issuer's word. The issuer may have forgotten them.
+    /// The releases that the device keeps against the issuer's word, even if it has lost their bundles. The issuer may
+    /// have forgotten them.
     pub fn kept(&self) -> impl Iterator<Item = &Release> {
-        self.classes.values().filter_map(|class| {
-            let refuses_newest = class.newest.as_ref().is_some_and(|newest| !class.admits(newest));
-            class.active.as_ref().filter(|active| refuses_newest || self.disputes(active))
+        self.classes.values().flat_map(move |class| {
+            let refuses_newest = |bound: &Release| class.newest.iter().any(|newest| !newest.may_follow(bound));
+            class.bounds.iter().filter(move |bound| refuses_newest(bound) || self.disputes(bound))
         })
     }
 

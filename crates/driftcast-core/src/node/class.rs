@@ -40,6 +40,8 @@ pub struct Class {
     pub dates: Dates,
     pub work: Work,
     cooling: Vec<(Version, Uptime)>,
+    /// A release that has the active one's date and another bundle, and when it was heard.
+    same_date: Option<(Version, Uptime)>,
 }
 
 /// How bringing the class up to date is going.
@@ -92,6 +94,7 @@ impl Class {
             dates: Dates::default(),
             work: Work::default(),
             cooling: Vec::new(),
+            same_date: None,
         }
     }
 
@@ -176,6 +179,10 @@ impl Class {
     /// Takes a release that [`Self::would_take`] allows.
     pub fn take(&mut self, release: Release, now: Uptime) {
         self.dates.hear(release.issued, now);
+        if self.active.as_ref().is_some_and(|active| active.issued == release.issued && active.sha256 != release.sha256)
+        {
+            self.same_date = Some((release.version, now));
+        }
         if release.version < self.newest_version() {
             if let Some((old, _)) = self.fallback.replace((release, now)) {
                 self.cooling.retain(|(version, _)| *version != old.version);
@@ -198,6 +205,9 @@ impl Class {
             .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
         self.cooling.retain(|(version, _)| *version > release.version);
         self.work.has_given_way = false;
+        if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.version) {
+            self.dates.reassign(release.issued, heard_at);
+        }
         self.bounds = vec![release.clone()];
         self.active = Some(release);
     }

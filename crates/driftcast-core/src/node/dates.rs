@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::clock::{Clock, JITTER_MS, SKEW_MS, millis};
+use super::clock::{Clock, SKEW_MS, millis};
 use crate::{Timestamp, Uptime};
 
 /// For each date among some statements, the uptime in milliseconds at which it was first heard. A statement is at
@@ -14,6 +14,11 @@ impl Dates {
     /// What was stored counts as heard at the start, unless [`Self::restore`] knows better.
     pub fn hear(&mut self, issued: Timestamp, now: Uptime) {
         self.0.entry(issued).or_insert(millis(now));
+    }
+
+    /// The date now belongs to another statement, which was heard `at` that time.
+    pub fn reassign(&mut self, issued: Timestamp, at: Uptime) {
+        self.0.insert(issued, millis(at));
     }
 
     pub fn retain(&mut self, is_held: impl Fn(Timestamp) -> bool) {
@@ -31,17 +36,15 @@ impl Dates {
         (issued.unix_ms() - SKEW_MS <= heard_ms).then(|| issued.unix_ms().min(heard_ms))
     }
 
-    /// The issue times that came early by the device's own clock, each with that clock's reading. Whether the device's
-    /// clock or the issuer's was wrong may show only after a restart.
-    pub fn early(&self, clock: &Clock) -> Vec<(Timestamp, Timestamp)> {
-        let heard =
-            self.0.iter().map(|(issued, heard_ms)| (*issued, Timestamp::from_unix_ms(clock.kept_ms() + heard_ms)));
-        heard.filter(|(issued, heard)| issued.unix_ms() > heard.unix_ms() + JITTER_MS).collect()
+    /// Each issue time, with the device's own clock when it was first heard. Whether that clock or the issuer's was wrong
+    /// may show only after a restart, even if the two agreed.
+    pub fn saved(&self, clock: &Clock) -> Vec<(Timestamp, Timestamp)> {
+        self.0.iter().map(|(issued, heard_ms)| (*issued, Timestamp::from_unix_ms(clock.kept_ms() + heard_ms))).collect()
     }
 
-    /// Takes back what [`Self::early`] gave.
-    pub fn restore(&mut self, early: Vec<(Timestamp, Timestamp)>, clock: &Clock) {
-        for (issued, heard) in early {
+    /// Takes back what [`Self::saved`] gave.
+    pub fn restore(&mut self, saved: Vec<(Timestamp, Timestamp)>, clock: &Clock) {
+        for (issued, heard) in saved {
             self.0.entry(issued).and_modify(|heard_ms| *heard_ms = (heard.unix_ms() - clock.kept_ms()).min(*heard_ms));
         }
     }

@@ -39,6 +39,11 @@ impl Files {
 
     pub fn save_notes(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
         self.notes_due_at = now + NOTES_US;
+        self.save_notes_early(now, catalog, clock, agenda);
+    }
+
+    /// Saves them without putting off the next regular save, which keeps the heartbeat that follows a release.
+    pub fn save_notes_early(&self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
         agenda.queue(Task::Write(Key::Notes, Notes::of(catalog, clock, now).to_bytes()));
     }
 

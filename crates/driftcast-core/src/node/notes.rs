@@ -18,19 +18,19 @@ pub struct Notes {
     pub clock: Option<SavedClock>,
     heartbeat: Option<Statement>,
     confirmed: Confirmed,
-    early: Vec<(ClassId, Vec<(Timestamp, Timestamp)>)>,
-    early_heartbeats: Vec<(Timestamp, Timestamp)>,
+    heard: Vec<(ClassId, Vec<(Timestamp, Timestamp)>)>,
+    heartbeats_heard: Vec<(Timestamp, Timestamp)>,
 }
 
 impl Notes {
     pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Self {
-        let early = catalog.classes.iter().map(|(id, class)| (*id, class.dates.early(clock)));
+        let heard = catalog.classes.iter().map(|(id, class)| (*id, class.dates.saved(clock)));
         Self {
             clock: Some(clock.saved(now)),
             heartbeat: catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
             confirmed: catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
-            early: early.filter(|(_, dates)| !dates.is_empty()).collect(),
-            early_heartbeats: catalog.heartbeat_dates.early(clock),
+            heard: heard.filter(|(_, dates)| !dates.is_empty()).collect(),
+            heartbeats_heard: catalog.heartbeat_dates.saved(clock),
         }
     }
 
@@ -39,14 +39,14 @@ impl Notes {
         for (id, confirmed) in self.confirmed {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
         }
-        for (id, dates) in self.early {
+        for (id, dates) in self.heard {
             catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
         }
         let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
         catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == catalog.trust.epoch());
         catalog.refresh();
         catalog.date_heartbeats(now);
-        catalog.heartbeat_dates.restore(self.early_heartbeats, clock);
+        catalog.heartbeat_dates.restore(self.heartbeats_heard, clock);
     }
 
     pub fn to_bytes(&self) -> Bytes {

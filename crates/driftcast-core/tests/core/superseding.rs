@@ -96,18 +96,18 @@ fn a_week_of_bundles_stays_under_the_cap_and_leaves_nothing_behind() {
     meet(&mut [&mut holder, &mut truck], 0.2, 3.0, |_| false);
     assert!(last.iter().all(|published| truck.has(published)));
     assert!(truck.files().peak_bytes <= 700_000);
-    // The files are exactly the releases that are kept, each with its whole payload and its Merkle cap.
+    // The files are exactly the notes and the releases that are kept, each with its whole payload and its Merkle cap.
     let files = truck.files();
     let stored = files.objects.iter().filter(|(key, _)| matches!(key, Key::Release(..)));
     let releases =
         stored.map(|(_, bytes)| signer.trust.verify_release(&Statement::from_bytes(bytes).unwrap()).unwrap());
-    let mut expected = BTreeSet::new();
+    let mut expected = BTreeSet::from([Key::Notes]);
     for release in releases {
         let id = release.checkpoint.payload.id;
         expected.extend([Key::Release(release.class.clone(), release.version), Key::Payload(id), Key::MerkleCap(id)]);
     }
     assert_eq!(files.objects.keys().cloned().collect::<BTreeSet<_>>(), expected);
-    assert!(expected.len() <= 3 * 3 * (1 + driftcast_core::log::FORMER_CHECKPOINTS));
+    assert!(expected.len() <= 1 + 3 * 3 * (1 + driftcast_core::log::FORMER_CHECKPOINTS));
 }
 
 #[test]

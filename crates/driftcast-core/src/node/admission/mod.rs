@@ -221,10 +221,8 @@ impl Admission {
         cx.agenda.counters.refused.fallback_evicted +=
             u64::from(class.fallback.is_some() && release.version < class.newest_version());
         class.take(release.clone(), now);
-        if class.dates.early(cx.clock).iter().any(|(issued, _)| *issued == release.issued) {
-            // Once its date has passed, nothing else would show that it came early.
-            cx.files.save_notes(now, cx.catalog, cx.clock, cx.agenda);
-        }
+        // If its date turns out to be wrong, nothing else would show how long the device has had it.
+        cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
         if !cx.catalog.enrolled {
             cx.catalog.vouch(cx.clock);
         }

@@ -113,9 +113,9 @@ impl Oracle {
         let is_urgent =
             |place: &usize| self.publications[*place].release.urgent == self.publications[*place].release.version;
         // Only a decision under a later root overrules an urgent one without being or including another.
-        let is_answered = !had.difference(&has).any(is_urgent)
-            || has.difference(&had).any(is_urgent)
-            || to.0.epoch() > from.0.epoch();
+        let is_rivalled = |lacked: &usize| has.difference(&includes(*lacked)).any(is_urgent);
+        let is_answered =
+            had.difference(&has).filter(|it| is_urgent(it)).all(is_rivalled) || to.0.epoch() > from.0.epoch();
         let is_earlier = to.1 != from.1 && had.contains(&to.1);
         require(is_answered && !is_earlier, "undone", || format!("{name} went back from {from:?} to {to:?}"))
     }
