@@ -107,7 +107,7 @@ pub enum IssuerError {
     #[error(transparent)]
     Statement(#[from] StatementError),
     #[error(transparent)]
-    Key(#[from] crate::keys::KeyError),
+    Key(#[from] KeyError),
     #[error(transparent)]
     Store(#[from] StoreError),
 }
@@ -120,6 +120,41 @@ impl IssuerError {
             other => other,
         }
     }
+}
+
+/// Why a key could not be made, opened or used.
+#[derive(Debug, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum KeyError {
+    #[error("a {what} is needed, and there is no terminal to ask at; set {variable}_FILE or {variable}")]
+    NoSecret { what: String, variable: &'static str },
+    #[error("{}: {cause}", path.display())]
+    SecretFile { path: PathBuf, cause: std::io::Error },
+    #[error("the passphrase is wrong, or the key is not the Ed25519 key that its file names")]
+    WrongPassphrase,
+    #[error("the passphrase is empty, or was not typed the same twice")]
+    BadNewPassphrase,
+    #[error("the PKCS#11 URI is malformed: {0}")]
+    BadUri(String),
+    #[error("{uri}: {cause}")]
+    Token { uri: String, cause: TokenError },
+}
+
+/// What went wrong between this program and a token.
+#[derive(Debug, thiserror::Error)]
+pub enum TokenError {
+    #[error("{0} tokens match, and exactly one must")]
+    Tokens(usize),
+    #[error("{0} Ed25519 keys match, and exactly one must")]
+    Keys(usize),
+    #[error("the PIN is wrong")]
+    WrongPin,
+    #[error("the key in the token is not the Ed25519 key that was expected")]
+    OtherKey,
+    #[error(transparent)]
+    Pin(Box<KeyError>),
+    #[error(transparent)]
+    Module(#[from] cryptoki::error::Error),
 }
 
 /// Adds the path to an I/O error.

@@ -147,6 +147,10 @@ impl Feed {
             *locked(&self.cache_cursor) = Cursor::default();
             *locked(&self.cursor) = Cursor::default();
         }
+        // The lock is held for as long as a silent store takes to fail, and the next call will do as well.
+        if let Ok(mut cursor) = self.cursor.try_lock() {
+            cursor.note_heard(&heard.releases);
+        }
         let adopt = |issuer: &Issuer| {
             issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())?;
             if heard.has_twin_root { issuer.report_twin_root(heard.trust.epoch()) } else { Ok(()) }

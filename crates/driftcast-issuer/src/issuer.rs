@@ -181,7 +181,7 @@ impl Issuer {
 
     /// Takes note that `epoch` has a second root, which a node of this fleet has verified.
     pub fn report_twin_root(&self, epoch: u32) -> Result<()> {
-        self.change(|state| state.twin_epoch = state.twin_epoch.max(epoch))
+        self.change(|state| state.twins.extend([epoch]))
     }
 
     /// Adds to the history the statements that a node of this fleet has verified, so that later versions outrank them.

@@ -154,7 +154,8 @@ impl Ledger {
 }
 
 fn is_trusted(state: &State, trust: &Trust, verified: &BTreeMap<Mark, Release>, mark: &Mark) -> bool {
-    mark.rank.version.epoch() >= state.revoked_below || verified.get(mark).is_some_and(|it| trust.upholds(it))
+    state.revocations.last().is_none_or(|epoch| mark.rank.version.epoch() >= *epoch)
+        || verified.get(mark).is_some_and(|it| trust.upholds(it))
 }
 
 /// Whether a key limited to `class` exists, whose holder may have signed releases that are unknown here.

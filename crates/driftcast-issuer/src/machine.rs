@@ -176,6 +176,7 @@ impl Machine {
             (Some(stored), Some(kept)) => stored.merge(kept, stores).ok_or_else(|| self.other_fleet())?,
             (stored, kept) => stored.or(kept).unwrap_or_default(),
         };
+        state.drop_forgeries();
         // A shared store has forgotten nothing unless it was set back, whatever became of this machine.
         let is_restored = match &stores.remote {
             Some(_) => stored.as_ref().is_some_and(|stored| stored.generation < state.generation),
@@ -240,10 +241,11 @@ impl Machine {
     pub fn record(&self, state: &State) -> Result<()> {
         let _lock = self.lock()?;
         let floor = floor::read(&*self.disk, &self.paths)?;
-        let merged = match floor.state.intact() {
+        let mut merged = match floor.state.intact() {
             Some(kept) => state.clone().merge(kept, &self.stores.without_shared()).ok_or_else(|| self.other_fleet())?,
             None => state.clone(),
         };
+        merged.drop_forgeries();
         floor::write(&*self.disk, &self.paths, &merged, floor.address.or(self.shared_address()))
     }
 

@@ -22,6 +22,17 @@ pub struct Cursor {
     floor: Option<Bytes>,
     epoch: u32,
     releases: BTreeMap<ClassName, Release>,
+    /// The releases that were held back for want of a payload, and whether the relay has since heard of each anyway.
+    withheld: BTreeMap<ClassName, (Release, bool)>,
+}
+
+impl Cursor {
+    /// The relay may fetch from the fleet what the issuer has lost, but it beams only what the issuer has handed it.
+    pub(crate) fn note_heard(&mut self, heard: &[Release]) {
+        for (_, is_heard) in self.withheld.values_mut().filter(|(release, _)| heard.contains(release)) {
+            (*is_heard, self.head) = (true, None);
+        }
+    }
 }
 
 pub(crate) fn export(machine: &Machine) -> Result<Parcel> {
@@ -100,11 +111,14 @@ fn pack(
                 None => lacking.push(shelf.locate(&name).unwrap_or(name)),
             }
         }
-        if lacking.len() == lacked || (sends_bare_repeats && release.repeats.is_some()) {
+        let is_heard = cursor.withheld.remove(class) == Some((release.clone(), true));
+        if lacking.len() == lacked || is_heard || (sends_bare_repeats && release.repeats.is_some()) {
             let fresh = payloads.into_iter().filter(|(id, ..)| handed.insert(*id));
             parcel.payloads.extend(fresh.map(|(_, bytes, merkle_cap)| ParcelPayload { bytes, merkle_cap }));
             parcel.statements.push(release.statement().clone());
             cursor.releases.insert(class.clone(), release.clone());
+        } else {
+            cursor.withheld.insert(class.clone(), (release.clone(), false));
         }
     }
     Ok((parcel, lacking))

@@ -188,7 +188,7 @@ fn carry_over_trusted(
     repeater: &mut Repeater<'_>,
 ) -> Result<Vec<Record>> {
     let (old, mut records) = (machine.verify(state.clone())?, Vec::new());
-    state.revoked_below = old.trust.epoch();
+    state.revocations.insert(old.trust.epoch());
     let version = Version::new(old.trust.epoch(), old.trust.root().issued.0);
     for (class, verdict) in &old.classes {
         let Some((entry, own)) = &verdict.own else { continue };

@@ -26,10 +26,10 @@ pub(crate) struct State {
     pub roots: Vec<Signed>,
     /// The epochs that began with a rotation which this state has seen. Any other may hide decisions.
     pub rotations: BTreeSet<u32>,
-    /// The epoch of the last revocation. A release of an earlier one counts only if the newest root upholds it.
-    pub revoked_below: u32,
-    /// The last epoch for which two different roots are known.
-    pub twin_epoch: u32,
+    /// The epochs that began with a revocation. A release from before one counts only if the newest root upholds it.
+    pub revocations: BTreeSet<u32>,
+    /// The epochs for which two different roots are known.
+    pub twins: BTreeSet<u32>,
     /// The last heartbeat's counter.
     pub heartbeat: Version,
     pub restores: Restores,
@@ -91,8 +91,8 @@ impl State {
         let (mut merged, other) = if other.generation > self.generation { (other, self) } else { (self, other) };
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
-        merged.revoked_below = merged.revoked_below.max(other.revoked_below);
-        merged.twin_epoch = merged.twin_epoch.max(other.twin_epoch);
+        merged.revocations.extend(other.revocations);
+        merged.twins.extend(other.twins);
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
         merged.restores.merge(other.restores);
         merged.log.merge(other.log, stores);
@@ -111,12 +111,26 @@ impl State {
             let [own, other] = [&self.roots[..], roots].map(|roots| Trust::from_roots(statements(roots)).ok());
             let (own, other) = own.zip(other).filter(|(own, other)| own.fleet() == other.fleet())?;
             let twins = (1..=own.epoch().min(other.epoch())).filter(|&at| own.root_at(at) != other.root_at(at));
-            self.twin_epoch = twins.fold(self.twin_epoch, Ord::max);
+            self.twins.extend(twins);
         }
         if roots.len() > self.roots.len() {
             self.roots = roots.to_vec();
         }
         Some(())
+    }
+
+    /// Drops whatever speaks of an epoch that has not begun. Only a forger writes that, and no rotation would outrank it.
+    pub fn drop_forgeries(&mut self) {
+        let epoch = self.roots.len() as u32;
+        for epochs in [&mut self.rotations, &mut self.revocations, &mut self.twins] {
+            epochs.retain(|at| *at <= epoch);
+        }
+        self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
+        for class in self.classes.values_mut() {
+            class.history.marks.retain(|Mark { rank, .. }, _| {
+                rank.version.epoch() <= epoch && rank.urgent <= rank.decision && rank.decision <= rank.version
+            });
+        }
     }
 
     /// The history of a class, which is empty if it has none.

@@ -36,6 +36,8 @@ pub struct ClassReport {
     pub own_version: Option<Version>,
     /// The size of that version's bundle, unless it ended the class.
     pub bundle_bytes: Option<u64>,
+    /// Whether that version is urgent.
+    pub urgent: bool,
     /// How far that version can be relied on.
     pub standing: Standing,
     /// Whether heartbeats vouch for it.
@@ -100,6 +102,7 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
             version,
             own_version: own.map(|release| release.version),
             bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
+            urgent: ledger.own(class).is_some_and(|(entry, _)| entry.mark.is_urgent()),
             standing: match ledger.standing(class) {
                 Standing::Current if lacks_payloads(machine, &ledger, class)? => Standing::Behind,
                 standing => standing,
@@ -113,7 +116,7 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
     let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));
     let is_restored =
         if classes.is_empty() { restores.may_lack_root() } else { own.any(|it| restores.may_lack_release(&it.class)) };
-    let has_twin_roots = ledger.state.twin_epoch == ledger.trust.epoch();
+    let has_twin_roots = ledger.state.twins.contains(&ledger.trust.epoch());
     Ok(Status { is_restored, is_unheard: restores.is_unheard(), has_twin_roots, trust: ledger.trust, classes })
 }
 

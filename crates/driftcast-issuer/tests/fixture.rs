@@ -1,5 +1,5 @@
-//! An issuer directory that the last release of format 1 wrote, with a device of its fleet. Every later build must open
-//! it, so never write it again: add another beside it. Its keys are public and belong to no real fleet.
+//! What the last releases of formats 1 and 2 wrote: issuer directories, a bucket and a device. Every later build must open
+//! them, so never write them again: add others beside them. Their keys are public and belong to no real fleet.
 
 mod support;
 
@@ -7,13 +7,14 @@ use std::path::Path;
 use std::sync::Arc;
 
 use driftcast_core::{Bytes, Timestamp};
-use driftcast_issuer::{Issuer, IssuerError, Proposal, Standing};
+use driftcast_issuer::store::Directory;
+use driftcast_issuer::{Change, Issuer, IssuerError, Proposal, Standing};
 use driftcast_store::{Access, Disk, FakeDisk, RealDisk};
 use support::{class, exported};
 
 /// In memory, since opening may repair and publishing writes.
-fn fixture() -> (FakeDisk, Issuer) {
-    let (source, disk) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/format-1"), FakeDisk::new(1));
+fn load(name: &str) -> FakeDisk {
+    let (source, disk) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(name), FakeDisk::new(1));
     for (path, entry) in RealDisk.walk(&source).unwrap() {
         let copy = Path::new("/").join(path.strip_prefix(&source).unwrap());
         match entry.is_dir {
@@ -21,6 +22,11 @@ fn fixture() -> (FakeDisk, Issuer) {
             false => disk.replace(&copy, RealDisk.read(&path).unwrap(), Access::Public).unwrap(),
         }
     }
+    disk
+}
+
+fn fixture() -> (FakeDisk, Issuer) {
+    let disk = load("format-1");
     let issuer = Issuer::open(Arc::new(disk.clone()), Path::new("/issuer")).unwrap();
     (disk, issuer)
 }
@@ -79,4 +85,43 @@ fn a_format_1_issuer_without_its_floor_confirms_nothing_until_it_is_resumed() {
     assert!(matches!(issuer.heartbeat(Timestamp(0)), Err(IssuerError::NothingToConfirm)));
     issuer.resume().unwrap();
     assert!(publish().unwrap().record.patch_bytes.is_some());
+}
+
+/// It lost its floor, and then published one of its two classes with `--unheard`, a century ahead.
+#[test]
+fn a_format_2_issuer_goes_on_above_its_leap_and_still_knows_which_class_it_may_have_forgotten() {
+    let issuer = Issuer::open(Arc::new(load("format-2")), Path::new("/issuer")).unwrap();
+    let (old, bundle) = exported(&issuer, "revocations").unwrap();
+    let standings: Vec<_> = issuer.classes().unwrap().iter().map(|report| (report.standing, report.vouched)).collect();
+    assert_eq!((bundle, standings), (list(303), vec![(Standing::Current, true), (Standing::Unknown, false)]));
+    assert_eq!(issuer.history().unwrap().len(), 7);
+
+    let next = issuer.publish(&class("revocations"), list(304), false, old.issued).unwrap();
+    assert!(next.release.may_follow(&old) && next.record.patch_bytes.is_some_and(|bytes| bytes < 50));
+    assert_eq!(issuer.bundle(&class("revocations"), Some(old.version)).unwrap(), list(303));
+    let propose = |unheard| issuer.propose(&Change { unheard, ..Change::default() }, &[], old.issued, &mut entropy);
+    assert!(matches!(propose(false), Err(IssuerError::Unheard(2))));
+    let rotation = issuer.accept(&propose(true).unwrap()).unwrap();
+    assert_eq!((rotation.resigned.len(), rotation.left_behind), (1, vec![class("rules")]));
+}
+
+fn entropy() -> [u8; 32] {
+    std::array::from_fn(|_| fastrand::u8(..))
+}
+
+/// This machine revoked a truck without the bucket, and another then made a routine release through it.
+#[test]
+fn a_format_2_bucket_opens_with_its_whole_log_and_takes_in_a_revocation_from_an_outage() {
+    let disk = Arc::new(load("format-2"));
+    let bucket = Arc::new(Directory::new(disk.clone(), "/bucket/catalog".into()));
+    let issuer = Issuer::open_with(disk, Path::new("/shared"), |_| Ok(bucket)).unwrap();
+    let (revocation, bundle) = exported(&issuer, "revocations").unwrap();
+    let (log, status) = (issuer.history().unwrap(), issuer.status().unwrap());
+    assert_eq!((bundle, log.len(), status.is_restored), (list(302), 132, false));
+    assert!(log.iter().all(|record| record.version <= revocation.version));
+    assert!(status.classes[0].conflict.is_some() && status.classes[1].vouched);
+
+    let next = issuer.publish(&class("revocations"), list(303), false, revocation.issued).unwrap();
+    assert!(next.release.may_follow(&revocation) && next.record.patch_bytes.is_some_and(|bytes| bytes < 50));
+    assert_eq!((next.trouble, &issuer.classes().unwrap()[0].conflict), (None, &None));
 }

@@ -306,3 +306,21 @@ fn a_delegates_releases_outlive_a_rotation_reach_new_devices_and_raise_no_alarm(
     let report = &rig.issuer.classes().unwrap()[0];
     assert_eq!((report.standing, report.suspected_theft), (Standing::Delegated, None));
 }
+
+#[test]
+fn the_issuer_beams_a_release_that_it_got_back_from_the_fleet_only_if_its_log_has_that() {
+    for is_logged in [true, false] {
+        let (rig, [v1, v2]) = (Rig::new(1), versions());
+        rig.publish("list", &v1);
+        let (backup, thief) = (rig.disk.snapshot(&rig.paths.dir), rig.stolen());
+        let signer = if is_logged { &rig } else { &thief };
+        signer.publish("list", &v2);
+        let (mut gateway, mut outpost) = (holder(signer), Station::device(&rig.trust()));
+        rig.disk.restore(&backup);
+        let (mut relay, feed) = Station::relay(&rig);
+        relay.meet(&mut gateway, RADIO);
+        relay.tend(&feed);
+        relay.meet(&mut outpost, BEAM);
+        assert_eq!(outpost.active("list") == Some(v2), is_logged);
+    }
+}

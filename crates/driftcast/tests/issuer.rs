@@ -41,7 +41,8 @@ fn copy(from: &Path, to: &Path) {
 #[test]
 fn the_runbooks_commands_work() {
     let page = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/keys.md")).unwrap();
-    let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", shell_blocks(&page));
+    let (page, _) = page.split_once("## Incidents with a bucket").unwrap();
+    let script = format!("driftcast() {{ \"$0\" \"$@\"; }}\n{}", shell_blocks(page));
     let dir = tempfile::tempdir().unwrap();
     succeeds(Command::new("sh").args(["-ec", &script]).arg(driftcast().get_program()).current_dir(&dir));
     let status = |name| -> Value {

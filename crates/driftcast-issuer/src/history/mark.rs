@@ -32,13 +32,18 @@ impl Mark {
     /// The decision that the release makes, or signs again.
     pub fn id(&self) -> DecisionId {
         let [first, second, ..] = self.rank.content.0;
-        let version = self.lineage.restates.map_or(self.rank.decision, |(version, _)| version);
+        let version = self.restates().map_or(self.rank.decision, |(version, _)| version);
         DecisionId { version, content: [first, second] }
     }
 
     /// The newest urgent version that the decision was or included when it was made.
     pub fn urgent(&self) -> Version {
-        self.lineage.restates.map_or(self.rank.urgent, |(_, urgent)| urgent)
+        self.restates().map_or(self.rank.urgent, |(_, urgent)| urgent)
+    }
+
+    /// A thief could claim versions that no later decision would replace.
+    fn restates(&self) -> Option<(Version, Version)> {
+        self.lineage.restates.filter(|(version, urgent)| *version < self.rank.decision && *urgent <= self.rank.urgent)
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

@@ -9,6 +9,8 @@ mod mark;
 #[cfg(test)]
 mod model_check;
 mod start;
+#[cfg(test)]
+mod tests;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};

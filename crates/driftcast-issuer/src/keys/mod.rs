@@ -18,30 +18,13 @@ use ed25519_dalek::{Signature, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;
+pub use crate::error::KeyError;
 use crate::{Entropy, IssuerError, Result, files};
 use encrypted::Encrypted;
 pub use new::NewKeys;
 use uri::Uri;
 
 const EXPECTED: &str = "a Driftcast secret key";
-
-/// Why a key could not be made, opened or used.
-#[derive(Debug, thiserror::Error)]
-#[allow(missing_docs, reason = "each variant's message describes it")]
-pub enum KeyError {
-    #[error("a {what} is needed, and there is no terminal to ask at; set {variable}_FILE or {variable}")]
-    NoSecret { what: String, variable: &'static str },
-    #[error("{}: {cause}", path.display())]
-    SecretFile { path: PathBuf, cause: std::io::Error },
-    #[error("the passphrase is wrong, or the key is not the Ed25519 key that its file names")]
-    WrongPassphrase,
-    #[error("the passphrase is empty, or was not typed the same twice")]
-    BadNewPassphrase,
-    #[error("the PKCS#11 URI is malformed: {0}")]
-    BadUri(String),
-    #[error("{uri}: {cause}")]
-    Token { uri: String, cause: token::TokenError },
-}
 
 /// Where the secret half of a key is kept.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

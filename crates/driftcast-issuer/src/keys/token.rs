@@ -20,6 +20,7 @@ use ed25519_dalek::{SIGNATURE_LENGTH, Signature, VerifyingKey};
 use super::KeyError;
 use super::prompt::{self, Phrase};
 use super::uri::{OF_KEY, Uri};
+use crate::error::TokenError;
 
 const VARIABLE: &str = "DRIFTCAST_PIN";
 /// The DER of Ed25519's object identifier, 1.3.101.112.
@@ -29,23 +30,6 @@ const ED25519: [u8; 5] = [0x06, 0x03, 0x2b, 0x65, 0x70];
 type Pins = BTreeMap<[String; 2], (Phrase, bool)>;
 /// The lock also keeps two threads from loading and unloading a module at once.
 static PINS: Mutex<Pins> = Mutex::new(BTreeMap::new());
-
-/// What went wrong between this program and a token.
-#[derive(Debug, thiserror::Error)]
-pub enum TokenError {
-    #[error("{0} tokens match, and exactly one must")]
-    Tokens(usize),
-    #[error("{0} Ed25519 keys match, and exactly one must")]
-    Keys(usize),
-    #[error("the PIN is wrong")]
-    WrongPin,
-    #[error("the key in the token is not the Ed25519 key that was expected")]
-    OtherKey,
-    #[error(transparent)]
-    Pin(Box<KeyError>),
-    #[error(transparent)]
-    Module(#[from] Error),
-}
 
 /// Has the token make a key that cannot be read out, and returns the URI of that key.
 pub(super) fn generate(uri: &Uri, role: &str, id: &[u8]) -> Result<(VerifyingKey, Uri), KeyError> {

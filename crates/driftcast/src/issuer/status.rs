@@ -118,10 +118,16 @@ fn alarms(status: &Status) -> Vec<String> {
             "conflict: epoch {epoch} has two roots, so the fleet is split. Run `driftcast issuer rotate` to heal it"
         )
     });
-    let classes = status.classes.iter().filter_map(|ClassReport { class, conflict, lapsed, .. }| match conflict {
-        Some(conflict) => Some(describe_conflict(class, conflict)),
-        None => {
-            lapsed.then(|| format!("new devices cannot get {class}, since its keys were replaced. Publish it again"))
+    let classes = status.classes.iter().filter_map(|report| {
+        let is_lost = report.standing == Standing::Behind && report.own_version == Some(report.version);
+        match (&report.class, &report.conflict) {
+            (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
+            (class, None) if report.lapsed => {
+                Some(format!("new devices cannot get {class}, since its keys were replaced. Publish it again"))
+            }
+            (class, None) => (is_lost && report.urgent).then(|| {
+                format!("the urgent release of {class} is lost, and may not have been sent. Publish it again")
+            }),
         }
     });
     twins.into_iter().chain(classes).chain(describe_theft(status)).collect()

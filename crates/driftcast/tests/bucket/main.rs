@@ -2,6 +2,7 @@
 #![cfg(feature = "s3")]
 
 mod client;
+mod incidents;
 mod machine;
 mod server;
 #[path = "../support/mod.rs"]

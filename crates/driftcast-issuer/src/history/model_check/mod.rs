@@ -1,4 +1,5 @@
-//! Every sequence of mishaps up to a depth, explored with Stateright. `DRIFTCAST_DEPTH` sets another depth.
+//! Every sequence of mishaps up to a depth, explored with Stateright. `DRIFTCAST_DEPTH` sets another depth for
+//! the check of all steps.
 
 mod world;
 
@@ -8,13 +9,15 @@ use self::world::{OldRule, Order, Request, Step, World, answers, bundle_of};
 use super::Source;
 
 const DEPTH: usize = 4;
+const KIND_DEPTH: usize = 7;
 
 struct Mishaps {
+    steps: Vec<Step>,
     depth: usize,
     old_rule: Option<OldRule>,
 }
 
-fn steps() -> Vec<Step> {
+fn all_steps() -> Vec<Step> {
     let mut steps = vec![Step::Commit, Step::BackUp, Step::Meet(1), Step::Meet(2)];
     let restores = [(true, false), (false, true), (true, true)];
     steps.extend(restores.map(|(machine, bucket)| Step::Restore { machine, bucket }));
@@ -68,6 +71,12 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     promises.into_iter().find_map(|(promise, is_kept)| (!is_kept).then_some(promise))
 }
 
+fn has_undone_revocation(world: &World) -> bool {
+    let mut calm = world.clone();
+    calm.calm();
+    calm.has_gone_back
+}
+
 impl Model for Mishaps {
     /// With the number of steps that led to it.
     type State = (World, usize);
@@ -78,7 +87,7 @@ impl Model for Mishaps {
     }
 
     fn actions(&self, (_, taken): &Self::State, actions: &mut Vec<Step>) {
-        actions.extend((*taken < self.depth).then(steps).into_iter().flatten());
+        actions.extend(self.steps.iter().filter(|_| *taken < self.depth));
     }
 
     fn next_state(&self, (world, taken): &Self::State, step: Step) -> Option<Self::State> {
@@ -88,14 +97,18 @@ impl Model for Mishaps {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::always("promises", |_, (world, _): &Self::State| broken_promise(world).is_none())]
+        // An old rule must be caught doing the very harm that it did, and not for some lesser fault.
+        vec![Property::always("promises", |model: &Self, (world, _): &Self::State| {
+            broken_promise(world).is_none() || (model.old_rule.is_some() && !has_undone_revocation(world))
+        })]
     }
 }
 
 /// The promise that some sequence of at most `depth` steps breaks, and that sequence.
-fn check(depth: usize, old_rule: Option<OldRule>) -> Option<(&'static str, Vec<Step>)> {
+fn check(steps: Vec<Step>, depth: usize, old_rule: Option<OldRule>) -> Option<(&'static str, Vec<Step>)> {
     let threads = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(4));
-    let builder = Mishaps { depth, old_rule }.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let builder =
+        Mishaps { steps, depth, old_rule }.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
     let checker = builder.spawn_dfs().join();
     println!("{} states to depth {depth}, with {old_rule:?}", checker.unique_state_count());
     let path = checker.discovery("promises")?;
@@ -105,14 +118,41 @@ fn check(depth: usize, old_rule: Option<OldRule>) -> Option<(&'static str, Vec<S
 #[test]
 fn no_sequence_of_mishaps_breaks_a_promise() {
     let depth = std::env::var("DRIFTCAST_DEPTH").map_or(DEPTH, |depth| depth.parse().unwrap());
-    assert_eq!(check(depth, None), None);
+    assert_eq!(check(all_steps(), depth, None), None);
+}
+
+/// The steps that `allows` picks, with the routine ones. So few can be explored to a greater depth.
+fn only(allows: impl Fn(Step) -> bool) -> Vec<Step> {
+    let is_routine = |step| matches!(step, Step::Confer(0) | Step::Carry { machine: 0, truck: 1 } | Step::Meet(1));
+    all_steps().into_iter().filter(|step| is_routine(*step) || allows(*step)).collect()
 }
 
 #[test]
-fn the_check_fails_with_each_old_rule_that_undid_a_revocation() {
-    use OldRule::*;
-    for rule in [StartsAtFirstAnswer, IgnoresWhatWasHeard, HighestVersionWins, LeapsACentury] {
-        let found = (1..=DEPTH + 1).find_map(|depth| check(depth, Some(rule)));
+fn each_kind_of_mishap_is_safe_to_a_greater_depth_and_undoes_a_revocation_under_the_old_rule() {
+    let slow_job = |answered| {
+        move |step| match step {
+            Step::Begin { order, is_answered } => (order.machine, order.is_skewed, is_answered) == (0, false, answered),
+            Step::Publish(order, request) => {
+                (order.machine, order.is_skewed) == (1, false) && (request == Request::Outage) == answered
+            }
+            _ => matches!(step, Step::Commit | Step::Confer(1) | Step::Sync(_)),
+        }
+    };
+    let restores = |may_skew: bool| {
+        move |step| match step {
+            Step::Publish(order, Request::Answered) => order.machine == 0 && (may_skew || !order.is_skewed),
+            _ => matches!(step, Step::BackUp | Step::Rotate(0) | Step::Restore { machine: true, bucket: true }),
+        }
+    };
+    let kinds = [
+        (OldRule::StartsAtFirstAnswer, only(slow_job(false))),
+        (OldRule::IgnoresWhatWasHeard, only(slow_job(true))),
+        (OldRule::HighestVersionWins, only(restores(true))),
+        (OldRule::LeapsACentury, only(restores(false))),
+    ];
+    for (rule, steps) in kinds {
+        assert_eq!(check(steps.clone(), KIND_DEPTH, None), None);
+        let found = (1..=KIND_DEPTH).find_map(|depth| check(steps.clone(), depth, Some(rule)));
         println!("{rule:?} breaks {:?}", found.expect("the check has missed a known fault"));
     }
 }

@@ -100,6 +100,7 @@ struct Job {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Truth {
     pub is_urgent: bool,
+    pub began_cs: u64,
     /// Itself, and every decision that it replaced, directly or through others.
     pub includes: BTreeSet<usize>,
 }
@@ -120,6 +121,8 @@ pub struct World {
     pub truths: Vec<Truth>,
     pub has_replaced_unseen: bool,
     pub has_undone_urgent: bool,
+    /// Whether a device has left an urgent decision for one that began before it.
+    pub has_gone_back: bool,
 }
 
 pub fn bundle_of(mark: &Mark) -> usize {
@@ -150,9 +153,10 @@ impl World {
             last_epoch: 1,
             devices: [(); 3].map(|()| Device { active: first.clone(), newest: first.clone(), epoch: 1 }),
             job: None,
-            truths: vec![Truth { is_urgent, includes: [0].into() }],
+            truths: vec![Truth { is_urgent, began_cs: true_cs, includes: [0].into() }],
             has_replaced_unseen: false,
             has_undone_urgent: false,
+            has_gone_back: false,
         }
     }
 
@@ -258,7 +262,7 @@ impl World {
         let mut unseen = includes.iter().filter(|place| **place >= job.earlier);
         self.has_replaced_unseen |= unseen.any(|place| !is_urgent || self.truths[*place].is_urgent);
         includes.insert(self.truths.len());
-        self.truths.push(Truth { is_urgent, includes });
+        self.truths.push(Truth { is_urgent, began_cs: job.began_cs, includes });
         replica.history.add(mark, Source::Log);
         if request != Request::Outage {
             self.bucket = replica.clone();
@@ -323,17 +327,22 @@ impl World {
             if mark.rank.version > floor.version && mark.rank.may_follow(&floor) {
                 let overrules = mark.rank.decision.epoch() > floor.version.epoch();
                 self.has_undone_urgent |= !overrules && !answers(&self.truths, mark, bundle_of(&device.active));
+                let [had, has] = [&device.active, mark].map(|mark| &self.truths[bundle_of(mark)]);
+                self.has_gone_back |= had.is_urgent && has.began_cs < had.began_cs;
                 device.active = mark.clone();
             }
         }
     }
 }
 
-/// Whether `mark` includes every urgent decision that `earlier` does, or else an urgent one that `earlier` lacks.
+/// Whether `mark` includes every urgent decision that `earlier` does, or for each that it lacks an urgent one
+/// which that had not replaced.
 pub fn answers(truths: &[Truth], mark: &Mark, earlier: usize) -> bool {
     let (has, had) = (&truths[bundle_of(mark)].includes, &truths[earlier].includes);
-    let is_urgent = |place: &usize| truths[*place].is_urgent;
-    !had.difference(has).any(is_urgent) || has.difference(had).any(is_urgent)
+    let is_urgent = |place: &&usize| truths[**place].is_urgent;
+    had.difference(has)
+        .filter(is_urgent)
+        .all(|lacked| has.difference(&truths[*lacked].includes).any(|it| is_urgent(&it)))
 }
 
 fn next_mark(Replica { history, epoch }: &Replica, bundle: usize, is_urgent: bool, now: Timestamp) -> Mark {

@@ -1,0 +1,102 @@
+//! Cases that need more decisions, or a hostile store, and so are beyond the exhaustive check.
+
+use driftcast_core::Timestamp;
+
+use super::*;
+
+/// Adds a decision that knows of all in `history`.
+fn decide(history: &mut History, bundle: u8, is_urgent: bool, time: u64) -> Mark {
+    let (version, (lineage, included)) = (history.next_version(1, Timestamp(time)).unwrap(), history.succession());
+    let (urgent, content) = (if is_urgent { version } else { included }, ([bundle; 8], false));
+    let mark = Mark {
+        rank: Rank { version, decision: version, urgent, content },
+        issued: Timestamp(time),
+        position: 0,
+        lineage,
+    };
+    history.add(mark.clone(), Source::Log);
+    history.compact();
+    mark
+}
+
+fn winner(history: &History) -> Mark {
+    history.outcome(&|_| true).winner.unwrap().0
+}
+
+#[test]
+fn an_urgent_decision_beats_the_heirs_of_one_that_it_replaced_although_its_clock_was_behind() {
+    let mut one = History::default();
+    decide(&mut one, 1, true, 5000);
+    let mut other = one.clone();
+    let revocation = decide(&mut one, 2, true, 100);
+    decide(&mut other, 3, false, 6000);
+    one.merge(&other);
+    assert_eq!(winner(&one), revocation);
+}
+
+#[test]
+fn an_ordinary_decision_wins_or_loses_with_the_urgent_one_that_it_includes() {
+    for (time, wins) in [(300, true), (100, false)] {
+        let (mut one, mut other) = (History::default(), History::default());
+        decide(&mut one, 1, true, time);
+        let heir = decide(&mut one, 2, false, 400);
+        decide(&mut other, 3, true, 200);
+        one.merge(&other);
+        assert_eq!(winner(&one) == heir, wins);
+    }
+}
+
+#[test]
+fn a_replica_from_before_a_compaction_changes_nothing_even_if_it_was_dated_far_ahead() {
+    let mut history = History::default();
+    decide(&mut history, 0, true, 1 << 39);
+    let old = history.clone();
+    (1..=200).for_each(|bundle| drop(decide(&mut history, bundle, bundle % 90 == 0, bundle.into())));
+    let before = history.clone();
+    history.merge(&old);
+    assert_eq!(history.outcome(&|_| true), before.outcome(&|_| true));
+    history.compact();
+    assert_eq!((history.marks.len(), history), (KEPT_LOGGED, before));
+}
+
+#[test]
+fn a_flood_of_heard_releases_pushes_out_nothing_that_was_logged() {
+    let mut history = History::default();
+    let own = decide(&mut history, 0, false, 100);
+    for bundle in 1..100 {
+        history.add(decide(&mut History::default(), bundle, true, 100 + u64::from(bundle)), Source::Stranger);
+        history.compact();
+    }
+    assert_eq!((history.marks.len(), history.last_logged()), (1 + KEPT_HEARD, Some(own)));
+    assert_eq!(history.renewal(&|_| true, Version::new(1, 0)), None);
+}
+
+#[test]
+fn a_writer_of_the_store_cannot_have_an_old_release_signed_above_a_later_one() {
+    let mut history = History::default();
+    let [_, old, _, last] =
+        [1, 2, 3, 4].map(|bundle| decide(&mut history, bundle, bundle % 2 == 1, u64::from(bundle) * 100));
+    // The marks between the two are not signed, so the writer unlinks and misdates them.
+    let mut forged = History::default();
+    for mut mark in history.marks.into_keys() {
+        if ![&old, &last].contains(&&mark) {
+            mark.issued = Timestamp(if mark < old { 1000 } else { 0 });
+            mark.lineage.replaces = Some(Vec::new());
+        }
+        forged.add(mark, Source::Log);
+    }
+    assert_eq!(winner(&forged), old);
+    assert_eq!(forged.renewal(&|_| true, Version::new(1, 0)), None);
+}
+
+#[test]
+fn after_a_slow_first_answer_only_what_the_machine_had_or_is_long_past_counts_as_seen() {
+    let (cached, mut stored, began) = (History::default(), History::default(), 1_000_000);
+    let mut is_seen = |time, waited_cs| {
+        stored = History::default();
+        decide(&mut stored, 1, true, time);
+        stored.unseen(&cached.as_seen(&stored, Timestamp(began), waited_cs), false).is_none()
+    };
+    assert_eq!([began - 500, began + 5, began + 500].map(|time| is_seen(time, 10)), [true, false, true]);
+    assert_eq!([began - 100_000, began - 500, began + 500].map(|time| is_seen(time, 300)), [true, false, false]);
+}

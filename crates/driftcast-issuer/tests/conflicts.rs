@@ -1,0 +1,190 @@
+//! Two machines and a bucket: outages, restores, conflicts and thefts.
+
+mod support;
+
+use driftcast_core::statement::Release;
+use driftcast_core::{Bytes, Timestamp};
+use driftcast_issuer::{Change, Conflict, Content, Decision, EpochNote, IssuerError, Revocation, Standing};
+use driftcast_store::{Disk, FakeDisk};
+use support::{Rig, class, noise, revocation, versions};
+
+/// Both machines have the first version of `list`.
+fn pair(first: &Bytes) -> ([Rig; 2], FakeDisk) {
+    let (rig, bucket) = (Rig::new(1), FakeDisk::new(2));
+    rig.publish("list", first);
+    let rigs = rig.share(&bucket);
+    rigs[1].exported("list").unwrap();
+    (rigs, bucket)
+}
+
+/// Publishes without the bucket, by a clock that is `skew_cs` off the machine's own.
+fn in_outage(rig: &Rig, bundle: &Bytes, urgent: bool, skew_cs: i64) -> Release {
+    let now = Timestamp(rig.tick().0.wrapping_add_signed(skew_cs));
+    rig.issuer.without_store().publish(&class("list"), bundle.clone(), urgent, now).unwrap().release
+}
+
+fn conflict(rig: &Rig) -> Option<Conflict> {
+    rig.issuer.finish().unwrap();
+    rig.issuer.classes().unwrap().remove(0).conflict
+}
+
+fn roll_back(rig: &Rig, release: &Release) -> Release {
+    let decision = Decision { content: Content::Earlier(release.version), urgent: true, now: rig.tick() };
+    rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &decision, &|_| ()).unwrap().release
+}
+
+#[test]
+fn a_revocation_from_an_outage_beats_a_routine_release_whatever_the_clocks_and_rotations() {
+    for (skew_cs, rotates) in [(-500, false), (0, false), (500, false), (-500, true), (500, true)] {
+        let [v1, deny, routine] = versions();
+        let ([first, second], _) = pair(&v1);
+        let revoked = in_outage(&second, &deny, true, skew_cs);
+        if rotates {
+            first.rotate(&Change::default());
+        }
+        let loser = first.publish("list", &routine);
+        second.issuer.finish().unwrap();
+
+        let (sent, bundle) = first.exported("list").unwrap();
+        assert!(
+            bundle == deny && sent.issued == revoked.issued && sent.may_follow(&loser) && sent.may_follow(&revoked)
+        );
+        let Conflict { winner, losers, is_in_force } = conflict(&second).unwrap();
+        assert_eq!((winner.unwrap().version, losers[0].version, is_in_force), (revoked.version, loser.version, true));
+        let logged: Vec<_> = first.issuer.history().unwrap().iter().map(|record| record.version).collect();
+        assert!(logged.contains(&revoked.version) && logged.contains(&loser.version));
+        first.issuer.settle(&class("list"), revoked.version).unwrap();
+        assert_eq!((conflict(&second), first.vouched("list")), (None, Some(sent.version)));
+    }
+}
+
+#[test]
+fn of_two_urgent_decisions_the_later_wins_and_the_operator_can_prefer_the_other() {
+    let [v1, early, late] = versions();
+    let ([first, second], _) = pair(&v1);
+    let (loser, winner) = (first.publish_urgent("list", &early), in_outage(&second, &late, true, 1000));
+    assert_eq!(second.exported("list"), Some((winner.clone(), late)));
+    assert!(matches!(first.issuer.settle(&class("list"), loser.version), Err(IssuerError::NotInForce(..))));
+    assert!(roll_back(&second, &loser).may_follow(&winner));
+    assert_eq!((first.exported("list").unwrap().1, conflict(&first)), (early, None));
+}
+
+#[test]
+fn a_machine_that_was_away_for_hundreds_of_releases_adds_its_revocation_and_no_false_alarm() {
+    for has_revoked in [false, true] {
+        let [v1, deny] = versions();
+        let ([first, second], bucket) = pair(&v1);
+        if has_revoked {
+            in_outage(&second, &deny, true, 0);
+        }
+        let head_bytes = |count| {
+            (0..count).for_each(|seed| drop(first.publish("list", &noise(seed, 10))));
+            bucket.peek("/bucket/catalog".as_ref()).unwrap().len()
+        };
+        let (early_bytes, late_bytes) = (head_bytes(140), head_bytes(64));
+        assert!(late_bytes < early_bytes + 500, "the head grew from {early_bytes} to {late_bytes} bytes");
+        assert_eq!(conflict(&second).is_some(), has_revoked);
+        assert_eq!(first.exported("list").unwrap().1 == deny, has_revoked);
+        assert_eq!(second.issuer.history().unwrap().len(), 205 + 2 * usize::from(has_revoked));
+    }
+}
+
+#[test]
+fn a_job_that_began_before_a_revocation_was_heard_fails_and_one_that_begins_after_replaces_it() {
+    let [v1, deny, routine] = versions();
+    let ([first, second], _) = pair(&v1);
+    let start = first.issuer.begin(&class("list")).unwrap();
+    let revoked = in_outage(&second, &deny, true, 0);
+    first.hear(&revoked);
+    let decision = Decision { content: Content::Bundle(routine.clone()), urgent: false, now: first.tick() };
+    assert!(matches!(first.issuer.decide(start, &decision, &|_| ()), Err(IssuerError::Superseded { .. })));
+    assert!(first.publish("list", &routine).may_follow(&revoked));
+    assert_eq!((conflict(&second), first.issuer.classes().unwrap()[0].suspected_theft), (None, None));
+    assert_eq!(first.issuer.history().unwrap().len(), 3);
+}
+
+#[test]
+fn a_restored_bucket_gets_back_what_each_machine_remembers_and_blocks_no_revocation() {
+    let [v1, v2, v3] = versions();
+    let ([first, second], bucket) = pair(&v1);
+    let backup = bucket.snapshot("/bucket".as_ref());
+    let lost = second.publish_urgent("list", &v2);
+    bucket.restore(&backup);
+    second.issuer.finish().unwrap();
+    assert_eq!(first.exported("list"), Some((lost.clone(), v2)));
+    assert_eq!((first.standing("list"), first.vouched("list")), (Standing::Unknown, None));
+    let next = first.publish_urgent("list", &v3);
+    assert!(next.may_follow(&lost) && second.vouched("list") == Some(next.version));
+}
+
+#[test]
+fn payloads_that_the_bucket_has_lost_are_put_back_by_a_machine_that_has_them_and_reported_by_others() {
+    let [v1, v2] = versions();
+    let ([first, second], bucket) = pair(&v1);
+    first.publish("list", &v2);
+    bucket.remove_tree("/bucket/payloads".as_ref());
+    assert_eq!(second.issuer.mend().unwrap(), [class("list")]);
+    assert_eq!(first.issuer.mend().unwrap(), []);
+    assert_eq!(second.exported("list").unwrap().1, v2);
+}
+
+#[test]
+fn a_revocation_signs_again_only_what_was_made_here_or_is_named_and_nothing_else_wins_later() {
+    for overrule in [false, true] {
+        let [v1, evil, maps] = versions();
+        let ([first, thief], _) = pair(&v1);
+        let genuine = first.exported("list").unwrap().0;
+        first.publish("own", &maps);
+        let named = thief.publish("maps", &maps);
+        thief.publish_urgent("list", &evil);
+        let revocation = Some(Revocation { overrule, trusted: vec![named.version] });
+        let rotation = first.rotate(&Change { revocation, ..Change::default() });
+        let resigned: Vec<_> = rotation.resigned.iter().map(|record| record.class.as_str()).collect();
+        assert_eq!(
+            (resigned, rotation.disputed, first.exported("list")),
+            (vec!["maps", "own"], vec![class("list")], None)
+        );
+
+        let restored = roll_back(&first, &genuine);
+        assert_eq!(conflict(&first), None);
+        // The thief still has the old key, and writes a release that is dated years ahead to the bucket.
+        in_outage(&thief, &evil, true, 10_000_000_000);
+        assert!(conflict(&thief).is_some());
+        assert_eq!(first.exported("list"), Some((restored, v1)));
+    }
+}
+
+#[test]
+fn a_backup_from_before_the_move_stays_with_the_bucket() {
+    let (rig, bucket) = (Rig::new(1), FakeDisk::new(2));
+    let backup = rig.disk.snapshot(&rig.paths.dir);
+    let [first, _] = rig.share(&bucket);
+    first.disk.restore(&backup);
+    let mut asked_for = None;
+    let connect = |address: &str| Err(IssuerError::NoState(asked_for.insert(address.to_owned()).clone()));
+    assert!(driftcast_issuer::Issuer::open_with(std::sync::Arc::new(first.disk), &first.paths.dir, connect).is_err());
+    assert_eq!(asked_for.as_deref(), Some("/bucket"));
+}
+
+#[test]
+fn the_note_beside_a_root_key_stops_a_second_root_even_from_a_snapshot_that_looks_intact() {
+    let (rig, offline) = (Rig::new(1), FakeDisk::new(3));
+    let (snapshot, mut note) = (rig.stolen(), EpochNote::beside(&offline, "/root.key".as_ref()).unwrap());
+    let propose = |rig: &Rig, note: &EpochNote| {
+        let change = Change { unheard: true, notes: vec![note.clone()], ..revocation() };
+        rig.issuer.propose(&change, &[], rig.tick(), &mut || rig.secret())
+    };
+    // A root that was never put into force may be given up.
+    for _ in 0..2 {
+        let proposal = propose(&rig, &note).unwrap();
+        note.record(&offline, &proposal).unwrap();
+    }
+    let note = EpochNote::beside(&offline, "/root.key".as_ref()).unwrap();
+    assert!(matches!(propose(&snapshot, &note), Err(IssuerError::EpochTaken { epoch: 2, .. })));
+
+    offline.remove("/root.key.epoch".as_ref()).unwrap();
+    let twin = propose(&snapshot, &EpochNote::beside(&offline, "/root.key".as_ref()).unwrap()).unwrap();
+    assert!(note.check(&twin).is_err());
+    rig.issuer.adopt(&snapshot.issuer.accept(&twin).unwrap().trust, &[], None).unwrap();
+    assert!(matches!(propose(&rig, &note), Ok(next) if next.body().epoch == 3));
+}
