@@ -1,5 +1,7 @@
 # An issuer that may have forgotten something
 
+`issuer-history.md` replaces the doubt and the leap of a century that are described here. How a copy is noticed still holds.
+
 This replaces the rules of `versions-and-recovery.md` for an issuer that is unsure.
 
 ## The problem

@@ -1,5 +1,7 @@
 # The issuer's state: one head, swapped atomically
 
+`issuer-history.md` replaces the tickets and the merge that are described here. The swap of one head still holds.
+
 ## The problem
 
 The issuer was one directory behind one lock. Losing that machine stopped every revocation. A copy of the directory
