@@ -27,6 +27,8 @@ class Device(Machine):
     def __init__(self, site: Site, name: str, classes: list[str], cap_mb: int, api_port: int, links: list[str]) -> None:
         super().__init__(site, name)
         self.classes, self.api_port = classes, api_port
+        # How many times less often it is watched. The watchers share one interpreter with the air.
+        self.slack = 1
         hook = site.folder / "hook.sh"
         if not hook.exists():
             hook.write_text(HOOK)
@@ -113,9 +115,9 @@ class Device(Machine):
         """Reads a bundle whenever its file has changed, and measures the disk."""
         seen: dict[str, tuple[int, ...]] = {}
         measured = 0.0
-        while not stop.wait(0.02):
+        while not stop.wait(0.02 * self.slack):
             with self.in_use():
-                is_due = time.time() > measured + 0.25
+                is_due = time.time() > measured + 0.25 * self.slack
                 # The quiet classes are looked at less often, to leave the processor to the air.
                 for cls in self.classes[: None if is_due else len(STREAMS)] if self.booted else []:
                     identity = (self.life, *self.identity(cls))
@@ -127,12 +129,12 @@ class Device(Machine):
                     self.record.add("stored", node=self.name, bytes=sum(files.values()))
 
     def watch_status(self, stop: threading.Event) -> None:
-        while not stop.wait(0.5):
+        while not stop.wait(0.5 * self.slack):
             with self.in_use():
                 self.read_status()
 
     def watch_api(self, stop: threading.Event, rng: random.Random) -> None:
-        while not stop.wait(0.2):
+        while not stop.wait(0.2 * self.slack):
             self.read_api("/status")
             # Classes are listed smallest first, and the large ones are costly to compress.
             self.read_api("/bundles/" + self.classes[int(rng.random() ** 5 * len(self.classes))])

@@ -176,6 +176,8 @@ class Run:
 
     def grow(self, newest: dict[str, int]) -> None:
         """Three new devices on the radio, and then one that talks to the issuer itself."""
+        for device in self.devices:
+            device.slack = 5
         self.await_quiet_issuer()
         began, files, sent = time.time(), self.issuer_files(), self.air.issuer_wire_bytes
         self.settle("newcomers", [self.add_device(name, ALL, 40, self.air.links[name]) for name in NEWCOMERS], newest.copy)
