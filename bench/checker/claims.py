@@ -330,11 +330,13 @@ def no_version_signed_twice(history: History) -> Faults:
     logged = [{"cls": c, "version": v, "sha": sha} for log in history.of["log"] for c, v, sha in log["entries"]]
 
     def is_blind(first: Event | None, later: Event | None) -> bool:
-        """Whether `later` may not have known of `first`, while its own clock had not passed that version."""
+        """Whether `later` may not have known of `first`, while its own epoch and clock had not passed that version."""
         if not first or not later or history.knowledge.are_in_order(first, later):
             return False
         clock = later["t0"] + min(history.knowledge.errors_during(later["node"], later["t0"], later["t1"]))
-        return not first["version"] or bool(clock <= first["version"] % 2**40 / 100 + TICK_S)
+        if not first["version"] or not later["version"]:
+            return True
+        return bool((later["version"] >> 40, clock) <= (first["version"] >> 40, first["version"] % 2**40 / 100 + TICK_S))
 
     for same in group(history.of["signed"] + history.acked + logged, "cls", "version").values():
         pairs = combinations((history.submitted.get((same[0]["cls"], sha)) for sha in {one["sha"] for one in same}), 2)
