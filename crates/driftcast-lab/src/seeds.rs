@@ -92,3 +92,13 @@ impl DerefMut for Dice {
 pub fn round(number: f64) -> f64 {
     (number * 1e3).floor() / 1e3
 }
+
+/// The length of one line of an [`id_list`].
+pub const ID_LINE_BYTES: usize = 33;
+
+/// A revocation list: the ids in order, in lines of hex.
+pub fn id_list(ids: &[u128]) -> Vec<u8> {
+    let mut sorted = ids.to_vec();
+    sorted.sort_unstable();
+    sorted.iter().flat_map(|id| format!("{id:032x}\n").into_bytes()).collect()
+}

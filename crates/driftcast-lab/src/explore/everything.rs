@@ -11,8 +11,7 @@ pub fn everything_at_once(seed: u64) -> Rig {
     let mut rig = Rig::seeded(seed).trucks(22);
     rig.spec.stamp_bits = Some(8);
     for (number, behaviour) in (9..).zip(Behaviour::ALL) {
-        let is_liar = matches!(behaviour, Behaviour::BlackHole | Behaviour::Impersonate | Behaviour::Greedy);
-        rig = rig.hostile(&format!("t{number}"), behaviour, Some(if is_liar { 1 } else { 50 }));
+        rig = rig.hostile(&format!("t{number}"), behaviour, Some(behaviour.usual_ratio()));
     }
     let mut list = rig.preinstall("revocations", 100_000).to_vec();
     let mut revoke = |rig: &mut Rig| {

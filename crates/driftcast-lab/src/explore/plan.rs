@@ -1,7 +1,7 @@
 //! One drawn scenario: how it is run and judged, and how a failing one is cut down.
 
 use std::collections::BTreeMap;
-use std::fmt::{self, Write};
+use std::fmt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
@@ -10,7 +10,7 @@ use bytes::Bytes;
 
 use super::pairs;
 use crate::record::{Event, EventKind};
-use crate::scenario::{Action, Scenario, Spec};
+use crate::scenario::{Action, Row, Scenario, Spec};
 use crate::score::{self, Promise};
 use crate::sim;
 
@@ -54,15 +54,14 @@ impl std::error::Error for Failure {}
 
 impl Plan {
     pub fn scenario(&self) -> Result<Scenario> {
-        let mut meetings: Vec<&Meeting> = self.meetings.iter().collect();
-        meetings.sort_by(|a, b| a.start_s.total_cmp(&b.start_s));
-        let mut contacts = String::from("start_s,end_s,link,channel,devices,loss\n");
-        for Meeting { start_s, end_s, link, devices } in meetings {
-            writeln!(contacts, "{start_s},{end_s},{link},,{},", devices.join(" "))?;
-        }
-        let mut files = self.files.clone();
-        files.insert(self.spec.contacts.clone(), contacts.into());
-        Scenario::in_memory(self.spec.clone(), files)
+        let row = |Meeting { start_s, end_s, link, devices }| Row {
+            start_s,
+            end_s,
+            link,
+            devices: devices.join(" "),
+            ..Row::default()
+        };
+        Scenario::with_rows(self.spec.clone(), self.files.clone(), self.meetings.iter().cloned().map(row).collect())
     }
 
     /// Runs the plan. Every start, activation and status is audited, and the end must find everyone up to date.

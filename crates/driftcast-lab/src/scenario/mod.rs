@@ -125,6 +125,12 @@ impl Scenario {
         check(spec, Files::Memory(files), &mut place).with_context(|| place.describe(None))
     }
 
+    /// [`Self::in_memory`], with contacts in any order.
+    pub fn with_rows(spec: Spec, mut bundles: BTreeMap<String, Bytes>, rows: Vec<Row>) -> Result<Self> {
+        bundles.insert(spec.contacts.clone(), Row::file(rows)?.into());
+        Self::in_memory(spec, bundles)
+    }
+
     /// Writes `scenario.toml` and the files that it names into a folder, and returns the first one's path.
     pub fn save(&self, folder: &Path) -> Result<PathBuf> {
         let bundles = self.spec.bundles.iter().map(|bundle| &bundle.file);

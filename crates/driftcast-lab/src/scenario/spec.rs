@@ -179,6 +179,11 @@ impl Behaviour {
         Self::HalfServer,
         Self::Distractor,
     ];
+
+    /// Those that draw honest answers need no flood to do harm.
+    pub fn usual_ratio(self) -> u32 {
+        if matches!(self, Self::BlackHole | Self::Impersonate | Self::Greedy) { 1 } else { 50 }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,7 +5,7 @@ pub mod new;
 #[cfg(test)]
 mod tests;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 
@@ -13,11 +13,11 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use fastrand::Rng;
 
-use crate::scenario::{Behaviour, BundleSpec, CONTACTS_HEADER, GroupSpec, HostileSpec, Kind, LinkSpec, Scenario, Spec};
+use crate::scenario::{Behaviour, BundleSpec, GroupSpec, HostileSpec, Kind, LinkSpec, Row, Scenario, Spec};
+use crate::seeds::{ID_LINE_BYTES, id_list};
 
 const CLASS: &str = "revocations";
 const IDS_PER_RELEASE: usize = 20;
-const ID_LINE_BYTES: usize = 33;
 const MAX_BUNDLES_KB: u64 = 2_000_000;
 
 /// What is published, and who interferes.
@@ -75,8 +75,7 @@ impl Link {
 /// A scenario being put together.
 struct Draft {
     spec: Spec,
-    /// Start, end, link, channel and devices.
-    rows: Vec<(f64, f64, &'static str, String, String)>,
+    rows: Vec<Row>,
     files: BTreeMap<String, Bytes>,
     rng: Rng,
 }
@@ -97,13 +96,11 @@ impl Draft {
     }
 
     fn publish(&mut self, workload: &Workload) {
-        let mut lines = std::iter::repeat_with(|| format!("{:032x}\n", self.rng.u128(..)));
-        let mut ids: VecDeque<_> = lines.by_ref().take(workload.bundle_kb as usize * 1000 / ID_LINE_BYTES).collect();
+        let mut lines = std::iter::repeat_with(|| self.rng.u128(..));
+        let mut ids: Vec<_> = lines.by_ref().take(workload.bundle_kb as usize * 1000 / ID_LINE_BYTES).collect();
         for release in 0..=workload.releases {
-            let mut sorted: Vec<_> = ids.iter().map(String::as_str).collect();
-            sorted.sort_unstable();
             let file = format!("bundles/{CLASS}-{release}.txt");
-            self.files.insert(file.clone(), sorted.concat().into());
+            self.files.insert(file.clone(), id_list(&ids).into());
             let share = (f64::from(release) - 0.5) / f64::from(2 * workload.releases);
             let at_s = (release > 0).then(|| (share * self.spec.duration_s).floor());
             self.spec.bundles.push(BundleSpec { class: CLASS.to_owned(), file, at_s, urgent: release > 0 });
@@ -127,11 +124,10 @@ impl Draft {
         for (first, behaviour) in Behaviour::ALL.into_iter().enumerate().take(trucks.len()) {
             let names: Vec<_> =
                 trucks[first..].iter().step_by(Behaviour::ALL.len()).map(|truck| format!("t{truck}")).collect();
-            let lies = matches!(behaviour, Behaviour::BlackHole | Behaviour::Impersonate | Behaviour::Greedy);
             self.spec.hostile.push(HostileSpec {
                 devices: names.join(" "),
                 behaviour,
-                ratio: Some(if lies { 1 } else { 50 }),
+                ratio: Some(behaviour.usual_ratio()),
                 ..HostileSpec::default()
             });
         }
@@ -141,7 +137,14 @@ impl Draft {
         let [start_s, end_s] = [start_s, end_s].map(|time| (time.min(self.spec.duration_s) * 1e6).round() / 1e6);
         if start_s < end_s {
             self.spec.links.entry(link.name().to_owned()).or_insert_with(|| link.spec());
-            self.rows.push((start_s, end_s, link.name(), channel.to_owned(), devices));
+            self.rows.push(Row {
+                start_s,
+                end_s,
+                link: link.name().into(),
+                channel: channel.into(),
+                devices,
+                loss: None,
+            });
         }
     }
 
@@ -150,16 +153,10 @@ impl Draft {
         let occupied = folder.read_dir().is_ok_and(|mut entries| entries.next().is_some());
         ensure!(!occupied, "{} is not empty; choose a new folder, so that nothing is overwritten", folder.display());
         self.spec.name = folder.file_name().unwrap_or_default().to_string_lossy().into_owned();
-        self.rows.sort_by(|a, b| a.0.total_cmp(&b.0));
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record(CONTACTS_HEADER)?;
-        for (start_s, end_s, link, channel, devices) in &self.rows {
-            csv.serialize((start_s, end_s, link, channel, devices, ""))?;
-        }
-        self.files.insert(self.spec.contacts.clone(), csv.into_inner()?.into());
-        let scenario = Scenario::in_memory(self.spec, self.files)?;
+        let contacts = self.rows.len();
+        let scenario = Scenario::with_rows(self.spec, self.files, self.rows)?;
         let path = scenario.save(folder)?;
-        let (devices, contacts, duration_s) = (scenario.roster.count() - 1, self.rows.len(), scenario.spec.duration_s);
+        let (devices, duration_s) = (scenario.roster.count() - 1, scenario.spec.duration_s);
         writeln!(std::io::stdout(), "wrote {}: {devices} devices, {contacts} contacts, {duration_s} s", path.display())
             .context("cannot print")
     }

@@ -177,9 +177,8 @@ impl Draft {
         }
     }
 
-    pub fn scenario(mut self) -> Result<Scenario> {
-        self.files.insert(self.spec.contacts.clone(), Row::file(self.rows)?.into());
-        Scenario::in_memory(self.spec, self.files)
+    pub fn scenario(self) -> Result<Scenario> {
+        Scenario::with_rows(self.spec, self.files, self.rows)
     }
 }
 

@@ -4,10 +4,9 @@ use std::ops::Range;
 
 use super::draft::Draft;
 use crate::scenario::BundleSpec;
-use crate::seeds::round;
+use crate::seeds::{ID_LINE_BYTES, id_list, round};
 
 pub const URGENT_CLASS: &str = "revocations";
-const ID_LINE_BYTES: usize = 33;
 /// The shape of the Pareto distribution of a list's steps. At 1, a step ten times as large is a tenth as likely.
 const STEP_TAIL: f64 = 1.0;
 
@@ -15,14 +14,9 @@ const STEP_TAIL: f64 = 1.0;
 /// No step adds more than `most_ids`.
 pub fn list(draft: &mut Draft, class: &str, len: f64, mut times_s: Vec<f64>, is_urgent: bool, most_ids: usize) {
     times_s.sort_by(f64::total_cmp);
-    let text = |ids: &[u128]| {
-        let mut sorted = ids.to_vec();
-        sorted.sort_unstable();
-        sorted.iter().flat_map(|id| format!("{id:032x}\n").into_bytes()).collect()
-    };
     let mut ids: Vec<_> = (0..len as usize / ID_LINE_BYTES).map(|_| draft.dice.u128(..)).collect();
     if !(is_urgent && draft.has(8, "new-class")) {
-        publish(draft, class, text(&ids), None, false);
+        publish(draft, class, id_list(&ids), None, false);
     }
     let last = times_s.len() - 1;
     let mistake = (last > 0 && draft.has(6, "empty-version")).then(|| draft.dice.usize(..last));
@@ -31,7 +25,7 @@ pub fn list(draft: &mut Draft, class: &str, len: f64, mut times_s: Vec<f64>, is_
         let added = ((least_ids / draft.dice.f64().powf(1.0 / STEP_TAIL)) as usize).min(most_ids).min(ids.len());
         ids.drain(..added);
         ids.extend((0..added).map(|_| draft.dice.u128(..)));
-        let bytes = if mistake == Some(step) { Vec::new() } else { text(&ids) };
+        let bytes = if mistake == Some(step) { Vec::new() } else { id_list(&ids) };
         let is_urgent = is_urgent && (step == last || !mixes || draft.dice.bool());
         publish(draft, class, bytes, Some(at_s), is_urgent);
     }
