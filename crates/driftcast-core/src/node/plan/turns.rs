@@ -17,7 +17,10 @@ const NEWEST_GRACE_US: u64 = 86_400_000_000;
 pub fn current(class: &Class, payloads: &Payloads, now: Uptime) -> Turn {
     let turn = Turn { began: class.work.turn.began.or(Some(now)), ..class.work.turn };
     let has_stalled = !class.work.busy && end(turn, class, payloads) <= now;
-    if has_stalled { Turn { is_in_between: !turn.is_in_between, began: Some(now) } } else { turn }
+    // An in-between release that has just been heard of probably comes from a neighbour that has it.
+    let is_new = class.fallback.as_ref().is_some_and(|(_, since)| class.work.turn.began < Some(*since));
+    let takes_over = is_new && !turn.is_in_between && !class.work.busy && grace_us(class, payloads) == 0;
+    if has_stalled || takes_over { Turn { is_in_between: !turn.is_in_between, began: Some(now) } } else { turn }
 }
 
 /// When a turn ends, unless a new symbol comes first.
@@ -25,12 +28,16 @@ pub fn end(turn: Turn, class: &Class, payloads: &Payloads) -> Uptime {
     let began = turn.began.unwrap_or_default();
     let (Some(newest), Some(between)) = (&class.newest, class.fallback()) else { return began };
     let stalled = payloads.last_progress(if turn.is_in_between { between } else { newest }.payloads(), began);
-    if turn.is_in_between {
-        return stalled + STUCK_US;
-    }
+    stalled + if turn.is_in_between { STUCK_US } else { NEWEST_TURN_US + grace_us(class, payloads) }
+}
+
+/// A payload that is known only from others that the device holds loses nothing by being evicted, so it earns no grace.
+fn grace_us(class: &Class, payloads: &Payloads) -> u64 {
+    let (Some(newest), Some(between)) = (&class.newest, class.fallback()) else { return 0 };
     let mut own = routes::cheapest(class, newest, &payloads.holdings).payloads;
     own.retain(|spec| between.payloads().all(|shared| shared != spec));
     let total_bytes: u64 = own.iter().map(|spec| spec.len).sum();
+    own.retain(|spec| payloads.partial(spec.id).is_none_or(|partial| partial.touched != 0));
     let have_bytes: u64 = own.iter().map(|spec| payloads.have_bytes(spec)).sum();
-    stalled + (NEWEST_TURN_US + NEWEST_GRACE_US / total_bytes.max(1) * have_bytes)
+    NEWEST_GRACE_US / total_bytes.max(1) * have_bytes
 }
