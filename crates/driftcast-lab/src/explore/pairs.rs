@@ -19,6 +19,8 @@ use crate::sim::Costs;
 const LINK: &str = "pair";
 /// Longer than any deadline.
 const TOGETHER_S: f64 = 30.0;
+/// The longest that a publication waits behind others.
+const QUEUED_S: f64 = 2.0;
 /// What the giver and the taker may each have to do once for a bundle.
 const JOBS: [JobKind; 6] =
     [JobKind::Recompress, JobKind::Index, JobKind::Solve, JobKind::Seal, JobKind::Assemble, JobKind::Activate];
@@ -41,10 +43,10 @@ pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut 
     for fault in plan.spec.faults.iter_mut().filter(|fault| fault.at_s + fault.for_s > at_s) {
         fault.for_s += TOGETHER_S;
     }
-    // Nor can one whose disk stays full.
-    let is_full = |fault: &&FaultSpec| fault.action == Action::DiskFull && is_in_trouble(&"issuer".into(), fault);
-    let full_from_s = plan.spec.faults.iter().filter(is_full).map(|fault| fault.at_s).fold(at_s, f64::min);
-    plan.spec.bundles.retain(|bundle| bundle.at_s < Some(full_from_s));
+    // One that stays in trouble publishes nothing more, not even what was waiting behind another publication.
+    let troubles = plan.spec.faults.iter().filter(|fault| is_in_trouble(&"issuer".into(), fault));
+    let last_s = troubles.map(|fault| fault.at_s - QUEUED_S).fold(at_s, f64::min);
+    plan.spec.bundles.retain(|bundle| bundle.at_s < Some(last_s));
     rng.shuffle(&mut honest);
     let end_s = plan.spec.duration_s;
     let meeting = |pair: &[String]| Meeting { start_s: at_s, end_s, link: LINK.into(), devices: pair.to_vec() };

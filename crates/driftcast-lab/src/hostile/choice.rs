@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use driftcast_core::payload::rank::{RankTracker, Rows};
-use driftcast_core::payload::{Geometry, SUBTREE_LEAVES};
+use driftcast_core::payload::{CODEC_LINEAR, Geometry, SUBTREE_LEAVES};
 use fastrand::Rng;
 
 use super::arsenal::Target;
@@ -41,6 +41,8 @@ impl Choice {
         let unsolved = (0..geometry.blocks).filter(|block| known(*block) < geometry.block_symbols);
         let mut leaves: Vec<u32> = match self {
             Self::Sample => (0..SAMPLE_LEAVES).map(|_| rng.u32(..geometry.leaves())).collect(),
+            // Any symbols of the linear codec decode, once there are enough of them.
+            Self::Dependent if target.spec.codec == CODEC_LINEAR => Self::Few.leaves(target),
             Self::Few => {
                 let half = |block| (geometry.block_symbols - known(block)) as usize / 2;
                 unsolved.flat_map(|block| geometry.leaves_of(block).take(half(block))).take(FEW_LEAVES).collect()

@@ -11,11 +11,11 @@ const STAMP_US: u64 = 250_000;
 
 /// The nanoseconds that each unit of effort takes.
 const EFFORTS_NS: [(Effort, u64); 6] = [
-    (Effort::SlowCodec, 17),
+    (Effort::SlowCodec, 14),
     (Effort::Expand, 5),
-    (Effort::Literals, 700),
-    (Effort::Deflate, 25),
-    (Effort::OptimalParse, 200),
+    (Effort::Literals, 450),
+    (Effort::Deflate, 18),
+    (Effort::OptimalParse, 150),
     (Effort::QuickParse, 20),
 ];
 
