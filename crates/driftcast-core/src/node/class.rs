@@ -74,6 +74,8 @@ pub struct Work {
 pub struct Turn {
     pub is_in_between: bool,
     pub began: Option<Uptime>,
+    /// Whether an in-between release has just come after the newest, probably from a neighbour that has it.
+    pub is_offered: bool,
 }
 
 impl Class {
@@ -184,6 +186,7 @@ impl Class {
             self.same_date = Some((release.version, now));
         }
         if release.version < self.newest_version() {
+            self.work.turn.is_offered = true;
             if let Some((old, _)) = self.fallback.replace((release, now)) {
                 self.cooling.retain(|(version, _)| *version != old.version);
                 self.cooling.insert(0, (old.version, now));

@@ -175,6 +175,16 @@ fn a_withheld_release_cannot_keep_the_room_from_an_urgent_one() {
 }
 
 #[test]
+fn a_cramped_device_at_once_takes_an_urgent_release_that_it_is_offered_after_the_newest() {
+    let (signer, between, newest, _) = cramped_device(100_000, 90_000);
+    let config = driftcast_core::node::Config { storage_cap_bytes: 520_000, ..Default::default() };
+    let mut device = Device::with_config(&signer, 1, radio(1400), config);
+    device.hear_statement(newest.release.statement());
+    device.hear_statement(between.release.statement());
+    fetch(&mut Device::new(&signer, 2, radio(1400)).holding(&between), &mut device, &between, 0.1, 2.0);
+}
+
+#[test]
 fn a_cramped_device_keeps_half_of_the_newest_release_between_contacts() {
     let (_, _, newest, mut device) = cramped_device(90_000, 100_000);
     let needed = newest.payloads[0].0.len as u32 / u32::from(newest.payloads[0].0.symbol_size) + 3;

@@ -13,14 +13,14 @@ const NEWEST_TURN_US: u64 = 9_000_000;
 /// up to this much, with the share of it that is here.
 const NEWEST_GRACE_US: u64 = 86_400_000_000;
 
-/// The turn that a contested class has now: the other release's, if the one that had the room has stalled.
+/// The turn that a contested class has now: the other release's, if the one that had the room has stalled. An in-between
+/// release that is offered need not wait for that, if nothing of the newest would be lost.
 pub fn current(class: &Class, payloads: &Payloads, now: Uptime) -> Turn {
-    let turn = Turn { began: class.work.turn.began.or(Some(now)), ..class.work.turn };
+    let turn = Turn { began: class.work.turn.began.or(Some(now)), is_offered: false, ..class.work.turn };
     let has_stalled = !class.work.busy && end(turn, class, payloads) <= now;
-    // An in-between release that has just been heard of probably comes from a neighbour that has it.
-    let is_new = class.fallback.as_ref().is_some_and(|(_, since)| class.work.turn.began < Some(*since));
-    let takes_over = is_new && !turn.is_in_between && !class.work.busy && grace_us(class, payloads) == 0;
-    if has_stalled || takes_over { Turn { is_in_between: !turn.is_in_between, began: Some(now) } } else { turn }
+    let takes_over =
+        class.work.turn.is_offered && !turn.is_in_between && !class.work.busy && grace_us(class, payloads) == 0;
+    if has_stalled || takes_over { Turn { is_in_between: !turn.is_in_between, began: Some(now), ..turn } } else { turn }
 }
 
 /// When a turn ends, unless a new symbol comes first.
