@@ -193,6 +193,7 @@ class Standby(Machine):
     def copy(self, office: Office) -> None:
         """The office must be switched off."""
         with self.switched_off(lose_power=False):
+            self.program = office.program
             for original, copy in ((office.data, self.data), (office.floor, self.floor)):
                 shutil.rmtree(copy, ignore_errors=True)
                 shutil.copytree(original, copy, ignore=shutil.ignore_patterns("*.sock"))
