@@ -1,12 +1,15 @@
 //! The ideal sender on a beam, which cannot tell who is listening or what they lack.
 //!
-//! Each class is one endless stream, of which every byte helps every listener, whatever its lag. Each stream has a share
-//! of the beam even while none of those who are listening needs it. The sender knows only how far back the fleet as a
-//! whole reaches, which a real one must guess.
+//! Each class is one endless stream, of which every byte helps every listener: a whole version, and then as many of the
+//! latest patches as are smaller than it. So nobody pays over twice what a sender that knew its lag would charge, and no
+//! other length of log does as well for all lags.
+//!
+//! Each stream has a share of the beam even while none of those who are listening needs it. The sender knows only how far
+//! back the fleet as a whole reaches, and how long a listener may stay away. A real one must guess those too.
 
 use anyhow::Result;
 
-use super::sizes::Sizes;
+use super::sizes::{Route, Sizes};
 use crate::scenario::DeviceId;
 use crate::score::world::World;
 use crate::score::{ALLOWANCE, Time};
@@ -16,6 +19,8 @@ use crate::sim::is_beam;
 const FLOOR_US: Time = ALLOWANCE * 2 / 5;
 /// The most that they leave to all ordinary classes together.
 const MOST_FLOORS: f64 = 0.5;
+/// While an ordinary class is lacked, an urgent one takes no more than brings it in this time.
+const LEAST_WAIT_US: f64 = 100_000.0;
 
 /// A class that some listener lacks.
 #[derive(Clone, Copy)]
@@ -30,22 +35,29 @@ pub struct Demand {
 pub struct Audience {
     /// By bundle: those that take its class and have not been seen to have it.
     waiting: Vec<Vec<DeviceId>>,
+    /// The longest time that one of them goes without hearing a beam, and so may still lack an urgent version.
+    absence: Time,
 }
 
 impl Audience {
     pub fn new(world: &World) -> Self {
         let scenario = world.scenario;
-        let listens =
-            |id: &DeviceId| world.stays.of(*id).iter().any(|stay| is_beam(&scenario.links[stay.link as usize]));
-        let listeners: Vec<_> = world.scored().into_iter().filter(listens).collect();
+        let stays =
+            |id: DeviceId| world.stays.of(id).iter().filter(|stay| is_beam(&scenario.links[stay.link as usize]));
+        let listeners: Vec<_> = world.scored().into_iter().filter(|id| stays(*id).next().is_some()).collect();
+        let absences = listeners.iter().flat_map(|id| {
+            stays(*id).scan(0, |left_at, stay| Some(stay.start - std::mem::replace(left_at, stay.end.max(*left_at))))
+        });
+        let absence = absences.max().unwrap_or(0);
         let takers = |class: &str| listeners.iter().copied().filter(|id| scenario.takes(*id, class)).collect();
-        Self { waiting: scenario.bundles.iter().map(|bundle| takers(&bundle.class)).collect() }
+        Self { waiting: scenario.bundles.iter().map(|bundle| takers(&bundle.class)).collect(), absence }
     }
 
     /// `histories` lists each class's bundles, oldest first, and `active` gives a device's bundle of a class.
     pub fn demands(
         &mut self,
         world: &World,
+        now: Time,
         histories: &[Vec<usize>],
         sizes: &mut Sizes,
         active: impl Fn(DeviceId, usize) -> Option<usize>,
@@ -57,7 +69,9 @@ impl Audience {
             let is_lacked = |&bundle: &usize| {
                 let waiting = &mut self.waiting[bundle];
                 while waiting.pop_if(|id| active(*id, class) >= Some(bundle)).is_some() {}
-                !waiting.is_empty()
+                let is_fresh =
+                    world.scenario.bundles[bundle].at_us.is_some() && now < world.bundles[bundle].due + self.absence;
+                !waiting.is_empty() || (is_fresh && world.scenario.bundles[bundle].urgent)
             };
             // Only a device that has lost its data lacks a class that everyone has had.
             let Some(first) = published.iter().position(is_lacked) else { continue };
@@ -70,24 +84,39 @@ impl Audience {
     }
 }
 
+/// The bytes of the patches in the stream that leads to `to`, which a listener that needs the whole version takes too.
+pub fn log_bytes(sizes: &mut Sizes, history: &[usize], to: usize) -> Result<u64> {
+    let mut bytes = 0;
+    for &from in history.iter().rev().filter(|from| **from < to) {
+        match sizes.route(Some(from), to)? {
+            Route { is_whole: true, .. } => break,
+            patches => bytes = patches.bytes,
+        }
+    }
+    Ok(bytes)
+}
+
 /// A class's share of a beam that brings `bytes_per_us` to a listener. `demands` is in order of size.
 ///
-/// Ordinary classes have their floors, cheapest first. The rest goes to the urgent classes, or to all if none is urgent,
-/// by the square root of their sizes, which makes the sum of the waits least.
+/// Ordinary classes have their floors, cheapest first, and then what the urgent classes cannot use. Classes of one kind
+/// share by the square root of their sizes, which makes the sum of the waits least.
 pub fn share(demands: &[Demand], class: usize, bytes_per_us: f64) -> f64 {
-    if demands.iter().all(|demand| demand.class != class) {
+    let Some(own) = demands.iter().find(|demand| demand.class == class) else {
         return 1.0 / (demands.len() + 1) as f64;
+    };
+    let of_kind = |is_urgent: bool| demands.iter().filter(move |demand| demand.is_urgent == is_urgent);
+    let (mut floors, mut own_floor) = (0.0, 0.0);
+    for demand in of_kind(false) {
+        let floor = demand.bytes / bytes_per_us / FLOOR_US as f64;
+        if floors + floor <= MOST_FLOORS {
+            floors += floor;
+            own_floor += if demand.class == class { floor } else { 0.0 };
+        }
     }
-    let has_urgent = demands.iter().any(|demand| demand.is_urgent);
-    let (mut floors, mut roots, mut own) = (0.0, 0.0, (0.0, 0.0));
-    for demand in demands {
-        let floor = Some(demand.bytes / bytes_per_us / FLOOR_US as f64).filter(|_| !demand.is_urgent);
-        let floor = floor.filter(|floor| floors + floor <= MOST_FLOORS).unwrap_or(0.0);
-        let root = if demand.is_urgent == has_urgent { demand.bytes.sqrt() } else { 0.0 };
-        (floors, roots) = (floors + floor, roots + root);
-        own = if demand.class == class { (floor, root) } else { own };
-    }
-    own.0 + (1.0 - floors) * own.1 / roots
+    let usable = of_kind(true).map(|demand| demand.bytes / bytes_per_us / LEAST_WAIT_US).sum::<f64>();
+    let urgent = if of_kind(false).next().is_some() { usable.min(1.0 - floors) } else { 1.0 };
+    let roots: f64 = of_kind(own.is_urgent).map(|demand| demand.bytes.sqrt()).sum();
+    own_floor + own.bytes.sqrt() / roots * if own.is_urgent { urgent } else { 1.0 - floors - urgent }
 }
 
 #[cfg(test)]
@@ -120,8 +149,35 @@ mod tests {
         rig.wait(5.0);
         rig.meet("issuer t0", 700.0);
         rig.meet("issuer t1", 700.0);
-        // The rules have a tenth of the beam until the last truck has the list, and then all of it.
+        // The rules have a tenth of the beam until the last truck has come and has the list, and then all of it.
         assert_eq!(limits_s(&rig), [[10.0, 10.0], [240.0, 33.0]]);
+    }
+
+    #[test]
+    fn an_urgent_class_stays_first_for_as_long_as_a_listener_may_be_away() {
+        for (later_s, expected_s) in [(100.0, 240.0), (2000.0, 24.0)] {
+            let mut rig = rig(1, 0.0, 1.0);
+            rig.wait(1000.0);
+            rig.begin_meeting("v2v", "issuer t0", 3000.0);
+            rig.publish("list", 8_870);
+            rig.wait(later_s);
+            let rules = rig.noise(23_870);
+            rig.publish_bytes("rules", rules, false);
+            rig.wait(700.0);
+            assert!((limits_s(&rig)[1][0] - expected_s).abs() < 1.0, "{:?}", limits_s(&rig));
+        }
+    }
+
+    #[test]
+    fn a_newcomer_takes_the_patches_that_others_might_lack() {
+        let mut rig = rig(1, 0.0, 1.0);
+        let list = rig.publish("list", 20_000);
+        rig.wait(5.0);
+        let longer = [list, rig.noise(5_000)].concat();
+        rig.publish_bytes("list", longer.into(), true);
+        rig.wait(5.0);
+        rig.meet("issuer t0", 700.0);
+        assert!((limits_s(&rig)[1][0] - 30.3).abs() < 0.2, "{:?}", limits_s(&rig));
     }
 
     #[test]

@@ -341,6 +341,9 @@ impl<'a> Ideal<'a> {
                 if holding.former.is_some() {
                     route = std::cmp::min_by_key(route, self.sizes.route(holding.former, target)?, |it| it.bytes);
                 }
+                if route.is_whole && offers.last().is_none_or(|(_, place, ..)| *place != transfers.len()) {
+                    route.bytes += beam::log_bytes(&mut self.sizes, &self.histories[class], target)?;
+                }
                 let part = route.is_whole.then_some(target);
                 let bytes_left = route.bytes as f64 - holding.partial.get(&part).unwrap_or(&0.0);
                 let (is_urgent, bytes, spent) = (urgent.is_some(), route.bytes, route.spent);
@@ -362,7 +365,8 @@ impl<'a> Ideal<'a> {
             .collect();
         if !beams.is_empty() {
             let active = |id: DeviceId, class: usize| self.devices[id.index()].holdings[class].active;
-            let demands = self.audience.demands(self.world, &self.histories, &mut self.sizes, active)?;
+            let demands =
+                self.audience.demands(self.world, device.reviewed_at, &self.histories, &mut self.sizes, active)?;
             offers.extend(beams.into_iter().map(|(link, place, goodput, loss)| {
                 let class = self.class_of[transfers[place].target];
                 (link, place, goodput * beam::share(&demands, class, goodput * (1.0 - link.loss)), loss)
