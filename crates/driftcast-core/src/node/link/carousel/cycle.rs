@@ -22,10 +22,12 @@ const FRAME_BYTES: usize = 30;
 const ANCHOR_BYTES: usize = 110;
 /// Repeats of a statement of `s` bytes, `g` bytes apart, cost a listener who needs `n` bytes a wait of `g / 2` and a
 /// share of `s / g` of its time. Their sum is least at `g = sqrt(2ns)`, and this factor allows for those who
-/// need more than is typical, or lose some.
+/// need more than is typical, or lose some. A gap longer than the need would only make them wait for the statement.
 const GAP_FACTOR: f64 = 4.0;
-/// Whole paths do not depend on any other frame, which is worth this much more airtime.
-const WHOLE_PATH_PREMIUM: f64 = 1.04;
+/// The higher a proof reaches, the more anchors it can be checked with, and a whole path needs none. Each of the first
+/// few heights is worth this much more airtime.
+const PREMIUM_PER_HEIGHT: f64 = 0.01;
+const PREMIUM_HEIGHTS: u8 = 4;
 
 /// One part of a cycle.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -69,7 +71,8 @@ impl Rhythm {
         let is_apart = audience.statement_frames.last().is_some_and(|len| len + ANCHOR_BYTES > config.mtu);
         let anchor_bytes = ANCHOR_BYTES + if is_apart { config.frame_overhead } else { 0 };
         let statement_frames = (statement_bytes + anchor_bytes) as f64 / (frame_bytes as f64 + frame_cost);
-        let gap_frames = (GAP_FACTOR * need_frames * statement_frames).sqrt().round().clamp(2.0, MAX_CYCLE_FRAMES);
+        let gap_frames =
+            (GAP_FACTOR * need_frames * statement_frames).sqrt().round().min(need_frames).clamp(2.0, MAX_CYCLE_FRAMES);
         let frames_in = |micros: u64| (micros / config.airtime_us(frame_bytes + FRAME_BYTES)).max(1) as f64;
         let by_share = frames_in(SHORT_CYCLE_US).max(MAX_CYCLE_FRAMES * audience.share).round();
         let most_frames = gap_frames.min(by_share).min(frames_in(LONG_CYCLE_US));
@@ -158,6 +161,8 @@ impl Rhythm {
         let statement_bytes = audience.statement_frames.iter().sum::<usize>() as f64;
         let cost =
             bytes as f64 / f64::from(SUBTREE_LEAVES) + statement_bytes / gap_frames / f64::from(self.frame_leaves);
-        Some(if self.top == self.geometry.depth() { cost / WHOLE_PATH_PREMIUM } else { cost })
+        let heights =
+            if self.top == self.geometry.depth() { PREMIUM_HEIGHTS } else { self.top.min(PREMIUM_HEIGHTS - 1) };
+        Some(cost / (1.0 + PREMIUM_PER_HEIGHT * f64::from(heights)))
     }
 }

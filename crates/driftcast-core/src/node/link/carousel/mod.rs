@@ -1,8 +1,9 @@
 //! The sending end of a one-way link: a data carousel.
 //!
-//! It gives each payload and root its [share](shares) of the airtime, a [cycle] at a time.
+//! It guesses the [demand] for each payload and root, and gives each its [share](shares) of the airtime, a [cycle] at a time.
 
 mod cycle;
+mod demand;
 mod rotation;
 mod shares;
 
@@ -12,8 +13,8 @@ use std::sync::Arc;
 use fastrand::Rng;
 
 use self::cycle::{Audience, Rhythm};
+use self::demand::Item;
 use self::rotation::Rotation;
-use self::shares::{Item, Rush};
 use super::fair::{FairQueue, Flow};
 use super::{Effects, LinkConfig, LinkId, Traffic, View};
 use crate::node::Counters;
@@ -51,17 +52,18 @@ pub struct Carousel {
     rng: Rng,
     programmes: Vec<Programme>,
     queue: FairQueue,
-    rush: Rush,
     is_stale: bool,
     /// The rest of the cycle being sent, and of an ordinary one that has had to wait for it or for the budget.
     urgent_frames: VecDeque<Vec<u8>>,
     ordinary_frames: VecDeque<Vec<u8>>,
+    /// The statement that has just gone out by itself, so that the next cycle need not repeat it.
+    announced: Option<Statement>,
     heartbeat_at: Option<Uptime>,
 }
 
 impl Carousel {
     pub fn new(link: LinkId, config: LinkConfig, seed: u64) -> Self {
-        let (programmes, queue, rush, urgent_frames, ordinary_frames, heartbeat_at) = Default::default();
+        let (programmes, queue, urgent_frames, ordinary_frames, heartbeat_at) = Default::default();
         let rng = Rng::with_seed(seed);
         Self {
             link,
@@ -69,10 +71,10 @@ impl Carousel {
             rng,
             programmes,
             queue,
-            rush,
             is_stale: true,
             urgent_frames,
             ordinary_frames,
+            announced: None,
             heartbeat_at,
         }
     }
@@ -105,7 +107,7 @@ impl Carousel {
         out: &mut Vec<u8>,
     ) -> Traffic {
         if std::mem::take(&mut self.is_stale) {
-            self.reschedule(view, effects, now);
+            self.reschedule(view, effects);
             self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
         }
         if self.queued(allowed).is_none()
@@ -144,7 +146,8 @@ impl Carousel {
         };
         let Programme { item, symbols, flow, cycles, rests_until } = &mut self.programmes[place];
         let mut frames = VecDeque::new();
-        if symbols.as_ref().is_none_or(|(_, rhythm)| *cycles % rhythm.cycles_per_statement == 0) {
+        let is_said = self.announced.take().is_some_and(|said| said == item.statement);
+        if symbols.as_ref().is_none_or(|(_, rhythm)| *cycles % rhythm.cycles_per_statement == 0 && !is_said) {
             frames = frames_of(effects.counters, &item.statement, self.config.mtu);
         }
         match symbols.as_mut().zip(item.payload.and_then(|spec| view.holdings.get(&spec.id))) {
@@ -157,23 +160,32 @@ impl Carousel {
         *self.frames(traffic) = frames;
     }
 
-    fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>, now: Uptime) {
-        let mut old = std::mem::take(&mut self.programmes);
-        for item in shares::schedule(view, &self.config, &mut self.rush, now) {
+    fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
+        let (mut old, items) = (std::mem::take(&mut self.programmes), demand::schedule(view, &self.config));
+        self.announce(&items, &old, effects.counters);
+        for item in items {
             let is_same = |programme: &Programme| {
                 programme.item.payload == item.payload
                     && (item.payload.is_some() || programme.item.statement == item.statement)
             };
             let kept = old.iter().position(is_same).map(|place| old.swap_remove(place));
-            let is_news = kept.as_ref().is_none_or(|kept| kept.item.statement != item.statement);
-            if is_news && item.traffic == Traffic::Urgent {
-                self.urgent_frames.clear();
-                self.ordinary_frames.clear();
-            }
             match self.programme(item, kept, view, effects) {
                 Some(programme) => self.programmes.push(programme),
                 None => effects.counters.refused.too_large_for_link += 1,
             }
+        }
+    }
+
+    /// Drops the cycles that are being sent if there is a new urgent statement, which need not wait for its symbols.
+    fn announce(&mut self, items: &[Item], old: &[Programme], counters: &mut Counters) {
+        let is_known = |item: &Item| old.iter().any(|known| known.item.statement == item.statement);
+        let mut news: Vec<_> = items.iter().filter(|item| item.traffic == Traffic::Urgent && !is_known(item)).collect();
+        news.dedup_by_key(|item| &item.statement);
+        let frames: VecDeque<_> =
+            news.iter().flat_map(|item| frames_of(counters, &item.statement, self.config.mtu)).collect();
+        if !frames.is_empty() {
+            (self.urgent_frames, self.ordinary_frames) = (frames, VecDeque::new());
+            self.announced = news.last().map(|item| item.statement.clone());
         }
     }
 

@@ -1,0 +1,190 @@
+//! With no requests to go by, a beam guesses from the catalogue who is waiting for what.
+
+use super::shares::{self, Need};
+use crate::node::link::{LinkConfig, Traffic, View};
+use crate::payload::PayloadSpec;
+use crate::statement::{Release, Statement};
+use crate::{Timestamp, Version};
+
+const HOUR_S: f64 = 3600.0;
+/// The weight of those who lack a new urgent version or root, where a new ordinary release has 1. It leaves the others
+/// little more than their floors at first. It falls with the fourth power of the age after this time.
+const URGENT_WEIGHT: f64 = 4e6;
+const URGENT_FADING_S: f64 = 1200.0;
+/// An ordinary release's weight halves in this time.
+const FADING_S: f64 = 6.0 * HOUR_S;
+/// The weight of those who have no version at all. No need weighs less, however old it is.
+const LEAST_WEIGHT: f64 = 0.03;
+/// For this long an urgent version or a root is urgent traffic, which may spend a budget's reserve.
+const URGENT_S: f64 = 6.0 * HOUR_S;
+/// A typical listener's wait matters only if it is over this part of the release's age, within these limits.
+const WAIT_PER_AGE: f64 = 1.0 / 600.0;
+const LEAST_WAIT_S: [f64; 2] = [0.125, 1.0];
+/// That also holds for those who lack up to this many times as much. For the rest it is this wait.
+const NEAR_LAGS: u64 = 8;
+const FAR_WAIT_S: f64 = 10.0;
+/// However little the latest releases changed, some listeners lack earlier steps of this size.
+const LEAST_LAG_BYTES: u64 = 400;
+/// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this many.
+const OPENING_PARTS: u64 = 32;
+/// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
+/// beyond which longer cycles save little.
+const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..1.5;
+const TIGHT_BYTES: u64 = 1200;
+
+/// Something that the beam repeats.
+pub struct Item {
+    pub statement: Statement,
+    pub payload: Option<PayloadSpec>,
+    /// The size of the need for which the payload is cut into cycles.
+    pub need_bytes: u64,
+    pub traffic: Traffic,
+    pub share: f64,
+}
+
+/// Listeners who lack the same bytes of an item. The fields are those of a [`Need`].
+#[derive(Clone, Copy)]
+struct Group {
+    bytes: u64,
+    weight: f64,
+    least_wait_s: f64,
+    are_stragglers: bool,
+}
+
+struct Plan<'a> {
+    view: View<'a>,
+    config: &'a LinkConfig,
+    /// The time of the newest heartbeat, so that the schedule depends neither on this device's clock nor on any other date.
+    now: Timestamp,
+    items: Vec<Item>,
+    needs: Vec<Need>,
+}
+
+/// What to send, and its shares.
+pub fn schedule(view: View<'_>, config: &LinkConfig) -> Vec<Item> {
+    let mut plan = Plan { view, config, now: view.catalog.signed_time(), items: Vec::new(), needs: Vec::new() };
+    plan.add_roots();
+    for release in releases(view) {
+        plan.add_release(release);
+    }
+
+    let Plan { mut items, needs, .. } = plan;
+    let shares = shares::shares(&needs, items.len(), f64::INFINITY);
+    items.iter_mut().zip(shares).for_each(|(item, share)| item.share = share);
+    for need in &needs {
+        let item = &mut items[need.item];
+        if TIGHT_FLOORS.contains(&(need.floor() / item.share)) {
+            item.need_bytes = item.need_bytes.max(need.bytes.min(TIGHT_BYTES));
+        }
+    }
+    items
+}
+
+/// Each class's newest release, and the active one of a relay that does not have the newest yet.
+fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
+    view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(|class| {
+        let is_in_force =
+            |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
+        class.newest.iter().chain(class.active.iter().filter(is_in_force))
+    })
+}
+
+fn urgent_weight(age_s: f64) -> f64 {
+    URGENT_WEIGHT / (1.0 + (age_s / URGENT_FADING_S).powi(2)).powi(2)
+}
+
+fn least_wait_s(age_s: f64) -> f64 {
+    (age_s * WAIT_PER_AGE).clamp(LEAST_WAIT_S[0], LEAST_WAIT_S[1])
+}
+
+impl Plan<'_> {
+    fn age_s(&self, time: Timestamp) -> f64 {
+        (self.now.unix_ms() - time.unix_ms()).max(0) as f64 / 1e3
+    }
+
+    fn urgent_age_s(&self, release: &Release) -> f64 {
+        // A release that is signed again keeps its issue time, but not its counter.
+        let age_s = self.age_s(Timestamp(release.urgent.counter()).min(release.issued));
+        if release.urgent == Version::NONE { f64::INFINITY } else { age_s }
+    }
+
+    /// Oldest first, since a device can take them only in that order. It can use nothing else until it has them all.
+    fn add_roots(&mut self) {
+        let trust = &self.view.catalog.trust;
+        let roots = &trust.roots()[1..];
+        for (epoch, root) in (2..).zip(roots) {
+            // A root is no younger than a later one, whatever its date says.
+            let from_here = (epoch..=trust.epoch()).flat_map(|epoch| trust.root_at(epoch));
+            let age_s = from_here.map(|root| self.age_s(root.issued)).fold(0.0, f64::max);
+            // However many there are, they have one item's share between them.
+            let weight = (1.0 + urgent_weight(age_s)) / (roots.len() as f64).powi(2);
+            let is_young = age_s < URGENT_S;
+            let group = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: !is_young };
+            self.add(root, None, Traffic::of(is_young), [group]);
+        }
+    }
+
+    fn add_release(&mut self, release: &Release) {
+        let (age_s, urgent_s) = (self.age_s(release.issued), self.urgent_age_s(release));
+        let (statement, traffic, count) = (release.statement(), Traffic::of(urgent_s < URGENT_S), self.items.len());
+        let ordinary_weight = (1.0 + age_s / FADING_S).recip().max(LEAST_WEIGHT);
+        let weight = ordinary_weight + urgent_weight(urgent_s);
+        let typical = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: false };
+        let far = Group { weight: LEAST_WEIGHT, least_wait_s: FAR_WAIT_S, are_stragglers: true, ..typical };
+
+        let last = release.segments.last().unwrap_or(&release.checkpoint.payload);
+        let (recent_bytes, log_bytes) = (release.recent_bytes.unwrap_or(last.len), release.log_len());
+        // A checkpoint that steps follow is lacked by few, even if the issuer counts it as recent.
+        let typical_bytes = recent_bytes.min(if log_bytes == 0 { last.len } else { log_bytes });
+        // The number of those who lack more falls with the square of what they lack.
+        let lag_bytes = typical_bytes.max(LEAST_LAG_BYTES);
+        let lagging = |bytes: u64| weight * (lag_bytes as f64 / (lag_bytes + bytes) as f64).powi(2);
+        let mut newer_bytes = 0;
+        for spec in release.payloads().take(release.segments.len() + usize::from(!release.opens_with_checkpoint)) {
+            // This payload's part in the last bytes of the release.
+            let part = |bytes: u64| bytes.saturating_sub(newer_bytes).min(spec.len);
+            let (steps_bytes, near_bytes) = (part(log_bytes), part(log_bytes).min(NEAR_LAGS * lag_bytes));
+            let whole_weight = LEAST_WEIGHT + if steps_bytes > 0 { lagging(newer_bytes + spec.len) } else { 0.0 };
+            let groups = [
+                Group { bytes: part(typical_bytes), ..typical },
+                Group { bytes: part(recent_bytes), weight: ordinary_weight, are_stragglers: false, ..far },
+                Group { bytes: near_bytes, weight: lagging(newer_bytes + near_bytes), are_stragglers: true, ..typical },
+                Group { bytes: steps_bytes, ..far },
+                Group { bytes: spec.len.max(1), weight: whole_weight, ..far },
+            ];
+            if self.view.is_whole(spec.id) && release.len > 0 {
+                let opening_bytes = (spec.len / OPENING_PARTS).min(NEAR_LAGS * typical_bytes);
+                let least_bytes = if release.opens_with_checkpoint { opening_bytes } else { 0 };
+                let need_bytes = if newer_bytes == 0 { part(typical_bytes).max(least_bytes) } else { spec.len };
+                let groups = groups.into_iter().filter(|group| group.bytes > 0);
+                self.add(statement, Some((*spec, need_bytes)), traffic, groups);
+            }
+            newer_bytes += spec.len;
+        }
+        // An empty bundle needs no payload, and nor does a return to a version that devices have.
+        if release.len == 0 || recent_bytes == 0 {
+            self.add(statement, None, traffic, [typical]);
+        } else if self.items.len() == count {
+            self.add(statement, None, traffic, [far]);
+        }
+    }
+
+    /// `payload` comes with its [`Item::need_bytes`].
+    fn add(
+        &mut self,
+        statement: &Statement,
+        payload: Option<(PayloadSpec, u64)>,
+        traffic: Traffic,
+        groups: impl IntoIterator<Item = Group>,
+    ) {
+        let frame_s = |len: usize| self.config.airtime_us(len) as f64 / 1e6;
+        let statement_s: f64 = statement.pieces().iter().map(|piece| frame_s(piece.len())).sum();
+        let (item, byte_s) = (self.items.len(), frame_s(self.config.mtu) / self.config.mtu as f64);
+        self.needs.extend(groups.into_iter().map(|Group { bytes, weight, least_wait_s, are_stragglers }| {
+            let airtime_s = statement_s + bytes as f64 * byte_s;
+            Need { item, bytes, airtime_s, statement_s, weight, least_wait_s, are_stragglers }
+        }));
+        let (payload, need_bytes) = (payload.map(|(spec, _)| spec), payload.map_or(0, |(_, bytes)| bytes));
+        self.items.push(Item { statement: statement.clone(), payload, need_bytes, traffic, share: 0.0 });
+    }
+}
