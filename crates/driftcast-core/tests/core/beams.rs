@@ -174,3 +174,40 @@ fn a_release_with_a_wrong_date_takes_nothing_from_an_urgent_one() {
     let count = frames(&mut sender).take(1000).filter(|frame| is_of(frame, &urgent, 0)).count();
     assert!(count > 850, "{count} frames of 1000");
 }
+
+#[test]
+fn a_new_urgent_statement_goes_out_in_the_next_frame_even_before_its_symbols() {
+    for sent_before in 0..20 {
+        let mut signer = Signer::new(340, 4);
+        let earlier = signer.whole("policy", &noise(1, 30_000), true);
+        let mut sender = sender(&signer, &earlier).holding(&signer.whole("maps", &noise(2, 100_000), false));
+        frames(&mut sender).take(sent_before).for_each(drop);
+        sender.pass(3 * SECOND);
+        let urgent = signer.whole("revocations", &noise(3, 3000), true);
+        sender.node.import(sender.now, urgent.parcel());
+        let statement = wire::statement_frames(urgent.release.statement(), 340).unwrap();
+        assert_eq!(sender.speak().as_ref(), Some(&statement[0]), "after {sent_before} frames");
+    }
+}
+
+/// The share of a slow beam that a bundle of 20 KB has beside a list that does not fit, after revocations at these minutes.
+fn share_after(minutes: &[i64]) -> f64 {
+    let mut signer = Signer::new(340, 4);
+    let rules = signer.whole("rules", &noise(1, 20_000), false);
+    let mut list = signer.whole("list", &noise(2, 300_000), false);
+    let mut sender = sender(&signer, &rules).holding(&list);
+    for minute in minutes {
+        sender.hear_statement(&signer.heartbeat(START_MS + minute * 60_000));
+        frames(&mut sender).take(20).for_each(drop);
+        list = signer.step("list", &[list.bundle.clone(), noise(*minute as u64, 400)].concat(), true);
+        sender = sender.holding(&list);
+    }
+    frames(&mut sender).take(1000).filter(|frame| is_of(frame, &rules, 0)).count() as f64 / 1e3
+}
+
+#[test]
+fn an_old_bundle_gives_way_to_a_revocation_but_not_to_a_steady_feed_of_them() {
+    let feed = Vec::from_iter((0..9).map(|number| 70 + 20 * number));
+    let [young, old, in_feed] = [&[20][..], &[70], &feed].map(share_after);
+    assert!(young > 0.1 && old < 0.02 && in_feed > 0.1, "{young}, {old} and {in_feed}");
+}

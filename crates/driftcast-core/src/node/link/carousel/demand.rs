@@ -25,6 +25,13 @@ const NEAR_LAGS: u64 = 8;
 const FAR_WAIT_S: f64 = 10.0;
 /// However little the latest releases changed, some listeners lack earlier steps of this size.
 const LEAST_LAG_BYTES: u64 = 400;
+/// A *lull* is this long a time without an urgent release. Whoever still lacks a whole bundle after one is a straggler.
+const LULL_S: f64 = HOUR_S;
+/// On an overloaded beam stragglers may take only this share from an urgent release, while most of a fleet lacks it.
+/// They stop giving way when there has been no lull for a long time, so that a steady feed cannot shut them out.
+const STRAGGLERS_ROOM: f64 = 0.02;
+const GIVE_WAY_S: f64 = 0.5 * HOUR_S;
+const GIVE_WAY_AFTER_LULL_S: f64 = 2.0 * HOUR_S;
 /// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this many.
 const OPENING_PARTS: u64 = 32;
 /// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
@@ -60,16 +67,22 @@ struct Plan<'a> {
     needs: Vec<Need>,
 }
 
-/// What to send, and its shares.
-pub fn schedule(view: View<'_>, config: &LinkConfig) -> Vec<Item> {
+/// What to send, and its shares. `lull_end` is kept between calls: it is the last time that ended a lull.
+pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -> Vec<Item> {
     let mut plan = Plan { view, config, now: view.catalog.signed_time(), items: Vec::new(), needs: Vec::new() };
+    let urgent_s = releases(view).map(|release| plan.urgent_age_s(release)).fold(f64::INFINITY, f64::min);
+    if urgent_s >= LULL_S {
+        *lull_end = plan.now;
+    }
+    let since_lull_s = plan.age_s(*lull_end);
     plan.add_roots();
     for release in releases(view) {
-        plan.add_release(release);
+        plan.add_release(release, plan.age_s(release.issued) >= since_lull_s + LULL_S);
     }
 
+    let give_way = urgent_s < GIVE_WAY_S && since_lull_s < GIVE_WAY_AFTER_LULL_S;
     let Plan { mut items, needs, .. } = plan;
-    let shares = shares::shares(&needs, items.len(), f64::INFINITY);
+    let shares = shares::shares(&needs, items.len(), if give_way { STRAGGLERS_ROOM } else { f64::INFINITY });
     items.iter_mut().zip(shares).for_each(|(item, share)| item.share = share);
     for need in &needs {
         let item = &mut items[need.item];
@@ -124,7 +137,7 @@ impl Plan<'_> {
         }
     }
 
-    fn add_release(&mut self, release: &Release) {
+    fn add_release(&mut self, release: &Release, has_had_lull: bool) {
         let (age_s, urgent_s) = (self.age_s(release.issued), self.urgent_age_s(release));
         let (statement, traffic, count) = (release.statement(), Traffic::of(urgent_s < URGENT_S), self.items.len());
         let ordinary_weight = (1.0 + age_s / FADING_S).recip().max(LEAST_WEIGHT);
@@ -146,8 +159,8 @@ impl Plan<'_> {
             let (steps_bytes, near_bytes) = (part(log_bytes), part(log_bytes).min(NEAR_LAGS * lag_bytes));
             let whole_weight = LEAST_WEIGHT + if steps_bytes > 0 { lagging(newer_bytes + spec.len) } else { 0.0 };
             let groups = [
-                Group { bytes: part(typical_bytes), ..typical },
-                Group { bytes: part(recent_bytes), weight: ordinary_weight, are_stragglers: false, ..far },
+                Group { bytes: part(typical_bytes), are_stragglers: has_had_lull && log_bytes == 0, ..typical },
+                Group { bytes: part(recent_bytes), weight: ordinary_weight, are_stragglers: has_had_lull, ..far },
                 Group { bytes: near_bytes, weight: lagging(newer_bytes + near_bytes), are_stragglers: true, ..typical },
                 Group { bytes: steps_bytes, ..far },
                 Group { bytes: spec.len.max(1), weight: whole_weight, ..far },

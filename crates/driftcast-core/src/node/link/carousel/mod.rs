@@ -20,7 +20,7 @@ use super::{Effects, LinkConfig, LinkId, Traffic, View};
 use crate::node::Counters;
 use crate::payload::{PayloadId, Subtree};
 use crate::statement::Statement;
-use crate::{Uptime, wire};
+use crate::{Timestamp, Uptime, wire};
 
 /// The heartbeat is repeated after this many times its own airtime, and at most once a second.
 const HEARTBEAT_AIRTIMES: u64 = 200;
@@ -52,6 +52,8 @@ pub struct Carousel {
     rng: Rng,
     programmes: Vec<Programme>,
     queue: FairQueue,
+    /// See [`demand::schedule`].
+    lull_end: Timestamp,
     is_stale: bool,
     /// The rest of the cycle being sent, and of an ordinary one that has had to wait for it or for the budget.
     urgent_frames: VecDeque<Vec<u8>>,
@@ -71,6 +73,7 @@ impl Carousel {
             rng,
             programmes,
             queue,
+            lull_end: Timestamp(0),
             is_stale: true,
             urgent_frames,
             ordinary_frames,
@@ -161,7 +164,8 @@ impl Carousel {
     }
 
     fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
-        let (mut old, items) = (std::mem::take(&mut self.programmes), demand::schedule(view, &self.config));
+        let (mut old, items) =
+            (std::mem::take(&mut self.programmes), demand::schedule(view, &self.config, &mut self.lull_end));
         self.announce(&items, &old, effects.counters);
         for item in items {
             let is_same = |programme: &Programme| {

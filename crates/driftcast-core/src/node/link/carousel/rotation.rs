@@ -31,7 +31,6 @@ pub struct Rotation {
     geometry: Geometry,
     link: LinkId,
     ahead_leaves: u64,
-    visit_leaves: u32,
     visits: VecDeque<Visit>,
     /// Counts the visits planned, from a random start. They take the blocks in turn.
     planned: u64,
@@ -43,22 +42,7 @@ impl Rotation {
     pub fn new(spec: &PayloadSpec, link: LinkId, config: &LinkConfig, rng: &mut Rng) -> Self {
         let ahead_leaves = AHEAD_LEAVES.max(config.bytes_in(AHEAD_US) / u64::from(spec.symbol_size));
         let (geometry, planned) = (spec.geometry(), rng.u32(..).into());
-        let visit_bytes = config.bytes_in(8_000_000);
-        let most = if geometry.blocks > 1 { VISIT_LEAVES } else { SUBTREE_LEAVES };
-        let least = if spec.len > visit_bytes { 32 } else { most };
-        let visit_leaves = (visit_bytes / u64::from(spec.symbol_size))
-            .next_power_of_two()
-            .clamp(least.min(most).into(), most.into()) as u32;
-        Self {
-            spec: *spec,
-            geometry,
-            link,
-            ahead_leaves,
-            visit_leaves,
-            visits: VecDeque::new(),
-            planned,
-            origin: Some(rng.u32(..)),
-        }
+        Self { spec: *spec, geometry, link, ahead_leaves, visits: VecDeque::new(), planned, origin: Some(rng.u32(..)) }
     }
 
     pub fn is_ready(&self) -> bool {
@@ -74,12 +58,13 @@ impl Rotation {
     /// Orders whatever subtrees are needed to stay ahead.
     pub fn refill(&mut self, holding: &Holding, effects: &mut Effects<'_>) {
         let Geometry { blocks, .. } = self.geometry;
-        let (len, places) = (self.visit_leaves, self.geometry.block_leaves() / self.visit_leaves);
+        let len = if blocks > 1 { VISIT_LEAVES } else { SUBTREE_LEAVES };
         let left =
             |visits: &VecDeque<Visit>| visits.iter().map(|visit| u64::from(visit.leaves.end - visit.next)).sum::<u64>();
         while left(&self.visits) < self.ahead_leaves && self.visits.len() < MAX_VISITS {
             let (round, block) = (self.planned / u64::from(blocks), (self.planned % u64::from(blocks)) as u32);
-            let first = self.geometry.leaves_of(block).start + shuffled(round, places) * len;
+            let first = self.geometry.leaves_of(block).start
+                + (round % u64::from(self.geometry.block_leaves() / len)) as u32 * len;
             self.visits.push_back(Visit { leaves: first..first + len, next: first, subtree: None });
             self.planned += 1;
         }
@@ -132,13 +117,4 @@ impl Rotation {
         }
         self.refill(holding, effects);
     }
-}
-
-/// Which of a block's `places` a round visits. Each pass has its own order, so two stays that are a whole pass apart share
-/// only a few leaves. A place stays in its half of the pass, so it never comes again soon.
-fn shuffled(round: u64, places: u32) -> u32 {
-    let half = u64::from(places.div_ceil(2));
-    let mut order: Vec<_> = (0..half).collect();
-    Rng::with_seed(round / half).shuffle(&mut order);
-    ((round - round % half + order[(round % half) as usize]) % u64::from(places)) as u32
 }
