@@ -32,8 +32,10 @@ const LULL_S: f64 = HOUR_S;
 const STRAGGLERS_ROOM: f64 = 0.02;
 const GIVE_WAY_S: f64 = 0.5 * HOUR_S;
 const GIVE_WAY_AFTER_LULL_S: f64 = 2.0 * HOUR_S;
-/// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this many.
+/// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this
+/// many, or this many times what is typical if that is less.
 const OPENING_PARTS: u64 = 32;
+const OPENING_LAGS: u64 = 4;
 /// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
 /// beyond which longer cycles save little.
 const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..1.5;
@@ -166,7 +168,7 @@ impl Plan<'_> {
                 Group { bytes: spec.len.max(1), weight: whole_weight, ..far },
             ];
             if self.view.is_whole(spec.id) && release.len > 0 {
-                let opening_bytes = (spec.len / OPENING_PARTS).min(NEAR_LAGS * typical_bytes);
+                let opening_bytes = (spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes);
                 let least_bytes = if release.opens_with_checkpoint { opening_bytes } else { 0 };
                 let need_bytes = if newer_bytes == 0 { part(typical_bytes).max(least_bytes) } else { spec.len };
                 let groups = groups.into_iter().filter(|group| group.bytes > 0);
