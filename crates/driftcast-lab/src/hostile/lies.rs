@@ -88,6 +88,8 @@ pub enum Edit {
     FalseSender,
     /// It chooses the label that `FirstLabel` gives.
     FirstSender,
+    /// It chooses one of the last two senders overheard, which then counts as preferred.
+    HeardSender,
     ShortWindow,
     LongWindow,
     Urgent,
@@ -153,7 +155,7 @@ impl Source {
             | Self::AnyRequest => &[
                 NeedsNothing, NeedsOne, NeedsAll, OneBlock, Open, Closed, NoSenders, AllSenders, FalseSender,
                 FirstSender, ShortWindow, LongWindow, Urgent, Carried, HasAll, Flip, Pad, FirstBlock,
-                InvertTouched, EmptyMap,
+                InvertTouched, EmptyMap, HeardSender,
             ],
             Self::Statement | Self::OldStatement | Self::Announcement | Self::DripStatement => {
                 &[Mislabel, Partial, Flip, Spoil, Pad]
@@ -197,7 +199,7 @@ impl Edit {
         }
     }
 
-    pub(super) fn alter_request(self, request: &mut Request, rng: &mut Rng) {
+    pub(super) fn alter_request(self, request: &mut Request, heard_labels: [u8; 2], rng: &mut Rng) {
         match self {
             Self::NeedsNothing => request.needs.fill(0),
             Self::NeedsOne => request.needs.fill(1),
@@ -215,6 +217,7 @@ impl Edit {
             Self::AllSenders => request.senders = (0..LABELS).collect(),
             Self::FalseSender => request.senders = vec![rng.u8(..LABELS)],
             Self::FirstSender => request.senders = vec![0],
+            Self::HeardSender => request.senders = vec![heard_labels[rng.usize(..2)]],
             Self::ShortWindow => request.window_slots = 0,
             Self::LongWindow => request.window_slots = u8::MAX,
             Self::Urgent => request.priority = Priority::Urgent,

@@ -28,8 +28,9 @@ pub(super) struct Mimic {
     adverts: Vec<Advert>,
     request: Option<Request>,
     first_request: Option<Request>,
-    /// The last part of symbols overheard, and its label.
-    symbols: (Vec<u8>, u8),
+    /// The last part of symbols overheard, its label, and the last other label.
+    symbols: Vec<u8>,
+    labels: [u8; 2],
     aim: Aim,
     /// The last request overheard that was not urgent.
     ordinary_aim: Aim,
@@ -54,7 +55,7 @@ struct Victims {
 
 impl Mimic {
     pub fn new(mtu: usize, rng: Rng) -> Self {
-        let (adverts, request, first_request, symbols, aim, ordinary_aim, fountains) = Default::default();
+        let (adverts, request, first_request, symbols, labels, aim, ordinary_aim, fountains) = Default::default();
         Self {
             rng,
             mtu,
@@ -62,6 +63,7 @@ impl Mimic {
             request,
             first_request,
             symbols,
+            labels,
             aim,
             ordinary_aim,
             fountains,
@@ -94,8 +96,8 @@ impl Mimic {
                 Part::Head(_) => noticed(Cue::Statement),
                 Part::Label(heard) => label = heard,
                 Part::Branch { branch, .. } if branch.has_symbols => {
-                    rest.clone_into(&mut self.symbols.0);
-                    self.symbols.1 = label;
+                    rest.clone_into(&mut self.symbols);
+                    self.labels = [label, self.labels[usize::from(self.labels[0] == label)]];
                     noticed(Cue::Symbols);
                 }
                 _ => {}
@@ -141,7 +143,7 @@ impl Mimic {
                     Source::LargestRequest => demand(&victims.all.last()?.spec, rng),
                     _ => demand(&rng.choice(&victims.all)?.spec, rng),
                 };
-                edits.iter().for_each(|edit| edit.alter_request(&mut request, rng));
+                edits.iter().for_each(|edit| edit.alter_request(&mut request, self.labels, rng));
                 request.write(out);
             }
             Source::Announcement if !victims.needs_data => return None,
@@ -170,11 +172,11 @@ impl Mimic {
             | Source::UsefulSymbols
             | Source::DripSymbols
             | Source::AskedSymbols => {
-                let label = if edits.contains(&Edit::NewLabel) { rng.u8(..LABELS) } else { self.symbols.1 };
+                let label = if edits.contains(&Edit::NewLabel) { rng.u8(..LABELS) } else { self.labels[0] };
                 wire::write_label(out, if edits.contains(&Edit::FirstLabel) { 0 } else { label });
                 let wanted = victims.all.iter().find(|target| self.aim.is_at(target)).or(victims.own.first());
                 match source {
-                    Source::Symbols => out.extend(Some(&self.symbols.0).filter(|part| !part.is_empty())?),
+                    Source::Symbols => out.extend(Some(&self.symbols).filter(|part| !part.is_empty())?),
                     Source::FalseSymbols => write_false_symbol(&wanted?.spec, rng, out)?,
                     Source::SpareSymbols | Source::UsefulSymbols | Source::DripSymbols | Source::AskedSymbols => {
                         let target = if source == Source::DripSymbols { dripped()? } else { wanted? };

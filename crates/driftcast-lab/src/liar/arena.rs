@@ -49,6 +49,8 @@ pub enum Arena {
     Freight,
     /// Forty parked trucks that have the patch need a large ordinary release from one gate.
     Rush,
+    /// Five trucks need a large ordinary release from a holder that lacks another, which only the liar has.
+    Needy,
 }
 
 /// What the trucks race for.
@@ -86,6 +88,7 @@ impl Arena {
             Self::Pair => (2, 5, Prize::UrgentBulk, &["r0 h0", "r1 h0"], &["r0 t0..t4 h0", "r1 t0..t4 h0"]),
             Self::Freight => (5, 5, Prize::Freight, &["r0..r4 h0"], &["r0..r4 t0..t4 h0"]),
             Self::Rush => (1, 40, Prize::Freight, &["r0 t0..t39 h0"], &[]),
+            Self::Needy => (1, 5, Prize::Freight, &["r0 h0"], &["r0 t0..t4 h0"]),
         };
         Layout { holders, trucks, prize, early, late }
     }
@@ -135,9 +138,9 @@ impl Arena {
         }
         let end_s = HEAD_START_S + self.contact_s();
         let mut wired_s = end_s;
-        if self == Self::Lacking {
+        if matches!(self, Self::Lacking | Self::Needy) {
             wired_s = 5.0;
-            publications.push((wired_s, FREIGHT, rig.noise(LARGE_BYTES), false));
+            publications.push((wired_s, "withheld", rig.noise(LARGE_BYTES), false));
         }
 
         (0..holders).for_each(|holder| rig.begin_meeting("wire", &format!("issuer r{holder}"), wired_s));
