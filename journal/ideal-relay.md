@@ -54,3 +54,37 @@ story again up to the moment, and then pairs everyone off. At first it found not
 strand devices: at a random moment most pairs are alike, and the bundles were too small to have several segments. With three
 moments a seed, each in or at the end of a meeting, and larger steps, it failed that relay on 1 seed of 240. The giver had an urgent
 version active, but knew of later ones.
+
+## Making the limit fair
+
+The limit compared a 99th percentile with the mean loss, which was harsh, and gave a liar equal turns whatever its `airtime`, which
+was kind. Now each device draws its own runs of loss for each transfer of up to 512 frames, with the simulator's own chain, and a liar
+takes the lesser of its airtime and an equal turn. The chain must start in its steady state. Started after a good frame, it hides
+the run that a frame may meet at the start: with half of all frames lost in runs of eight, ten frames need 23 tries and not 20.
+
+Liars used to leave after 60 s, too soon to test promise 4, because a channel that they fill is slow to simulate. They now stay, each
+with 1% to 25% of the air or with a ratio. That is affordable because a run stops once every device has all its bundles. One that
+could be hidden from a holder gets 1%, in place of the ratio of 10, so that it takes real air and does not jam.
+
+The survey also judges each ordinary release, at three times its limit. On seeds 80000 to 80059, before the governor and with the
+old limit, that left 39 of 60 fleets near; 48 were near by their urgent releases alone.
+
+## Charging for codecs
+
+The simulator charged a patch by its bundle's length, so one inside xz cost 0.4 ms where it takes 200.
+
+| Option | |
+|---|---|
+| Charge the time that a job really took | The record would depend on the machine and on the memo. Not built |
+| Work the cost out from a patch's first bytes | The content's length is not in them, and the lab would repeat the patch format. Not built |
+| **Count work where each codec does it, and keep the count with a memoised result** | Six kinds of work, counted only with the `lab` feature |
+
+| The CISA list, ms | Charged before | Now | Real, on an idle core |
+|---|---|---|---|
+| Patch | 3.5 | 11 | 11 |
+| Whole | 3.5 | 76 | 74 |
+| Patch inside gzip | 0.5 | 53 | 55 |
+| Patch inside xz | 0.4 | 203 | 193 |
+
+The rates were fitted to those rows. The level of deflate is not counted, so `gzip -1` is charged about twice its time and `gzip -9`
+about two thirds. My first fit, on a busy machine, was a third too high. The ideal relay pays the same charges.

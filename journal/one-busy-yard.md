@@ -1,5 +1,7 @@
 # The default day is one long chain of busy yards
 
+[a-busy-yard-on-many-threads.md](a-busy-yard-on-many-threads.md) describes the present threads.
+
 ## The problem
 
 `day` must simulate in 45 s, and took about 100. Half of its CPU time was threads spinning, so the work was not the

@@ -41,3 +41,25 @@ Against the new relay as it first landed, with 20 generations. Delays are the me
 A second search, with 12 generations and liars aimed at the payload that holds the last step, found 0.76 and 5.62 s in the first
 arena, 1.18 and 4.45 s in the second, and 0.40 and 3.58 s in the third. The first two combine new nonces, a request that chooses
 every sender, and one genuine symbol of the patch, repeated. The holder heard ten urgent requests in 5.6 s and answered two.
+
+## What it could not find
+
+An audit then wrote two liars that broke promise 4, and the search had no way to them. Its payloads had one block, its holders
+lacked nothing, and it could only repeat a few genuine symbols. It now has nine more arenas, and can mint new symbols of chosen
+blocks, choose itself or a sender that it has heard, and drip another bundle.
+
+The named liars alone showed the gap, against the relay before its governor. These are the worse of two seeds, with a tenth of the air.
+
+| Arena | Liar | Delay |
+|---|---|---|
+| The first five | any of the three below | at most 1.3 s |
+| A holder that lacks a bundle | `distractor` | over 9.9 s |
+| The edge of a yard; a gate that one truck hears | `greedy` | over 9.3 s |
+| 3 MB from one holder, from five, or to a crowd | `half-server` | 5.8 to over 9.7 times |
+| 3 MB from two hidden holders | any of the three | 8.8 to over 9.5 times |
+
+A liar must never finish a payload, or it does the holder's work. So it leaves out the last block, and of a payload with one block
+it sends only dependent symbols. I first took those to be harmless for every codec. The explorer showed a `distractor` delivering a
+whole bundle: any symbols of the linear codec decode, so there it now sends half of what is needed. `dependent` had the same fault.
+
+Minting all of an 8 MB payload's leaves takes 115 MB, so a liar mints a subtree when it gets there, and all liars share it.
