@@ -26,6 +26,15 @@ const PATHS: [(u64, u64, u64, usize); 7] = [
     (100_000_000, 20, 250_000, 8_000_000),
     (1_000_000_000, 2, 500_000, 8_000_000),
 ];
+/// TCP's congestion control, the queue's bytes, and whether TCP starts before the transfer.
+const RIVALS: [(&str, u64, bool); 6] = [
+    ("cubic", 30_000, true),
+    ("cubic", 30_000, false),
+    ("cubic", 300_000, true),
+    ("cubic", 300_000, false),
+    ("bbr", 30_000, true),
+    ("bbr", 30_000, false),
+];
 const PATH_DEADLINE: Duration = Duration::from_secs(1_200);
 const CHANGE_BYTES: [usize; 3] = [32, 600, 4_000];
 const TRUCKS: usize = 10_000;
@@ -61,14 +70,19 @@ fn cross(shape: Shape, len: usize) -> (f64, f64) {
 }
 
 pub fn measure_sharing(sheet: &mut Sheet) {
-    for (control, queue_bytes) in [("cubic", 30_000), ("cubic", 300_000), ("bbr", 30_000)] {
-        let what = format!("TCP's share of 2 Mbit/s: {control}, {} kB queue", queue_bytes / 1_000);
-        sheet.record(&what, &[tcp_percent(control, queue_bytes)], "%", Target::AtLeast(33.4));
+    // They spend their time waiting, so they run side by side.
+    let runs = RIVALS.map(|rival| std::thread::spawn(move || shares_percent(rival)));
+    for ((control, queue_bytes, is_first), run) in RIVALS.into_iter().zip(runs) {
+        let ([tcp, own], order) = (run.join().unwrap(), if is_first { "first" } else { "second" });
+        let what = format!("TCP's share of 2 Mbit/s: {control}, {} kB queue, {order}", queue_bytes / 1_000);
+        sheet.record(&what, &[tcp], "%", Target::AtLeast(33.4));
+        sheet.record("  the transfer's share", &[own], "%", Target::None);
     }
     sheet.record("urgent 3 kB behind bulk, 1 Mbit/s multicast", &urgent_on_a_slow_radio_s(), "s", Target::AtMost(1.0));
 }
 
-fn tcp_percent(control: &str, queue_bytes: u64) -> f64 {
+/// TCP's share and the transfer's, over 40 s from the start of the later one.
+fn shares_percent((control, queue_bytes, is_first): (&str, u64, bool)) -> [f64; 2] {
     let (fleet, [depot, router, cab]) = (Fleet::new(), [(); 3].map(|()| Host::new()));
     depot.cable(&router, "near");
     router.cable(&cab, "far");
@@ -77,25 +91,29 @@ fn tcp_percent(control: &str, queue_bytes: u64) -> f64 {
     cab.ip("address add 198.51.100.2/24 dev far; route add default via 198.51.100.1");
     succeeds(&mut router.inside(Command::new("sysctl").arg("net.ipv4.ip_forward=1")));
     router.throttle("far", "2mbit", queue_bytes);
-    fleet.publish("maps", &noise(8_000_000, 1));
-    let truck = fleet.device("truck");
-    let _daemons =
-        [depot.start_issuer(&fleet, "udp://0.0.0.0:7402"), cab.start(&truck, "udp://0.0.0.0:0?peer=192.0.2.1:7402")];
-    // Joining late is the harder case for TCP.
-    wait_until("the transfer is under way", || truck.link_count("received_bytes") > 500_000);
+    fleet.publish("maps", &noise(10_000_000, 1));
+    let (truck, _issuer) = (fleet.device("truck"), depot.start_issuer(&fleet, "udp://0.0.0.0:7402"));
+    let start_transfer = || cab.start(&truck, "udp://0.0.0.0:0?peer=192.0.2.1:7402");
+    let early = (!is_first).then(start_transfer);
+    wait_until("the transfer is under way", || is_first || truck.link_count("received_bytes") > 500_000);
     let listener = cab.with_network(|| TcpListener::bind("198.51.100.2:80").unwrap());
     let mut sender = depot.with_network(|| TcpStream::connect("198.51.100.2:80").unwrap());
     sockopt::set_tcp_congestion(&sender, control).unwrap();
     let (mut receiver, received) = (listener.accept().unwrap().0, Arc::new(AtomicU64::new(0)));
-    let (counter, span) = (received.clone(), Duration::from_secs(20));
+    let (counter, span) = (received.clone(), Duration::from_secs(40));
     std::thread::spawn(move || while sender.write_all(&[0; 8_192]).is_ok() {});
     std::thread::spawn(move || {
         while let (Ok(len @ 1..), 2) = (receiver.read(&mut [0; 8_192]), Arc::strong_count(&counter)) {
             counter.fetch_add(len as u64, SeqCst);
         }
     });
+    wait_until("TCP is under way", || !is_first || received.load(SeqCst) > 2_000_000);
+    let _truck = early.unwrap_or_else(start_transfer);
+    let counts = || [received.load(SeqCst), truck.link_count("received_bytes")];
+    let before = counts();
     std::thread::sleep(span);
-    received.load(SeqCst) as f64 * 8.0 / span.as_secs_f64() / 2e6 * 100.0
+    let after = counts();
+    [0, 1].map(|flow| (after[flow] - before[flow]) as f64 * 8.0 / span.as_secs_f64() / 2e6 * 100.0)
 }
 
 fn urgent_on_a_slow_radio_s() -> Vec<f64> {

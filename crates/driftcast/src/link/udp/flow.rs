@@ -10,6 +10,7 @@ use driftcast_core::Uptime;
 use driftcast_core::node::Path;
 
 use super::frame_size::FrameSize;
+use super::tally::Tally;
 use super::window::{Sample, Window};
 use crate::link::control::Control;
 
@@ -28,8 +29,6 @@ const TIMEOUT_MARGIN_US: f64 = 10_000.0;
 const STALLED_TRIES: u32 = 4;
 /// A window that has been less than half used for this long, and for this many round trips, starts afresh.
 const IDLE: (u64, f64) = (1_000_000, 3.0);
-/// The base round trip is measured again after this long, and this many round trips, as in BBR.
-const BASE_RTT_LIFETIME: (u64, f64) = (30_000_000, 64.0);
 /// How much of a pause may be made up in a burst, since a thread wakes late.
 const CATCH_UP_US: f64 = 2_000.0;
 
@@ -48,6 +47,8 @@ struct Poll {
     len: usize,
     sent: Totals,
     in_flight_bytes: u64,
+    /// It was sent onto an empty path to measure the base round trip.
+    finds_base: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -59,9 +60,9 @@ pub struct Flow {
     polls: VecDeque<Poll>,
     sent: Totals,
     polled_bytes: u64,
-    /// The totals at the last poll that was answered, and the count that it reported.
+    /// The totals at the last poll that was answered.
     settled: Totals,
-    reported_bytes: u32,
+    tally: Tally,
     received_bytes: u32,
     received_when_polled: u32,
     latest_rtt_us: f64,
@@ -72,7 +73,6 @@ pub struct Flow {
     timeouts: u32,
     next_frame_us: f64,
     used_at: Uptime,
-    base_rtt_at: Uptime,
     /// Sending has stopped until the path is empty, so that the base round trip can be measured.
     is_draining: bool,
 }
@@ -88,7 +88,7 @@ impl Flow {
             sent: Totals::default(),
             polled_bytes: 0,
             settled: Totals::default(),
-            reported_bytes: 0,
+            tally: Tally::default(),
             received_bytes: 0,
             received_when_polled: 0,
             latest_rtt_us: f64::INFINITY,
@@ -97,7 +97,6 @@ impl Flow {
             timeouts: 0,
             next_frame_us: 0.0,
             used_at: now,
-            base_rtt_at: now,
             is_draining: false,
         }
     }
@@ -110,19 +109,13 @@ impl Flow {
     /// Counts a frame, and returns the poll that must follow it, if one must.
     pub fn send(&mut self, now: Uptime, len: usize) -> Option<Control> {
         let (bytes, rtt_us) = (len + HEADER_BYTES, self.rtt_us.map_or(0.0, |(smoothed, _)| smoothed));
-        let is_past = |since: Uptime, (least_us, round_trips): (u64, f64)| {
-            now.since(since) > least_us.max((round_trips * rtt_us) as u64)
-        };
-        let is_base_stale = is_past(self.base_rtt_at, BASE_RTT_LIFETIME);
-        if !self.is_busy() && is_past(self.used_at, IDLE) {
+        if !self.is_busy() && now.since(self.used_at) > IDLE.0.max((IDLE.1 * rtt_us) as u64) {
             self.window.restart(now, self.in_flight_bytes());
             self.used_at = now;
-            if is_base_stale {
-                self.forget_base_rtt(now);
-            }
-        } else {
-            self.is_draining = is_base_stale && self.is_busy();
         }
+        let needs_base = self.window.needs_base(now) && !self.polls.front().is_some_and(|poll| poll.finds_base);
+        let finds_base = needs_base && self.in_flight_bytes() == 0;
+        self.is_draining = needs_base && self.is_busy();
         self.sent.bytes += bytes as u64;
         if self.size.is_large(len) {
             self.sent.large_frames += 1;
@@ -139,12 +132,13 @@ impl Flow {
         let is_rtt_stale = self.received_bytes.wrapping_sub(self.received_when_polled) > RECEIVER_POLL_BYTES;
         let probe = self.size.take_probe();
         let is_due = self.sent.bytes - self.polled_bytes >= gap_bytes || (self.is_stalled() && self.polls.is_empty());
-        (is_due || is_rtt_stale || probe.is_some()).then(|| self.padded_poll(now, probe.unwrap_or(0)))
+        (is_due || is_rtt_stale || self.is_draining || finds_base || probe.is_some())
+            .then(|| self.padded_poll(now, probe.unwrap_or(0), finds_base))
     }
 
     /// Makes a poll, whether or not one is due.
     pub fn poll(&mut self, now: Uptime) -> Control {
-        self.padded_poll(now, 0)
+        self.padded_poll(now, 0, false)
     }
 
     /// When to poll again because the reports that the window waits for may have been lost.
@@ -201,15 +195,16 @@ impl Flow {
         }
         let before = std::mem::replace(&mut self.settled, poll.sent);
         let sent_bytes = poll.sent.bytes - before.bytes;
-        let counted = received_bytes.wrapping_sub(std::mem::replace(&mut self.reported_bytes, received_bytes));
-        // Frames can overtake a poll, but more than a window of them means that the peer has started a new count.
-        let delivered = Some(u64::from(counted)).filter(|&bytes| bytes <= sent_bytes + self.window.bytes());
+        let verdict = self.tally.take(received_bytes, sent_bytes, self.window.bytes());
+        let delivered = verdict.map(|verdict| sent_bytes - verdict.lost_bytes);
         self.window.take(Sample {
             polled_at: poll.at,
             reported_at: now,
             sent_bytes: sent_bytes as f64,
             delivered_bytes: delivered.unwrap_or(sent_bytes) as f64,
+            late_bytes: verdict.unwrap_or_default().late_bytes as f64,
             in_flight_bytes: poll.in_flight_bytes as f64,
+            finds_base: poll.finds_base,
         });
         let (old_size, small_bytes) = (self.size.bytes(), sent_bytes - (poll.sent.large_bytes - before.large_bytes));
         match delivered {
@@ -222,9 +217,7 @@ impl Flow {
         if self.size.bytes() != old_size {
             self.window = Window::new(self.size.bytes() + HEADER_BYTES, now);
         }
-        if self.is_draining && self.polls.is_empty() {
-            self.forget_base_rtt(now);
-        }
+        self.is_draining &= !self.polls.is_empty();
         true
     }
 
@@ -235,20 +228,16 @@ impl Flow {
         Path { rate_bps: None, round_trip_us, mtu: Some(self.size.bytes()) }
     }
 
-    fn padded_poll(&mut self, now: Uptime, len: usize) -> Control {
+    fn padded_poll(&mut self, now: Uptime, len: usize, finds_base: bool) -> Control {
         if self.polls.len() == MAX_POLLS {
             self.polls.pop_front();
         }
         let id = self.ids.u32(..);
         self.received_when_polled = self.received_bytes;
-        self.polls.push_back(Poll { id, at: now, len, sent: self.sent, in_flight_bytes: self.in_flight_bytes() });
+        let (sent, in_flight_bytes) = (self.sent, self.in_flight_bytes());
+        self.polls.push_back(Poll { id, at: now, len, sent, in_flight_bytes, finds_base });
         (self.polled_bytes, self.waiting_since) = (self.sent.bytes, now);
         Control::Poll { id, padded_to: len }
-    }
-
-    fn forget_base_rtt(&mut self, now: Uptime) {
-        self.window.forget_base_rtt();
-        (self.base_rtt_at, self.is_draining) = (now, false);
     }
 
     fn in_flight_bytes(&self) -> u64 {

@@ -19,6 +19,7 @@ struct Road {
     is_policer: bool,
     /// In each direction.
     loss: f64,
+    /// On the way back, where it disturbs every measurement and reorders no frames.
     jitter_ms: u64,
     /// Larger frames vanish.
     mtu: usize,
@@ -26,12 +27,37 @@ struct Road {
     outage_s: (u64, u64),
     /// The receiver answers nothing between these microseconds, and then catches up.
     busy_us: (u64, u64),
-    has_tcp: bool,
+    /// Each frame is up to this much longer on its way there, so that frames overtake each other.
+    scatter_ms: u64,
+    /// From this second on, the path has this rate and round trip.
+    change: Option<(u64, u64, u64)>,
+    tcp: Option<Tcp>,
+}
+
+/// A TCP flow that shares the path.
+#[derive(Clone, Copy, Debug)]
+struct Tcp {
+    /// Otherwise it is Reno.
+    is_cubic: bool,
+    /// At 0, it has been running for a while.
+    starts_s: u64,
 }
 
 fn road(rate_bps: u64, rtt_ms: u64, queue_bytes: u64) -> Road {
-    let (is_policer, has_tcp, outage_s, busy_us) = (false, false, (0, 0), (0, 0));
-    Road { rate_bps, rtt_ms, queue_bytes, is_policer, loss: 0.0, jitter_ms: 0, mtu: 1_400, outage_s, busy_us, has_tcp }
+    Road {
+        rate_bps,
+        rtt_ms,
+        queue_bytes,
+        is_policer: false,
+        loss: 0.0,
+        jitter_ms: 0,
+        mtu: 1_400,
+        outage_s: (0, 0),
+        busy_us: (0, 0),
+        scatter_ms: 0,
+        change: None,
+        tcp: None,
+    }
 }
 
 enum Event {
@@ -47,13 +73,15 @@ struct Outcome {
     cost: f64,
     /// The time taken, over the time at the path's rate plus one round trip.
     slowdown: f64,
+    seconds: f64,
+    /// Of the path's rate, since TCP began.
     tcp_share: f64,
     /// The mean wait in the queue, in the transfer's second half.
     queue_ms: f64,
     frame_bytes: usize,
 }
 
-/// The path, and a Reno flow that may share it.
+/// The path, and a TCP flow that may share it.
 struct Model {
     road: Road,
     dice: fastrand::Rng,
@@ -64,11 +92,16 @@ struct Model {
     tcp_window: f64,
     tcp_in_flight: f64,
     tcp_cut_at_us: u64,
+    /// The window before the last cut. It is zero in slow start.
+    tcp_peak: f64,
 }
 
 impl Model {
     /// When a packet that is sent now arrives.
     fn cross(&mut self, bytes: usize, is_forward: bool) -> Option<u64> {
+        if let Some((_, rate_bps, rtt_ms)) = self.road.change.take_if(|(at_s, ..)| *at_s * 1_000_000 <= self.now_us) {
+            self.road = Road { rate_bps, rtt_ms, ..self.road };
+        }
         let (road, now_us) = (self.road, self.now_us as f64);
         let mut leaves_us = now_us;
         if is_forward {
@@ -81,8 +114,11 @@ impl Model {
             leaves_us = road.busy_us.1 as f64;
         }
         let is_out = (road.outage_s.0..road.outage_s.1).contains(&(self.now_us / 1_000_000));
-        // Jitter is on the way back, where it disturbs every measurement and reorders no frames.
-        let jitter_us = if is_forward { 0 } else { self.dice.u64(..=road.jitter_ms * 1_000) };
+        let jitter_us = match (is_forward, road.scatter_ms) {
+            (true, 0) => 0,
+            (true, most_ms) => self.dice.u64(..=most_ms * 1_000),
+            (false, _) => self.dice.u64(..=road.jitter_ms * 1_000),
+        };
         (self.dice.f64() >= road.loss && !is_out).then_some(leaves_us as u64 + road.rtt_ms * 500 + jitter_us)
     }
 
@@ -107,7 +143,9 @@ impl Model {
     }
 
     fn run_tcp(&mut self) {
-        while self.road.has_tcp && self.tcp_in_flight < self.tcp_window.floor() {
+        while self.road.tcp.is_some_and(|tcp| tcp.starts_s * 1_000_000 <= self.now_us)
+            && self.tcp_in_flight < self.tcp_window.floor()
+        {
             self.tcp_in_flight += 1.0;
             let arrival_us = self.cross(TCP_PACKET_BYTES, true);
             let lost_us = self.free_at_us as u64 + self.road.rtt_ms * 500;
@@ -120,10 +158,19 @@ impl Model {
 
     fn tell_tcp(&mut self, sent_us: u64, has_arrived: bool) {
         self.tcp_in_flight -= 1.0;
-        if has_arrived {
-            self.tcp_window += 1.0 / self.tcp_window;
-        } else if sent_us >= self.tcp_cut_at_us {
-            (self.tcp_window, self.tcp_cut_at_us) = ((self.tcp_window / 2.0).max(2.0), self.now_us + 1);
+        let (window, is_cubic) = (self.tcp_window, self.road.tcp.is_some_and(|tcp| tcp.is_cubic));
+        if has_arrived && self.tcp_peak == 0.0 {
+            self.tcp_window += 1.0;
+        } else if has_arrived && is_cubic {
+            let from_plateau_s = (self.now_us - self.tcp_cut_at_us) as f64 / 1e6 - (self.tcp_peak * 0.75).cbrt();
+            self.tcp_window +=
+                (0.4 * from_plateau_s.powi(3) + self.tcp_peak - window).clamp(0.53, window / 2.0) / window;
+        } else if has_arrived {
+            self.tcp_window += 1.0 / window;
+        } else if sent_us > self.tcp_cut_at_us {
+            // CUBIC's fast convergence gives up more when the peak is falling.
+            self.tcp_peak = if window < self.tcp_peak { 0.85 * window } else { window };
+            (self.tcp_window, self.tcp_cut_at_us) = ((window * if is_cubic { 0.7 } else { 0.5 }).max(2.0), self.now_us);
         }
     }
 }
@@ -132,6 +179,7 @@ impl Model {
 fn transfer(road: Road, needed_bytes: usize, seed: u64) -> Outcome {
     // TCP has been running for a while, and is halfway up its sawtooth.
     let tcp_packets = 0.75 * (road.rate_bps * road.rtt_ms / 8_000 + road.queue_bytes) as f64 / TCP_PACKET_BYTES as f64;
+    let tcp_from_us = road.tcp.map_or(0, |tcp| tcp.starts_s * 1_000_000);
     let mut model = Model {
         road,
         dice: fastrand::Rng::with_seed(seed),
@@ -139,7 +187,8 @@ fn transfer(road: Road, needed_bytes: usize, seed: u64) -> Outcome {
         free_at_us: 0.0,
         events: BTreeMap::new(),
         serial: 0,
-        tcp_window: tcp_packets.max(2.0),
+        tcp_window: if tcp_from_us == 0 { tcp_packets.max(2.0) } else { 10.0 },
+        tcp_peak: if tcp_from_us == 0 { tcp_packets } else { 0.0 },
         tcp_in_flight: 0.0,
         tcp_cut_at_us: 0,
     };
@@ -185,10 +234,13 @@ fn transfer(road: Road, needed_bytes: usize, seed: u64) -> Outcome {
         }
     }
     let least_bytes = needed_bytes as f64 / (1.0 - road.loss);
+    let (before_s, rate_bps, _) = road.change.unwrap_or((0, road.rate_bps, 0));
+    let limit_s = before_s as f64 + (least_bytes * 8.0 - (before_s * road.rate_bps) as f64) / rate_bps as f64;
     Outcome {
         cost: cost_bytes as f64 / least_bytes,
-        slowdown: model.now_us as f64 / (least_bytes * 8e6 / road.rate_bps as f64 + road.rtt_ms as f64 * 1e3),
-        tcp_share: tcp_bytes as f64 * 8e6 / model.now_us as f64 / road.rate_bps as f64,
+        slowdown: model.now_us as f64 / (limit_s * 1e6 + road.rtt_ms as f64 * 1e3),
+        seconds: model.now_us as f64 / 1e6,
+        tcp_share: tcp_bytes as f64 * 8e6 / (model.now_us - tcp_from_us) as f64 / road.rate_bps as f64,
         queue_ms: waits.0 / f64::max(waits.1, 1.0),
         frame_bytes: sender.path().mtu.unwrap(),
     }
@@ -203,10 +255,10 @@ fn check(roads: impl IntoIterator<Item = (Road, usize)>, holds: impl Fn(&Road, &
             let figures = || outcomes.iter().map(figure);
             format!("{:.2}-{:.2}", figures().fold(f64::MAX, f64::min), figures().fold(0.0, f64::max))
         };
-        let Road { rate_bps, rtt_ms, queue_bytes, loss, jitter_ms, .. } = road;
+        let Road { rate_bps, rtt_ms, queue_bytes, loss, jitter_ms, scatter_ms, change, tcp, .. } = road;
         let line = format!(
-            "{rate_bps} bit/s, {rtt_ms}+{jitter_ms} ms, queue {queue_bytes}, loss {loss}, {needed_bytes} B: \
-             cost {}, slowdown {}, TCP {}, wait {} ms",
+            "{rate_bps} bit/s, {rtt_ms}+{jitter_ms}+{scatter_ms} ms, queue {queue_bytes}, loss {loss}, {change:?}, \
+             {tcp:?}, {needed_bytes} B: cost {}, slowdown {}, TCP {}, wait {} ms",
             range(|outcome| outcome.cost),
             range(|outcome| outcome.slowdown),
             range(|outcome| outcome.tcp_share),
@@ -292,10 +344,54 @@ fn tcp_keeps_a_third_of_the_path() {
         (10_000_000, 200, 60_000),
         (100_000_000, 10, 60_000),
     ];
-    let shared = shared.map(|(rate, rtt, queue)| {
-        (Road { has_tcp: true, ..road(rate, rtt, queue) }, (rate as usize * 2).max(1_000_000))
-    });
+    let tcp = Some(Tcp { is_cubic: false, starts_s: 0 });
+    let shared =
+        shared.map(|(rate, rtt, queue)| (Road { tcp, ..road(rate, rtt, queue) }, (rate as usize * 2).max(1_000_000)));
     check(shared, |_, outcome| outcome.tcp_share > 1.0 / 3.0 && outcome.cost < 1.3);
+}
+
+#[test]
+fn a_flow_gets_its_share_of_a_queue_that_tcp_keeps_long() {
+    let rivals = [(false, 0), (true, 0), (true, 3)].map(|(is_cubic, starts_s)| Some(Tcp { is_cubic, starts_s }));
+    let paths =
+        [(2_000_000, 1, 30_000), (2_000_000, 60, 100_000), (10_000_000, 40, 250_000), (50_000_000, 20, 1_000_000)];
+    let beside = |tcp| paths.map(|(rate, rtt, queue)| (Road { tcp, ..road(rate, rtt, queue) }, rate as usize * 4));
+    check(rivals.into_iter().flat_map(beside), |_, outcome| {
+        (1.0 / 3.0..0.75).contains(&outcome.tcp_share) && outcome.cost < 1.3
+    });
+}
+
+#[test]
+fn frames_that_overtake_each_other_are_not_taken_for_lost() {
+    // Each path's queue holds a round trip's frames, since reordering bunches them.
+    let paths =
+        [(64_000, 600, 10_000), (2_000_000, 40, 30_000), (10_000_000, 20, 125_000), (200_000_000, 30, 1_500_000)];
+    for (rate, rtt, queue) in paths {
+        for spread_ms in [rtt / 10, rtt / 3, rtt] {
+            let len = (rate as usize / 2).max(1_000_000);
+            let in_order_s = transfer(road(rate, rtt + spread_ms, queue), len, 0).seconds;
+            let scattered = Road { scatter_ms: spread_ms, jitter_ms: spread_ms, ..road(rate, rtt, queue) };
+            check([(scattered, len)], |_, outcome| {
+                outcome.cost < 1.3 && outcome.seconds < 1.5 * in_order_s && outcome.frame_bytes == 1_400
+            });
+        }
+    }
+}
+
+#[test]
+fn a_flow_follows_a_path_whose_rate_or_round_trip_changes() {
+    let paths =
+        [(10_000_000, 40), (10_000_000, 100), (10_000_000, 600), (2_000_000, 40), (2_000_000, 300), (40_000_000, 20)];
+    let changes = paths.into_iter().flat_map(|before| paths.map(|after| (before, after))).filter(|(a, b)| a != b);
+    let changing = |queue| {
+        changes.clone().map(move |(before, after)| {
+            let len = (before.0 * 4 + after.0 * 30) as usize / 8;
+            (Road { change: Some((4, after.0, after.1)), ..road(before.0, before.1, queue) }, len)
+        })
+    };
+    check([150_000, 10_000_000].into_iter().flat_map(changing), |road, outcome| {
+        outcome.cost < 1.3 && outcome.slowdown < 2.0 && outcome.queue_ms < 50.0 + road.change.unwrap().2 as f64
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A UDP port and its peers: those that the operator named, and guests that have echoed a cookie.
 
+mod delay;
 mod door;
 mod flow;
 #[cfg(test)]
@@ -9,6 +10,7 @@ mod guests;
 mod peer;
 mod port;
 mod table;
+mod tally;
 mod window;
 
 use std::io;

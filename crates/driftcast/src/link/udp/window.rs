@@ -2,12 +2,15 @@
 //!
 //! - Slow start ends at the path's capacity as a packet train shows it (Hoe, 1996), before it overflows a queue.
 //! - The window shrinks when it holds a standing queue, as in Vegas, since a revocation would wait in that queue.
+//!   [`Delay`] says how much of one is allowed.
 //! - Loss that a cut does not lower is the path's own. The cut is then undone, as in RFC 4015, and only loss above
 //!   that level counts as congestion.
 //!
 //! A window of less than [`MIN_FRAMES`] is kept by pacing alone, as in Swift.
 
 use driftcast_core::Uptime;
+
+use super::delay::Delay;
 
 /// As in RFC 6928.
 const INITIAL_FRAMES: f64 = 10.0;
@@ -28,10 +31,6 @@ const CUBIC_BETA: f64 = 0.7;
 const CUBIC_C: f64 = 0.4;
 /// The least growth in each round trip. CUBIC's 0.53 would match Reno, but this window answers a loss a round later.
 const RENO_FRAMES: f64 = 0.3;
-/// The standing queue that is allowed: this many frames, and this long or this share of the round trip.
-const QUEUE_FRAMES: f64 = 2.0;
-const QUEUE_US: f64 = 25_000.0;
-const QUEUE_SHARE: f64 = 0.125;
 /// After this many rounds with only the path's own loss, probing starts again, like the fast mode of YeAH.
 const CALM_ROUNDS: u32 = 3;
 /// Loss is judged over at least this many frames.
@@ -50,8 +49,12 @@ pub struct Sample {
     pub reported_at: Uptime,
     pub sent_bytes: f64,
     pub delivered_bytes: f64,
+    /// What earlier samples took for lost, and may only have been late.
+    pub late_bytes: f64,
     /// When the poll was sent.
     pub in_flight_bytes: f64,
+    /// The poll was sent onto a path that had nothing else of ours on it.
+    pub finds_base: bool,
 }
 
 /// Sums the samples of at least one round trip, all sent after the window's last step.
@@ -89,6 +92,12 @@ struct BeforeCut {
     bytes: f64,
     phase: Phase,
     delivered_share: f64,
+    /// The cut was a mistake once this much has turned out to be late.
+    doubtful_bytes: f64,
+    /// An outage says nothing of the path's own loss.
+    was_outage: bool,
+    /// The window was too large whatever caused the loss: slow start had filled the path, or the queue was too long.
+    was_queued: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -101,8 +110,9 @@ pub struct Window {
     before_cut: Option<BeforeCut>,
     /// Rounds in a row that had loss, but neither a queue nor a cut.
     calm_rounds: u32,
-    /// The round trip with no queue of ours in it.
-    base_rtt_us: f64,
+    delay: Delay,
+    /// Whether frames have been seen to overtake each other.
+    is_reordered: bool,
     /// The bytes lost and sent while the path was not congested by us.
     own_loss: (f64, f64),
 }
@@ -134,7 +144,8 @@ impl Window {
             round: Round::new(now),
             before_cut: None,
             calm_rounds: 0,
-            base_rtt_us: f64::INFINITY,
+            delay: Delay::new(frame_bytes as f64, now),
+            is_reordered: false,
             own_loss: (0.0, 0.0),
         }
     }
@@ -163,14 +174,20 @@ impl Window {
         (self.phase, self.round, self.before_cut) = (Phase::SlowStart { capacity: None }, Round::new(now), None);
     }
 
-    /// The next samples set the base round trip. Nothing of ours may be queued on the path.
-    pub fn forget_base_rtt(&mut self) {
-        self.base_rtt_us = f64::INFINITY;
+    /// Whether the path should be drained of our frames, so that the base round trip can be measured.
+    pub fn needs_base(&self, now: Uptime) -> bool {
+        self.delay.needs_base(now)
     }
 
     pub fn take(&mut self, sample: Sample) {
         let (now, rtt_us) = (sample.reported_at, sample.reported_at.since(sample.polled_at).max(1) as f64);
-        self.base_rtt_us = self.base_rtt_us.min(rtt_us);
+        if sample.finds_base {
+            self.take_base(now, rtt_us);
+        }
+        self.delay.take(rtt_us);
+        if sample.late_bytes > 0.0 {
+            self.forgive(sample.late_bytes);
+        }
         if sample.polled_at < self.round.opened_at || sample.sent_bytes == 0.0 {
             return;
         }
@@ -189,29 +206,48 @@ impl Window {
         }
     }
 
+    fn take_base(&mut self, now: Uptime, rtt_us: f64) {
+        let rate = self.bytes / self.delay.latest_us.max(rtt_us);
+        self.delay.measure_base(now, rtt_us, rate);
+        // The path was filling up again until now, so what was sent meanwhile shows no queue.
+        (self.bytes, self.round) = (self.bytes.min(self.delay.limit(now, rate)), Round::new(now));
+    }
+
+    /// Takes back loss that was only reordering, and the cut that it caused, as in RFC 4015.
+    fn forgive(&mut self, late_bytes: f64) {
+        self.is_reordered = true;
+        self.round.delivered_bytes = (self.round.delivered_bytes + late_bytes).min(self.round.sent_bytes);
+        self.before_cut.iter_mut().for_each(|before| before.doubtful_bytes -= late_bytes);
+        if let Some(before) = self.before_cut.take_if(|before| before.doubtful_bytes <= 0.0) {
+            (self.bytes, self.phase) = (before.bytes, before.phase);
+        }
+    }
+
     fn slow_start(&mut self, sample: Sample, mut capacity: Option<f64>, first_report_at: Uptime) {
         let (round, now) = (self.round, sample.reported_at);
         let is_over = sample.polled_at >= first_report_at;
         let sending_us = round.first.map_or(0, |(first_poll_at, _)| sample.polled_at.since(first_poll_at)) as f64;
         let arriving_us = now.since(first_report_at) as f64;
-        if round.train_bytes >= self.frame_bytes && arriving_us > PROBE_GAIN * sending_us + TIMER_NOISE_US {
+        // Reordering stretches a train too.
+        let noise_us = TIMER_NOISE_US + if self.is_reordered { self.delay.base_us / 2.0 } else { 0.0 };
+        if round.train_bytes >= self.frame_bytes && arriving_us > PROBE_GAIN * sending_us + noise_us {
             capacity = Some(capacity.unwrap_or(0.0).max(round.train_bytes / arriving_us));
         }
         let (gain, is_judged) = (self.slow_start_gain(), round.sent_bytes >= ROUND_FRAMES * self.frame_bytes);
         // A host that was busy for a moment makes a train look slow. On a short path the pace then keeps the window from
         // ever reaching its limit, so the estimate has to follow what is delivered, measured as in BBR.
-        let is_short = |rate: f64| gain * PROBE_GAIN * rate * self.base_rtt_us < self.with_queue(rate);
+        let is_short = |rate: f64| gain * PROBE_GAIN * rate * self.delay.base_us < self.delay.own_limit(rate);
         if let Some(rate) = capacity.filter(|rate| is_over && is_judged && is_short(*rate)) {
             capacity = Some(rate.max(round.train_bytes / arriving_us.max(sending_us).max(1.0)));
         }
-        let limit = capacity.map_or(f64::INFINITY, |rate| self.with_queue(rate));
+        let limit = capacity.map_or(f64::INFINITY, |rate| self.delay.own_limit(rate));
         let used = gain * round.most_in_flight_bytes.max(INITIAL_FRAMES * self.frame_bytes);
         self.bytes = (self.bytes + (gain - 1.0) * sample.sent_bytes).min(used.max(self.bytes)).min(limit);
         self.phase = Phase::SlowStart { capacity };
         if is_judged && self.excess_loss_bytes(&round) > SLOW_START_LOSS * round.sent_bytes {
             self.bytes = self.bytes.min(round.most_in_flight_bytes);
             self.cut(now, &round);
-        } else if is_over && (self.bytes >= limit || self.bytes > self.with_queue(self.bytes / round.least_rtt_us)) {
+        } else if is_over && (self.bytes >= limit || self.overfills(round.least_rtt_us)) {
             (self.phase, self.round) = (Phase::Probing { gain: PROBE_GAIN }, Round::new(now));
         } else if is_over && is_judged {
             self.round = Round::new(round.opened_at);
@@ -222,9 +258,9 @@ impl Window {
     fn step(&mut self, now: Uptime) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let loss = round.lost_bytes() / round.sent_bytes;
-        let queued_bytes = round.most_in_flight_bytes.min(self.bytes) * (1.0 - self.base_rtt_us / round.least_rtt_us);
-        let is_queued = queued_bytes > QUEUE_FRAMES * self.frame_bytes;
-        let before_cut = self.before_cut.take().filter(|_| !is_queued && loss <= MAX_OWN_LOSS);
+        let is_queued = self.delay.is_queued(round.most_in_flight_bytes.min(self.bytes), round.least_rtt_us);
+        let before_cut =
+            self.before_cut.take().filter(|before| !before.was_outage && !is_queued && loss <= MAX_OWN_LOSS);
         let is_probing = matches!(self.phase, Phase::Probing { .. });
         let tolerated =
             if is_probing { PROBING_LOSS * round.sent_bytes + PROBING_LOSS_FRAMES * self.frame_bytes } else { 0.0 };
@@ -237,14 +273,26 @@ impl Window {
             self.before_cut = before_cut.or(self.before_cut);
             return;
         }
-        if let Some(before) = before_cut.filter(|before| loss > (1.0 - before.delivered_share) / 3.0) {
+        if let Some(before) =
+            before_cut.filter(|before| !before.was_queued && loss > (1.0 - before.delivered_share) / 3.0)
+        {
             (self.bytes, self.phase) = (before.bytes, before.phase);
             return;
         }
-        // Where frames are lost at random, some cuts are mistakes, and CUBIC would take minutes to mend them.
-        self.calm_rounds = if is_queued { 0 } else { self.calm_rounds + u32::from(round.lost_bytes() > 0.0) };
+        // Where frames are lost at random or reordered, some cuts are mistakes, which CUBIC would take minutes to mend.
+        let is_unreliable = round.lost_bytes() > 0.0 || self.is_reordered;
+        self.calm_rounds = if is_queued { 0 } else { self.calm_rounds + u32::from(is_unreliable) };
         if self.calm_rounds >= CALM_ROUNDS && !is_probing {
             self.phase = Phase::Probing { gain: PROBE_GAIN };
+        }
+        // A queue that comes and goes hides from the least round trip, but not from the rate at which reports come.
+        let arriving_us = round.first.map_or(0, |(_, first_report_at)| now.since(first_report_at)) as f64;
+        let rate = (self.bytes / round.least_rtt_us).min(2.0 * round.sent_bytes / arriving_us);
+        self.delay.follow_base(now, rate);
+        let limit = self.delay.limit(now, rate);
+        self.delay.judge(rate, round.train_bytes / arriving_us, limit < self.bytes);
+        if self.delay.is_doubted {
+            return;
         }
         let target = match &mut self.phase {
             _ if 2.0 * round.most_in_flight_bytes < self.bytes => self.bytes,
@@ -255,7 +303,7 @@ impl Window {
             Phase::Probing { gain } => self.bytes * std::mem::replace(gain, (*gain * PROBE_GAIN).min(2.0)),
             Phase::SlowStart { .. } => self.bytes,
         };
-        self.bytes = target.min(self.with_queue(self.bytes / round.least_rtt_us));
+        self.bytes = target.min(limit);
         if let (Phase::Probing { gain }, true) = (&mut self.phase, self.bytes < target) {
             *gain = PROBE_GAIN;
         }
@@ -264,34 +312,48 @@ impl Window {
     /// Cuts the window to below what got through, so that any loss in the next round is the path's own.
     fn cut(&mut self, now: Uptime, round: &Round) {
         let delivered_share = 1.0 - round.lost_bytes() / round.sent_bytes;
-        let before = BeforeCut { bytes: self.bytes, phase: self.phase, delivered_share };
         let carried = (delivered_share / (1.0 - self.own_loss())).min(1.0);
         self.calm_rounds = 0;
+        self.before_cut = Some(BeforeCut {
+            bytes: self.bytes,
+            phase: self.phase,
+            delivered_share,
+            doubtful_bytes: round.lost_bytes() / 2.0,
+            // A short round can lose a standard deviation more by chance.
+            was_outage: carried < 1.0 - MAX_OWN_LOSS - (self.frame_bytes / round.sent_bytes).sqrt() / 2.0,
+            was_queued: match self.phase {
+                Phase::SlowStart { .. } => self.delay.is_queued(self.bytes, self.delay.latest_us),
+                _ => self.overfills(self.delay.latest_us),
+            },
+        });
         // An outage says nothing of the path's rate, so one round can take only so much.
-        self.before_cut = Some(before).filter(|_| carried >= 1.0 - MAX_OWN_LOSS);
         let carried_bytes = self.bytes * carried.max(1.0 - MAX_OWN_LOSS);
         let peak_bytes = match self.phase {
             // CUBIC's fast convergence: a falling peak means that another flow wants room.
             Phase::Cubic { peak_bytes, .. } if carried_bytes < peak_bytes => carried_bytes * (1.0 + CUBIC_BETA) / 2.0,
             _ => carried_bytes,
         };
-        (self.phase, self.round) = (Phase::Cubic { cut_at: now, peak_bytes }, Round::new(now));
+        // Where frames are reordered, loss from before the cut is still being found a round trip later.
+        let settles_us = if self.is_reordered { self.delay.latest_us as u64 } else { 0 };
+        (self.phase, self.round) = (Phase::Cubic { cut_at: now, peak_bytes }, Round::new(now + settles_us));
         self.bytes = (carried_bytes * CUBIC_BETA).max(self.frame_bytes.min(LEAST_RATE * round.least_rtt_us));
     }
 
-    /// The loss beyond the path's own and two standard deviations of it, which is about that of a Poisson count.
+    /// The loss beyond the path's own. Unless the window holds too long a queue, two standard deviations of that are
+    /// allowed, which are about those of a Poisson count.
     fn excess_loss_bytes(&self, round: &Round) -> f64 {
         let expected = self.own_loss() * round.sent_bytes;
-        round.lost_bytes() - expected - 2.0 * (expected * self.frame_bytes).sqrt() - self.frame_bytes / 2.0
+        let chance = if self.overfills(round.least_rtt_us) { 0.0 } else { 2.0 * (expected * self.frame_bytes).sqrt() };
+        round.lost_bytes() - expected - chance - self.frame_bytes / 2.0
+    }
+
+    /// Whether, at this round trip, the window holds a longer queue than a path of our own is allowed.
+    fn overfills(&self, rtt_us: f64) -> bool {
+        self.bytes > self.delay.own_limit(self.bytes / rtt_us)
     }
 
     fn slow_start_gain(&self) -> f64 {
         if self.bytes < SMALL_FRAMES * self.frame_bytes { 3.0 } else { 2.0 }
-    }
-
-    /// The window that fills a path of `rate` bytes a microsecond, and the queue that is allowed on it.
-    fn with_queue(&self, rate: f64) -> f64 {
-        rate * (self.base_rtt_us + QUEUE_US.max(QUEUE_SHARE * self.base_rtt_us)) + QUEUE_FRAMES * self.frame_bytes
     }
 
     fn own_loss(&self) -> f64 {
