@@ -42,6 +42,8 @@ pub struct Stream {
     sent_at: Uptime,
     /// When symbols were sent, of which block, and how many.
     in_flight: VecDeque<(Uptime, u32, u32)>,
+    /// What was owed until the last [`Self::cancel`].
+    cancelled: BTreeMap<u32, u32>,
     /// When the supply should next be topped up.
     refill_at: Option<Uptime>,
     mints_paid_at: Uptime,
@@ -130,6 +132,7 @@ impl Streams {
                 paced_until: now,
                 sent_at: now,
                 in_flight: VecDeque::new(),
+                cancelled: BTreeMap::new(),
                 refill_at: None,
                 mints_paid_at: now,
                 is_ready: false,
@@ -266,7 +269,9 @@ impl Stream {
         for (block, need) in (request.first_block..geometry.blocks).zip(&request.needs) {
             let in_flight: u32 = self.in_flight.iter().filter(|sent| sent.1 == block).map(|sent| sent.2).sum();
             // More than a block's leaves could only be repeats.
-            let need = u32::from(*need).min(geometry.block_leaves() / 4).saturating_sub(in_flight);
+            let need = u32::from(*need).min(geometry.block_leaves() / 4);
+            // Some of what counts as in flight has arrived already, so it must not lower what was owed before.
+            let need = need.saturating_sub(in_flight).max(need.min(self.cancelled.remove(&block).unwrap_or(0)));
             if need > 0 {
                 self.supply.owed().entry(block).and_modify(|owed| *owed = need.max(*owed)).or_insert(need);
             }
@@ -281,7 +286,7 @@ impl Stream {
 
     /// Forgets what is owed, and at what priority.
     pub fn cancel(&mut self) {
-        self.supply.owed().clear();
+        self.cancelled = std::mem::take(self.supply.owed());
         (self.priority_until, self.is_ready) = (Uptime(0), false);
     }
 
