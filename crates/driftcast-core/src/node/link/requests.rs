@@ -231,11 +231,13 @@ impl Transfer {
         }
 
         // On a shared link a loss costs a backoff as well as a round trip, so the request allows for it.
-        let (factor, extra) = others.map_or((1.0, 1.0), |others| {
+        // On a wire, a spare symbol that shares a frame with the few that are needed is lost with them.
+        let frame_symbols = (timing.config.mtu / geometry.symbol_size).max(1) as u64;
+        let is_spare_useful = frame_symbols == 1 || symbols as u64 > frame_symbols;
+        let (factor, extra) = others.map_or((1.0, f64::from(is_spare_useful)), |others| {
             let factor = 1.0 / self.choice.delivery().unwrap_or(1.0 - ASSUMED_LOSS);
             (factor.min(2.0), 1.0 + f64::from(others.max(1)).ln())
         });
-        let frame_symbols = (timing.config.mtu / geometry.symbol_size).max(1) as u64;
         let spare = SHORT_FRAMES * frame_symbols;
         let mut affordable =
             (budget_bytes / (timing.config.mtu + timing.config.frame_overhead) as u64).saturating_mul(frame_symbols);
