@@ -18,6 +18,8 @@ const LIFETIME: (u64, f64) = (10_000_000, 24.0);
 const SHARED_LIFETIMES: u64 = 5;
 /// A rate below this share of the best casts doubt on the base.
 const DOUBTFUL_RATE: f64 = 0.8;
+/// Reports that are less far apart than this say more about the two hosts' timers than about the path.
+pub const TIMER_NOISE_US: f64 = 2_000.0;
 
 #[derive(Clone, Debug)]
 pub struct Delay {
@@ -29,6 +31,9 @@ pub struct Delay {
     /// The least base while the path has been shared, which is the round trip with nobody's queue in it.
     empty_us: f64,
     pub latest_us: f64,
+    reported_at: Option<Uptime>,
+    /// The best rate between two reports, which is near the bottleneck's whatever our share of that is.
+    peak_rate: f64,
     /// The mean difference between successive round trips, as in RFC 3550. Only falls are counted, since a queue that
     /// grows is no jitter.
     jitter_us: f64,
@@ -47,6 +52,8 @@ impl Delay {
             settled_us: None,
             empty_us: f64::INFINITY,
             latest_us: 0.0,
+            reported_at: None,
+            peak_rate: 0.0,
             jitter_us: 0.0,
             shared_until: now,
             best_rate: 0.0,
@@ -61,14 +68,18 @@ impl Delay {
 
     /// Takes a round trip that has no queue of ours in it, and the rate that the path was carrying.
     pub fn measure_base(&mut self, now: Uptime, rtt_us: f64, rate: f64) {
-        if now >= self.shared_until && !self.is_doubted {
+        if !self.is_shared(now) && !self.is_doubted {
             self.empty_us = self.base_us;
         }
         (self.base_us, self.measured_at, self.best_rate, self.is_doubted) = (rtt_us, now, rate, false);
         self.follow_base(now, rate);
     }
 
-    pub fn take(&mut self, rtt_us: f64) {
+    pub fn take(&mut self, now: Uptime, rtt_us: f64, delivered_bytes: f64) {
+        if let Some(last) = self.reported_at.replace(now) {
+            self.peak_rate =
+                self.peak_rate.max(delivered_bytes / (now.since(last) as f64 + self.jitter_us + TIMER_NOISE_US));
+        }
         self.jitter_us += (2.0 * (self.latest_us - rtt_us).max(0.0) - self.jitter_us) / 16.0;
         (self.latest_us, self.base_us, self.empty_us) = (rtt_us, self.base_us.min(rtt_us), self.empty_us.min(rtt_us));
         self.settled_us.get_or_insert(rtt_us);
@@ -76,10 +87,15 @@ impl Delay {
 
     /// Notes whether the base has moved by more than our own frames could explain.
     pub fn follow_base(&mut self, now: Uptime, rate: f64) {
+        let rate = rate.max(self.peak_rate);
         let noise_us = (self.own_queue_bytes(rate) + QUEUE_FRAMES * self.frame_bytes) / rate;
         if self.settled_us.is_some_and(|settled_us| (settled_us - self.base_us).abs() > noise_us) {
             (self.settled_us, self.shared_until) = (Some(self.base_us), now + SHARED_LIFETIMES * self.lifetime_us());
         }
+    }
+
+    pub fn is_shared(&self, now: Uptime) -> bool {
+        now < self.shared_until
     }
 
     /// Takes a round's rate, and whether its delay calls for a smaller window. A queue of our own costs no rate, but a
@@ -102,7 +118,7 @@ impl Delay {
 
     /// The same for a path that may be shared.
     pub fn limit(&self, now: Uptime, rate: f64) -> f64 {
-        let shared = if now < self.shared_until { rate * self.base_us * (1.0 + SHARED_QUEUE_SHARE) } else { 0.0 };
+        let shared = if self.is_shared(now) { rate * self.base_us * (1.0 + SHARED_QUEUE_SHARE) } else { 0.0 };
         self.own_limit(rate).max(shared)
     }
 

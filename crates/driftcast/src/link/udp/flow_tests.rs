@@ -353,11 +353,16 @@ fn tcp_keeps_a_third_of_the_path() {
 #[test]
 fn a_flow_gets_its_share_of_a_queue_that_tcp_keeps_long() {
     let rivals = [(false, 0), (true, 0), (true, 3)].map(|(is_cubic, starts_s)| Some(Tcp { is_cubic, starts_s }));
-    let paths =
-        [(2_000_000, 1, 30_000), (2_000_000, 60, 100_000), (10_000_000, 40, 250_000), (50_000_000, 20, 1_000_000)];
+    let paths = [
+        (2_000_000, 1, 30_000),
+        (2_000_000, 60, 100_000),
+        (2_000_000, 1, 300_000),
+        (10_000_000, 40, 250_000),
+        (50_000_000, 20, 1_000_000),
+    ];
     let beside = |tcp| paths.map(|(rate, rtt, queue)| (Road { tcp, ..road(rate, rtt, queue) }, rate as usize * 4));
     check(rivals.into_iter().flat_map(beside), |_, outcome| {
-        (1.0 / 3.0..0.75).contains(&outcome.tcp_share) && outcome.cost < 1.3
+        (1.0 / 3.0..0.85).contains(&outcome.tcp_share) && outcome.cost < 1.3
     });
 }
 

@@ -10,7 +10,7 @@
 
 use driftcast_core::Uptime;
 
-use super::delay::Delay;
+use super::delay::{Delay, TIMER_NOISE_US};
 
 /// As in RFC 6928.
 const INITIAL_FRAMES: f64 = 10.0;
@@ -27,6 +27,8 @@ const PROBING_LOSS: f64 = 0.02;
 const PROBING_LOSS_FRAMES: f64 = 2.0;
 /// Outside slow start the pace is this much above a window for each round trip. It is also the usual largest step.
 const PROBE_GAIN: f64 = 1.25;
+/// The largest step beside another flow. TCP may grow by half in a round trip, and a step takes two.
+const RIVAL_GAIN: f64 = 2.0;
 const CUBIC_BETA: f64 = 0.7;
 const CUBIC_C: f64 = 0.4;
 /// The least growth in each round trip. CUBIC's 0.53 would match Reno, but this window answers a loss a round later.
@@ -39,8 +41,6 @@ const ROUND_FRAMES: f64 = 16.0;
 const MAX_OWN_LOSS: f64 = 0.45;
 /// The path's own loss is averaged over about this many frames.
 const OWN_LOSS_FRAMES: f64 = 500.0;
-/// Reports that are less far apart than this say more about the two hosts' timers than about the path.
-const TIMER_NOISE_US: f64 = 2_000.0;
 
 /// What one report says about the bytes that were sent since the one before.
 #[derive(Clone, Copy, Debug)]
@@ -184,7 +184,7 @@ impl Window {
         if sample.finds_base {
             self.take_base(now, rtt_us);
         }
-        self.delay.take(rtt_us);
+        self.delay.take(now, rtt_us, sample.delivered_bytes);
         if sample.late_bytes > 0.0 {
             self.forgive(sample.late_bytes);
         }
@@ -198,7 +198,10 @@ impl Window {
         round.delivered_bytes += sample.delivered_bytes;
         round.least_rtt_us = round.least_rtt_us.min(rtt_us);
         round.most_in_flight_bytes = round.most_in_flight_bytes.max(sample.in_flight_bytes);
-        let is_over = sample.polled_at >= first_report_at && round.sent_bytes >= ROUND_FRAMES * self.frame_bytes;
+        // A small window that waited for that many frames would grow more slowly than its rival's.
+        let is_racing = self.delay.is_shared(now) && round.lost_bytes() == 0.0 && self.before_cut.is_none();
+        let is_over =
+            sample.polled_at >= first_report_at && (is_racing || round.sent_bytes >= ROUND_FRAMES * self.frame_bytes);
         match self.phase {
             Phase::SlowStart { capacity } => self.slow_start(sample, capacity, first_report_at),
             _ if is_over || round.sent_bytes >= self.bytes.max(ROUND_FRAMES * self.frame_bytes) => self.step(now),
@@ -298,7 +301,8 @@ impl Window {
             _ if 2.0 * round.most_in_flight_bytes < self.bytes => self.bytes,
             Phase::Cubic { cut_at, peak_bytes } => {
                 let frames = cubic(*peak_bytes / self.frame_bytes, now.since(*cut_at) as f64, round.least_rtt_us);
-                (frames * self.frame_bytes).clamp(self.bytes, self.bytes * PROBE_GAIN)
+                let most_gain = if self.delay.is_shared(now) { RIVAL_GAIN } else { PROBE_GAIN };
+                (frames * self.frame_bytes).clamp(self.bytes, self.bytes * most_gain)
             }
             Phase::Probing { gain } => self.bytes * std::mem::replace(gain, (*gain * PROBE_GAIN).min(2.0)),
             Phase::SlowStart { .. } => self.bytes,
