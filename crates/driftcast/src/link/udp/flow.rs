@@ -47,7 +47,7 @@ struct Poll {
     len: usize,
     sent: Totals,
     in_flight_bytes: u64,
-    /// It was sent onto an empty path to measure the base round trip.
+    /// It was the first on an empty path, and measures the base round trip.
     finds_base: bool,
 }
 
@@ -75,6 +75,8 @@ pub struct Flow {
     used_at: Uptime,
     /// Sending has stopped until the path is empty, so that the base round trip can be measured.
     is_draining: bool,
+    /// The path has been empty since then, and the next poll measures it.
+    is_refilling: bool,
 }
 
 impl Flow {
@@ -98,6 +100,7 @@ impl Flow {
             next_frame_us: 0.0,
             used_at: now,
             is_draining: false,
+            is_refilling: false,
         }
     }
 
@@ -113,9 +116,12 @@ impl Flow {
             self.window.restart(now, self.in_flight_bytes());
             self.used_at = now;
         }
+        // Frames that no poll has followed are gone too, once they have had time.
+        let is_empty = self.polls.is_empty()
+            && (self.in_flight_bytes() == 0 || now.since(Uptime(self.next_frame_us as u64)) as f64 > 2.0 * rtt_us);
         let needs_base = self.window.needs_base(now) && !self.polls.front().is_some_and(|poll| poll.finds_base);
-        let finds_base = needs_base && self.in_flight_bytes() == 0;
-        self.is_draining = needs_base && self.is_busy();
+        self.is_refilling |= needs_base && is_empty;
+        self.is_draining = needs_base && !self.is_refilling && self.is_busy();
         self.sent.bytes += bytes as u64;
         if self.size.is_large(len) {
             self.sent.large_frames += 1;
@@ -127,18 +133,18 @@ impl Flow {
             self.used_at = now.max(Uptime(self.next_frame_us as u64));
         }
         let frame_bytes = (self.size.bytes() + HEADER_BYTES) as u64;
-        let gap_bytes =
-            (self.window.bytes() / POLLS_PER_WINDOW).clamp(frame_bytes * 3 / 2, MAX_POLL_GAP_FRAMES * frame_bytes);
+        let gap_bytes = if self.is_refilling { 0 } else { self.window.bytes() / POLLS_PER_WINDOW };
+        let gap_bytes = gap_bytes.clamp(frame_bytes * 3 / 2, MAX_POLL_GAP_FRAMES * frame_bytes);
         let is_rtt_stale = self.received_bytes.wrapping_sub(self.received_when_polled) > RECEIVER_POLL_BYTES;
         let probe = self.size.take_probe();
         let is_due = self.sent.bytes - self.polled_bytes >= gap_bytes || (self.is_stalled() && self.polls.is_empty());
-        (is_due || is_rtt_stale || self.is_draining || finds_base || probe.is_some())
-            .then(|| self.padded_poll(now, probe.unwrap_or(0), finds_base))
+        (is_due || is_rtt_stale || self.is_draining || probe.is_some())
+            .then(|| self.padded_poll(now, probe.unwrap_or(0)))
     }
 
     /// Makes a poll, whether or not one is due.
     pub fn poll(&mut self, now: Uptime) -> Control {
-        self.padded_poll(now, 0, false)
+        self.padded_poll(now, 0)
     }
 
     /// When to poll again because the reports that the window waits for may have been lost.
@@ -228,13 +234,14 @@ impl Flow {
         Path { rate_bps: None, round_trip_us, mtu: Some(self.size.bytes()) }
     }
 
-    fn padded_poll(&mut self, now: Uptime, len: usize, finds_base: bool) -> Control {
+    fn padded_poll(&mut self, now: Uptime, len: usize) -> Control {
         if self.polls.len() == MAX_POLLS {
             self.polls.pop_front();
         }
         let id = self.ids.u32(..);
         self.received_when_polled = self.received_bytes;
         let (sent, in_flight_bytes) = (self.sent, self.in_flight_bytes());
+        let finds_base = std::mem::take(&mut self.is_refilling);
         self.polls.push_back(Poll { id, at: now, len, sent, in_flight_bytes, finds_base });
         (self.polled_bytes, self.waiting_since) = (self.sent.bytes, now);
         Control::Poll { id, padded_to: len }

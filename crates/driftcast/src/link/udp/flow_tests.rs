@@ -417,3 +417,12 @@ fn a_receiver_soon_forgets_one_late_answer() {
     assert!(flow.take_report(Uptime(1_000), id, 108));
     assert_eq!(flow.path().round_trip_us, Some(2_000));
 }
+
+#[test]
+fn a_transfer_after_a_long_pause_starts_with_a_whole_window() {
+    let (mut flow, later) = (Flow::new(Uptime(0), 1_400, Some(600_000), 0), Uptime(3_600_000_000));
+    assert_eq!(flow.send(Uptime(0), 80), None);
+    assert_eq!(flow.send(later, 200), None, "a short frame is not worth a poll");
+    let frames = std::iter::from_fn(|| flow.ready_at().map(|_| flow.send(later, 1_400))).count();
+    assert_eq!(frames, 10);
+}

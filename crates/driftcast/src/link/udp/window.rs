@@ -53,7 +53,7 @@ pub struct Sample {
     pub late_bytes: f64,
     /// When the poll was sent.
     pub in_flight_bytes: f64,
-    /// The poll was sent onto a path that had nothing else of ours on it.
+    /// The poll was the first on a path that had nothing of ours on it.
     pub finds_base: bool,
 }
 

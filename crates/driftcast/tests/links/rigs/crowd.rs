@@ -8,16 +8,16 @@ use std::time::{Duration, Instant};
 
 use driftcast::daemon::Clock;
 use driftcast::link::control::Control;
-use driftcast_core::node::{Config, Event, LinkConfig, LinkId, LinkKind, Node, Path};
+use driftcast_core::node::{Config, Event, Job, JobKind, LinkConfig, LinkId, LinkKind, Node, Path};
 use driftcast_core::statement::Trust;
 use driftcast_core::{Now, Uptime, sha256};
-use driftcast_store::{FakeDisk, Paths, Store, settle};
+use driftcast_store::{FakeDisk, Paths, Store};
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::support::{Fleet, wait_until};
 
-const TRUCKS_PER_THREAD: usize = 1_250;
+const TRUCKS_PER_THREAD: usize = 500;
 /// Longer than a gateway's gap between two challenges to one address.
 const KNOCK_US: u64 = 1_000_000;
 const KEEPALIVE_US: u64 = 50_000_000;
@@ -48,6 +48,9 @@ struct Truck {
     received_bytes: u32,
     poll_at: Uptime,
     alarm: Uptime,
+    /// Work that only prepares it to serve others. A real truck has a processor of its own for that, so here it waits
+    /// until the thread is idle.
+    chores: Vec<Job>,
 }
 
 impl Crowd {
@@ -82,7 +85,8 @@ impl Truck {
         Store::enrol(&*disk, &Paths::beside("/data"), trust).unwrap();
         let (store, recovered) = Store::open(disk.clone(), &Paths::beside("/data"), trust, u64::MAX).unwrap();
         let node = Node::restore(Config::default(), recovered, number as u64, clock.now());
-        Self { socket, node, store, disk, link: None, received_bytes: 0, poll_at: Uptime(0), alarm: Uptime(0) }
+        let (link, received_bytes, poll_at, alarm, chores) = Default::default();
+        Self { socket, node, store, disk, link, received_bytes, poll_at, alarm, chores }
     }
 
     fn hear(&mut self, now: Now, frame: &[u8]) {
@@ -120,7 +124,12 @@ impl Truck {
             let _ = self.socket.send(&Control::Poll { id: 0, padded_to: 0 }.to_frame());
         }
         self.node.wake(now);
-        settle(&mut self.node, &self.store, now);
+        while let Some(job) = self.node.poll_job() {
+            match job.kind() {
+                JobKind::Index | JobKind::Recompress => self.chores.push(job),
+                _ => self.node.finish(now, job.run(&self.store)),
+            }
+        }
         while let Some(event) = self.node.poll_event() {
             if let Event::Activated { class, .. } = event {
                 let active = self.disk.peek(&Paths::beside("/data").active(&class)).unwrap();
@@ -151,7 +160,15 @@ fn drive(mut trucks: Vec<Truck>, wanted: &Weak<Activations>) {
         let (mut events, wait) = ([MaybeUninit::uninit(); 256], Duration::from_millis(1).try_into().unwrap());
         let Ok((events, _)) = epoll::wait(&epoll, &mut events, Some(&wait)) else { continue };
         let due = alarms.range(..(clock.now().uptime, 0)).map(|&(_, index)| index).take(256);
-        for index in events.iter().map(|event| event.data.u64() as usize).chain(due).collect::<Vec<_>>() {
+        let mut turns: Vec<_> = events.iter().map(|event| event.data.u64() as usize).chain(due).collect();
+        if turns.is_empty()
+            && let Some((index, job)) = (0..).zip(&mut trucks).find_map(|(index, it)| Some((index, it.chores.pop()?)))
+        {
+            let truck = &mut trucks[index];
+            truck.node.finish(clock.now(), job.run(&truck.store));
+            turns.push(index);
+        }
+        for index in turns {
             let truck = &mut trucks[index];
             alarms.remove(&(truck.alarm, index));
             truck.alarm = truck.turn(clock.now(), &mut frame, &activations);
