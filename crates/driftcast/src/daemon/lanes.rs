@@ -132,7 +132,7 @@ impl Worker {
         let next = || queue.lock().ok()?.recv().ok();
         while let Some(job) = next() {
             let (lane, kind, bytes, started) = (job.lane(), job.kind(), job.bytes(), Instant::now());
-            if bytes >= LARGE_JOB_BYTES && matches!(kind, JobKind::Seal | JobKind::Assemble) {
+            if job.made_bytes() >= LARGE_JOB_BYTES {
                 sys::release_free_memory();
             }
             let outcome = catch_unwind(AssertUnwindSafe(|| self.risks.run(job, &*self.storage)));

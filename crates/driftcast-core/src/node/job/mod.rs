@@ -214,6 +214,15 @@ impl Job {
         self.task.measure().1
     }
 
+    /// The size of the payload or bundle that it makes in memory. A checkpoint that did not compress is used in place.
+    pub fn made_bytes(&self) -> u64 {
+        match &self.task {
+            Task::Assemble(job) if job.plain_checkpoint().is_some_and(|stored| stored.len > job.release.len) => 0,
+            Task::Assemble(_) | Task::Seal(_) => self.bytes(),
+            _ => 0,
+        }
+    }
+
     /// Whether it leads to an urgent version that the device lacks.
     pub fn is_urgent(&self) -> bool {
         self.load.is_urgent
