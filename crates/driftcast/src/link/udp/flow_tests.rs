@@ -361,8 +361,10 @@ fn a_flow_gets_its_share_of_a_queue_that_tcp_keeps_long() {
         (50_000_000, 20, 1_000_000),
     ];
     let beside = |tcp| paths.map(|(rate, rtt, queue)| (Road { tcp, ..road(rate, rtt, queue) }, rate as usize * 4));
-    check(rivals.into_iter().flat_map(beside), |_, outcome| {
-        (1.0 / 3.0..0.85).contains(&outcome.tcp_share) && outcome.cost < 1.3
+    check(rivals.into_iter().flat_map(beside), |road, outcome| {
+        // With over a second of queue, the whole transfer lasts few of CUBIC's cycles.
+        let most = if road.queue_bytes * 8 > road.rate_bps { 0.9 } else { 0.75 };
+        (1.0 / 3.0..most).contains(&outcome.tcp_share) && outcome.cost < 1.3
     });
 }
 
