@@ -214,7 +214,7 @@ impl Job {
         self.task.measure().1
     }
 
-    /// The size of the payload or bundle that it makes in memory. A checkpoint that did not compress is used in place.
+    /// The size of the payload or bundle that it makes in memory. A checkpoint that did not compress is only read.
     pub fn made_bytes(&self) -> u64 {
         match &self.task {
             Task::Assemble(job) if job.plain_checkpoint().is_some_and(|stored| stored.len > job.release.len) => 0,

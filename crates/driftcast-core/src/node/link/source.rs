@@ -66,7 +66,9 @@ impl SymbolSource {
             touched.map(|parts| parts.rotate_right(origin >> (geometry.block_height - 6)).trailing_zeros().min(6))
         };
         let origins = std::iter::repeat_with(|| rng.u32(..geometry.block_leaves())).take(ORIGIN_DRAWS);
-        let origin = origins.max_by_key(clear_run).unwrap_or(0);
+        let (origin, is_in_order) = (origins.max_by_key(clear_run).unwrap_or(0), config.kind == LinkKind::Wire);
+        // A start inside a subtree would cost each block one more mint.
+        let origin = if is_in_order && geometry.blocks > 1 { origin - origin % SUBTREE_LEAVES } else { origin };
         Self {
             spec: *spec,
             geometry,
@@ -80,7 +82,7 @@ impl SymbolSource {
             borrowed: LeafSet::default(),
             // Many holders that each get a thin share of a channel would otherwise all stay in the first block.
             next_block: rng.u32(..geometry.blocks),
-            is_in_order: config.kind == LinkKind::Wire,
+            is_in_order,
             batches: VecDeque::new(),
             proofs: ProofPlanner::default(),
             mints: 0,
