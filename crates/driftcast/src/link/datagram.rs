@@ -12,6 +12,8 @@ use rustix::io::Errno;
 use rustix::net::sockopt::{self, Ipv4PathMtuDiscovery, Ipv6PathMtuDiscovery};
 use socket2::{Domain, Protocol, Socket, Type};
 
+use super::options::MAX_MTU;
+
 const BATCH_DATAGRAMS: usize = 32;
 const MAX_DATAGRAM_BYTES: usize = 65_536;
 /// About 40 ms of a 400 Mbit/s link; the kernel lowers it to `net.core.rmem_max`.
@@ -105,7 +107,24 @@ impl DatagramSocket {
 
     /// `from` picks the source address on a host that has several.
     pub fn send(&self, to: SocketAddr, from: Option<IpAddr>, frame: &[u8]) -> io::Result<()> {
-        let transmit = Transmit { destination: to, ecn: None, contents: frame, segment_size: None, src_ip: from };
+        self.send_batch(to, from, frame, frame.len())
+    }
+
+    /// How many frames of this length [`Self::send_batch`] takes.
+    pub fn batch_frames(&self, frame_bytes: usize) -> usize {
+        self.state.max_gso_segments().min(MAX_MTU / frame_bytes)
+    }
+
+    /// Sends frames of one length, laid end to end, with one pass through the kernel: segmentation offload.
+    pub fn send_batch(
+        &self,
+        to: SocketAddr,
+        from: Option<IpAddr>,
+        frames: &[u8],
+        frame_bytes: usize,
+    ) -> io::Result<()> {
+        let segment_size = Some(frame_bytes).filter(|&bytes| bytes < frames.len());
+        let transmit = Transmit { destination: to, ecn: None, contents: frames, segment_size, src_ip: from };
         self.state.try_send((&self.socket).into(), &transmit)
     }
 

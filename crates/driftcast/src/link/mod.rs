@@ -107,6 +107,9 @@ trait Transport: Send {
 
     fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic);
 
+    /// Sends the frames that it has held back for a batch. Called after each turn of sending.
+    fn flush(&mut self, _wiring: &mut Wiring) {}
+
     /// When [`Self::wake`] has something to do, other than for a blocker.
     fn wake_at(&self) -> Option<Uptime> {
         None
@@ -184,6 +187,7 @@ impl Link {
                 self.transport.send(&mut wiring, to, &self.frame, traffic);
             }
         }
+        self.transport.flush(&mut wiring);
         self.accounts.report.sent_frames - before
     }
 
@@ -206,6 +210,14 @@ pub fn refresh(links: &mut [Link], node: &mut Node, now: Now) {
     for link in links {
         link.accounts.wiring(node, now).refresh(&*link.transport);
     }
+}
+
+/// Pads a frame to at least `len` bytes. The zeros go in front, since symbols run to the end of their frame.
+fn padded(frame: &[u8], len: usize) -> Vec<u8> {
+    let mut padded = Vec::with_capacity(len);
+    padded.resize(len.saturating_sub(frame.len()), 0);
+    padded.extend_from_slice(frame);
+    padded
 }
 
 /// Sorts a first attempt to open a medium: only an error that needs the operator stops the daemon.

@@ -84,13 +84,6 @@ impl Modem {
     }
 }
 
-/// Pads in front, since symbols run to the end of their frame.
-fn padded(frame: &[u8]) -> Vec<u8> {
-    let mut padded = vec![0; MIN_FRAME_BYTES.saturating_sub(frame.len())];
-    padded.extend(frame);
-    padded
-}
-
 impl Transport for Tnc {
     fn maintain(&mut self, wiring: &mut Wiring, _network_changed: bool) -> io::Result<()> {
         if self.modem.is_none() {
@@ -128,7 +121,11 @@ impl Transport for Tnc {
 
     fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8], traffic: Traffic) {
         self.with_modem(wiring, |modem, wiring| {
-            let frame = if modem.backlog.path().is_some() { [&AX25_HEADER, frame].concat() } else { padded(frame) };
+            let frame = if modem.backlog.path().is_some() {
+                [&AX25_HEADER, frame].concat()
+            } else {
+                super::padded(frame, MIN_FRAME_BYTES)
+            };
             let mut encoded = Vec::new();
             kiss::encode(&frame, &mut encoded);
             if wiring.charge(encoded.len(), traffic) {

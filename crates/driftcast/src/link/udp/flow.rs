@@ -31,6 +31,10 @@ const STALLED_TRIES: u32 = 4;
 const IDLE: (u64, f64) = (1_000_000, 3.0);
 /// How much of a pause may be made up in a burst, since a thread wakes late.
 const CATCH_UP_US: f64 = 2_000.0;
+/// Above this rate, in bytes a microsecond, a system call for each frame takes much of a core. It is 400 Mbit/s.
+const BATCH_RATE: f64 = 50.0;
+/// A batched frame is at most one part in this many padding.
+const PADDING_DIVISOR: usize = 10;
 
 /// Running totals of what has been sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -107,6 +111,13 @@ impl Flow {
     /// When the path can take a frame; `None` until a report comes.
     pub fn ready_at(&self) -> Option<Uptime> {
         (!self.is_stalled()).then_some(Uptime(self.next_frame_us as u64))
+    }
+
+    /// The length to pad a frame to, if the path is so fast that frames should be sent in batches of one length.
+    pub fn batch_len(&self, len: usize) -> Option<usize> {
+        let (full, (rtt_us, _)) = (self.size.bytes(), self.rtt_us?);
+        let is_fast = self.window.bytes() as f64 > BATCH_RATE * rtt_us;
+        Some(full).filter(|_| is_fast && (full - full / PADDING_DIVISOR..=full).contains(&len))
     }
 
     /// Counts a frame, and returns the poll that must follow it, if one must.

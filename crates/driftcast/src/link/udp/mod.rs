@@ -219,6 +219,10 @@ impl Transport for Udp {
         }
     }
 
+    fn flush(&mut self, wiring: &mut Wiring) {
+        self.port.iter_mut().for_each(|port| _ = port.flush(wiring));
+    }
+
     fn wake_at(&self) -> Option<Uptime> {
         self.table.wake_at()
     }

@@ -7,10 +7,10 @@ use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Traffic};
 
 use super::flow::Flow;
-use super::port::Port;
+use super::port::{Port, Target};
 use crate::link::control::{self, Control};
 use crate::link::datagram::{self, Route};
-use crate::link::{Direction, Wiring};
+use crate::link::{Direction, Wiring, padded};
 
 /// A guest that is silent for this long is forgotten.
 const LEASE_US: u64 = 300_000_000;
@@ -103,9 +103,15 @@ impl Peer {
 
     /// Fails if the kernel refuses the frame, or the budget does.
     pub fn send(&mut self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
-        self.transmit(wiring, port, frame, traffic)?;
+        let batch_len = self.flow.as_ref().and_then(|flow| flow.batch_len(frame.len()));
+        let batch_len = batch_len.filter(|&len| port.socket.batch_frames(len) > 1);
+        match batch_len {
+            Some(len) => port.queue(wiring, self.target(), &padded(frame, len), traffic)?,
+            None => port.send(wiring, self.target(), frame, traffic)?,
+        }
         self.last_sent = traffic;
-        if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(wiring.now.uptime, frame.len())) {
+        let len = batch_len.unwrap_or(frame.len());
+        if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(wiring.now.uptime, len)) {
             self.send_control(wiring, port, poll, traffic);
         }
         Ok(())
@@ -233,11 +239,10 @@ impl Peer {
 
     /// One that cannot be sent counts as lost.
     fn send_control(&self, wiring: &mut Wiring, port: &mut Port, control: Control, traffic: Traffic) {
-        let _ = self.transmit(wiring, port, &control.to_frame(), traffic);
+        let _ = port.send(wiring, self.target(), &control.to_frame(), traffic);
     }
 
-    fn transmit(&self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
-        let from = if let Role::Guest { reached_at } = self.role { reached_at } else { None };
-        port.send(wiring, (self.routes[self.current].0, from), frame, traffic)
+    fn target(&self) -> Target {
+        (self.routes[self.current].0, if let Role::Guest { reached_at } = self.role { reached_at } else { None })
     }
 }

@@ -16,6 +16,9 @@ pub struct Port {
     pub socket: DatagramSocket,
     /// Set when the socket has refused a datagram for lack of room, until it has room again.
     pub is_full: bool,
+    /// Frames that have been charged, and wait for [`Self::flush`]. All have one target and one length.
+    batch: Vec<u8>,
+    batched: Option<(Target, usize)>,
 }
 
 impl Port {
@@ -23,15 +26,35 @@ impl Port {
         // `localhost` has an address in each family, and only one can be bound.
         let address = bind.addresses.iter().min_by_key(|address| address.is_ipv6());
         let address = *address.ok_or_else(|| io::Error::other(format!("cannot look up {}", bind.text)))?;
-        Ok(Self { socket: DatagramSocket::new(bound(address)?)?, is_full: false })
+        Ok(Self { socket: DatagramSocket::new(bound(address)?)?, is_full: false, batch: Vec::new(), batched: None })
     }
 
     /// Charges a datagram and sends it. An error has been counted already.
-    pub fn send(&mut self, wiring: &mut Wiring, (to, from): Target, frame: &[u8], traffic: Traffic) -> io::Result<()> {
-        if !wiring.charge(frame.len() + datagram::overhead_bytes(to), traffic) {
+    pub fn send(&mut self, wiring: &mut Wiring, target: Target, frame: &[u8], traffic: Traffic) -> io::Result<()> {
+        self.queue(wiring, target, frame, traffic)?;
+        self.flush(wiring)
+    }
+
+    /// Charges a datagram, and lets it wait for others like it.
+    pub fn queue(&mut self, wiring: &mut Wiring, target: Target, frame: &[u8], traffic: Traffic) -> io::Result<()> {
+        if !wiring.charge(frame.len() + datagram::overhead_bytes(target.0), traffic) {
             return Err(ErrorKind::QuotaExceeded.into());
         }
-        self.socket.send(to, from, frame).inspect_err(|error| {
+        let has_room = self.batch.len() < self.socket.batch_frames(frame.len()) * frame.len();
+        if self.batched != Some((target, frame.len())) || !has_room {
+            // The frames before this one count as lost.
+            let _ = self.flush(wiring);
+        }
+        self.batch.extend_from_slice(frame);
+        self.batched = Some((target, frame.len()));
+        Ok(())
+    }
+
+    pub fn flush(&mut self, wiring: &mut Wiring) -> io::Result<()> {
+        let Some(((to, from), frame_bytes)) = self.batched.take() else { return Ok(()) };
+        let sent = self.socket.send_batch(to, from, &self.batch, frame_bytes);
+        self.batch.clear();
+        sent.inspect_err(|error| {
             self.is_full |= error.kind() == ErrorKind::WouldBlock;
             wiring.count_send_error(error);
         })
