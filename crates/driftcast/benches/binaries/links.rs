@@ -36,7 +36,7 @@ const RIVALS: [(&str, u64, bool); 6] = [
     ("bbr", 30_000, false),
 ];
 const PATH_DEADLINE: Duration = Duration::from_secs(1_200);
-const CHANGE_BYTES: [usize; 3] = [32, 600, 4_000];
+const CHANGE_BYTES: [usize; 4] = [32, 300, 600, 4_000];
 const TRUCKS: usize = 10_000;
 const GATEWAY_RATE_BPS: f64 = 10e6;
 
