@@ -1,4 +1,6 @@
-//! A gateway's memory does not follow the number of its wires, or what they claim to have.
+//! Wires: a gateway's memory does not follow their number, and little is minted or sent in vain.
+
+use std::collections::VecDeque;
 
 use driftcast_core::node::{Job, JobKind, LinkConfig, LinkId, LinkKind};
 use driftcast_core::payload::SUBTREE_LEAVES;
@@ -155,4 +157,71 @@ fn a_holder_sends_nearly_all_that_it_mints_however_slow_its_processor() {
         }
         assert!(device.has(&published) && mints <= needed_mints * 7 / 5, "{mints} mints of {mint_ms} ms");
     }
+}
+
+/// Roadside units on wires with 10 ms of delay. The first `holders` have the bundle. Returns the most that any other
+/// receives, over the bundle's size, and the milliseconds until all have it.
+fn spread(len: usize, holders: usize, wires: &[(usize, usize, u64)]) -> (f64, u64) {
+    let mut signer = Signer::new(256, 0);
+    let published = signer.whole("maps", &noise(1, len), false);
+    let count = wires.iter().map(|wire| wire.1).max().unwrap() + 1;
+    let mut units: Vec<_> = (0..count).map(|seed| Device::new(&signer, seed as u64, wire())).collect();
+    units.iter_mut().for_each(|unit| unit.node.remove_link(unit.link));
+    let (start, mut ends) = (units[0].now, Vec::new());
+    for &(a, b, rate_bps) in wires {
+        let mut open = |at: usize| (at, units[at].node.add_link(start, LinkConfig { rate_bps, ..wire() }));
+        let (a, b) = (open(a), open(b));
+        ends.extend([(a, b), (b, a)]);
+    }
+    let (mut on_its_way, mut received_bytes, mut frame) = (VecDeque::new(), vec![0; count], Vec::new());
+    let (mut dice, mut took_ms) = (fastrand::Rng::with_seed(1), None);
+    for now_ms in 0..120_000 {
+        for unit in units[..holders].iter_mut().filter(|_| now_ms == 500) {
+            unit.node.import(unit.now, published.parcel());
+        }
+        units.iter_mut().for_each(|unit| unit.pass(1_000));
+        while let Some((_, (to, link), frame)) =
+            on_its_way.pop_front_if(|(at_ms, ..): &mut (_, (usize, _), Vec<u8>)| *at_ms <= now_ms)
+        {
+            received_bytes[to] += frame.len();
+            let unit = &mut units[to];
+            unit.node.receive(unit.now, link, &frame);
+        }
+        for &((from, link), to) in &ends {
+            let unit = &mut units[from];
+            while unit.node.poll_frame(unit.now, link, &mut frame).is_some() {
+                on_its_way.extend((dice.f64() > 0.01).then(|| (now_ms + 10, to, frame.clone())));
+            }
+        }
+        took_ms = took_ms.or(units.iter().all(|unit| !unit.files().active.is_empty()).then(|| now_ms - 500));
+        if let Some(took_ms) = took_ms.filter(|took_ms| now_ms > took_ms + 3_000) {
+            assert!(units.iter().all(|unit| unit.has(&published)));
+            let costs = received_bytes[holders..].iter().map(|bytes| *bytes as f64 / len as f64);
+            return (costs.fold(0.0, f64::max), took_ms);
+        }
+    }
+    panic!("the bundle did not spread");
+}
+
+#[test]
+fn a_unit_gets_a_large_bundle_about_once_from_several_holders_and_at_their_joint_rate() {
+    for rates in [&[20_000_000; 4][..], &[100_000, 2_000_000, 50_000_000]] {
+        let star: Vec<_> = (0..).zip(rates).map(|(holder, rate)| (holder, rates.len(), *rate)).collect();
+        for len in [2_000_000, 8_000_000] {
+            let ((cost, took_ms), least_ms) =
+                (spread(len, rates.len(), &star), len as u64 * 8_000 / rates.iter().sum::<u64>());
+            assert!(
+                cost < 1.3 && took_ms < least_ms * 3 / 2,
+                "{len} bytes at {rates:?}: {cost} times, in {took_ms} ms"
+            );
+        }
+    }
+}
+
+#[test]
+fn units_that_forward_to_each_other_get_a_large_bundle_about_once() {
+    let parents = |unit: usize| if unit < 4 { vec![0] } else { vec![unit / 4, unit - 1] };
+    let mesh = (1..16).flat_map(|unit| parents(unit).into_iter().map(move |parent| (parent, unit, 20_000_000)));
+    let (cost, took_ms) = spread(2_000_000, 1, &mesh.collect::<Vec<_>>());
+    assert!(cost < 1.3 && took_ms < 1_200, "{cost} times, in {took_ms} ms");
 }

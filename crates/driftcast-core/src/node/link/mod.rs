@@ -17,6 +17,7 @@ mod idle;
 mod leaves;
 mod outbox;
 mod peer;
+mod portion;
 mod proofs;
 mod requests;
 mod serve;

@@ -3,12 +3,14 @@
 //! Reports carry timestamps and their echoes, as TCP's do (RFC 7323). They measure the round trip, and tell the sender
 //! what was still on its way when a request was made, so that nothing is sent twice however long the path is.
 
+use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
 
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
 use super::outbox::{Next, Outbox};
+use super::portion::Portion;
 use super::requests::{Arrival, Occasion, Requests, needy, priority, traffic};
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
@@ -16,6 +18,7 @@ use super::tuning::{LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYT
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Traffic, View, advert};
 use crate::Uptime;
 use crate::node::agenda::News;
+use crate::payload::PayloadId;
 use crate::wire::{Advert, PeerState, Priority, Request};
 
 pub struct Peer {
@@ -31,6 +34,7 @@ pub struct Peer {
     /// What was sent before this had arrived, or been lost, when the frame in hand was made.
     as_of: Uptime,
     requests: Requests,
+    portions: BTreeMap<PayloadId, Portion>,
     /// The best priority among the needs.
     need: Option<Priority>,
     report: Trickle,
@@ -63,6 +67,7 @@ impl Peer {
             round_trip_us: None,
             as_of: now,
             requests: Requests::default(),
+            portions: BTreeMap::new(),
             need: None,
             report,
             told: 0,
@@ -172,7 +177,11 @@ impl Peer {
         self.bytes_since_report += arrival.bytes;
         let stalls_at = self.requests.get(arrival.id).and_then(|transfer| transfer.stalls_at(&timing)).unwrap_or(now);
         let is_running_out = self.bytes_since_report > REQUEST_BYTES as u64 / 4;
-        let renew_at = if is_running_out { now } else { self.reported_at + timing.patience_us() / 2 };
+        let is_stale =
+            cx.view.partial(arrival.id).zip(self.portions.get_mut(&arrival.id)).is_some_and(|(partial, portion)| {
+                portion.count(partial, arrival.bytes / partial.geometry.symbol_size as u64)
+            });
+        let renew_at = if is_running_out || is_stale { now } else { self.reported_at + timing.patience_us() / 2 };
         (self.fruitless, self.unanswered) = (0, 0);
         self.report.reset(now);
         self.report.prompt(now, |_| stalls_at.min(renew_at).since(now));
@@ -182,6 +191,7 @@ impl Peer {
     pub fn on_change(&mut self, cx: &mut Context<'_>, news: &News) {
         let now = cx.now;
         self.requests.forget_finished(cx.view);
+        self.portions.retain(|id, _| cx.view.partial(*id).is_some());
         self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
         // The peer probably lacks them, and asking first would cost a round trip. A pressing one is sent until the peer
         // has it, since a peer that has spent its budget cannot ask.
@@ -241,6 +251,13 @@ impl Peer {
         }
     }
 
+    fn apportion(&mut self, cx: &Context<'_>, request: &mut Request) {
+        let Some((wanted, partial)) = needy(cx.view).find(|(wanted, _)| wanted.id.tag() == request.tag) else { return };
+        let stalls_at = self.requests.get(wanted.id).and_then(|transfer| transfer.stalls_at(&self.timers.timing));
+        let portion = self.portions.entry(wanted.id).or_insert_with(|| Portion::new(partial));
+        portion.apply(partial, stalls_at.is_some_and(|at| cx.now < at), request);
+    }
+
     fn write_report(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
         let (now, timing, draw) = (cx.now, self.timers.timing, self.timers.rng.u64(..));
         self.need = needy(cx.view).next().map(|(wanted, _)| priority(wanted));
@@ -258,8 +275,11 @@ impl Peer {
         advert.write(out);
         let occasion =
             Occasion { now, timing: &timing, allowance: cx.allowance, fruitless: self.fruitless, draw, others: None };
-        let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
-        requests.iter().for_each(|request| request.write(out));
+        let mut requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
+        for request in &mut requests {
+            self.apportion(cx, request);
+            request.write(out);
+        }
         (self.reply_at, self.reported_at, self.bytes_since_report) = (None, now, 0);
         if is_own {
             self.unanswered = self.unanswered.saturating_add(wants_reply.into());
