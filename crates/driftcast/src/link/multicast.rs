@@ -23,6 +23,7 @@ const QUEUE_US: u64 = 2_000;
 const DEAF_AFTER_US: u64 = 5_000_000;
 /// A neighbour that was heard shows for this long that IPv4 works where the device is.
 const HEARD_FOR_US: u64 = 600_000_000;
+const NEEDS: &str = "the interface needs a carrier and, for an IPv6 group, a link-local address that is its own";
 const USE_IPV6: &str = "an IPv6 group such as [ff02::7400] needs no address";
 
 pub struct Multicast {
@@ -103,7 +104,7 @@ impl Multicast {
         let (sender, outcome) = match (wiring.spec().direction != Direction::Receive)
             .then(|| self.sender(interface_index, wiring.spec().rate_bps))
         {
-            Some(Err(error)) => (None, Err(io::Error::other(format!("cannot send: {error}")))),
+            Some(Err(error)) => (None, Err(io::Error::other(format!("cannot send: {error}; {NEEDS}")))),
             sender => (sender.and_then(Result::ok), Ok(())),
         };
         let route_of = |sender: &Option<(DatagramSocket, Route)>| sender.as_ref().map(|(_, route)| *route);

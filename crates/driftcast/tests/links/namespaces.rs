@@ -114,6 +114,20 @@ fn trucks_with_no_address_in_common_meet_over_ipv6_and_an_ipv4_group_says_that_i
 
 #[test]
 #[ignore = "needs root and iproute2"]
+fn a_radio_with_no_link_local_address_says_so_and_works_once_it_has_one() {
+    let ((_fleet, holder, truck, bundle), depot, cab) = (pair(20_000), Host::new(), Host::new());
+    depot.cable(&cab, "radio");
+    let disable = |value: u8| format!("net.ipv6.conf.radio.disable_ipv6={value}");
+    succeeds(&mut cab.inside(Command::new("sysctl").arg(disable(1))));
+    let link = "multicast://[ff02::7400]:7400?interface=radio";
+    let _daemons = [depot.start(&holder, link), cab.start(&truck, link)];
+    wait_for_problem(&truck, "link-local address");
+    succeeds(&mut cab.inside(Command::new("sysctl").arg(disable(0))));
+    truck.wait_for("maps", &bundle);
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
 fn at_most_a_few_frames_wait_for_a_radio_that_is_slower_than_the_links_rate() {
     let ((_fleet, holder, truck, bundle), depot, cab) = (pair(400_000), Host::new(), Host::new());
     depot.cable(&cab, "radio");
