@@ -21,6 +21,8 @@ use crate::wire::{self, Priority, Request};
 /// Minting a subtree takes milliseconds, and a liar could ask for one symbol of each. So each is charged the airtime
 /// of a quarter of its symbols, after a burst. Honest streams never come near that.
 const MINT_BURST: u64 = 48;
+/// How much later than it says a fast wire's request may have been made. A slow wire sends little in this time.
+const DOUBT_US: u64 = 25_000;
 
 pub struct Stream {
     pub spec: PayloadSpec,
@@ -267,11 +269,14 @@ impl Stream {
         }
         while self.in_flight.pop_front_if(|(at, ..)| *at < as_of).is_some() {}
         for (block, need) in (request.first_block..geometry.blocks).zip(&request.needs) {
-            let in_flight: u32 = self.in_flight.iter().filter(|sent| sent.1 == block).map(|sent| sent.2).sum();
+            let sent_since = |since: Uptime| -> u32 {
+                self.in_flight.iter().filter(|sent| sent.1 == block && sent.0 >= since).map(|sent| sent.2).sum()
+            };
             // More than a block's leaves could only be repeats.
             let need = u32::from(*need).min(geometry.block_leaves() / 4);
-            // Some of what counts as in flight has arrived already, so it must not lower what was owed before.
-            let need = need.saturating_sub(in_flight).max(need.min(self.cancelled.remove(&block).unwrap_or(0)));
+            // The oldest of what counts as in flight may have arrived, so that must not lower what was owed before.
+            let (least, most) = [as_of, as_of + DOUBT_US].map(|since| need.saturating_sub(sent_since(since))).into();
+            let need = self.cancelled.remove(&block).unwrap_or(0).clamp(least, most);
             if need > 0 {
                 self.supply.owed().entry(block).and_modify(|owed| *owed = need.max(*owed)).or_insert(need);
             }
