@@ -203,14 +203,14 @@ impl World {
     /// Lets the bucket and every link work until nothing changes. Returns whether that point came.
     pub fn calm(&mut self) -> bool {
         (0..8).any(|_| {
-            let before = (self.floors.clone(), self.devices.clone());
+            let before = self.clone();
             for machine in 0..2 {
                 (0..3).for_each(|device| self.hear(machine, device));
                 self.sync(machine);
                 self.send(machine, GATEWAY);
             }
             [1, 2, 1].into_iter().for_each(|truck| self.meet(truck));
-            before == (self.floors.clone(), self.devices.clone())
+            before == *self
         })
     }
 
