@@ -80,6 +80,8 @@ The random explorer, with a bucket and without its excuses for forks and meeting
 - The issuer's node dropped an urgent release of the old epoch that a device kept against a repeat.
 - A device that had lost its data kept its floor against a repeat, and told nobody.
 - A release from an outage whose files were then restored away looked current. `issuer status` now fails if it was urgent.
+- A winner that is signed again can displace its own routine successor from an outage, until the replicas merge. A device cannot
+  tell a successor from a rival, since it sees one link of the chain. This stands as a limit.
 - My own oracle asked too much. A device can defend only the one urgent version that its release names.
 
 Three older failures of ages were two faults on devices. In two, a release had the same centisecond as a misdated one, and

@@ -196,22 +196,29 @@ fn a_theft_fails_status_and_shows_in_the_metrics_until_the_keys_change_and_the_o
     let device = robbed(&fleet);
     let mut run = fleet.issuer("run");
     let _issuer = Process::spawn(run.args(["--link", &udp(at, &[]), "--api", &api.to_string()]), fleet.path("log"));
-    let shows = |theft: u8| {
+    let shows = |theft: u8, conflicts: u8| {
         let page =
             ureq::get(format!("http://{api}/metrics")).call().and_then(|mut page| page.body_mut().read_to_string());
-        page.is_ok_and(|page| page.lines().any(|line| line == format!("driftcast_issuer_suspected_theft {theft}")))
+        page.is_ok_and(|page| {
+            let lines = [
+                format!("driftcast_issuer_suspected_theft {theft}"),
+                format!("driftcast_issuer_conflicts {conflicts}"),
+            ];
+            lines.iter().all(|wanted| page.lines().any(|line| line == wanted))
+        })
     };
-    wait_until("the metrics show no theft", || shows(0));
+    wait_until("the metrics show no theft", || shows(0, 0));
     let _daemon = device.start(&[udp(address(), &[at])]);
-    wait_until("the metrics show a theft", || shows(1));
+    wait_until("the metrics show a theft", || shows(1, 0));
     fails(&mut fleet.issuer("status"), "suspected theft");
 
     fails(&mut fleet.issuer("revoke"), "the keys have changed, but these classes are disputed: list");
     fails(fleet.issuer("status").arg("--json"), "The key is revoked");
+    wait_until("the metrics show a conflict", || shows(1, 1));
     succeeds(fleet.issuer("rollback").args(["list", &genuine, "--urgent"]));
     device.wait_for("list", b"genuine");
     succeeds(&mut fleet.issuer("status"));
-    wait_until("the metrics show no theft", || shows(0));
+    wait_until("the metrics show no theft", || shows(0, 0));
 }
 
 #[test]

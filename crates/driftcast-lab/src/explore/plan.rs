@@ -108,10 +108,17 @@ impl Plan {
         })
     }
 
-    /// Without a floor a device needs its own clock and the issuer's to tell a fresh statement from a replay.
+    /// Without a floor a device needs its own clock and the issuer's to tell a fresh statement from a replay. So it is
+    /// excused if the two have been over a minute apart since it was last wiped.
     fn may_wait(&self, device: &str) -> bool {
-        let suffers = |name: &str, action| self.spec.faults.iter().any(|f| f.devices == name && f.action == action);
-        suffers(device, Action::Wipe) && (suffers(device, Action::ClockStep) || suffers("issuer", Action::ClockStep))
+        let faults = || self.spec.faults.iter();
+        let wipes = faults().filter(|fault| fault.devices == device && fault.action == Action::Wipe);
+        let Some(wiped_s) = wipes.map(|wipe| wipe.at_s).reduce(f64::max) else { return false };
+        let error_s = |name: &str, at_s: f64| -> f64 {
+            faults().filter(|fault| fault.devices == name && fault.at_s <= at_s).filter_map(|fault| fault.by_s).sum()
+        };
+        let mut since = faults().map(|fault| fault.at_s).filter(|at_s| *at_s >= wiped_s);
+        since.any(|at_s| (error_s(device, at_s) - error_s("issuer", at_s)).abs() > 60.0)
     }
 
     /// Drops faults, hostile devices, rotations, thefts, and the storm's meetings and bundles, for as long as it fails in the same way.

@@ -117,7 +117,7 @@ impl Device {
             let Some(active) = active else { continue };
             let held = (active.version, oracle.check_content(&name, active, self.shown(active))?);
             if let Some(had) = self.had.insert(class.clone(), held) {
-                oracle.check_move(&name, had, held)?;
+                oracle.check_move(&name, had, held, active)?;
             }
             // A retirement leaves nothing in the data by which an old floor could be noticed.
             self.machine.contents.data.extend((!active.retires).then(|| (class.clone(), held)));

@@ -106,7 +106,13 @@ impl Oracle {
     }
 
     /// Checks a device's move from one version and publication to another.
-    pub fn check_move(&self, name: &str, from: (Version, usize), to: (Version, usize)) -> Result<()> {
+    pub fn check_move(
+        &self,
+        name: &str,
+        from: (Version, usize),
+        to: (Version, usize),
+        release: &Release,
+    ) -> Result<()> {
         require(to.0 > from.0 || to == from, "monotonic", || format!("{name} went from {from:?} to {to:?}"))?;
         let includes = |place: usize| &self.publications[place].outranks | &Known::from([place]);
         let (had, has) = (includes(from.1), includes(to.1));
@@ -116,7 +122,8 @@ impl Oracle {
         let is_rivalled = |lacked: &usize| has.difference(&includes(*lacked)).any(is_urgent);
         let is_answered =
             had.difference(&has).filter(|it| is_urgent(it)).all(is_rivalled) || to.0.epoch() > from.0.epoch();
-        let is_earlier = to.1 != from.1 && had.contains(&to.1);
+        // A machine may sign a winner again above a rival, not knowing that another has replaced the winner meanwhile.
+        let is_earlier = to.1 != from.1 && had.contains(&to.1) && release.lineage.restates.is_none();
         require(is_answered && !is_earlier, "undone", || format!("{name} went back from {from:?} to {to:?}"))
     }
 
