@@ -37,6 +37,7 @@ pub fn measure(sheet: &mut Sheet) {
     let writes = each(|truck| usage::written_bytes(truck) / BUNDLE_BYTES as f64);
     sheet.record("peak memory, fetching and serving 8 MB", &peaks, "MB", Target::AtMost(48.0));
     sheet.record("idle memory afterwards", &each(usage::resident_mb), "MB", Target::AtMost(12.0));
+    sheet.record("  of which anonymous", &each(usage::anonymous_mb), "MB", Target::None);
     sheet.record("idle CPU, with a multicast and a UDP link", &idle_percent, "% core", Target::AtMost(0.5));
     sheet.record("written to disk", &writes, "bundles", Target::AtMost(3.5));
 }

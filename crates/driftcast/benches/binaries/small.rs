@@ -1,4 +1,4 @@
-//! What matters on a small computer: peak memory for any bundle, and urgent work on slow flash.
+//! What matters on a small computer: peak memory for any bundle and any patch, and urgent work on slow flash.
 
 use std::fs;
 use std::process::Command;
@@ -29,7 +29,28 @@ pub fn measure(sheet: &mut Sheet) {
             sheet.record("  and importing and exporting it", &[carrying], "MB", MAX_MB);
         }
     }
+    for (what, bundle) in
+        [("8 MB", noise(8_000_000, 1)), ("8 MB of text", text(8_000_000)), ("40 MB of text", text(40_000_000))]
+    {
+        sheet.record(&format!("peak memory, patching {what}, limit 32 MB"), &[patching_peak_mb(bundle)], "MB", MAX_MB);
+    }
     slow_flash(sheet);
+}
+
+/// The higher peak of a device that fetches `bundle` and patches it, and of one that is new after the patch.
+fn patching_peak_mb(mut bundle: Vec<u8>) -> f64 {
+    let (fleet, issuer_at) = (Fleet::new(), address());
+    let _issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
+    let mut running = Vec::new();
+    for name in ["old", "new"] {
+        bundle.splice(1_000..1_000, name.bytes());
+        fleet.publish("maps", &bundle);
+        let device = fleet.device(name);
+        let daemon = device.start_as(device.run_command(&[udp(address(), &[issuer_at])]).arg("--memory-mb=32"));
+        running.push((device, daemon));
+        running.iter().for_each(|(device, _)| device.wait_for("maps", &bundle));
+    }
+    running.iter().map(|(_, daemon)| usage::peak_mb(daemon).unwrap()).fold(0.0, f64::max)
 }
 
 fn peaks_mb(bundles: &[Vec<u8>], mtu: &str) -> [f64; 2] {
@@ -83,11 +104,15 @@ fn slow_flash(sheet: &mut Sheet) {
     rest();
     let alone = [(); 3].map(|()| {
         let (before, seconds) = (syncs(), revoke());
+        // The activation's last sync is under way by now, and the cache's begin a second later.
+        std::thread::sleep(4 * SYNC_DELAY);
+        let needed = syncs() - before;
         rest();
-        (seconds, syncs() - before)
+        (seconds, needed, syncs() - before)
     });
     sheet.record("an urgent patch with syncs of 50 ms", &alone.map(|run| run.0), "s", Target::None);
-    sheet.record("its syncs, with those of the cache", &alone.map(|run| run.1), "syncs", Target::None);
+    sheet.record("its syncs, until it is durable", &alone.map(|run| run.1), "syncs", Target::AtMost(5.0));
+    sheet.record("its syncs, with those of the cache", &alone.map(|run| run.2), "syncs", Target::None);
 
     daemon.signal(rustix::process::Signal::STOP);
     for (class, bundle) in &mut *ordinary {

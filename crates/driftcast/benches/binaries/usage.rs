@@ -19,6 +19,11 @@ pub fn resident_mb(process: &Process) -> f64 {
     field(process, "status", "VmRSS:").unwrap() * 1_024.0 / 1e6
 }
 
+/// The part of [`resident_mb`] that is not the program's file or its libraries, and so cannot be reclaimed.
+pub fn anonymous_mb(process: &Process) -> f64 {
+    field(process, "status", "RssAnon:").unwrap() * 1_024.0 / 1e6
+}
+
 /// The larger of what it asked to write and what that made the kernel send to the disk.
 pub fn written_bytes(process: &Process) -> f64 {
     field(process, "io", "wchar:").unwrap().max(field(process, "io", "write_bytes:").unwrap())
