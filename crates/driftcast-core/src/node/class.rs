@@ -3,7 +3,7 @@
 use super::Config;
 use super::dates::Dates;
 use super::history::History;
-use super::job::Waypoint;
+use super::waypoint::Waypoint;
 use crate::payload::PayloadId;
 use crate::statement::{Head, Release, ReleaseLead};
 use crate::{ClassName, Timestamp, Uptime, Version};

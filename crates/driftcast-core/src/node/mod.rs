@@ -30,6 +30,7 @@ mod spill;
 mod state;
 mod status;
 mod timers;
+mod waypoint;
 
 use std::collections::{BTreeMap, BTreeSet};
 

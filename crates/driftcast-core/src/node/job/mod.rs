@@ -5,6 +5,7 @@ mod draft;
 mod install;
 mod payload;
 mod queue;
+mod recipe;
 mod seal;
 
 use std::sync::Arc;
@@ -12,12 +13,13 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 
-pub use self::assemble::{Assemble, Assembled, Need, Origin, Recipe, Start, Waypoint};
+pub use self::assemble::{Assemble, Assembled, Origin};
 pub use self::draft::WHOLE_BYTES;
 pub use self::install::{Installed, Stage, first_task};
 pub use self::payload::{Fault, Solve, Solved};
 pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
+pub use self::recipe::{Need, Recipe, Start};
 pub use self::seal::{Seal, Sealed, Stretch};
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
