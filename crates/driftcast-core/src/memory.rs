@@ -27,6 +27,17 @@ pub(crate) fn for_urgent_jobs(limit_bytes: u64) -> u64 {
     URGENT_BYTES.min(limit_bytes / 8)
 }
 
+/// Whether a device has the memory to solve several blocks at once.
+pub(crate) fn allows_parallel_blocks(limit_bytes: u64) -> bool {
+    limit_bytes >= FETCHING_BYTES
+}
+
+/// The least limit with which a payload can be fetched and served: a block's scratch space, and the piece of the
+/// payload that is being stored.
+pub(crate) fn limit_to_fetch(payload_bytes: u64) -> u64 {
+    payload_bytes.saturating_mul(8).min(15_000_000) + payload_bytes.min(9_000_000)
+}
+
 /// How much less than usual a device must hold of arriving payloads, while its jobs hold `job_bytes`.
 pub(crate) fn shortfall(limit_bytes: u64, job_bytes: u64) -> u64 {
     FETCHING_BYTES.saturating_sub(limit_bytes.saturating_sub(job_bytes))

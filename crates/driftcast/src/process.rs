@@ -31,7 +31,6 @@ pub struct StopSignals(Signals);
 impl StopSignals {
     /// Also sets the rest of the process up for a daemon.
     pub fn claim_process() -> io::Result<Self> {
-        tune_allocator();
         // Past a limit on file size, a write must fail as on a full disk, and not kill the daemon.
         signal_hook::flag::register(SIGXFSZ, Arc::default())?;
         Signals::new([SIGTERM, SIGINT]).map(Self)
@@ -54,6 +53,8 @@ impl StopSignals {
 
 /// Standard error behind a queue, so that a reader who stalls costs log lines and holds up no thread.
 pub fn log_queue() -> (NonBlocking, WorkerGuard) {
+    // This is a daemon's first thread, which would otherwise get a heap by the default settings.
+    tune_allocator();
     NonBlockingBuilder::default().buffered_lines_limit(LOG_QUEUE_LINES).thread_name("log").finish(io::stderr())
 }
 

@@ -182,3 +182,12 @@ fn the_check_of_an_urgent_version_gives_way_to_a_later_one_but_a_storm_does_not_
         assert!(device.has(versions.last().unwrap()));
     }
 }
+
+#[test]
+fn a_device_below_the_smallest_limit_leaves_out_what_it_could_not_fetch_and_takes_the_rest() {
+    let mut signer = Signer::new(1400, 0);
+    let (maps, list) = (signer.whole("maps", &noise(1, 3_000_000), false), signer.whole("list", b"DENY 17", true));
+    let device = device(&signer, 12).holding(&maps).holding(&list);
+    assert!(device.has(&list) && device.status("maps").note.unwrap().contains("more memory"));
+    assert!(!device.files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id)));
+}

@@ -5,6 +5,9 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
+/// A limit on data also counts what is not in use: most of each stack, and the holes that a fetch leaves in the heap.
+/// That is up to two fifths of the limit, within these bounds.
+const UNUSED_BYTES: [u64; 2] = [16_000_000, 32_000_000];
 /// A limit on the address space also counts the program's file and its libraries.
 const MAPPED_FILES_BYTES: u64 = 32_000_000;
 
@@ -28,7 +31,8 @@ pub(super) fn is_charged_unused() -> bool {
 
 fn mapping_limit_bytes() -> Option<u64> {
     let addresses = getrlimit(Resource::As).current.map(|bytes| bytes.saturating_sub(MAPPED_FILES_BYTES));
-    getrlimit(Resource::Data).current.into_iter().chain(addresses).min()
+    let limit = getrlimit(Resource::Data).current.into_iter().chain(addresses).min()?;
+    Some(limit.saturating_sub((limit / 5 * 2).clamp(UNUSED_BYTES[0], UNUSED_BYTES[1])))
 }
 
 /// `groups` has a line of `ID:CONTROLLERS:PATH` for each hierarchy. A group's limit binds the groups below it too.

@@ -263,6 +263,7 @@ impl Queue {
         match load.lane {
             Lane::Disk | Lane::Background => count == 0,
             Lane::Compute if group(&load) == Some(true) => true,
+            Lane::Compute if !load.is_on_bundle && !memory::allows_parallel_blocks(self.limit_bytes) => count == 0,
             Lane::Compute => count < COMPUTE_WORKERS || count < MAX_COMPUTE_JOBS && total_bytes <= COMPUTE_AHEAD_BYTES,
             Lane::Outside => true,
         }

@@ -65,7 +65,7 @@ impl Inputs<'_> {
         let statement_bytes: usize = statements.map(|piece| 2 * piece.len()).sum();
         let active_bytes: u64 = classes.values().filter_map(|class| Some(class.active.as_ref()?.len)).sum();
         let used_bytes = RESERVED_BYTES + statement_bytes as u64 + active_bytes;
-        let mut room = Room::new(&libraries, self.setbacks, self.config.storage_cap_bytes, used_bytes);
+        let mut room = Room::new(&libraries, self.setbacks, self.config, used_bytes);
 
         let (mut plan, mut refused) = (Plan::default(), Vec::new());
         for (id, mut routes) in self.targets(&libraries, contested) {
@@ -75,7 +75,9 @@ impl Inputs<'_> {
             let over_bytes = |route: &Route| {
                 let job_limit_bytes = self.setbacks.job_limit_bytes(&route.release, limit_bytes);
                 let need_bytes = self.setbacks.need(route, limit_bytes).memory_bytes.max(job_limit_bytes);
-                memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes)
+                let unfetched = route.payloads.iter().filter(|spec| !libraries[&id].is_whole(spec));
+                let fetching = unfetched.map(|spec| memory::limit_to_fetch(spec.len).saturating_sub(limit_bytes));
+                fetching.fold(memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes), u64::max)
             };
             if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
                 plan.short_of_memory.extend(is_newest.then_some((id, least_bytes)));

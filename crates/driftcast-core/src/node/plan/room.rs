@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::routes::{self, Route};
 use super::setbacks::Setbacks;
-use crate::ClassId;
+use crate::node::Config;
 use crate::node::catalog::Class;
 use crate::node::job::{Origin, Recipe};
 use crate::node::journal::Journal;
@@ -13,6 +13,7 @@ use crate::node::partial::Stage;
 use crate::parcel::Candidate;
 use crate::payload::{CODEC_LINEAR, MerkleCap, NODE_BYTES, PayloadId, PayloadSpec};
 use crate::statement::Release;
+use crate::{ClassId, memory};
 
 /// A payload to ask neighbours for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,6 +32,7 @@ pub struct Room<'a> {
     libraries: &'a BTreeMap<ClassId, Library<'a>>,
     setbacks: &'a Setbacks,
     cap_bytes: u64,
+    memory_bytes: u64,
     /// Those that are whole or have room to become so.
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
     /// Partial ones that stay as they are, with the room that each takes.
@@ -45,11 +47,22 @@ impl<'a> Room<'a> {
     pub fn new(
         libraries: &'a BTreeMap<ClassId, Library<'a>>,
         setbacks: &'a Setbacks,
-        cap_bytes: u64,
+        config: &Config,
         used_bytes: u64,
     ) -> Self {
         let (admitted, frozen, wanted) = Default::default();
-        Self { libraries, setbacks, cap_bytes, admitted, frozen, wanted, lasting_bytes: used_bytes, passing_bytes: 0 }
+        let (cap_bytes, memory_bytes) = (config.storage_cap_bytes, config.memory_bytes);
+        Self {
+            libraries,
+            setbacks,
+            cap_bytes,
+            memory_bytes,
+            admitted,
+            frozen,
+            wanted,
+            lasting_bytes: used_bytes,
+            passing_bytes: 0,
+        }
     }
 
     /// The most that what has been admitted can have on disk.
@@ -182,6 +195,9 @@ impl<'a> Room<'a> {
             lasting += MerkleCap::stored_bytes(spec) + if is_whole { spec.len } else { Journal::room(spec) };
             lasting -= self.frozen.get(&spec.id).unwrap_or(&0);
             if !is_whole {
+                if let short_bytes @ 1.. = memory::limit_to_fetch(spec.len).saturating_sub(self.memory_bytes) {
+                    return Err(short_bytes);
+                }
                 passing = passing.max(spec.len);
                 // The journal has made way for its payload by the time that the bundle is staged.
                 staged = staged.saturating_sub(Journal::room(spec) - spec.len);
