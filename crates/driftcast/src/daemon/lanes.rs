@@ -14,7 +14,7 @@ use driftcast_core::storage::Storage;
 use tracing::debug;
 
 use super::risk::Risks;
-use super::{Waker, memory, sys};
+use super::{Waker, sys};
 
 /// Eight measured slower than four.
 const MAX_SMALL_THREADS: usize = 4;
@@ -51,7 +51,8 @@ struct Worker {
 }
 
 impl Lanes {
-    pub fn start(storage: Arc<dyn Storage>, risks: Risks, waker: &Waker) -> io::Result<Self> {
+    /// If memory `is_tight`, no thread keeps scratch space between jobs.
+    pub fn start(storage: Arc<dyn Storage>, risks: Risks, is_tight: bool, waker: &Waker) -> io::Result<Self> {
         let (done, outcomes) = channel();
         let worker = Worker { storage, risks, done, waker: waker.clone() };
         let lane = |lane: Lane, name: &str, threads: usize| {
@@ -60,8 +61,7 @@ impl Lanes {
             for _ in 0..threads {
                 let (queue, worker) = (queue.clone(), worker.clone());
                 let serve = move || {
-                    let _scratch =
-                        (lane == Lane::Compute && !memory::is_charged_unused()).then(sys::keep_scratch_space);
+                    let _scratch = (lane == Lane::Compute && !is_tight).then(sys::keep_scratch_space);
                     worker.serve(lane == Lane::Background, &queue)
                 };
                 super::thread(name).spawn(serve)?;

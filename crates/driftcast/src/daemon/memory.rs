@@ -5,6 +5,7 @@ use std::path::Path;
 
 use rustix::process::{Resource, getrlimit};
 
+const TIGHT_BYTES: u64 = 64_000_000;
 /// A limit on data also counts what is not in use: most of each stack, and the holes that a fetch leaves in the heap.
 /// That is up to two fifths of the limit, within these bounds.
 const UNUSED_BYTES: [u64; 2] = [16_000_000, 32_000_000];
@@ -22,6 +23,11 @@ pub(crate) fn enforced_limit_bytes() -> u64 {
     let groups = fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let limits = group_limit_bytes(&groups, Path::new("/sys/fs/cgroup")).into_iter();
     limits.chain(mapping_limit_bytes()).min().unwrap_or(u64::MAX)
+}
+
+/// Whether memory is worth more than the speed of fetching.
+pub(super) fn is_tight(limit_bytes: u64) -> bool {
+    limit_bytes <= TIGHT_BYTES || is_charged_unused()
 }
 
 /// Whether memory that is set aside and never touched counts against a limit.

@@ -70,6 +70,10 @@ impl Daemon {
             "{} is in use by another driftcast daemon; stop that one first",
             paths.data.display()
         );
+        let is_tight = memory::is_tight(config.memory_bytes);
+        if is_tight {
+            sys::share_one_heap();
+        }
         let waiter = wait::Waiter::new().context("cannot watch for network changes")?;
         let waker = waiter.waker();
         let mut clock = Clock::default();
@@ -87,7 +91,7 @@ impl Daemon {
         let node = clock.start_node(config, Recovered { fatal, ..recovered }, getrandom::u64()?);
 
         let (requests, inbox) = channel();
-        let lanes = lanes::Lanes::start(store.clone(), risks, &waker).context("cannot start threads")?;
+        let lanes = lanes::Lanes::start(store.clone(), risks, is_tight, &waker).context("cannot start threads")?;
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
         Ok(Self { relay, handle, paths })

@@ -38,11 +38,22 @@ fn is_synchronised(timex: &libc::timex) -> bool {
 pub fn tune_allocator() {
     OWNS_ALLOCATOR.store(true, Ordering::Relaxed);
     #[cfg(target_env = "gnu")]
-    // SAFETY: it only sets parameters of the allocator, under the allocator's own lock.
+    // SAFETY: it only sets a parameter of the allocator, under the allocator's own lock.
     unsafe {
         libc::mallopt(libc::M_MMAP_THRESHOLD, MAPPED_BYTES as libc::c_int);
-        // Each further heap would be charged for the most that it has ever held.
-        if super::memory::is_charged_unused() {
+    }
+    if super::memory::is_charged_unused() {
+        share_one_heap();
+    }
+}
+
+/// Has the threads that start from now on share a heap. That is slower, but each heap of its own would keep holes that
+/// only its thread could fill.
+pub fn share_one_heap() {
+    if OWNS_ALLOCATOR.load(Ordering::Relaxed) {
+        #[cfg(target_env = "gnu")]
+        // SAFETY: it only sets a parameter of the allocator, under the allocator's own lock.
+        unsafe {
             libc::mallopt(libc::M_ARENA_MAX, 1);
         }
     }
