@@ -110,6 +110,10 @@ fn a_follower_never_fetches_history_again_and_can_always_serve_a_newcomer() {
         }
         let story = rig.run();
         lists.iter().for_each(|(device, list)| assert_has(&story, device, list, &format!("{len} bytes")));
+        // A symbol holds over 300 bytes, and each step may end in one that it does not fill.
+        let symbols = story.totals("t0").extra["counters"]["symbols_accepted"].as_u64().unwrap();
+        assert!(symbols <= 40 * (step as u64 / 300 + 3), "{symbols} symbols for steps of {step}");
+        // The bytes also count proofs, the newcomers' requests, and symbols that were sent after enough had come.
         let received_bytes = story.totals("t0").received_bytes["v2v"];
         assert!(received_bytes < 40 * (step as u64 * 3 / 2 + 4500), "{received_bytes} bytes for steps of {step}");
     }
