@@ -1,5 +1,7 @@
 # Memory that does not grow with the bundle
 
+[every-version-in-32-mb.md](every-version-in-32-mb.md) supersedes the section on admission.
+
 ## The problem
 
 A payload was held as symbols, as solved blocks, joined, and again as the bundle: four times its size. A 16 MB class that a

@@ -1,5 +1,7 @@
 # Patching inside wrappers
 
+[every-version-in-32-mb.md](every-version-in-32-mb.md) supersedes what this says a small device falls back on.
+
 **Problem.** Base64 and compression spread a small change over every byte after it. Five serials added to a 4 MB CRL in PEM
 cost 1,054 KB with `zstd --patch-from` and 1,262 KB with bsdiff, against 403 bytes for the same CRL in DER. Five names added
 to a list in an OPA bundle cost 450 KB. The active bytes must stay exactly those published.
