@@ -63,3 +63,17 @@ it sends only dependent symbols. I first took those to be harmless for every cod
 whole bundle: any symbols of the linear codec decode, so there it now sends half of what is needed. `dependent` had the same fault.
 
 Minting all of an 8 MB payload's leaves takes 115 MB, so a liar mints a subtree when it gets there, and all liars share it.
+
+## Against the governor
+
+Each row is a liar that the search or a reading of the governor suggested, on the governor as it first stood. `half-server` and
+`distractor` now use the first two.
+
+| Change to the liar | Before | After |
+|---|---|---|
+| `distractor` fills the rest of its airtime with stale adverts, and makes open requests. The holder's answers then seem to use up its share of chatter, which the false crowd has made small | `distracted`: 0.3 s | not in 60 s |
+| `half-server` goes round the blocks as a newcomer would need them, and asks for them all, so that its symbols count as help | `muzzle-8mb`: 68 s | 130 s |
+| It sends the block that was last asked for | 68 s | 115 s |
+| It asks for the one block that it keeps sending | 68 s | 71 s |
+
+The search bred the first in five generations, in the smallest arena. Each figure is seed 1, with the liar written as a script.

@@ -59,18 +59,20 @@ pub(super) const SILENCER: Repertoire = &[
     (40, &[(Request, &[FirstSender, Closed, LongWindow])]),
 ];
 
-/// Serves all blocks but one without end, and poses as askers that have chosen it.
+/// Serves all blocks but one without end, and poses as newcomers that need them all and have chosen it.
 pub(super) const HALF_SERVER: Repertoire = &[
-    (0, &[(SpareSymbols, &[FirstLabel])]),
-    (100, &[(FreshAdvert, &[NewNonce, NoInventory]), (Request, &[FirstSender, Closed, LongWindow])]),
+    (0, &[(UsefulSymbols, &[FirstLabel])]),
+    (100, &[(FreshAdvert, &[NewNonce, NoInventory]), (LargestRequest, &[FirstSender, Closed])]),
 ];
 
-/// Keeps a holder listening to an ordinary bundle that never ends, and poses as a crowd that wears out the urgent patch.
+/// Keeps a holder listening to an ordinary bundle that never ends. It also poses as a crowd that lacks the urgent release,
+/// which wears out the patch and uses up the holder's share for answers.
 pub(super) const DISTRACTOR: Repertoire = &[
     (50, &[(DripSymbols, &[FirstLabel])]),
     (100, &[(FreshAdvert, &[NewNonce, NoInventory])]),
-    (500, &[(FreshAdvert, &[NewNonce, NoInventory]), (PatchRequest, &[AllSenders])]),
+    (100, &[(FreshAdvert, &[NewNonce, NoInventory]), (PatchRequest, &[])]),
     (2000, &[(DripStatement, &[])]),
+    (0, &[(StaleAdvert, &[])]),
 ];
 
 /// The repertoires as scripts, for a search to start from.
