@@ -1,5 +1,7 @@
 # Cycles, shares, and where a beam's seconds go
 
+The shares have been replaced: see [beam-shares.md](beam-shares.md).
+
 ## The problem
 
 `day`'s C99 is decided by the 4% of trucks that meet the beam before any other holder: it is about their 75th

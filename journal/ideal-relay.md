@@ -1,5 +1,7 @@
 # A limit for any scenario, and fleets to hold against it
 
+The limit on a beam has been replaced: see [beam-shares.md](beam-shares.md).
+
 ## The problem
 
 Each benchmark had a limit worked out by hand, and the relay had been tuned to those benchmarks. To find where it is bad
