@@ -1,5 +1,7 @@
 # Why 8 MB over loopback took twice as long as in format 1
 
+[wire-supply.md](wire-supply.md) supersedes its last figures.
+
 The two node threads used about as much processor time as in format 1 (85 against 75 ms each), so the time was spent waiting.
 The first suspects, the sender's work for each frame and the minting, were wrong. A count of system calls in each 10 ms
 showed two kinds of wait.

@@ -1,5 +1,8 @@
 # Congestion control for UDP
 
+[udp-delay-and-reordering.md](udp-delay-and-reordering.md) supersedes its base round trip and its share beside TCP, and
+[wire-supply.md](wire-supply.md) what it leaves open for gateways.
+
 ## The problem
 
 UDP sent at its configured rate. On a slow path that was 49 times the bytes needed, and a TCP flow beside it fell from
