@@ -18,7 +18,9 @@ weight, cap and floor, and the payload gets the most that any of them earns. The
   comes faster than a listener can notice. The cap is on the need: a cap on the whole stream grows with the log.
 - **It promises nothing**, hence floors. Twice the bare airtime and six retries failed 17 of 300 random catalogues, mostly
   where a thin share gave a listener four or five cycles in all. 1.7 times, plus seven times the square root of the number of
-  frames, with floors scaled to 95% in place of 90%, failed none.
+  frames, with floors scaled to 95% in place of 90%, failed none at first. The final build, whose draws differ, fails a few of the
+  same 300: seeds 81 and 127 of `tests/beams.rs`, which runs 0 to 39. In each a truck misses a class, on a beam with
+  200-byte frames and 16 to 19% loss. A larger margin was not tried.
 
 ## Who has a floor when not everything fits
 
@@ -83,6 +85,10 @@ C99 in seconds, on seeds 1, 2 and 3.
 | `sat-patch` | 12.3, 14.1, 12.9 | 13.4, 12.8, 12.4 |
 | `sat-feed` | 76, 75, 79 | 82, 80, 77 |
 | `sat-newcomers` | 173, 173, 173 | 173, 172, 174 |
+| `day`'s trucks (now with no liars, and a newer relay) | 3.5, 3.7, 5.2 | 3.25, 4.95, 4.96 |
+
+Seed 2 is worse than its stand-in. Two of its four revocations come in the first hour, beside the 24 KB bundle's floor, and
+23 of its 30 slowest trucks are from those, 22 of them on the beam.
 
 ## The limit, and the survey
 
