@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+The excuses for wrong clocks, and the checks of the issuer, are superseded by [checking-the-issuer.md](checking-the-issuer.md).
+
 ## The problem
 
 The simulator and the store's tests share the product's code, and its fake disk is our own idea of a disk. Nothing had
