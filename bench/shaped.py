@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Runs forty real daemons on a shaped multicast link, and the same scenario in the simulator (numpy, iproute2, nftables).
 
-The gate has a wire to the issuer. A program beside it replays the first request that it overhears, and only the gate
-hears that. Every frame passes one token bucket, so the daemons take turns. It all runs in namespaces of its own, which
+The gate has a wire to the issuer. A program beside it replays the first open request that it overhears, and only the
+gate hears that. Every frame passes one token bucket, so the daemons take turns. It all runs in namespaces of its own, which
 end with it. It fails if the medians of the time or of the bytes differ by over 30%.
 """
 
@@ -29,6 +29,8 @@ RATE_BPS, LOSS_PERCENT = 3_000_000, 20
 # Ethernet, IPv6 and UDP, all of which the token bucket counts.
 OVERHEAD_BYTES = 62
 ADVERT, REQUEST = 1, 2
+# After a request's tag and its priority comes the number of senders that it chooses.
+SENDERS_AT = 5
 REPLAY_MS = 100
 TOLERANCE = 0.3
 
@@ -56,7 +58,8 @@ def write_scenario(folder: Path, seed: int) -> None:
     plan.hostile("h0", "scripted", 0)
     plan.write()
     with (folder / "scenario.toml").open("a") as file:
-        file.write(f'script = [{{ on = "always", after_ms = {REPLAY_MS}, times = 1, parts = [{{ from = "first-request" }}] }}]\n')
+        part = '{ from = "first-request", edits = ["no-senders", "open"] }'
+        file.write(f'script = [{{ on = "always", after_ms = {REPLAY_MS}, times = 1, parts = [{part}] }}]\n')
 
 
 def simulate(lab: Path, folder: Path) -> Figures:
@@ -78,7 +81,9 @@ def pester() -> None:
         frame = Reader(udp.recv(2048))
         while not request and frame.at < len(frame.data) and (kind := frame.u8()) in (ADVERT, REQUEST):
             body = frame.blob()
-            request = bytes([kind]) + uint(len(body)) + body if kind == REQUEST else b""
+            # One that chooses a sender would draw more or less, as the gate's label happens to match it or not.
+            is_wanted = kind == REQUEST and body[SENDERS_AT] == 0
+            request = bytes([kind]) + uint(len(body)) + body if is_wanted else b""
     udp = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
     # With no hops to go, a frame reaches only this host.
     udp.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_MULTICAST_HOPS, 0)

@@ -77,3 +77,19 @@ I then tried the simplest way to share out a flooded yard that holds under carri
 frame's listeners take it in on rayon's pool (799a4b1). The records were the same, but the slice was only 14 to 28% done at that
 report, with 300 s of system time, probably from waking threads for each frame. The first round had found the same, which is
 why its pool spun. b803b52 removed it. The next things to try are cheaper lone beacons, and a spinning helper for this one step.
+
+## Forty real daemons against the simulator
+
+`bench/shaped.py` passes every daemon's frames through one token bucket. A bridge with a bucket on each port would not share the air,
+and a frame that crosses a veth pair is no longer charged to its socket, which hides the queue. So each daemon has a macvlan on one
+shaped interface, and a bridge reflects the frames back.
+
+| Real over simulated | Time | Bytes |
+|---|---|---|
+| Before the governor, one run | 1.00 | 0.98 |
+| With it, replaying whichever request was heard first; three seeds | 1.03 | 1.40: real runs of 13.9, 19.5 and 19.7 MB against 14.0 |
+| With it, replaying an open request; three runs of one seed | 1.02 to 1.05 | 1.00 to 1.01 |
+
+The second row's real runs fell into two groups. I take it that the program had caught a request that chose the gate's own label,
+which keeps the gate sending, while the simulated liar had not. The frames were not recorded, and the simulator did not give 19 MB with
+other replayed requests (11.6 and 16.4), so this is not proved. Both sides now replay an open request.
