@@ -150,6 +150,19 @@ impl Node {
 
     /// Takes in one frame, whatever its bytes, and says what it turned out to be.
     pub fn receive(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
+            link.count_airtime(now.uptime, frame);
+        }
+        self.take_in(now, link, frame)
+    }
+
+    /// [`Self::receive`] for a simulated frame that took no airtime. Only the sum of the airtime heard leaves it out.
+    #[cfg(feature = "lab")]
+    pub fn receive_free(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
+        self.take_in(now, link, frame)
+    }
+
+    fn take_in(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
         let Some(Some(link)) = self.links.get_mut(link.0 as usize) else { return Traffic::Ordinary };
         link.count_received(now.uptime, frame);
         let traffic = match self.listeners.get_mut(&link.id()) {

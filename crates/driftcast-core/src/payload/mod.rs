@@ -43,7 +43,7 @@ fn digest(sha256: &[u8; 32], symbol_size: u16) -> Digest {
 
 /// A hash of all that a release says about a payload. A key that signs another payload's digest with a false root
 /// thus names a payload of its own, and cannot take the other's place.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PayloadId(pub [u8; 12]);
 
 impl PayloadId {

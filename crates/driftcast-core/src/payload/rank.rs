@@ -9,6 +9,7 @@ use std::sync::Arc;
 use raptorq::{BinaryMatrix, DenseBinaryMatrix, extended_source_block_symbols, generate_constraint_matrix};
 
 use super::Geometry;
+use crate::{encoding, memo};
 
 /// Which intermediate symbols each symbol of a block sums. It depends only on the block's size.
 #[derive(Debug)]
@@ -38,6 +39,11 @@ impl Rows {
         let free_rows = matrix.height() - (symbols + leaves) as usize;
         let (columns, dense_rows) = (matrix.width(), dense.height());
         Self { block_symbols: symbols as usize, columns, dense_rows, free_rows, ends, entries }
+    }
+
+    /// The same, which a simulator may share between devices.
+    pub(crate) fn shared(geometry: &Geometry) -> Arc<Self> {
+        memo::recall(&encoding::encode(&("rows", geometry.block_symbols)), &[], || Self::new(geometry))
     }
 
     /// The number of intermediate symbols.

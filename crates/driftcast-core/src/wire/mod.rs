@@ -100,6 +100,11 @@ impl<'a> Part<'a> {
     }
 }
 
+/// Whether a frame seems to carry symbols or tree nodes, judged by its first byte alone.
+pub(crate) fn starts_with_symbols(frame: &[u8]) -> bool {
+    frame.first().is_some_and(|kind| (NODES..LABEL + LABELS).contains(kind))
+}
+
 /// The parts of a frame, up to the first that is malformed.
 pub fn parts(mut frame: &[u8]) -> impl Iterator<Item = Part<'_>> {
     std::iter::from_fn(move || Part::take(&mut frame)).fuse()

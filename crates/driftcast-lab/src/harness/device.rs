@@ -226,7 +226,7 @@ impl Device {
     fn pour_floods(&mut self, now_us: u64, provoked: bool) {
         let (Some(program), now) = (&mut self.program, self.clocks.now(now_us)) else { return };
         self.floods.volley(&self.setup, now_us, provoked, |port, frame| {
-            lab::with(&self.setup.memo, || program.node.receive(now, program.links[port], frame));
+            lab::with(&self.setup.memo, || program.node.receive_free(now, program.links[port], frame));
             self.tally.hostile_frames += 1;
         });
     }

@@ -77,8 +77,7 @@ impl Solve {
         if let Some(bytes) = payload::solve(&geometry, self.block, &known, by_leaf) {
             return Solved::Bytes(memo::share(bytes));
         }
-        let name = encoding::encode(&("rows", geometry.block_symbols));
-        let rows = self.rows.clone().unwrap_or_else(|| memo::recall(&name, &[], || Rows::new(&geometry)));
+        let rows = self.rows.clone().unwrap_or_else(|| Rows::shared(&geometry));
         let mut tracker = Box::new(RankTracker::new(rows));
         for esi in 0..known_symbols {
             tracker.keep(esi);

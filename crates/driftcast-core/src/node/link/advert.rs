@@ -3,7 +3,7 @@
 use super::View;
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::{Head, Kind, ReleaseLead, Statement};
-use crate::wire::{Advert, Inventory, Lacking};
+use crate::wire::{Advert, Inventory, Lacking, Priority, Request};
 use crate::{ClassId, Version};
 
 /// The most that a class takes in an inventory.
@@ -12,6 +12,8 @@ const ENTRY_BYTES: usize = 12;
 const MAX_LACKING: usize = 2;
 /// An advert is answered with at most this many of the roots that come next.
 const MAX_ROOTS: usize = 4;
+/// A device that is behind on an urgent release is offered this many frames of its last steps.
+const OFFERED_FRAMES: usize = 4;
 
 /// An advert without its inventory. `draw` picks which classes are named as lacking.
 pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
@@ -108,6 +110,24 @@ pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(
         }
     }
     catalog.heartbeat.iter().filter(|beat| beat.counter > advert.heartbeat).for_each(|beat| answer(beat.statement()));
+}
+
+/// The request that the advert's sender would make, if it knew of an urgent release that it lacks.
+pub fn implied_request(view: View<'_>, advert: &Advert, mtu: usize) -> Option<Request> {
+    let page = advert.inventory.as_ref().filter(|_| advert.digest != view.catalog.digest)?;
+    let releases = view.catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?)));
+    let mut lacked = releases.filter(|(id, release)| page.covers(*id) && release.urgent > page.version_of(*id));
+    let spec = lacked.find_map(|(_, release)| release.segments.last().filter(|spec| view.is_whole(spec.id)))?;
+    let (geometry, symbols) = (spec.geometry(), (OFFERED_FRAMES * mtu / usize::from(spec.symbol_size)) as u16);
+    let (tag, first_block) = (spec.id.tag(), geometry.blocks - 1);
+    Some(Request {
+        tag,
+        priority: Priority::Urgent,
+        is_open: true,
+        first_block,
+        needs: vec![symbols],
+        ..Request::default()
+    })
 }
 
 /// Whether a statement is a root, without which nothing later can be checked, or a release with an urgent version.

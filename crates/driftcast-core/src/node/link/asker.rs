@@ -3,7 +3,7 @@
 
 use fastrand::Rng;
 
-use super::requests::{Arrival, Occasion, Requests, needy, priority, traffic};
+use super::requests::{Arrival, Occasion, Requests, needy_on_air, priority, traffic};
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
 use super::tuning::{LEISURE, MAX_REQUESTS, Timing, WINDOW_SLOTS};
@@ -20,7 +20,7 @@ pub struct Asker {
     /// Runs while the best of them is not coming.
     retry: Trickle,
     fruitless: u8,
-    /// Since when the best payload has been needed in this company, until it begins to come.
+    /// Since when the best payload has been needed in this company.
     needed_since: Option<Uptime>,
     inflow: Option<Inflow>,
 }
@@ -68,8 +68,9 @@ impl Asker {
     /// Asks soon if something new is needed.
     pub fn on_change(&mut self, cx: &Context<'_>, timers: &mut Timers) {
         self.requests.forget_finished(cx.view);
-        let needed: Vec<_> = needy(cx.view).take(MAX_REQUESTS).map(|(wanted, _)| wanted.id).collect();
-        self.priority = needy(cx.view).next().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
+        let needy = needy_on_air(cx.view, &timers.timing);
+        let needed: Vec<_> = needy.iter().take(MAX_REQUESTS).map(|(wanted, _)| wanted.id).collect();
+        self.priority = needy.first().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
         self.inflow.take_if(|inflow| cx.view.partial(inflow.id).is_none());
         if needed.first() != self.needed.first() || needed.iter().any(|id| !self.needed.contains(id)) {
             self.retry.reset(cx.now);
@@ -98,7 +99,7 @@ impl Asker {
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival, timers: &mut Timers) {
         let (now, id) = (cx.now, arrival.id);
         let has_changed = self.requests.note(cx, &timers.timing, timers.timing.beacon_us, &arrival);
-        let place = |id| cx.view.wanted.iter().position(|wanted| wanted.id == id).unwrap_or(usize::MAX);
+        let place = |id| self.needed.iter().position(|needed| *needed == id).unwrap_or(usize::MAX);
         self.inflow.take_if(|inflow| inflow.id != id && (inflow.stalls_at <= now || place(id) < place(inflow.id)));
         let inflow = self.inflow.get_or_insert(Inflow { id, stalls_at: now, renew_from: now, renew_at: None });
         let Some(stalls_at) =
@@ -112,13 +113,12 @@ impl Asker {
         }
         if self.needed.first() == Some(&id) {
             self.retry.reset(now);
-            self.needed_since = None;
         }
     }
 
-    /// What the device is waiting for, and until when it expects an answer.
-    pub fn waits(&self, timing: &Timing) -> Option<(Priority, Uptime)> {
-        self.needed_since.map(|since| (self.priority, since + timing.patience_us()))
+    /// What the device is waiting for, and since when.
+    pub fn waits(&self) -> Option<(Priority, Uptime)> {
+        self.needed_since.filter(|_| !self.needed.is_empty()).map(|since| (self.priority, since))
     }
 
     /// Takes a neighbour's request for this device's own, if it asks for as much of the same senders.
@@ -143,7 +143,10 @@ impl Asker {
         let covered: u64 = theirs.map(|(block, need)| u64::from(partial.need(block).min((*need).into()))).sum();
         let needed: u64 = (0..partial.geometry.blocks).map(|block| u64::from(partial.need(block))).sum();
         if covered
-            < needed.min(timing.config.bytes_in(window_us.max(timing.round_us())) / partial.geometry.symbol_size as u64)
+            < needed.min(
+                timing.config.bytes_in((window_us / x!(COV, 3) as u64).max(timing.round_us()))
+                    / partial.geometry.symbol_size as u64,
+            )
         {
             return;
         }
@@ -176,6 +179,10 @@ impl Asker {
             self.retry.reset(cx.now);
             self.on_change(cx, timers);
         }
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.inflow.is_some()
     }
 
     pub fn is_retrying(&self, now: Uptime) -> bool {
@@ -217,6 +224,6 @@ impl Inflow {
     /// Two more requests can be lost before the window ends.
     fn renewed(&mut self, now: Uptime, timing: &Timing, request: &Request) {
         let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
-        (self.renew_from, self.renew_at) = (now + (window_us / 3).max(2 * timing.slot_us), None);
+        (self.renew_from, self.renew_at) = ((now + (window_us / 3).max(2 * timing.slot_us)).max(self.renew_from), None);
     }
 }

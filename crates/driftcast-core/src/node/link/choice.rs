@@ -18,6 +18,7 @@ pub struct Choice {
     round_began: Option<Uptime>,
     has_stalled: bool,
     verdict: Verdict,
+    best: Option<u8>,
     /// The share of frames that arrive, averaged over the last few dozen.
     delivery: Option<f64>,
 }
@@ -84,6 +85,7 @@ impl Choice {
         let is_full = sent >= FULL_SHARE * capacity_bytes || delivery < CLEAN_SHARE;
         // With many senders each has few frames in a round, so one frame more or less means nothing.
         let best = self.senders.iter().map(|sender| sender.useful_bytes).max().unwrap_or(0);
+        self.best = self.senders.iter().find(|sender| 2 * sender.useful_bytes > best).map(|sender| sender.label);
         let is_good =
             |sender: &Sender| sender.useful_bytes > 0 && 2 * (sender.useful_bytes + timing.config.mtu as u64) >= best;
         let mut places = (self.senders.iter().filter(|sender| is_good(sender)).count() / 4).max(1);
@@ -102,6 +104,11 @@ impl Choice {
     pub fn stalled(&mut self) {
         self.senders.iter_mut().for_each(|sender| (sender.useful_bytes, sender.lost_bytes) = (0, 0));
         (self.round_began, self.has_stalled) = (None, true);
+    }
+
+    /// The sender that gave most in the last round.
+    pub fn best(&self) -> Option<u8> {
+        self.best
     }
 
     pub fn chosen(&self) -> impl Iterator<Item = u8> {

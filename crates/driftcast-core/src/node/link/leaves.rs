@@ -39,6 +39,14 @@ impl LeafSet {
         true
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        let bits = |(place, word): (&u32, &u64)| {
+            let (first, word) = (place * 64, *word);
+            (0..64).filter(move |bit| word >> bit & 1 == 1).map(move |bit| first + bit)
+        };
+        self.words.iter().flat_map(bits)
+    }
+
     /// The lowest leaf in a block, whose ends are multiples of 64.
     pub fn first_in(&self, block: Range<u32>) -> Option<u32> {
         self.words

@@ -4,21 +4,31 @@
 //! the same parts: `advert` and `requests` say what this device knows and needs, `statements` and `serve` hold what it
 //! owes, and `outbox` decides which goes next. Their constants are all in `tuning`.
 
+/// A switch for experiments: the value of the environment variable `X_NAME`, or the default.
+macro_rules! x {
+    ($name:ident, $default:expr) => {{
+        static VALUE: std::sync::LazyLock<Option<f64>> =
+            std::sync::LazyLock::new(|| std::env::var(concat!("X_", stringify!($name))).ok()?.parse().ok());
+        VALUE.unwrap_or($default as f64)
+    }};
+}
+
 mod advert;
 mod asker;
 mod carousel;
 mod choice;
 mod config;
-mod contention;
 mod fair;
 mod forward;
+mod governor;
 mod group;
-mod idle;
 mod leaves;
+mod newcomer;
 mod outbox;
 mod peer;
 mod portion;
 mod proofs;
+mod radio;
 mod requests;
 mod serve;
 mod shared;
@@ -42,7 +52,6 @@ use self::peer::Peer;
 pub use self::requests::Arrival;
 use self::shared::Shared;
 pub use self::silence::Silence;
-use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View};
 use super::LinkStatus;
@@ -92,7 +101,7 @@ impl Link {
     pub fn new(id: LinkId, config: LinkConfig, seed: u64, node_seed: u64, now: Uptime) -> Self {
         let (config, path, rng) = (config.within_limits(), Path::default(), Rng::with_seed(seed));
         let driver = match config.kind {
-            LinkKind::Shared => Driver::Shared(Shared::new(id, Timing::new(config, path), rng, now).into()),
+            LinkKind::Shared => Driver::Shared(Shared::new(id, config, rng, now).into()),
             LinkKind::Wire => Driver::Peer(Peer::new(id, config, node_seed, rng, now).into()),
             LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
             LinkKind::ReceiveOnly => Driver::Listen,
@@ -114,7 +123,7 @@ impl Link {
         self.path.round_trip_us = path.round_trip_us.or(self.path.round_trip_us);
         self.config = LinkConfig { mtu: path.mtu.unwrap_or(self.config.mtu), ..self.config }.within_limits();
         match &mut self.driver {
-            Driver::Shared(shared) => shared.timers.set_timing(Timing::new(self.config, self.path)),
+            Driver::Shared(shared) => shared.measure(self.config, self.path),
             Driver::Peer(peer) => peer.measure(self.config, self.path),
             Driver::Carousel(_) | Driver::Listen => {}
         }
@@ -122,8 +131,7 @@ impl Link {
 
     #[inline]
     fn context<'a>(&self, (view, effects): Access<'a>, now: Uptime) -> Context<'a> {
-        let own = if let Driver::Shared(shared) = &self.driver { shared.clock.read(now) } else { now };
-        Context { now: own, real_now: now, view, effects, allowance: self.allowance }
+        Context { now, view, effects, allowance: self.allowance }
     }
 
     pub fn takes_requests(&self) -> bool {
@@ -134,6 +142,14 @@ impl Link {
     pub fn count_received(&mut self, now: Uptime, frame: &[u8]) {
         self.received.count(frame);
         self.heard_at = Some(now);
+    }
+
+    /// Counts the airtime of a frame that has arrived.
+    #[inline]
+    pub fn count_airtime(&mut self, now: Uptime, frame: &[u8]) {
+        if let Driver::Shared(shared) = &mut self.driver {
+            shared.count_airtime(now, frame);
+        }
     }
 
     #[inline]
@@ -151,10 +167,10 @@ impl Link {
     pub fn hear(&mut self, access: Access<'_>, now: Uptime, part: &Part<'_>) {
         let cx = &mut self.context(access, now);
         match (&mut self.driver, part) {
-            (Driver::Shared(shared), Part::Branch { tag, branch }) => shared.hear_branch(cx.now, *tag, branch),
+            (Driver::Shared(shared), Part::Branch { tag, branch }) => shared.hear_branch(now, *tag, branch),
             (Driver::Shared(shared), Part::Label(label)) => shared.hear_label(*label),
-            (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(cx, true, head),
-            (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(cx, false, piece),
+            (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(now, true, head),
+            (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(now, false, piece),
             (Driver::Shared(shared), Part::Advert(advert)) => shared.hear_advert(cx, advert),
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
             (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => peer.hear_branch(cx, *tag),
@@ -177,7 +193,8 @@ impl Link {
 
     #[inline]
     pub fn send_at(&self) -> Option<Uptime> {
-        self.send_at_within(self.allowance)
+        let poll_at = if let Driver::Shared(shared) = &self.driver { shared.poll_at() } else { None };
+        self.send_at_within(self.allowance).into_iter().chain(poll_at).min()
     }
 
     pub fn is_urgent_due(&self, now: Uptime) -> bool {
@@ -199,7 +216,10 @@ impl Link {
     }
 
     pub fn poll(&mut self, access: Access<'_>, now: Uptime, out: &mut Vec<u8>) -> Option<Traffic> {
-        self.send_at().filter(|at| *at <= now)?;
+        if let Driver::Shared(shared) = &mut self.driver {
+            shared.polled(now);
+        }
+        self.send_at_within(self.allowance).filter(|at| *at <= now)?;
         let cx = &mut self.context(access, now);
         let (traffic, ceiling) = match &mut self.driver {
             Driver::Shared(shared) => (shared.poll(cx, out), self.config),
@@ -249,15 +269,14 @@ impl Link {
     }
 
     pub fn silence(&self, now: Uptime) -> Option<Silence> {
-        let (outbox, timers, own_now) = match &self.driver {
-            Driver::Listen => return Some(Silence::ReceiveOnly),
-            _ if self.config.least_permitted(self.allowance).is_none() => return Some(Silence::Budget),
-            Driver::Carousel(_) => return None,
-            _ if self.status(now).neighbours == 0 => return Some(Silence::Alone),
-            Driver::Shared(shared) => (&shared.outbox, &shared.timers, shared.clock.read(now)),
-            Driver::Peer(peer) => (&peer.outbox, &peer.timers, now),
-        };
-        outbox.silence(own_now, &timers.timing, self.allowance)
+        match &self.driver {
+            Driver::Listen => Some(Silence::ReceiveOnly),
+            _ if self.config.least_permitted(self.allowance).is_none() => Some(Silence::Budget),
+            Driver::Carousel(_) => None,
+            _ if self.status(now).neighbours == 0 => Some(Silence::Alone),
+            Driver::Shared(shared) => shared.silence(now, self.allowance),
+            Driver::Peer(peer) => peer.outbox.silence(now, &peer.timers.timing, self.allowance, outbox::ungoverned),
+        }
     }
 
     pub fn status(&self, now: Uptime) -> LinkStatus {

@@ -9,7 +9,7 @@ use std::hash::{Hash, Hasher};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
-use super::outbox::{Next, Outbox};
+use super::outbox::{Next, Outbox, ungoverned};
 use super::portion::Portion;
 use super::requests::{Arrival, Occasion, Requests, needy, priority, traffic};
 use super::timers::Timers;
@@ -96,6 +96,9 @@ impl Peer {
         (self.config, self.path) = (config, path);
         let round_trip_us = path.round_trip_us.or(self.round_trip_us);
         self.timers.set_timing(Timing::new(self.ceiling(), Path { round_trip_us, ..path }));
+        // A wire has no governor, so its pauses grow from the start.
+        self.timers.pressing =
+            Limits { min_us: self.timers.timing.answer_us(), quick_rounds: 1, ..self.timers.pressing };
         // A statement is sent until the peer has it, ever less often.
         self.timers.pressing.max_us = self.timers.pressing.max_us.max(LONGEST_SILENCE_US / 2);
     }
@@ -231,7 +234,10 @@ impl Peer {
     }
 
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
-        self.report_at(allowance).into_iter().chain(self.outbox.send_at(&self.timers.timing, allowance)).min()
+        self.report_at(allowance)
+            .into_iter()
+            .chain(self.outbox.send_at(&self.timers.timing, allowance, ungoverned))
+            .min()
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
@@ -239,11 +245,11 @@ impl Peer {
         // they already know, none would get what it is waiting for.
         let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= cx.now);
         let says_nothing = self.is_consistent && self.need.is_none();
-        let gives_way = says_nothing && is_due(self.outbox.send_at(&self.timers.timing, cx.allowance));
+        let gives_way = says_nothing && is_due(self.outbox.send_at(&self.timers.timing, cx.allowance, ungoverned));
         let has_report = is_due(self.report_at(cx.allowance)) && !gives_way;
-        match self.outbox.poll(cx, &mut self.timers, has_report, out) {
+        match self.outbox.poll(cx, &mut self.timers, has_report, ungoverned, out) {
             Next::Nothing => Traffic::Ordinary,
-            Next::Statements(traffic) | Next::Symbols(traffic, _) => {
+            Next::Statements(traffic) | Next::Symbols { traffic, .. } => {
                 self.reply_at.take_if(|_| gives_way);
                 traffic
             }

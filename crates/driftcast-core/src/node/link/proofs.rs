@@ -65,6 +65,11 @@ impl ProofPlanner {
         (self.anchored, self.since_whole) = (0..0, WHOLE_PATH_EVERY);
     }
 
+    /// Makes the next frame carry its whole path, if that fits beside a symbol.
+    pub fn forget_recent(&mut self) {
+        self.recent.clear();
+    }
+
     /// Appends one part of at most `room` bytes.
     pub fn write(&mut self, run: &Run, tree: &impl Nodes, room: usize, out: &mut Vec<u8>) -> Written {
         let (first, depth, size) = (run.leaves.start, run.geometry.depth(), run.geometry.symbol_size);

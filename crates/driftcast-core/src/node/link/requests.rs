@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use super::choice::Choice;
 use super::tuning::{
-    MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN, WINDOW_SLOTS,
+    MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
+    WINDOW_SLOTS,
 };
 use super::{Allowance, Context, Traffic, View};
 use crate::Uptime;
@@ -15,8 +16,10 @@ use crate::wire::{LeafMap, Priority, Request};
 
 /// A request without its needs and map, at most.
 const FIXED_BYTES: usize = 32;
-/// A device that lacks something urgent tries this often before it asks a group for what it would only carry.
+/// A device that lacks something that it takes tries this often before it asks a group for what it would only carry.
 const RETRIES_BEFORE_OTHERS: u8 = 16;
+/// The way to the newest release goes first if it is at most this many short answers.
+const SHORT_WAYS: u64 = 4;
 /// The share of symbols that is taken to be lost until it has been measured.
 const ASSUMED_LOSS: f64 = 0.2;
 
@@ -97,6 +100,19 @@ pub fn needy(view: View<'_>) -> impl Iterator<Item = (&Wanted, &PartialPayload)>
     })
 }
 
+/// The same for a shared link. A short way to the newest release goes before the way to a superseded one, so that a crowd
+/// which knows of different releases asks for the same symbols.
+pub fn needy_on_air<'a>(view: View<'a>, timing: &Timing) -> Vec<(&'a Wanted, &'a PartialPayload)> {
+    let mut payloads: Vec<_> = needy(view).collect();
+    let urgent = payloads.iter().take_while(|(wanted, _)| wanted.urgent && wanted.instead_of.is_none()).count();
+    let is_short_way = |(wanted, partial): &(&Wanted, &PartialPayload)| {
+        view.rank(wanted.id) < usize::MAX
+            && partial.needed_bytes() <= x!(NEWEST, SHORT_WAYS) as u64 * timing.short_bytes()
+    };
+    payloads[..urgent].sort_by_cached_key(|payload| !is_short_way(payload));
+    payloads
+}
+
 impl Transfer {
     /// When its senders will have been silent for too long.
     pub fn stalls_at(&self, timing: &Timing) -> Option<Uptime> {
@@ -131,7 +147,7 @@ impl Requests {
         transfer.unanswered = 0;
         // The frame is counted once more when it is heard as a hint.
         transfer.redundant = transfer.redundant.saturating_sub(2);
-        let hear = |label| transfer.choice.hear(cx.real_now, timing, label, arrival.leaves.clone(), arrival.bytes);
+        let hear = |label| transfer.choice.hear(now, timing, label, arrival.leaves.clone(), arrival.bytes);
         let has_changed = arrival.label.is_some_and(hear);
         let earned_us = transfer.earned_us + timing.config.airtime_us(arrival.bytes as usize);
         let earned_us = earned_us.saturating_sub(gap_us.min(timing.answer_us()) / WINDOW_GAIN);
@@ -160,9 +176,10 @@ impl Requests {
                     .instead_of
                     .is_none_or(|better| !is_flowing(better) && (fruitless >= 3 || is_flowing(wanted.id)))
         };
-        let mut payloads: Vec<_> = needy(view).filter(is_worth_asking).collect();
+        let mut payloads = if others.is_some() { needy_on_air(view, timing) } else { needy(view).collect() };
+        payloads.retain(is_worth_asking);
         if others > Some(1)
-            && payloads.first().is_some_and(|(wanted, _)| wanted.urgent)
+            && payloads.first().is_some_and(|(wanted, _)| wanted.taken)
             && fruitless < RETRIES_BEFORE_OTHERS
         {
             payloads.retain(|(wanted, _)| wanted.taken);
@@ -210,7 +227,8 @@ impl Transfer {
         self.unanswered = self.unanswered.saturating_add(u8::from(others > Some(0) && !is_flowing));
         let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| partial.need(*block) > 0).collect();
         let most_blocks = (room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;
-        let span = ((REQUEST_BYTES / geometry.block_bytes()).max(2) as u32).min(most_blocks);
+        let span_bytes = if others.is_some() { SHARED_REQUEST_BYTES } else { REQUEST_BYTES };
+        let span = ((span_bytes / geometry.block_bytes()).max(2) as u32).min(most_blocks);
         // A neighbour that has only part of the payload may have none of the first blocks, so the request roams
         // until something comes. It stays put every other time, so that blocks tend to be finished in order.
         if !is_flowing {
@@ -236,7 +254,11 @@ impl Transfer {
         let is_spare_useful = frame_symbols == 1 || symbols as u64 > frame_symbols;
         let (factor, extra) = others.map_or((1.0, f64::from(is_spare_useful)), |others| {
             let factor = 1.0 / self.choice.delivery().unwrap_or(1.0 - ASSUMED_LOSS);
-            (factor.min(2.0), 1.0 + f64::from(others.max(1)).ln())
+            // Losses come in runs, so each try for something urgent asks for a frame more, where frames are short.
+            let is_cheap = 2 * timing.config.airtime_us(timing.config.mtu) <= timing.slot_us;
+            let frames =
+                if wanted.urgent && is_cheap && !is_flowing && others > 0 && x!(MORE, 1) > 0.0 { fruitless } else { 0 };
+            (factor.min(2.0), 1.0 + f64::from(others.max(1)).ln() + f64::from(frames) * frame_symbols as f64)
         });
         let spare = SHORT_FRAMES * frame_symbols;
         let mut affordable =
@@ -267,11 +289,17 @@ impl Transfer {
             // A sender that has stopped is asked twice more, and then only volunteers are.
             if is_flowing || fruitless < 3 {
                 request.senders = self.choice.chosen().take(room.saturating_sub(request.size() + 8)).collect();
+                request.senders.sort_by_key(|label| Some(*label) != self.choice.best());
             }
             request.is_open = request.senders.is_empty()
                 || (!is_flowing && fruitless > 0)
                 || (self.choice.wants_more() && request.priority > Priority::Carried);
-            request.window_slots = self.window_slots(timing);
+            // A lease that outlasts the need would go on jamming those who hear another sender.
+            let needed_slots =
+                (x!(NEEDW, 1.5) * factor * timing.config.airtime_us(partial.needed_bytes() as usize) as f64) as u64
+                    / timing.slot_us;
+            request.window_slots =
+                self.window_slots(timing).min(needed_slots.clamp(x!(MINW, 24) as u64, x!(MAXW, 64) as u64) as u8);
         }
         let needs_map = request.senders.is_empty() || request.senders.iter().any(|label| *label >= PARTIAL_LABEL);
         if self.redundant >= PRUNE_FRAMES && now.since(partial.last_useful_at) > timing.round_us() {

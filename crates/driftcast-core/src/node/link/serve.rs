@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-use super::contention::next_gap_us;
 use super::fair::Flow;
 use super::forward::Forwarder;
+use super::newcomer::Newcomer;
 use super::proofs::ProofPlanner;
 use super::source::SymbolSource;
 use super::tenure::Tenure;
-use super::tuning::{ANCHOR_FRAMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
-use super::{Context, LinkId, View};
+use super::tuning::{ANCHOR_FRAMES, DEFERRED_AIRTIMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
+use super::{Context, LinkId, Traffic, View};
 use crate::Uptime;
 use crate::node::holding::Holding;
-use crate::payload::{PayloadId, PayloadSpec, SUBTREE_LEAVES, Subtree};
+use crate::payload::{Branch, PayloadId, PayloadSpec, SUBTREE_LEAVES, Subtree};
 use crate::wire::{self, Priority, Request};
 
 /// Minting a subtree takes milliseconds, and a liar could ask for one symbol of each. So each is charged the airtime
@@ -30,7 +30,7 @@ pub struct Stream {
     /// On a shared link: whether this device is one of the payload's senders.
     pub tenure: Option<Tenure>,
     pub flow: Flow,
-    priority: Priority,
+    pub priority: Priority,
     /// Until then, a request cannot lower the priority.
     priority_until: Uptime,
     pub lapses_at: Uptime,
@@ -38,9 +38,12 @@ pub struct Stream {
     rank: usize,
     sent_bytes: u64,
     sent_frames: u64,
-    /// The gap that contention has opened between its frames, and when the present one ends.
-    gap_us: u64,
-    paced_until: Uptime,
+    /// On a shared link: whether the link has carried the payload many times over, whoever sent it.
+    pub is_worn_on_air: bool,
+    /// On a shared link: until when it would rather leave the air to something else.
+    pub deferred_until: Uptime,
+    /// On a shared link: judges the symbols of other senders.
+    newcomer: Option<Box<Newcomer>>,
     sent_at: Uptime,
     /// When symbols were sent, of which block, and how many.
     in_flight: VecDeque<(Uptime, u32, u32)>,
@@ -70,6 +73,14 @@ impl Supply {
             Self::Mint(source) => &mut source.owed,
             Self::Forward(forwarder) => &mut forwarder.owed,
         }
+    }
+
+    fn owing(&self) -> impl Iterator<Item = u32> {
+        let owed = match self {
+            Self::Mint(source) => &source.owed,
+            Self::Forward(forwarder) => &forwarder.owed,
+        };
+        owed.iter().filter(|(_, owed)| **owed > 0).map(|(block, _)| *block)
     }
 
     fn proofs(&mut self) -> &mut ProofPlanner {
@@ -116,7 +127,7 @@ impl Streams {
         self.all.retain(|stream| stream.lapses_at > now);
         let place = self.all.iter().position(|stream| stream.spec.id == holding.spec.id).unwrap_or_else(|| {
             if self.all.len() == MAX_STREAMS {
-                self.all.sort_by_key(|stream| std::cmp::Reverse((stream.priority(timing), stream.lapses_at)));
+                self.all.sort_by_key(|stream| std::cmp::Reverse((stream.priority, stream.lapses_at)));
                 cx.effects.counters.refused.stream_evicted += u64::from(self.all.pop().is_some());
             }
             self.all.push(Stream {
@@ -130,8 +141,9 @@ impl Streams {
                 rank: cx.view.rank(holding.spec.id),
                 sent_bytes: 0,
                 sent_frames: 0,
-                gap_us: 0,
-                paced_until: now,
+                is_worn_on_air: false,
+                deferred_until: Uptime(0),
+                newcomer: None,
                 sent_at: now,
                 in_flight: VecDeque::new(),
                 cancelled: BTreeMap::new(),
@@ -178,22 +190,31 @@ impl Streams {
         had_it
     }
 
-    /// Each stream that may send, with its weight. Streams finish soonest one at a time, so the most pressing goes first,
-    /// and of those the one that is least work. That is judged by what was signed, since an asker can claim to be nearly done.
-    pub fn weighted(&self, timing: &Timing, may_send: impl Fn(&Stream) -> bool) -> impl Iterator<Item = (usize, f64)> {
-        let ready: Vec<_> =
-            self.all.iter().enumerate().filter(|(_, stream)| stream.can_send() && may_send(stream)).collect();
-        let fresh = ready.iter().filter(|(_, stream)| !stream.is_worn(timing));
-        let first = fresh
-            .min_by_key(|(_, stream)| (std::cmp::Reverse(stream.priority), stream.rank, stream.spec.len))
-            .map(|first| first.0);
-        ready.into_iter().map(move |(place, stream)| {
+    /// Each stream that `takes_part`, with its weight. Streams finish soonest one at a time, so of those that are not worn
+    /// the most pressing goes first, and of those the one that is least work. That is judged by what was signed, since an
+    /// asker can claim to be nearly done.
+    pub fn weighted(
+        &self,
+        timing: &Timing,
+        takes_part: impl Fn(&Stream) -> bool,
+    ) -> impl Iterator<Item = (usize, f64)> {
+        let chosen = self.all.iter().enumerate().filter(|(_, stream)| takes_part(stream));
+        let members = chosen.fold(0u32, |members, (place, _)| members | 1 << place);
+        let all = self.all.iter().enumerate().filter(move |(place, _)| members >> place & 1 == 1);
+        let order = |(_, stream): &(_, &Stream)| (std::cmp::Reverse(stream.priority), stream.rank, stream.spec.len);
+        let first = all.clone().filter(|(_, stream)| !stream.is_worn(timing)).min_by_key(order).map(|first| first.0);
+        all.map(move |(place, stream)| {
             let weight = match stream.priority {
                 Priority::Urgent => weight::URGENT,
                 Priority::Taken => weight::TAKEN,
                 Priority::Carried => weight::CARRIED,
             };
-            (place, if first == Some(place) { weight * weight::FIRST } else { weight })
+            let factor = match first {
+                Some(first) if first == place => weight::FIRST,
+                Some(_) if stream.priority == Priority::Urgent => weight::URGENT_BESIDE_FIRST,
+                _ => 1.0,
+            };
+            (place, weight * factor)
         })
     }
 }
@@ -209,40 +230,55 @@ impl Stream {
     }
 
     pub fn is_owing(&self) -> bool {
-        let owed = match &self.supply {
-            Supply::Mint(source) => &source.owed,
-            Supply::Forward(forwarder) => &forwarder.owed,
-        };
-        owed.values().any(|owed| *owed > 0)
+        self.supply.owing().next().is_some()
     }
 
     pub fn can_send(&self) -> bool {
         self.is_ready && self.tenure.as_ref().is_none_or(Tenure::has_credit)
     }
 
-    fn is_worn(&self, timing: &Timing) -> bool {
-        self.sent_bytes + self.tenure.as_ref().map_or(0, Tenure::others_sent_bytes)
-            > WORN_REPEATS * self.spec.len.max(timing.short_bytes())
+    /// Whether this device alone has sent the payload so often that it may be feeding a liar.
+    fn is_spent(&self, timing: &Timing) -> bool {
+        self.sent_bytes > WORN_REPEATS * self.spec.len.max(timing.short_bytes())
     }
 
-    /// A stream that is worn no longer counts as urgent.
-    pub fn priority(&self, timing: &Timing) -> Priority {
-        if self.priority == Priority::Urgent && self.is_worn(timing) { Priority::Taken } else { self.priority }
+    pub fn is_worn(&self, timing: &Timing) -> bool {
+        self.is_worn_on_air || self.is_spent(timing)
     }
 
-    /// Takes the verdict on how its last frame fared on the air.
-    pub fn pace(&mut self, now: Uptime, congested_us: u64, timing: &Timing) {
-        self.gap_us = next_gap_us(self.gap_us, congested_us, timing);
-        self.paced_until = now + self.gap_us;
+    /// A stream that may be feeding a liar cannot use a budget's reserve.
+    pub fn traffic(&self, timing: &Timing) -> Traffic {
+        Traffic::of(self.priority == Priority::Urgent && !self.is_spent(timing))
+    }
+
+    /// Gives the next frame a whole proof, if one fits.
+    pub fn prove_in_full(&mut self) {
+        self.supply.proofs().forget_recent();
+    }
+
+    /// Leaves the air to something better, for a few times the airtime that it has just been seen to use.
+    pub fn defer(&mut self, now: Uptime, airtime_us: u64, timing: &Timing) {
+        let until = self.deferred_until.max(now) + DEFERRED_AIRTIMES * airtime_us;
+        self.deferred_until = until.min(now + timing.round_us());
+    }
+
+    /// If another sender's branch is genuine and new, returns how many of its bytes would help this stream's askers.
+    pub fn overhear(&mut self, branch: &Branch<'_>) -> Option<usize> {
+        let newcomer = self.newcomer.get_or_insert_with(|| Newcomer::new(&self.spec).into());
+        Some(newcomer.hear(branch, self.supply.owing())? as usize * usize::from(self.spec.symbol_size))
     }
 
     pub fn send_at(&self, timing: &Timing) -> Option<Uptime> {
         if self.can_send() {
-            // A small payload that has gone round many times need not go round more often than askers try again.
+            // On a wire, a small payload that has gone round many times need not go round more often than askers try
+            // again. On a shared link the governor sees to that.
             let repeat_us =
                 timing.pressing(0).max_us * timing.config.mtu as u64 / self.spec.len.max(2 * timing.config.mtu as u64);
-            let rested_at = if self.is_worn(timing) { self.sent_at + repeat_us } else { Uptime(0) };
-            return Some(self.paced_until.max(rested_at));
+            return Some(if self.is_worn(timing) && self.tenure.is_none() {
+                self.sent_at + repeat_us
+            } else {
+                Uptime(0)
+            });
         }
         let turn_at = self.tenure.as_ref().filter(|_| self.is_ready).and_then(Tenure::due_at);
         self.refill_at.into_iter().chain(turn_at).min()
@@ -346,6 +382,7 @@ impl Stream {
             out.clear();
             return false;
         }
+        let has_symbols = before != *self.supply.owed();
         for (block, owed) in before {
             let sent = owed.saturating_sub(self.supply.owed().get(&block).copied().unwrap_or(0));
             match self.in_flight.back_mut() {
@@ -357,7 +394,7 @@ impl Stream {
         (self.sent_bytes, self.sent_at, self.refill_at) = (self.sent_bytes + out.len() as u64, now, Some(now));
         self.refill(cx, timing);
         let is_done = !self.is_owing();
-        self.tenure.iter_mut().for_each(|tenure| tenure.sent(out.len(), is_done));
+        self.tenure.iter_mut().for_each(|tenure| tenure.sent(if has_symbols { out.len() } else { 0 }, is_done));
         true
     }
 }

@@ -2,11 +2,14 @@
 
 use super::advert::is_pressing;
 use super::timers::Timers;
-use super::trickle::Trickle;
-use super::tuning::{LEISURE, MAX_STATEMENTS};
+use super::trickle::{Limits, Trickle};
+use super::tuning::{LEISURE, MAX_STATEMENTS, REPEATS};
 use crate::node::Counters;
 use crate::statement::{Kind, Statement};
 use crate::{Uptime, wire};
+
+/// Somebody counts as still asking for this many of the longest pauses between rounds, since most asks may be lost.
+const LULL_PAUSES: u64 = 8;
 
 #[derive(Default)]
 pub struct Statements {
@@ -33,6 +36,19 @@ struct Owed {
 }
 
 impl Owed {
+    /// Only the statement itself suppresses it, so its deadline matters to hidden askers alone. It may grow long,
+    /// unless this device is the source.
+    fn limits(&self, timers: &Timers) -> Limits {
+        Limits {
+            max_floor_us: if !timers.is_source {
+                timers.routine.max_floor_us
+            } else {
+                timers.limits(self.is_pressing).max_floor_us
+            },
+            ..timers.limits(self.is_pressing)
+        }
+    }
+
     /// Ends a round, and begins the next if it is to be sent unasked again.
     fn go_on(&mut self, now: Uptime, timers: &mut Timers) {
         (self.pushes, self.is_asked) = (self.pushes.saturating_sub(1), false);
@@ -52,6 +68,11 @@ impl Statements {
         }
     }
 
+    /// Whether some pieces of a statement have gone, and the rest have not.
+    pub fn is_sending(&self) -> bool {
+        self.sending.as_ref().is_some_and(|(_, next)| *next > 0)
+    }
+
     /// A neighbour lacked the statement at `as_of`. Whatever was sent after that may yet reach it.
     pub fn owe(
         &mut self,
@@ -67,6 +88,13 @@ impl Statements {
             // A heartbeat can wait until what is more pressing has been said.
             let patience = if statement.head().kind == Kind::Heartbeat { LEISURE } else { 1 };
             owed.is_asked = true;
+            // Losses come in runs, so an urgent answer is repeated where that takes next to no time.
+            if owed.is_pressing && timers.is_quiet {
+                let airtime_us =
+                    timers.timing.config.airtime_us(statement.pieces().iter().map(|piece| piece.len()).sum());
+                owed.pushes =
+                    owed.pushes.max((timers.timing.slot_us / 2 / airtime_us).min(x!(REP, REPEATS) as u64) as u8);
+            }
             owed.timer.prompt(now, |rounds| patience * timers.answer_backoff_us(rounds));
             self.refresh();
         }
@@ -115,7 +143,9 @@ impl Statements {
         });
         let owed = &mut self.owed[place];
         // The floor counts only while somebody keeps asking.
-        if owed.timer.due_at().is_none() && now.since(owed.asked_at) > 2 * timers.limits(owed.is_pressing).max_us {
+        if owed.timer.due_at().is_none()
+            && now.since(owed.asked_at) > LULL_PAUSES * timers.limits(owed.is_pressing).max_us
+        {
             owed.timer.reset(now);
         }
         owed.asked_at = now;
@@ -128,16 +158,18 @@ impl Statements {
             let place = if is_head { 0 } else { owed.overheard.max(1) };
             (is_head || owed.overheard > 0) && owed.statement.pieces().get(place).is_some_and(|own| own == piece)
         };
-        let Some(owed) = self.owed.iter_mut().find(is_next) else { return };
+        // Where the link is quiet, an urgent answer is given anyway, since the asker may be out of the neighbour's reach.
+        let is_suppressible = |owed: &&mut Owed| !(owed.is_pressing && timers.is_quiet && x!(QUIET, 1) > 0.0);
+        let Some(owed) = self.owed.iter_mut().find(is_next).filter(is_suppressible) else { return };
         owed.overheard = if is_head { 1 } else { owed.overheard + 1 };
         let left = owed.statement.pieces().len() - owed.overheard;
         // The rest is probably on its way.
-        if left > 0 && now < owed.timer.deadline(timers.limits(owed.is_pressing)) {
+        if left > 0 && now < owed.timer.deadline(owed.limits(timers)) {
             owed.timer.defer(now + 2 * timers.timing.slot_us);
             self.refresh();
         } else if left == 0 {
             owed.overheard = 0;
-            let (limits, was_due) = (timers.limits(owed.is_pressing), owed.timer.due_at().is_some());
+            let (limits, was_due) = (owed.limits(timers), owed.timer.due_at().is_some());
             if owed.is_asked {
                 owed.timer.suppress(now, limits);
             } else {
@@ -150,7 +182,7 @@ impl Statements {
         }
     }
 
-    /// Fills the frame with statements that are due: roots in order, then releases, then the heartbeat.
+    /// Fills the frame with statements that are due: roots in order, then releases as they fell due, then the heartbeat.
     pub fn write(
         &mut self,
         now: Uptime,
@@ -164,11 +196,14 @@ impl Statements {
             if self.sending.is_none() {
                 let order = |owed: &&mut Owed| {
                     let head = owed.statement.head();
-                    (head.kind, if head.kind == Kind::Root { head.version.0 } else { !head.version.0 })
+                    (
+                        head.kind,
+                        if head.kind == Kind::Root { Some(head.version.0) } else { owed.timer.due_at().map(|at| at.0) },
+                    )
                 };
                 let due = self.owed.iter_mut().filter(|owed| owed.is_pressing == pressing && owed.timer.is_due(now));
                 let Some(owed) = due.min_by_key(order) else { break };
-                owed.timer.fire(now, timers.limits(pressing));
+                owed.timer.fire(now, owed.limits(timers));
                 owed.aired_at = Some(now);
                 owed.go_on(now, timers);
                 self.sending = Some((owed.statement.clone(), 0));

@@ -3,88 +3,123 @@
 //! It *volunteers* when a request is open to all, sends a short probe under a fresh label, and goes on only for as long
 //! as askers keep choosing that label. Without progress nobody renews the lease, and the load falls.
 //!
-//! A request that chooses somebody else shows that a neighbour is listening to a sender which this device may not hear.
-//! So it keeps quiet, as a station does on overhearing 802.11's clear-to-send, and of two senders the higher label
-//! stops. Such requests can be forged. The silence that they command must therefore be earned, by genuine symbols.
+//! While the help of other senders meets the payload's floor, the holder is *covered*. It then does not volunteer, and it
+//! stops for lower labels. An asker may be out of their reach, though. So a covered holder still volunteers when it is
+//! *overdue*, and goes on if an asker *prefers* it, by naming it first.
 
-use super::leaves::LeafSet;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{LINE_NEIGHBOURS, PARTIAL_LABEL, PROBE_FRAMES, SILENCE_PER_AIRTIME, WINDOW_SLOTS};
+use super::tuning::{PARTIAL_LABEL, PROBE_FRAMES, WINDOW_SLOTS};
 use crate::Uptime;
-use crate::payload::{Branch, PayloadSpec, Tree};
-use crate::wire::{LABELS, Request};
+use crate::wire::{LABELS, Priority, Request};
 
-/// What has been verified of other senders' proofs is forgotten when it has this many nodes.
-const MAX_RIVAL_NODES: usize = 8192;
+/// A probe doubles up to this many times while nobody chooses or covers the sender. In a pair it starts at the second.
+const MOST_DOUBLINGS: u8 = 5;
+const PAIR_DOUBLINGS: u8 = 4;
+/// Each new sender that is heard puts off being overdue by this many full frames, so a crowd's probes stay rare.
+const PROBE_GAP_FRAMES: u64 = 150;
+/// That is limited to this long, or for a short urgent answer to this many times the link's patience.
+const LONGEST_COVER_US: u64 = 240_000_000;
+const URGENT_COVER_PATIENCES: u64 = 10;
+/// A partial holder probes this often before it believes that its asker hears the sender that it hears itself.
+const FORWARDER_PROBES: u8 = 3;
 
 pub struct Tenure {
     label: Option<u8>,
-    /// What it may send whatever the time: the rest of a probe.
+    /// What it may send whatever the time: the rest of a probe, or of a short answer.
     credit_bytes: u64,
     leased_until: Option<Uptime>,
+    preferred_until: Uptime,
+    covered_until: Uptime,
     timer: Trickle,
     /// Whether the timer was set while the stream could not have sent.
     is_early: bool,
     calls: Calls,
-    /// Until then a neighbour is listening to another sender.
+    /// The probes since it was last chosen or covered, and since it was last preferred.
+    unheeded: u8,
+    unpreferred: u8,
+    offer: Offer,
     yields_until: Uptime,
-    /// How much longer it will yield while it is wanted, and the most that this can be.
-    earned_silence_us: u64,
-    most_silence_us: u64,
-    /// Since when, and how many, verified bytes have come from lower labels while this device was sending.
-    better_senders: (Uptime, u64),
-    others_sent_bytes: u64,
-    /// The verified symbols of other senders.
-    rivals: Option<Box<(Tree, LeafSet)>>,
 }
 
-/// The open requests since this device last sent.
+/// What the next frame is, if no asker has chosen it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Offer {
+    None,
+    /// The first of a probe.
+    First,
+    /// Any of a probe that is overdue.
+    Overdue,
+}
+
+/// The requests that this device has left unanswered since it last volunteered or was chosen.
 #[derive(Default)]
 struct Calls {
     first_at: Uptime,
-    /// When they began, or were last met by others.
-    met_at: Uptime,
     last_at: Uptime,
-    /// How much more others must be seen to send before they count as met.
-    unmet_bytes: u64,
-    /// Whether any was for so little that it is answered whole.
-    has_short: bool,
+    /// When it is overdue, and the latest that this can be.
+    overdue_at: Uptime,
+    latest_at: Uptime,
+    /// One bit for each label that has been heard helping.
+    labels: u64,
+    /// The most that any asked for, of those that asked for so little that they are answered whole.
+    short_bytes: u64,
+    is_urgent: bool,
 }
 
-/// A liar may have been calling and posing as a sender long before a real asker came, so this floor does not grow.
+/// What a request means for one stream.
+pub struct Call<'a> {
+    pub request: &'a Request,
+    pub priority: Priority,
+    pub bytes: u64,
+    /// For how long the governor may keep its asker from asking again.
+    pub gap_us: u64,
+}
+
+/// A liar may call and pose as a sender long before a real asker comes, so this timer's deadline does not grow.
 fn limits(timers: &Timers) -> Limits {
     Limits { min_us: timers.timing.slot_us, max_floor_us: timers.pressing.floor_us, ..timers.pressing }
 }
 
+impl Calls {
+    fn new(now: Uptime, timers: &mut Timers) -> Self {
+        let patience_us = timers.timing.patience_us().min(LONGEST_COVER_US / 4);
+        let overdue_at = now + timers.rng.u64(patience_us..=2 * patience_us);
+        let latest_at = now + timers.rng.u64(LONGEST_COVER_US / 2..=LONGEST_COVER_US);
+        Self { first_at: now, last_at: now, overdue_at, latest_at, ..Self::default() }
+    }
+
+    fn is_overdue(&self, now: Uptime, timers: &Timers) -> bool {
+        let urgent_us = if timers.is_quiet {
+            timers.pressing.floor_us
+        } else {
+            URGENT_COVER_PATIENCES * timers.timing.patience_us()
+        };
+        now >= self.overdue_at.min(self.latest_at)
+            || (self.is_urgent && self.short_bytes > 0 && now.since(self.first_at) > urgent_us)
+    }
+}
+
 impl Tenure {
-    /// A device that got the payload by this link has seen its whole airtime verified.
-    pub fn new(now: Uptime, spec: &PayloadSpec, timers: &mut Timers) -> Self {
-        let airtime_us = timers.timing.config.airtime_us(spec.len as usize);
-        let most_silence_us = (SILENCE_PER_AIRTIME * airtime_us).min(timers.timing.longest_floor_us());
+    pub fn new(now: Uptime, timers: &mut Timers) -> Self {
         Self {
             label: None,
             credit_bytes: 0,
             leased_until: None,
+            preferred_until: now,
+            covered_until: now,
             timer: Trickle::new(now, &mut timers.rng),
             is_early: true,
-            calls: Calls { first_at: now, met_at: now, last_at: now, ..Calls::default() },
+            calls: Calls::new(now, timers),
+            unheeded: 0,
+            unpreferred: 0,
+            offer: Offer::None,
             yields_until: now,
-            earned_silence_us: if timers.is_source { 0 } else { most_silence_us },
-            most_silence_us,
-            better_senders: (now, 0),
-            others_sent_bytes: 0,
-            rivals: None,
         }
     }
 
     pub fn label(&self) -> Option<u8> {
         self.label
-    }
-
-    /// How much of the payload others have been seen to send.
-    pub fn others_sent_bytes(&self) -> u64 {
-        self.others_sent_bytes
     }
 
     pub fn has_credit(&self) -> bool {
@@ -95,120 +130,138 @@ impl Tenure {
         self.timer.due_at()
     }
 
+    pub fn offer(&self) -> Offer {
+        self.offer
+    }
+
+    pub fn is_preferred(&self, now: Uptime) -> bool {
+        now < self.preferred_until
+    }
+
+    /// Whether its askers seem to hear other senders as well as they hear this one.
+    pub fn is_passed_over(&self) -> bool {
+        self.unpreferred >= FORWARDER_PROBES
+    }
+
     pub fn is_chosen_by(&self, request: &Request) -> bool {
         self.label.is_some_and(|label| request.senders.contains(&label))
     }
 
-    /// Takes a request that chooses others.
+    /// Help comes in bursts, so it must be ahead of the floor by more than chance.
+    fn is_covered(&self, now: Uptime, timers: &Timers) -> bool {
+        self.covered_until > now + timers.timing.answer_us() / 2
+    }
+
+    /// Takes a request that chooses others. Its asker may hear this device too, and they may not, so it puts off
+    /// volunteering, as a station does on overhearing 802.11's clear-to-send.
     pub fn give_way(&mut self, now: Uptime, request: &Request, timers: &Timers) {
         let Some(&lowest) = request.senders.iter().min().filter(|lowest| **lowest < PARTIAL_LABEL) else { return };
-        // Stopping costs a sender more than the silence, since it must be chosen again.
-        let may_stop = self.label > Some(lowest)
-            && self.earned_silence_us >= self.most_silence_us.min(2 * timers.timing.round_us());
-        if self.earned_silence_us > 0 && (!self.has_credit() || may_stop) {
-            let quiet_us = (window_us(request, timers) / 2).max(2 * timers.timing.round_us());
-            self.stop(now + quiet_us);
-            if !self.calls.has_short {
-                self.timer.reset(now);
+        if self.calls.short_bytes == 0 {
+            self.timer.suppress(now, limits(timers));
+            if !self.has_credit() {
+                self.yields_until = now + 2 * timers.timing.round_us();
+            } else if x!(YIELDS, 0) > 0.0
+                && self.label > Some(lowest)
+                && (x!(YIELDS, 0) > 1.0 || !self.is_preferred(now))
+            {
+                (self.credit_bytes, self.leased_until, self.yields_until) =
+                    (0, None, now + 2 * timers.timing.round_us());
             }
         }
     }
 
     /// Takes a request that chooses this sender, or is open.
-    pub fn hear(&mut self, now: Uptime, request: &Request, asked_bytes: u64, timers: &mut Timers) {
-        let (timing, limits) = (timers.timing, limits(timers));
-        let (is_short, since_last_us) = (asked_bytes <= 2 * timing.short_bytes(), now.since(self.calls.last_at));
+    pub fn hear(&mut self, now: Uptime, call: &Call<'_>, timers: &mut Timers) {
+        let (timing, request) = (timers.timing, call.request);
         self.leased_until.take_if(|until| *until <= now);
-        // The floor counts only while somebody keeps calling. One who goes unanswered may call as seldom as its own floor.
-        let lull_us = 2 * limits.max_us + if self.calls.unmet_bytes > 0 { timers.pressing.max_floor_us } else { 0 };
-        if self.timer.due_at().is_none() && since_last_us > lull_us {
-            self.start_afresh(now);
+        // The deadline counts only while somebody keeps calling.
+        let lull_us = 2 * timers.pressing.max_us + timers.pressing.max_floor_us;
+        if self.timer.due_at().is_none() && now.since(self.calls.last_at) > lull_us {
+            self.start_afresh(now, timers);
         }
         self.calls.last_at = now;
-        if now < self.yields_until && self.earned_silence_us > 0 && !is_short {
-            self.earned_silence_us = self.earned_silence_us.saturating_sub(since_last_us.min(2 * limits.max_us));
-        } else if self.is_chosen_by(request) {
-            self.leased_until = self.leased_until.max(Some(now + window_us(request, timers)));
+        // In a pair nobody else needs the air, so a fade that takes the asker's requests does not end the lease.
+        let slots = if timers.others() <= 1 && x!(PLEASE, 1) > 0.0 {
+            WINDOW_SLOTS
+        } else {
+            request.window_slots.min(WINDOW_SLOTS)
+        };
+        let until =
+            now + (u64::from(slots) * timing.slot_us).max((x!(LGAP, 2) as u64 * call.gap_us).min(timing.patience_us()));
+        let is_chosen = self.is_chosen_by(request);
+        if is_chosen && request.senders.first() == self.label.as_ref() && x!(PREFER, 1) > 0.0 {
+            (self.preferred_until, self.unpreferred) = (self.preferred_until.max(until), 0);
+        } else if is_chosen && !self.is_preferred(now) {
+            self.unpreferred = FORWARDER_PROBES;
+        }
+        let is_covered = !self.is_preferred(now) && self.is_covered(now, timers);
+        if is_chosen && !is_covered {
+            self.leased_until = self.leased_until.max(Some(until));
             // A radio with a duty cycle may get no turn within a short lease.
             self.credit_bytes = self.credit_bytes.max(PROBE_FRAMES * timing.config.mtu as u64);
-            self.start_afresh(now);
+            self.start_afresh(now, timers);
         } else if !self.has_credit() {
-            // Others must fill a third of the link, or give all that was asked.
-            let enough_bytes = timing.config.bytes_in(self.timer.floor_us(limits).min(2 * limits.max_us) / 3);
-            self.calls.unmet_bytes = self.calls.unmet_bytes.max(enough_bytes.min(asked_bytes / 2));
-            self.calls.has_short |= is_short;
-            self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+            let is_short = call.bytes <= 2 * timing.short_bytes();
+            self.calls.short_bytes = self.calls.short_bytes.max(if is_short { call.bytes } else { 0 });
+            self.calls.is_urgent |= call.priority == Priority::Urgent;
+            let is_overdue =
+                call.priority > Priority::Carried && self.calls.is_overdue(now, timers) && x!(OVERDUE, 1) > 0.0;
+            let is_yielding = now < self.yields_until
+                && !is_short
+                && now.since(self.calls.first_at) < x!(CTSMAX, 4) as u64 * timing.round_us();
+            if is_overdue || !(is_covered || is_yielding) {
+                self.offer = if is_overdue { Offer::Overdue } else { Offer::First };
+                self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+            }
         }
     }
 
-    fn start_afresh(&mut self, now: Uptime) {
+    fn start_afresh(&mut self, now: Uptime, timers: &mut Timers) {
         self.timer.reset(now);
-        self.calls = Calls { first_at: now, met_at: now, last_at: now, ..Calls::default() };
+        (self.calls, self.unheeded, self.offer) = (Calls::new(now, timers), 0, Offer::None);
     }
 
-    /// Somebody seems to be sending the payload. Only symbols that are genuine and new move the deadline, and even those
-    /// not for ever: the asker may be out of their reach.
-    pub fn overhear(
-        &mut self,
-        now: Uptime,
-        spec: &PayloadSpec,
-        label: Option<u8>,
-        branch: &Branch<'_>,
-        timers: &Timers,
-    ) {
-        let is_overdue = now.since(self.calls.first_at) > timers.longest_yield_us().max(self.most_silence_us)
-            && now.since(self.calls.last_at) <= 2 * timers.pressing.max_us;
-        let fresh_bytes = if is_overdue { 0 } else { self.verify(spec, branch) };
-        let earned_us = if fresh_bytes > 0 {
-            SILENCE_PER_AIRTIME * timers.timing.config.airtime_us(fresh_bytes as usize)
-        } else {
-            0
-        };
-        self.earned_silence_us = (self.earned_silence_us + earned_us).min(self.most_silence_us);
-        if self.has_credit() && label.is_some() && label < self.label {
-            self.count_better_senders(now, fresh_bytes, timers);
+    /// Somebody seems to be sending the payload under `label`. If the frame was genuine and new, `met_us` is for how long
+    /// it meets the floor. Help is remembered for `memory_us`.
+    pub fn overhear(&mut self, now: Uptime, label: Option<u8>, met_us: Option<u64>, memory_us: u64, timers: &Timers) {
+        let (timing, is_better) = (&timers.timing, label <= self.label);
+        if is_better || !self.has_credit() {
+            self.covered_until = (self.covered_until.max(now) + met_us.unwrap_or(0)).min(now + memory_us);
         }
-        self.others_sent_bytes += fresh_bytes;
-        if (1..=fresh_bytes).contains(&self.calls.unmet_bytes) {
+        let is_covered = self.is_covered(now, timers);
+        if is_covered
+            && is_better
+            && self.offer != Offer::Overdue
+            && (!self.is_preferred(now) || (label == self.label && x!(SAME, 0) > 0.0))
+        {
+            (self.credit_bytes, self.leased_until) = (0, None);
+        }
+        if self.calls.is_overdue(now, timers)
+            && self.offer == Offer::Overdue
+            && self.calls.short_bytes > 0
+            && self.calls.is_urgent
+        {
+            return;
+        }
+        if let (Some(label), Some(_)) = (label, met_us)
+            && self.calls.labels >> label & 1 == 0
+        {
+            let known =
+                if self.calls.labels.count_ones() < u32::from(PARTIAL_LABEL) / 2 { self.calls.labels } else { 0 };
+            self.calls.labels = known | 1 << label;
+            self.calls.overdue_at =
+                self.calls.overdue_at + x!(PGAP, PROBE_GAP_FRAMES) as u64 * timing.config.airtime_us(timing.config.mtu);
+        }
+        if self.calls.is_overdue(now, timers) {
+        } else if met_us > Some(0) && is_covered {
             self.timer.reset(now);
-            self.calls.met_at = now;
-        }
-        self.calls.unmet_bytes = self.calls.unmet_bytes.saturating_sub(fresh_bytes);
-        // A new sender has a round in which to meet the calls. Its proofs may end at a node that is yet to be heard.
-        if now < self.calls.met_at + timers.timing.round_us() {
+            self.unheeded = 0;
+        } else if now < self.calls.first_at + timing.round_us() {
+            // A new sender has a round in which to be chosen. Its proofs may end at a node that is yet to be heard.
             self.timer.skip(now, limits(timers));
-        } else if fresh_bytes > 0 {
+        } else if met_us.is_some() {
             self.timer.suppress(now, limits(timers));
         }
-    }
-
-    /// However many senders a liar chooses, one that hears lower labels fill a third of the link stops.
-    fn count_better_senders(&mut self, now: Uptime, fresh_bytes: u64, timers: &Timers) {
-        let (timing, (since, bytes)) = (&timers.timing, &mut self.better_senders);
-        if now.since(*since) > timing.round_us() {
-            (*since, *bytes) = (now, 0);
-        }
-        *bytes += fresh_bytes;
-        if *bytes > timing.config.bytes_in(timing.round_us() / 3) {
-            self.stop(now + 2 * timing.round_us());
-        }
-    }
-
-    fn stop(&mut self, until: Uptime) {
-        (self.credit_bytes, self.leased_until, self.yields_until) = (0, None, self.yields_until.max(until));
-    }
-
-    /// Returns how many of the branch's bytes are symbols that are genuine, and have not been heard before.
-    fn verify(&mut self, spec: &PayloadSpec, branch: &Branch<'_>) -> u64 {
-        let (tree, seen) = &mut **self.rivals.get_or_insert_with(|| (Tree::new(spec), LeafSet::default()).into());
-        if tree.trusted_nodes() > MAX_RIVAL_NODES {
-            *tree = Tree::new(spec);
-        }
-        let is_repeat = branch.has_symbols && seen.contains(branch.span.first);
-        if is_repeat || tree.verify(branch).is_err() || !branch.has_symbols {
-            return 0;
-        }
-        branch.span.at(0).filter(|leaf| seen.insert(*leaf)).count() as u64 * u64::from(spec.symbol_size)
     }
 
     /// Volunteers if it is time. The stream has been held back until `held_until`, and may have nothing ready yet.
@@ -217,29 +270,34 @@ impl Tenure {
         let Some(due_at) = self.timer.due_at() else { return };
         // Whatever held this device back may have held many, which must not all begin at once.
         if std::mem::replace(&mut self.is_early, !is_ready) || due_at < held_until {
-            // What a whole holder sends is new to everyone, so it goes first.
-            let is_reserve = is_forwarding && timers.others() > LINE_NEIGHBOURS;
-            let delay_us = if is_reserve { timers.timing.patience_us() / 2 } else { 0 };
+            let delay_us = if is_forwarding && timers.others() > 4 {
+                x!(RESERVE, 0) as u64 * timers.timing.patience_us() / 2
+            } else {
+                0
+            };
             self.timer.reset(now);
             self.timer.prompt(now, |rounds| delay_us + timers.answer_backoff_us(rounds));
         }
         if is_ready && self.timer.is_due(now) {
             self.timer.fire(now, limits(timers));
             self.label = Some(timers.draw_label(if is_forwarding { PARTIAL_LABEL..LABELS } else { 0..PARTIAL_LABEL }));
-            let probe_bytes = PROBE_FRAMES * timers.timing.config.mtu as u64;
-            self.credit_bytes = if self.calls.has_short { 3 * timers.timing.short_bytes() } else { probe_bytes };
-            self.calls =
-                Calls { first_at: now, met_at: self.calls.met_at, last_at: self.calls.last_at, ..Calls::default() };
+            // A payload that nobody chooses must still get its floor. The length is random, so that of two hidden
+            // senders one is heard alone at the end.
+            let doublings = self.unheeded.saturating_add(if timers.others() <= 1 { PAIR_DOUBLINGS } else { 0 });
+            let frames = timers.rng.u64(PROBE_FRAMES..=PROBE_FRAMES << doublings.min(x!(GROW, MOST_DOUBLINGS) as u8));
+            self.credit_bytes = (frames * timers.timing.config.mtu as u64).max(self.calls.short_bytes * 3 / 2);
+            (self.unheeded, self.unpreferred) = (self.unheeded.saturating_add(1), self.unpreferred.saturating_add(1));
+            self.calls = Calls { last_at: self.calls.last_at, ..Calls::new(now, timers) };
         }
     }
 
-    /// Credit that is left when all has been sent lapses, or holders that cannot hear each other would answer as one.
+    /// Takes the bytes of a frame of symbols, or zero for a frame of nodes. Credit that is left when all has been sent
+    /// lapses, or holders that cannot hear each other would answer as one.
     pub fn sent(&mut self, bytes: usize, is_done: bool) {
         self.credit_bytes = if is_done { 0 } else { self.credit_bytes.saturating_sub(bytes as u64) };
         self.leased_until.take_if(|_| is_done);
+        if self.offer == Offer::First || !self.has_credit() {
+            self.offer = Offer::None;
+        }
     }
-}
-
-fn window_us(request: &Request, timers: &Timers) -> u64 {
-    u64::from(request.window_slots.min(WINDOW_SLOTS)) * timers.timing.slot_us
 }

@@ -6,11 +6,13 @@ use fastrand::Rng;
 
 use super::group::{Group, backoff_us};
 use super::trickle::Limits;
-use super::tuning::{LONGEST_SILENCE_US, Timing};
+use super::tuning::Timing;
 use crate::Uptime;
 
 /// Backoffs double this many times.
 const MOST_DOUBLINGS: u8 = 3;
+/// Up to this many sources can all answer at will.
+const FEW_SOURCES: u32 = 4;
 
 pub struct Timers {
     pub timing: Timing,
@@ -20,6 +22,8 @@ pub struct Timers {
     equals: Group,
     /// Whether what the device knows and holds came by another link, so that its neighbours here may well lack it.
     pub is_source: bool,
+    /// Whether a shared link has room for answers that may not be needed. See the governor.
+    pub is_quiet: bool,
     /// For what somebody is waiting for, and for what can wait.
     pub pressing: Limits,
     pub routine: Limits,
@@ -35,6 +39,7 @@ impl Timers {
             group: Group::default(),
             equals: Group::default(),
             is_source: true,
+            is_quiet: false,
             pressing: timing.pressing(0),
             routine: timing.routine(0),
             labels_heard: 0,
@@ -86,9 +91,17 @@ impl Timers {
     /// The wait before an answer. Only those who can give it compete, so the one holder in a crowd need not wait long.
     /// It still allows for a few that have not been heard yet.
     pub fn answer_backoff_us(&mut self, rounds: u8) -> u64 {
-        let rivals =
-            if self.is_source { self.equals.others().max(self.others().isqrt().isqrt()) } else { self.others() };
-        self.backoff_among(rivals, rounds)
+        self.backoff_among(self.answerers(), rounds)
+    }
+
+    /// Whether this device has answers that few of its neighbours have.
+    pub fn is_lone_source(&self) -> bool {
+        self.is_source && self.answerers() <= FEW_SOURCES
+    }
+
+    /// How many neighbours may be able to give the answers that this device can.
+    fn answerers(&self) -> u32 {
+        if self.is_source { self.equals.others().max(self.others().isqrt().isqrt()) } else { self.others() }
     }
 
     /// Neighbours that cannot hear each other cannot count each other either, so rounds after the first add a binary
@@ -96,12 +109,6 @@ impl Timers {
     fn backoff_among(&mut self, rivals: u32, rounds: u8) -> u64 {
         let spread_us = ((1 << rounds.min(MOST_DOUBLINGS)) - 1) * self.timing.slot_us / 2;
         backoff_us(rivals, &self.timing, &mut self.rng) + self.rng.u64(..=spread_us.min(self.pressing.max_us / 4))
-    }
-
-    /// The longest that verified senders keep a holder from volunteering. Even if every neighbour is a holder, their
-    /// probes then take a small share of the link.
-    pub fn longest_yield_us(&self) -> u64 {
-        (u64::from(self.others() + 1) * self.timing.round_us() / 2).min(LONGEST_SILENCE_US / 2)
     }
 
     /// A label that is not in use, if there is one.

@@ -21,6 +21,8 @@ pub struct Limits {
     /// The first and the longest pause between rounds.
     pub min_us: u64,
     pub max_us: u64,
+    /// The pause stays at the first for this many rounds.
+    pub quick_rounds: u8,
     /// The first and the longest floor.
     pub floor_us: u64,
     pub max_floor_us: u64,
@@ -129,8 +131,12 @@ impl Trickle {
 
     fn end_round(&mut self, now: Uptime, limits: Limits) {
         self.due_at = None;
-        self.paused_until =
-            now + doubled(limits.min_us, self.rounds.saturating_sub(1) / ROUNDS_PER_DOUBLING, limits.max_us);
+        self.paused_until = now
+            + doubled(
+                limits.min_us,
+                self.rounds.saturating_sub(limits.quick_rounds) / ROUNDS_PER_DOUBLING,
+                limits.max_us,
+            );
     }
 }
 
@@ -140,7 +146,7 @@ mod tests {
 
     use super::*;
 
-    const LIMITS: Limits = Limits { min_us: 30, max_us: 250, floor_us: 400, max_floor_us: 3000 };
+    const LIMITS: Limits = Limits { min_us: 30, max_us: 250, quick_rounds: 1, floor_us: 400, max_floor_us: 3000 };
     const BACKOFF_US: u64 = 100;
 
     /// Runs a timer whose owner always has a reason to send, while a liar suppresses it whenever `lies` says.

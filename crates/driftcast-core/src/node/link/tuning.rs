@@ -16,21 +16,24 @@ const BEACON_AIRTIMES: u64 = 100;
 /// The adverts of a device that is alone take one part in this many of the airtime.
 const LONE_AIRTIMES: u64 = 210;
 /// A typical advert with its requests.
-const REPORT_BYTES: usize = 64;
+pub const REPORT_BYTES: usize = 64;
 /// After this many beacons without a frame a device is alone, and a request that is not repeated has lapsed.
 const PATIENCE_BEACONS: u64 = 16;
-/// The first floor is this many times the airtime of a report from each neighbour.
-const FLOOR_AIRTIMES: u64 = 2;
+/// The first floor is this many times the airtime of a report from each neighbour, of whom it believes in this many.
+const FLOOR_AIRTIMES: u64 = 16;
+const MOST_BELIEVED: u32 = 128;
 /// No floor is longer than this many beacons, or than [`LONGEST_SILENCE_US`].
 const LONGEST_FLOOR_BEACONS: u64 = 256;
 /// The first floor of something that somebody is waiting for is at most this, and doubles twice.
-const PRESSING_FLOOR_US: u64 = 10_000_000;
+const PRESSING_FLOOR_US: u64 = 30_000_000;
 /// A fifth of the ten minutes in which the latest version is promised. An idle wire also speaks this often.
 pub const LONGEST_SILENCE_US: u64 = 120_000_000;
 /// A device that is being ignored tries at least this often, if the link can carry that.
 const LONGEST_RETRY_US: u64 = 2_000_000;
-/// A slow wire keeps that pace for this many unanswered reports, which outlasts a long burst of loss.
+/// A device keeps its first pace for this many unanswered tries, which outlasts a long burst of loss.
 pub const QUICK_RETRIES: u8 = 48;
+/// In a pair, tries come as soon as they take no more than one part in this many of the air.
+const PAIR_AIRTIMES: u64 = 10;
 /// An answer takes a slot, and the question up to one; the third is for jitter.
 const ANSWER_SLOTS: u64 = 3;
 /// How often an advert or an urgent statement is repeated after the last reason for it.
@@ -43,8 +46,6 @@ pub const BACKOFF_SLOTS: f64 = 1.4;
 pub const LONGEST_BACKOFF_US: u64 = 1_000_000;
 /// What nobody is waiting for takes this many times the backoff, so that it is seldom said twice.
 pub const LEISURE: u64 = 8;
-/// Timers run up to this many times slower while the air is full of reports and statements.
-const MOST_STRETCH: u64 = 3;
 
 /// A device draws a new nonce this often, so that a listener cannot know it again at another place.
 pub const NONCE_US: u64 = 60_000_000;
@@ -65,12 +66,10 @@ pub const WINDOW_GAIN: u64 = 4;
 pub const FULL_SHARE: f64 = 0.7;
 /// One that gets less than this share of what they send takes them to be colliding, and calls for no more.
 pub const CLEAN_SHARE: f64 = 0.6;
-/// A holder keeps quiet for another sender for up to this many times the airtime that it has verified of others.
-pub const SILENCE_PER_AIRTIME: u64 = 3;
+/// A stream leaves the air to a better one for this many times the airtime that the other has just used.
+pub const DEFERRED_AIRTIMES: u64 = 4;
 /// A device sends while it is receiving only if it has at most this many neighbours, as in a line.
 pub const LINE_NEIGHBOURS: u32 = 4;
-/// A device that is receiving leaves at most this many turns to others after each frame of symbols.
-pub const YIELDED_TURNS: u32 = 24;
 /// A wire's peer that has sent this many more useless frames than useful ones is told to stop forwarding.
 pub const PRUNE_FRAMES: u32 = 16;
 /// Labels from here up are for senders that have only part of a payload. Askers prefer lower ones.
@@ -78,6 +77,8 @@ pub const PARTIAL_LABEL: u8 = 48;
 
 /// One request covers about this much, which is also the most that it can set flowing.
 pub const REQUEST_BYTES: usize = 4_000_000;
+/// On a shared link the lease limits what flows, and askers that want the same blocks share more of it.
+pub const SHARED_REQUEST_BYTES: usize = 9_000_000;
 /// On a radio whose turnaround is measured, a request is taken to be this many round trips old. It has waited in the
 /// asker's modem for the sender's burst to end, and asks again for all that came meanwhile.
 pub const REQUEST_ROUND_TRIPS: u64 = 3;
@@ -101,7 +102,9 @@ pub mod weight {
     pub const TAKEN: f64 = 1.0;
     pub const CARRIED: f64 = 0.01;
     /// The factor for the one stream that should finish first.
-    pub const FIRST: f64 = 32.0;
+    pub const FIRST: f64 = 16.0;
+    /// The factor for any other urgent stream beside it, so that wear never puts one behind what is ordinary for long.
+    pub const URGENT_BESIDE_FIRST: f64 = 4.0;
 }
 
 /// One link's timers, in microseconds.
@@ -134,9 +137,10 @@ impl Timing {
         self.beacon_us.max(LONE_AIRTIMES * self.config.airtime_us(len))
     }
 
-    /// On the slowest links backoffs are too long already to be stretched.
-    pub fn most_stretch(&self) -> u64 {
-        (MOST_STRETCH * LONGEST_BACKOFF_US / (2 * self.slot_us)).clamp(1, MOST_STRETCH)
+    /// For how long the help of other senders can stand in for this device's own. A worn payload comes in bursts, taking
+    /// turns with others, and the memory must outlast the gaps between them.
+    pub fn help_memory_us(&self, is_worn: bool) -> u64 {
+        if is_worn { self.patience_us() } else { 2 * self.round_us() }
     }
 
     pub fn round_us(&self) -> u64 {
@@ -166,10 +170,15 @@ impl Timing {
 
     /// The timer of something that somebody is waiting for. Its first floor is one that `others` devices could all keep.
     pub fn pressing(&self, others: u32) -> Limits {
-        let max_us = (2 * self.beacon_us).min(self.longest_retry_us());
-        let floor_us = max_us.max(FLOOR_AIRTIMES * u64::from(others) * self.config.airtime_us(REPORT_BYTES));
-        let floor_us = floor_us.min(PRESSING_FLOOR_US);
-        Limits { min_us: self.answer_us(), max_us, floor_us, max_floor_us: 4 * floor_us }
+        let (max_us, report_us) =
+            ((2 * self.beacon_us).min(self.longest_retry_us()), self.config.airtime_us(REPORT_BYTES));
+        let floor_us = max_us
+            .max(x!(FA, FLOOR_AIRTIMES) as u64 * u64::from(others.min(MOST_BELIEVED)) * report_us)
+            .min(PRESSING_FLOOR_US);
+        let is_pair = others <= 1 && self.round_trip_us == 0;
+        let min_us =
+            if is_pair { (PAIR_AIRTIMES * report_us).clamp(self.slot_us, self.answer_us()) } else { self.answer_us() };
+        Limits { min_us, max_us, quick_rounds: x!(QUICK, QUICK_RETRIES) as u8, floor_us, max_floor_us: 4 * floor_us }
     }
 
     /// The timer of something that can wait.
@@ -177,6 +186,6 @@ impl Timing {
         let max_floor_us = self.longest_floor_us();
         let max_us = self.patience_us().min(max_floor_us / 4).max(self.answer_us());
         let floor_us = (u64::from(others) * self.beacon_us).clamp(max_us.min(max_floor_us), max_floor_us);
-        Limits { min_us: self.answer_us(), max_us, floor_us, max_floor_us }
+        Limits { min_us: self.answer_us(), max_us, quick_rounds: 1, floor_us, max_floor_us }
     }
 }

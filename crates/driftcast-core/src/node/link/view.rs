@@ -30,10 +30,7 @@ pub struct Effects<'a> {
 
 /// One call of a two-way link.
 pub struct Context<'a> {
-    /// The time by the link's own clock, which all of its timers use.
     pub now: Uptime,
-    /// The real time, for measuring rates.
-    pub real_now: Uptime,
     pub view: View<'a>,
     pub effects: Effects<'a>,
     pub allowance: Allowance,
