@@ -11,7 +11,7 @@ mod report;
 pub(crate) mod retry;
 mod risk;
 mod sentry;
-mod sys;
+pub(crate) mod sys;
 mod wait;
 
 use std::sync::Arc;

@@ -2,6 +2,7 @@
 
 #![allow(unsafe_code)]
 
+use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 /// Whether the allocator is ours to steer. It is not in a program that embeds the daemon.
@@ -31,6 +32,14 @@ pub fn wall_clock_is_synchronised() -> bool {
 
 fn is_synchronised(timex: &libc::timex) -> bool {
     timex.maxerror < UNKNOWN_ERROR_US
+}
+
+/// Whether the interface has yet to send some of what a datagram socket was given. Sockets call this request `SIOCOUTQ`.
+pub fn has_unsent(socket: BorrowedFd<'_>) -> bool {
+    let mut bytes: libc::c_int = 0;
+    // SAFETY: the request writes one `int`, and the descriptor is open while it is borrowed.
+    unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) };
+    bytes > 0
 }
 
 /// Left alone, glibc raises its threshold for mapping blocks to the size of the largest one freed,

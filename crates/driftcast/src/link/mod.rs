@@ -9,7 +9,6 @@ mod budget;
 pub mod control;
 pub mod cookie;
 mod datagram;
-mod drain;
 pub mod kiss;
 mod line;
 mod multicast;

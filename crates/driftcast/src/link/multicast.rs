@@ -1,4 +1,7 @@
 //! A multicast group on one interface: the stand-in for a radio that everyone in range hears.
+//!
+//! The node measures the radio by how long each frame takes to leave, so it is handed one frame at a time. The kernel
+//! counts a frame against its socket until the interface has sent it.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
@@ -10,15 +13,17 @@ use rustix::net::{netdevice, sockopt};
 use socket2::{InterfaceIndexOrAddress, Socket};
 
 use super::datagram::{self, DatagramSocket, Route};
-use super::drain::Drain;
 use super::options::MAX_MTU;
 use super::{Direction, Inbox, Transport, Wiring, at_start};
+use crate::daemon::sys;
 
 /// Lets the routing table choose.
 const ANY_INTERFACE: u32 = 0;
-/// The socket takes a frame only while less than this waits for the radio, or less than one full frame. The kernel
-/// counts a frame against its socket until the driver has sent it.
+/// Where frames are shorter than this, as many may wait as fill it, so that the radio is not idle while the thread wakes.
 const QUEUE_US: u64 = 2_000;
+/// A frame that is too short to fill the socket is looked for whenever its wait has grown by one part in this many.
+const LOOK_PARTS: u64 = 16;
+const LEAST_LOOK_US: u64 = 200;
 /// An IPv4 group is reported once it has been silent for this long.
 const DEAF_AFTER_US: u64 = 5_000_000;
 /// A neighbour that was heard shows for this long that IPv4 works where the device is.
@@ -41,9 +46,16 @@ struct Joined {
     /// it tells its own frames from theirs. `None` while the interface can only hear.
     sender: Option<(DatagramSocket, Route)>,
     link: LinkId,
-    drain: Drain,
+    leaving: Option<Leaving>,
     /// From when silence is a reason to doubt the link.
     doubted_from: Uptime,
+}
+
+/// The last frame, while it holds the next one back.
+struct Leaving {
+    sent_at: Uptime,
+    /// When to ask the kernel again. `None` while the socket is full, since the kernel then says when it has room.
+    look_at: Option<Uptime>,
 }
 
 impl Multicast {
@@ -88,7 +100,7 @@ impl Multicast {
 
     fn sender(&self, interface_index: u32, rate_bps: u64) -> io::Result<(DatagramSocket, Route)> {
         let socket = datagram::unbound(self.group)?;
-        socket.set_send_buffer_size((rate_bps / 8 * QUEUE_US / 1_000_000) as usize)?;
+        socket.set_send_buffer_size(queue_bytes(rate_bps))?;
         let any = Ipv4Addr::UNSPECIFIED;
         match self.group {
             SocketAddr::V4(_) => sockopt::set_ip_multicast_if_with_ifindex(&socket, &any, &any, interface_index)?,
@@ -121,8 +133,8 @@ impl Multicast {
         let kind = if route.is_some() { LinkKind::Shared } else { LinkKind::ReceiveOnly };
         let (mtu, frame_overhead) = (route.map_or(MAX_MTU, |route| route.mtu), datagram::overhead_bytes(self.group));
         let link = wiring.open(LinkConfig { kind, rate_bps: u64::MAX, mtu, frame_overhead });
-        let (drain, doubted_from) = (Drain::default(), wiring.now.uptime + DEAF_AFTER_US);
-        self.joined = Some(Joined { interface_index, listener, sender, link, drain, doubted_from });
+        let doubted_from = wiring.now.uptime + DEAF_AFTER_US;
+        self.joined = Some(Joined { interface_index, listener, sender, link, leaving: None, doubted_from });
         outcome
     }
 
@@ -141,12 +153,24 @@ impl Multicast {
         Ok(())
     }
 
-    fn note_room(&mut self, wiring: &mut Wiring) {
-        if let Some(Joined { sender: Some((sender, _)), drain, link, .. }) = &mut self.joined
-            && let Some(path) = drain.note(wiring.now.uptime, !sender.has_room(), wiring.spec().rate_bps)
-        {
-            wiring.measure(*link, path);
+    /// Sees whether the last frame has left.
+    fn look(&mut self, wiring: &mut Wiring) {
+        let Some(Joined { sender: Some((sender, _)), leaving, link, .. }) = &mut self.joined else { return };
+        let Some(Leaving { sent_at, look_at }) = leaving else { return };
+        let (now, spec) = (wiring.now.uptime, wiring.spec());
+        let is_two_way = spec.direction == Direction::Both;
+        if !sender.has_room() {
+            *look_at = None;
+        } else if is_two_way && queue_bytes(spec.rate_bps) < spec.mtu && sys::has_unsent(sender.descriptor()) {
+            *look_at = Some(now + (now.since(*sent_at) / LOOK_PARTS).max(LEAST_LOOK_US));
+        } else {
+            *leaving = None;
+            wiring.note_left(*link);
         }
+    }
+
+    fn leaving(&self) -> Option<&Leaving> {
+        self.joined.as_ref()?.leaving.as_ref()
     }
 
     fn leave(&mut self, wiring: &mut Wiring) {
@@ -154,6 +178,10 @@ impl Multicast {
             wiring.close(joined.link);
         }
     }
+}
+
+fn queue_bytes(rate_bps: u64) -> usize {
+    (rate_bps / 8 * QUEUE_US / 1_000_000) as usize
 }
 
 impl Transport for Multicast {
@@ -186,12 +214,16 @@ impl Transport for Multicast {
     }
 
     fn blocker(&self) -> Option<BorrowedFd<'_>> {
-        let joined = self.joined.as_ref().filter(|joined| joined.drain.is_full())?;
-        joined.sender.as_ref().map(|(sender, _)| sender.descriptor())
+        self.leaving().filter(|leaving| leaving.look_at.is_none())?;
+        self.joined.as_ref()?.sender.as_ref().map(|(sender, _)| sender.descriptor())
+    }
+
+    fn ready_at(&self, _link: LinkId) -> Option<Uptime> {
+        self.leaving().is_none().then_some(Uptime(0))
     }
 
     fn send(&mut self, wiring: &mut Wiring, _to: LinkId, frame: &[u8], traffic: Traffic) {
-        let Some(Joined { sender: Some((sender, _)), drain, .. }) = &mut self.joined else { return };
+        let Some(Joined { sender: Some((sender, _)), leaving, .. }) = &mut self.joined else { return };
         let wire_bytes = frame.len() + datagram::overhead_bytes(self.group);
         if !wiring.charge(wire_bytes, traffic) {
             return;
@@ -200,13 +232,15 @@ impl Transport for Multicast {
             wiring.count_send_error(&error);
             self.needs_check = true;
         }
-        drain.count(wire_bytes);
-        self.note_room(wiring);
+        *leaving = Some(Leaving { sent_at: wiring.now.uptime, look_at: None });
+        self.look(wiring);
+    }
+
+    fn wake_at(&self) -> Option<Uptime> {
+        self.leaving()?.look_at
     }
 
     fn wake(&mut self, wiring: &mut Wiring) {
-        if self.blocker().is_some() {
-            self.note_room(wiring);
-        }
+        self.look(wiring);
     }
 }

@@ -158,6 +158,15 @@ impl Wiring<'_> {
         self.stir(link);
     }
 
+    /// Tells the node that a shared link's last frame has left. The node times the radio by its polls, so this one
+    /// does not wait for the link's rate, and takes no frame.
+    pub fn note_left(&mut self, link: LinkId) {
+        self.node.allow(link, Allowance { ordinary_bytes: 0, urgent_bytes: 0 });
+        self.node.poll_frame(self.now, link, &mut Vec::new());
+        self.node.allow(link, self.meter().map_or(Allowance::UNLIMITED, Meter::allowance));
+        self.stir(link);
+    }
+
     pub fn deliver(&mut self, from: LinkId, frame: &[u8]) -> Traffic {
         if self.accounts.spec.direction == Direction::Send {
             return Traffic::Ordinary;

@@ -3,6 +3,9 @@
 //! A driver polls only when the last frame has left, so each poll shows how long that frame took. The quickest frames
 //! show the rate, as in BBR, since a wait for the air or a duty cycle only ever adds time. Contention shows as frames
 //! that take longer than the quickest of their kind, as in LEDBAT (RFC 6817), while a duty cycle delays them all alike.
+//!
+//! A frame that seems to leave sooner than it could have has gone into a hidden queue, or through a token bucket. Only a
+//! bucket holds a whole train of frames back, and then trains show the rate instead of single frames.
 
 use super::LinkConfig;
 use crate::Uptime;
@@ -13,12 +16,19 @@ const MEMORY_US: u64 = 300_000_000;
 const SLOW_FRAMES: u32 = 4;
 /// Until the rate has been shown, it is taken to be as low as one part in this many of what was configured.
 const MOST_DOUBT: u64 = 4;
-/// The rate at which frames arrive is measured over this many full ones.
+/// A train is as long as this many full frames.
 const TRAIN_FRAMES: usize = 8;
 /// Contention is judged by this many frames.
 const SAMPLES: usize = 8;
 /// Ordinary loss hides up to this share of the frames that another waits for.
 const USUAL_LOSS: f64 = 0.25;
+/// Hearing all but this share of what it waits for does not make a device deaf, and it is never deafer than the second.
+const ANY_LOSS: f64 = 0.1;
+const MOST_DEAFNESS: f64 = 4.0;
+/// A host that was paused has not waited for the air, so no turn counts as more than this many frames.
+const MOST_TURNS: f64 = 16.0;
+/// A driver may wake this late, so it cannot time frames that are shorter.
+const GRANULARITY_US: u64 = 3_000;
 
 pub struct Radio {
     config: LinkConfig,
@@ -30,8 +40,8 @@ pub struct Radio {
     period: u64,
     /// For this period and the one before.
     evidence: [Evidence; 2],
-    /// When the present train of arriving frames began, and the bytes since then.
-    train: (Uptime, usize),
+    arriving: Train,
+    leaving: Train,
     /// How long frames took beyond their airtime: those that closely followed a short and a long one, and lone ones.
     following: [Waits; 2],
     lone: Waits,
@@ -50,10 +60,33 @@ struct Pending {
 #[derive(Clone, Copy, Default)]
 struct Evidence {
     sent_bps: u64,
+    sent_train_bps: u64,
     heard_bps: u64,
     long_frames: u32,
-    /// Whether a frame seemed to leave sooner than it could have, so that the radio hides its queue.
-    is_blind: bool,
+    /// Whether a frame seemed to leave sooner than it could have.
+    has_instant_frame: bool,
+    /// Whether the radio held this device's frames for most of a train.
+    has_held_train: bool,
+}
+
+/// Consecutive frames in one direction, and the time for which the radio held them.
+#[derive(Default)]
+struct Train {
+    since: Uptime,
+    bytes: usize,
+    held_us: u64,
+}
+
+impl Train {
+    /// If the frame completes the train, returns its rate and whether it was held for most of the time.
+    fn add(&mut self, now: Uptime, len: usize, held_us: u64, config: &LinkConfig) -> Option<(u64, bool)> {
+        self.bytes += len + config.frame_overhead;
+        self.held_us += held_us;
+        (self.bytes >= TRAIN_FRAMES * config.mtu).then(|| {
+            let Self { since, bytes, held_us } = std::mem::replace(self, Self { since: now, ..Self::default() });
+            (rate_bps(bytes, now.since(since)), 4 * held_us > 3 * now.since(since))
+        })
+    }
 }
 
 /// The latest few waits of one kind of frame, with the least and the mean of them.
@@ -77,8 +110,9 @@ impl Waits {
 
 impl Radio {
     pub fn new(config: LinkConfig) -> Self {
-        let (told_bps, pending, last, period, evidence, train, following, lone, waited) = Default::default();
-        Self { config, told_bps, pending, last, period, evidence, train, following, lone, waited }
+        let (told_bps, pending, last, period, evidence, arriving, leaving, following, lone, waited) =
+            Default::default();
+        Self { config, told_bps, pending, last, period, evidence, arriving, leaving, following, lone, waited }
     }
 
     /// A rate that the driver has measured takes the place of the one measured here.
@@ -97,12 +131,9 @@ impl Radio {
 
     pub fn heard(&mut self, now: Uptime, len: usize, airtime_us: u64) {
         self.pending.iter_mut().for_each(|pending| pending.heard_us += airtime_us);
-        let (since, bytes) = (self.train.0, self.train.1 + len + self.config.frame_overhead);
-        self.train.1 = bytes;
-        if bytes >= TRAIN_FRAMES * self.config.mtu {
+        if let Some((heard_bps, _)) = self.arriving.add(now, len, 0, &self.config) {
             let evidence = self.evidence(now);
-            evidence.heard_bps = evidence.heard_bps.max(rate_bps(bytes, now.since(since)));
-            self.train = (now, 0);
+            evidence.heard_bps = evidence.heard_bps.max(heard_bps);
         }
     }
 
@@ -111,16 +142,17 @@ impl Radio {
     pub fn polled(&mut self, now: Uptime) -> Option<f64> {
         let Pending { sent_at, len, heard_us } = self.pending.take()?;
         let (took_us, is_long) = (now.since(sent_at), 2 * len > self.config.mtu);
-        let (sent_bps, is_instant) =
-            (rate_bps(len + self.config.frame_overhead, took_us), 4 * took_us < 3 * self.config.airtime_us(len));
-        let evidence = self.evidence(now);
-        evidence.sent_bps = evidence.sent_bps.max(sent_bps);
-        evidence.long_frames += u32::from(is_long);
-        evidence.is_blind |= is_instant;
+        let is_instant = 4 * took_us < 3 * self.config.airtime_us(len);
+        self.count_sent(now, len, took_us, is_long, is_instant);
+        let last = self.last.replace((now, is_long));
+        // A driver that knows the rate keeps a frame in hand, so its polls do not show when a frame has left.
+        if is_instant || self.told_bps.is_some() {
+            return Some(0.0);
+        }
 
         let at_rate = self.at(self.rate_bps());
         let wait_us = took_us.saturating_sub(at_rate.airtime_us(len));
-        let excess_us = match self.last.replace((now, is_long)) {
+        let excess_us = match last {
             // A duty cycle counts from the frame before, and its pause depends on that frame's length.
             Some((left_at, was_long)) if sent_at.since(left_at) < 2 * took_us => {
                 self.following[usize::from(was_long)].add(wait_us + sent_at.since(left_at)).min(wait_us)
@@ -132,7 +164,20 @@ impl Radio {
         self.waited =
             (kept(self.waited.0) + excess_us as f64, kept(self.waited.1) + heard_us.min(2 * excess_us) as f64);
         let unheard_us = excess_us as f64 - heard_us as f64 / (1.0 - USUAL_LOSS);
-        Some(unheard_us.max(0.0) / at_rate.airtime_us(self.config.mtu) as f64)
+        Some(unheard_us.max(0.0) / frame_us(&at_rate))
+    }
+
+    fn count_sent(&mut self, now: Uptime, len: usize, took_us: u64, is_long: bool, is_instant: bool) {
+        let may_be_on_time = took_us <= GRANULARITY_US && self.config.airtime_us(self.config.mtu) <= GRANULARITY_US;
+        let sent_bps =
+            if may_be_on_time { self.config.rate_bps } else { rate_bps(len + self.config.frame_overhead, took_us) };
+        let (train_bps, is_held) = self.leaving.add(now, len, took_us, &self.config).unwrap_or_default();
+        let evidence = self.evidence(now);
+        evidence.sent_bps = evidence.sent_bps.max(sent_bps);
+        evidence.sent_train_bps = evidence.sent_train_bps.max(train_bps);
+        evidence.long_frames += u32::from(is_long);
+        evidence.has_instant_frame |= is_instant;
+        evidence.has_held_train |= is_held;
     }
 
     fn evidence(&mut self, now: Uptime) -> &mut Evidence {
@@ -149,13 +194,19 @@ impl Radio {
 
     /// The highest rate that the link has been seen to have.
     fn shown_bps(&self) -> u64 {
-        let best = |it: &Evidence| if it.is_blind { it.heard_bps } else { it.heard_bps.max(it.sent_bps) };
+        let best = |it: &Evidence| match (it.has_instant_frame, it.has_held_train) {
+            (false, _) => it.heard_bps.max(it.sent_bps),
+            (true, true) => it.heard_bps.max(it.sent_train_bps),
+            (true, false) => it.heard_bps,
+        };
         best(&self.evidence[0]).max(best(&self.evidence[1]))
     }
 
     /// Whether the radio hides its queue, and so may be dropping frames from it.
     pub fn is_blind(&self) -> bool {
-        self.told_bps.is_none() && self.evidence.iter().any(|evidence| evidence.is_blind)
+        self.told_bps.is_none()
+            && self.evidence.iter().any(|evidence| evidence.has_instant_frame)
+            && !self.evidence.iter().any(|evidence| evidence.has_held_train)
     }
 
     /// The rate that has been measured, if it is the driver's or is plainly below the configured one.
@@ -170,25 +221,94 @@ impl Radio {
 
     /// How much airtime the link carries for each part that this device hears, judged by what it hears while it waits.
     pub fn deafness(&self) -> f64 {
-        let prior_us = 4.0 * self.config.airtime_us(self.config.mtu) as f64;
-        ((self.waited.0 + prior_us) / (self.waited.1 + prior_us) * x!(DK, 0.9)).clamp(1.0, x!(DEAF, 4))
+        let prior_us = 4.0 * frame_us(&self.config);
+        ((self.waited.0 + prior_us) / (self.waited.1 + prior_us) * (1.0 - ANY_LOSS)).clamp(1.0, MOST_DEAFNESS)
     }
 
     /// How long this device would itself need to send `len` bytes, with its waits for the air.
     pub fn turn_us(&self, len: usize) -> u64 {
         let doubted_bps = || self.shown_bps().max(self.config.rate_bps / MOST_DOUBT);
         let at_rate = self.at(self.measured_bps().unwrap_or_else(doubted_bps));
-        let full_us = at_rate.airtime_us(self.config.mtu) as f64;
+        let full_us = frame_us(&at_rate);
         let streaming = (full_us + self.following[1].mean_us as f64) / (full_us + self.following[1].least_us as f64);
-        let lone = if self.told_bps.is_some() { 0.0 } else { self.lone.mean_us as f64 / full_us };
-        (at_rate.airtime_us(len) as f64 * if x!(CONT, 1) > 0.0 { streaming.max(lone).min(MOST_TURNS) } else { 1.0 })
-            as u64
+        let lone = self.lone.mean_us as f64 / full_us;
+        (at_rate.airtime_us(len) as f64 * streaming.max(lone).min(MOST_TURNS)) as u64
     }
 }
 
-/// A host that was paused has not waited for the air, so no turn counts as more than this many frames.
-const MOST_TURNS: f64 = 16.0;
+/// The unit in which waits are counted: a full frame, if a driver can time one.
+fn frame_us(config: &LinkConfig) -> f64 {
+    config.airtime_us(config.mtu).max(GRANULARITY_US) as f64
+}
 
 fn rate_bps(bytes: usize, took_us: u64) -> u64 {
     bytes as u64 * 8_000_000 / took_us.max(1)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::node::LinkKind;
+
+    const MTU: usize = 1_400;
+
+    fn config(rate_bps: u64) -> LinkConfig {
+        LinkConfig { kind: LinkKind::Shared, rate_bps, mtu: MTU, frame_overhead: 48 }
+    }
+
+    /// Sends full frames, each after a gap and taking a time, in microseconds. Returns the most that one waited unheard.
+    fn send(radio: &mut Radio, frames: impl Iterator<Item = (u64, u64)>) -> f64 {
+        let mut now = Uptime(1_000_000);
+        let unheard = frames.map(|(gap_us, took_us)| {
+            radio.sent(now + gap_us, MTU);
+            now = now + gap_us + took_us;
+            radio.polled(now).unwrap()
+        });
+        unheard.fold(0.0, f64::max)
+    }
+
+    #[test]
+    fn a_driver_that_wakes_late_on_a_fast_link_finds_it_neither_slow_nor_colliding() {
+        for rate_bps in [6_000_000, 54_000_000, 1_000_000_000] {
+            let (mut radio, airtime_us) = (Radio::new(config(rate_bps)), config(rate_bps).airtime_us(MTU));
+            let late_us = [1_000, 1_000, 2_900, 1_000, 1_500].into_iter().cycle().take(50);
+            let unheard = send(&mut radio, late_us.map(|late_us| (100_000, airtime_us + late_us)));
+            assert!(unheard < 1.0 && radio.deafness() < 1.5, "{rate_bps}: {unheard} {}", radio.deafness());
+            assert_eq!((radio.rate_bps(), radio.turn_us(MTU)), (rate_bps, airtime_us));
+        }
+    }
+
+    #[test]
+    fn a_radio_that_is_slower_than_configured_is_measured() {
+        for rate_bps in [3_000_000, 400_000_000] {
+            let mut radio = Radio::new(config(rate_bps));
+            send(&mut radio, (0..8).map(|_| (0, config(1_000_000).airtime_us(MTU))));
+            assert!(radio.rate_bps().abs_diff(1_000_000) < 1_000, "{}", radio.rate_bps());
+        }
+    }
+
+    #[test]
+    fn a_token_bucket_is_measured_in_spite_of_its_bursts() {
+        let (mut radio, airtime_us) = (Radio::new(config(3_000_000)), config(500_000).airtime_us(MTU));
+        let burst = [(1_000_000, 0), (3_800, 0), (3_800, airtime_us / 8)].into_iter().chain([(0, airtime_us); 18]);
+        send(&mut radio, burst.cycle().take(200));
+        assert!(!radio.is_blind() && (490_000..750_000).contains(&radio.rate_bps()), "{}", radio.rate_bps());
+    }
+
+    #[test]
+    fn a_radio_that_takes_every_frame_at_once_is_blind_and_keeps_its_configured_rate() {
+        let mut radio = Radio::new(config(3_000_000));
+        assert!(send(&mut radio, (0..50).map(|_| (50_000, 0))) < f64::EPSILON);
+        assert!(radio.is_blind() && radio.rate_bps() == 3_000_000);
+    }
+
+    #[test]
+    fn long_waits_in_silence_show_collisions_unless_the_driver_paces_a_modem() {
+        let unheard = |told_bps| {
+            let (mut radio, airtime_us) = (Radio::new(config(9_600)), config(9_600).airtime_us(MTU));
+            radio.configure(config(9_600), told_bps);
+            send(&mut radio, [1, 1, 6].into_iter().map(|turns| (0, turns * airtime_us)))
+        };
+        assert!(unheard(None) > 4.0 && unheard(Some(9_600)) < f64::EPSILON);
+    }
 }
