@@ -88,3 +88,6 @@ Three older failures of ages were two faults on devices. In two, a release had t
 inherited its unknown age. In the third, the device's clock and the issuer's were both 90 s fast, so the release did not seem
 early, its arrival was not saved, and a restart and a correction made it younger. Every arrival is now saved, for one small
 write for each release.
+
+One history in 10,000 fresh ones, seed 108600, still ends with a right release whose age is unknown, after an issuer's clock was
+90 s fast. That is the safe side, and its cause is not known. Matching dates against every held release did not cure it.

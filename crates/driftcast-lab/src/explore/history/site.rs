@@ -65,9 +65,10 @@ impl Site {
         let issuer = Issuer::open_with(Arc::new(machine.disk.clone()), &paths().dir, |_| Ok(port.clone()))?;
         let (relay, trust) = (paths().relay(), issuer.without_store().trust()?);
         Store::enrol(&machine.disk, &relay, &trust)?;
-        // Opening has joined the directory and the floor, so a floor that was put back no longer lacks anything.
+        // Opening has joined the directory and the floor, so neither lacks anything that the other has.
         let contents = &mut machine.contents;
         contents.floor.unsure = &contents.floor.unsure & &contents.data.unsure;
+        contents.data.unsure.clone_from(&contents.floor.unsure);
         machine.start(true_ms, &relay, &trust, relay_config())?;
         Ok(Self { machine, port, feed: Arc::new(Feed::new(issuer)), jobs: Vec::new() })
     }
