@@ -144,8 +144,7 @@ impl Asker {
         let needed: u64 = (0..partial.geometry.blocks).map(|block| u64::from(partial.need(block))).sum();
         if covered
             < needed.min(
-                timing.config.bytes_in((window_us / x!(COV, 3) as u64).max(timing.round_us()))
-                    / partial.geometry.symbol_size as u64,
+                timing.config.bytes_in((window_us / 3).max(timing.round_us())) / partial.geometry.symbol_size as u64,
             )
         {
             return;

@@ -4,15 +4,6 @@
 //! the same parts: `advert` and `requests` say what this device knows and needs, `statements` and `serve` hold what it
 //! owes, and `outbox` decides which goes next. Their constants are all in `tuning`.
 
-/// A switch for experiments: the value of the environment variable `X_NAME`, or the default.
-macro_rules! x {
-    ($name:ident, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<Option<f64>> =
-            std::sync::LazyLock::new(|| std::env::var(concat!("X_", stringify!($name))).ok()?.parse().ok());
-        VALUE.unwrap_or($default as f64)
-    }};
-}
-
 mod advert;
 mod asker;
 mod carousel;

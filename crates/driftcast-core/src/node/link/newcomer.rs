@@ -60,7 +60,7 @@ impl Newcomer {
         let (is_asked, least) = asked.fold((false, u64::MAX), |(is_asked, least), block| {
             (is_asked || block == number, least.min(helped(block)))
         });
-        if x!(BLOCKS, 1) > 0.0 && (!is_asked || helped(number) >= least + MOST_LEAD) {
+        if !is_asked || helped(number) >= least + MOST_LEAD {
             return None;
         }
         let block = self.blocks.entry(number).or_default();
@@ -71,7 +71,7 @@ impl Newcomer {
             let leaves = std::mem::take(&mut block.leaves);
             block.count = 0;
             // Any symbols of the linear codec are independent, with a high probability.
-            if self.spec.codec != CODEC_LINEAR && x!(RANK, 1) > 0.0 {
+            if self.spec.codec != CODEC_LINEAR {
                 let mut tracker = RankTracker::new(self.rows.get_or_insert_with(|| Rows::shared(&geometry)).clone());
                 leaves.iter().for_each(|leaf| _ = tracker.keep(geometry.esi(leaf)));
                 block.is_spoilt = tracker.lacking() > 0;

@@ -14,6 +14,9 @@ use crate::node::plan::Wanted;
 use crate::payload::{Branch, PayloadId};
 use crate::wire::{LeafMap, Priority, Request};
 
+/// A lease is for at most this many times the airtime of what is needed, taken to lie between these numbers of slots.
+const LEASE_MARGIN: f64 = 1.5;
+const LEASE_SLOTS: [u64; 2] = [24, 64];
 /// A request without its needs and map, at most.
 const FIXED_BYTES: usize = 32;
 /// A device that lacks something that it takes tries this often before it asks a group for what it would only carry.
@@ -106,8 +109,7 @@ pub fn needy_on_air<'a>(view: View<'a>, timing: &Timing) -> Vec<(&'a Wanted, &'a
     let mut payloads: Vec<_> = needy(view).collect();
     let urgent = payloads.iter().take_while(|(wanted, _)| wanted.urgent && wanted.instead_of.is_none()).count();
     let is_short_way = |(wanted, partial): &(&Wanted, &PartialPayload)| {
-        view.rank(wanted.id) < usize::MAX
-            && partial.needed_bytes() <= x!(NEWEST, SHORT_WAYS) as u64 * timing.short_bytes()
+        view.rank(wanted.id) < usize::MAX && partial.needed_bytes() <= SHORT_WAYS * timing.short_bytes()
     };
     payloads[..urgent].sort_by_cached_key(|payload| !is_short_way(payload));
     payloads
@@ -256,8 +258,7 @@ impl Transfer {
             let factor = 1.0 / self.choice.delivery().unwrap_or(1.0 - ASSUMED_LOSS);
             // Losses come in runs, so each try for something urgent asks for a frame more, where frames are short.
             let is_cheap = 2 * timing.config.airtime_us(timing.config.mtu) <= timing.slot_us;
-            let frames =
-                if wanted.urgent && is_cheap && !is_flowing && others > 0 && x!(MORE, 1) > 0.0 { fruitless } else { 0 };
+            let frames = if wanted.urgent && is_cheap && !is_flowing && others > 0 { fruitless } else { 0 };
             (factor.min(2.0), 1.0 + f64::from(others.max(1)).ln() + f64::from(frames) * frame_symbols as f64)
         });
         let spare = SHORT_FRAMES * frame_symbols;
@@ -295,11 +296,9 @@ impl Transfer {
                 || (!is_flowing && fruitless > 0)
                 || (self.choice.wants_more() && request.priority > Priority::Carried);
             // A lease that outlasts the need would go on jamming those who hear another sender.
-            let needed_slots =
-                (x!(NEEDW, 1.5) * factor * timing.config.airtime_us(partial.needed_bytes() as usize) as f64) as u64
-                    / timing.slot_us;
-            request.window_slots =
-                self.window_slots(timing).min(needed_slots.clamp(x!(MINW, 24) as u64, x!(MAXW, 64) as u64) as u8);
+            let needed_us = LEASE_MARGIN * factor * timing.config.airtime_us(partial.needed_bytes() as usize) as f64;
+            let needed_slots = (needed_us as u64 / timing.slot_us).clamp(LEASE_SLOTS[0], LEASE_SLOTS[1]);
+            request.window_slots = self.window_slots(timing).min(needed_slots as u8);
         }
         let needs_map = request.senders.is_empty() || request.senders.iter().any(|label| *label >= PARTIAL_LABEL);
         if self.redundant >= PRUNE_FRAMES && now.since(partial.last_useful_at) > timing.round_us() {

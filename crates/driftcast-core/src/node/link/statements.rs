@@ -92,8 +92,7 @@ impl Statements {
             if owed.is_pressing && timers.is_quiet {
                 let airtime_us =
                     timers.timing.config.airtime_us(statement.pieces().iter().map(|piece| piece.len()).sum());
-                owed.pushes =
-                    owed.pushes.max((timers.timing.slot_us / 2 / airtime_us).min(x!(REP, REPEATS) as u64) as u8);
+                owed.pushes = owed.pushes.max((timers.timing.slot_us / 2 / airtime_us).min(REPEATS.into()) as u8);
             }
             owed.timer.prompt(now, |rounds| patience * timers.answer_backoff_us(rounds));
             self.refresh();
@@ -159,7 +158,7 @@ impl Statements {
             (is_head || owed.overheard > 0) && owed.statement.pieces().get(place).is_some_and(|own| own == piece)
         };
         // Where the link is quiet, an urgent answer is given anyway, since the asker may be out of the neighbour's reach.
-        let is_suppressible = |owed: &&mut Owed| !(owed.is_pressing && timers.is_quiet && x!(QUIET, 1) > 0.0);
+        let is_suppressible = |owed: &&mut Owed| !(owed.is_pressing && timers.is_quiet);
         let Some(owed) = self.owed.iter_mut().find(is_next).filter(is_suppressible) else { return };
         owed.overheard = if is_head { 1 } else { owed.overheard + 1 };
         let left = owed.statement.pieces().len() - owed.overheard;

@@ -21,6 +21,8 @@ const PROBE_GAP_FRAMES: u64 = 150;
 /// That is limited to this long, or for a short urgent answer to this many times the link's patience.
 const LONGEST_COVER_US: u64 = 240_000_000;
 const URGENT_COVER_PATIENCES: u64 = 10;
+/// Requests that choose others can be forged, so they put off volunteering by at most this many rounds.
+const MOST_YIELDED_ROUNDS: u64 = 4;
 /// A partial holder probes this often before it believes that its asker hears the sender that it hears itself.
 const FORWARDER_PROBES: u8 = 3;
 
@@ -155,17 +157,10 @@ impl Tenure {
     /// Takes a request that chooses others. Its asker may hear this device too, and they may not, so it puts off
     /// volunteering, as a station does on overhearing 802.11's clear-to-send.
     pub fn give_way(&mut self, now: Uptime, request: &Request, timers: &Timers) {
-        let Some(&lowest) = request.senders.iter().min().filter(|lowest| **lowest < PARTIAL_LABEL) else { return };
-        if self.calls.short_bytes == 0 {
+        if self.calls.short_bytes == 0 && request.senders.iter().any(|label| *label < PARTIAL_LABEL) {
             self.timer.suppress(now, limits(timers));
             if !self.has_credit() {
                 self.yields_until = now + 2 * timers.timing.round_us();
-            } else if x!(YIELDS, 0) > 0.0
-                && self.label > Some(lowest)
-                && (x!(YIELDS, 0) > 1.0 || !self.is_preferred(now))
-            {
-                (self.credit_bytes, self.leased_until, self.yields_until) =
-                    (0, None, now + 2 * timers.timing.round_us());
             }
         }
     }
@@ -181,15 +176,10 @@ impl Tenure {
         }
         self.calls.last_at = now;
         // In a pair nobody else needs the air, so a fade that takes the asker's requests does not end the lease.
-        let slots = if timers.others() <= 1 && x!(PLEASE, 1) > 0.0 {
-            WINDOW_SLOTS
-        } else {
-            request.window_slots.min(WINDOW_SLOTS)
-        };
-        let until =
-            now + (u64::from(slots) * timing.slot_us).max((x!(LGAP, 2) as u64 * call.gap_us).min(timing.patience_us()));
+        let slots = if timers.others() <= 1 { WINDOW_SLOTS } else { request.window_slots.min(WINDOW_SLOTS) };
+        let until = now + (u64::from(slots) * timing.slot_us).max((2 * call.gap_us).min(timing.patience_us()));
         let is_chosen = self.is_chosen_by(request);
-        if is_chosen && request.senders.first() == self.label.as_ref() && x!(PREFER, 1) > 0.0 {
+        if is_chosen && request.senders.first() == self.label.as_ref() {
             (self.preferred_until, self.unpreferred) = (self.preferred_until.max(until), 0);
         } else if is_chosen && !self.is_preferred(now) {
             self.unpreferred = FORWARDER_PROBES;
@@ -204,11 +194,10 @@ impl Tenure {
             let is_short = call.bytes <= 2 * timing.short_bytes();
             self.calls.short_bytes = self.calls.short_bytes.max(if is_short { call.bytes } else { 0 });
             self.calls.is_urgent |= call.priority == Priority::Urgent;
-            let is_overdue =
-                call.priority > Priority::Carried && self.calls.is_overdue(now, timers) && x!(OVERDUE, 1) > 0.0;
+            let is_overdue = call.priority > Priority::Carried && self.calls.is_overdue(now, timers);
             let is_yielding = now < self.yields_until
                 && !is_short
-                && now.since(self.calls.first_at) < x!(CTSMAX, 4) as u64 * timing.round_us();
+                && now.since(self.calls.first_at) < MOST_YIELDED_ROUNDS * timing.round_us();
             if is_overdue || !(is_covered || is_yielding) {
                 self.offer = if is_overdue { Offer::Overdue } else { Offer::First };
                 self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
@@ -229,11 +218,7 @@ impl Tenure {
             self.covered_until = (self.covered_until.max(now) + met_us.unwrap_or(0)).min(now + memory_us);
         }
         let is_covered = self.is_covered(now, timers);
-        if is_covered
-            && is_better
-            && self.offer != Offer::Overdue
-            && (!self.is_preferred(now) || (label == self.label && x!(SAME, 0) > 0.0))
-        {
+        if is_covered && is_better && self.offer != Offer::Overdue && !self.is_preferred(now) {
             (self.credit_bytes, self.leased_until) = (0, None);
         }
         if self.calls.is_overdue(now, timers)
@@ -250,7 +235,7 @@ impl Tenure {
                 if self.calls.labels.count_ones() < u32::from(PARTIAL_LABEL) / 2 { self.calls.labels } else { 0 };
             self.calls.labels = known | 1 << label;
             self.calls.overdue_at =
-                self.calls.overdue_at + x!(PGAP, PROBE_GAP_FRAMES) as u64 * timing.config.airtime_us(timing.config.mtu);
+                self.calls.overdue_at + PROBE_GAP_FRAMES * timing.config.airtime_us(timing.config.mtu);
         }
         if self.calls.is_overdue(now, timers) {
         } else if met_us > Some(0) && is_covered {
@@ -270,13 +255,8 @@ impl Tenure {
         let Some(due_at) = self.timer.due_at() else { return };
         // Whatever held this device back may have held many, which must not all begin at once.
         if std::mem::replace(&mut self.is_early, !is_ready) || due_at < held_until {
-            let delay_us = if is_forwarding && timers.others() > 4 {
-                x!(RESERVE, 0) as u64 * timers.timing.patience_us() / 2
-            } else {
-                0
-            };
             self.timer.reset(now);
-            self.timer.prompt(now, |rounds| delay_us + timers.answer_backoff_us(rounds));
+            self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
         }
         if is_ready && self.timer.is_due(now) {
             self.timer.fire(now, limits(timers));
@@ -284,7 +264,7 @@ impl Tenure {
             // A payload that nobody chooses must still get its floor. The length is random, so that of two hidden
             // senders one is heard alone at the end.
             let doublings = self.unheeded.saturating_add(if timers.others() <= 1 { PAIR_DOUBLINGS } else { 0 });
-            let frames = timers.rng.u64(PROBE_FRAMES..=PROBE_FRAMES << doublings.min(x!(GROW, MOST_DOUBLINGS) as u8));
+            let frames = timers.rng.u64(PROBE_FRAMES..=PROBE_FRAMES << doublings.min(MOST_DOUBLINGS));
             self.credit_bytes = (frames * timers.timing.config.mtu as u64).max(self.calls.short_bytes * 3 / 2);
             (self.unheeded, self.unpreferred) = (self.unheeded.saturating_add(1), self.unpreferred.saturating_add(1));
             self.calls = Calls { last_at: self.calls.last_at, ..Calls::new(now, timers) };

@@ -172,13 +172,12 @@ impl Timing {
     pub fn pressing(&self, others: u32) -> Limits {
         let (max_us, report_us) =
             ((2 * self.beacon_us).min(self.longest_retry_us()), self.config.airtime_us(REPORT_BYTES));
-        let floor_us = max_us
-            .max(x!(FA, FLOOR_AIRTIMES) as u64 * u64::from(others.min(MOST_BELIEVED)) * report_us)
-            .min(PRESSING_FLOOR_US);
+        let floor_us =
+            max_us.max(FLOOR_AIRTIMES * u64::from(others.min(MOST_BELIEVED)) * report_us).min(PRESSING_FLOOR_US);
         let is_pair = others <= 1 && self.round_trip_us == 0;
         let min_us =
             if is_pair { (PAIR_AIRTIMES * report_us).clamp(self.slot_us, self.answer_us()) } else { self.answer_us() };
-        Limits { min_us, max_us, quick_rounds: x!(QUICK, QUICK_RETRIES) as u8, floor_us, max_floor_us: 4 * floor_us }
+        Limits { min_us, max_us, quick_rounds: QUICK_RETRIES, floor_us, max_floor_us: 4 * floor_us }
     }
 
     /// The timer of something that can wait.

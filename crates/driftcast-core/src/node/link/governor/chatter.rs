@@ -27,7 +27,9 @@ const TURN_REPORTS: [u64; 2] = [1280, 384];
 /// One device's share of a quiet link, and of one that is full of chatter.
 const MOST_SHARE: f64 = 0.25;
 const LEAST_SHARE: f64 = 1.0 / 600.0;
-/// Nor does it take more than an equal part among its neighbours, of whom it believes in this many.
+/// The share of a device that has answers which few others have, whatever the load.
+const SOURCE_SHARE: f64 = 0.1;
+/// No other takes more than an equal part among its neighbours, of whom it believes in this many.
 const MOST_BELIEVED: u32 = 32;
 /// The share falls by the factor e for each rise of the chatter by one part in this many of the air.
 const STEEPNESS: f64 = 18.0;
@@ -43,6 +45,13 @@ const MOST_COLLIDED_FRAMES: f64 = 8.0;
 /// Collisions divide the share by up to this much. Each frame that meets none divides that by the second.
 const MOST_SQUEEZE: f64 = 4000.0;
 const RELIEF: f64 = 1.4;
+/// Nor is the share divided by more than this for each neighbour, counting a few that have not been heard.
+const SQUEEZE_PER_NEIGHBOUR: f64 = 16.0;
+const UNHEARD_NEIGHBOURS: u32 = 8;
+/// Collisions leave a preferred sender as many turns as this many of its neighbours would have together.
+const PREFERRED_TURNS: f64 = 4.0;
+/// Without collisions, a device is never further behind its share than this many beacons and its slack.
+const MOST_DEBT_BEACONS: u64 = 4;
 /// A device may be this many slots ahead of its share, or twice as many with what is urgent.
 const SLACK_SLOTS: u64 = 16;
 /// No frame keeps a device from the next for longer than this.
@@ -79,7 +88,6 @@ pub struct Chatter {
     show_at: Uptime,
     /// Until then the link does not count as quiet, however little is heard.
     collided_until: Uptime,
-    limeric: f64,
 }
 
 impl Chatter {
@@ -87,7 +95,7 @@ impl Chatter {
     pub fn carried(&mut self, now: Uptime, airtime_us: u64, timing: &Timing, rng: &mut Rng) {
         self.depth_us = DEPTH_SLOTS * timing.slot_us;
         let spare_from = self.drained_at[2].max(now);
-        for (drained_at, share) in self.drained_at.iter_mut().zip([x!(CS, BUSY_SHARE), QUIET_SHARE, SPARE_SHARE]) {
+        for (drained_at, share) in self.drained_at.iter_mut().zip([BUSY_SHARE, QUIET_SHARE, SPARE_SHARE]) {
             *drained_at = (*drained_at).clamp(now, now + 2 * self.depth_us) + (airtime_us as f64 / share) as u64;
         }
         // Every device's timer is put off by as much, so they stay spread out.
@@ -95,8 +103,7 @@ impl Chatter {
         self.ignored_us = (self.depth_us as f64 * (-(1.0 - rng.f64()).log(CROWD)).min(1.0)) as u64;
         // A turn that was not used is lost, or a whole crowd would save its turns for the next news.
         for (turn_at, reports) in self.turn_at.iter_mut().zip(TURN_REPORTS).filter(|(at, _)| **at <= now) {
-            let mean_us =
-                ((reports as f64 * x!(TURN, 1)) as u64 * timing.config.airtime_us(REPORT_BYTES)).min(LONGEST_GAP_US);
+            let mean_us = (reports * timing.config.airtime_us(REPORT_BYTES)).min(LONGEST_GAP_US);
             *turn_at = now + rng.u64(..=2 * mean_us);
         }
         self.average(now, timing);
@@ -109,44 +116,29 @@ impl Chatter {
             && elapsed_us >= period_us
         {
             let (periods, load) = (elapsed_us as f64 / period_us as f64, busy_us as f64 / elapsed_us as f64);
-            let kept = (1.0 - if load > self.load { x!(UP, RISE_WEIGHT) } else { x!(DOWN, FALL_WEIGHT) }).powf(periods);
+            let kept = (1.0 - if load > self.load { RISE_WEIGHT } else { FALL_WEIGHT }).powf(periods);
             (self.load, self.period) = (kept * self.load + (1.0 - kept) * load, (now, 0));
-            let kept = 0.9f64.powf(periods);
-            self.limeric = (kept * self.limeric + (1.0 - kept) / 0.1 * x!(BETA, 0.02) * (0.3 - load))
-                .clamp(LEAST_SHARE, MOST_SHARE);
         }
     }
 
     /// What collisions divide the share by. It halves each time that the link's patience has passed.
     fn squeeze(&self, now: Uptime, timing: &Timing) -> f64 {
-        let halvings = x!(HALVE, 1) * now.since(self.squeeze.1) as f64 / timing.patience_us() as f64;
+        let halvings = now.since(self.squeeze.1) as f64 / timing.patience_us() as f64;
         (self.squeeze.0 - halvings * std::f64::consts::LN_2).max(0.0).exp()
     }
 
     /// For how long a frame uses up this device's share. With `is_source` it has answers that few others have, and
     /// gives way to collisions only.
     pub fn gap_us(&self, now: Uptime, airtime_us: u64, others: u32, is_source: bool, timing: &Timing) -> u64 {
-        let by_load = match x!(CTL, 1) as u8 {
-            _ if is_source => x!(SRC, 0.1),
-            1 => (MOST_SHARE * (x!(RK, STEEPNESS) * (QUIET_SHARE - self.load)).exp()).max(1.0 / x!(LEAST, 600)),
-            2 => self.limeric.max(LEAST_SHARE),
-            _ => 1.0,
-        };
-        let by_load =
-            if is_source { by_load } else { by_load.min(x!(NSH, 1) / f64::from(others.clamp(1, MOST_BELIEVED))) };
-        ((airtime_us as f64
-            / by_load.min(MOST_SHARE / self.squeeze(now, timing).min(x!(SQN, 16) * f64::from(others + 8))))
-            as u64)
-            .min(LONGEST_GAP_US)
+        let by_load = (MOST_SHARE * (STEEPNESS * (QUIET_SHARE - self.load)).exp()).max(LEAST_SHARE);
+        let share = if is_source { SOURCE_SHARE } else { by_load.min(1.0 / f64::from(others.clamp(1, MOST_BELIEVED))) };
+        let squeeze = self.squeeze(now, timing).min(SQUEEZE_PER_NEIGHBOUR * f64::from(others + UNHEARD_NEIGHBOURS));
+        ((airtime_us as f64 / share.min(MOST_SHARE / squeeze)) as u64).min(LONGEST_GAP_US)
     }
 
     /// One of this device's frames has left, after waiting for `unheard` frames that it did not hear.
     pub fn waited(&mut self, now: Uptime, unheard: f64, timing: &Timing) {
-        let factor = if unheard > x!(CW, COLLIDED_FRAMES) && x!(SQ, 1) > 0.0 {
-            unheard.min(x!(SQCAP, MOST_COLLIDED_FRAMES))
-        } else {
-            1.0 / x!(RELIEF, RELIEF)
-        };
+        let factor = if unheard > COLLIDED_FRAMES { unheard.min(MOST_COLLIDED_FRAMES) } else { 1.0 / RELIEF };
         if factor > 1.0 && self.squeeze(now, timing) > 2.0 {
             self.collided_until = now + timing.patience_us();
         }
@@ -156,8 +148,8 @@ impl Chatter {
     /// Sets a frame of this device's chatter against its share.
     pub fn spend(&mut self, now: Uptime, talk: Talk, gap_us: u64, timing: &Timing) {
         // Only collisions, which a liar cannot feign, lengthen the longest wait.
-        let longest_us = ((x!(DCAP, 4) * timing.beacon_us as f64 * self.squeeze(now, timing).powf(x!(DPOW, 1))) as u64)
-            .min(LONGEST_GAP_US);
+        let longest_us =
+            (((MOST_DEBT_BEACONS * timing.beacon_us) as f64 * self.squeeze(now, timing)) as u64).min(LONGEST_GAP_US);
         if self.paid_at[talk as usize] <= now + self.slack_us {
             self.level_at[talk as usize] = now + timing.patience_us();
         }
@@ -169,8 +161,8 @@ impl Chatter {
     /// Counts this device's frame of symbols that an asker has chosen. Only collisions hold the next one back. In a small
     /// group they come from hidden senders, between whom the askers must choose, so the one that they prefer goes on.
     pub fn spend_on_symbols(&mut self, now: Uptime, airtime_us: u64, others: u32, timing: &Timing) {
-        let turns = self.squeeze(now, timing) * x!(SSQ, 1);
-        self.symbols_paid_at = [turns, turns.min(f64::from(others) / x!(PSQ, 4))]
+        let turns = self.squeeze(now, timing);
+        self.symbols_paid_at = [turns, turns.min(f64::from(others) / PREFERRED_TURNS)]
             .map(|turns| now + ((airtime_us as f64 * (turns - 1.0)) as u64).min(LONGEST_GAP_US));
     }
 
@@ -183,7 +175,7 @@ impl Chatter {
         let ignored_us =
             if is_source { self.depth_us } else { self.ignored_us } + u64::from(is_urgent) * self.depth_us / 2;
         let drawn_at = before(self.drained_at[0], ignored_us).min(self.turn_at[usize::from(is_urgent)]);
-        let drawn_at = if x!(LOT, 1) > 0.0 { drawn_at } else { Uptime(0) };
+
         let [ordinary_at, urgent_at] = [1, 2].map(|slacks| before(self.paid_at[talk as usize], slacks * self.slack_us));
         drawn_at.max(if is_urgent { urgent_at } else { self.level_at[talk as usize].clamp(urgent_at, ordinary_at) })
     }

@@ -23,6 +23,8 @@ use crate::wire::Priority;
 const CEILING: f64 = 0.55;
 /// A hole is long enough for a request and its answer, and for a few tries.
 const HOLE_SLOTS: u64 = 8;
+/// Each is longer or shorter by up to this share.
+const HOLE_JITTER: f64 = 0.4;
 /// A burst lasts this long, or for twice the airtime of its payload.
 const BURST_US: u64 = 10_000_000;
 /// Even in a burst, symbols that are not urgent take only this share, so that urgent news can be heard.
@@ -122,11 +124,11 @@ impl Account {
 
 /// How much airtime beyond the ceiling a burst of a payload may take.
 fn burst_debt_us(payload_airtime_us: u64) -> u64 {
-    ((2 * payload_airtime_us).max(BURST_US) as f64 * (1.0 / x!(CEIL, CEILING) - 1.0)) as u64
+    ((2 * payload_airtime_us).max(BURST_US) as f64 * (1.0 / CEILING - 1.0)) as u64
 }
 
 fn hole_us(timing: &Timing) -> u64 {
-    x!(HOLE, HOLE_SLOTS) as u64 * timing.slot_us
+    HOLE_SLOTS * timing.slot_us
 }
 
 impl Governor {
@@ -146,7 +148,7 @@ impl Governor {
             self.accounts.len() - 1
         });
         let (account, config) = (&mut self.accounts[place], &timing.config);
-        let worn_bytes = (x!(PASSES, WORN_PASSES) as u64 * held_bytes).max(WORN_FRAMES * config.mtu as u64);
+        let worn_bytes = (WORN_PASSES * held_bytes).max(WORN_FRAMES * config.mtu as u64);
         (account.airtime_us, account.worn_us) =
             (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize));
         account.rest(now, timing);
@@ -167,17 +169,17 @@ impl Governor {
     /// The first symbols after a hole open a window for all who hear them. Symbols in a hole put its end off, so devices
     /// that are out of step fall into step, as pulse-coupled oscillators do.
     pub fn carried(&mut self, now: Uptime, airtime_us: u64, is_symbols: bool, timing: &Timing, rng: &mut Rng) {
-        let (ceiling, hole_us) = (x!(CEIL, CEILING), hole_us(timing));
+        let hole_us = hole_us(timing);
         if is_symbols && now >= self.hole_until {
-            self.window_until = now + (hole_us as f64 * ceiling / (1.0 - ceiling)) as u64;
+            self.window_until = now + (hole_us as f64 * CEILING / (1.0 - CEILING)) as u64;
             // Senders that cannot hear each other must not stay in step, or they would always collide.
-            let jitter_us = (hole_us as f64 * x!(JIT, 0.4)) as u64;
+            let jitter_us = (hole_us as f64 * HOLE_JITTER) as u64;
             self.hole_until = self.window_until + rng.u64(hole_us - jitter_us..=hole_us + jitter_us);
         } else if is_symbols && now >= self.window_until {
             self.hole_until = (self.hole_until + 2 * airtime_us).min(now + hole_us).max(self.hole_until);
         }
         let longest_us = self.accounts.iter().map(|account| account.airtime_us).max().unwrap_or(0);
-        let paid_at = self.burst_paid_at.max(now) + (airtime_us as f64 / ceiling) as u64;
+        let paid_at = self.burst_paid_at.max(now) + (airtime_us as f64 / CEILING) as u64;
         self.burst_paid_at = paid_at.min(now + burst_debt_us(longest_us) + 2 * hole_us);
     }
 
@@ -187,7 +189,7 @@ impl Governor {
         let most_wear_us = account.worn_us + (account.worn_us / 4).min(timing.patience_us());
         account.wear_us = (account.wear_us + service.airtime_us).min(most_wear_us);
         account.rests_from = now + timing.patience_us() / 2;
-        let share = if account.is_worn() { x!(WORN, WORN_FLOOR) } else { FRESH_FLOOR };
+        let share = if account.is_worn() { WORN_FLOOR } else { FRESH_FLOOR };
         let mut met_us = (service.turn_us as f64 / share / service.part) as u64;
         if account.is_worn() {
             // It goes round as often as askers try again, or if it is large, at least once before they give up.
@@ -208,23 +210,13 @@ impl Governor {
     /// Symbols that this device needed have taken `turn_us` from a payload that is no more pressing.
     pub fn displaced(&mut self, now: Uptime, id: PayloadId, turn_us: u64, timing: &Timing) {
         for account in self.accounts.iter_mut().filter(|account| account.id == id) {
-            account.floor.pour(
-                now,
-                x!(DISPLACE, DISPLACED_TURNS) as u64 * turn_us,
-                hole_us(timing),
-                timing.patience_us() / 2,
-            );
+            account.floor.pour(now, DISPLACED_TURNS * turn_us, hole_us(timing), timing.patience_us() / 2);
         }
     }
 
     /// Counts this device's own frame of symbols that are not urgent.
     pub fn sent_ordinary(&mut self, now: Uptime, airtime_us: u64, timing: &Timing) {
-        self.ordinary.pour(
-            now,
-            (airtime_us as f64 / x!(ORD, ORDINARY_SHARE)) as u64,
-            timing.answer_us(),
-            timing.round_us(),
-        );
+        self.ordinary.pour(now, (airtime_us as f64 / ORDINARY_SHARE) as u64, timing.answer_us(), timing.round_us());
     }
 
     /// When the next window opens. `from` is the present, or later.
@@ -240,9 +232,8 @@ impl Governor {
             let burst_at = Uptime(self.burst_paid_at.0.saturating_sub(burst_debt_us(account.airtime_us)));
             ceiling_at = ceiling_at.min(burst_at);
         }
-        let ceiling_at = if x!(CEILING, 1) > 0.0 { ceiling_at } else { Uptime(0) };
-        let floor_at = if x!(FLOOR, 1) > 0.0 { account.floor.opens_at() } else { Uptime(u64::MAX / 2) };
+
         let hole_ends_at = if priority == Priority::Urgent { Uptime(0) } else { self.ordinary.opens_at() };
-        ceiling_at.max(deferred_until).min(floor_at).max(hole_ends_at)
+        ceiling_at.max(deferred_until).min(account.floor.opens_at()).max(hole_ends_at)
     }
 }

@@ -142,11 +142,7 @@ impl Adverts {
         if is_due {
             // In a group that has long agreed, the digest is enough.
             let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
-            if !is_settled
-                || (self.is_shown && x!(PAGE, 1) > 0.0)
-                || self.beacon_at.is_some()
-                || self.timer.due_at().is_some()
-            {
+            if !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some() {
                 advert.inventory = Some(advert::page(view, timing.config.mtu, self.page));
                 self.page += 1;
             }

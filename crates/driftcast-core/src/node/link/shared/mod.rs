@@ -23,6 +23,9 @@ use crate::node::agenda::News;
 use crate::statement::{Kind, Statement};
 use crate::wire::{self, Advert, Priority, Request};
 
+/// A device that has come into company needs this many rounds to tell whether the link is quiet.
+const LISTENED_ROUNDS: u64 = 2;
+
 pub struct Shared {
     pub outbox: Outbox,
     timers: Timers,
@@ -110,11 +113,7 @@ impl Shared {
         let Timers { timing, rng, .. } = &mut self.timers;
         self.governor.carried(now, airtime_us, is_symbols, timing, rng);
         let lacks_urgent = self.asker.waits().is_some_and(|(priority, _)| priority == Priority::Urgent);
-        if is_symbols
-            && !lacks_urgent
-            && x!(NEWS, 1) > 0.0
-            && self.governor.chatter.takes_turn_to_show(now, timing, rng)
-        {
+        if is_symbols && !lacks_urgent && self.governor.chatter.takes_turn_to_show(now, timing, rng) {
             self.adverts.show();
         }
     }
@@ -124,7 +123,7 @@ impl Shared {
         if self.adverts.hear_frame(cx.now, &self.timers) {
             self.timers.forget_group();
             self.asker.start_afresh(cx, &mut self.timers);
-            self.listened_at = cx.now + x!(LISTEN, 2) as u64 * self.timers.timing.round_us();
+            self.listened_at = cx.now + LISTENED_ROUNDS * self.timers.timing.round_us();
         }
         self.timers.is_quiet = self.governor.chatter.quiet_at() <= cx.now;
         self.frame = Frame { len, ..Frame::default() };
@@ -168,7 +167,6 @@ impl Shared {
             self.outbox.statements.owe(now, as_of, statement, &mut self.timers, cx.effects.counters);
         });
         if self.timers.is_quiet
-            && x!(OFFER, 1) > 0.0
             && let Some(request) = advert::implied_request(cx.view, heard, timing.config.mtu)
         {
             self.serve(cx, &request);
@@ -184,10 +182,7 @@ impl Shared {
         // A holder may pass over a request that follows another, so it stands in only if this device needs that one too.
         // On a quiet link there is room for both, and the holder may not hear that neighbour. A crowd that arrives all
         // at once only sounds quiet, since its frames collide.
-        let is_room = x!(QUIETR, 1) > 0.0
-            && self.timers.is_quiet
-            && self.listened_at <= cx.now
-            && request.priority == Priority::Urgent;
+        let is_room = self.timers.is_quiet && self.listened_at <= cx.now && request.priority == Priority::Urgent;
         if !self.frame.has_foreign_request && !is_room {
             self.frame.has_foreign_request = !self.asker.overhear(cx, request, &mut self.timers);
         }
@@ -228,7 +223,7 @@ impl Shared {
         let asks_at = self.asker.due_at(timing, allowance).map(|at| {
             let (priority, is_coming) = (self.asker.waits().map(|(priority, _)| priority), self.asker.is_receiving());
             // What would only be carried is asked for when the link is quiet.
-            let is_spare = priority == Some(Priority::Carried) && !is_coming && x!(LEIS, 1) > 0.0;
+            let is_spare = priority == Some(Priority::Carried) && !is_coming;
             let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_floor_us()) } else { at };
             at.max(chatter.opens_at(Talk::Question, is_coming || priority == Some(Priority::Urgent), false))
         });
@@ -304,11 +299,8 @@ impl Shared {
         if stream.priority < Priority::Urgent {
             self.governor.sent_ordinary(now, airtime_us, &timing);
         }
-        // A hidden queue may drop most frames, so each must be of use without those before it.
-        if self.radio.is_blind()
-            && (x!(ANCHOR, 1) > 1.0
-                || (x!(ANCHOR, 1) > 0.0 && !stream.tenure.iter().any(|tenure| tenure.is_preferred(now))))
-        {
+        // A hidden queue may drop most frames, so until an asker confirms them, each is of use by itself.
+        if self.radio.is_blind() && !stream.tenure.iter().any(|tenure| tenure.is_preferred(now)) {
             stream.prove_in_full();
         }
         match offer {

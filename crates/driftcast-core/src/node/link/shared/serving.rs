@@ -30,9 +30,8 @@ impl Shared {
         let known = self.outbox.streams.all.iter().find(|stream| stream.spec.id == spec.id);
         let is_chosen = known.and_then(|stream| stream.tenure.as_ref()).is_some_and(|it| it.is_chosen_by(request));
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
-        let may_forward = request.senders.is_empty()
-            && self.timers.is_quiet
-            && self.timers.others() <= x!(FWDN, 2 * LINE_NEIGHBOURS) as u32;
+        let may_forward =
+            request.senders.is_empty() && self.timers.is_quiet && self.timers.others() <= 2 * LINE_NEIGHBOURS;
         let is_asked = is_chosen || (request.is_open && (partial.is_none() || may_forward));
         if !is_asked && (request.is_open || (known.is_none() && partial.is_some())) {
             return false;
@@ -89,7 +88,7 @@ impl Shared {
                 let len = self.frame.len.min(bytes + bytes / 4);
                 let met_us =
                     if bytes > 0 { self.count_service(now, place, len, self.radio.turn_us(len), false) } else { 0 };
-                met_us * if self.radio.is_blind() { x!(BLIND, BLIND_CAUTION) as u64 } else { 1 }
+                met_us * if self.radio.is_blind() { BLIND_CAUTION } else { 1 }
             });
             let Stream { tenure, is_worn_on_air, .. } = &mut self.outbox.streams.all[place];
             let memory_us = timing.help_memory_us(*is_worn_on_air);
@@ -126,7 +125,7 @@ impl Shared {
         );
         let streams = &mut self.outbox.streams.all;
         streams[place].is_worn_on_air = self.governor.is_worn(id);
-        if own == most && !streams[place].is_worn(timing) && x!(DEFER, 1) > 0.0 {
+        if own == most && !streams[place].is_worn(timing) {
             let lesser = streams.iter_mut().filter(|stream| stream.spec.id != id && stream.priority <= priority);
             lesser.for_each(|stream| stream.defer(now, airtime_us, timing));
         }
@@ -136,8 +135,7 @@ impl Shared {
     /// Whether the stream should leave the air to an answer that this device is waiting for. Its sender may be hidden
     /// from the other holders, which need the same. In a pair there is nobody else to make room for.
     fn awaits_answer(&self, now: Uptime, stream: &Stream) -> bool {
-        let Some((priority, since)) = self.asker.waits().filter(|_| self.timers.others() > 1 && x!(WAIT, 1) > 0.0)
-        else {
+        let Some((priority, since)) = self.asker.waits().filter(|_| self.timers.others() > 1) else {
             return false;
         };
         let timing = &self.timers.timing;
@@ -163,7 +161,7 @@ impl Shared {
         for stream in &mut self.outbox.streams.all {
             let is_awaited = is_line && !stream.is_worn(&timing) && !stream.tenure.iter().any(Tenure::is_passed_over);
             let is_equal = arrival.priority == stream.priority && !is_awaited;
-            if (arrival.priority > stream.priority || is_equal) && x!(INFLOW, 1) > 0.0 {
+            if arrival.priority > stream.priority || is_equal {
                 stream.defer(now, timing.config.airtime_us(len), &timing);
                 self.governor.displaced(now, stream.spec.id, self.radio.turn_us(len), &timing);
             }
