@@ -1,5 +1,6 @@
 //! The core's promises, on nodes joined by a plain lossy channel.
 
+mod airtime;
 mod beams;
 mod clocks;
 mod coding;

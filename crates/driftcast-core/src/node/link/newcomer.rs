@@ -80,3 +80,6 @@ impl Newcomer {
         Some(new as u32)
     }
 }
+
+#[cfg(test)]
+mod tests;
