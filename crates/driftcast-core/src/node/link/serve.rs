@@ -49,6 +49,8 @@ pub struct Stream {
     in_flight: VecDeque<(Uptime, u32, u32)>,
     /// What was owed until the last [`Self::cancel`].
     cancelled: BTreeMap<u32, u32>,
+    /// On a shared link: when each block was last asked for.
+    asked_at: BTreeMap<u32, Uptime>,
     /// When the supply should next be topped up.
     refill_at: Option<Uptime>,
     mints_paid_at: Uptime,
@@ -147,6 +149,7 @@ impl Streams {
                 sent_at: now,
                 in_flight: VecDeque::new(),
                 cancelled: BTreeMap::new(),
+                asked_at: BTreeMap::new(),
                 refill_at: None,
                 mints_paid_at: now,
                 is_ready: false,
@@ -249,6 +252,15 @@ impl Stream {
     /// A stream that may be feeding a liar cannot use a budget's reserve.
     pub fn traffic(&self, timing: &Timing) -> Traffic {
         Traffic::of(self.priority == Priority::Urgent && !self.is_spent(timing))
+    }
+
+    /// Takes a request on a shared link, and stops owing the blocks that nobody has named for `patience_us`. Others have
+    /// sent them, or their askers have left.
+    pub fn keep_asked_blocks(&mut self, now: Uptime, request: &Request, patience_us: u64) {
+        let blocks = (request.first_block..self.spec.geometry().blocks).zip(&request.needs);
+        self.asked_at.extend(blocks.filter(|(_, need)| **need > 0).map(|(block, _)| (block, now)));
+        self.asked_at.retain(|_, at| now.since(*at) < patience_us);
+        self.supply.owed().retain(|block, _| self.asked_at.contains_key(block));
     }
 
     /// Gives the next frame a whole proof, if one fits.

@@ -51,7 +51,7 @@ const UNHEARD_NEIGHBOURS: u32 = 8;
 /// Collisions leave a preferred sender as many turns as this many of its neighbours would have together.
 const PREFERRED_TURNS: f64 = 4.0;
 /// Without collisions, a device is never further behind its share than this many beacons and its slack.
-const MOST_DEBT_BEACONS: u64 = 4;
+const MOST_DEBT_BEACONS: u64 = 8;
 /// A device may be this many slots ahead of its share, or twice as many with what is urgent.
 const SLACK_SLOTS: u64 = 16;
 /// No frame keeps a device from the next for longer than this.

@@ -46,6 +46,7 @@ impl Shared {
             tenure.give_way(now, request, &self.timers);
             return false;
         }
+        stream.keep_asked_blocks(now, request, timing.patience_us());
         let request_age_us = timing.slot_us + REQUEST_ROUND_TRIPS * timing.round_trip_us;
         let is_served = stream.hear(cx, request, Uptime(now.0.saturating_sub(request_age_us)));
         let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
