@@ -20,7 +20,8 @@ use crate::rig::*;
 /// so it is also the most that one holder's symbols take.
 const FRESH_FLOOR: f64 = 2.0 / 3.0;
 const WORN_FLOOR: f64 = 0.45;
-/// The most that chatter takes.
+/// The most that the symbols of several holders take, and the most that their chatter does.
+const CROWD_CEILING: f64 = 0.75;
 const CHATTER_CEILING: f64 = 0.25;
 /// A payload is fresh until the link has carried it this many times.
 const FRESH_PASSES: u64 = 3;
@@ -205,6 +206,15 @@ proptest! {
 }
 
 proptest! {
+    #![proptest_config(config(12))]
+
+    #[test]
+    fn no_frames_drive_a_crowd_above_the_ceiling(yard in yard(), holders in 2..=8u64) {
+        yard.check_ceiling(holders, CROWD_CEILING)?;
+    }
+}
+
+proptest! {
     #![proptest_config(config(100))]
 
     #[test]
@@ -230,6 +240,13 @@ fn insistent(symbols: u16) -> Request {
 fn payloads_that_are_asked_for_in_turn_share_one_floor() {
     let script = repeating([Lie::Request { payload: 0, in_turn: true, request: insistent(1) }], 10);
     Yard { link: radio(1400), held: vec![3, 4, 5], script, seed: 1 }.check_ceiling(1, FRESH_FLOOR).unwrap();
+}
+
+#[test]
+fn holders_that_each_answer_every_request_share_one_floor() {
+    let script = repeating([Lie::Request { payload: 0, in_turn: false, request: insistent(1) }], 10);
+    let link = LinkConfig { rate_bps: 250_000, ..radio(1400) };
+    Yard { link, held: vec![4], script, seed: 1 }.check_ceiling(3, CROWD_CEILING).unwrap();
 }
 
 /// A visit to a holder whose payloads the liar has had time to wear out.

@@ -80,4 +80,5 @@ fn a_block_helps_only_if_it_is_asked_for_and_is_not_far_ahead_of_the_others() {
     assert_eq!(rival.send(0..800, &[0, 1]), MOST_LEAD as u32);
     assert_eq!(rival.send(second.take(100), &[0, 1]), 100);
     assert_eq!(rival.send(800..1000, &[0, 1]), 100);
+    assert_eq!(rival.send(1000..1010, &[]), 10, "any block helps while nothing is owed");
 }
