@@ -101,8 +101,10 @@ impl Chatter {
         // Every device's timer is put off by as much, so they stay spread out.
         self.show_at = self.show_at + self.drained_at[2].since(spare_from);
         self.ignored_us = (self.depth_us as f64 * (-(1.0 - rng.f64()).log(CROWD)).min(1.0)) as u64;
-        // A turn that was not used is lost, or a whole crowd would save its turns for the next news.
-        for (turn_at, reports) in self.turn_at.iter_mut().zip(TURN_REPORTS).filter(|(at, _)| **at <= now) {
+        // A turn that was not used is lost, or a whole crowd would save its turns for the next news. It lasts for a
+        // slot, since in a flood a frame always arrives before the driver polls.
+        let is_over = |at: Uptime| at == Uptime(0) || now.since(at) > timing.slot_us;
+        for (turn_at, reports) in self.turn_at.iter_mut().zip(TURN_REPORTS).filter(|(at, _)| is_over(**at)) {
             let mean_us = (reports * timing.config.airtime_us(REPORT_BYTES)).min(LONGEST_GAP_US);
             *turn_at = now + rng.u64(..=2 * mean_us);
         }
@@ -156,6 +158,7 @@ impl Chatter {
         self.paid_at[talk as usize] =
             (self.paid_at[talk as usize].max(now) + gap_us).min(now + longest_us + 2 * self.slack_us);
         self.slack_us = SLACK_SLOTS * timing.slot_us;
+        self.turn_at.iter_mut().filter(|at| **at <= now).for_each(|at| *at = Uptime(0));
     }
 
     /// Counts this device's frame of symbols that an asker has chosen. Only collisions hold the next one back. In a small
