@@ -25,6 +25,8 @@ const URGENT_COVER_PATIENCES: u64 = 10;
 const MOST_YIELDED_ROUNDS: u64 = 4;
 /// A partial holder probes this often before it believes that its asker hears the sender that it hears itself.
 const FORWARDER_PROBES: u8 = 3;
+/// A pair's lease outlasts a fade of this long. A longer one would keep a slow radio on a payload that nobody needs now.
+const LONGEST_FADE_US: u64 = 2_000_000;
 
 pub struct Tenure {
     label: Option<u8>,
@@ -176,8 +178,9 @@ impl Tenure {
         }
         self.calls.last_at = now;
         // In a pair nobody else needs the air, so a fade that takes the asker's requests does not end the lease.
-        let slots = if timers.others() <= 1 { WINDOW_SLOTS } else { request.window_slots.min(WINDOW_SLOTS) };
-        let until = now + (u64::from(slots) * timing.slot_us).max((2 * call.gap_us).min(timing.patience_us()));
+        let window_us = |slots: u8| u64::from(slots.min(WINDOW_SLOTS)) * timing.slot_us;
+        let fade_us = if timers.others() <= 1 { window_us(WINDOW_SLOTS).min(LONGEST_FADE_US) } else { 0 };
+        let until = now + window_us(request.window_slots).max(fade_us).max((2 * call.gap_us).min(timing.patience_us()));
         let is_chosen = self.is_chosen_by(request);
         if is_chosen && request.senders.first() == self.label.as_ref() {
             (self.preferred_until, self.unpreferred) = (self.preferred_until.max(until), 0);
