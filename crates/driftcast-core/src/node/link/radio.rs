@@ -29,6 +29,9 @@ const MOST_DEAFNESS: f64 = 4.0;
 const MOST_TURNS: f64 = 16.0;
 /// A driver may wake this late, so it cannot time frames that are shorter.
 const GRANULARITY_US: u64 = 3_000;
+/// Frames that arrive at over this many times the configured rate, until they are this far ahead, are a flood.
+const FLOOD_RATES: u64 = 4;
+const FLOOD_AHEAD_US: u64 = 20_000;
 
 pub struct Radio {
     config: LinkConfig,
@@ -40,6 +43,8 @@ pub struct Radio {
     period: u64,
     /// For this period and the one before.
     evidence: [Evidence; 2],
+    /// When the frames that have arrived would have ended, at the rate of a flood.
+    arrived_until: Uptime,
     arriving: Train,
     leaving: Train,
     /// How long frames took beyond their airtime: those that closely followed a short and a long one, and lone ones.
@@ -112,7 +117,21 @@ impl Radio {
     pub fn new(config: LinkConfig) -> Self {
         let (told_bps, pending, last, period, evidence, arriving, leaving, following, lone, waited) =
             Default::default();
-        Self { config, told_bps, pending, last, period, evidence, arriving, leaving, following, lone, waited }
+        let arrived_until = Uptime(0);
+        Self {
+            config,
+            told_bps,
+            pending,
+            last,
+            period,
+            evidence,
+            arrived_until,
+            arriving,
+            leaving,
+            following,
+            lone,
+            waited,
+        }
     }
 
     /// A rate that the driver has measured takes the place of the one measured here.
@@ -129,12 +148,18 @@ impl Radio {
         self.pending = Some(Pending { sent_at: now, len, heard_us: 0 });
     }
 
-    pub fn heard(&mut self, now: Uptime, len: usize, airtime_us: u64) {
+    /// Returns whether the frame can have taken `airtime_us`. A flood that is far beyond the configured rate shows that
+    /// the medium is far faster. It then says nothing of the room that is left for a device which keeps to that rate.
+    pub fn heard(&mut self, now: Uptime, len: usize, airtime_us: u64) -> bool {
         self.pending.iter_mut().for_each(|pending| pending.heard_us += airtime_us);
         if let Some((heard_bps, _)) = self.arriving.add(now, len, 0, &self.config) {
             let evidence = self.evidence(now);
             evidence.heard_bps = evidence.heard_bps.max(heard_bps);
         }
+        let ahead_us = FLOOD_AHEAD_US.max(self.config.airtime_us(TRAIN_FRAMES * self.config.mtu));
+        self.arrived_until =
+            self.arrived_until.clamp(now, now + 2 * ahead_us) + self.config.airtime_us(len) / FLOOD_RATES;
+        self.arrived_until <= now + ahead_us
     }
 
     /// The driver can take a frame. If that shows that one has just left, this returns for how many full frames it

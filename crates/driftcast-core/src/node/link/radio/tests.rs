@@ -81,7 +81,7 @@ fn a_radio_that_is_ready_too_soon_is_blind_and_is_doubted_until_arrivals_show_it
     assert_eq!(driver.radio.turn_us(MTU), full_us(CONFIG.rate_bps / MOST_DOUBT));
 
     let frame_us = full_us(2_000_000);
-    (1..=20).for_each(|number| driver.radio.heard(driver.now + number * frame_us, MTU, frame_us));
+    (1..=20).for_each(|number| _ = driver.radio.heard(driver.now + number * frame_us, MTU, frame_us));
     assert_eq!(driver.radio.turn_us(MTU), frame_us);
 }
 
@@ -158,4 +158,20 @@ fn long_waits_in_silence_show_collisions_unless_the_driver_paces_a_modem() {
         send(&mut radio, [1, 1, 6].into_iter().map(|turns| (0, turns * airtime_us)))
     };
     assert!(unheard(None) > 4.0 && unheard(Some(9_600)) < f64::EPSILON);
+}
+
+#[test]
+fn frames_count_as_airtime_unless_they_keep_coming_far_faster_than_the_rate() {
+    let (mut radio, airtime_us, mut now) =
+        (Radio::new(config(3_000_000)), config(3_000_000).airtime_us(MTU), Uptime(0));
+    let mut counted = |gap_us: u64, frames: usize| {
+        let hear = |_: &usize| {
+            now = now + gap_us;
+            radio.heard(now, MTU, airtime_us)
+        };
+        (0..frames).filter(hear).count()
+    };
+    assert_eq!((counted(airtime_us / 3, 1_000), counted(0, 20)), (1_000, 20));
+    assert!(counted(airtime_us / 30, 1_000) < 50);
+    assert!(counted(airtime_us, 1_000) > 980);
 }

@@ -100,7 +100,9 @@ impl Shared {
         let (airtime_us, is_symbols) =
             (self.timers.timing.config.airtime_us(frame.len()), wire::starts_with_symbols(frame));
         self.seen_at = now;
-        self.radio.heard(now, frame.len(), airtime_us);
+        if !self.radio.heard(now, frame.len(), airtime_us) {
+            return;
+        }
         self.count_carried(now, airtime_us, is_symbols);
         if !is_symbols {
             let airtime_us = (airtime_us as f64 * self.radio.deafness()) as u64;
