@@ -43,6 +43,7 @@ pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 pub(crate) use journal::share_journal;
 pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Silence, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
+pub use timers::RETRY_US;
 
 use self::agenda::News;
 use self::link::Link;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use driftcast_core::node::JobKind;
+use driftcast_core::node::{JobKind, RETRY_US};
 use driftcast_core::{Version, patch};
 use fastrand::Rng;
 
@@ -69,8 +69,13 @@ pub(super) fn straggler(plan: &Plan, scenario: &Scenario, events: &[Event]) -> R
                 gifts.extend(gift.map(|version| (giver, taker, class, version)));
             }
         }
+        // A device whose disk has just been full writes again only when its pause is over.
+        let is_paused = |fault: &FaultSpec| {
+            let ended_s = fault.at_s + fault.for_s;
+            fault.action == Action::DiskFull && pair.contains(&&fault.devices) && ended_s + seconds(RETRY_US) > *start_s
+        };
+        let mut allowed_us = SECOND_US + if plan.spec.faults.iter().any(is_paused) { RETRY_US } else { 0 };
         // The classes share one link and two processors.
-        let mut allowed_us = SECOND_US;
         for (_, _, class, version) in &gifts {
             allowed_us += signed.bundle(class, *version).map_or(Ok(0), |it| transfer_us(scenario, it, pair))?;
         }
