@@ -70,7 +70,7 @@ impl Statements {
 
     /// Whether some pieces of a statement have gone, and the rest have not.
     pub fn is_sending(&self) -> bool {
-        self.sending.as_ref().is_some_and(|(_, next)| *next > 0)
+        self.sending.is_some()
     }
 
     /// A neighbour lacked the statement at `as_of`. Whatever was sent after that may yet reach it.
@@ -202,6 +202,13 @@ impl Statements {
                 };
                 let due = self.owed.iter_mut().filter(|owed| owed.is_pressing == pressing && owed.timer.is_due(now));
                 let Some(owed) = due.min_by_key(order) else { break };
+                // One that is left for the next frame stays owed, so that a pressing one can pass it.
+                wire::write_piece(out, true, &owed.statement.pieces()[0]);
+                let must_wait = before > 0 && out.len() > timers.timing.config.mtu;
+                out.truncate(before);
+                if must_wait {
+                    break;
+                }
                 owed.timer.fire(now, owed.limits(timers));
                 owed.aired_at = Some(now);
                 owed.go_on(now, timers);
