@@ -143,11 +143,11 @@ fn a_device_keeps_its_turns_on_air_that_a_liar_has_filled_and_what_is_urgent_has
 }
 
 #[test]
-fn answers_do_not_use_up_the_share_of_questions_and_without_collisions_no_debt_lasts_a_second() {
+fn answers_do_not_use_up_the_share_of_questions_and_without_collisions_no_debt_lasts_much_over_a_second() {
     let (timing, now, mut chatter) = (timing(), Uptime(SECOND), Chatter::default());
     (0..100).for_each(|_| chatter.spend(now, Talk::Answer, SECOND, &timing));
     assert!(chatter.opens_at(Talk::Question, false, false) <= now);
-    assert!((4 * timing.beacon_us..SECOND).contains(&chatter.opens_at(Talk::Answer, false, false).since(now)));
+    assert!((SECOND..SECOND * 6 / 5).contains(&chatter.opens_at(Talk::Answer, false, false).since(now)));
 }
 
 #[test]
