@@ -40,6 +40,12 @@ A real daemon with `--memory-mb 32` on loopback, through two edits of six lines 
 About 12 MB of each is the program's file, which the kernel can reclaim. The simulator sets no limit, and `sat-*`, `churn`,
 `pass-patch` and `stranded` gave the same C99 to the digit on two seeds.
 
+At first only the two forms of script were traced. A patch of fixes, which is what a change to one field of every record gives,
+therefore made a new checkpoint: 80 MB for a patch of 377 bytes. Such a patch is a script whose copies are changed afterwards,
+so it is now traced too. Turning each fix into an edit would take 32 bytes for each, or 64 MB in that case. The column of fixes
+is kept as it is instead, at about two bytes for each, with a sparse index. A zstd frame with the old version as its prefix
+still needs both versions in memory, and so a checkpoint.
+
 ## What it costs
 
 | Checkpoint, bytes | 16 MiB model | 4 MiB model |

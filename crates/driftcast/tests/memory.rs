@@ -80,8 +80,19 @@ fn the_smallest_device_takes_every_version_of_every_form_and_publish_says_what_p
         text[len / 2] = edit;
         text
     };
-    let forms =
-        |edit| [("small", words(137_000, edit)), ("large", words(20_000_000, edit)), ("gzip", gzip(16_000_000, edit))];
+    let records = |edit: u8| {
+        let mut bytes = noise(12_000_000, 2);
+        bytes.iter_mut().step_by(40).for_each(|byte| *byte ^= edit);
+        bytes
+    };
+    let forms = |edit| {
+        [
+            ("small", words(137_000, edit)),
+            ("large", words(20_000_000, edit)),
+            ("records", records(edit)),
+            ("gzip", gzip(16_000_000, edit)),
+        ]
+    };
     let (old, _daemon) = start("old");
     for edit in [b'a', b'b'] {
         for (class, bundle) in forms(edit) {

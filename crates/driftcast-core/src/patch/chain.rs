@@ -2,16 +2,18 @@
 //!
 //! A script says where each byte of its result comes from: a literal, or a place in the version before. So any
 //! stretch of the last version can be traced back through the scripts to the first, which stays in its file.
+//! A patch with fixes is a script too, whose copies are changed after they have been read.
 
 use std::io;
 use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::fixes::{self, Fixes};
 use super::literals::CONTEXT_BYTES;
 use super::matcher::Edit;
 use super::script::{self, Modelled, runs};
-use super::{FORM_BULK_SCRIPT, FORM_SCRIPT};
+use super::{FORM_BULK_SCRIPT, FORM_FIXES, FORM_SCRIPT};
 use crate::{Blob, MAX_BUNDLE_BYTES, ReadAt};
 
 /// What a chain keeps for each edit.
@@ -27,13 +29,16 @@ struct Script {
     literals: Vec<u8>,
     /// For each edit, where the literals before it end.
     literal_ends: Vec<usize>,
+    fixes: Fixes,
 }
 
-/// Bytes that have yet to be appended to a read.
+/// What has yet to be done for a read.
 enum Pending<'a> {
     Literals(&'a [u8]),
     /// A stretch of the version that so many scripts lead to.
     Version(usize, Range<usize>),
+    /// The bytes just appended are this stretch of a script's copied bytes, and need its fixes.
+    Fixes(&'a Fixes, Range<usize>),
 }
 
 /// The version that `patches` make of `base`, worked out as it is read. `None` if one is not a script that applies,
@@ -56,7 +61,12 @@ impl Chain {
         match patch {
             [FORM_BULK_SCRIPT, body @ ..] => {
                 let (edits, literals) = script::decode_bulk(old_len, body, max_len).ok()?;
-                self.scripts.push(Script::new(edits, literals));
+                self.scripts.push(Script::new(edits, literals, Fixes::default()));
+                Some(())
+            }
+            [FORM_FIXES, body @ ..] => {
+                let (edits, literals, fixes) = fixes::decode(old_len, body, max_len).ok()?;
+                self.scripts.push(Script::new(edits, literals, fixes));
                 Some(())
             }
             [FORM_SCRIPT, body @ ..] => self.push_modelled(Modelled::decode(old_len, body, max_len).ok()?),
@@ -71,7 +81,7 @@ impl Chain {
             model.study(&self.read(sample.start - before..sample.end).ok()?, before);
         }
         // Each run of literals is predicted from the bytes before it, which the script itself gives.
-        self.scripts.push(Script::new(edits.clone(), vec![0; script::literal_count(&edits)]));
+        self.scripts.push(Script::new(edits.clone(), vec![0; script::literal_count(&edits)], Fixes::default()));
         let mut decoded = 0;
         for (run, _) in runs(&edits).filter(|(run, _)| !run.is_empty()) {
             let before = self.read(run.start.saturating_sub(CONTEXT_BYTES)..run.start).ok()?;
@@ -91,6 +101,10 @@ impl Chain {
                     out.extend_from_slice(&self.base.slice(range.start as u64..range.end as u64).to_bytes()?)
                 }
                 Pending::Version(count, range) => self.scripts[count - 1].trace(count - 1, range, &mut pending),
+                Pending::Fixes(fixes, copied) => {
+                    let start = out.len() - copied.len();
+                    fixes.apply(copied.start, &mut out[start..]);
+                }
             }
         }
         Ok(out)
@@ -104,14 +118,14 @@ impl ReadAt for Chain {
 }
 
 impl Script {
-    fn new(mut edits: Vec<Edit>, literals: Vec<u8>) -> Self {
+    fn new(mut edits: Vec<Edit>, literals: Vec<u8>, fixes: Fixes) -> Self {
         edits.shrink_to_fit();
         let (mut literal_ends, mut end) = (Vec::with_capacity(edits.len()), 0);
         for (run, _) in runs(&edits) {
             end += run.len();
             literal_ends.push(end);
         }
-        Self { edits, literals, literal_ends }
+        Self { edits, literals, literal_ends, fixes }
     }
 
     /// Pushes the sources of `range`, last first. `earlier` is how many scripts come before this one.
@@ -121,6 +135,9 @@ impl Script {
             let (edit, literal_end) = (&self.edits[place], self.literal_ends[place]);
             let start = range.start.max(edit.at);
             if start < range.end {
+                if !self.fixes.is_empty() {
+                    pending.push(Pending::Fixes(&self.fixes, start - literal_end..range.end - literal_end));
+                }
                 pending
                     .push(Pending::Version(earlier, edit.from + (start - edit.at)..edit.from + (range.end - edit.at)));
                 range.end = start;

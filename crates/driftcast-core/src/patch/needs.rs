@@ -35,8 +35,10 @@ pub(super) struct Cost {
     len: Option<usize>,
     /// The most that it holds beside the result.
     work_bytes: usize,
-    /// Of that, what a [`chain`] keeps. `None` if it is not a script.
+    /// What a [`chain`] keeps of it. `None` if it is not a script.
     kept_bytes: Option<usize>,
+    /// What a [`chain`] takes beside that while it decodes the patch.
+    passing_bytes: usize,
 }
 
 impl Cost {
@@ -47,13 +49,24 @@ impl Cost {
                 len: Some(size.len),
                 work_bytes: kept_bytes.saturating_add(size.work_bytes),
                 kept_bytes: Some(kept_bytes),
+                passing_bytes: size.work_bytes,
             }
         };
-        let whole = |(len, work_bytes)| Self { len: Some(len), work_bytes, kept_bytes: None };
+        let with_fixes = |fixes::Size { len, column_bytes: [steps, literals, fixes], work_bytes }| {
+            let edit_bytes = fixes::max_edits(steps).saturating_mul(chain::EDIT_BYTES);
+            let passing_bytes = steps.saturating_add(work_bytes);
+            Self {
+                len: Some(len),
+                work_bytes: passing_bytes.saturating_add(literals).saturating_add(fixes),
+                kept_bytes: Some(edit_bytes.saturating_add(literals).saturating_add(fixes::Fixes::memory(fixes))),
+                passing_bytes,
+            }
+        };
+        let whole = |(len, work_bytes)| Self { len: Some(len), work_bytes, ..Self::default() };
         match patch {
             [FORM_SCRIPT, body @ ..] => script::size(old_len, body, max_len).map(script),
             [FORM_BULK_SCRIPT, body @ ..] => script::bulk_size(old_len, body, max_len).map(script),
-            [FORM_FIXES, body @ ..] => fixes::sizes(body).map(whole),
+            [FORM_FIXES, body @ ..] => fixes::size(body).map(with_fixes),
             [FORM_PREFIXED, frame @ ..] => codec::zstd_len(frame).map(|len| whole((len, 0))),
             [FORM_WRAPPED, body @ ..] => wrap::memory(body).map(|work_bytes| Self { work_bytes, ..Self::default() }),
             _ => whole::sizes(patch).map(whole),
@@ -71,7 +84,7 @@ impl Needs {
     pub fn of(base: Base<'_>, patches: &[&[u8]], usual_len: u64) -> Self {
         let (usual_len, max_len) = (usual_len as usize, MAX_BUNDLE_BYTES as usize);
         // A patch cannot be read without the exact length of the version before it, so it may be any script.
-        let unread = || Cost { len: Some(usual_len), work_bytes: script::MAX_MODEL_BYTES, kept_bytes: None };
+        let unread = || Cost { len: Some(usual_len), work_bytes: script::MAX_MODEL_BYTES, ..Cost::default() };
         // The old version's length; what the base takes for good; and what the version before the next patch adds.
         let (mut old_len, base_bytes, mut old_bytes, mut peak_bytes, reader_bytes) = match base {
             Base::Version(len) => (len as usize, len as usize, 0, 0, Some(0)),
@@ -87,7 +100,7 @@ impl Needs {
         for patch in patches {
             let cost = Cost::of(old_len, patch, max_len).unwrap_or_else(|_| unread());
             peak_bytes = peak_bytes.max(cost.total_bytes().saturating_add(old_bytes));
-            passing_bytes = passing_bytes.max(cost.work_bytes - cost.kept_bytes.unwrap_or(0));
+            passing_bytes = passing_bytes.max(cost.passing_bytes);
             kept_bytes = kept_bytes.zip(cost.kept_bytes).map(|(sum, bytes)| sum.saturating_add(bytes));
             old_len = cost.len.unwrap_or(usual_len).min(max_len);
             old_bytes = old_len;

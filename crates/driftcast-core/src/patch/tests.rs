@@ -89,6 +89,36 @@ proptest! {
     }
 
     #[test]
+    fn a_chain_with_fixes_reads_anywhere_as_the_version_that_it_makes(
+        (old, mut new) in versions(), period in 3..40usize, start in 0..4000u64, len in 0..4000u64, flip in 1..=255u8
+    ) {
+        new.iter_mut().step_by(period).for_each(|byte| *byte ^= flip);
+        let mut last = [&new[new.len() / 2..], &new[..]].concat();
+        last.iter_mut().step_by(period + 1).for_each(|byte| *byte = byte.wrapping_add(flip));
+        let mut patches = [(&old, &new), (&new, &last)].map(|(old, new)| {
+            let edits = Index::new(old).edits(new, 4);
+            match fixes::Columns::new(old, new, &edits) {
+                Some(columns) => columns.encode(|bytes| [&[FORM_STORED], bytes].concat()),
+                None => script::encode(old, new, &edits, Literals::Bulk(whole::compress)),
+            }
+        });
+        let read = |patches: &[Vec<u8>; 2], range| {
+            let lazy = apply_lazily(Bytes::from(old.clone()).into(), &[&patches[0], &patches[1]])?;
+            Some(lazy.slice(range).to_bytes().unwrap())
+        };
+        for range in [0..u64::MAX, start..start + len] {
+            let expected = Blob::from(Bytes::from(last.clone())).slice(range.clone()).to_bytes().ok();
+            prop_assert_eq!(read(&patches, range), expected);
+        }
+        let damaged = &mut patches[period % 2];
+        let at = start as usize % damaged.len();
+        damaged[at] ^= flip;
+        if let Some(bytes) = read(&patches, 0..u64::MAX) {
+            prop_assert_eq!(apply_all(old.clone().into(), &[&patches[0], &patches[1]], bytes.len()), Ok(bytes));
+        }
+    }
+
+    #[test]
     fn every_form_rebuilds_the_new_version_and_survives_damage(
         (old, mut new) in versions(), period in 3..200usize, at in any::<usize>(), flip in 1..=255u8
     ) {
