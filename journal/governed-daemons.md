@@ -34,4 +34,6 @@ urgent statements a share of their own, changed that seed's outcome at all. That
 
 On that slow radio a device's turn comes only every 30 s, and in two of the five seeds an ordinary bundle was still missing after 600 s.
 A turn every 10 s, unless frames collide, finished all five. It also took `sleepy-sensors` from 22 to 41 s up to 20 to 52 s, with two of
-its four seeds missing the target for ordinary bundles, so I left the turn at 30 s.
+its four seeds missing the target for ordinary bundles, so I dropped it. Instead the turn shortens to 5 s only once the bucket has been
+overfull for 30 s, which devices that obey the draw cannot bring about. That finished all of eight seeds, with the urgent bundle after 3 to 337 s,
+and `sleepy-sensors` took 21 to 27 s. It is still slow under such a liar.

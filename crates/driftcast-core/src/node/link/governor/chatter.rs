@@ -24,6 +24,9 @@ const CROWD: f64 = 128.0;
 /// However full liars keep the bucket, a device gets a turn after this many times the airtime of a report, on average.
 /// The second is for what is urgent.
 const TURN_REPORTS: [u64; 2] = [1280, 384];
+/// Devices that obey the draw cannot keep the bucket overfull for [`LONGEST_GAP_US`]. Waiting longer would then gain
+/// nothing, so turns come at least this often, unless frames collide.
+const DEFIED_TURN_US: u64 = 5_000_000;
 /// One device's share of a quiet link, and of one that is full of chatter.
 const MOST_SHARE: f64 = 0.25;
 const LEAST_SHARE: f64 = 1.0 / 600.0;
@@ -73,6 +76,8 @@ pub struct Chatter {
     depth_us: u64,
     /// When it gets a turn whatever the draw, for ordinary and for urgent frames.
     turn_at: [Uptime; 2],
+    /// When a frame last came that the draw could have let through.
+    obeyed_at: Uptime,
     /// The moving average of the chatter's share of the air, and the airtime in the present period.
     load: f64,
     period: (Uptime, u64),
@@ -94,6 +99,9 @@ impl Chatter {
     /// Counts a frame of chatter, this device's or another's.
     pub fn carried(&mut self, now: Uptime, airtime_us: u64, timing: &Timing, rng: &mut Rng) {
         self.depth_us = DEPTH_SLOTS * timing.slot_us;
+        if self.drained_at[0] <= now + self.depth_us {
+            self.obeyed_at = now;
+        }
         let spare_from = self.drained_at[2].max(now);
         for (drained_at, share) in self.drained_at.iter_mut().zip([BUSY_SHARE, QUIET_SHARE, SPARE_SHARE]) {
             *drained_at = (*drained_at).clamp(now, now + 2 * self.depth_us) + (airtime_us as f64 / share) as u64;
@@ -104,8 +112,12 @@ impl Chatter {
         // A turn that was not used is lost, or a whole crowd would save its turns for the next news. It lasts for a
         // slot, since in a flood a frame always arrives before the driver polls.
         let is_over = |at: Uptime| at == Uptime(0) || now.since(at) > timing.slot_us;
+        let mut longest_us = LONGEST_GAP_US;
+        if now.since(self.obeyed_at) > LONGEST_GAP_US {
+            longest_us = longest_us.min((DEFIED_TURN_US as f64 * self.squeeze(now, timing)) as u64);
+        }
         for (turn_at, reports) in self.turn_at.iter_mut().zip(TURN_REPORTS).filter(|(at, _)| is_over(**at)) {
-            let mean_us = (reports * timing.config.airtime_us(REPORT_BYTES)).min(LONGEST_GAP_US);
+            let mean_us = (reports * timing.config.airtime_us(REPORT_BYTES)).min(longest_us);
             *turn_at = now + rng.u64(..=2 * mean_us);
         }
         self.average(now, timing);
