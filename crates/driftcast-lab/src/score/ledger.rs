@@ -159,8 +159,11 @@ impl Ledger {
                 self.stolen.insert((class, version), sha256);
             }
             EventKind::Learned { class, version, urgent: Some(urgent) } if device == DeviceId::ISSUER => {
+                // Only a loss or a theft gives the issuer cause to mark a release that the scenario does not.
+                let has_cause = scenario.faults(device).iter().any(|fault| fault.action.loses_data())
+                    || scenario.spec.rotations.iter().any(|rotation| rotation.stolen_s.is_some());
                 let class = self.class(&class);
-                self.urgent.insert((class, version), urgent);
+                self.urgent.extend(has_cause.then_some(((class, version), urgent)));
             }
             EventKind::Totals(totals) if scenario.is_honest(device) => {
                 ensure!(!self.totals.contains_key(&device), "{} has two totals", event.device);

@@ -78,12 +78,25 @@ impl Oracle {
         self.publications.iter().position(|publication| key(&publication.release) == key(release))
     }
 
+    fn is_superseded(&self, place: usize, known: &Known) -> bool {
+        known.iter().any(|later| self.publications[*later].outranks.contains(&place))
+    }
+
+    /// Checks a release that an issuer sends while it has these publications in its records. A device cannot tell a
+    /// winner that was signed again from a later decision, so only the issuer can keep that from undoing one.
+    pub fn check_sent(&self, release: &Release, known: &Known) -> Result<()> {
+        let place = self.identify(release).filter(|_| release.lineage.restates.is_some());
+        require(!place.is_some_and(|place| self.is_superseded(place, known)), "undone", || {
+            format!("{} {} signs again what its issuer knows to be superseded", release.class, release.version)
+        })
+    }
+
     /// Checks a heartbeat of an issuer that has these publications in its records.
     pub fn confirm(&mut self, heartbeat: &Heartbeat, known: &Known, at_ms: i64) -> Result<()> {
         let signed = self.publications.iter().map(|publication| &publication.release).chain(&self.signed);
         let is_listed = |it: &&Release| heartbeat.listing(it.class.id()).is_some_and(|listing| listing.names(it));
         for place in signed.filter(is_listed).filter_map(|release| self.identify(release)).collect::<Known>() {
-            let is_superseded = known.iter().any(|later| self.publications[*later].outranks.contains(&place));
+            let is_superseded = self.is_superseded(place, known);
             let Publication { release, confirmed_ms, .. } = &mut self.publications[place];
             require(!is_superseded, "confirmed", || {
                 format!(

@@ -266,8 +266,13 @@ impl Site {
                 }
                 oracle.confirm(&heartbeat, &known, true_ms)?;
             }
+            let sent = parcel.statements.clone();
             self.machine.import(true_ms, parcel);
-            oracle.note_signed(self.machine.node().newest_releases());
+            let node = self.machine.node();
+            for release in sent.iter().filter_map(|statement| node.trust().verify_release(statement).ok()) {
+                oracle.check_sent(&release, &known)?;
+            }
+            oracle.note_signed(node.newest_releases());
         }
     }
 }
