@@ -89,5 +89,6 @@ inherited its unknown age. In the third, the device's clock and the issuer's wer
 early, its arrival was not saved, and a restart and a correction made it younger. Every arrival is now saved, for one small
 write for each release.
 
-One history in 10,000 fresh ones, seed 108600, still ends with a right release whose age is unknown, after an issuer's clock was
-90 s fast. That is the safe side, and its cause is not known. Matching dates against every held release did not cure it.
+The first fault had two more forms, in seeds 648 and 108600: the misdated release had never become active, or had just been
+replaced. Matching dates against every held release missed the second, since a date stays until the next release comes. A release
+now gets its own arrival whenever its date is known and no held release has both that date and its bundle.

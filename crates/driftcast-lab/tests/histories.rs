@@ -90,6 +90,19 @@ fn a_release_does_not_inherit_the_unknown_age_of_a_misdated_one_with_the_same_da
 }
 
 #[test]
+fn a_release_does_not_inherit_the_age_of_a_misdated_one_that_was_replaced_or_never_became_active() {
+    let [fast, right] = [SetClock { of: ISSUER, error_ms: 90_000 }, Synchronise(ISSUER)];
+    let replaced = [fast, PUBLISH, MEET, right, PUBLISH, MEET];
+    let waiting = [fast, PUBLISH, Meet(ISSUER, Who::Device(1)), right, Lose(TRUCK, Parts::Both)];
+    let waiting = [&waiting[..], &[Pass { ms: 20_000 }, Meet(Who::Device(1), TRUCK)]].concat();
+    for wait_s in (10..60).step_by(2) {
+        for story in [&replaced[..], &waiting] {
+            holds(&[story, &[Pass { ms: wait_s * 1000 }]].concat());
+        }
+    }
+}
+
+#[test]
 fn a_device_whose_clock_erred_as_the_issuers_did_remembers_how_long_it_has_had_a_release() {
     for error_ms in [5000, 90_000] {
         let [truck, issuer] = [TRUCK, ISSUER].map(|of| SetClock { of, error_ms });

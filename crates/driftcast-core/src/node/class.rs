@@ -40,7 +40,7 @@ pub struct Class {
     pub dates: Dates,
     pub work: Work,
     cooling: Vec<(Version, Uptime)>,
-    /// A release that has the active one's date and another bundle, and when it was heard.
+    /// A release whose date was first heard on another bundle, and when it was heard itself.
     same_date: Option<(Version, Uptime)>,
 }
 
@@ -180,11 +180,11 @@ impl Class {
 
     /// Takes a release that [`Self::would_take`] allows.
     pub fn take(&mut self, release: Release, now: Uptime) {
-        self.dates.hear(release.issued, now);
-        if self.active.as_ref().is_some_and(|active| active.issued == release.issued && active.sha256 != release.sha256)
-        {
+        let is_repeat = self.releases().any(|held| (held.issued, held.sha256) == (release.issued, release.sha256));
+        if self.dates.has(release.issued) && !is_repeat {
             self.same_date = Some((release.version, now));
         }
+        self.dates.hear(release.issued, now);
         if release.version < self.newest_version() {
             self.work.turn.is_offered = true;
             if let Some((old, _)) = self.fallback.replace((release, now)) {

@@ -16,6 +16,10 @@ impl Dates {
         self.0.entry(issued).or_insert(millis(now));
     }
 
+    pub fn has(&self, issued: Timestamp) -> bool {
+        self.0.contains_key(&issued)
+    }
+
     /// The date now belongs to another statement, which was heard `at` that time.
     pub fn reassign(&mut self, issued: Timestamp, at: Uptime) {
         self.0.insert(issued, millis(at));
