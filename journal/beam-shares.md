@@ -98,7 +98,8 @@ far listener the whole bundle and a near one the steps, both at the full rate, a
 the last truck had it. Ending both (a1679b5) took the same 100 fleets from 89 near the limit to 92, with small changes to the beam.
 
 Of 250 fresh fleets (`survey --only beam --seed 95000 --count 1250`) none breaks a promise. 240 have urgent C99 within twice
-the limit, 238 have ordinary C99 within three times, and **229 have both, which misses 95%**. Those traced on other seeds were of three kinds:
+the limit, 238 have ordinary C99 within three times, and **229 have both, which misses 95%**. Against the limit from before
+a1679b5, 214 have both, and still none breaks a promise. Those traced on other seeds were of three kinds:
 
 - A small ordinary release comes an hour or two after an urgent one. The limit knows how long trucks stay away, and the beam does not.
 - A truck needs far less than is typical, and loses two statements of a long cycle.
