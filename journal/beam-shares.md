@@ -18,9 +18,27 @@ weight, cap and floor, and the payload gets the most that any of them earns. The
   comes faster than a listener can notice. The cap is on the need: a cap on the whole stream grows with the log.
 - **It promises nothing**, hence floors. Twice the bare airtime and six retries failed 17 of 300 random catalogues, mostly
   where a thin share gave a listener four or five cycles in all. 1.7 times, plus seven times the square root of the number of
-  frames, with floors scaled to 95% in place of 90%, failed none at first. The final build, whose draws differ, fails a few of the
-  same 300: seeds 81 and 127 of `tests/beams.rs`, which runs 0 to 39. In each a truck misses a class, on a beam with
-  200-byte frames and 16 to 19% loss. A larger margin was not tried.
+  frames, with floors scaled to 95% in place of 90%, still failed 6, for the reason below.
+
+## Thin shares
+
+Seeds 81, 127, 142, 144, 152 and 262 of `tests/beams.rs` failed, at MTUs of 200 to 1,400 and 5 to 20% loss. The floor took each
+frame for a separate chance, but a listener misses whole cycles: between two stays, or by losing a statement or an anchor. A class
+of 0.7 to 6 KB had 1 to 4% of the beam, and spent it in cycles 80 to 145 s apart, so ten minutes held only one to nine of them.
+In seed 127 a class of 12.5 KB had 16, each of ten frames that hung on one anchor.
+
+So a floor now pays for a statement and an anchor every 50 s, which is less than a stay of a minute. A payload with little more
+than its floor is cut into two cycles for each of those. Chance is also counted in symbols, where they are longer than the statement.
+
+| Floor | Seeds that fail, of 0 to 300 | An urgent release's frames in 1,000, beside 3 KB at 4 kbit/s |
+|---|---|---|
+| By frames alone | 6 | Over 850 |
+| A statement and an anchor every 40 s, on top of the margin | 0, and 0 of 100 fresh ones | 841, which fails its test |
+| **Every 50 s, less what the margin already pays for them** | **0** | **Over 850** |
+
+The parts were not measured apart. A larger `DEVIATIONS` was not run: it would charge large needs most, and they did not fail.
+The price is about 1% of a 4 kbit/s beam for each small class, by arithmetic. `sat-feed` takes 80, 79 and 77 s, and the other `sat-` cases and
+`fast-beam`'s C99 are as they were. The figures for `day`, its stand-in and the survey below were taken before this change.
 
 ## Who has a floor when not everything fits
 

@@ -7,6 +7,8 @@ use fastrand::Rng;
 
 const TRUCKS: u32 = 4;
 const CATALOGUES: u64 = 40;
+/// In each of these a small class has a thin share, and is missed if that is spent in a few long cycles.
+const THIN_SHARES: [u64; 6] = [81, 127, 142, 144, 152, 262];
 /// What a release's statement is taken to add to the bytes of its bundle.
 const STATEMENT_BYTES: f64 = 300.0;
 
@@ -57,7 +59,7 @@ fn assert_promise(mut rig: Rig, rng: &mut Rng, latest: &[(String, Bytes)], seed:
 
 #[test]
 fn a_new_device_gets_any_catalogue_that_the_beam_can_carry_in_half_of_the_time() {
-    for seed in 0..CATALOGUES {
+    for seed in (0..CATALOGUES).chain(THIN_SHARES) {
         let mut rng = Rng::with_seed(seed);
         let (mut rig, room_bytes) = beam(&mut rng);
         let (mut latest, fullness) = (Vec::new(), rng.f64().sqrt().max(0.1));
@@ -76,7 +78,7 @@ fn a_new_device_gets_any_catalogue_that_the_beam_can_carry_in_half_of_the_time()
 
 #[test]
 fn changes_that_fit_in_half_of_the_time_arrive_beside_bundles_that_do_not() {
-    for seed in 0..CATALOGUES {
+    for seed in (0..CATALOGUES).chain(THIN_SHARES) {
         let mut rng = Rng::with_seed(seed);
         let (mut rig, room_bytes) = beam(&mut rng);
         let list = rig.preinstall("revocations", (1.5 * room_bytes) as usize);

@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::shares::OPENING_GAP_S;
 use crate::node::link::LinkConfig;
 use crate::payload::{Geometry, SUBTREE_LEAVES, Span};
 use crate::wire;
@@ -16,6 +17,9 @@ const MAX_CYCLE_FRAMES: f64 = 16.0;
 const LONG_CYCLE_US: u64 = 6_000_000;
 /// A cycle is sent in one go. However small a payload's share, its cycle may hold up the others for this long.
 const SHORT_CYCLE_US: u64 = 3_000_000;
+/// A cycle may be missed whole, between two stays or with its anchor. So a share with nothing to spare is spent in many
+/// short cycles: this many for each statement that its floor pays for.
+const TIGHT_CYCLES: f64 = 2.0;
 /// What a frame of symbols spends on its header and a short proof.
 const FRAME_BYTES: usize = 30;
 /// What a typical anchor takes.
@@ -53,8 +57,15 @@ pub struct Rhythm {
 pub struct Audience {
     pub need_bytes: u64,
     pub share: f64,
+    /// Whether some of them need about all of that share to be done within the promised time.
+    pub is_tight: bool,
     /// The length of each frame of the statement that listeners need first.
     pub statement_frames: Vec<usize>,
+}
+
+/// What a typical anchor adds to a statement whose last frame has `last_len` bytes.
+pub fn anchor_bytes(config: &LinkConfig, last_len: usize) -> usize {
+    ANCHOR_BYTES + if last_len + ANCHOR_BYTES > config.mtu { config.frame_overhead } else { 0 }
 }
 
 impl Rhythm {
@@ -68,14 +79,21 @@ impl Rhythm {
         let frame_bytes = frame_leaves as usize * size;
         let statement_bytes: usize = audience.statement_frames.iter().map(|len| len + config.frame_overhead).sum();
         let need_frames = (need_bytes / frame_bytes as f64).ceil();
-        let is_apart = audience.statement_frames.last().is_some_and(|len| len + ANCHOR_BYTES > config.mtu);
-        let anchor_bytes = ANCHOR_BYTES + if is_apart { config.frame_overhead } else { 0 };
+        let anchor_bytes = anchor_bytes(config, audience.statement_frames.last().copied().unwrap_or(0));
         let statement_frames = (statement_bytes + anchor_bytes) as f64 / (frame_bytes as f64 + frame_cost);
         let gap_frames =
             (GAP_FACTOR * need_frames * statement_frames).sqrt().round().min(need_frames).clamp(2.0, MAX_CYCLE_FRAMES);
+        let tight_frames = if audience.is_tight {
+            let gap_bytes = config.bytes_in((audience.share * OPENING_GAP_S * 1e6) as u64) as f64;
+            let cycle_bytes = (gap_bytes - statement_bytes as f64) / TIGHT_CYCLES - anchor_bytes as f64;
+            (cycle_bytes / (frame_bytes as f64 + frame_cost)).round().max(1.0)
+        } else {
+            f64::INFINITY
+        };
+        let gap_frames = gap_frames.min(TIGHT_CYCLES * tight_frames);
         let frames_in = |micros: u64| (micros / config.airtime_us(frame_bytes + FRAME_BYTES)).max(1) as f64;
         let by_share = frames_in(SHORT_CYCLE_US).max(MAX_CYCLE_FRAMES * audience.share).round();
-        let most_frames = gap_frames.min(by_share).min(frames_in(LONG_CYCLE_US));
+        let most_frames = gap_frames.min(by_share).min(frames_in(LONG_CYCLE_US)).min(tight_frames);
 
         let shapes = (0..=geometry.depth()).flat_map(|top| {
             // A shorter cycle has a shorter anchor, which may be the only one that fits.

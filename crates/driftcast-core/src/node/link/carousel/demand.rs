@@ -1,5 +1,6 @@
 //! With no requests to go by, a beam guesses from the catalogue who is waiting for what.
 
+use super::cycle;
 use super::shares::{self, Need};
 use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::PayloadSpec;
@@ -38,7 +39,7 @@ const OPENING_PARTS: u64 = 32;
 const OPENING_LAGS: u64 = 4;
 /// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
 /// beyond which longer cycles save little.
-const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..1.5;
+const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..2.0;
 const TIGHT_BYTES: u64 = 1200;
 
 /// Something that the beam repeats.
@@ -47,6 +48,8 @@ pub struct Item {
     pub payload: Option<PayloadSpec>,
     /// The size of the need for which the payload is cut into cycles.
     pub need_bytes: u64,
+    /// Whether some listeners need about all of its share to be done within the promised time.
+    pub is_tight: bool,
     pub traffic: Traffic,
     pub share: f64,
 }
@@ -89,6 +92,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -
     for need in &needs {
         let item = &mut items[need.item];
         if TIGHT_FLOORS.contains(&(need.floor() / item.share)) {
+            item.is_tight = true;
             item.need_bytes = item.need_bytes.max(need.bytes.min(TIGHT_BYTES));
         }
     }
@@ -195,11 +199,31 @@ impl Plan<'_> {
         let frame_s = |len: usize| self.config.airtime_us(len) as f64 / 1e6;
         let statement_s: f64 = statement.pieces().iter().map(|piece| frame_s(piece.len())).sum();
         let (item, byte_s) = (self.items.len(), frame_s(self.config.mtu) / self.config.mtu as f64);
+        let anchor_bytes = cycle::anchor_bytes(self.config, statement.pieces().last().map_or(0, |piece| piece.len()));
+        let anchor_s = 8.0 * anchor_bytes as f64 / self.config.rate_bps as f64;
+        let (symbol_s, opening_s) =
+            payload.map_or((0.0, 0.0), |(spec, _)| (frame_s(spec.symbol_size as usize), statement_s + anchor_s));
         self.needs.extend(groups.into_iter().map(|Group { bytes, weight, least_wait_s, are_stragglers }| {
             let airtime_s = statement_s + bytes as f64 * byte_s;
-            Need { item, bytes, airtime_s, statement_s, weight, least_wait_s, are_stragglers }
+            Need {
+                item,
+                bytes,
+                airtime_s,
+                frame_s: statement_s.max(symbol_s),
+                opening_s,
+                weight,
+                least_wait_s,
+                are_stragglers,
+            }
         }));
         let (payload, need_bytes) = (payload.map(|(spec, _)| spec), payload.map_or(0, |(_, bytes)| bytes));
-        self.items.push(Item { statement: statement.clone(), payload, need_bytes, traffic, share: 0.0 });
+        self.items.push(Item {
+            statement: statement.clone(),
+            payload,
+            need_bytes,
+            is_tight: false,
+            traffic,
+            share: 0.0,
+        });
     }
 }

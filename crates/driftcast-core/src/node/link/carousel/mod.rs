@@ -210,7 +210,8 @@ impl Carousel {
         let Some(spec) = &item.payload else {
             return Some(Programme { item, symbols: None, flow, cycles, rests_until });
         };
-        let audience = Audience { need_bytes: item.need_bytes, share: item.share, statement_frames };
+        let audience =
+            Audience { need_bytes: item.need_bytes, share: item.share, is_tight: item.is_tight, statement_frames };
         let rhythm = Rhythm::choose(spec.geometry(), &self.config, &audience)?;
         let new = || Rotation::new(spec, self.link, &self.config, &mut self.rng);
         let mut rotation = kept.and_then(|kept| kept.symbols).map_or_else(new, |(rotation, _)| rotation);

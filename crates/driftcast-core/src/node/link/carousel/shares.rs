@@ -10,10 +10,15 @@ const PROMISE_S: f64 = 600.0;
 const ROOM_S: f64 = PROMISE_S / 2.0;
 /// A floor is this many times the bare airtime, which allows for proofs, repeated statements and the mean loss.
 const MARGIN: f64 = 1.7;
-/// It also allows for chance in what is lost, and in which cycles fall within a listener's stays. That grows with the
-/// square root of the number of frames, which are taken to be as long as the statement, or else this long.
+/// This much of that margin is for statements and anchors.
+const OPENINGS_MARGIN: f64 = 0.3;
+/// It also allows for chance in what is lost. That grows with the square root of the number of frames, which are taken
+/// to be at least this long.
 const DEVIATIONS: f64 = 7.0;
 const LEAST_FRAME_S: f64 = 0.5;
+/// Symbols are of no use without a statement and an anchor, and a listener may come for only a minute at a time. So a
+/// floor pays for those two at least this often, however few symbols are needed.
+pub const OPENING_GAP_S: f64 = 50.0;
 /// Floors are scaled down to this, so that a revocation is never left with its floor alone.
 const MOST_FLOORS: f64 = 0.95;
 /// A listener stays about this long. It does not wait for the rest of a larger need, so that adds little to the gain.
@@ -27,8 +32,10 @@ pub struct Need {
     pub bytes: u64,
     /// The bare airtime of those bytes, with one statement.
     pub airtime_s: f64,
-    /// The airtime of that statement.
-    pub statement_s: f64,
+    /// The airtime of that statement or of one symbol, whichever is longer.
+    pub frame_s: f64,
+    /// The airtime of the statement and the anchor that symbols need. It is zero for a statement alone.
+    pub opening_s: f64,
     /// How many of them there are, times how much their waiting matters.
     pub weight: f64,
     /// A shorter wait would gain them nothing that matters.
@@ -39,8 +46,9 @@ pub struct Need {
 
 impl Need {
     pub fn floor(&self) -> f64 {
-        let deviation_s = (self.airtime_s * self.statement_s.max(LEAST_FRAME_S)).sqrt();
-        (MARGIN * self.airtime_s + DEVIATIONS * deviation_s) / PROMISE_S
+        let deviation_s = (self.airtime_s * self.frame_s.max(LEAST_FRAME_S)).sqrt();
+        let more_openings_s = self.opening_s * PROMISE_S / OPENING_GAP_S - OPENINGS_MARGIN * self.airtime_s;
+        (MARGIN * self.airtime_s + DEVIATIONS * deviation_s + more_openings_s.max(0.0)) / PROMISE_S
     }
 
     fn cap(&self) -> f64 {
@@ -132,7 +140,7 @@ mod tests {
         (prop::collection::vec(drawn, ITEMS..3 * ITEMS), -3.0..0.0).prop_map(|(drawn, scale): (_, f64)| {
             let need = |(place, (airtime, weight, least_wait_s, are_stragglers)): (usize, (f64, f64, f64, bool))| {
                 let (item, airtime_s, weight) = (place % ITEMS, 10f64.powf(airtime + scale), 10f64.powf(weight));
-                Need { item, bytes: 0, airtime_s, statement_s: 0.0, weight, least_wait_s, are_stragglers }
+                Need { item, bytes: 0, airtime_s, frame_s: 0.0, opening_s: 0.0, weight, least_wait_s, are_stragglers }
             };
             drawn.into_iter().enumerate().map(need).collect()
         })
@@ -166,7 +174,8 @@ mod tests {
             item,
             bytes: 0,
             airtime_s,
-            statement_s: 0.0,
+            frame_s: 0.0,
+            opening_s: 0.0,
             weight,
             least_wait_s: 0.1,
             are_stragglers: false,
