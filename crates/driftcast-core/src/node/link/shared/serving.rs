@@ -32,6 +32,8 @@ impl Shared {
         // A partial holder has little that is new, so it volunteers only in a small and quiet group, to one who has no sender at all.
         let may_forward =
             request.senders.is_empty() && self.timers.is_quiet && self.timers.others() <= 2 * LINE_NEIGHBOURS;
+        // It stops for an asker that has found a whole holder, or it would take the air from what it needs itself.
+        let is_chosen = is_chosen && (partial.is_none() || request.senders.iter().all(|label| *label >= PARTIAL_LABEL));
         let is_asked = is_chosen || (request.is_open && (partial.is_none() || may_forward));
         if !is_asked && (request.is_open || (known.is_none() && partial.is_some())) {
             return false;
