@@ -228,7 +228,10 @@ impl Governor {
     pub fn symbols_at(&self, now: Uptime, id: PayloadId, priority: Priority, deferred_until: Uptime) -> Uptime {
         let Some(account) = self.account(id) else { return Uptime(0) };
         let mut ceiling_at = self.window_at(now.max(deferred_until)).max(account.laps.opens_at());
-        if !account.is_worn() && priority > Priority::Carried {
+        if priority == Priority::Carried {
+            // It must not use up the burst of the next payload that somebody waits for.
+            ceiling_at = ceiling_at.max(Uptime(self.burst_paid_at.0.saturating_sub(burst_debt_us(0) / 2)));
+        } else if !account.is_worn() {
             let burst_at = Uptime(self.burst_paid_at.0.saturating_sub(burst_debt_us(account.airtime_us)));
             ceiling_at = ceiling_at.min(burst_at);
         }
