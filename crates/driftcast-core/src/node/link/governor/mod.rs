@@ -35,6 +35,8 @@ const WORN_FLOOR: f64 = 0.45;
 /// A payload is worn once the link has carried this many times as much as there is of it, and this many frames.
 const WORN_PASSES: u64 = 3;
 const WORN_FRAMES: u64 = 24;
+/// Wear is meant to stop what goes on and on, so a few honest askers in a row get at least this much airtime.
+const LEAST_WORN_US: u64 = 1_500_000;
 /// A small payload that is worn takes one part in this many of the air.
 const LAP_AIRTIMES: u64 = 8;
 /// Symbols that this device needed count this many times over against the floors of what it serves.
@@ -150,7 +152,7 @@ impl Governor {
         let (account, config) = (&mut self.accounts[place], &timing.config);
         let worn_bytes = (WORN_PASSES * held_bytes).max(WORN_FRAMES * config.mtu as u64);
         (account.airtime_us, account.worn_us) =
-            (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize));
+            (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US));
         account.rest(now, timing);
         account.is_worn()
     }
