@@ -16,9 +16,9 @@ simulator lacks had to be allowed for in the core. I found them by reasoning, an
 | A token bucket lets the first frames through at once | A hidden queue, whose rate is unknown | A train of 8 frames that is held back gives the rate |
 | A KISS modem is paced with a frame in hand | Its wait for the channel is a collision | A rate from the driver turns that evidence off |
 
-Still open: an interface that is faster than its configured rate looks like a hidden queue, so each frame carries its whole proof.
+An interface that is faster than its configured rate looks like a hidden queue, so each frame carried its whole proof.
 For 8 MB over a veth pair at 3 Mbit/s the holder sent 11.2 MB, against 10.1 MB without whole proofs and 9.8 MB before the
-governor (one run each).
+governor (one run each). [measuring-the-radio.md](measuring-the-radio.md) has the remedy.
 
 ## Four ways to stall a device
 

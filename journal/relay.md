@@ -1,5 +1,7 @@
 # Rebuilding the two-way relay
 
+The [governor](governor.md) has since replaced this design's holds, its idle clock and its measure of contention.
+
 ## The problem
 
 The relay of `5574b7b` was within 20% of the limit on the cases that it was tuned to, and broke promise 4 just outside
