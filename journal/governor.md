@@ -94,6 +94,7 @@ Runs of `007dd0e` were cut short, so its "never" means not within some minutes.
 | `pass-patch`, `pass-50kb` | 0.43 to 0.54; 0.51 to 0.55 | 0.32 to 0.34; 0.42 |
 | `muzzle-1mb` | 9.7 to 10.8 | 6.5 to 7.0 |
 | `big-yard`, `platoon` | 16 to 38; 10.5 to 13.8 | 21 to 27; 9.1 to 14.9 |
+| **Worse:** `day`, seeds 2 and 3, where [the beam](beam-shares.md) changed too | 3.8, 5.4 | 4.4, 5.7 |
 | **Worse:** `crowd-real` | 4.4 to 4.6 | 4.9 to 5.0, and 10.6 on seed 4 |
 | **Worse:** `sensor-yard`, and its ordinary release | 1.5 to 1.7; 22 to 23 | 1.3 to 2.3; 24 to 27 |
 | **Worse:** `convoy`, T99 | 15 to 17 | 16 to 32 |
