@@ -131,6 +131,11 @@ impl Uptime {
     pub fn since(self, earlier: Self) -> u64 {
         self.0.saturating_sub(earlier.0)
     }
+
+    /// The time `micros` earlier, or the start if there was no such time.
+    pub(crate) fn earlier_by(self, micros: u64) -> Self {
+        Self(self.0.saturating_sub(micros))
+    }
 }
 
 impl Add<u64> for Uptime {

@@ -106,6 +106,6 @@ impl VerifyLimiter {
     }
 
     fn opens_at(&self) -> Uptime {
-        Uptime(self.paid_at.0.saturating_sub(BURST_CHECKS * CHECK_US))
+        self.paid_at.earlier_by(BURST_CHECKS * CHECK_US)
     }
 }

@@ -121,7 +121,7 @@ impl Peer {
         self.measure(self.config, self.path);
         // The echo does not allow for a queue that has grown since its stamp, nor for a full frame's airtime.
         let margin_us = self.timers.timing.slot_us;
-        self.as_of = echo.map_or(self.opened_at, |echo| Uptime(echo.0.saturating_sub(margin_us)));
+        self.as_of = echo.map_or(self.opened_at, |echo| echo.earlier_by(margin_us));
         if theirs.wants_reply {
             self.reply_at.get_or_insert(now.max(self.reported_at + self.timers.timing.slot_us / 2));
         }

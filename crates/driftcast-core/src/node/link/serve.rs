@@ -236,6 +236,10 @@ impl Stream {
         self.supply.owing().next().is_some()
     }
 
+    pub fn is_preferred(&self, now: Uptime) -> bool {
+        self.tenure.as_ref().is_some_and(|tenure| tenure.is_preferred(now))
+    }
+
     pub fn can_send(&self) -> bool {
         self.is_ready && self.tenure.as_ref().is_none_or(Tenure::has_credit)
     }
@@ -354,7 +358,7 @@ impl Stream {
                 let cost_us =
                     timing.config.airtime_us(usize::from(self.spec.symbol_size) * SUBTREE_LEAVES as usize / 4);
                 self.mints_paid_at = self.mints_paid_at.max(now) + std::mem::take(&mut source.mints) * cost_us;
-                let free_at = Uptime(self.mints_paid_at.0.saturating_sub(MINT_BURST * cost_us));
+                let free_at = self.mints_paid_at.earlier_by(MINT_BURST * cost_us);
                 if free_at <= now {
                     source.keep_ahead_of(&timing.config);
                     source.refill(cx.view, &mut cx.effects);

@@ -241,7 +241,9 @@ impl Tenure {
                 self.calls.overdue_at + PROBE_GAP_FRAMES * timing.config.airtime_us(timing.config.mtu);
         }
         if self.calls.is_overdue(now, timers) {
-        } else if met_us > Some(0) && is_covered {
+            return;
+        }
+        if met_us > Some(0) && is_covered {
             self.timer.reset(now);
             self.unheeded = 0;
         } else if now < self.calls.first_at + timing.round_us() {

@@ -33,7 +33,7 @@ const LEAST_SHARE: f64 = 1.0 / 600.0;
 /// The share of a device that has answers which few others have, whatever the load.
 const SOURCE_SHARE: f64 = 0.1;
 /// No other takes more than an equal part among its neighbours, of whom it believes in this many.
-const MOST_BELIEVED: u32 = 32;
+const MOST_PARTS: u32 = 32;
 /// The share falls by the factor e for each rise of the chatter by one part in this many of the air.
 const STEEPNESS: f64 = 18.0;
 /// The load is a moving average of periods of this many slots, in which each has one of these weights. It falls slowly,
@@ -83,10 +83,11 @@ pub struct Chatter {
     period: (Uptime, u64),
     /// The logarithm of what collisions have divided the share by, and when it last changed.
     squeeze: (f64, Uptime),
-    /// When each kind of talk is back within the device's share, and when symbols that nobody prefers are.
+    /// When each kind of talk is back within the device's share.
     paid_at: [Uptime; 2],
     /// From then on what is urgent has no more slack than the rest, which it would otherwise keep out for ever.
     level_at: [Uptime; 2],
+    /// When the next frame of symbols may go, if no asker prefers this sender and if one does.
     symbols_paid_at: [Uptime; 2],
     slack_us: u64,
     /// When the device should next show what it has, unasked.
@@ -145,7 +146,7 @@ impl Chatter {
     /// gives way to collisions only.
     pub fn gap_us(&self, now: Uptime, airtime_us: u64, others: u32, is_source: bool, timing: &Timing) -> u64 {
         let by_load = (MOST_SHARE * (STEEPNESS * (QUIET_SHARE - self.load)).exp()).max(LEAST_SHARE);
-        let share = if is_source { SOURCE_SHARE } else { by_load.min(1.0 / f64::from(others.clamp(1, MOST_BELIEVED))) };
+        let share = if is_source { SOURCE_SHARE } else { by_load.min(1.0 / f64::from(others.clamp(1, MOST_PARTS))) };
         let squeeze = self.squeeze(now, timing).min(SQUEEZE_PER_NEIGHBOUR * f64::from(others + UNHEARD_NEIGHBOURS));
         ((airtime_us as f64 / share.min(MOST_SHARE / squeeze)) as u64).min(LONGEST_GAP_US)
     }
@@ -189,15 +190,16 @@ impl Chatter {
     pub fn opens_at(&self, talk: Talk, is_urgent: bool, is_source: bool) -> Uptime {
         let ignored_us =
             if is_source { self.depth_us } else { self.ignored_us } + u64::from(is_urgent) * self.depth_us / 2;
-        let drawn_at = before(self.drained_at[0], ignored_us).min(self.turn_at[usize::from(is_urgent)]);
+        let drawn_at = self.drained_at[0].earlier_by(ignored_us).min(self.turn_at[usize::from(is_urgent)]);
 
-        let [ordinary_at, urgent_at] = [1, 2].map(|slacks| before(self.paid_at[talk as usize], slacks * self.slack_us));
+        let [ordinary_at, urgent_at] =
+            [1, 2].map(|slacks| self.paid_at[talk as usize].earlier_by(slacks * self.slack_us));
         drawn_at.max(if is_urgent { urgent_at } else { self.level_at[talk as usize].clamp(urgent_at, ordinary_at) })
     }
 
     /// From then on there is room for what may not be needed. It is drawn, so that a crowd does not all think so at once.
     pub fn quiet_at(&self) -> Uptime {
-        before(self.drained_at[1], self.ignored_us).max(self.collided_until)
+        self.drained_at[1].earlier_by(self.ignored_us).max(self.collided_until)
     }
 
     /// Whether it is this device's turn to show what it has, on a link that is carrying symbols.
@@ -209,8 +211,4 @@ impl Chatter {
         // After a lull every device's timer has run out, so it only starts again.
         (1..2 * timing.round_us()).contains(&late_us)
     }
-}
-
-fn before(at: Uptime, by_us: u64) -> Uptime {
-    Uptime(at.0.saturating_sub(by_us))
 }

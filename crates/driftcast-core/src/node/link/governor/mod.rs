@@ -14,7 +14,7 @@ mod tests;
 use fastrand::Rng;
 
 pub use self::chatter::{Chatter, Talk};
-use super::tuning::Timing;
+use super::tuning::{Timing, WORN_REPEATS};
 use crate::Uptime;
 use crate::payload::PayloadId;
 use crate::wire::Priority;
@@ -32,8 +32,7 @@ const ORDINARY_SHARE: f64 = 7.0 / 8.0;
 /// The share of the air that is kept for the payloads that are asked for, while they are fresh and once they are worn.
 const FRESH_FLOOR: f64 = 2.0 / 3.0;
 const WORN_FLOOR: f64 = 0.45;
-/// A payload is worn once the link has carried this many times as much as there is of it, and this many frames.
-const WORN_PASSES: u64 = 3;
+/// A payload is worn once the link has carried it [`WORN_REPEATS`] times, and at least this many frames.
 const WORN_FRAMES: u64 = 24;
 /// Wear is meant to stop what goes on and on, so a few honest askers in a row get at least this much airtime.
 const LEAST_WORN_US: u64 = 1_500_000;
@@ -150,7 +149,7 @@ impl Governor {
             self.accounts.len() - 1
         });
         let (account, config) = (&mut self.accounts[place], &timing.config);
-        let worn_bytes = (WORN_PASSES * held_bytes).max(WORN_FRAMES * config.mtu as u64);
+        let worn_bytes = (WORN_REPEATS * held_bytes).max(WORN_FRAMES * config.mtu as u64);
         (account.airtime_us, account.worn_us) =
             (config.airtime_us(len as usize), config.airtime_us(worn_bytes as usize).max(LEAST_WORN_US));
         account.rest(now, timing);
@@ -232,9 +231,9 @@ impl Governor {
         let mut ceiling_at = self.window_at(now.max(deferred_until)).max(account.laps.opens_at());
         if priority == Priority::Carried {
             // It must not use up the burst of the next payload that somebody waits for.
-            ceiling_at = ceiling_at.max(Uptime(self.burst_paid_at.0.saturating_sub(burst_debt_us(0) / 2)));
+            ceiling_at = ceiling_at.max(self.burst_paid_at.earlier_by(burst_debt_us(0) / 2));
         } else if !account.is_worn() {
-            let burst_at = Uptime(self.burst_paid_at.0.saturating_sub(burst_debt_us(account.airtime_us)));
+            let burst_at = self.burst_paid_at.earlier_by(burst_debt_us(account.airtime_us));
             ceiling_at = ceiling_at.min(burst_at);
         }
 

@@ -164,7 +164,7 @@ impl Shared {
         if (is_new || self.timers.others() <= 1) && advert::gives_wanted(cx.view, heard) {
             self.asker.hurry(now, &mut self.timers);
         }
-        let as_of = Uptime(now.0.saturating_sub(2 * timing.slot_us));
+        let as_of = now.earlier_by(2 * timing.slot_us);
         advert::lacked(cx.view.catalog, heard, |statement| {
             self.outbox.statements.owe(now, as_of, statement, &mut self.timers, cx.effects.counters);
         });
@@ -302,7 +302,7 @@ impl Shared {
             self.governor.sent_ordinary(now, airtime_us, &timing);
         }
         // A hidden queue may drop most frames, so until an asker confirms them, each is of use by itself.
-        if self.radio.is_blind() && !stream.tenure.iter().any(|tenure| tenure.is_preferred(now)) {
+        if self.radio.is_blind() && !stream.is_preferred(now) {
             stream.prove_in_full();
         }
         match offer {

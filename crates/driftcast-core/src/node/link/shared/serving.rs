@@ -50,7 +50,7 @@ impl Shared {
         }
         stream.keep_asked_blocks(now, request, timing.patience_us());
         let request_age_us = timing.slot_us + REQUEST_ROUND_TRIPS * timing.round_trip_us;
-        let is_served = stream.hear(cx, request, Uptime(now.0.saturating_sub(request_age_us)));
+        let is_served = stream.hear(cx, request, now.earlier_by(request_age_us));
         let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
         let gap_us = self.governor.chatter.gap_us(
             now,
@@ -190,7 +190,7 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
                     Some(due_at) => governor.window_at(now).min(due_at + OVERDUE_ROUNDS * round_us),
                     None => at.min(answer_at(stream.priority == Priority::Urgent)),
                 },
-                _ => at.max(governor.chatter.symbols_at(stream.tenure.iter().any(|tenure| tenure.is_preferred(now)))),
+                _ => at.max(governor.chatter.symbols_at(stream.is_preferred(now))),
             }
         }
     }
