@@ -103,6 +103,16 @@ Runs of `007dd0e` were cut short, so its "never" means not within some minutes.
 | Surveyed two-way fleets that are near their limit | 58% of 128 | 63% of 784 |
 | Lines in `node/link/`, without the beam and tests | 4,123 | about 5,470 |
 
+## Constants that stand in for a principle
+
+Each of these came from one case, and was then run on the others.
+
+| Constant | Came from | What it stands in for |
+|---|---|---|
+| `LEAST_WORN_US` | `churn` | Wear should count only what the same askers have been sent again. Askers have no identity, so a holder cannot tell |
+| `LISTENED_ROUNDS` | `crowd-real` | A link should count as quiet only on evidence, and an arriving device has none. The load's estimate should start high |
+| `DEFIED_TURN_US` | One explored fleet at 7.8 kbit/s | A device's guaranteed turn should follow from the ten minutes of promise 4 and the steps that a fetch takes |
+
 ## What is still open
 
 - In the `edge` and `door` arenas, a liar that asks for a large payload keeps a patch from a hidden truck for a whole pass of 10 s.
