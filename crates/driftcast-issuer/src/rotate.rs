@@ -94,12 +94,13 @@ pub(crate) fn propose(
     let (ledger, keyring, paths) = (machine.ledger()?, machine.keyring()?, &machine.paths);
     refuse_second_root(machine, &ledger, change)?;
     let own_marks = || ledger.classes.values().filter_map(|verdict| Some(&verdict.own.as_ref()?.0.mark));
-    let mut trusted = Vec::new();
-    for version in change.revocation.iter().flat_map(|revocation| &revocation.trusted) {
-        let named = || own_marks().filter(|mark| [mark.rank.version, mark.id().version].contains(version));
-        named().next().ok_or(IssuerError::NoCandidate(*version))?;
-        trusted.extend(named().map(|mark| mark.fingerprint()));
-    }
+    // A version that is no longer a class's last names nothing, or a thief could hold off the revocation by publishing.
+    let named = change
+        .revocation
+        .iter()
+        .flat_map(|revocation| &revocation.trusted)
+        .flat_map(|version| own_marks().filter(|mark| [mark.rank.version, mark.id().version].contains(version)));
+    let trusted: Vec<_> = named.map(|mark| mark.fingerprint()).collect();
 
     let (old, mut keys) = (ledger.trust.root(), NewKeys::new(&*machine.disk));
     let mut generate = |role, replaced: Option<PublicKey>| {
