@@ -122,12 +122,7 @@ struct Claim {
 
 impl Claim {
     fn take(disk: &dyn Disk, paths: &Paths, given: &Trust) -> Result<Self, StoreError> {
-        let [data, floor] =
-            [&paths.data, &paths.floor].map(|dir| std::path::absolute(dir).unwrap_or_else(|_| dir.clone()));
-        let holds = |outer: &Path, inner: &Path| inner.strip_prefix(outer).is_ok_and(|rest| !rest.starts_with(".."));
-        if holds(&data, &floor) || holds(&floor, &data) {
-            return Err(StoreError::FloorInsideData { data, floor });
-        }
+        paths.refuse_overlap()?;
         // Once before anything is made, so that a refusal leaves no trace, and once under the lock.
         Self::read(disk, paths, given)?;
         let lock_if_room = |dir| {

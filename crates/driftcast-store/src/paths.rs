@@ -1,11 +1,20 @@
 //! Where each file of a store lives.
 
+use std::ffi::OsString;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::{fs, io, iter};
 
 use driftcast_core::storage::{Draft, Key};
 use driftcast_core::{ClassName, Version};
 
-use crate::disk::temp_path;
+use crate::StoreError;
+use crate::disk::{Access, Disk, RealDisk, parent, temp_path};
+
+/// The file in a directory that names the path beside which its floor lies.
+const HOME: &str = "home";
+const MAX_PATH_BYTES: u64 = 4_096;
 
 /// A device's two directories.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,13 +27,63 @@ pub struct Paths {
 
 impl Paths {
     /// Keeps the floor in its default place, `DATA.floor`.
+    ///
+    /// Links and mounts give a directory several paths, and its floor may lie beside any of them. This looks beside
+    /// the one that [`Self::note_home`] recorded, the given one, and those that the given one leads through.
     pub fn beside(data: impl AsRef<Path>) -> Self {
-        let mut data: PathBuf = data.as_ref().components().collect();
+        let given = Self::spelt(data.as_ref());
+        if !given.data.is_dir() {
+            return given;
+        }
+        let noted = RealDisk.read_range(&given.data.join(HOME), 0..MAX_PATH_BYTES).ok();
+        let noted = noted.map(|path| Self::spelt(OsString::from_vec(path.into()).as_ref()));
+        // A copy has its original's note, and must not share that floor.
+        let noted = noted.filter(|noted| is_same(&noted.data, &given.data));
+        let follow = |link: &Self| Some(Self::spelt(&parent(&link.data).join(link.data.read_link().ok()?)));
+        let mut spellings = noted.into_iter().chain(iter::successors(Some(given.clone()), follow));
+        spellings
+            .find(|paths| paths.floor.is_dir())
+            .filter(|found| !is_same(&found.floor, &given.floor))
+            .unwrap_or(given)
+    }
+
+    fn spelt(data: &Path) -> Self {
+        let mut data: PathBuf = data.components().collect();
         if data.file_name().is_none() {
             // `.` and `..` have no name to add to.
             data = data.canonicalize().unwrap_or(data);
         }
         Self { floor: data.with_added_extension("floor"), data }
+    }
+
+    /// Records in `dir` that its default floor lies beside `home`, a path of the same directory.
+    pub fn note_home(dir: &Path, home: &Path) -> io::Result<()> {
+        let (note, name) = (dir.join(HOME), home.file_name().unwrap_or_default());
+        // Only the last name matters, and the links before it may go.
+        let home = parent(home).canonicalize().or_else(|_| std::path::absolute(parent(home)))?.join(name);
+        let bytes = home.as_os_str().as_bytes();
+        if fs::read(&note).is_ok_and(|noted| noted == bytes) {
+            return Ok(());
+        }
+        RealDisk.replace(&note, bytes.to_vec().into(), Access::Public)
+    }
+
+    /// Refuses a floor that a restore of the data would take with it, or the reverse, by whatever links.
+    pub fn refuse_overlap(&self) -> Result<(), StoreError> {
+        let [data, floor] = [&self.data, &self.floor].map(|dir| resolved(dir));
+        let holds = |outer: &Path, inner: &Path| inner.strip_prefix(outer).is_ok_and(|rest| !rest.starts_with(".."));
+        if holds(&data, &floor) || holds(&floor, &data) {
+            return Err(StoreError::FloorInsideData { data, floor });
+        }
+        Ok(())
+    }
+
+    /// Whether a store would give this path to a file in `staged/` or `cache/`.
+    pub fn is_work_file(&self, path: &Path) -> bool {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        let name = name.trim_end_matches(".tmp");
+        let is_staged = name.ends_with(".bundle") || name.ends_with("@scratch");
+        if parent(path) == self.staged_dir() { is_staged } else { key_of(name).is_some() }
     }
 
     /// The file that programs on the device read.
@@ -64,7 +123,8 @@ impl Paths {
         self.data.join("cache")
     }
 
-    pub(crate) fn cached(&self, key: &Key) -> PathBuf {
+    /// Where a file of the cache is.
+    pub fn cached(&self, key: &Key) -> PathBuf {
         self.cache_dir().join(file_name(key))
     }
 
@@ -89,6 +149,19 @@ impl Paths {
     pub(crate) fn subdirs(&self) -> [PathBuf; 3] {
         [self.active_dir(), self.staged_dir(), self.cache_dir()]
     }
+}
+
+fn is_same(one: &Path, other: &Path) -> bool {
+    let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
+    identity(one).is_some_and(|one| Some(one) == identity(other))
+}
+
+/// The whole path, with no link in the part of it that exists.
+fn resolved(path: &Path) -> PathBuf {
+    let path = std::path::absolute(path).unwrap_or_else(|_| path.into());
+    let through =
+        |start: &Path| Some(start.canonicalize().ok()?.iter().chain(path.strip_prefix(start).ok()?).collect());
+    path.ancestors().find_map(through).unwrap_or_else(|| path.clone())
 }
 
 fn file_name(key: &Key) -> String {

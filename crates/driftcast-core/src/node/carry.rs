@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::catalog::Catalog;
 use super::holding::Holding;
+use crate::Blob;
 use crate::parcel::{Candidate, OpenParcel};
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Statement;
@@ -33,15 +34,17 @@ impl Export {
 
     /// Opens and hashes the payloads, on any thread. One that is damaged, or has been evicted since, is left out.
     pub fn open(self, storage: &dyn Storage) -> OpenParcel {
+        self.open_with(|key| storage.open(key).ok())
+    }
+
+    /// As [`Self::open`], for a caller that only reads and so has no [`Storage`].
+    pub fn open_with(self, file: impl Fn(&Key) -> Option<Blob>) -> OpenParcel {
         let open = |spec: &PayloadSpec| {
-            let bytes = storage.open(&Key::Payload(spec.id)).ok()?;
+            let bytes = file(&Key::Payload(spec.id))?;
             let sha256 = bytes.sha256().ok().filter(|sha256| spec.matches(sha256))?;
             // Read whole, so that each payload keeps only one file open.
-            Some(Candidate {
-                bytes,
-                sha256,
-                merkle_cap: storage.read(&Key::MerkleCap(spec.id), None).ok().map(Into::into),
-            })
+            let merkle_cap = file(&Key::MerkleCap(spec.id)).and_then(|cap| cap.to_bytes().ok()).map(Into::into);
+            Some(Candidate { bytes, sha256, merkle_cap })
         };
         OpenParcel { payloads: self.payloads.iter().filter_map(open).collect(), statements: self.statements }
     }

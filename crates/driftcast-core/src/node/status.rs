@@ -88,6 +88,8 @@ pub struct ClassStatus {
     pub confirmed_age_s: Option<f64>,
     /// The newest version that a release or a heartbeat has named.
     pub newest_version: Option<Version>,
+    /// The retirement that removed the bundle, until a later release is active.
+    pub retired_version: Option<Version>,
     /// How far fetching a newer version has got.
     pub progress: Option<Progress>,
     /// Why the class is not current, where the state does not say it all.
@@ -244,6 +246,7 @@ impl Sources<'_> {
             age_s,
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
+            retired_version: class.active.as_ref().filter(|active| active.retires).map(|active| active.version),
             progress: target.map(|target| {
                 let payloads = routes::cheapest(class, target, &self.payloads.holdings).payloads;
                 Progress {

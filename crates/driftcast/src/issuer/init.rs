@@ -83,7 +83,9 @@ impl InitArgs {
             custody: self.custody.chosen().unwrap_or_default(),
             store: self.place.state.as_deref().map(store::connect).transpose()?,
         };
-        match Issuer::init(Arc::new(RealDisk), &paths, &setup, now(), &mut entropy)?.trust() {
+        let issuer = Issuer::init(Arc::new(RealDisk), &paths, &setup, now(), &mut entropy)?;
+        super::note_home(&issuer);
+        match issuer.trust() {
             Err(IssuerError::NoRoot(_)) => {
                 roots::ask_for_signatures(&Proposal::read(&RealDisk, &paths.proposal())?, &paths.proposal())?
             }
@@ -120,7 +122,9 @@ impl JoinArgs {
             Some(address) => Joining::Sharing(store::connect(address)?),
             None => Joining::Alone { mtu: self.place.mtu },
         };
-        let status = Issuer::join(Arc::new(RealDisk), &self.place.paths()?, joining, &file, &keys)?.status()?;
+        let issuer = Issuer::join(Arc::new(RealDisk), &self.place.paths()?, joining, &file, &keys)?;
+        super::note_home(&issuer);
+        let status = issuer.status()?;
         writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
         if status.is_restored {
             eprintln!("note: no class is confirmed until it has been published again");

@@ -159,6 +159,14 @@ impl CustodyArgs {
     }
 }
 
+/// Lets commands find the floor by any path of the issuer's directory. A full disk only delays that.
+fn note_home(issuer: &Issuer) {
+    let dir = &issuer.paths().dir;
+    if let Err(error) = driftcast_store::Paths::note_home(dir, dir) {
+        tracing::warn!("for now, commands may find the floor only if they name {}: {error}", dir.display());
+    }
+}
+
 fn list(classes: &[ClassName]) -> String {
     classes.iter().map(ClassName::as_str).collect::<Vec<_>>().join(", ")
 }

@@ -48,6 +48,7 @@ impl RunArgs {
         let issuer = self.place.open()?;
         // An outage of the store must not stop the relaying of what this machine has.
         let (paths, trust, links) = (issuer.paths().relay(), issuer.without_store().trust()?, self.links.specs()?);
+        super::note_home(&issuer);
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let feed = Arc::new(Feed::new(issuer));
