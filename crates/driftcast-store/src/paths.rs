@@ -128,7 +128,8 @@ impl Paths {
         self.cache_dir().join(file_name(key))
     }
 
-    pub(crate) fn marker(&self) -> PathBuf {
+    /// The file that has the format's number and the fleet's first root.
+    pub fn marker(&self) -> PathBuf {
         self.data.join("format")
     }
 
@@ -142,7 +143,8 @@ impl Paths {
         self.floor.join("boot")
     }
 
-    pub(crate) fn floor_copies(&self) -> [PathBuf; 2] {
+    /// The two files of the floor.
+    pub fn floor_copies(&self) -> [PathBuf; 2] {
         ["floor-a", "floor-b"].map(|name| self.floor.join(name))
     }
 

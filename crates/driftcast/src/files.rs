@@ -8,11 +8,13 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use driftcast_core::parcel;
 use driftcast_core::statement::{Trust, TrustFile};
-use driftcast_store::disk::{if_present, parent, temp_path};
+use driftcast_store::disk::parent;
 use driftcast_store::{Disk, RealDisk};
 
 /// Room for thousands of rotations.
 const MAX_TRUST_BYTES: u64 = 16_000_000;
+/// How the name of a file that is still being written starts.
+pub(crate) const TEMP_PREFIX: &str = ".driftcast-";
 /// The magic number, and the only compression method that gzip has.
 pub const GZIP_START: [u8; 3] = [0x1f, 0x8b, 8];
 
@@ -64,17 +66,16 @@ fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Re
     let named = || format!("cannot write {}", path.display());
     // A rename replaces the name itself, even that of a device, or of a link such as `/dev/stdout`.
     ensure!(path.symlink_metadata().map_or(true, |found| found.is_file()), "{}: it is not a regular file", named());
-    let temp = temp_path(path);
     let replace = || {
-        if_present(fs::remove_file(&temp))?;
+        // A name of its own harms no other file, and no other writer of the same one.
+        let temp = parent(path).join(format!("{TEMP_PREFIX}{:016x}.tmp", getrandom::u64().map_err(io::Error::other)?));
         let mut file = File::options().write(true).create_new(true).mode(0o644).open(&temp)?;
-        fill(&mut file)?;
-        file.sync_data()?;
-        fs::rename(&temp, path)?;
+        let placed = fill(&mut file).and_then(|()| file.sync_data()).and_then(|()| fs::rename(&temp, path));
+        placed.inspect_err(|_| drop(fs::remove_file(&temp)))?;
         RealDisk.sync_dir(parent(path))?;
         io::Result::Ok(file.metadata()?.len())
     };
-    replace().inspect_err(|_| drop(fs::remove_file(&temp))).with_context(named)
+    replace().with_context(named)
 }
 
 /// [`write()`], unless a slip in the name would replace something other than an earlier export.

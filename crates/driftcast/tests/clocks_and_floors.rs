@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::time::Instant;
 
-use support::{Device, Fleet, Process, address, succeeds, udp, wait_until};
+use support::{Device, Fleet, Process, address, fails, succeeds, udp, wait_until};
 
 /// A file that holds by how many seconds libfaketime moves a program's wall clock.
 struct FakeClock(PathBuf);
@@ -83,7 +83,7 @@ fn a_new_device_refuses_what_is_older_than_its_trust_file_knows() {
     let old = export(&fleet, "old");
     fleet.publish("list", b"deny 17");
     let truck = fleet.device("truck");
-    succeeds(truck.command("import").arg(old));
+    fails(truck.command("import").arg(old), "is not active");
     assert_eq!(truck.active("list"), None);
     succeeds(truck.command("import").arg(export(&fleet, "new")));
     assert_eq!(truck.active("list").unwrap(), b"deny 17");
@@ -133,8 +133,8 @@ fn after_a_boot_with_no_hardware_clock_only_a_synchronised_device_has_ages() {
     assert_eq!(after["classes"]["list"]["age_s"].is_number(), after["clock"] == "synchronised", "{after}");
 }
 
-/// Each `boot` mounts a new upper layer over the image, imports a parcel, and prints what is active and whether the
-/// device has its floor.
+/// Each `boot` mounts a new upper layer over the image, imports a parcel, and prints the exit code, what is active and
+/// whether the device has its floor.
 const BOOTS: &str = r#"
     set -e
     mkdir ram root
@@ -143,8 +143,8 @@ const BOOTS: &str = r#"
         mkdir -p "$1/upper" "$1/work"
         mount -t overlay none -o "lowerdir=image,upperdir=$1/upper,workdir=$1/work" root
         umount --lazy ram
-        "$DRIFTCAST" device import root/truck "$2" >/dev/null
-        echo "$(cat root/truck/active/list 2>/dev/null)/$("$DRIFTCAST" device status root/truck --json | grep -c 'has_floor": true')"
+        "$DRIFTCAST" device import root/truck "$2" >/dev/null && code=0 || code=$?
+        echo "$code:$(cat root/truck/active/list 2>/dev/null)/$("$DRIFTCAST" device status root/truck --json | grep -c 'has_floor": true')"
         umount root
     }
     boot ram new; boot ram old; boot disk new; boot disk old
@@ -163,5 +163,5 @@ fn a_floor_on_an_overlay_in_ram_counts_as_lost_and_one_on_a_disk_or_plain_tmpfs_
     export(&fleet, "old");
     fleet.publish("list", b"deny 17");
     export(&fleet, "new");
-    assert_eq!(run_with_own_mounts(&fleet, BOOTS), "/0\n/0\ndeny 17/1\ndeny 17/1\ndeny 17");
+    assert_eq!(run_with_own_mounts(&fleet, BOOTS), "1:/0\n1:/0\n0:deny 17/1\n0:deny 17/1\ndeny 17");
 }

@@ -55,12 +55,6 @@ pub enum Request {
     Export = b'e',
 }
 
-impl Request {
-    fn socket(self) -> &'static str {
-        if self == Self::Status { PUBLIC_SOCKET } else { OWNERS_SOCKET }
-    }
-}
-
 /// A socket's file, by way of an open directory: a socket's path may have only 107 bytes, and
 /// the data directory's can be far longer.
 struct Address {
@@ -149,7 +143,7 @@ fn answer(client: &UnixStream, socket: &str, handle: &Handle) -> Result<Body> {
     let (code, file) = receive(client)?;
     let requests = [Request::Status, Request::Scrub, Request::Import, Request::Export];
     let request = requests.into_iter().find(|&request| request as u8 == code).context("unknown request")?;
-    ensure!(request.socket() == socket, "only root and the daemon's own user may do this");
+    ensure!(request == Request::Status || socket == OWNERS_SOCKET, "only root and the daemon's own user may do this");
     Ok(Body::Bytes(match request {
         Request::Status => serde_json::to_vec(&handle.report()?)?,
         Request::Scrub => {
@@ -190,11 +184,11 @@ fn receive(client: &UnixStream) -> io::Result<(u8, Option<File>)> {
 
 /// `None` if no daemon has the socket open. A paused daemon's queue fills up, and then even
 /// connecting would wait for ever without the time limit.
-fn connect(data: &Path, request: Request, patience: Duration) -> io::Result<Option<UnixStream>> {
+fn connect(data: &Path, name: &str, patience: Duration) -> io::Result<Option<UnixStream>> {
     let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
     socket.set_read_timeout(Some(patience))?;
     socket.set_write_timeout(Some(patience))?;
-    match Address::of(data, request.socket()).and_then(|address| socket.connect(&SockAddr::unix(&address.path)?)) {
+    match Address::of(data, name).and_then(|address| socket.connect(&SockAddr::unix(&address.path)?)) {
         Err(error)
             if matches!(
                 error.kind(),
@@ -209,7 +203,7 @@ fn connect(data: &Path, request: Request, patience: Duration) -> io::Result<Opti
 
 /// Whether a daemon has the socket in `data` open.
 pub fn is_listening(data: &Path) -> bool {
-    matches!(connect(data, Request::Status, Duration::from_millis(100)), Ok(Some(_)))
+    matches!(connect(data, PUBLIC_SOCKET, Duration::from_millis(100)), Ok(Some(_)))
 }
 
 /// Asks the daemon on `data`, and gives up if it is silent for `patience`. `None` if none runs.
@@ -222,8 +216,16 @@ pub fn call(data: &Path, request: Request, patience: Duration) -> Result<Option<
 
 /// As [`call`], for a request that comes with a file, or whose answer is too large to hold.
 pub fn open(data: &Path, request: Request, file: Option<&File>, patience: Duration) -> Result<Option<Answer>> {
+    // Any user can crowd the public socket, so whoever may use the other one does.
+    let answer = ask(data, OWNERS_SOCKET, request, file, patience);
+    let is_silent = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::WouldBlock);
+    let is_final = request != Request::Status || answer.as_ref().map_or_else(is_silent, Option::is_some);
+    if is_final { answer } else { ask(data, PUBLIC_SOCKET, request, file, patience) }
+}
+
+fn ask(data: &Path, socket: &str, request: Request, file: Option<&File>, patience: Duration) -> Result<Option<Answer>> {
     let explain = |error| explain(error, patience);
-    let Some(mut daemon) = connect(data, request, patience).map_err(explain)? else { return Ok(None) };
+    let Some(mut daemon) = connect(data, socket, patience).map_err(explain)? else { return Ok(None) };
     let mut head = [0; 9];
     send(&daemon, request, file).and_then(|()| daemon.read_exact(&mut head)).map_err(explain)?;
     let [verdict, len @ ..] = head;

@@ -11,11 +11,12 @@ mod report;
 pub(crate) mod retry;
 mod risk;
 mod sentry;
+pub(crate) mod settings;
 pub(crate) mod sys;
 mod wait;
 
-use std::sync::Arc;
 use std::sync::mpsc::channel;
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use driftcast_core::node::Config;
@@ -58,10 +59,13 @@ pub struct Daemon {
     relay: relay::Relay,
     handle: Handle,
     paths: Paths,
+    /// Until it is set, saving the settings is tried again.
+    _remembered: Arc<OnceLock<()>>,
 }
 
 impl Daemon {
-    /// Opens the links and recovers the store. A link that is refused leaves the disk untouched.
+    /// Opens the links, recovers the store, and saves the floor's place, the classes and the cap for the
+    /// `driftcast device` commands. A link that is refused leaves the disk untouched.
     pub fn open(setup: Setup) -> Result<Self> {
         let Setup { paths, trust, config, links } = setup;
         // The store's lock decides, but a second daemon would first trip over the first one's port.
@@ -70,6 +74,7 @@ impl Daemon {
             "{} is in use by another driftcast daemon; stop that one first",
             paths.data.display()
         );
+        settings::read(&paths.data)?;
         let is_tight = memory::is_tight(config.memory_bytes);
         if is_tight {
             sys::share_one_heap();
@@ -88,13 +93,16 @@ impl Daemon {
         for (class, version) in fatal.iter().filter(|it| recovered.floor.versions.get(&it.0) < Some(&it.1)) {
             warn!("{class}: the daemon died while it made version {version}, and will use little memory for that now");
         }
-        let node = clock.start_node(config, Recovered { fatal, ..recovered }, getrandom::u64()?);
+        let node = clock.start_node(config.clone(), Recovered { fatal, ..recovered }, getrandom::u64()?);
 
         let (requests, inbox) = channel();
         let lanes = lanes::Lanes::start(store.clone(), risks, is_tight, &waker).context("cannot start threads")?;
         let handle = Handle::new(requests, waker, store);
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
-        Ok(Self { relay, handle, paths })
+        let (own, locker) = (paths.clone(), handle.clone());
+        let remember = move || locker.lock_data().and_then(|()| settings::remember(&own.data, &own, &config, false));
+        let _remembered = retry::until_done("for now, other commands do not know this daemon's settings", remember)?;
+        Ok(Self { relay, handle, paths, _remembered })
     }
 
     /// A way for other threads to reach the node, once [`Self::run`] has begun.

@@ -1,67 +1,91 @@
-//! `device export` and `device import`: bundles carried by hand, whether or not the daemon runs.
-//!
-//! Neither holds a parcel in memory.
+//! `device import`: bundles carried by hand, whether or not the daemon runs. No parcel is held in memory.
 
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
-use driftcast_core::Now;
-use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, Node};
+use anyhow::{Context, Result, ensure};
+use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, Status};
 use driftcast_core::parcel::OpenParcel;
-use driftcast_store::{RealDisk, Store, settle};
+use driftcast_core::statement::{Kind, Release, ReleaseBody};
+use driftcast_store::{Paths, RealDisk, Store, inspect, settle};
 
-use super::owner::as_owner;
+use super::owner::{MakesFloor, as_owner};
+use super::place::{has_entries, has_floor, last_config, refuse_damaged_settings};
 use super::{CarryArgs, Place};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, memory_limit_bytes};
-use crate::files;
 use crate::services::checks::{CheckArgs, Checker};
 
-const PATIENCE: Duration = Duration::from_secs(300);
+pub const PATIENCE: Duration = Duration::from_secs(300);
 /// A parcel from a pipe is copied to a temporary file, since it is read twice. This is four times the default cap.
 const MAX_PIPED_BYTES: u64 = 1_000_000_000;
 
-pub fn export(args: &CarryArgs) -> Result<()> {
-    probe(&args.place)?;
-    let len = match control::open(&args.place.data, Request::Export, None, PATIENCE)? {
-        Some(mut answer) => files::write_parcel_with(&args.file, |file| io::copy(&mut answer, file).map(drop))?,
-        None => {
-            let parcel = with_stopped_node(&args.place, |node, store, _| node.export().open(store))?;
-            files::write_parcel_with(&args.file, |file| parcel.write(file))?
-        }
-    };
-    println!("wrote {len} bytes to {}", args.file.display());
-    Ok(())
-}
-
 pub fn import(args: &CarryArgs) -> Result<()> {
-    let report = take_in(args).with_context(|| format!("cannot import {}", args.file.display()))?;
+    let named = || format!("cannot import {}", args.file.display());
+    let file = File::open(&args.file).map_err(Into::into).and_then(seekable).with_context(named)?;
+    let parcel = OpenParcel::read(RealDisk::blob(file.try_clone()?)?).with_context(named)?;
+    let (report, status) = take_in(&args.place, &file, parcel.clone()).with_context(named)?;
     println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
-    for (name, class) in
-        crate::status::Overview::new(super::report(&args.place)?, &args.place.data).report.status.classes
-    {
-        println!("{name}: {}", outcome(&class));
+    // Only the disk can say what has happened. The node knows why something has not.
+    let saved = args.place.inspect()?.state;
+    let brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
+    let mut faults = Vec::new();
+    for (name, class) in &status.classes {
+        let is_missed = |release: &&ReleaseBody| {
+            class.state != ClassState::Relaying && !saved.active.iter().any(|active| stands_for(active, release))
+        };
+        match brought.get(name).filter(is_missed) {
+            Some(release) => {
+                faults.push(format!(
+                    "{name}: version {} is not active: {}",
+                    release.version,
+                    cause(release, class, &status)
+                ));
+            }
+            None => println!("{name}: {}", outcome(class)),
+        }
+    }
+    let taken = last_config(&args.place.data).classes;
+    let is_unknown =
+        |name: &&_| !status.classes.contains_key(*name) && taken.as_ref().is_none_or(|all| all.contains(*name));
+    faults.extend(brought.keys().filter(is_unknown).map(|name| format!("{name}: its release was not accepted")));
+    if saved.trust.epoch() < status.epoch || (report.accepted > 0 && faults.is_empty() && brought.is_empty()) {
+        faults.extend(status.storage_trouble.iter().map(|trouble| format!("the file's news is not saved: {trouble}")));
+    } else if let Some(trouble) = status.storage_trouble.as_ref().filter(|_| faults.is_empty()) {
+        eprintln!("warning: {trouble}");
     }
     if let Some(reason) = report.refused.first() {
-        bail!(
-            "{} statements were refused; is the file damaged, or from another fleet? The first: {reason}",
-            report.refused.len()
-        );
+        let hint = "is the file from before a rotation, or from another fleet?";
+        faults.insert(0, format!("{} statements were refused; {hint} The first: {reason}", report.refused.len()));
     }
+    ensure!(faults.is_empty(), "{}", faults.join("\n"));
     Ok(())
 }
 
-fn take_in(args: &CarryArgs) -> Result<ImportReport> {
-    let file = seekable(File::open(&args.file)?)?;
-    probe(&args.place)?;
-    if let Some(answer) = control::open(&args.place.data, Request::Import, Some(&file), PATIENCE)? {
-        return Ok(serde_json::from_reader(io::BufReader::new(answer))?);
+/// What a parcel's releases say, lowest version first. Nothing is verified.
+pub fn releases(parcel: &OpenParcel) -> Vec<ReleaseBody> {
+    let statements = parcel.statements.iter().filter(|statement| statement.head().kind == Kind::Release);
+    let mut releases: Vec<_> = statements.filter_map(|statement| ReleaseBody::unverified(statement).ok()).collect();
+    releases.sort_by_key(|release| release.version);
+    releases
+}
+
+/// Whether `active` is `release`, or supersedes it.
+fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
+    let is_same = (active.version, active.sha256) == (release.version, release.sha256);
+    active.class == release.class && (is_same || active.version > release.version)
+}
+
+/// Returns the node's status once it has done all that it can.
+fn take_in(place: &Place, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+    probe(place)?;
+    if let Some(answer) = control::open(&place.data, Request::Import, Some(file), PATIENCE)? {
+        return Ok((serde_json::from_reader(io::BufReader::new(answer))?, super::report(place)?.status));
     }
-    let parcel = OpenParcel::read(RealDisk::blob(file)?)?;
-    with_stopped_node(&args.place, |node, _, now| node.import(now, parcel))
+    as_owner(&place.paths()?, MakesFloor(false), |paths| stand_in(paths, parcel))
 }
 
 fn seekable(file: File) -> Result<File> {
@@ -72,6 +96,17 @@ fn seekable(file: File) -> Result<File> {
     let len = io::copy(&mut file.take(MAX_PIPED_BYTES + 1), &mut copy)?;
     ensure!(len <= MAX_PIPED_BYTES, "it has more than the limit of {MAX_PIPED_BYTES} bytes for a pipe");
     Ok(copy)
+}
+
+fn cause(release: &ReleaseBody, class: &ClassStatus, status: &Status) -> String {
+    match (class.note.as_ref().or(status.storage_trouble.as_ref()), class.newest_version) {
+        (Some(note), _) => note.clone(),
+        (None, Some(newest)) if newest > release.version => {
+            format!("this device knows of version {newest}, which the file does not bring")
+        }
+        (None, Some(newest)) if newest == release.version => "the file does not hold all of its bundle".into(),
+        (None, _) => "its release was not accepted".into(),
+    }
 }
 
 fn outcome(class: &ClassStatus) -> String {
@@ -87,27 +122,32 @@ fn outcome(class: &ClassStatus) -> String {
 }
 
 /// A paused daemon is found out by a quick question, before the long wait for a large one.
-fn probe(place: &Place) -> Result<()> {
+pub fn probe(place: &Place) -> Result<()> {
     control::call(&place.data, Request::Status, Duration::from_secs(10)).map(drop)
 }
 
 /// Stands in for the daemon: takes its lock, runs the same node with the same checks, and saves everything.
-fn with_stopped_node<T: Send>(place: &Place, action: impl FnOnce(&mut Node, &Store, Now) -> T + Send) -> Result<T> {
-    as_owner(&place.data, || stand_in(place, action))
-}
-
-fn stand_in<T>(place: &Place, action: impl FnOnce(&mut Node, &Store, Now) -> T) -> Result<T> {
-    let (paths, mut clock) = (place.paths()?, Clock::default());
-    let config = Config { memory_bytes: memory_limit_bytes(), ..place.last_config() };
-    place.refuse_damaged_settings()?;
-    let (trust, checks) = (place.inspect()?.state.trust, CheckArgs::recall(&paths.data)?);
-    let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
+fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
+    let config = Config { memory_bytes: memory_limit_bytes(), ..last_config(&paths.data) };
+    refuse_damaged_settings(&paths.data)?;
+    let (trust, checks) = (inspect(&RealDisk, paths)?.state.trust, CheckArgs::recall(&paths.data)?);
+    // The floor may only be out of sight, as when a device's card is read in another machine.
+    ensure!(
+        has_floor(paths) || (paths.floor.is_dir() && !has_entries(&paths.active_dir())),
+        "there is no floor in {}; nothing was changed. Give --floor, or start the daemon if the floor is lost",
+        paths.floor.display()
+    );
+    let (store, recovered) = Store::open(Arc::new(RealDisk), paths, &trust, config.storage_cap_bytes)?;
     store.check_with(Checker::new(checks, &paths.data));
+    let mut clock = Clock::default();
     let (mut node, now) = (clock.start_node(config, recovered, getrandom::u64()?), clock.now());
     settle(&mut node, &store, now);
-    let result = action(&mut node, &store, now);
+    let report = node.import(now, parcel);
     settle(&mut node, &store, now);
+    // What is written next may succeed, and so hide why something else has failed.
+    let trouble = node.status(now).storage_trouble;
     node.flush(now);
     settle(&mut node, &store, now);
-    Ok(result)
+    let status = node.status(now);
+    Ok((report, Status { storage_trouble: trouble.or(status.storage_trouble.clone()), ..status }))
 }

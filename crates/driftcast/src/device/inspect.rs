@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use driftcast_core::node::{ClassState, ClassStatus};
 
-use super::Place;
+use super::place::{Place, last_config};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, DaemonState, Report};
 
@@ -43,6 +43,6 @@ pub fn report(place: &Place) -> Result<Report> {
 fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let found = place.inspect()?;
     let mut clock = Clock::default();
-    let (node, now) = (clock.start_node(place.last_config(), found.state, 0), clock.now());
+    let (node, now) = (clock.start_node(last_config(&place.data), found.state, 0), clock.now());
     Ok(Report { storage_used_bytes: found.used_bytes, ..Report::of(&node, now, daemon) })
 }

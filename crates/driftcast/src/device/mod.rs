@@ -1,6 +1,9 @@
 //! The `driftcast device` commands.
 
 mod carry;
+mod check;
+mod export;
+mod foreign;
 mod inspect;
 mod owner;
 mod place;
@@ -17,6 +20,8 @@ use driftcast_store::{Enrolment, RealDisk, Store};
 pub use inspect::report;
 pub use place::{Place, has_marker};
 
+use self::owner::{MakesFloor, as_owner};
+use crate::daemon::settings;
 use crate::files;
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, checks::CheckArgs, hooks::HookArgs};
@@ -110,11 +115,11 @@ pub struct CarryArgs {
 impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
-            Self::Init(args) => owner::as_owner(&args.place.data, || init(&args))?,
+            Self::Init(args) => init(&args)?,
             Self::Run(args) => run::run(args)?,
-            Self::Check(args) => run::check(&args)?,
+            Self::Check(args) => check::check(&args)?,
             Self::Status(args) => return status::run(&args),
-            Self::Export(args) => carry::export(&args)?,
+            Self::Export(args) => export::export(&args)?,
             Self::Import(args) => carry::import(&args)?,
         }
         Ok(ExitCode::SUCCESS)
@@ -124,11 +129,13 @@ impl Command {
 fn init(args: &InitArgs) -> Result<()> {
     let file = files::read_trust_file(&args.trust)?;
     args.checks.validate(&args.keep.class)?;
-    let paths = args.place.paths()?;
-    args.place.refuse_other_programs_files()?;
-    let enrolment = Store::enrol_from(&RealDisk, &paths, &file)?;
-    args.place.remember(&args.keep)?;
-    args.checks.remember(&paths.data)?;
+    let paths = args.place.paths_to_claim(&args.trust)?;
+    let enrolment = as_owner(&paths, MakesFloor(args.place.has_chosen(&paths)), |reached| {
+        let enrolment = Store::enrol_from(&RealDisk, reached, &file)?;
+        settings::remember(&reached.data, &paths, &args.keep.config(), args.place.floor.is_some())?;
+        args.checks.remember(&reached.data)?;
+        Ok(enrolment)
+    })?;
     let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());
     match enrolment {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),

@@ -1,42 +1,79 @@
-//! Lets root change a stopped device's files without locking its daemon or its readers out of them.
+//! Has root act as the owner of a device, so that the owner can still use its files, and gains nothing by them.
+//!
+//! Root lends its power only to reach the two directories, and to make the floor's.
 
+use std::fs::{File, Metadata};
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::panic::resume_unwind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use driftcast_store::{Access, Disk, Paths, RealDisk};
 use rustix::fs::Mode;
 use rustix::process::{Gid, Uid, geteuid, umask};
 use rustix::thread::{self, CapabilitySet, CapabilitySets};
 
-/// Runs `action` so that the files it makes are as the daemon of `data` would have made them: its owner's, and as
-/// open as its `active/`, whatever the caller's umask is.
-pub fn as_owner<T: Send>(data: &Path, action: impl FnOnce() -> Result<T> + Send) -> Result<T> {
-    let Ok(found) = data.join("active").metadata().or_else(|_| data.metadata()) else { return action() };
-    let (user, group) = (Uid::from_raw(found.uid()), Gid::from_raw(found.gid()));
+/// Whether a missing floor directory is made, where the owner may be unable to.
+#[derive(Clone, Copy, PartialEq)]
+pub struct MakesFloor(pub bool);
+
+/// The user that this process would act as on `data`, if it is root and the device is another's. Whoever owns any of
+/// these decides which checks are run.
+pub fn other_owner(data: &Path) -> Option<Metadata> {
+    let links = [data.join("active"), data.join("checks"), data.into()].map(|path| path.symlink_metadata());
+    [data.metadata()].into_iter().chain(links).flatten().find(|found| found.uid() != 0 && geteuid().is_root())
+}
+
+/// Runs `action` so that the files it makes are as the device's daemon would have made them: its owner's, and as open
+/// as its `active/`, whatever the caller's umask is. `action` is given paths that the owner can use in this process.
+pub fn as_owner<T: Send>(
+    paths: &Paths,
+    makes_floor: MakesFloor,
+    action: impl FnOnce(&Paths) -> Result<T> + Send,
+) -> Result<T> {
+    let Ok(found) = paths.active_dir().metadata().or_else(|_| paths.data.metadata()) else { return action(paths) };
     let act = || {
-        if geteuid().is_root() && !user.is_root() {
-            become_user(user, group).with_context(|| format!("cannot act as the owner of {}", data.display()))?;
-        }
-        action()
+        let Some(owner) = other_owner(&paths.data) else { return action(paths) };
+        let opened = become_user(&owner, paths, makes_floor);
+        let [data, floor] = opened.with_context(|| format!("cannot act as the owner of {}", paths.data.display()))?;
+        action(&Paths { data: reach(&paths.data, &data), floor: reach(&paths.floor, &floor) })
     };
     let callers_umask = umask(Mode::from_raw_mode(!found.mode() & 0o077));
-    // On Linux each thread has its own user, so the caller stays root for the file that it reads or writes.
+    // On Linux each thread has its own user, which the threads and programs that it starts inherit. So the caller
+    // stays root for the file that it reads or writes.
     let outcome = std::thread::scope(|scope| scope.spawn(act).join());
     umask(callers_umask);
     outcome.unwrap_or_else(|panic| resume_unwind(panic))
 }
 
-/// The thread may still pass directories that only root may enter, as on the way to a container's volume. A program
-/// that it starts may not.
-fn become_user(user: Uid, group: Gid) -> rustix::io::Result<()> {
-    let kept = thread::capabilities(None)?.permitted & CapabilitySet::DAC_OVERRIDE;
+/// Returns the two directories, opened past any that only root may enter, as on the way to a container's volume.
+fn become_user(owner: &Metadata, paths: &Paths, makes_floor: MakesFloor) -> rustix::io::Result<[Option<File>; 2]> {
+    let (user, group) = (Uid::from_raw(owner.uid()), Gid::from_raw(owner.gid()));
+    let keep = |kept| {
+        let sets = CapabilitySets { effective: kept, permitted: kept, inheritable: CapabilitySet::empty() };
+        thread::set_capabilities(None, sets)
+    };
+    let passing = thread::capabilities(None)?.permitted & CapabilitySet::DAC_OVERRIDE;
     thread::set_keep_capabilities(true)?;
     thread::set_thread_groups(&[])?;
     thread::set_thread_res_gid(group, group, group)?;
     thread::set_thread_res_uid(user, user, user)?;
-    thread::set_capabilities(
-        None,
-        CapabilitySets { effective: kept, permitted: kept, inheritable: CapabilitySet::empty() },
-    )
+    keep(passing)?;
+    if makes_floor.0 {
+        // The store reports a floor that it cannot use.
+        let _ = RealDisk.create_dir_all(&paths.floor, Access::Public);
+    }
+    let opened = [&paths.data, &paths.floor].map(|dir| File::open(dir.join(".")).ok());
+    keep(CapabilitySet::empty())?;
+    Ok(opened)
+}
+
+/// A directory's own path is the better one for messages and for checks, wherever it works.
+fn reach(dir: &Path, opened: &Option<File>) -> PathBuf {
+    let is_barred = || !std::path::absolute(dir).is_ok_and(|dir| dir.exists());
+    opened
+        .as_ref()
+        .filter(|_| is_barred())
+        .map_or(dir.into(), |file| format!("/proc/self/fd/{}", file.as_raw_fd()).into())
 }

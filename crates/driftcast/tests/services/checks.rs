@@ -110,7 +110,9 @@ fn an_import_into_a_stopped_device_is_checked_too_and_a_missing_program_is_notic
     for (bundle, said) in [(b"good one", "is active"), (b"bad one!", "is not active: grep ended with exit status: 1")] {
         fleet.publish("policy", bundle);
         succeeds(fleet.issuer("export").arg(&parcel));
-        assert!(succeeds(device.command("import").arg(&parcel)).contains(said));
+        let output = device.command("import").arg(&parcel).output().unwrap();
+        assert!(String::from_utf8([output.stdout, output.stderr].concat()).unwrap().contains(said));
+        assert_eq!(output.status.code(), Some((bundle != b"good one").into()));
         assert_eq!(device.active("policy").unwrap(), b"good one");
     }
     fails(&mut with_trust("check", "--check=policy=no-such-program"), "the check of policy cannot run");

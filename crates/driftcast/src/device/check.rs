@@ -1,0 +1,76 @@
+//! `device check`: whether `run` would start, and could start its checks and hooks.
+//!
+//! It binds no port, takes no lock and writes nothing, so it can be run beside the daemon before a restart.
+
+use std::fs::File;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use driftcast_core::statement::Trust;
+use driftcast_store::disk::parent;
+use driftcast_store::sealed::{self, Sealed};
+use driftcast_store::{RealDisk, StoreError, inspect};
+use rustix::fs::{Access, access};
+use rustix::io::Errno;
+use rustix::process::geteuid;
+
+use super::RunArgs;
+use super::owner::{MakesFloor, as_owner};
+use crate::daemon::Setup;
+use crate::link;
+use crate::services::hooks;
+
+pub fn check(args: &RunArgs) -> Result<()> {
+    let setup = super::run::setup(args)?;
+    as_owner(&setup.paths, MakesFloor(false), |_| {
+        for file in args.place.config.iter().chain([&args.trust]).filter(|file| file.is_file() || !file.exists()) {
+            File::open(file).with_context(|| format!("the device's owner cannot read {}", file.display()))?;
+        }
+        check_store(&setup)?;
+        args.checks.find_programs()?;
+        args.hooks.find_programs()?;
+        hooks::check_formats(&setup.paths.data)?;
+        link::check_formats(&setup.links, &setup.paths.data)
+    })?;
+    println!("the settings are valid: fleet {}, {} link(s)", setup.trust.fleet(), setup.links.len());
+    Ok(())
+}
+
+fn check_store(Setup { paths, trust, .. }: &Setup) -> Result<()> {
+    let is_owner = paths.data.metadata().map_or(true, |data| geteuid().is_root() || geteuid().as_raw() == data.uid());
+    if is_owner {
+        [&paths.data, &paths.floor].into_iter().try_for_each(|dir| check_directory(dir))?;
+    } else {
+        eprintln!("note: only root and the owner of {} can check that its files are usable", paths.data.display());
+    }
+    let check_fleet = |path: &Path, saved: Trust| {
+        let (path, found, given) = (path.into(), saved.fleet(), trust.fleet());
+        if found == given { Ok(()) } else { Err(StoreError::OtherFleet { path, found, given }) }
+    };
+    let marker = paths.marker();
+    if let Sealed::Intact(first_root) = sealed::read(&RealDisk, &marker)? {
+        check_fleet(&paths.data, Trust::genesis(sealed::decode(&first_root, &marker)?)?)?;
+    }
+    match inspect(&RealDisk, paths) {
+        Err(unenrolled @ StoreError::NoDevice { .. }) => eprintln!("note: {unenrolled} before the first `run`"),
+        Err(StoreError::Io { cause, .. }) if !is_owner && cause.kind() == ErrorKind::PermissionDenied => {}
+        inspected => check_fleet(&paths.floor, inspected?.state.trust)?,
+    }
+    Ok(())
+}
+
+/// Fails unless `dir` can be written in, or made. A daemon starts on a disk that is read-only for now.
+fn check_directory(dir: &Path) -> Result<()> {
+    let mut nearest = dir;
+    while nearest.symlink_metadata().is_err() && parent(nearest) != nearest {
+        nearest = parent(nearest);
+    }
+    let unusable = || format!("cannot use {} as a directory", dir.display());
+    ensure!(nearest.is_dir(), "{}: {} is not one", unusable(), nearest.display());
+    match access(nearest, Access::READ_OK | Access::WRITE_OK | Access::EXEC_OK) {
+        Err(Errno::ROFS) if nearest == dir => Ok(()),
+        allowed => allowed.with_context(|| nearest.display().to_string()).with_context(unusable),
+    }
+}
