@@ -13,6 +13,11 @@ use driftcast_store::StoreError;
 pub enum IssuerError {
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
+    #[error(
+        "another process has kept {} locked for {} s; if `driftcast issuer run` is paused, resume or end it",
+        .0.display(), crate::lock::LIMIT.as_secs()
+    )]
+    Locked(PathBuf),
     #[error("{} is not an issuer's directory; `driftcast issuer init` makes one", .0.display())]
     NotAnIssuer(PathBuf),
     #[error("{} belongs to an existing issuer, and is left as it is", .0.display())]

@@ -6,14 +6,15 @@
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use driftcast_core::node::{Config, Event, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{Heartbeat, Release, Trust};
-use driftcast_core::{Now, Timestamp, Uptime};
+use driftcast_core::{ClassName, Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
+use crate::downloads::Downloads;
 use crate::issuer::Issuer;
 use crate::outbox::{self, Cursor};
 use crate::{IssuerError, Result};
@@ -63,7 +64,12 @@ pub struct Feed {
     issuer: Issuer,
     cursor: Mutex<Cursor>,
     cache_cursor: Mutex<Cursor>,
+    is_starting_over: AtomicBool,
+    downloads: Mutex<Downloads>,
+    /// A copy of the cursor's, whose lock a silent store may hold.
+    withheld: Mutex<Vec<ClassName>>,
     heartbeat_at: Mutex<Uptime>,
+    is_heartbeat_refused: AtomicBool,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
     payload_losses: AtomicU64,
@@ -76,7 +82,11 @@ impl Feed {
             issuer,
             cursor: Mutex::default(),
             cache_cursor: Mutex::default(),
+            is_starting_over: false.into(),
+            downloads: Mutex::default(),
+            withheld: Mutex::default(),
             heartbeat_at: Mutex::default(),
+            is_heartbeat_refused: false.into(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
         }
@@ -110,7 +120,40 @@ impl Feed {
 
     /// Roots, releases and payloads that the node has not been given.
     pub fn news(&self) -> Result<Option<Parcel>> {
-        let news = self.issuer.news(&mut locked(&self.cursor))?;
+        self.take_news(None)
+    }
+
+    /// As [`Self::news`], for a driver that calls it often. It waits for no payload of a shared store: each is fetched on
+    /// a thread of its own, and a later call gives its release.
+    pub fn news_at_hand(&self) -> Result<Option<Parcel>> {
+        self.take_news(Some(&mut locked(&self.downloads)))
+    }
+
+    /// The classes whose release the node was not given, since a payload is missing, damaged or unreadable.
+    pub fn withheld(&self) -> Vec<ClassName> {
+        locked(&self.withheld).clone()
+    }
+
+    /// Whether the disk or the store failed when a heartbeat was last due.
+    pub fn is_heartbeat_refused(&self) -> bool {
+        self.is_heartbeat_refused.load(Ordering::Relaxed)
+    }
+
+    /// Forgets what the node was given, so that it is given everything again.
+    pub fn start_over(&self) {
+        *locked(&self.cache_cursor) = Cursor::default();
+        // A silent store may be holding the other's lock.
+        self.is_starting_over.store(true, Ordering::Relaxed);
+    }
+
+    fn take_news(&self, downloads: Option<&mut Downloads>) -> Result<Option<Parcel>> {
+        let mut cursor = locked(&self.cursor);
+        if self.is_starting_over.swap(false, Ordering::Relaxed) {
+            *cursor = Cursor::default();
+        }
+        let news = outbox::news(&self.issuer.0, &mut cursor, downloads);
+        *locked(&self.withheld) = cursor.withheld();
+        let news = news?;
         if news.is_some() {
             // Until the next heartbeat nothing confirms the new release, and a device without its floor cannot use it.
             *locked(&self.heartbeat_at) = Uptime::default();
@@ -130,6 +173,7 @@ impl Feed {
             return Ok(None);
         }
         let heartbeat = self.issuer.heartbeat(Timestamp::from_unix_ms(now.wall_ms));
+        self.is_heartbeat_refused.store(heartbeat.as_ref().is_err_and(may_pass), Ordering::Relaxed);
         match heartbeat.inspect_err(|error| self.retry_soon(now, error)) {
             Err(IssuerError::NothingToConfirm) => Ok(None),
             heartbeat => Ok(Some(Parcel { statements: vec![heartbeat?], payloads: Vec::new() })),
@@ -144,8 +188,7 @@ impl Feed {
         }
         if self.payload_losses.swap(heard.payload_losses, Ordering::Relaxed) != heard.payload_losses {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
-            *locked(&self.cache_cursor) = Cursor::default();
-            *locked(&self.cursor) = Cursor::default();
+            self.start_over();
         }
         // The lock is held for as long as a silent store takes to fail, and the next call will do as well.
         if let Ok(mut cursor) = self.cursor.try_lock() {
@@ -165,7 +208,7 @@ impl Feed {
     }
 
     fn retry_soon(&self, now: Now, error: &IssuerError) {
-        if let IssuerError::Io { .. } | IssuerError::Unavailable { .. } = error {
+        if may_pass(error) {
             *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
         }
     }
@@ -178,4 +221,9 @@ impl Feed {
         }
         is_due
     }
+}
+
+/// Whether it is a failure of the disk or the store, which may be over at the next try.
+fn may_pass(error: &IssuerError) -> bool {
+    matches!(error, IssuerError::Io { .. } | IssuerError::Locked(_) | IssuerError::Unavailable { .. })
 }

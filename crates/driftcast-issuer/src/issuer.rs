@@ -11,7 +11,7 @@ use driftcast_store::Disk;
 use crate::keys::Key;
 use crate::log::Record;
 use crate::machine::Machine;
-use crate::outbox::{self, Cursor};
+use crate::outbox::{self, Cursor, Export};
 use crate::proposal::Proposal;
 use crate::publish::{self, Content, Decision, Publication, Start};
 use crate::rotate::{self, Candidate, Change, Rotation};
@@ -20,6 +20,7 @@ use crate::stage::Stage;
 use crate::state::State;
 use crate::status::{self, ClassReport, Status};
 use crate::store::{self, Store};
+use crate::upkeep::Losses;
 use crate::{Entropy, IssuerError, Paths, Result, hearing, signing, upkeep};
 
 /// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
@@ -110,6 +111,11 @@ impl Issuer {
         self.0.read()?.state.log.read(&self.0.stores)
     }
 
+    /// How many pages [`Self::history`] leaves out, each of at least 64 records.
+    pub fn lost_log_pages(&self) -> Result<usize> {
+        self.0.read()?.state.log.lost_pages(&self.0.stores)
+    }
+
     /// Merges this machine's replica with the store's, and signs again each winner that devices would refuse.
     ///
     /// It fails if the floor or the trust file cannot be brought up to date. Until the floor can be, nothing is signed,
@@ -123,9 +129,21 @@ impl Issuer {
         self.0.stores.shared().map_or(Ok(()), Store::check)
     }
 
-    /// Puts back from this machine's cache whatever a shared store has lost. Returns the classes that cannot be sent.
-    pub fn mend(&self) -> Result<Vec<ClassName>> {
+    /// Tries a write in the directory and in the floor, and leaves nothing behind.
+    pub fn check_disk(&self) -> Result<()> {
+        self.0.stores.local.check().and_then(|()| self.0.stores.floor.check())
+    }
+
+    /// Puts back from this machine's copies whatever a store has lost, and returns what is still missing.
+    pub fn mend(&self) -> Result<Losses> {
         upkeep::mend(&self.0.stores, &self.0.read()?)
+    }
+
+    /// As [`Self::mend`], and also finds damage: it hashes every payload, and downloads those that are not cached.
+    pub fn examine(&self) -> Result<Losses> {
+        outbox::until_steady(&self.0, Machine::read, |ledger| {
+            upkeep::examine(&self.0.stores, ledger).map(|losses| (losses.classes.clone(), losses))
+        })
     }
 
     /// Publishes `bundle` as the next version of `class`: [`Self::begin`], and then [`Self::decide`].
@@ -202,8 +220,13 @@ impl Issuer {
         signing::heartbeat(&self.0, now)
     }
 
-    /// The roots, and each class's release with its payloads. A class that is [`crate::Standing::Behind`] is left out.
+    /// The roots, and each class's release with its payloads. A class whose payloads cannot be had is left out.
     pub fn export(&self) -> Result<Parcel> {
+        Ok(self.export_with_gaps()?.parcel)
+    }
+
+    /// As [`Self::export`], and names the classes that lack a payload.
+    pub fn export_with_gaps(&self) -> Result<Export> {
         outbox::export(&self.0)
     }
 
@@ -212,7 +235,7 @@ impl Issuer {
     /// A damaged payload is left out: the relay has its own copy or fetches one, and a publication replaces it.
     /// While the floor cannot be written, this gives all that may be sent, and from then on that failure.
     pub fn news(&self, cursor: &mut Cursor) -> Result<Option<Parcel>> {
-        outbox::news(&self.0, cursor)
+        outbox::news(&self.0, cursor, None)
     }
 
     /// The decisions that a revocation could sign again: the last that the log has of each class.

@@ -89,6 +89,11 @@ impl Ledger {
         self.own(class).filter(|(entry, _)| entry.mark == *winner)
     }
 
+    /// What is [offered](Self::offered) of each class.
+    pub fn offers(&self) -> impl Iterator<Item = (&ClassName, &(Entry, Release))> {
+        self.classes.keys().filter_map(|class| Some((class, self.offered(class)?)))
+    }
+
     /// Whether a release may exist that is later than the class's own, although the history shows none: after a restore,
     /// in an epoch whose rotation this state has not seen, or from a delegate.
     pub fn may_be_superseded(&self, class: &ClassName, own: &Release) -> bool {
@@ -131,11 +136,12 @@ impl Ledger {
         is_dropped && self.state.rotations.contains(&self.trust.epoch())
     }
 
-    /// Whether the class's newest release is of a replaced key. A delegate may have signed a later one, unheard.
+    /// Whether the class's newest known release is one that the newest root has left behind.
     pub fn is_lapsed(&self, class: &ClassName) -> bool {
-        let is_old = |verdict: &Verdict| verdict.newest.0.rank.version.epoch() < self.trust.epoch();
-        let is_replaced = self.classes.get(class).is_some_and(is_old) && !is_delegated(self.trust.root(), class);
-        is_replaced && self.standing(class) != Standing::Delegated
+        let Some(Verdict { newest: (newest, _), verified, .. }) = self.classes.get(class) else { return false };
+        let is_another_keys = is_delegated(self.trust.root(), class) || self.standing(class) == Standing::Delegated;
+        let is_void = verified.get(newest).is_some_and(|release| !self.trust.upholds(release));
+        newest.rank.version.epoch() < self.trust.epoch() && (is_void || !is_another_keys)
     }
 
     /// The release that a heartbeat may call the class's newest.

@@ -48,6 +48,7 @@
 pub mod advice;
 mod authorship;
 mod build;
+mod downloads;
 mod epoch_note;
 mod error;
 mod feed;
@@ -62,6 +63,7 @@ mod issuer;
 pub mod keys;
 pub mod layout;
 mod ledger;
+mod lock;
 mod log;
 mod machine;
 mod outbox;
@@ -89,7 +91,7 @@ pub use files::Paths;
 pub use issuer::Issuer;
 pub use ledger::Standing;
 pub use log::Record;
-pub use outbox::Cursor;
+pub use outbox::{Cursor, Export};
 pub use proposal::Proposal;
 pub use publish::{Content, Decision, Follows, Publication, Start};
 pub use rotate::{Candidate, Change, Revocation, Rotation};
@@ -97,6 +99,7 @@ pub use setup::{Joining, Setup};
 pub use shelf::KEPT_VERSIONS;
 pub use stage::Stage;
 pub use status::{ClassReport, Conflict, Contender, Status};
+pub use upkeep::Losses;
 
 /// A source of 32 secret random bytes at a time.
 pub type Entropy<'a> = &'a mut dyn FnMut() -> [u8; 32];

@@ -12,12 +12,15 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::build::Memory;
+use crate::store::Store;
 use crate::stores::Stores;
 use crate::{Result, files};
 
 /// The state keeps at least this many records, so that the floor has them too.
 const KEPT_RECORDS: usize = 64;
 const PAGE_RECORDS: usize = 64;
+/// The folder of the pages, in every replica.
+const PAGES: &str = "log";
 
 /// One line of the log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -102,7 +105,7 @@ impl Log {
         let is_same = self.recent == other.recent;
         let (own, others): (BTreeSet<_>, BTreeSet<_>) = (self.pages.iter().collect(), other.pages.iter().collect());
         let turned = own.symmetric_difference(&others).filter(|_| !is_same && !other.recent.is_empty());
-        let paged: Vec<_> = turned.flat_map(|hash| read_page(stores, hash).unwrap_or_default()).collect();
+        let paged: Vec<_> = turned.filter_map(|hash| read_page(stores, hash).ok()?).flatten().collect();
         let added: Vec<_> = other.pages.iter().filter(|hash| !own.contains(hash)).cloned().collect();
         self.pages.extend(added);
         other.recent.into_iter().for_each(|record| self.add(record));
@@ -124,19 +127,55 @@ impl Log {
 
     /// Every record, oldest first. A page that is lost or damaged is left out.
     pub fn read(self, stores: &Stores) -> Result<Vec<Record>> {
-        let pages = self.pages.par_iter().map(|hash| read_page(stores, hash)).collect::<Result<Vec<_>>>()?;
-        let (mut records, mut seen) = ([pages.concat(), self.recent].concat(), BTreeSet::new());
+        let paged = self.read_pages(stores)?.into_iter().flatten().flatten();
+        let (mut records, mut seen) = (Vec::from_iter(paged.chain(self.recent)), BTreeSet::new());
         records.retain(|record| seen.insert((record.class.clone(), record.version, record.sha256)));
         Ok(records)
+    }
+
+    /// How many pages [`Self::read`] leaves out.
+    pub fn lost_pages(&self, stores: &Stores) -> Result<usize> {
+        Ok(self.read_pages(stores)?.iter().filter(|page| page.is_none()).count())
+    }
+
+    fn read_pages(&self, stores: &Stores) -> Result<Vec<Option<Vec<Record>>>> {
+        self.pages.par_iter().map(|hash| read_page(stores, hash)).collect()
+    }
+
+    /// Gives each page that this machine has to every replica that lacks it. Returns how many pages none of them has.
+    pub fn mend(&self, stores: &Stores) -> Result<usize> {
+        let shared = stores.shared().filter(|_| !self.pages.is_empty());
+        let (listed, mut lost) = (shared.map(|shared| shared.list(PAGES)).transpose()?.unwrap_or_default(), 0);
+        for name in self.page_names() {
+            let copies = [&stores.local, &stores.floor].map(|store| (store, copy_in(store, &name)));
+            let Some(page) = copies.iter().find_map(|(_, copy)| copy.clone()) else {
+                lost += usize::from(!listed.contains(&name));
+                continue;
+            };
+            let (shared, file) = (shared.filter(|_| !listed.contains(&name)), [(name, page)]);
+            shared.map_or(Ok(()), |shared| shared.put(&file))?;
+            // These are spare copies by now, and a full disk is reported apart.
+            copies.iter().filter(|(_, copy)| copy.is_none()).for_each(|(store, _)| drop(store.put(&file)));
+        }
+        Ok(lost)
     }
 }
 
 fn page_name(hash: &str) -> String {
-    format!("log/{hash}")
+    format!("{PAGES}/{hash}")
 }
 
-fn read_page(stores: &Stores, hash: &str) -> Result<Vec<Record>> {
+fn is_intact(page: &Bytes) -> bool {
+    sealed::unseal(page).is_some()
+}
+
+fn copy_in(store: &dyn Store, name: &str) -> Option<Bytes> {
+    store.get(name).ok()?.filter(is_intact)
+}
+
+/// `None` if no replica that this machine reaches has it intact.
+fn read_page(stores: &Stores, hash: &str) -> Result<Option<Vec<Record>>> {
     let name = page_name(hash);
-    let page = stores.fetch(&name, |page| sealed::unseal(page).is_some())?;
-    Ok(files::decode::<_, Vec<Record>>(page.as_ref(), Path::new(&name))?.intact().unwrap_or_default())
+    let page = copy_in(&stores.floor, &name).map_or_else(|| stores.fetch(&name, is_intact), |page| Ok(Some(page)))?;
+    Ok(files::decode::<_, Vec<Record>>(page.as_ref(), Path::new(&name))?.intact())
 }

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use driftcast_core::Timestamp;
 use driftcast_core::statement::Trust;
-use driftcast_store::{Disk, Lock, Wait};
+use driftcast_store::{Disk, Lock};
 
 use crate::error::At;
 use crate::files::{self, Found};
@@ -21,7 +21,7 @@ use crate::shelf::Shelf;
 use crate::state::{State, statements};
 use crate::store::{Head, Store};
 use crate::stores::Stores;
-use crate::{IssuerError, Paths, Result, floor, format1, format2, hearing, trust_file};
+use crate::{IssuerError, Paths, Result, floor, format1, format2, hearing, lock, trust_file, upkeep};
 
 /// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
 const MAX_FAILED_WRITES: u32 = 3;
@@ -63,7 +63,7 @@ impl Machine {
         for _ in 0..MAX_LOST_RACES {
             let unfinished =
                 |error, has_written| if has_written { IssuerError::Unfinished(Box::new(error)) } else { error };
-            let reading = self.gather().map_err(|error| unfinished(error, has_written))?;
+            let reading = self.gather_to_write().map_err(|error| unfinished(error, has_written))?;
             let mut state = reading.state.clone();
             let outcome = change(&mut state)?;
             has_written |= state != reading.state;
@@ -147,6 +147,15 @@ impl Machine {
         Ok(Trust::from_roots(statements(&state.roots))?)
     }
 
+    /// As [`Self::gather`], with the floor's files under names that no sweep of the shared store can be about to remove.
+    fn gather_to_write(&self) -> Result<Reading> {
+        let mut reading = self.gather()?;
+        if let (Some(_), Some(stored)) = (self.stores.shared(), &reading.stored) {
+            upkeep::renumber(self, &mut reading.state, stored)?;
+        }
+        Ok(reading)
+    }
+
     /// Reads the floor before the store, so a floor that is ahead shows a store that was set back, and not a race.
     fn gather(&self) -> Result<Reading> {
         let (disk, paths, stores) = (&*self.disk, &self.paths, &self.stores);
@@ -214,7 +223,7 @@ impl Machine {
         if let Some(page) = next.log.turn_page() {
             // Racing writers turn the same page, and in a directory one must not replace it under the other.
             let _lock = self.stores.shared().is_none().then(|| self.lock()).transpose()?;
-            self.stores.save(&[page], &[])?;
+            self.stores.save_page(page)?;
         }
         next.generation += 1;
         let is_written = self.stores.main().swap(reading.head.as_ref(), files::encode(&next))?;
@@ -257,7 +266,7 @@ impl Machine {
 
     /// Guards the floor, the trust file and a directory's head. It is never held while a shared store is asked.
     pub fn lock(&self) -> Result<Lock> {
-        self.disk.lock(&self.paths.dir, Wait::UntilFree).at(&self.paths.dir)
+        lock::take(&*self.disk, &self.paths.dir)
     }
 
     pub fn keyring(&self) -> Result<Keyring> {

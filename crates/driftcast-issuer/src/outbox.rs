@@ -1,17 +1,27 @@
 //! What leaves the issuer: parcels for its relay, and for carrying by hand.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
 
-use driftcast_core::parcel::{Parcel, ParcelPayload};
+use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, ClassName};
 
+use crate::downloads::{self, Downloads};
 use crate::ledger::Ledger;
 use crate::machine::Machine;
-use crate::shelf::{self, Shelf};
 use crate::store::Head;
 use crate::stores::Stores;
-use crate::{IssuerError, Result, files, signing, upkeep};
+use crate::{IssuerError, Result, signing, upkeep};
+
+/// All that the issuer can hand over.
+#[derive(Clone, Debug, Default)]
+pub struct Export {
+    /// The roots, and each class's release with its payloads.
+    pub parcel: Parcel,
+    /// The classes of which a payload is missing, damaged or unreadable.
+    pub lacking: Vec<ClassName>,
+}
 
 /// What has been handed to the relay so far.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +37,10 @@ pub struct Cursor {
 }
 
 impl Cursor {
+    pub(crate) fn withheld(&self) -> Vec<ClassName> {
+        self.withheld.keys().cloned().collect()
+    }
+
     /// The relay may fetch from the fleet what the issuer has lost, but it beams only what the issuer has handed it.
     pub(crate) fn note_heard(&mut self, heard: &[Release]) {
         for (_, is_heard) in self.withheld.values_mut().filter(|(release, _)| heard.contains(release)) {
@@ -35,42 +49,68 @@ impl Cursor {
     }
 }
 
-pub(crate) fn export(machine: &Machine) -> Result<Parcel> {
+pub(crate) fn export(machine: &Machine) -> Result<Export> {
+    until_steady(machine, signing::renewed_ledger, |ledger| {
+        match pack(&machine.stores, ledger, &mut Cursor::default(), None, true) {
+            (_, Some(outage @ IssuerError::Unavailable { .. })) => Err(outage),
+            (export, _) => Ok((export.lacking.clone(), export)),
+        }
+    })
+}
+
+/// Repeats `work` while a class whose files it missed has been published since, which may have removed them.
+pub(crate) fn until_steady<T>(
+    machine: &Machine,
+    read: impl Fn(&Machine) -> Result<Ledger>,
+    work: impl Fn(&Ledger) -> Result<(Vec<ClassName>, T)>,
+) -> Result<T> {
+    let mut ledger = read(machine)?;
     loop {
-        let ledger = signing::renewed_ledger(machine)?;
-        let (parcel, lacking) = pack(&machine.stores, &ledger, &mut Cursor::default(), true)?;
-        // A later publication may have removed a payload in the meantime.
-        if !lacking.is_empty() && machine.ledger()?.state.classes != ledger.state.classes {
-            continue;
+        let (lacking, outcome) = work(&ledger)?;
+        if lacking.is_empty() {
+            return Ok(outcome);
         }
-        for name in lacking {
-            if machine.stores.remote.is_some() || files::exists(&*machine.disk, &machine.paths.dir.join(&name))? {
-                let path = std::path::Path::new(&machine.stores.main().address()).join(name);
-                return Err(IssuerError::Damaged { path, expected: "the payload that its release names" });
-            }
+        let earlier = std::mem::replace(&mut ledger, read(machine)?);
+        if lacking.iter().all(|class| earlier.offered(class) == ledger.offered(class)) {
+            return Ok(outcome);
         }
-        return Ok(parcel);
     }
 }
 
-pub(crate) fn news(machine: &Machine, cursor: &mut Cursor) -> Result<Option<Parcel>> {
+/// With `downloads` it waits for no payload of a shared store, and a later call gives the releases that need one.
+pub(crate) fn news(
+    machine: &Machine,
+    cursor: &mut Cursor,
+    mut downloads: Option<&mut Downloads>,
+) -> Result<Option<Parcel>> {
     let head = machine.stores.main().head()?;
-    if head.is_some() && head == cursor.head {
+    let is_unchanged = head.is_some() && head == cursor.head;
+    if !downloads.as_mut().is_some_and(|downloads| downloads.collect(!is_unchanged)) && is_unchanged {
         return Ok(None);
     }
-    let (ledger, finished) = match signing::renewed_ledger(machine) {
-        Ok(ledger) => (ledger, Ok(())),
-        Err(error) => (machine.read()?, Err(error)),
+    cursor.head = None;
+    let (ledger, unfinished) = match signing::renewed_ledger(machine) {
+        Ok(ledger) => (ledger, None),
+        Err(error) => (machine.read()?, Some(error)),
     };
-    let mut next = Cursor { head: head.filter(|_| finished.is_ok()), ..cursor.clone() };
-    let (parcel, _) = pack(&machine.stores, &ledger, &mut next, true)?;
-    // A machine that only relays has no publication to clear its cache.
-    let is_new = |(class, new): &(&ClassName, &Release)| cursor.releases.get(*class) != Some(new);
-    for (class, _) in next.releases.iter().filter(is_new).filter(|_| machine.stores.shared().is_some()) {
-        let _ = upkeep::sweep_local(&machine.stores, &ledger, class);
+    let handed = cursor.releases.clone();
+    let (mut export, mut failure) = pack(&machine.stores, &ledger, cursor, downloads.as_deref_mut(), true);
+    if let Some(downloads) = downloads {
+        if export.parcel == Parcel::default() && failure.is_none() && downloads.wait_briefly() {
+            (export, failure) = pack(&machine.stores, &ledger, cursor, Some(downloads), true);
+        }
+        let unsent = ledger.offers().filter(|(class, (_, release))| cursor.releases.get(*class) != Some(release));
+        downloads.keep_only(unsent.flat_map(|(_, (_, release))| release.payloads()));
     }
-    *cursor = next;
-    if parcel == Parcel::default() { finished.map(|()| None) } else { Ok(Some(parcel)) }
+    // A machine that only relays has no publication to clear its cache.
+    let new = cursor.releases.iter().filter(|(class, release)| handed.get(*class) != Some(release));
+    let new: Vec<_> = new.map(|(class, _)| class).collect();
+    if machine.stores.shared().is_some() && !new.is_empty() {
+        let _ = upkeep::sweep_local(machine, &new);
+    }
+    let failure = unfinished.or(failure);
+    cursor.head = head.filter(|_| failure.is_none());
+    if export.parcel == Parcel::default() { failure.map_or(Ok(None), Err) } else { Ok(Some(export.parcel)) }
 }
 
 /// The news that the floor and the cache hold in full. It never waits for a shared store.
@@ -79,47 +119,61 @@ pub(crate) fn cached_news(machine: &Machine, cursor: &mut Cursor) -> Option<Parc
     if cursor.floor.replace(floor.clone()) == Some(floor) {
         return None;
     }
-    let (alone, mut next) = (machine.without_store(), cursor.clone());
-    let (parcel, _) = pack(&alone.stores, &alone.read().ok()?, &mut next, false).ok()?;
-    *cursor = next;
-    Some(parcel).filter(|parcel| *parcel != Parcel::default())
+    let alone = machine.without_store();
+    let (export, _) = pack(&alone.stores, &alone.read().ok()?, cursor, None, false);
+    Some(export.parcel).filter(|parcel| *parcel != Parcel::default())
 }
 
-/// Also returns the names of the payloads that are missing or damaged. A release that lacks one is left for the next
-/// call: devices that heard of a decision which nobody can deliver would refuse the one before it. A repeat may go
-/// alone, if `sends_bare_repeats`, since devices have its payloads.
+/// Also returns the first failure to read a payload, which holds up no other class.
+///
+/// A release that lacks a payload is left for the next call: devices that heard of a decision which nobody can deliver
+/// would refuse the one before it. A repeat may go alone, if `sends_bare_repeats`, since devices have its payloads.
 fn pack(
     stores: &Stores,
     ledger: &Ledger,
     cursor: &mut Cursor,
+    mut downloads: Option<&mut Downloads>,
     sends_bare_repeats: bool,
-) -> Result<(Parcel, Vec<String>)> {
-    let statements = ledger.trust.roots().iter().skip(cursor.epoch as usize).cloned().collect();
-    let (mut parcel, mut lacking) = (Parcel { statements, payloads: Vec::new() }, Vec::new());
-    let mut handed = BTreeSet::new();
+) -> (Export, Option<IssuerError>) {
+    let (mut export, mut failure, mut handed) = (Export::default(), None, BTreeSet::new());
+    export.parcel.statements.extend(ledger.trust.roots().iter().skip(cursor.epoch as usize).cloned());
     cursor.epoch = ledger.trust.epoch();
-    for (class, (entry, release)) in ledger.classes.keys().filter_map(|class| Some((class, ledger.offered(class)?))) {
-        if cursor.releases.get(class) == Some(release) {
-            continue;
-        }
-        let (shelf, lacked, mut payloads) = (Shelf::of_newest(stores, class, Some(entry)), lacking.len(), Vec::new());
+    cursor
+        .withheld
+        .retain(|class, (withheld, _)| ledger.offered(class).is_some_and(|(_, offered)| offered == withheld));
+    let mut unsent: Vec<_> =
+        ledger.offers().filter(|(class, (_, it))| cursor.releases.get(*class) != Some(it)).collect();
+    // A retirement frees the slot that a new class may need.
+    unsent.sort_by_key(|(_, (entry, release))| (!release.retires, !entry.mark.is_urgent()));
+    for (class, (entry, release)) in unsent {
+        let (mut payloads, mut lacks, mut is_coming) = (Vec::new(), Vec::new(), false);
         // Even those that the relay was handed before: it evicts them if it hears a thief's release.
         for spec in release.payloads() {
-            let [name, merkle_cap] = shelf::payload_names(spec);
-            match shelf.read_payload(spec)? {
-                Some(bytes) => payloads.push((spec.id, bytes, shelf.read(&merkle_cap, |_| true)?)),
-                None => lacking.push(shelf.locate(&name).unwrap_or(name)),
+            let found = match &mut downloads {
+                Some(downloads) => downloads.poll(stores, class, entry, spec),
+                None => Poll::Ready(downloads::read(stores, class, entry, spec)),
+            };
+            match found {
+                Poll::Pending => is_coming = true,
+                Poll::Ready(Ok(Some(payload))) => payloads.push((spec.id, payload)),
+                Poll::Ready(lacking) => lacks.push(lacking.err()),
             }
         }
-        let is_heard = cursor.withheld.remove(class) == Some((release.clone(), true));
-        if lacking.len() == lacked || is_heard || (sends_bare_repeats && release.repeats.is_some()) {
-            let fresh = payloads.into_iter().filter(|(id, ..)| handed.insert(*id));
-            parcel.payloads.extend(fresh.map(|(_, bytes, merkle_cap)| ParcelPayload { bytes, merkle_cap }));
-            parcel.statements.push(release.statement().clone());
+        let (is_lacking, may_come) = (!lacks.is_empty(), lacks.iter().any(Option::is_some));
+        failure = failure.or(lacks.into_iter().flatten().next());
+        if is_coming {
+            continue;
+        }
+        export.lacking.extend(is_lacking.then(|| class.clone()));
+        let is_heard = cursor.withheld.remove(class).is_some_and(|(_, is_heard)| is_heard);
+        if !is_lacking || (!may_come && (is_heard || (sends_bare_repeats && release.repeats.is_some()))) {
+            let fresh = payloads.into_iter().filter(|(id, _)| handed.insert(*id));
+            export.parcel.payloads.extend(fresh.map(|(_, payload)| payload));
+            export.parcel.statements.push(release.statement().clone());
             cursor.releases.insert(class.clone(), release.clone());
         } else {
-            cursor.withheld.insert(class.clone(), (release.clone(), false));
+            cursor.withheld.insert(class.clone(), (release.clone(), is_heard));
         }
     }
-    Ok((parcel, lacking))
+    (export, failure)
 }

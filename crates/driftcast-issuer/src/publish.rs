@@ -96,6 +96,8 @@ struct Plan {
     trust: Trust,
     /// The class's own release, whose files are kept in any case.
     entry: Option<Entry>,
+    /// The other sides of a conflict, whose files are kept too.
+    rivals: Vec<Entry>,
     /// Where the log starts again, if it does. It must not fork, so it goes on only from a release that is the last.
     restart_position: u64,
     continues_log: bool,
@@ -160,7 +162,7 @@ pub(crate) fn decide(
         if machine.stores.remote.is_some() {
             authorship::note(machine, class, &Mark::from(&*publication.release))?;
         }
-        upkeep::tidy(&machine.stores, &machine.ledger()?, class)
+        upkeep::tidy(machine, class)
     };
     Ok(Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication })
 }
@@ -257,6 +259,7 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, 
     Ok(Plan {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),
+        rivals: ledger.state.stocked(class).filter(|entry| own.is_none_or(|(own, _)| own != *entry)).cloned().collect(),
         restart_position: history.restart_position((!is_certain).then_some(version)),
         continues_log: is_certain && own.is_some_and(|(_, own)| !own.retires),
         may_exist: newest.is_some() || restores.may_lack_release(class) || takes_over,
@@ -285,6 +288,7 @@ fn sign_draft(
     let (body, bundle, built) = build(machine, &plan, &shelf, content, progress)?;
     progress(Stage::Signing);
     let release = signing::sign(machine, &body, &plan.trust, key)?;
+    let shelf = shelf.with_all_of(&plan.trust, &plan.rivals)?;
     let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key));
     let publication = Publication { release, record, follows: plan.follows.clone(), trouble: None };
     Ok(Draft { publication, plan, files })

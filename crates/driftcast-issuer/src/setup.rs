@@ -238,7 +238,9 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
     if mtu < MIN_MTU {
         return Err(IssuerError::SmallMtu(mtu));
     }
-    let stores = Stores { local: Directory::new(disk.clone(), paths.catalog()), remote, is_cut_off: false };
+    let [floor_file, _] = paths.floor_copies();
+    let [local, floor] = [paths.catalog(), floor_file].map(|head| Directory::new(disk.clone(), head));
+    let stores = Stores { local, floor, remote, is_cut_off: false };
     Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None })
 }
 

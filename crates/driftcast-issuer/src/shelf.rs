@@ -1,9 +1,11 @@
 //! The files behind a class's recent releases: their payloads, their bundles, and the list of those releases.
 //!
 //! A file's name has a number: the version of the publication that saved it. A publication commits only above every
-//! version that the store has, so a file with a lower number that nothing names is garbage, and anyone may remove it.
+//! version that the store has, so a file with a lower number that nothing names is garbage, and anyone may remove it,
+//! however late. So a file that reaches a store after its number was passed, as from an outage, gets a new number.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Mutex;
 
@@ -13,7 +15,8 @@ use driftcast_core::{Bytes, ClassName, sha256};
 use driftcast_store::{locked, sealed};
 use serde::{Deserialize, Serialize};
 
-use crate::state::{Entry, Files, Signed};
+use crate::history::Mark;
+use crate::state::{Entry, Files, Signed, State};
 use crate::store::Store;
 use crate::stores::Stores;
 use crate::{IssuerError, Result, build, files};
@@ -70,36 +73,58 @@ pub(crate) struct Shelf<'a> {
     stores: &'a Stores,
     pub class: &'a ClassName,
     files: Files,
-    /// Newest first.
+    /// The entry's own, and then the others, newest first.
     pub releases: Vec<Release>,
-    /// Whether `files` has those of the earlier releases too.
-    is_complete: bool,
+    /// The lists of earlier releases that could not be read. Another replica may still have them.
+    unread: Files,
     /// The first failure of the store, which a build takes for a missing file.
     failure: Mutex<Option<IssuerError>>,
 }
 
 impl<'a> Shelf<'a> {
-    /// Only the entry's own files.
+    /// Only the entry's own files, for reading its payloads.
     pub fn of_newest(stores: &'a Stores, class: &'a ClassName, entry: Option<&Entry>) -> Self {
         let files = entry.map(|entry| entry.files.clone()).unwrap_or_default();
-        Self { stores, class, files, releases: Vec::new(), is_complete: false, failure: Mutex::default() }
+        Self { stores, class, files, releases: Vec::new(), unread: Files::new(), failure: Mutex::default() }
     }
 
-    /// The entry's release and those before it, as far as their list is intact.
+    /// The entry's release and those before it, as far as their lists are intact.
     pub fn open(stores: &'a Stores, trust: &Trust, class: &'a ClassName, entry: Option<&Entry>) -> Result<Self> {
         let mut shelf = Self::of_newest(stores, class, entry);
-        let name = shelf.files.keys().find(|name| name.ends_with(EARLIER));
-        let list = name.map(|name| shelf.read(name, |list| sealed::unseal(list).is_some())).transpose()?;
-        shelf.is_complete = list != Some(None);
-        let list = list.flatten();
-        let earlier =
-            files::decode::<Earlier, Earlier>(list.as_ref(), Path::new(&dir_of(class)))?.intact().unwrap_or_default();
-        // The store is not trusted with what a rollback will sign, so each release is verified again.
-        for signed in entry.map(|entry| &entry.release).into_iter().chain(&earlier.releases) {
-            shelf.releases.extend(trust.verify_release(&signed.0).ok().filter(|release| release.class == *class));
+        let (mut signed, mut files) = (Vec::from_iter(entry.map(|entry| entry.release.clone())), Vec::new());
+        for (name, number) in shelf.files.iter().filter(|(name, _)| name.ends_with(EARLIER)) {
+            let list = shelf.read(name, |list| sealed::unseal(list).is_some())?;
+            match files::decode::<Earlier, Earlier>(list.as_ref(), Path::new(&dir_of(class)))?.intact() {
+                Some(earlier) => {
+                    signed.extend(earlier.releases);
+                    files.extend(earlier.files);
+                }
+                None => drop(shelf.unread.insert(name.clone(), *number)),
+            }
         }
-        shelf.files = earlier.files.into_iter().chain(shelf.files).collect();
+        // Of two numbers for one file the entry's counts, and otherwise the higher: the lower may have been swept.
+        files.sort();
+        shelf.files = files.into_iter().chain(shelf.files).collect();
+        // The store is not trusted with what a rollback will sign, so each release is verified again.
+        let releases = signed.iter().filter_map(|signed| trust.verify_release(&signed.0).ok());
+        shelf.releases = in_order(releases.filter(|release| release.class == *class).collect());
         Ok(shelf)
+    }
+
+    /// A shelf for each of the class's entries that has files. There are several only during a conflict.
+    pub fn all(stores: &'a Stores, trust: &Trust, state: &State, class: &'a ClassName) -> Result<Vec<Self>> {
+        state.stocked(class).map(|entry| Self::open(stores, trust, class, Some(entry))).collect()
+    }
+
+    /// Takes in what `entries` have, so that a release which ends their conflict keeps the versions of every side.
+    pub fn with_all_of(mut self, trust: &Trust, entries: &[Entry]) -> Result<Self> {
+        for entry in entries {
+            let other = Self::open(self.stores, trust, self.class, Some(entry))?;
+            self.files = other.files.into_iter().chain(self.files).collect();
+            self.releases = in_order([self.releases, other.releases].concat());
+            self.unread.extend(other.unread);
+        }
+        Ok(self)
     }
 
     /// The name in the store of a file on this shelf.
@@ -155,22 +180,40 @@ impl<'a> Shelf<'a> {
         let list = files::encode(&earlier);
         let list_name = hex::encode(&sha256(&list)[..8]) + EARLIER;
         let others = [(bundle_name(&body.sha256), bundle.clone()), (list_name, list)];
-        let added: BTreeMap<_, _> = payloads.chain(others).collect();
+        let added = self.save(payloads.chain(others).collect(), body.version.0)?;
+        // A list that could not be read is handed on, until later versions have taken the place of all that it lists.
+        let unread = self.unread.clone().into_iter().filter(|_| kept.len() < KEPT_VERSIONS - 1);
+        Ok(names_of(body).filter_map(held).chain(unread).chain(added).collect())
+    }
 
-        let number = body.version.0;
-        let stored = added.iter().map(|(name, bytes)| (stored_name(self.class, name, number), bytes.clone()));
+    /// Saves again under `number` each file that `is_garbage` by its name in the store, and returns those.
+    pub fn renumber(&self, is_garbage: impl Fn(&str) -> bool, number: u64) -> Result<Files> {
+        let names = self.files.keys().filter(|name| self.locate(name).is_some_and(|stored| is_garbage(&stored)));
+        let found =
+            names.filter_map(|name| Some((name.clone(), self.or_missing(self.read(name, |_| true))?))).collect();
+        self.check()?;
+        self.save(found, number)
+    }
+
+    fn save(&self, files: BTreeMap<String, Bytes>, number: u64) -> Result<Files> {
+        let stored = files.iter().map(|(name, bytes)| (stored_name(self.class, name, number), bytes.clone()));
         // The payloads give the bundle, so a small patch need not wait for it to cross a slow link.
         let (bundles, needed): (Vec<_>, Vec<_>) = stored.partition(|(name, _)| name.ends_with(BUNDLE));
         self.stores.save(&needed, &bundles)?;
-        Ok(names_of(body).filter_map(held).chain(added.into_keys().map(|name| (name, number))).collect())
+        Ok(files.into_keys().map(|name| (name, number)).collect())
     }
 
-    /// Whether the file `stored` may belong to this shelf. A later publication may have removed the list of earlier
-    /// releases while it still names their files, so without the list nothing can be ruled out.
+    /// Whether the file `stored` may belong to this shelf. A later publication may have removed a list of earlier
+    /// releases while it still names their files, so without every list nothing can be ruled out.
     pub fn may_name(&self, stored: &str) -> bool {
+        !self.unread.is_empty() || self.names(stored)
+    }
+
+    /// Whether the file `stored` is known to belong to this shelf.
+    pub fn names(&self, stored: &str) -> bool {
         let file = stored.rsplit('/').next().unwrap_or(stored);
         let name = file.split_once('-').map_or(file, |(_number, name)| name);
-        !self.is_complete || self.locate(name).is_some_and(|located| located == stored)
+        self.locate(name).is_some_and(|located| located == stored)
     }
 
     /// The files that `store` has of the class, on this shelf or not.
@@ -183,6 +226,14 @@ impl<'a> Shelf<'a> {
         let is_wanted = |name: &String| !listed.contains(name) && (with_bundles || !name.ends_with(BUNDLE));
         self.stores.upload(store, self.stored_names().filter(is_wanted))
     }
+}
+
+/// The first stays first. The others follow newest first, with one release of each decision.
+fn in_order(mut releases: Vec<Release>) -> Vec<Release> {
+    releases.get_mut(1..).unwrap_or_default().sort_by_key(|release| Reverse(release.version));
+    let mut seen = BTreeSet::new();
+    releases.retain(|release| seen.insert(Mark::from(&**release).fingerprint()));
+    releases
 }
 
 impl build::Shelf for Shelf<'_> {

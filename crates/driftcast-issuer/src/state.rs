@@ -133,6 +133,11 @@ impl State {
         }
     }
 
+    /// The entries of a class that have files.
+    pub fn stocked(&self, class: &ClassName) -> impl Iterator<Item = &Entry> {
+        self.classes.get(class).into_iter().flat_map(|class| &class.entries).filter(|entry| !entry.files.is_empty())
+    }
+
     /// The history of a class, which is empty if it has none.
     pub fn history(&self, class: &ClassName) -> &History {
         static EMPTY: History = History { marks: BTreeMap::new(), accepted: BTreeSet::new() };

@@ -10,6 +10,8 @@ use crate::store::{Directory, Store};
 #[derive(Clone)]
 pub(crate) struct Stores {
     pub local: Directory,
+    /// The floor's directory, which has a copy of the log's pages.
+    pub floor: Directory,
     pub remote: Option<Arc<dyn Store>>,
     /// Whether to leave `remote` alone.
     pub is_cut_off: bool,
@@ -53,6 +55,12 @@ impl Stores {
             Some(shared) => rayon::join(|| shared.put(files), save_here).0,
             None => save_here(),
         }
+    }
+
+    /// Saves a page of the log. The floor has it too if there is room, so that it outlives a restored directory.
+    pub fn save_page(&self, page: (String, Bytes)) -> Result<()> {
+        let page = [page];
+        self.save(&page, &[]).inspect(|()| drop(self.floor.put(&page)))
     }
 
     /// Copies to `store` those of the files that the directory has.

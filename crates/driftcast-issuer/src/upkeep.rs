@@ -1,70 +1,137 @@
 //! Keeping the stores' files in step with the state: removing those that nothing names, and putting back lost ones.
 
-use driftcast_core::ClassName;
+use driftcast_core::payload::PayloadSpec;
+use driftcast_core::{ClassName, sha256};
 
-use crate::Result;
 use crate::history::Source;
 use crate::ledger::Ledger;
+use crate::machine::Machine;
 use crate::shelf::{self, Shelf};
+use crate::state::State;
 use crate::store::Store;
 use crate::stores::Stores;
+use crate::{Result, build};
 
-/// A shelf for each release of the class that has files. There are several only during a conflict.
-fn shelves<'a>(stores: &'a Stores, ledger: &Ledger, class: &'a ClassName) -> Result<Vec<Shelf<'a>>> {
-    let entries = ledger.state.classes.get(class).into_iter().flat_map(|class| &class.entries);
-    let entries = entries.filter(|entry| !entry.files.is_empty());
-    entries.map(|entry| Shelf::open(stores, &ledger.trust, class, Some(entry))).collect()
+/// What a store has lost, and this machine cannot put back.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// The classes whose release cannot be sent.
+    pub classes: Vec<ClassName>,
+    /// How many pages of the log, each of at least 64 records.
+    pub log_pages: usize,
 }
 
-/// Removes from `store` the class's files that no recent release names, and returns the others.
-fn sweep(store: &dyn Store, ledger: &Ledger, class: &ClassName, shelves: &[Shelf<'_>]) -> Result<Vec<String>> {
-    let mut logged = ledger.state.history(class).marks.iter().filter(|(_, source)| **source == Source::Log);
-    let (Some((last, _)), Some(shelf)) = (logged.next_back(), shelves.first()) else { return Ok(Vec::new()) };
+/// The highest number under which a publication in `state` has saved files of the class.
+fn last_number(state: &State, class: &ClassName) -> Option<u64> {
+    let mut logged = state.history(class).marks.iter().filter(|(_, source)| **source == Source::Log);
+    logged.next_back().map(|(mark, _)| mark.rank.version.0)
+}
+
+/// Removes from `store` the class's files that no recent release names, and returns the others. `state` must have been
+/// committed where that store's writers commit, since only then do they number their files above it.
+fn sweep(store: &dyn Store, state: &State, class: &ClassName, shelves: &[Shelf<'_>]) -> Result<Vec<String>> {
+    let (Some(last), Some(shelf)) = (last_number(state, class), shelves.first()) else { return Ok(Vec::new()) };
     let (garbage, kept): (Vec<_>, _) = shelf.listing(store)?.into_iter().partition(|name| {
-        shelf::number_of(name).is_some_and(|number| number <= last.rank.version.0)
-            && !shelves.iter().any(|shelf| shelf.may_name(name))
+        shelf::number_of(name).is_some_and(|number| number <= last) && !shelves.iter().any(|shelf| shelf.may_name(name))
     });
     store.remove(&garbage).map(|()| kept)
 }
 
-/// Removes the class's garbage from the directory.
-pub(crate) fn sweep_local(stores: &Stores, ledger: &Ledger, class: &ClassName) -> Result<()> {
-    sweep(&stores.local, ledger, class, &shelves(stores, ledger, class)?).map(drop)
+/// Removes the classes' garbage from the directory. It goes by the floor, where a publication without the store commits.
+pub(crate) fn sweep_local(machine: &Machine, classes: &[&ClassName]) -> Result<()> {
+    let (stores, Ledger { state, trust, .. }) = (&machine.stores, &machine.verify(machine.cached()?)?);
+    let sweep = |class: &&ClassName| sweep(&stores.local, state, class, &Shelf::all(stores, trust, state, class)?);
+    classes.iter().try_for_each(|class| sweep(class).map(drop))
+}
+
+/// Gives new numbers to the files that `state` names and that a sweep by `stored`, or by any state before it, may remove.
+pub(crate) fn renumber(machine: &Machine, state: &mut State, stored: &State) -> Result<()> {
+    for (class, known) in &stored.classes {
+        let is_merged = state.stocked(class).any(|entry| !known.entries.contains(entry));
+        let (true, Some(passed), Some(last)) = (is_merged, last_number(stored, class), last_number(state, class))
+        else {
+            continue;
+        };
+        let trust = machine.trust_of(state)?;
+        let kept = Shelf::all(&machine.stores, &trust, stored, class)?;
+        let is_garbage = |name: &str| {
+            shelf::number_of(name).is_some_and(|number| number <= passed) && !kept.iter().any(|shelf| shelf.names(name))
+        };
+        let entries = state.classes.get_mut(class).into_iter().flat_map(|merged| &mut merged.entries);
+        for entry in entries.filter(|entry| !entry.files.is_empty() && !known.entries.contains(entry)) {
+            let shelf = Shelf::open(&machine.stores, &trust, class, Some(entry))?;
+            entry.files.extend(shelf.renumber(is_garbage, last.saturating_add(1))?);
+        }
+    }
+    Ok(())
 }
 
 /// Removes the class's garbage from every store, and gives a shared store each file that it lacks and the cache has.
-pub(crate) fn tidy(stores: &Stores, ledger: &Ledger, class: &ClassName) -> Result<()> {
-    let own = shelves(stores, ledger, class)?;
-    sweep(&stores.local, ledger, class, &own)?;
+pub(crate) fn tidy(machine: &Machine, class: &ClassName) -> Result<()> {
+    let (stores, Ledger { state, trust, .. }) = (&machine.stores, &machine.ledger()?);
+    sweep_local(machine, &[class])?;
     if let Some(shared) = stores.shared() {
-        let kept = sweep(shared, ledger, class, &own)?;
+        let own = Shelf::all(stores, trust, state, class)?;
+        let kept = sweep(shared, state, class, &own)?;
         own.iter().try_for_each(|shelf| shelf.restock(shared, &kept, true))?;
     }
 
     let mut of_format_1 = stores.local.list("payloads")?;
-    for class in ledger.classes.keys() {
+    for class in state.classes.keys() {
         if !of_format_1.is_empty() {
-            let shelves = shelves(stores, ledger, class)?;
+            let shelves = Shelf::all(stores, trust, state, class)?;
             of_format_1.retain(|name| !shelves.iter().any(|shelf| shelf.may_name(name)));
         }
     }
     stores.shared().into_iter().chain([&stores.local as _]).try_for_each(|store| store.remove(&of_format_1))
 }
 
-/// Puts back what a shared store has lost, as to a lifecycle rule. Returns the classes whose payloads it still lacks.
-pub(crate) fn mend(stores: &Stores, ledger: &Ledger) -> Result<Vec<ClassName>> {
-    let (Some(shared), mut lacking) = (stores.shared(), Vec::new()) else { return Ok(Vec::new()) };
-    for (class, (entry, release)) in ledger.classes.keys().filter_map(|class| Some((class, ledger.offered(class)?))) {
-        let shelf = Shelf::open(stores, &ledger.trust, class, Some(entry))?;
+/// Puts back what a store has lost, as to a lifecycle rule or a restore. It goes by listings, and downloads no payload.
+pub(crate) fn mend(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
+    let mut losses = Losses { classes: Vec::new(), log_pages: ledger.state.log.mend(stores)? };
+    let Some(shared) = stores.shared() else { return Ok(losses) };
+    for (class, (entry, release)) in ledger.offers() {
+        let shelf = Shelf::of_newest(stores, class, Some(entry));
         let listed = shelf.listing(shared)?;
-        shelf.restock(shared, &listed, false)?;
+        for side in Shelf::all(stores, &ledger.trust, &ledger.state, class)? {
+            side.restock(shared, &listed, false)?;
+        }
         for spec in release.payloads() {
             let is_listed = shelf.locate(&shelf::payload_names(spec)[0]).is_some_and(|name| listed.contains(&name));
             if !is_listed && shelf.read_payload(spec)?.is_none() {
-                lacking.push(class.clone());
+                losses.classes.push(class.clone());
                 break;
             }
         }
     }
-    Ok(lacking)
+    Ok(losses)
+}
+
+/// As [`mend`], and then reads and hashes every payload that a new device needs.
+pub(crate) fn examine(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
+    let mut losses = mend(stores, ledger)?;
+    // What a machine that is cut off has not cached is not lost.
+    for (class, (entry, release)) in ledger.offers().filter(|_| !stores.is_cut_off) {
+        let shelf = Shelf::of_newest(stores, class, Some(entry));
+        for spec in release.payloads() {
+            if !is_readable(stores, &shelf, spec)? && !losses.classes.contains(class) {
+                losses.classes.push(class.clone());
+            }
+        }
+    }
+    Ok(losses)
+}
+
+/// A shared store's copy that is damaged on a second reading too is removed, so that a machine that has it puts it back.
+fn is_readable(stores: &Stores, shelf: &Shelf<'_>, spec: &PayloadSpec) -> Result<bool> {
+    if build::Shelf::payload(shelf, spec).is_some() {
+        return Ok(true);
+    }
+    shelf.check()?;
+    if let Some((shared, name)) = stores.shared().zip(shelf.locate(&shelf::payload_names(spec)[0]))
+        && shared.get(&name)?.is_some_and(|bytes| !spec.matches(&sha256(&bytes)))
+    {
+        shared.remove(&[name])?;
+    }
+    Ok(false)
 }

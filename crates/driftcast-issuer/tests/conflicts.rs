@@ -123,8 +123,8 @@ fn payloads_that_the_bucket_has_lost_are_put_back_by_a_machine_that_has_them_and
     let ([first, second], bucket) = pair(&v1);
     first.publish("list", &v2);
     bucket.remove_tree("/bucket/payloads".as_ref());
-    assert_eq!(second.issuer.mend().unwrap(), [class("list")]);
-    assert_eq!(first.issuer.mend().unwrap(), []);
+    assert_eq!(second.issuer.mend().unwrap().classes, [class("list")]);
+    assert_eq!(first.issuer.mend().unwrap().classes, []);
     assert_eq!(second.exported("list").unwrap().1, v2);
 }
 

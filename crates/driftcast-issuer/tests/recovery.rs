@@ -363,6 +363,9 @@ fn a_damaged_page_of_the_log_is_left_out_and_stops_nothing() {
     let signed = rig.issuer.history().unwrap();
     let (page, _) = rig.disk.files().into_iter().find(|(path, _)| path.starts_with("/issuer/log")).unwrap();
     rig.disk.corrupt_file(&page).unwrap();
+    assert_eq!(rig.issuer.history().unwrap(), signed);
+    rig.disk.corrupt_file(&rig.paths.floor.join("log").join(page.file_name().unwrap())).unwrap();
+    assert_eq!(rig.issuer.lost_log_pages().unwrap(), 1);
     let told = rig.issuer.history().unwrap();
     assert_eq!((signed.len(), told.len()), (200, 200 - 64));
     assert!(told.iter().all(|record| signed.contains(record)));

@@ -266,7 +266,8 @@ fn a_floor_kept_elsewhere_is_remembered_and_shows_up_a_restored_backup() {
     let lost = fleet.publish("list", b"lost");
     fs::remove_dir_all(fleet.path("issuer")).unwrap();
     copy(&fleet.path("backup"), &fleet.path("issuer"));
-    let status = succeeds(&mut fleet.issuer("status"));
+    fails(&mut fleet.issuer("status"), "the release of list is lost");
+    let status = String::from_utf8(fleet.issuer("status").output().unwrap().stdout).unwrap();
     assert!(status.contains(&format!("list version {lost}: this issuer has lost that release")), "{status}");
     assert!(!fleet.path("issuer.floor").exists());
 }

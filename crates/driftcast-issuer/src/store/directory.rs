@@ -8,11 +8,11 @@ use std::{io, process};
 
 use driftcast_core::Bytes;
 use driftcast_store::disk::{if_present, parent};
-use driftcast_store::{Access, Disk, Wait};
+use driftcast_store::{Access, Disk};
 
 use super::{Head, Store};
-use crate::Result;
 use crate::error::At;
+use crate::{Result, lock};
 
 /// A [`Store`] in an existing directory.
 #[derive(Clone)]
@@ -46,12 +46,18 @@ impl Store for Directory {
         self.dir.display().to_string()
     }
 
+    fn check(&self) -> Result<()> {
+        let probe = self.dir.join("probe.tmp");
+        let written = self.disk.write(&probe, Bytes::from_static(b"\n"), Access::Public);
+        written.and(if_present(self.disk.remove(&probe))).map(drop).at(&self.dir)
+    }
+
     fn head(&self) -> Result<Option<Head>> {
         Ok(self.disk.read_if_present(&self.head).at(&self.head)?.map(|bytes| Head { bytes, tag: None }))
     }
 
     fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool> {
-        let _lock = self.disk.lock(&self.dir, Wait::UntilFree).at(&self.dir)?;
+        let _lock = lock::take(&*self.disk, &self.dir)?;
         let is_unchanged = self.head()?.as_ref() == old;
         if is_unchanged {
             self.disk.replace(&self.head, new, Access::Public).at(&self.head)?;

@@ -1,6 +1,7 @@
 //! An issuer on a fake disk, and bundles to publish with it.
 #![allow(dead_code, reason = "each test file uses a part")]
 
+pub mod bucket;
 pub mod station;
 
 use std::cell::{Cell, RefCell};

@@ -26,7 +26,7 @@ pub struct Report {
 }
 
 /// How the issuer that feeds a daemon stood when it was last asked.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct IssuerReport {
     /// Whether its store could be read, and written where need be.
     pub store_ok: bool,

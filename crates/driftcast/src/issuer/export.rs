@@ -5,21 +5,23 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::sha256;
 use driftcast_core::statement::Trust;
-use driftcast_issuer::{Issuer, IssuerError, Standing, relay_config};
+use driftcast_issuer::{Export, Issuer, IssuerError, Standing, Status, relay_config};
 use driftcast_store::{RealDisk, Store, settle};
 
-use super::{Reach, now, status};
+use super::{Reach, list, now, status};
 use crate::daemon::Clock;
 use crate::daemon::control::{self, Request};
 use crate::files;
 
-const RELAY_PATIENCE: Duration = Duration::from_secs(300);
+/// A relay that is paused does not answer a small request either, and that shows much sooner.
+const STATUS_PATIENCE: Duration = Duration::from_secs(10);
+const EXPORT_PATIENCE: Duration = Duration::from_secs(100);
 
 #[derive(Debug, Args)]
 pub struct ExportArgs {
@@ -36,8 +38,8 @@ impl ExportArgs {
     }
 
     fn export(&self, issuer: &Issuer) -> Result<()> {
-        let mut parcel = issuer.export()?;
-        add_delegated(issuer, &mut parcel)?;
+        let (Export { mut parcel, mut lacking }, status) = (issuer.export_with_gaps()?, issuer.status()?);
+        add_delegated(issuer, &status, &mut parcel);
         match issuer.heartbeat(now()) {
             // A delegate has no heartbeat key.
             Err(IssuerError::NoKey { .. } | IssuerError::NothingToConfirm) => {}
@@ -47,21 +49,34 @@ impl ExportArgs {
         let (bytes, path) = (parcel.to_bytes(), self.parcel.display());
         let len = bytes.len();
         files::write_parcel(&self.parcel, bytes)?;
-        Ok(writeln!(stdout(), "wrote {len} bytes to {path}")?)
+        writeln!(stdout(), "wrote {len} bytes to {path}")?;
+        // The warnings above have named these.
+        lacking.retain(|class| !status.classes.iter().any(|it| it.class == *class && it.standing == Standing::Behind));
+        let classes = list(&lacking);
+        if self.reach.without_store && issuer.shared_address().is_some() && !lacking.is_empty() {
+            eprintln!("warning: the file lacks {classes}, of which this machine has no copy");
+            return Ok(());
+        }
+        ensure!(lacking.is_empty(), "the file lacks {classes}, whose payloads are damaged or lost; publish each again");
+        Ok(())
     }
 }
 
 /// Adds the releases of other keys, which only the issuer's relay holds.
-fn add_delegated(issuer: &Issuer, parcel: &mut Parcel) -> Result<()> {
-    let mut status = issuer.status()?;
-    status.classes.retain(|report| report.standing == Standing::Delegated);
-    if status.classes.is_empty() {
-        return Ok(());
+fn add_delegated(issuer: &Issuer, status: &Status, parcel: &mut Parcel) {
+    let delegated: Vec<_> = status.classes.iter().filter(|report| report.standing == Standing::Delegated).collect();
+    if delegated.is_empty() {
+        return;
     }
-    let held = relayed(issuer, &status.trust).context("cannot read the delegated classes from the issuer's relay")?;
+    let held = match relayed(issuer, &status.trust) {
+        Ok(held) => held,
+        Err(error) => {
+            return eprintln!("warning: the file lacks the delegated classes, which the relay holds: {error:#}");
+        }
+    };
     let releases: Vec<_> = held.statements.iter().filter_map(|held| status.trust.verify_release(held).ok()).collect();
     let payloads: Vec<_> = held.payloads.iter().map(|payload| (sha256(&payload.bytes), payload)).collect();
-    for report in status.classes {
+    for report in delegated {
         let release =
             releases.iter().find(|release| release.class == report.class && release.version >= report.version);
         let specs: Vec<_> = release.iter().flat_map(|release| release.payloads()).collect();
@@ -73,13 +88,13 @@ fn add_delegated(issuer: &Issuer, parcel: &mut Parcel) -> Result<()> {
         parcel.statements.extend(release.map(|release| release.statement().clone()));
         parcel.payloads.extend(found);
     }
-    Ok(())
 }
 
 /// All that the relay holds, whether or not it runs.
 fn relayed(issuer: &Issuer, trust: &Trust) -> Result<Parcel> {
     let (paths, config, now) = (issuer.paths().relay(), relay_config(), Clock::default().now());
-    if let Some(bytes) = control::call(&paths.data, Request::Export, RELAY_PATIENCE)? {
+    control::call(&paths.data, Request::Status, STATUS_PATIENCE)?;
+    if let Some(bytes) = control::call(&paths.data, Request::Export, EXPORT_PATIENCE)? {
         return Ok(Parcel::from_bytes(&bytes)?);
     }
     if !paths.data.exists() {

@@ -6,6 +6,7 @@ use anyhow::Result;
 use clap::Args;
 use driftcast_issuer::Issuer;
 
+use super::status::describe_lost_pages;
 use super::{Reach, date};
 
 #[derive(Debug, Args)]
@@ -25,6 +26,7 @@ impl LogArgs {
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
         let (records, mut out) = (issuer.history()?, stdout().lock());
+        describe_lost_pages(issuer.lost_log_pages()?).inspect(|warning| eprintln!("warning: {warning}"));
         if self.json {
             return records.iter().try_for_each(|record| Ok(writeln!(out, "{}", serde_json::to_string(record)?)?));
         }

@@ -14,7 +14,7 @@ use driftcast_store::{RealDisk, Store};
 use tracing::{info, warn};
 
 use super::Place;
-use super::status::{describe_lost_payloads, doubts, is_in_doubt, is_suspect};
+use super::status::{describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, Served, hooks::HookArgs};
@@ -27,8 +27,10 @@ const SHARED_NEWS_PERIOD: Duration = Duration::from_millis(200);
 const TROUBLE_PERIOD: Duration = Duration::from_millis(500);
 /// How often the relay is asked what it has heard, when no event says so. It tells of no heartbeat.
 const LISTEN_PERIOD: Duration = Duration::from_secs(10);
-/// How often a bucket is checked for files that it has lost, at the cost of one listing for each class.
+/// How often the stores are checked for files that they have lost, which costs a bucket one listing for each class.
 const MEND_PERIOD: Duration = Duration::from_secs(3600);
+/// How long after the relay has refused a statement it is given everything again.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 const HEARTBEAT_CHECK_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Args)]
@@ -58,11 +60,12 @@ impl RunArgs {
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
         let (is_shared, mut clock) = (feed.issuer().shared_address().is_some(), Clock::default());
-        supply("news", if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD }, &feed, daemon.handle(), Feed::news)?;
+        let period = if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD };
+        supply("news", period, &feed, daemon.handle(), Feed::news_at_hand)?;
         if is_shared {
             supply("cached news", NEWS_PERIOD, &feed, daemon.handle(), |feed| Ok(feed.cached_news()))?;
-            mend(feed.clone())?;
         }
+        mend(feed.clone())?;
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
         listen(feed, daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
@@ -78,15 +81,27 @@ fn supply(
     relay: Handle,
     mut next: impl FnMut(&Feed) -> Result<Option<Parcel>, IssuerError> + Send + 'static,
 ) -> Result<()> {
-    let (feed, mut last_trouble) = (feed.clone(), String::new());
+    let (feed, mut last_trouble, mut refused_at) = (feed.clone(), String::new(), None::<Instant>);
     thread::Builder::new().name(name.into()).spawn(move || {
         loop {
+            if refused_at.take_if(|at| at.elapsed() >= REFUSAL_PERIOD).is_some() {
+                feed.start_over();
+            }
             let import = |parcel: Option<Parcel>| parcel.map(|parcel| relay.import(parcel)).transpose();
             let outcome = next(&feed).map_err(anyhow::Error::from).and_then(import);
             let pause = if outcome.is_ok() { period } else { period.max(TROUBLE_PERIOD) };
             match outcome {
                 Ok(None) => {}
-                Ok(Some(_)) => last_trouble.clear(),
+                Ok(Some(report)) => {
+                    let trouble = report.refused.join("; ");
+                    if !trouble.is_empty() {
+                        refused_at.get_or_insert_with(Instant::now);
+                        if trouble != last_trouble {
+                            warn!("the relay has refused some {name}, and will be given it again: {trouble}");
+                        }
+                    }
+                    last_trouble = trouble;
+                }
                 Err(error) => {
                     // The words of an outage change with every attempt.
                     let is_outage = matches!(error.downcast_ref(), Some(IssuerError::Unavailable { .. }));
@@ -103,14 +118,14 @@ fn supply(
     Ok(())
 }
 
-/// Puts back what the bucket has lost, as to a lifecycle rule.
+/// Puts back what a store has lost, as to a lifecycle rule.
 fn mend(feed: Arc<Feed>) -> Result<()> {
     thread::Builder::new().name("mend".into()).spawn(move || {
         loop {
-            let lacking = feed.issuer().mend();
-            lacking.iter().flatten().for_each(|class| warn!("{}", describe_lost_payloads(class)));
+            let losses = feed.issuer().mend();
+            losses.iter().flat_map(|losses| describe_losses(feed.issuer(), losses)).for_each(|loss| warn!("{loss}"));
             // The other threads report an outage.
-            thread::sleep(if lacking.is_ok() { MEND_PERIOD } else { MEND_PERIOD / 60 });
+            thread::sleep(if losses.is_ok() { MEND_PERIOD } else { MEND_PERIOD / 60 });
         }
     })?;
     Ok(())
@@ -118,7 +133,7 @@ fn mend(feed: Arc<Feed>) -> Result<()> {
 
 /// Tells the issuer what its relay learns, the operator each new doubt about a class, and the metrics how things stand.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
-    let (events, mut told) = (relay.subscribe(), Vec::new());
+    let (events, mut told, mut report) = (relay.subscribe(), Vec::new(), IssuerReport::default());
     // Returns whether the issuer is waiting for a neighbour.
     let mut had_neighbour = false;
     let mut hear = move |feed: &Feed| -> Result<bool> {
@@ -127,16 +142,20 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
         let (heard, has_neighbour) = relay.with_node(look)?;
         let heard = feed.hear(&heard);
         let status = feed.issuer().status();
-        let store_ok = heard.is_ok() && status.is_ok();
-        let status = status.or_else(|_| feed.issuer().without_store().status())?;
+        let is_writable = feed.issuer().check_disk().is_ok() && !feed.is_heartbeat_refused();
+        report.store_ok = heard.is_ok() && status.is_ok() && is_writable;
+        let status = status.or_else(|_| feed.issuer().without_store().status());
+        let mut status = status.inspect_err(|_| relay.tell_of_issuer(report))?;
+        note_lost(&mut status, &feed.withheld());
         let classes = status.classes.iter();
-        relay.tell_of_issuer(IssuerReport {
-            store_ok,
+        report = IssuerReport {
+            store_ok: report.store_ok && !classes.clone().any(is_lost),
             suspected_theft: classes.clone().any(is_suspect),
             conflicts: classes.clone().filter(|report| report.conflict.is_some()).count()
                 + usize::from(status.has_twin_roots),
             classes_in_doubt: classes.filter(|report| is_in_doubt(report)).count(),
-        });
+        };
+        relay.tell_of_issuer(report);
         let doubts = doubts(&status);
         doubts.iter().filter(|doubt| !told.contains(*doubt)).for_each(|doubt| warn!("{doubt}"));
         told = doubts;

@@ -1,13 +1,15 @@
 //! `issuer status`, and the warnings that other commands share with it.
 
-use std::io::{Write, stdout};
+use std::io::{ErrorKind, Write, stdout};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
 use driftcast_core::statement::RootBody;
-use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Proposal, Standing, Status, keys};
+use driftcast_issuer::{
+    ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status, keys,
+};
 use driftcast_store::{Disk, RealDisk};
 
 use super::{Reach, can_publish, date, list};
@@ -32,28 +34,18 @@ impl StatusArgs {
     }
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
-        // It may sign a winner again, so it comes first. An outage is reported below, as a failure.
-        let finished = issuer.finish();
-        if let Err(error @ IssuerError::Unavailable { .. }) = finished {
-            return Err(error.into());
-        }
-        let (mut status, mut out) = (issuer.status()?, stdout().lock());
-        if let Err(error) = finished {
-            eprintln!("warning: the issuer's files cannot be brought up to date, so signing may fail: {error}");
-        }
-        match issuer.check_store().and_then(|()| issuer.mend()) {
-            Err(error) => eprintln!("warning: {error}"),
-            Ok(lacking) => {
-                for report in status.classes.iter_mut().filter(|report| lacking.contains(&report.class)) {
-                    eprintln!("warning: {}", describe_lost_payloads(&report.class));
-                    report.standing = Standing::Behind;
-                }
+        let (status, outage) = match examine(issuer) {
+            // The store's trouble is reported below, as a failure.
+            Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_))) => {
+                (issuer.without_store().status()?, Some(error))
             }
-        }
+            status => (status?, None),
+        };
         if let Some(trouble) = relay_trouble(issuer) {
             eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
         }
-        let Status { trust, classes, .. } = &status;
+        let failure = outage.or_else(|| store_failure(issuer));
+        let (Status { trust, classes, .. }, mut out) = (&status, stdout().lock());
         for warning in key_warnings(issuer, trust.root()).chain(describe_restore(&status)) {
             eprintln!("warning: {warning}");
         }
@@ -62,6 +54,7 @@ impl StatusArgs {
                 "fleet": trust.fleet().to_string(),
                 "epoch": trust.epoch(),
                 "state": issuer.shared_address(),
+                "store_failure": failure.as_ref().map(IssuerError::to_string),
                 "doubt": if status.is_unheard { "open" } else { "none" },
                 "restored": status.is_restored,
                 "twin_roots": status.has_twin_roots,
@@ -75,9 +68,54 @@ impl StatusArgs {
             classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
         }
         let alarms = alarms(&status);
+        if let Some(failure) = failure {
+            alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
+            return Err(failure.into());
+        }
         ensure!(alarms.is_empty(), "{}", alarms.join("\n"));
         Ok(())
     }
+}
+
+/// The status, once the stores have been mended and every payload has been read.
+fn examine(issuer: &Issuer) -> Result<Status, IssuerError> {
+    // It may sign a winner again, so it comes first.
+    match issuer.finish() {
+        Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_) | IssuerError::Locked(_))) => {
+            return Err(error);
+        }
+        Err(error) => {
+            eprintln!("warning: the issuer's files cannot be brought up to date, so signing may fail: {error}")
+        }
+        Ok(()) => {}
+    }
+    let (losses, mut status) = (issuer.examine()?, issuer.status()?);
+    describe_losses(issuer, &losses).for_each(|warning| eprintln!("warning: {warning}"));
+    note_lost(&mut status, &losses.classes);
+    Ok(status)
+}
+
+/// Why nothing can be published. A disk that is only full gets a warning, since the issuer goes on working in part.
+fn store_failure(issuer: &Issuer) -> Option<IssuerError> {
+    match issuer.check_store().and_then(|()| issuer.check_disk()) {
+        Err(IssuerError::Io { path, cause })
+            if matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+        {
+            eprintln!("warning: {} has no room, so publications may be refused", path.display());
+            None
+        }
+        checked => checked.err(),
+    }
+}
+
+pub(super) fn note_lost(status: &mut Status, classes: &[ClassName]) {
+    let lost = status.classes.iter_mut().filter(|report| classes.contains(&report.class));
+    lost.filter(|report| report.standing != Standing::Unsent).for_each(|report| report.standing = Standing::Behind);
+}
+
+/// Whether the issuer cannot send the release that it last published of the class.
+pub(super) fn is_lost(report: &ClassReport) -> bool {
+    report.standing == Standing::Behind && report.own_version == Some(report.version)
 }
 
 fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String> {
@@ -118,17 +156,15 @@ fn alarms(status: &Status) -> Vec<String> {
             "conflict: epoch {epoch} has two roots, so the fleet is split. Run `driftcast issuer rotate` to heal it"
         )
     });
-    let classes = status.classes.iter().filter_map(|report| {
-        let is_lost = report.standing == Standing::Behind && report.own_version == Some(report.version);
-        match (&report.class, &report.conflict) {
-            (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
-            (class, None) if report.lapsed => {
-                Some(format!("new devices cannot get {class}, since its keys were replaced. Publish it again"))
-            }
-            (class, None) => (is_lost && report.urgent).then(|| {
-                format!("the urgent release of {class} is lost, and may not have been sent. Publish it again")
-            }),
+    let classes = status.classes.iter().filter_map(|report| match (&report.class, &report.conflict) {
+        (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
+        (class, None) if report.lapsed => {
+            Some(format!("new devices cannot get {class}, since its keys were replaced. Publish it again"))
         }
+        (class, None) => is_lost(report).then(|| {
+            let urgent = if report.urgent { "urgent " } else { "" };
+            format!("the {urgent}release of {class} is lost, and may not have been sent. Publish it again")
+        }),
     });
     twins.into_iter().chain(classes).chain(describe_theft(status)).collect()
 }
@@ -156,11 +192,24 @@ pub(super) fn describe_decision(Contender { version, issued_unix_ms, urgent, sha
     format!("version {version} ({urgent}of {}, sha256 {})", date(*issued_unix_ms), hex::encode(&sha256_start[..6]))
 }
 
-pub(super) fn describe_lost_payloads(class: &ClassName) -> String {
-    format!(
-        "the bucket has lost the files of {class}, perhaps to a lifecycle rule. Run `driftcast issuer status` on a \
-         machine that has them, which puts them back, or publish the class again"
-    )
+/// The state of each class tells of the payloads that a directory has lost.
+pub(super) fn describe_losses(issuer: &Issuer, losses: &Losses) -> impl Iterator<Item = String> {
+    let classes = losses.classes.iter().filter(|_| issuer.shared_address().is_some()).map(|class| {
+        format!(
+            "the bucket has lost the files of {class}, perhaps to a lifecycle rule, or does not give them. Run `driftcast \
+             issuer status` on a machine that has them, which puts them back, or publish the class again"
+        )
+    });
+    classes.chain(describe_lost_pages(losses.log_pages))
+}
+
+pub(super) fn describe_lost_pages(pages: usize) -> Option<String> {
+    (pages > 0).then(|| {
+        format!(
+            "the log is not whole: this machine cannot read {pages} of its pages, each of at least 64 lines. Run `driftcast \
+             issuer status` on a machine that has them, or copy ISSUER/log from a later backup"
+        )
+    })
 }
 
 pub(super) fn warn(issuer: &Issuer) -> Result<()> {

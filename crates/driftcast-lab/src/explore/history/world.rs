@@ -255,7 +255,7 @@ impl World {
         meet_all().try_for_each(|step| self.take(step))?;
 
         let Some(mut site) = self.sites[0].take() else { return Ok(()) };
-        let (mut status, lost) = (site.issuer().status()?, site.issuer().mend()?);
+        let (mut status, lost) = (site.issuer().status()?, site.issuer().mend()?.classes);
         status.classes.retain(|report| !lost.contains(&report.class));
         let is_split = self.devices.iter().any(|device| device.machine.node().trust().root() != status.trust.root());
         require(!is_split || status.has_twin_roots, "forked", || "the fleet is split, and no alarm says so".into())?;

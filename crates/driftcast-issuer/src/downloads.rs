@@ -1,0 +1,87 @@
+//! Fetching payloads from a shared store, each on a thread of its own, so that a large one holds up no other class.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::task::Poll;
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use driftcast_core::ClassName;
+use driftcast_core::parcel::ParcelPayload;
+use driftcast_core::payload::{PayloadId, PayloadSpec};
+
+use crate::Result;
+use crate::error::At;
+use crate::shelf::{self, Shelf};
+use crate::state::Entry;
+use crate::stores::Stores;
+
+/// Further payloads wait their turn, unless they are urgent.
+const AT_ONCE: usize = 8;
+/// A download that ends this soon is handed over by the call that began it.
+const BRIEF_WAIT: Duration = Duration::from_millis(200);
+
+/// `None` if the payload is missing or damaged.
+type Outcome = Result<Option<ParcelPayload>>;
+
+/// Reads a payload of the entry's release, from the directory or else from the shared store.
+pub(crate) fn read(stores: &Stores, class: &ClassName, entry: &Entry, spec: &PayloadSpec) -> Outcome {
+    let shelf = Shelf::of_newest(stores, class, Some(entry));
+    // The cap only spares the receiver some work.
+    let merkle_cap = || shelf.read(&shelf::payload_names(spec)[1], |_| true).ok().flatten();
+    Ok(shelf.read_payload(spec)?.map(|bytes| ParcelPayload { bytes, merkle_cap: merkle_cap() }))
+}
+
+/// Outcomes are kept in memory until their release is handed over, since the cache may have no room for them.
+#[derive(Default)]
+pub(crate) struct Downloads {
+    running: BTreeMap<PayloadId, (Instant, JoinHandle<Outcome>)>,
+    ended: BTreeMap<PayloadId, Outcome>,
+}
+
+impl Downloads {
+    /// As [`read`], but what is not in the directory is fetched in the background.
+    pub fn poll(&mut self, stores: &Stores, class: &ClassName, entry: &Entry, spec: &PayloadSpec) -> Poll<Outcome> {
+        if let Some(Ok(found)) = self.ended.get(&spec.id) {
+            return Poll::Ready(Ok(found.clone()));
+        }
+        if let Some(failure) = self.ended.remove(&spec.id) {
+            return Poll::Ready(failure);
+        }
+        let cached = read(&stores.without_shared(), class, entry, spec);
+        if stores.shared().is_none() || matches!(cached, Ok(Some(_))) {
+            return Poll::Ready(cached);
+        }
+        if !self.running.contains_key(&spec.id) && (self.running.len() < AT_ONCE || entry.mark.is_urgent()) {
+            let (from, class, entry, spec) = (stores.clone(), class.clone(), entry.clone(), *spec);
+            let thread =
+                thread::Builder::new().name("download".into()).spawn(move || read(&from, &class, &entry, &spec));
+            self.running.insert(spec.id, (Instant::now(), thread.at(stores.main().address())?));
+        }
+        Poll::Pending
+    }
+
+    /// Returns whether a download has ended since the last call. What was missing is sought again if `is_store_changed`.
+    pub fn collect(&mut self, is_store_changed: bool) -> bool {
+        self.ended.retain(|_, outcome| !(is_store_changed && matches!(outcome, Ok(None))));
+        let mut has_ended = false;
+        for (id, (_, thread)) in self.running.extract_if(.., |_, (_, thread)| thread.is_finished()) {
+            self.ended.insert(id, thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
+            has_ended = true;
+        }
+        has_ended
+    }
+
+    /// Waits for the downloads that have only just begun, and returns whether any has ended.
+    pub fn wait_briefly(&mut self) -> bool {
+        while self.running.values().any(|(began, thread)| began.elapsed() < BRIEF_WAIT && !thread.is_finished()) {
+            thread::sleep(BRIEF_WAIT / 100);
+        }
+        self.collect(false)
+    }
+
+    /// Forgets the outcomes of all other payloads.
+    pub fn keep_only<'a>(&mut self, wanted: impl Iterator<Item = &'a PayloadSpec>) {
+        let wanted: BTreeSet<_> = wanted.map(|spec| spec.id).collect();
+        self.ended.retain(|id, _| wanted.contains(id));
+    }
+}
