@@ -4,7 +4,9 @@
 //! says that the operator means it.
 
 mod containers;
+mod encodings;
 mod private_keys;
+mod streams;
 #[cfg(test)]
 mod tests;
 
@@ -61,6 +63,11 @@ pub enum Refusal {
          it unsearched"
     )]
     Unsearchable,
+    #[error(
+        "the bundle cannot be searched for private keys, since part of it ({0}) is damaged or packed in a way that \
+         this program does not open; pass --allow-private-key to publish it unsearched"
+    )]
+    Unopened(String),
     #[error("the bundle is empty, which would clear {0} on every device; pass --allow-shrink if that is meant")]
     Empty(ClassName),
     #[error("{class} would shrink by over 90%, from {from} bytes to {to}; pass --allow-shrink if that is meant")]

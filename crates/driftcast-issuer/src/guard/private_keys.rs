@@ -29,7 +29,7 @@ const FORMS: &[(&str, &str)] = &[
     // A sequence that opens with a password scheme. Where such a scheme encrypts certificates, a content type comes first.
     (
         "encrypted PKCS#8",
-        r"\x30(?:\x81.|\x82..)\x30<len>\x06(?:\x09\x2a\x86\x48\x86\xf7\x0d\x01\x05\x0d|\x0a\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x01[\x01-\x06])\x30",
+        r"\x30<len>\x30<len>\x06(?:\x09\x2a\x86\x48\x86\xf7\x0d\x01\x05[\x01\x03\x04\x06\x0a\x0b\x0d]|\x0a\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x01[\x01-\x06])\x30",
     ),
     ("PKCS#12", r"\x06\x0b\x2a\x86\x48\x86\xf7\x0d\x01\x0c\x0a\x01[\x01\x02]"),
     ("Java keystore", r"\x06(?:\x0a\x2b\x06\x01\x04\x01\x2a\x02\x11\x01\x01|\x09\x2b\x06\x01\x04\x01\x2a\x02\x13\x01)"),
@@ -48,8 +48,6 @@ const FORMS: &[(&str, &str)] = &[
 
 /// A placeholder such as `XXXX...` has fewer different characters than this, and a real key has more.
 const MIN_DISTINCT_CHARS: usize = 8;
-/// A file in a tar archive starts at a multiple of this.
-pub(super) const TAR_BLOCK_BYTES: usize = 512;
 
 static PATTERNS: LazyLock<Vec<(&str, Regex)>> = LazyLock::new(|| {
     let compile = |pattern: &str| Regex::new(&format!("(?s-u){}", pattern.replace("<len>", LENGTH)));
@@ -62,8 +60,8 @@ pub(super) fn find(bytes: &[u8]) -> Option<&'static str> {
         pattern.captures_iter(bytes).any(|found| found.iter().skip(1).flatten().all(|body| is_varied(body.as_bytes())))
     };
     let in_pattern = PATTERNS.par_iter().find_first(|(_, pattern)| holds(pattern)).map(|(form, _)| *form);
-    let mut starts = (0..bytes.len()).step_by(TAR_BLOCK_BYTES);
-    in_pattern.or_else(|| starts.any(|start| is_openpgp_secret(&bytes[start..])).then_some("OpenPGP"))
+    let holds_openpgp = || (0..bytes.len()).into_par_iter().any(|start| is_openpgp_secret(&bytes[start..]));
+    in_pattern.or_else(|| holds_openpgp().then_some("OpenPGP"))
 }
 
 fn is_varied(body: &[u8]) -> bool {
@@ -71,7 +69,6 @@ fn is_varied(body: &[u8]) -> bool {
 }
 
 /// Whether `bytes` starts with a secret key packet of RFC 9580 and then a user id or a signature.
-/// The packet has no long signature, so it is sought only where a file can start.
 fn is_openpgp_secret(bytes: &[u8]) -> bool {
     let (len, body) = match *bytes {
         [0x94, len, ref body @ ..] | [0xc5, len @ ..192, ref body @ ..] => (usize::from(len), body),
@@ -83,7 +80,11 @@ fn is_openpgp_secret(bytes: &[u8]) -> bool {
         // RSA and DSA start with a number of whole kilobits, and the curves with an object identifier.
         [4, _, _, _, _, 1 | 17, 4 | 8 | 12 | 16 | 32, 0, ..] => true,
         [4, _, _, _, _, 19 | 22, 3..=10, 0x2a | 0x2b, ..] => true,
-        [5 | 6, _, _, _, _, 1..=28, 0, 0, ..] => true,
+        // Later versions give the length of the public part, and the way in which the secret is kept follows that.
+        [5 | 6, 0x60..=0x90, _, _, _, 1..=28, 0, 0, high, low, ref parts @ ..] => {
+            let public_len = usize::from(u16::from_be_bytes([high, low]));
+            (32..len.saturating_sub(32)).contains(&public_len) && matches!(parts.get(public_len), Some(0 | 253..))
+        }
         _ => false,
     };
     is_key && matches!(body.get(len), Some(0xb4 | 0xcd | 0x88 | 0x89 | 0xc2))

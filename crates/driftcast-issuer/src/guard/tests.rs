@@ -56,9 +56,21 @@ fn a_private_key_is_refused_in_every_form_and_container() {
         for tool in gzip zstd xz bzip2 lz4; do $tool -c keys.tar >out/keys.tar.$tool; done
         (gzip -c list; gzip -c rsa) >out/members.gz
         zip -q out/keys.zip list rsa; zip -q0 out/stored.zip list out/rsa.der; zip -q - list ssh | cat >out/piped.zip
-        7zr a out/keys.7z list ec; tar czf out/nested.tgz list out/keys.zip; base64 out/keys.tar.xz >out/xz.b64"#,
+        7zr a out/keys.7z list ec; tar czf out/nested.tgz list out/keys.zip; base64 out/keys.tar.xz >out/xz.b64
+        for order in le be; do iconv -t utf-16$order rsa >out/$order; done; tar czf out/wide.tgz list out/utf16
+        zip -q0 out/wide.zip list out/utf16; zip -q0 out/gpg.zip list out/one.gpg; zstd --long=31 <keys.tar >out/long.zst
+        for width in 32 60 70; do
+            base64 -w$width out/pair.p12 >out/$width.b64; jq -Rs . out/$width.b64 >out/$width.json
+            (echo a-label-of-some-odd-length-above-it; base64 -w$width out/keys.tar.xz) >out/$width.labelled
+        done
+        (echo; base64 ed) | sed 's/$/\r/' | jq -Rs . >out/crlf.json; base64 -w0 out/rsa.p8 | sed 's/+/\\u002B/g' >out/net.json
+        for scheme in PBE-SHA1-3DES PBE-MD5-DES; do
+            openssl pkcs8 -topk8 -provider default -provider legacy -v1 $scheme -passout pass:x -in ed -outform der -out out/$scheme
+        done
+        python3 -c 'import zipfile as z; a = z.ZipFile("out/lzma.zip", "w", z.ZIP_LZMA); a.write("list"); a.write("ed"); a.close()'
+        lz4 -lc keys.tar >out/legacy.lz4; split -b 100 --filter 'gzip -c' out/keys.tar.bzip2 >out/parallel.gz"#,
     );
-    assert_eq!(files.len(), 42);
+    assert_eq!(files.len(), 64);
     for (path, bytes) in files {
         assert!(matches!(search(&bytes), Err(Refusal::PrivateKey { .. })), "{path}");
         assert_eq!(verdict("access", &bytes, None, Allow { private_key: true, ..Allow::default() }), Ok(()));
@@ -81,9 +93,13 @@ fn certificates_revocation_lists_and_public_keys_pass() {
         openssl crl2pkcs7 -in out/crl.pem -certfile cert -outform der -out out/bundle.p7b
         openssl pkcs12 -export -nokeys -in cert -passout pass:x -out out/truststore.p12
         ssh-keygen -qk -f out/krl ssh.pub; gpg --export >out/public.gpg; gpg -a --export >out/public.asc
+        for tool in gzip zstd xz bzip2 lz4; do seq 300000 | $tool -c >out/list.$tool; done; seq 300000 | lz4 -lc >out/legacy
+        zip -q out/plain.zip cert out/list.xz; zip -qP secret out/locked.zip rsa; 7zr a out/plain.7z cert out/list.gzip
+        python3 -c 'import zipfile as z; a = z.ZipFile("out/lzma.zip", "w", z.ZIP_LZMA); a.write("cert"); a.close()'
+        7zr a -psecret out/locked.7z rsa; 7zr a -psecret -mhe out/hidden.7z rsa
         cp /etc/ssl/certs/ca-certificates.crt out; tar czf all.tgz out; mv all.tgz out"#,
     );
-    assert_eq!(files.len(), 21);
+    assert_eq!(files.len(), 33);
     for (path, bytes) in files {
         assert_eq!(search(&bytes), Ok(()), "{path}");
     }
@@ -150,6 +166,18 @@ fn a_key_is_found_wherever_the_pieces_of_a_long_stream_meet() {
 }
 
 #[test]
+fn what_cannot_be_opened_is_refused_and_a_signature_by_chance_is_not() {
+    let member = |method: u8| [&b"PK\x03\x04\x15\0\0\0"[..], &[method], &[0; 17], b"\x01\0\0\0k", &[7; 99]].concat();
+    let (packed, mut damaged) = (zstd::encode_all(&key()[..], 1).unwrap(), gzip(&key()));
+    damaged[10] = 0xff;
+    let in_tar = [&[0; 512][..], &damaged].concat();
+    for bundle in [[&b"stub"[..], &member(9)].concat(), member(98), packed[..12].to_vec(), in_tar] {
+        assert!(matches!(search(&bundle), Err(Refusal::Unopened(_))), "{bundle:?}");
+    }
+    assert_eq!(search(b"magic numbers: \x1f\x8b\x08\xff, \x28\xb5\x2f\xfd\xff\xff, \xfd7zXZ\0, PK\x03\x04"), Ok(()));
+}
+
+#[test]
 fn a_refusal_says_where_the_key_is() {
     let key = key();
     let message = search(&zstd::encode_all(&gzip(&key)[..], 3).unwrap()).unwrap_err().to_string();
@@ -165,7 +193,7 @@ fn noise_passes_and_bombs_are_refused() {
         |layers| (0..layers).fold(vec![b'.'; 1000], |bytes, _| zstd::encode_all(&gzip(&bytes)[..], 1).unwrap());
     assert_eq!(search(&nested(MAX_DEPTH / 2)), Ok(()));
     assert_eq!(search(&nested(MAX_DEPTH)), Err(Refusal::Unsearchable));
-    assert_eq!(search(&b"PK\x03\x04".repeat(300_000)), Err(Refusal::Unsearchable));
+    assert_eq!(search(&b"..\x1f\x8b\x08\xff".repeat(300_000).split_off(1)), Err(Refusal::Unsearchable));
 }
 
 #[test]
