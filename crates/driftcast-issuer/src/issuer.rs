@@ -42,6 +42,8 @@ impl Issuer {
 
     /// Makes a directory for an existing fleet: for another machine that shares its store, for the holder of a
     /// delegated key, or after losing all but the keys. In the last case the issuer counts as restored.
+    ///
+    /// A machine whose shared store has moved joins the new one with the directory that it has, and keeps its files.
     pub fn join(disk: Arc<dyn Disk>, paths: &Paths, joining: Joining, file: &TrustFile, keys: &[Key]) -> Result<Self> {
         setup::join(disk, paths, joining, file, keys).map(Self)
     }

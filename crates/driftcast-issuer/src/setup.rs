@@ -16,7 +16,7 @@ use crate::proposal::Proposal;
 use crate::state::{Signed, State, signed_roots};
 use crate::store::{Directory, Store};
 use crate::stores::Stores;
-use crate::{Entropy, IssuerError, Paths, Result, authorship, floor, format1, rotate};
+use crate::{Entropy, IssuerError, Paths, Result, authorship, floor, format1, rotate, trust_file};
 
 /// The choices made once for a fleet.
 #[derive(Clone)]
@@ -136,7 +136,9 @@ pub(crate) fn join(
             let stored = read_state(&*store)?.ok_or_else(|| IssuerError::NoState(store.address()))?;
             state.extend_roots(&stored.roots).ok_or_else(|| IssuerError::OtherFleet(store.address().into()))?;
             store.check()?;
-            new_machine(disk, paths, stored.mtu, Some(store))?
+            let floor = read_settings(&*disk, paths)?.and_then(|settings| settings.floor);
+            let paths = Paths { floor: floor.unwrap_or_else(|| paths.floor.clone()), ..paths.clone() };
+            new_machine(disk, &paths, stored.mtu, Some(store))?
         }
     };
     let trust = machine.trust_of(&state)?;
@@ -150,7 +152,7 @@ pub(crate) fn join(
     };
     let roles = keys.iter().map(role).collect::<Result<Vec<_>>>()?;
 
-    let (disk, lock) = (&*machine.disk, claim(&machine, &state.roots)?);
+    let (disk, paths, lock) = (&*machine.disk, &machine.paths, claim(&machine, &state.roots)?);
     for (role, key) in roles.into_iter().zip(keys) {
         Keyring::add(disk, &paths.keys(), role, key)?;
     }
@@ -168,8 +170,9 @@ pub(crate) fn join(
         }
         _ => {}
     }
-    write_settings(&machine)?;
     disk.replace(&paths.trust(), file.to_json().into(), Access::Public).at(paths.trust())?;
+    // Until this is written, the command can be run again.
+    write_settings(&machine)?;
     drop(lock);
     machine.hand_out(&machine.ledger()?)?;
     Ok(machine)
@@ -181,10 +184,9 @@ pub(crate) fn open(
     connect: impl FnOnce(&str) -> Result<Arc<dyn Store>>,
 ) -> Result<Machine> {
     let paths = Paths::beside(dir);
-    if !files::exists(&*disk, &paths.settings())? {
+    let Some(Settings { mtu, floor, state }) = read_settings(&*disk, &paths)? else {
         return Err(IssuerError::NotAnIssuer(paths.dir));
-    }
-    let Settings { mtu, floor, state } = files::read_json(&*disk, &paths.settings(), "an issuer's settings")?;
+    };
     let paths = Paths { floor: floor.unwrap_or(paths.floor), ..paths };
     // Settings that were restored from before a move must not take the machine out of its shared store.
     let address = floor::read(&*disk, &paths).ok().and_then(|floor| floor.address).or(state);
@@ -192,8 +194,16 @@ pub(crate) fn open(
 }
 
 pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machine> {
+    let (address, settings) = (Some(store.address()), read_settings(&*machine.disk, &machine.paths)?);
+    // A move that was cut short may have got as far as the floor.
+    let is_half_moved =
+        machine.shared_address() == address && settings.is_some_and(|settings| settings.state != address);
+    if is_half_moved && read_state(&*store)?.is_some() {
+        let stores = Stores { is_cut_off: false, ..machine.stores.clone() };
+        return leave_directory(Machine { stores, ..machine.clone() }, None);
+    }
     let ledger = machine.without_store().ledger()?;
-    let mut known = State { mtu: machine.mtu, ..ledger.state.clone() };
+    let mut known = ledger.state.clone();
     if let Some(old) = machine.stores.shared()
         && read_state(old).map_err(|error| IssuerError::MaybeShared(error.into()))?.is_some()
     {
@@ -209,7 +219,11 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
         return Err(IssuerError::Exists(store.address().into()));
     }
     store.check()?;
-    known.generation = known.generation.max(stored.generation) + 1;
+    // If other machines are using it after all, it may have more than its log shows.
+    let mut known = known
+        .merge(stored, &machine.stores.without_shared())
+        .ok_or_else(|| IssuerError::Exists(store.address().into()))?;
+    (known.mtu, known.generation) = (machine.mtu, known.generation + 1);
     machine.supply(&*store, &known, &State::default())?;
     let bytes = files::encode(&known);
     if !store.swap(head.as_ref(), bytes.clone())? && store.head()?.is_none_or(|head| head.bytes != bytes) {
@@ -219,13 +233,17 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
         verdict.own.iter().try_for_each(|(entry, _)| authorship::note(machine, class, &entry.mark))?;
     }
 
-    let (disk, paths) = (&*machine.disk, &machine.paths);
-    let moved =
-        Machine { name: machine.name.clone(), ..new_machine(machine.disk.clone(), paths, machine.mtu, Some(store))? };
-    let lock = machine.lock()?;
+    let moved = new_machine(machine.disk.clone(), &machine.paths, machine.mtu, Some(store))?;
+    leave_directory(Machine { name: machine.name.clone(), ..moved }, Some(known.generation))
+}
+
+/// Makes the directory name its new store, in which the state is at `generation` unless the floor says so already.
+fn leave_directory(moved: Machine, generation: Option<u64>) -> Result<Machine> {
+    let (disk, paths, lock) = (&*moved.disk, &moved.paths, moved.lock()?);
     // Whatever was published here in the meantime is in the floor, and follows below.
     let kept = floor::read(disk, paths)?.state.intact().unwrap_or_default();
-    floor::write(disk, paths, &State { generation: known.generation, ..kept }, moved.shared_address())?;
+    let generation = generation.unwrap_or(kept.generation);
+    floor::write(disk, paths, &State { generation, ..kept }, moved.shared_address())?;
     write_settings(&moved)?;
     let notice = files::encode(&State { moved_to: moved.shared_address(), ..State::default() });
     disk.replace(&paths.catalog(), notice, Access::Public).at(paths.catalog())?;
@@ -253,12 +271,19 @@ fn claim(machine: &Machine, roots: &[Signed]) -> Result<Lock> {
     Ok(lock)
 }
 
-/// Fails if the directory is an issuer's already, or the floor is not that of `roots`' fleet.
-fn refuse_existing(Machine { disk, paths, .. }: &Machine, roots: &[Signed]) -> Result<()> {
-    for path in [paths.settings(), paths.trust(), paths.catalog()] {
-        if files::exists(&**disk, &path)? {
-            return Err(IssuerError::Exists(paths.dir.clone()));
-        }
+/// Fails if the directory is an issuer's already, or its trust file or the floor is not that of `roots`' fleet.
+///
+/// A machine of that fleet may exchange one shared store for another, since it may have the only copy of a release.
+fn refuse_existing(machine @ Machine { disk, paths, .. }: &Machine, roots: &[Signed]) -> Result<()> {
+    let (old, new) = (read_settings(&**disk, paths).ok().flatten().and_then(|it| it.state), machine.shared_address());
+    let is_following = !roots.is_empty() && old.is_some() && new.is_some() && old != new;
+    let is_issuer = files::exists(&**disk, &paths.settings())? || files::exists(&**disk, &paths.catalog())?;
+    let handed_out = disk.read_if_present(&paths.trust()).at(paths.trust())?;
+    let is_this_fleets = |file: TrustFile| signed_roots(&file.trust).first() == roots.first();
+    if (is_issuer && !is_following)
+        || (handed_out.is_some() && !trust_file::parse(handed_out, paths).ok().flatten().is_some_and(is_this_fleets))
+    {
+        return Err(IssuerError::Exists(paths.dir.clone()));
     }
     let kept = match floor::read(&**disk, paths)?.state {
         Found::Intact(state) => state.roots,
@@ -269,6 +294,11 @@ fn refuse_existing(Machine { disk, paths, .. }: &Machine, roots: &[Signed]) -> R
         true => Err(IssuerError::Exists(paths.floor.clone())),
         false => Ok(()),
     }
+}
+
+fn read_settings(disk: &dyn Disk, paths: &Paths) -> Result<Option<Settings>> {
+    let read = || files::read_json(disk, &paths.settings(), "an issuer's settings");
+    files::exists(disk, &paths.settings())?.then(read).transpose()
 }
 
 fn write_settings(machine: &Machine) -> Result<()> {

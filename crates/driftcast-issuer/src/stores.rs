@@ -41,11 +41,16 @@ impl Stores {
         if let Some(bytes) = local.ok().flatten().filter(&is_intact) {
             return Ok(Some(bytes));
         }
-        let bytes = shared.get(name)?.filter(is_intact);
-        if let Some(bytes) = &bytes {
-            let _ = self.local.put(&[(name.into(), bytes.clone())]);
+        // A copy that is damaged at a second reading too is removed, so that a machine which has the file puts it back.
+        for _ in 0..2 {
+            let Some(bytes) = shared.get(name)? else { return Ok(None) };
+            if is_intact(&bytes) {
+                let _ = self.local.put(&[(name.into(), bytes.clone())]);
+                return Ok(Some(bytes));
+            }
         }
-        Ok(bytes)
+        let _ = shared.remove(&[name.into()]);
+        Ok(None)
     }
 
     /// Saves files in the main store, and in the cache if there is room. `unhurried` ones go only to the directory.

@@ -1,7 +1,6 @@
 //! Keeping the stores' files in step with the state: removing those that nothing names, and putting back lost ones.
 
-use driftcast_core::payload::PayloadSpec;
-use driftcast_core::{ClassName, sha256};
+use driftcast_core::ClassName;
 
 use crate::history::Source;
 use crate::ledger::Ledger;
@@ -113,25 +112,11 @@ pub(crate) fn examine(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
     // What a machine that is cut off has not cached is not lost.
     for (class, (entry, release)) in ledger.offers().filter(|_| !stores.is_cut_off) {
         let shelf = Shelf::of_newest(stores, class, Some(entry));
-        for spec in release.payloads() {
-            if !is_readable(stores, &shelf, spec)? && !losses.classes.contains(class) {
-                losses.classes.push(class.clone());
-            }
+        let is_lost = release.payloads().any(|spec| build::Shelf::payload(&shelf, spec).is_none());
+        shelf.check()?;
+        if is_lost && !losses.classes.contains(class) {
+            losses.classes.push(class.clone());
         }
     }
     Ok(losses)
-}
-
-/// A shared store's copy that is damaged on a second reading too is removed, so that a machine that has it puts it back.
-fn is_readable(stores: &Stores, shelf: &Shelf<'_>, spec: &PayloadSpec) -> Result<bool> {
-    if build::Shelf::payload(shelf, spec).is_some() {
-        return Ok(true);
-    }
-    shelf.check()?;
-    if let Some((shared, name)) = stores.shared().zip(shelf.locate(&shelf::payload_names(spec)[0]))
-        && shared.get(&name)?.is_some_and(|bytes| !spec.matches(&sha256(&bytes)))
-    {
-        shared.remove(&[name])?;
-    }
-    Ok(false)
 }

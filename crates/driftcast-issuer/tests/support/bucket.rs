@@ -1,11 +1,12 @@
 //! A bucket that lets a test act before each request.
 
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use driftcast_core::Bytes;
 use driftcast_issuer::store::{Directory, Head, Store};
 use driftcast_issuer::{Issuer, IssuerError};
-use driftcast_store::FakeDisk;
+use driftcast_store::{Access, Disk, FakeDisk};
 
 use super::Rig;
 
@@ -19,7 +20,7 @@ pub enum Request {
 type Result<T> = std::result::Result<T, IssuerError>;
 
 struct Watched<F> {
-    bucket: Directory,
+    bucket: Arc<Directory>,
     before: F,
 }
 
@@ -53,13 +54,19 @@ impl<F: Fn(Request, &str) -> Result<()> + Send + Sync> Store for Watched<F> {
     }
 }
 
+/// The bucket with this address, which is empty at first.
+pub fn at(disk: &FakeDisk, address: &str) -> Arc<Directory> {
+    disk.create_dir_all(address.as_ref(), Access::Public).unwrap();
+    Arc::new(Directory::new(Arc::new(disk.clone()), Path::new(address).join("catalog")))
+}
+
 /// The same issuer. `before` is given each request for a file with its name, and may hold it back or fail it.
 pub fn watched(
     rig: &Rig,
     bucket: &FakeDisk,
     before: impl Fn(Request, &str) -> Result<()> + Send + Sync + 'static,
 ) -> Issuer {
-    let store = Watched { bucket: Directory::new(Arc::new(bucket.clone()), "/bucket/catalog".into()), before };
+    let store = Watched { bucket: at(bucket, "/bucket"), before };
     Issuer::open_with(Arc::new(rig.disk.clone()), &rig.paths.dir, |_| Ok(Arc::new(store))).unwrap()
 }
 

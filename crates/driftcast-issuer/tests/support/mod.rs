@@ -12,9 +12,8 @@ use driftcast_core::payload::PayloadSpec;
 use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version, log, patch, sha256};
 use driftcast_issuer::keys::Key;
-use driftcast_issuer::store::Directory;
 use driftcast_issuer::{Change, Issuer, IssuerError, Joining, Paths, Revocation, Rotation, Setup, Standing};
-use driftcast_store::{Access, Disk, FakeDisk};
+use driftcast_store::FakeDisk;
 
 /// In January 2027.
 pub const START: Timestamp = Timestamp(180_000_000_000);
@@ -67,8 +66,7 @@ impl Rig {
 
     /// Moves the state to a bucket on `disk`, and returns this machine and another that has joined it.
     pub fn share(self, disk: &FakeDisk) -> [Self; 2] {
-        disk.create_dir_all("/bucket".as_ref(), Access::Public).unwrap();
-        let bucket = Arc::new(Directory::new(Arc::new(disk.clone()), "/bucket/catalog".into()));
+        let bucket = bucket::at(disk, "/bucket");
         let first = Self { issuer: self.issuer.move_to(bucket.clone()).unwrap(), ..self };
         let (other, file) = (FakeDisk::new(0), first.trust().into());
         let issuer = Issuer::join(Arc::new(other.clone()), &first.paths, Joining::Sharing(bucket), &file, &[]).unwrap();

@@ -11,7 +11,7 @@ use driftcast_core::statement::PublicKey;
 use driftcast_issuer::{Issuer, IssuerError, Joining, Paths, Proposal, Setup, keys, store};
 use driftcast_store::RealDisk;
 
-use super::{CustodyArgs, Place, can_publish, entropy, now, public_key, read_keys, roots};
+use super::{CustodyArgs, Place, can_publish, entropy, held_keys, now, public_key, read_keys, roots};
 use crate::daemon::control;
 use crate::files;
 
@@ -122,9 +122,12 @@ impl JoinArgs {
             Some(address) => Joining::Sharing(store::connect(address)?),
             None => Joining::Alone { mtu: self.place.mtu },
         };
-        let issuer = Issuer::join(Arc::new(RealDisk), &self.place.paths()?, joining, &file, &keys)?;
+        let paths = self.place.paths()?;
+        self.place.place.refuse_other_user()?;
+        refuse_daemon(&paths)?;
+        let issuer = Issuer::join(Arc::new(RealDisk), &paths, joining, &file, &keys)?;
         super::note_home(&issuer);
-        let status = issuer.status()?;
+        let (status, keys) = (issuer.status()?, held_keys(&issuer));
         writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
         if status.is_restored {
             eprintln!("note: no class is confirmed until it has been published again");
@@ -153,13 +156,19 @@ pub struct MoveArgs {
 impl MoveArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
-        let is_running = control::is_listening(&issuer.paths().relay().data);
-        ensure!(!is_running, "stop `driftcast issuer run` first, and start it again with the AWS_* variables");
+        refuse_daemon(issuer.paths())?;
         let issuer = if self.without_store { issuer.without_store() } else { issuer };
         let moved = issuer.move_to(store::connect(&self.state)?)?;
         writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
         super::status::warn(&moved)
     }
+}
+
+/// A daemon would go on using the store that it started with.
+fn refuse_daemon(paths: &Paths) -> Result<()> {
+    let is_running = control::is_listening(&paths.relay().data);
+    ensure!(!is_running, "stop `driftcast issuer run` first, and start it again with the AWS_* variables");
+    Ok(())
 }
 
 #[derive(Debug, Args)]

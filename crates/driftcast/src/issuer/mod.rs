@@ -20,7 +20,7 @@ use driftcast_core::statement::{PublicKey, RootBody};
 use driftcast_core::{ClassName, Timestamp};
 use driftcast_issuer::keys::{Custody, Key};
 use driftcast_issuer::{Issuer, IssuerError, keys};
-use driftcast_store::RealDisk;
+use driftcast_store::{Disk, RealDisk};
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -93,13 +93,18 @@ struct Place {
 
 impl Place {
     /// Any command may finish an interrupted change. Root would leave files that the owner's daemon cannot use.
-    fn open(&self) -> Result<Issuer> {
+    fn refuse_other_user(&self) -> Result<()> {
         let owner = std::fs::metadata(&self.issuer).map_or(0, |found| found.uid());
         ensure!(
             owner == 0 || !rustix::process::geteuid().is_root(),
             "{} belongs to user {owner}; run this as that user, for example with `runuser -u NAME --`",
             self.issuer.display()
         );
+        Ok(())
+    }
+
+    fn open(&self) -> Result<Issuer> {
+        self.refuse_other_user()?;
         let issuer = Issuer::open(Arc::new(RealDisk), &self.issuer);
         let issuer = issuer.or_else(|error| self.refuse_device().and(Err(error.into())))?;
         let (system, dir) = (rustix::system::uname(), std::path::absolute(&self.issuer)?);
@@ -192,6 +197,11 @@ fn public_key(text: &str) -> Result<PublicKey, String> {
 
 fn can_publish(root: &RootBody, keys: &[Key]) -> bool {
     root.release_keys.iter().any(|listed| keys.iter().any(|key| key.public() == listed.key))
+}
+
+fn held_keys(issuer: &Issuer) -> Vec<Key> {
+    let files = RealDisk.walk(&issuer.paths().keys()).unwrap_or_default();
+    files.iter().filter_map(|(path, _)| keys::read(&RealDisk, path).ok()).collect()
 }
 
 fn read_keys(paths: &[PathBuf]) -> Result<Vec<Key>> {

@@ -7,12 +7,10 @@ use anyhow::{Result, ensure};
 use clap::Args;
 use driftcast_core::ClassName;
 use driftcast_core::statement::RootBody;
-use driftcast_issuer::{
-    ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status, keys,
-};
-use driftcast_store::{Disk, RealDisk};
+use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status};
+use driftcast_store::RealDisk;
 
-use super::{Reach, can_publish, date, list};
+use super::{Reach, can_publish, date, held_keys, list};
 use crate::daemon::Report;
 use crate::daemon::control::{self, Request};
 
@@ -120,9 +118,7 @@ pub(super) fn is_lost(report: &ClassReport) -> bool {
 
 fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String> {
     let (dir, proposal) = (issuer.paths().keys(), issuer.paths().proposal());
-    let files = RealDisk.walk(&dir).unwrap_or_default();
-    let held: Vec<_> = files.iter().filter_map(|(path, _)| keys::read(&RealDisk, path).ok()).collect();
-    let keyless = (!can_publish(root, &held)).then(|| {
+    let keyless = (!can_publish(root, &held_keys(issuer))).then(|| {
         format!(
             "{} has no release key of epoch {}, so nothing can be published; restore it, or run `driftcast issuer rotate`",
             dir.display(),

@@ -12,7 +12,7 @@ use driftcast_core::statement::Trust;
 use driftcast_issuer::KEPT_VERSIONS;
 
 use crate::machine::{Machine, STATE};
-use crate::server::{Fate, Server};
+use crate::server::{Fate, Proxy, Server};
 use crate::support::{DEADLINE, Fleet, fails, noise, succeeds};
 
 const REFUSED: Fate = Fate::Refuse("412 Precondition Failed");
@@ -87,6 +87,53 @@ fn an_upload_may_be_slow_while_the_store_answers_but_is_given_up_when_it_stops()
         Fate::Pass
     });
     fails(&mut first.publishing("other", &noise(2_000_000, 1)), "no answer");
+}
+
+#[test]
+#[ignore = "needs weed"]
+fn no_request_goes_where_a_redirect_or_the_systems_proxy_leads() {
+    let (fleet, server, visits) = (Fleet::new(), Server::start(), Arc::new(AtomicU32::new(0)));
+    let (first, elsewhere, counted) = (Machine::first(&fleet, &server), Proxy::to(&server), visits.clone());
+    elsewhere.set(move |_| {
+        counted.fetch_add(1, Ordering::Relaxed);
+        Fate::Cut
+    });
+    succeeds(first.command("log").env("HTTP_PROXY", format!("http://{}", elsewhere.at)));
+    for status in ["301 Moved Permanently", "307 Temporary Redirect"] {
+        let redirect = format!("{status}\r\nlocation: http://{}/fleet/issuer/catalog", elsewhere.at).leak() as &str;
+        first.proxy.set(move |_| Fate::Refuse(redirect));
+        fails(&mut first.command("log"), "is not followed");
+    }
+    assert_eq!(visits.load(Ordering::Relaxed), 0);
+}
+
+#[test]
+#[ignore = "needs weed"]
+fn objects_that_the_bucket_refuses_to_give_count_as_lost_and_stop_no_revocation() {
+    for status in ["403 Forbidden", "500 Internal Server Error"] {
+        let (fleet, server) = (Fleet::new(), Server::start());
+        let first = Machine::first(&fleet, &server);
+        first.publish("list", b"deny 1");
+        let runner = first.add(&fleet, &server, "runner");
+        let is_file = |request: &str| request.starts_with("GET /fleet/issuer/payloads/");
+        runner.proxy.set(move |request| if is_file(request) { Fate::Refuse(status) } else { Fate::Pass });
+        fails(&mut runner.command("status"), "the urgent release of list is lost");
+        assert!(runner.publish("list", b"deny 1, 17")["patch_bytes"].is_null());
+        succeeds(&mut runner.command("status"));
+    }
+}
+
+#[test]
+#[ignore = "needs weed"]
+fn status_fails_and_still_prints_if_the_bucket_is_out_or_refuses_writes() {
+    let (fleet, server) = (Fleet::new(), Server::start());
+    let first = Machine::first(&fleet, &server);
+    for refused in ["", "PUT"] {
+        first.proxy.set(move |it| if it.starts_with(refused) { Fate::Refuse("403 Forbidden") } else { Fate::Pass });
+        let said = first.command("status").arg("--json").output().unwrap();
+        let status: serde_json::Value = serde_json::from_slice(&said.stdout).unwrap();
+        assert!(said.status.code() == Some(1) && status["store_failure"].as_str().unwrap().contains("denied"));
+    }
 }
 
 #[test]

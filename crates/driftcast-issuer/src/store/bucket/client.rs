@@ -1,20 +1,19 @@
 //! Setting up the S3 client. It contacts only hosts that the operator has named.
 
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use driftcast_store::locked;
 use http::{Method, StatusCode};
 use object_store::aws::AmazonS3ConfigKey::{self, *};
 use object_store::aws::{AmazonS3, AmazonS3Builder};
-use object_store::client::{
-    HttpClient, HttpConnector, HttpError, HttpRequest, HttpRequestBody, HttpResponse, HttpService, ReqwestConnector,
-};
+use object_store::client::{HttpClient, HttpConnector, HttpRequestBody};
 use object_store::path::Path;
 use object_store::signer::Signer;
-use object_store::{ClientConfigKey, ClientOptions, Error, RetryConfig};
+use object_store::{ClientOptions, Error, RetryConfig};
 
 use super::clock::Clock;
+use super::requests::Requests;
 
 /// A signed request must outlast any difference of clocks that the server allows.
 const SIGNATURE_LIFE: Duration = Duration::from_secs(3_600);
@@ -63,6 +62,11 @@ fn complaint(builder: &AmazonS3Builder, has_profile: bool) -> Option<String> {
         "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or unset it to use this machine's role"
     } else if ![S3Endpoint, Endpoint, Region].iter().any(has) {
         "set AWS_ENDPOINT_URL, or AWS_REGION for Amazon's own"
+    } else if sources[1].iter().all(has)
+        && [S3Endpoint, Endpoint].iter().any(has)
+        && ![AccessKeyId, StsEndpoint].iter().any(has)
+    {
+        "set AWS_ENDPOINT_URL_STS to the server that is to be shown the web identity's token"
     } else {
         return None;
     };
@@ -85,8 +89,6 @@ pub fn build(builder: AmazonS3Builder, bucket: &str, clock: &Clock) -> Result<Cl
     let connector = Connector { clock: clock.clone(), last: Arc::default() };
     let s3 = builder
         .with_bucket_name(bucket)
-        // Each request has a limit of its own, which depends on its size.
-        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day")
         .with_retry(RetryConfig { max_retries: 3, ..RetryConfig::default() })
         // Other S3 clients take an `http://` endpoint as meant.
         .with_allow_http(endpoint.is_some_and(|endpoint| endpoint.starts_with("http://")))
@@ -97,7 +99,7 @@ pub fn build(builder: AmazonS3Builder, bucket: &str, clock: &Clock) -> Result<Cl
     Ok(Client { s3, http })
 }
 
-/// Makes HTTP clients as the library would, with the operator's settings, and keeps the last.
+/// Makes the library's HTTP clients, and keeps the last.
 #[derive(Clone, Debug)]
 struct Connector {
     clock: Clock,
@@ -106,28 +108,9 @@ struct Connector {
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        let dated = Dated { client: ReqwestConnector::default().connect(options)?, clock: self.clock.clone() };
-        Ok(locked(&self.last).insert(HttpClient::new(dated)).clone())
-    }
-}
-
-/// A client that shows each answer's date to the clock.
-#[derive(Debug)]
-struct Dated {
-    client: HttpClient,
-    clock: Clock,
-}
-
-#[async_trait::async_trait]
-impl HttpService for Dated {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Instant::now();
-        let answer = self.client.execute(request).await?;
-        let date = answer.headers().get(http::header::DATE).and_then(|date| date.to_str().ok());
-        if let Some(date) = date.and_then(|date| httpdate::parse_http_date(date).ok()) {
-            self.clock.hear(date, asked, Instant::now());
-        }
-        Ok(answer)
+        let requests = Requests::new(options, self.clock.clone());
+        let requests = requests.map_err(|error| Error::Generic { store: "S3", source: error.into() })?;
+        Ok(locked(&self.last).insert(HttpClient::new(requests)).clone())
     }
 }
 
@@ -147,6 +130,9 @@ mod tests {
         assert!(complaint(&with(&[AccessKeyId, SecretAccessKey]), false).unwrap().contains("AWS_REGION"));
         assert_eq!(complaint(&with(&[DefaultRegion, MetadataEndpoint]), false), None);
         assert_eq!(complaint(&with(&[Region, WebIdentityTokenFile, RoleArn]), false), None);
+        let web_identity = [Endpoint, Region, WebIdentityTokenFile, RoleArn, StsEndpoint];
+        assert!(complaint(&with(&web_identity[..4]), false).unwrap().contains("AWS_ENDPOINT_URL_STS"));
+        assert_eq!(complaint(&with(&web_identity), false), None);
     }
 
     #[test]

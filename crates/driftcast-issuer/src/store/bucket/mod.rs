@@ -2,10 +2,11 @@
 
 mod client;
 mod clock;
+mod requests;
 
 use std::future::pending;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use driftcast_core::{Bytes, Timestamp};
@@ -19,6 +20,7 @@ use tokio::time::{sleep, timeout};
 
 use self::client::Client;
 use self::clock::Clock;
+use self::requests::{ANSWER_LIMIT, NO_ANSWER};
 use super::{Head, Store};
 use crate::{IssuerError, Result};
 
@@ -26,9 +28,11 @@ const HEAD: &str = "catalog";
 /// An object that exists only to test the server's conditional writes.
 const PROBE: &str = "probe";
 const PROBE_TEXT: Bytes = Bytes::from_static(b"Driftcast tests conditional writes on this.");
-/// How long an answer may take to begin. An operator with a revocation must soon learn that the store is out.
-const ANSWER_LIMIT: Duration = Duration::from_secs(5);
-/// A transfer to or from a store that still answers is given up only below this rate, which is 32 kbit/s.
+/// How long a transfer may show no sign of life. On a slow link its next bytes queue behind others.
+const SILENCE_LIMIT: Duration = Duration::from_secs(15);
+/// How often a long transfer asks whether the store is still there.
+const PROBE_PERIOD: Duration = Duration::from_secs(5);
+/// Transfers to and from a store that still answers are given up only if together they fall below 32 kbit/s.
 const SLOWEST_BYTES_PER_S: u64 = 4_000;
 /// Some servers take seconds to refuse the loser of a race, so an unanswered swap looks at the head after this long.
 const SWAP_PATIENCE: Duration = Duration::from_millis(250);
@@ -46,8 +50,10 @@ pub struct Bucket {
     client: std::result::Result<Client, String>,
     clock: Clock,
     runtime: Runtime,
-    /// Spares the download of a head that has not changed.
+    /// Spares the download of a head that has not changed. It is locked while one is read, so threads share a download.
     last_head: Mutex<Option<Head>>,
+    /// Each transfer that is under way holds a clone.
+    transfers: Arc<()>,
     is_probed: AtomicBool,
     /// Some servers, such as older Ceph, match an ETag only without its quotes.
     wants_bare_tags: AtomicBool,
@@ -80,6 +86,7 @@ impl Bucket {
             clock,
             runtime: runtime.map_err(|error| bad(&error))?,
             last_head: Mutex::default(),
+            transfers: Arc::default(),
             is_probed: false.into(),
             wants_bare_tags: false.into(),
         })
@@ -90,7 +97,9 @@ impl Bucket {
     }
 
     fn unavailable(&self, cause: impl ToString) -> IssuerError {
-        IssuerError::Unavailable { address: self.address(), cause: cause.to_string() }
+        // The library wraps a silence in words of its own, which add nothing.
+        let cause = Some(cause.to_string()).filter(|cause| !cause.ends_with(NO_ANSWER));
+        IssuerError::Unavailable { address: self.address(), cause: cause.unwrap_or_else(|| NO_ANSWER.into()) }
     }
 
     fn client(&self) -> Result<&Client> {
@@ -99,67 +108,83 @@ impl Bucket {
 
     /// Names the permission that a refused request needs.
     fn failed(&self, error: Error, permission: &str) -> IssuerError {
-        match error.to_string() {
-            // The library gives a refused listing or deletion no kind of its own.
-            cause if matches!(error, Error::PermissionDenied { .. }) || cause.contains("403 Forbidden") => {
-                self.unavailable(format!("access is denied; check that the credentials have {permission} ({cause})"))
+        match is_denied(&error) {
+            true => {
+                self.unavailable(format!("access is denied; check that the credentials have {permission} ({error})"))
             }
-            cause => self.unavailable(cause),
+            false => self.unavailable(error),
         }
     }
 
-    /// Waits for `work`, which moves `bytes`, for as long as a slow link may need. Returns `None` after that.
+    /// Waits for `work`, which moves `bytes`, for as long as its share of a slow link may need. Returns `None` after that.
     ///
     /// Socket buffers hide the progress of an upload, so a small request on the side tells a slow link from an outage.
     async fn transfer<T>(&self, bytes: usize, work: impl Future<Output = T>) -> Result<Option<T>> {
-        let limit = ANSWER_LIMIT + Duration::from_millis(1000 * bytes as u64 / SLOWEST_BYTES_PER_S);
-        let (client, probe) = (self.client()?, self.path(PROBE));
+        let (client, probe, transfers) = (self.client()?, self.path(PROBE), self.transfers.clone());
+        let limit = async {
+            let mut left_s = bytes as f64 / SLOWEST_BYTES_PER_S as f64;
+            while left_s >= 1.0 {
+                sleep(Duration::from_secs(1)).await;
+                left_s -= 1.0 / (Arc::strong_count(&transfers) - 1) as f64;
+            }
+            sleep(ANSWER_LIMIT + Duration::from_secs_f64(left_s)).await;
+        };
         let silence = async {
-            sleep(ANSWER_LIMIT / 2).await;
-            // This request queues behind the transfer, so it has longer than others.
-            while timeout(3 * ANSWER_LIMIT, client.s3.head(&probe)).await.is_ok() {
-                sleep(ANSWER_LIMIT).await;
+            sleep(PROBE_PERIOD / 2).await;
+            while timeout(SILENCE_LIMIT, client.s3.head(&probe)).await.is_ok() {
+                sleep(PROBE_PERIOD).await;
             }
         };
         tokio::select! {
-            done = timeout(limit, work) => Ok(done.ok()),
+            done = work => Ok(Some(done)),
+            () = limit => Ok(None),
             () = silence => Err(self.no_answer()),
         }
     }
 
     fn no_answer(&self) -> IssuerError {
-        self.unavailable("no answer in time")
+        self.unavailable(NO_ANSWER)
     }
 
-    /// For work that is safe to repeat. A connection may die without a word, so silence gets a second try.
-    async fn twice<T>(
+    /// As [`Self::transfer`], for work that fails as the S3 library does.
+    async fn complete<T>(
         &self,
         bytes: usize,
         permission: &str,
-        work: impl AsyncFn(&Client) -> object_store::Result<T>,
+        work: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
-        for _ in 0..2 {
-            if let Some(done) = self.transfer(bytes, work(self.client()?)).await? {
-                return done.map_err(|error| self.failed(error, permission));
-            }
-        }
-        Err(self.no_answer())
+        self.transfer(bytes, work)
+            .await?
+            .ok_or_else(|| self.no_answer())?
+            .map_err(|error| self.failed(error, permission))
     }
 
     /// Reads an object, without downloading it if it is still `known`.
     async fn read(&self, name: &str, known: Option<&Head>) -> Result<Option<Head>> {
         // Without the right to list, S3 refuses to say that an object is missing.
-        let permission = "s3:GetObject and s3:ListBucket";
+        self.try_read(name, known).await?.map_err(|error| self.failed(error, "s3:GetObject and s3:ListBucket"))
+    }
+
+    /// The inner error is the library's, for a request that failed before its answer's body began.
+    async fn try_read(&self, name: &str, known: Option<&Head>) -> Result<object_store::Result<Option<Head>>> {
         let options = GetOptions::new().with_if_none_match(known.and_then(|known| known.tag.clone()));
-        let ask = async |client: &Client| Ok(client.s3.get_opts(&self.path(name), options.clone()).await);
-        let found = match self.twice(0, permission, ask).await? {
-            Err(Error::NotModified { .. }) => return Ok(known.cloned()),
-            Err(Error::NotFound { .. }) => return Ok(None),
-            found => found.map_err(|error| self.failed(error, permission))?,
+        // The library tries again after some failures, and each try has the whole limit for its answer.
+        let found = timeout(SILENCE_LIMIT, self.client()?.s3.get_opts(&self.path(name), options)).await;
+        let found = match found.map_err(|_| self.no_answer())? {
+            Ok(found) => found,
+            Err(Error::NotModified { .. }) => return Ok(Ok(known.cloned())),
+            Err(Error::NotFound { .. }) => return Ok(Ok(None)),
+            Err(error) => return Ok(Err(error)),
         };
         let (tag, len) = (found.meta.e_tag.clone(), found.meta.size as usize);
-        let bytes = self.transfer(len, found.bytes()).await?.ok_or_else(|| self.no_answer())?;
-        Ok(Some(Head { bytes: bytes.map_err(|error| self.unavailable(error))?, tag }))
+        let download = async {
+            let (mut pieces, mut bytes) = (found.into_stream(), Vec::new());
+            while let Some(piece) = timeout(SILENCE_LIMIT, pieces.next()).await.map_err(|_| self.no_answer())? {
+                bytes.extend_from_slice(&piece.map_err(|error| self.unavailable(error))?);
+            }
+            Ok(Ok(Some(Head { bytes: bytes.into(), tag })))
+        };
+        self.transfer(len, download).await?.ok_or_else(|| self.no_answer())?
     }
 
     /// Writes an object if it has the tag `old`, or with `None` if it does not exist.
@@ -198,7 +223,7 @@ impl Bucket {
         let mut pause = SWAP_PATIENCE;
         loop {
             sleep(pause).await;
-            pause = ANSWER_LIMIT.min(2 * pause);
+            pause = PROBE_PERIOD.min(2 * pause);
             match self.read(HEAD, old).await {
                 // A server may show a write long before it answers, and only the answer says whose write it was.
                 Ok(Some(found)) if found.bytes == new => return pending().await,
@@ -252,10 +277,9 @@ impl Store for Bucket {
     }
 
     fn head(&self) -> Result<Option<Head>> {
-        let last = locked(&self.last_head).clone();
-        let head = self.runtime.block_on(self.read(HEAD, last.as_ref()))?;
-        locked(&self.last_head).clone_from(&head);
-        Ok(head)
+        let mut last = locked(&self.last_head);
+        *last = self.runtime.block_on(self.read(HEAD, last.as_ref()))?;
+        Ok(last.clone())
     }
 
     fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool> {
@@ -278,29 +302,47 @@ impl Store for Bucket {
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        Ok(self.runtime.block_on(self.read(name, None))?.map(|found| found.bytes))
+        match self.runtime.block_on(self.try_read(name, None))? {
+            Ok(found) => Ok(found.map(|found| found.bytes)),
+            // So a server answers for an object that is archived or damaged. While the head can be read, that is a loss.
+            Err(error) if is_denied(&error) || error.to_string().contains("500 Internal Server Error") => {
+                self.head().map(|_| None)
+            }
+            Err(error) => Err(self.unavailable(error)),
+        }
     }
 
     fn put(&self, files: &[(String, Bytes)]) -> Result<()> {
-        let total_bytes = files.iter().map(|(_, bytes)| bytes.len()).sum();
-        self.runtime.block_on(self.twice(total_bytes, "s3:PutObject", async |client| {
-            let put = async |(name, bytes): &(String, Bytes)| {
-                client.s3.put(&self.path(name), bytes.clone().into()).await.map(drop)
-            };
-            stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
-        }))
+        let (client, total_bytes) = (self.client()?, files.iter().map(|(_, bytes)| bytes.len()).sum());
+        let put = async |(name, bytes): &(String, Bytes)| {
+            client.s3.put(&self.path(name), bytes.clone().into()).await.map(drop)
+        };
+        let put_all = || stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
+        self.runtime.block_on(async {
+            match self.transfer(total_bytes, put_all()).await? {
+                Some(done) => done.map_err(|error| self.failed(error, "s3:PutObject")),
+                // A connection may die without a word, so silence gets a second try.
+                None => self.complete(total_bytes, "s3:PutObject", put_all()).await,
+            }
+        })
     }
 
     fn list(&self, dir: &str) -> Result<Vec<String>> {
-        let list = async |client: &Client| client.s3.list_with_delimiter(Some(&self.path(dir))).await;
-        let found = self.runtime.block_on(self.twice(MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list))?;
+        let path = self.path(dir);
+        let list = self.client()?.s3.list_with_delimiter(Some(&path));
+        let found = self.runtime.block_on(self.complete(MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list))?;
         Ok(found.objects.iter().filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
     }
 
     fn remove(&self, names: &[String]) -> Result<()> {
-        self.runtime.block_on(self.twice(names.len() * LISTED_BYTES, "s3:DeleteObject", async |client| {
-            let delete = async |name: &String| client.delete(&self.path(name)).await;
-            stream::iter(names).map(delete).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
-        }))
+        let client = self.client()?;
+        let delete = async |name: &String| client.delete(&self.path(name)).await;
+        let delete_all = stream::iter(names).map(delete).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
+        self.runtime.block_on(self.complete(names.len() * LISTED_BYTES, "s3:DeleteObject", delete_all))
     }
+}
+
+/// The library gives a refused listing or deletion no kind of its own.
+fn is_denied(error: &Error) -> bool {
+    matches!(error, Error::PermissionDenied { .. }) || error.to_string().contains("403 Forbidden")
 }
