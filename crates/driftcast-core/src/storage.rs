@@ -123,8 +123,21 @@ pub trait Storage: Send + Sync {
     /// After an error, readers still see the old bundle.
     fn activate(&self, bundle: &VerifiedBundle) -> Result<(), StorageError>;
 
-    /// Takes a damaged active bundle out of sight. The floor stays.
+    /// The classes of which programs can see a bundle, whoever put it there.
+    fn active_classes(&self) -> Result<Vec<ClassName>, StorageError>;
+
+    /// Takes a bundle out of sight. The floor stays.
     fn withdraw(&self, class: &ClassName) -> Result<(), StorageError>;
+
+    /// Makes good what has been lost or damaged of the store's own files, and says whether objects have vanished.
+    fn mend(&self) -> Result<bool, StorageError> {
+        Ok(false)
+    }
+
+    /// Keeps a spare of what is known about the clock, where it outlives the loss of [`Key::Notes`].
+    fn save_clock(&self, _bytes: Bytes) -> Result<(), StorageError> {
+        Ok(())
+    }
 
     /// Keeps the chain of roots with the floor.
     fn save_trust(&self, trust: &Trust) -> Result<(), StorageError>;
@@ -193,6 +206,8 @@ pub struct Recovered {
     pub floor: Floor,
     /// The releases of the active bundles, whose hashes have been checked and which are not below the floor.
     pub active: Vec<Release>,
+    /// The classes whose files could not be read. Each may be the floor's bundle, so it has been left in place.
+    pub unread: Vec<ClassName>,
     /// Every [`Key::Release`] that verifies.
     pub releases: Vec<Release>,
     /// Every [`Key::Payload`], unchecked. An id that has only a [`Key::MerkleCap`] is listed too.
@@ -201,6 +216,8 @@ pub struct Recovered {
     pub journals: Vec<(PayloadId, Blob)>,
     /// The contents of [`Key::Notes`], unchecked.
     pub notes: Option<Bytes>,
+    /// What [`Storage::save_clock`] was last given, unchecked.
+    pub spare_clock: Option<Bytes>,
     /// The driver fills this in, since a store does not know it.
     pub boot: Boot,
     /// The driver fills this in too: each [`Job::memory_risk`](crate::node::Job::memory_risk) that a program died in.
@@ -211,7 +228,7 @@ impl Recovered {
     /// The state of a device that has just been enrolled.
     pub fn enrolled(trust: Trust) -> Self {
         let floor = Floor { enrolled: true, ..Floor::default() };
-        let (active, releases, payloads, journals, notes, boot, fatal) = Default::default();
-        Self { trust, floor, active, releases, payloads, journals, notes, boot, fatal }
+        let (active, unread, releases, payloads, journals, notes, spare_clock, boot, fatal) = Default::default();
+        Self { trust, floor, active, unread, releases, payloads, journals, notes, spare_clock, boot, fatal }
     }
 }

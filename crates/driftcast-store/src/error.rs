@@ -39,6 +39,15 @@ pub enum StoreError {
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }
 
+impl From<StoreError> for io::Error {
+    fn from(error: StoreError) -> Self {
+        match error {
+            StoreError::Io { cause, .. } => cause,
+            other => Self::other(other),
+        }
+    }
+}
+
 /// For `map_err`: names the action and the file.
 pub(crate) fn cannot(action: &'static str, path: &Path) -> impl FnOnce(io::Error) -> StoreError {
     move |cause| StoreError::Io { action, path: path.into(), cause }

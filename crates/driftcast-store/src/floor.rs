@@ -53,6 +53,10 @@ impl Mark {
         self.body().map_or(self.version, |body| body.decision())
     }
 
+    pub fn len_bytes(&self) -> Option<u64> {
+        self.body().map(|body| body.len)
+    }
+
     pub fn retires(&self) -> bool {
         self.body().is_some_and(|body| body.retires)
     }
@@ -70,6 +74,7 @@ fn is_unfinished(file: &[u8], whole: &[u8]) -> bool {
 }
 
 /// What the two copies hold.
+#[derive(Default)]
 pub(crate) struct Found {
     pub copies: [Option<FloorRecord>; 2],
     /// Whether there is a copy at all, even a damaged one.
@@ -80,7 +85,7 @@ pub(crate) struct Found {
 
 impl Found {
     pub fn read(disk: &dyn Disk, paths: &Paths) -> Result<Self, StoreError> {
-        let mut found = Self { copies: [None, None], any_file: false, is_second_unfinished: false };
+        let mut found = Self::default();
         let mut failure = None;
         for (copy, path) in found.copies.iter_mut().zip(paths.floor_copies()) {
             match sealed::read(disk, &path)? {
@@ -154,8 +159,28 @@ impl FloorRecord {
         self.minimums.append(&mut self.marks);
     }
 
-    pub fn has_minimums(&self) -> bool {
-        !self.minimums.is_empty()
+    pub fn has_bounds(&self) -> bool {
+        !(self.marks.is_empty() && self.minimums.is_empty())
+    }
+
+    /// Rises to another floor of the same device. Returns false, and does nothing, if neither chain of roots continues
+    /// the other.
+    pub fn absorb(&mut self, other: &Self) -> bool {
+        let Some((own, others)) = self.trust().zip(other.trust()) else { return false };
+        if !own.continues(&others) && !others.continues(&own) {
+            return false;
+        }
+        self.learn(&others);
+        self.enrolled |= other.enrolled;
+        other.marks.clone().into_iter().for_each(|(class, mark)| keep_higher(&mut self.marks, class, mark));
+        for (class, mark) in std::mem::take(&mut self.minimums).into_iter().chain(other.minimums.clone()) {
+            keep_higher(
+                if self.marks.contains_key(&class) { &mut self.marks } else { &mut self.minimums },
+                class,
+                mark,
+            );
+        }
+        true
     }
 
     /// The saved root chain, if there is one.

@@ -10,6 +10,7 @@ use crate::error::StoreError;
 use crate::floor::Found;
 use crate::open::{all_files, read_marker};
 use crate::paths::Paths;
+use crate::patience::Patience;
 use crate::recover::{add_release, holds, read_cache};
 
 /// A daemon needs one sync to get from the floor to the rename; three seconds allow for a slow one.
@@ -53,7 +54,8 @@ pub fn inspect_with(disk: &dyn Disk, paths: &Paths, pause: &mut dyn FnMut()) -> 
             pause();
             continue;
         }
-        let mut state = Recovered { active, ..read_cache(disk, paths, trust, &floor, &files) };
+        let (cache, _) = read_cache(disk, paths, trust, &floor, &files, &Patience::default());
+        let mut state = Recovered { active, ..cache };
         absent.into_iter().for_each(|release| add_release(&mut state, release));
         return Ok(Inspection { state, used_bytes });
     }

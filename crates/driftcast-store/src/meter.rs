@@ -59,6 +59,18 @@ impl Meter {
         locked(&self.books).lens.get(&*path.to_string_lossy()).copied()
     }
 
+    /// Stops counting the files that are not among `files`, and returns them.
+    pub fn forget_all_but(&self, files: &[(PathBuf, Entry)]) -> Vec<PathBuf> {
+        let listed: BTreeSet<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
+        let mut books = locked(&self.books);
+        let names = books.lens.keys().filter(|name| !listed.contains(&***name));
+        let vanished: Vec<_> = names.map(|name| PathBuf::from(&**name)).collect();
+        for path in &vanished {
+            books.set(path, None);
+        }
+        vanished
+    }
+
     pub fn sync_dir_if_changed(&self, dir: &Path) -> io::Result<()> {
         let changed = locked(&self.books).unsynced.contains_key(dir);
         if changed { self.sync_dir(dir) } else { Ok(()) }

@@ -13,6 +13,7 @@ use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Found};
 use crate::meter::Meter;
 use crate::paths::Paths;
+use crate::patience::Patience;
 use crate::sealed::{self, Sealed};
 use crate::store::{State, Store, is_out_of_room};
 
@@ -65,7 +66,7 @@ impl Store {
     }
 
     /// Locks and recovers a store, making it if there is none. When this returns, `active/` holds
-    /// only the bundles in [`Recovered::active`]. It needs no free space.
+    /// only the bundles in [`Recovered::active`] and [`Recovered::unread`]. It needs no free space.
     pub fn open(
         disk: Arc<dyn Disk>,
         paths: &Paths,
@@ -80,19 +81,22 @@ impl Store {
         let has_dir = |dir: &PathBuf| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
         let laid_out = claim.marker_intact && floor_lock.is_some() && paths.subdirs().iter().all(has_dir);
         let mut store = Self {
-            disk: Meter::new(disk, cap_bytes, &files),
+            disk: Meter::new(disk.clone(), cap_bytes, &files),
+            first_root: trust.roots()[0].clone(),
             paths: paths.clone(),
             state: Mutex::new(State {
                 floor: claim.floor,
                 doubt: None,
-                pending_marker: (!laid_out).then(|| trust.roots()[0].clone()),
+                seen_floors: claim.found.copies.iter().flatten().cloned().collect(),
+                is_laid_out: laid_out,
+                has_lost_cache: false,
                 data_lock,
                 floor_lock,
             }),
             repairs: Vec::new(),
             check: Default::default(),
         };
-        let recovered = store.recover(claim.trust, &claim.found, &files)?;
+        let recovered = store.recover(claim.trust, &claim.found, &files, &Patience::with(disk))?;
         if let Some(boot) = claim.unmarked_boot {
             store.repairs.push(format!(
                 "{} is on an overlay in RAM, where each boot brings back an older floor, so this device activates \
@@ -212,16 +216,13 @@ pub(crate) fn copy_roots(disk: &dyn Disk, paths: &Paths, trust: &Trust) {
     }
 }
 
-/// Makes and locks a directory that had no room when the store was opened. If one of the store's own `files` is in
-/// it, another process got there first, and what this one remembers of the floor may be too low.
+/// Makes and locks a directory that had no room when the store was opened, or has been removed. If one of the store's
+/// own `files` is in it, another process got there first, and what this one remembers of the floor may be too low.
 pub(crate) fn lock_late(disk: &dyn Disk, dir: &Path, files: &[PathBuf], held: &mut Option<Lock>) -> io::Result<()> {
     if held.is_some() {
         return Ok(());
     }
-    let lock = lock_dir(disk, dir).map_err(|error| match error {
-        StoreError::Io { cause, .. } => cause,
-        other => io::Error::other(other),
-    })?;
+    let lock = lock_dir(disk, dir)?;
     for path in files {
         if if_present(disk.read_range(path, 0..0))?.is_some() {
             return Err(io::Error::other(format!("another process has set up {}; restart this one", dir.display())));

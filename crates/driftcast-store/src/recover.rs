@@ -2,20 +2,23 @@
 //!
 //! Every step that safety needs is a rename, a removal or a sync, so it works on a full disk.
 
+use std::io;
 use std::path::{Path, PathBuf};
 
+use bytes::Bytes;
 use driftcast_core::ClassName;
 use driftcast_core::statement::{Release, Statement, Trust};
 use driftcast_core::storage::{Key, Recovered, Storage};
 
-use crate::disk::{Disk, Entry, if_present, parent, temp_path};
+use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Found, Mark};
 use crate::locked;
 use crate::open::copy_roots;
 use crate::paths::{Paths, key_of};
-use crate::sealed::{patiently, read_patiently};
-use crate::store::{Store, is_out_of_room};
+use crate::patience::Patience;
+use crate::sealed::patiently;
+use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
 
 impl Store {
     pub(crate) fn recover(
@@ -23,13 +26,17 @@ impl Store {
         trust: Trust,
         found: &Found,
         files: &[(PathBuf, Entry)],
+        patience: &Patience,
     ) -> Result<Recovered, StoreError> {
         let mut floor = locked(&self.state).floor.clone();
-        let mut recovered = read_cache(&self.disk, &self.paths, trust, &floor, files);
-        self.learn_from_data(&mut floor, &recovered.releases, files);
+        let (mut recovered, unsound) = read_cache(&self.disk, &self.paths, trust, &floor, files, patience);
+        self.learn_from_data(&mut floor, &recovered, files);
         recovered.floor = floor.to_floor(&recovered.trust);
-        locked(&self.state).floor = floor.clone();
-        self.remove_leftovers(files, &recovered);
+        let mut state = locked(&self.state);
+        state.floor = floor.clone();
+        state.seen_floors.push(floor.clone());
+        drop(state);
+        self.remove_leftovers(files, &unsound);
         // If this fails, the first write tries again and reports why.
         let is_writable = self.begin().is_ok();
         self.heal_floor(found, &floor, is_writable)?;
@@ -39,44 +46,53 @@ impl Store {
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();
         for release in releases {
-            if self.recover_class(&release)? {
-                recovered.active.push(release);
-            } else {
-                self.repairs.push(format!(
-                    "the bundle of {} is missing, damaged or older than version {}, which has been \
-                     active here; it is withdrawn until it has been fetched again",
-                    release.class.as_str(),
-                    release.version.0
-                ));
-                // The node takes what is listed to be in the cache, and an old floor is noticed only by that copy.
-                if is_writable && !recovered.releases.contains(&release) {
-                    let _ = self.write(
-                        &Key::Release(release.class.clone(), release.version),
-                        release.statement().to_bytes().into(),
-                    );
+            let (class, version) = (release.class.clone(), release.version);
+            match self.recover_class(&release, files)? {
+                Ok(true) => {
+                    recovered.active.push(release);
+                    continue;
                 }
-                add_release(&mut recovered, release);
+                Ok(false) => self.repairs.push(format!(
+                    "the bundle of {class} is missing, damaged or older than version {version}, which has been active \
+                     here; it is made or fetched again if the device still takes the class"
+                )),
+                Err(error) => {
+                    self.repairs.push(format!("cannot read the bundle of {class}, which is kept for now: {error}"));
+                    recovered.unread.push(class.clone());
+                }
             }
+            // The node takes what is listed to be in the cache, and an old floor is noticed only by that copy.
+            if is_writable && !recovered.releases.contains(&release) {
+                let _ = self.write(&Key::Release(class, version), release.statement().to_bytes().into());
+            }
+            add_release(&mut recovered, release);
         }
-        self.withdraw_others(files, &recovered.active)?;
+        self.withdraw_others(files, &recovered)?;
         Ok(recovered)
     }
 
     /// A signed bundle in `active/` that the floor has not reached shows that the floor is old or lost.
-    fn learn_from_data(&mut self, floor: &mut FloorRecord, releases: &[Release], files: &[(PathBuf, Entry)]) {
-        let mut releases = releases.to_vec();
+    fn learn_from_data(&mut self, floor: &mut FloorRecord, recovered: &Recovered, files: &[(PathBuf, Entry)]) {
+        let mut releases = recovered.releases.clone();
         releases.sort_by_key(|release| release.version);
         for release in &releases {
             let (class, path) = (&release.class, self.paths.active(&release.class));
-            // The same bytes may have had two versions. The cache always has the active one's release.
+            // The same bytes may have had two versions. The later was active, or is about to be if the root upholds it.
+            // If not, it was active only if the floor's is gone, since the cache always has the active one's release.
             let is_cached = |bound: &Mark| releases.iter().any(|it| it.class == *class && it.version == bound.version);
-            let follows = |bound: &Mark| bound.admits(release) && (bound.sha256 != release.sha256 || !is_cached(bound));
+            let follows = |bound: &Mark| {
+                let is_later = bound.version < release.version && recovered.trust.upholds(release);
+                bound.admits(release) && (bound.sha256 != release.sha256 || is_later || !is_cached(bound))
+            };
             // A trust file may list a higher version that only repeats what was decided before this bundle.
             let outranks = |minimum: &Mark| floor.mark(class).is_none() && minimum.decision() < release.decision();
             let is_ahead = floor.bound(class).is_none_or(|bound| follows(bound) || outranks(bound));
             let has_its_length =
                 || files.iter().any(|(listed, entry)| *listed == path && entry.len_bytes == release.len);
-            if release.retires || !is_ahead || !has_its_length() || !holds(&self.disk, &path, release) {
+            // A file that cannot be read is judged by its length.
+            let is_not_the_floors = || floor.bound(class).is_none_or(|bound| bound.len_bytes() != Some(release.len));
+            let has_its_bytes = || examine(&self.disk, &path, release).unwrap_or_else(|_| is_not_the_floors());
+            if release.retires || !is_ahead || !has_its_length() || !has_its_bytes() {
                 continue;
             }
             if floor.enrolled || floor.mark(class).is_some() {
@@ -90,16 +106,15 @@ impl Store {
         }
     }
 
-    /// Frees the space of temporary files and of cached releases that do not verify.
-    fn remove_leftovers(&self, files: &[(PathBuf, Entry)], recovered: &Recovered) {
+    /// Frees the space of temporary files, and of the `unsound` ones.
+    fn remove_leftovers(&self, files: &[(PathBuf, Entry)], unsound: &[PathBuf]) {
         let [floor_a, floor_b] = self.paths.floor_copies();
-        let temps = [floor_a, floor_b, self.paths.marker(), self.paths.roots()].map(|path| temp_path(&path));
+        let temps = [floor_a, floor_b, self.paths.marker(), self.paths.roots(), self.paths.floor.join(SPARE_CLOCK)]
+            .map(|path| temp_path(&path));
         let (cache_dir, staged_dir) = (self.paths.cache_dir(), self.paths.staged_dir());
         for (path, entry) in files {
             let ours = parent(path) == cache_dir || parent(path) == staged_dir;
-            let unverified = matches!(key_of(&entry.name), Some(Key::Release(class, version))
-                if !recovered.releases.iter().any(|r| r.class == class && r.version == version));
-            if temps.contains(path) || ours && (entry.name.ends_with(".tmp") || unverified) {
+            if temps.contains(path) || unsound.contains(path) || ours && entry.name.ends_with(".tmp") {
                 let _ = self.disk.remove(path);
             }
         }
@@ -114,7 +129,7 @@ impl Store {
                  for. It needs no command to recover",
                 paths.floor.display()
             ));
-            if is_writable && floor.has_minimums() {
+            if is_writable && floor.has_bounds() {
                 // The bundles that show them are about to be withdrawn.
                 let _ = floor.save(disk, paths);
             }
@@ -136,34 +151,41 @@ impl Store {
             }
         }
         // A process that was killed may have moved the copies without syncing them.
-        disk.sync_dir(&paths.floor).map_err(cannot("sync", &paths.floor))
+        if_syncable(disk.sync_dir(&paths.floor)).map_err(cannot("sync", &paths.floor))
     }
 
-    /// Whether the class's highest version is active, once its activation has been finished.
-    fn recover_class(&self, release: &Release) -> Result<bool, StoreError> {
+    /// Whether the class's highest version is active, once its activation has been finished. The inner error is that of
+    /// a file in `active/` which has the right length and cannot be read.
+    fn recover_class(&self, release: &Release, files: &[(PathBuf, Entry)]) -> Result<io::Result<bool>, StoreError> {
         let (staged, active) = (self.paths.staged(&release.class), self.paths.active(&release.class));
-        if holds(&self.disk, &active, release) {
-            return Ok(true);
+        let look_at = |path: &Path| {
+            let has_its_length = files.iter().any(|(listed, entry)| listed == path && entry.len_bytes == release.len);
+            if has_its_length || release.retires { examine(&self.disk, path, release) } else { Ok(false) }
+        };
+        let in_active = look_at(&active);
+        let in_staged = if let Ok(true) = in_active { Ok(false) } else { look_at(&staged) };
+        if !matches!((&in_active, &in_staged), (_, Ok(true)) | (Ok(false), Err(_))) {
+            return Ok(in_active);
         }
-        if !holds(&self.disk, &staged, release) {
-            return Ok(false);
-        }
-        match self.disk.rename(&staged, &active) {
-            Err(error) if is_out_of_room(&error) => Ok(false),
-            moved => Ok(if_present(moved).map_err(cannot("activate", &active))?.is_some()),
+        match if_present(self.disk.rename(&staged, &active)) {
+            Ok(Some(())) => Ok(in_staged),
+            Err(error) if !is_out_of_room(&error) => Err(cannot("activate", &active)(error)),
+            _ => Ok(in_active),
         }
     }
 
     /// Removes every other bundle, durably, and then whatever is still staged.
-    fn withdraw_others(&self, files: &[(PathBuf, Entry)], active: &[Release]) -> Result<(), StoreError> {
+    fn withdraw_others(&self, files: &[(PathBuf, Entry)], recovered: &Recovered) -> Result<(), StoreError> {
+        let active = recovered.active.iter().filter(|release| !release.retires).map(|release| &release.class);
+        let shown: Vec<_> = active.chain(&recovered.unread).collect();
         let (active_dir, staged_dir) = (self.paths.active_dir(), self.paths.staged_dir());
         for (path, entry) in files.iter().filter(|(path, _)| parent(path) == active_dir) {
             let class = entry.name.parse::<ClassName>();
-            if !entry.is_dir && class.is_ok_and(|class| active.iter().all(|r| r.class != class || r.retires)) {
+            if !entry.is_dir && class.is_ok_and(|class| !shown.contains(&&class)) {
                 if_present(self.disk.remove(path)).map_err(cannot("withdraw", path))?;
             }
         }
-        if_present(self.disk.sync_dir(&active_dir)).map_err(cannot("sync", &active_dir))?;
+        if_present(if_syncable(self.disk.sync_dir(&active_dir))).map_err(cannot("sync", &active_dir))?;
         for (path, _) in files.iter().filter(|(path, _)| parent(path) == staged_dir) {
             let _ = self.disk.remove(path);
         }
@@ -171,47 +193,61 @@ impl Store {
     }
 }
 
-/// Whether the file holds exactly the bundle of `release`. A retirement needs no file.
-pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
+/// Whether the file holds exactly the bundle of `release`, unless it cannot be read. A retirement needs no file.
+pub(crate) fn examine(disk: &dyn Disk, path: &Path, release: &Release) -> io::Result<bool> {
     let hash = || if_present(disk.open(path))?.map(|file| file.sha256()).transpose();
-    release.retires || patiently(hash).is_ok_and(|sha256| sha256 == Some(release.sha256))
+    Ok(release.retires || patiently(hash)? == Some(release.sha256))
+}
+
+/// Whether a program that reads the file now gets the bundle of `release`.
+pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
+    examine(disk, path, release).unwrap_or(false)
 }
 
 /// Adds a release that the floor knows, so that the node need not wait to hear of it.
 pub(crate) fn add_release(recovered: &mut Recovered, release: Release) {
-    if !recovered.releases.iter().any(|r| r.class == release.class && r.version == release.version) {
-        recovered.releases.push(release);
-    }
+    recovered.releases.retain(|other| (&other.class, other.version) != (&release.class, release.version));
+    recovered.releases.push(release);
 }
 
-/// Everything but the active bundles. All of it can be fetched again, so damage is only dropped.
+/// Everything but the active bundles, and the files of releases that are of no more use.
 pub(crate) fn read_cache(
     disk: &dyn Disk,
     paths: &Paths,
     trust: Trust,
     floor: &FloorRecord,
     files: &[(PathBuf, Entry)],
-) -> Recovered {
+    patience: &Patience,
+) -> (Recovered, Vec<PathBuf>) {
     let mut found = Recovered { floor: floor.to_floor(&trust), ..Recovered::enrolled(trust) };
-    let cache_dir = paths.cache_dir();
+    let (cache_dir, mut unsound) = (paths.cache_dir(), Vec::new());
     for (path, entry) in files.iter().filter(|(path, _)| parent(path) == cache_dir) {
-        let read = || read_patiently(disk, path).ok().flatten();
+        let read = || patience.read(|| disk.read_if_present(path));
         match key_of(&entry.name) {
-            Some(Key::Release(class, version)) => found.releases.extend(
-                read()
-                    .and_then(|bytes| Statement::from_bytes(&bytes).ok())
-                    .and_then(|statement| found.trust.verify_release(&statement).ok())
-                    .filter(|release| release.class == class && release.version == version),
-            ),
+            Some(Key::Release(class, version)) => {
+                let verify = |bytes: Bytes| found.trust.verify_release(&Statement::from_bytes(&bytes).ok()?).ok();
+                match read().map(|bytes| bytes.and_then(verify)) {
+                    Ok(Some(release)) if (&release.class, release.version) == (&class, version) => {
+                        found.releases.push(release)
+                    }
+                    // A later start may be able to read it.
+                    Err(_) if floor.mark(&class).is_none_or(|mark| mark.version < version) => {}
+                    _ => unsound.push(path.clone()),
+                }
+            }
             // A payload's files sort next to each other.
             Some(Key::Payload(id) | Key::MerkleCap(id)) if found.payloads.last() != Some(&id) => {
                 found.payloads.push(id);
             }
             // One that cannot be read is still listed, so that the node can free its space.
-            Some(Key::Journal(id)) => found.journals.push((id, patiently(|| disk.open(path)).unwrap_or_default())),
-            Some(Key::Notes) => found.notes = read(),
+            Some(Key::Journal(id)) => {
+                let file = patience.read(|| if_present(disk.open(path))).ok().flatten();
+                found.journals.push((id, patience.blob(file.unwrap_or_default())));
+            }
+            Some(Key::Notes) => found.notes = read().ok().flatten(),
             _ => {}
         }
     }
-    found
+    found.spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
+    (found, unsound)
 }

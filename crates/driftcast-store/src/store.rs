@@ -17,10 +17,12 @@ use crate::locked;
 use crate::meter::{Meter, Usage};
 use crate::open::{copy_roots, lay_out, lock_late};
 use crate::paths::Paths;
-use crate::recover::holds;
+use crate::recover::{examine, holds};
 
 /// A Merkle cap this small is built again in less time than slow flash takes for a sync.
 const CHEAP_MERKLE_CAP_BYTES: usize = 128;
+/// It is beside the floor, so that it outlives the data directory.
+pub(crate) const SPARE_CLOCK: &str = "clock";
 /// A scratch file is written this much at a time.
 const SCRATCH_STEP_BYTES: u64 = 1 << 20;
 
@@ -28,6 +30,7 @@ const SCRATCH_STEP_BYTES: u64 = 1 << 20;
 pub struct Store {
     pub(crate) disk: Meter,
     pub(crate) paths: Paths,
+    pub(crate) first_root: Statement,
     pub(crate) state: Mutex<State>,
     pub(crate) repairs: Vec<String>,
     pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
@@ -49,8 +52,12 @@ pub(crate) struct State {
     /// A class whose activation failed after it was staged. The floor on disk may have committed
     /// it, so the staged bundle must stay until the floor has been written again.
     pub doubt: Option<ClassName>,
-    /// The fleet's first root, until the marker that holds it and the directories exist. A full disk can delay that.
-    pub pending_marker: Option<Statement>,
+    /// What this process has read of the floor, or tried to write, since it last succeeded.
+    pub seen_floors: Vec<FloorRecord>,
+    /// Whether the marker and the directories exist. A full disk can delay that.
+    pub is_laid_out: bool,
+    /// Whether files have vanished from the cache, and the node has not been told.
+    pub has_lost_cache: bool,
     /// Each is `None` until a full disk has room for its directory.
     pub data_lock: Option<Lock>,
     pub floor_lock: Option<Lock>,
@@ -72,6 +79,11 @@ impl Store {
         &self.repairs
     }
 
+    /// Where its files are.
+    pub fn paths(&self) -> &Paths {
+        &self.paths
+    }
+
     /// Once this has succeeded, the data directory exists and is this process's. Only a full disk delays that.
     pub fn lock_data(&self) -> io::Result<()> {
         self.begin_removal().map(drop)
@@ -87,18 +99,18 @@ impl Store {
     pub(crate) fn begin(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.begin_removal()?;
         lock_late(&self.disk, &self.paths.floor, &self.paths.floor_copies(), &mut state.floor_lock)?;
-        if let Some(first_root) = &state.pending_marker {
-            lay_out(&self.disk, &self.paths, first_root)?;
-            state.pending_marker = None;
+        if !state.is_laid_out {
+            lay_out(&self.disk, &self.paths, &self.first_root)?;
+            state.is_laid_out = true;
         }
         Ok(state)
     }
 
     /// Takes back an activation that failed. Its version was never shown, so nothing is lowered.
-    fn resolve_doubt(&self, state: &mut State) -> io::Result<()> {
-        let Some(class) = &state.doubt else { return Ok(()) };
-        state.floor.save(&self.disk, &self.paths)?;
-        if_present(self.disk.remove(&self.paths.staged(class)))?;
+    pub(crate) fn resolve_doubt(&self, state: &mut State) -> io::Result<()> {
+        let Some(class) = state.doubt.clone() else { return Ok(()) };
+        self.save_floor(state)?;
+        if_present(self.disk.remove(&self.paths.staged(&class)))?;
         state.doubt = None;
         Ok(())
     }
@@ -157,7 +169,7 @@ impl Store {
         }
 
         state.doubt = Some(release.class.clone());
-        raised.save_for_activation(disk, paths)?;
+        self.write_floor(state, &raised, |raised| raised.save_for_activation(disk, paths))?;
         if !in_place {
             disk.rename(&staged, &active)?;
         } else if release.retires {
@@ -281,13 +293,20 @@ impl Storage for Store {
         let draft = self.paths.draft(&Draft::Bundle(release.class.clone()));
         self.check.get().map_or(Ok(()), |check| check.run(release, &draft))?;
         // The check could write to the file, and only signed bytes may become active.
-        if holds(&self.disk, &draft, release) { Ok(()) } else { Err("the bundle changed while it was checked".into()) }
+        match examine(&self.disk, &draft, release) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err("the bundle changed while it was checked".into()),
+            Err(error) => Err(format!("the bundle could not be read after its check: {error}")),
+        }
     }
 
     fn activate(&self, bundle: &VerifiedBundle) -> Result<(), StorageError> {
         let release = bundle.release();
         let path = self.paths.active(&release.class);
         let mut state = self.begin().map_err(changing(&path))?;
+        if !state.floor.enrolled {
+            self.read_floor(&mut state).map_err(changing(&self.paths.floor))?;
+        }
         if let Some(mark) = state.floor.bound(&release.class).filter(|bound| !bound.admits(release)) {
             return Err(StorageError::Refused(format!(
                 "version {} of {} does not follow version {}, which is the floor here",
@@ -307,12 +326,27 @@ impl Storage for Store {
         committed.map_err(changing(&path))
     }
 
+    fn active_classes(&self) -> Result<Vec<ClassName>, StorageError> {
+        let dir = self.paths.active_dir();
+        let entries = if_present(self.disk.list(&dir)).map_err(reading(&dir))?.into_iter().flatten();
+        Ok(entries.filter(|entry| !entry.is_dir).filter_map(|entry| entry.name.parse().ok()).collect())
+    }
+
+    fn mend(&self) -> Result<bool, StorageError> {
+        self.mend_files().map_err(changing(&self.paths.data))
+    }
+
     fn withdraw(&self, class: &ClassName) -> Result<(), StorageError> {
         let path = self.paths.active(class);
         let _state = self.begin_removal().map_err(changing(&path))?;
         if_present(self.disk.remove(&path))
             .and_then(|_| self.disk.sync_dir_if_changed(&self.paths.active_dir()))
             .map_err(changing(&path))
+    }
+
+    fn save_clock(&self, bytes: Bytes) -> Result<(), StorageError> {
+        let path = self.paths.floor.join(SPARE_CLOCK);
+        self.begin().and_then(|_state| self.disk.replace(&path, bytes, Access::Public)).map_err(changing(&path))
     }
 
     fn save_trust(&self, trust: &Trust) -> Result<(), StorageError> {
@@ -322,7 +356,7 @@ impl Storage for Store {
         // its releases could not be verified.
         state.floor.learn(trust);
         copy_roots(&self.disk, &self.paths, trust);
-        state.floor.save(&self.disk, &self.paths).map_err(failed())
+        self.read_floor(&mut state).and_then(|_| self.save_floor(&mut state)).map_err(failed())
     }
 }
 

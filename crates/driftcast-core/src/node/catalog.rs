@@ -82,6 +82,7 @@ impl Catalog {
             let class = catalog.entry(&release.class, config);
             if class.active.is_none() && class.floor == Some(release.version) {
                 class.bounds.push(release.clone());
+                class.dates.hear(release.issued, now);
             }
             if is_upheld && class.would_take(release.version, release.urgent, now, || false) {
                 class.take(release.clone(), now);

@@ -55,6 +55,8 @@ pub struct Work {
     /// once, or in a storm of urgent releases none would ever be finished.
     pub has_given_way: bool,
     pub retry_at: Uptime,
+    /// Since when every read of the file among the active bundles has failed.
+    pub unread_since: Option<Uptime>,
     /// Patching to this release gave the wrong bytes, so only its own checkpoint is trusted.
     pub unpatchable: Version,
     /// This release's own payloads do not give the bundle that it describes.
@@ -121,7 +123,27 @@ impl Class {
     /// The releases that the device would activate, best first.
     pub fn targets(&self) -> impl Iterator<Item = &Release> {
         let ahead = |release: &&Release| self.takes && release.version > self.active_version() && self.admits(release);
-        self.newest.iter().chain(self.fallback()).filter(ahead)
+        let repair = self.lost().filter(|lost| self.is_repair(lost));
+        self.newest.iter().chain(self.fallback()).chain(repair).filter(ahead)
+    }
+
+    /// The floor's own release, while its bundle should be active and is not.
+    fn lost(&self) -> Option<&Release> {
+        let is_lacked = self.takes && self.active.is_none();
+        self.bounds.iter().find(|bound| is_lacked && self.floor == Some(bound.version) && !bound.retires)
+    }
+
+    /// Whether `release` is a target only because it was active here. It is none once the class is known to have ended.
+    pub fn is_repair(&self, release: &Release) -> bool {
+        let makes_needless =
+            |other: &Release| self.admits(other) && (other.version == release.version || other.retires);
+        self.lost() == Some(release) && !self.newest.iter().chain(self.fallback()).any(makes_needless)
+    }
+
+    /// The release whose file may be among the active bundles: the active one, or the floor's while it cannot be read.
+    pub fn shown(&self) -> Option<&Release> {
+        let unread = self.lost().filter(|_| self.work.unread_since.is_some());
+        self.active.as_ref().filter(|active| !active.retires).or(unread)
     }
 
     /// Whether activating `release` would undo no decision that the device knows of.
@@ -151,7 +173,7 @@ impl Class {
     }
 
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
-        self.newest.iter().chain(self.fallback()).chain(&self.active)
+        self.newest.iter().chain(self.fallback()).chain(&self.active).chain(self.lost())
     }
 
     /// [`Self::releases`], and then the former ones whose payloads are kept.
@@ -207,7 +229,7 @@ impl Class {
         self.fallback
             .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
         self.cooling.retain(|(version, _)| *version > release.version);
-        self.work.has_given_way = false;
+        (self.work.has_given_way, self.work.unread_since) = (false, None);
         if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.version) {
             self.dates.reassign(release.issued, heard_at);
         }

@@ -49,7 +49,7 @@ impl Dates {
     /// Takes back what [`Self::saved`] gave.
     pub fn restore(&mut self, saved: Vec<(Timestamp, Timestamp)>, clock: &Clock) {
         for (issued, heard) in saved {
-            self.0.entry(issued).and_modify(|heard_ms| *heard_ms = (heard.unix_ms() - clock.kept_ms()).min(*heard_ms));
+            self.0.entry(issued).and_modify(|heard_ms| *heard_ms = clock.heard_ms(issued, heard).min(*heard_ms));
         }
     }
 }

@@ -22,24 +22,31 @@ const SYNC_DELAY_US: u64 = 1_000_000;
 pub struct Files {
     /// The releases that are in the store, or on their way there.
     releases: BTreeSet<Key>,
+    are_releases_lost: bool,
     pub failed_removals: BTreeSet<Key>,
     /// No release of a later epoch is activated, since a restart could not verify it.
     pub saved_epoch: u32,
     pub trust_failed: bool,
     notes_failed: bool,
+    /// What the store has apart from the notes, if it was saved in this boot.
+    spare_clock: Option<Clock>,
     pub notes_due_at: Uptime,
     /// The failure that has been reported, until a change succeeds again.
     pub trouble: Option<String>,
 }
 
 impl Files {
-    pub fn restore(releases: &[Release], saved_epoch: u32) -> Self {
-        Self { releases: releases.iter().map(key_of).collect(), saved_epoch, ..Self::default() }
+    pub fn restore(releases: &[Release], saved_epoch: u32, spare_clock: Option<Clock>) -> Self {
+        Self { releases: releases.iter().map(key_of).collect(), saved_epoch, spare_clock, ..Self::default() }
     }
 
     pub fn save_notes(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
         self.notes_due_at = now + NOTES_US;
         self.save_notes_early(now, catalog, clock, agenda);
+        if clock.boot_id().is_some() && self.spare_clock.is_none_or(|spare| clock.differs_from(&spare)) {
+            self.spare_clock = Some(*clock);
+            agenda.queue(Task::SaveClock(Notes::of_clock(clock, now).to_bytes()));
+        }
     }
 
     /// Saves them without putting off the next regular save, which keeps the heartbeat that follows a release.
@@ -52,12 +59,20 @@ impl Files {
         let releases = catalog.classes.values().flat_map(Class::known_releases);
         let kept: BTreeMap<_, _> = releases.map(|release| (key_of(release), release)).collect();
         let is_waiting_to_retry = agenda.timers.get(Timer::Retry).is_some_and(|at| at > now);
+        if std::mem::take(&mut self.are_releases_lost) {
+            self.releases.retain(|key| !kept.contains_key(key));
+        }
         for (key, release) in &kept {
             if !is_waiting_to_retry && self.releases.insert(key.clone()) {
                 agenda.queue(Task::Write(key.clone(), release.statement().to_bytes().into()));
             }
         }
         self.releases.extract_if(.., |key| !kept.contains_key(key)).for_each(|key| agenda.queue(Task::Remove(key)));
+    }
+
+    /// Has the next plan write every release again.
+    pub fn forget_releases(&mut self) {
+        self.are_releases_lost = true;
     }
 
     /// Takes the result of writing a small file or a journal.

@@ -85,12 +85,12 @@ pub enum Event {
     },
     /// The node has heard a [rival release](Node::rival_releases) or a [twin root](Node::twin_root).
     Contradicted,
-    /// The active bundle was damaged, and is out of sight until it has been rebuilt.
+    /// The active bundle was damaged or has long been unreadable, and is out of use until it has been rebuilt.
     Withdrawn {
         /// Its class.
         class: ClassName,
     },
-    /// The issuer has ended the class, and its bundle is gone.
+    /// The issuer has ended the class, or the device no longer takes it, and its bundle is gone.
     Retired {
         /// The class that has ended.
         class: ClassName,
@@ -231,6 +231,13 @@ impl Node {
         self.settle(now);
     }
 
+    /// Says, after a step of the wall clock, whether the hardware clock has followed it. If not, the next boot will
+    /// undo the step, which the node would otherwise count as time spent with the power off.
+    pub fn observe_hardware_clock(&mut self, now: Now, has_followed: bool) {
+        self.state.observe_hardware_clock(now, has_followed);
+        self.settle(now);
+    }
+
     /// The next job, most pressing first. A job is given out only when its lane has a free worker, so start it at once.
     pub fn poll_job(&mut self) -> Option<Job> {
         self.state.poll_job()
@@ -288,6 +295,13 @@ impl Node {
         self.state.scrub(now.uptime);
     }
 
+    /// Queues a job that removes whatever does not belong among the active bundles, and mends the store's own files.
+    /// It hashes no bundle. [`Self::scrub`] does this too.
+    pub fn tidy(&mut self) {
+        self.state.tidy();
+        self.state.keep_up();
+    }
+
     /// Each class's version, age and progress, and the state of the links and the store.
     pub fn status(&self, now: Now) -> Status {
         self.state.for_status().status(now, self.links.iter().flatten().map(|link| link.status(now.uptime)).collect())
@@ -337,6 +351,7 @@ impl Node {
     /// Acts on whatever the last input changed.
     fn settle(&mut self, now: Now) {
         self.state.replan_if_stale(now);
+        self.state.keep_up();
         if let Some(news) = self.state.agenda.news.take() {
             for link in self.links.iter_mut().flatten() {
                 link.on_change(self.state.for_links(), now.uptime, &news);

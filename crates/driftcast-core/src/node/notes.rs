@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::catalog::Catalog;
-use super::clock::{Clock, SavedClock};
+use super::clock::{Clock, LoneStep, SavedClock};
 use crate::statement::Statement;
 use crate::{ClassId, Timestamp, Uptime, Version, encoding, sha256};
 
@@ -34,6 +34,10 @@ impl Notes {
         }
     }
 
+    pub fn of_clock(clock: &Clock, now: Uptime) -> Self {
+        Self { clock: Some(clock.saved(now)), ..Self::default() }
+    }
+
     /// Gives a restored catalog everything but the clock.
     pub fn remind(self, catalog: &mut Catalog, clock: &Clock, now: Uptime) {
         for (id, confirmed) in self.confirmed {
@@ -50,7 +54,10 @@ impl Notes {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        let body = encoding::encode(&(FORMAT, self));
+        let mut body = encoding::encode(&(FORMAT, self));
+        if let Some(clock) = self.clock.filter(|clock| clock.lone_step != LoneStep::None) {
+            encoding::append(&mut body, &clock.lone_step);
+        }
         [&sha256(&body)[..CHECKSUM_BYTES], &body].concat().into()
     }
 
@@ -58,10 +65,16 @@ impl Notes {
         let (sum, body) = bytes.split_at_checked(CHECKSUM_BYTES)?;
         let notes = match body.split_first().filter(|_| sha256(body).starts_with(sum))? {
             (1, rest) => Self::from_format_1(rest)?,
-            (&FORMAT, rest) => encoding::decode(rest)?,
+            (&FORMAT, rest) => Self::from_format_2(rest)?,
             _ => return None,
         };
         notes.clock.is_none_or(|clock| clock.is_sane()).then_some(notes)
+    }
+
+    fn from_format_2(mut bytes: &[u8]) -> Option<Self> {
+        let notes: Self = encoding::take(&mut bytes)?;
+        let lone_step = if bytes.is_empty() { LoneStep::None } else { encoding::decode(bytes)? };
+        Some(Self { clock: notes.clock.map(|clock| SavedClock { lone_step, ..clock }), ..notes })
     }
 
     /// Format 1 saved how far the wall clock was behind, the time reached, and last a margin if it had one.
@@ -71,7 +84,15 @@ impl Notes {
         let is_timed = margin_ms != u32::MAX;
         let kept_ms = reached_ms.checked_add(if is_timed { margin_ms.into() } else { 0 })?;
         let wall_ms = reached_ms.checked_sub(behind_ms)?;
-        let clock = SavedClock { boot: None, uptime_ms: 0, wall_ms, kept_ms, is_timed, signed: None };
+        let clock = SavedClock {
+            boot: None,
+            uptime_ms: 0,
+            wall_ms,
+            kept_ms,
+            is_timed,
+            signed: None,
+            lone_step: LoneStep::None,
+        };
         Some(Self { clock: Some(clock), heartbeat, confirmed, ..Self::default() })
     }
 }

@@ -32,7 +32,7 @@ pub struct PartialPayload {
     nodes_after_pruning: usize,
     blocks: Vec<Block>,
     /// The start of the payload, as far as the device has it already in other payloads.
-    prefix: Prefix,
+    pub prefix: Prefix,
     /// Set once a prefix has given the wrong bytes.
     distrusts_prefix: bool,
     pub journal: Journal,
@@ -317,8 +317,7 @@ impl PartialPayload {
         match result {
             Solved::Bytes(bytes) => (block.is_solved, block.solved, block.tracker) = (true, Some(bytes), None),
             Solved::Takes(symbols) => block.least_symbols = symbols,
-            Solved::PrefixUnreadable => self.start_again_without_prefix(),
-            Solved::JournalUnreadable(_) => {}
+            Solved::PrefixUnreadable | Solved::JournalUnreadable(_) => {}
             Solved::JournalDamaged => self.forget_block(number),
             Solved::Short { mut tracker, useful } => {
                 let geometry = self.geometry;

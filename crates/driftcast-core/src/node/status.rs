@@ -76,6 +76,10 @@ pub struct ClassStatus {
     pub state: ClassState,
     /// The active version.
     pub version: Option<Version>,
+    /// Set if the bundle has been removed for good: the version of the retirement, or the last that was active before the
+    /// device ceased to take the class.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub removed_version: Option<Version>,
     /// The active bundle's hash, in hexadecimal.
     pub sha256: Option<String>,
     /// The active bundle's length.
@@ -160,7 +164,11 @@ impl Sources<'_> {
         let mut clock = self.clock;
         clock.observe(now);
         let ages = Ages { clock, time_ms: clock.time_ms(millis(now.uptime)) };
-        let classes = self.catalog.classes.values().filter(|class| class.takes || class.releases().next().is_some());
+        let classes = self
+            .catalog
+            .classes
+            .values()
+            .filter(|class| class.takes || class.floor.is_some() || class.releases().next().is_some());
         let heartbeat = self.catalog.heartbeat.as_ref();
         Status {
             fleet: self.catalog.trust.fleet().to_string(),
@@ -240,6 +248,7 @@ impl Sources<'_> {
         ClassStatus {
             state,
             version: active.map(|active| active.version),
+            removed_version: class.floor.filter(|_| matches!(state, ClassState::Retired | ClassState::Relaying)),
             sha256: active.map(|active| hex::encode(active.sha256)),
             bytes: active.map(|active| active.len),
             issued_unix_s: active.map(|active| active.issued.unix_ms() as f64 / 1000.0),

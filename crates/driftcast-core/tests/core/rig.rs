@@ -373,6 +373,11 @@ impl Storage for Memory {
         if driftcast_core::is_cancelled() { Err("it was killed".into()) } else { Ok(()) }
     }
 
+    fn active_classes(&self) -> Result<Vec<ClassName>, StorageError> {
+        let files = self.0.lock().unwrap();
+        Ok(files.active.iter().filter(|(_, active)| !active.0.retires).map(|(class, _)| class.clone()).collect())
+    }
+
     fn withdraw(&self, class: &ClassName) -> Result<(), StorageError> {
         self.change(0, |files| drop(files.active.remove(class)))
     }

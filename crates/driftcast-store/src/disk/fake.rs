@@ -46,6 +46,10 @@ struct State {
     full: bool,
     /// The operations that fail.
     failing: Range<u64>,
+    /// Files under this path cannot be read, for so many more reads. A file that replaces it can.
+    unreadable: Option<(PathBuf, u64)>,
+    /// Nothing that needs space can be done under this path.
+    full_under: Option<PathBuf>,
     /// Whether they fail for want of power.
     unplugged: bool,
     splitter: Option<Arc<dyn Splitter>>,
@@ -72,6 +76,8 @@ impl FakeDisk {
             peak_bytes: 0,
             full: false,
             failing: 0..0,
+            unreadable: None,
+            full_under: None,
             unplugged: false,
             splitter: None,
             identity: None,
@@ -128,6 +134,16 @@ impl FakeDisk {
     pub fn heal(&self) {
         let mut state = locked(&self.0);
         (state.failing, state.unplugged) = (0..0, false);
+    }
+
+    /// Fails the next `count` reads of the file at `path`, or of those under it. Replacing or removing `path` ends that.
+    pub fn fail_reads(&self, path: &Path, count: u64) {
+        locked(&self.0).unreadable = Some((path.into(), count));
+    }
+
+    /// Has `dir` act as a full disk of its own, or ends that.
+    pub fn set_full_under(&self, dir: Option<&Path>) {
+        locked(&self.0).full_under = dir.map(Into::into);
     }
 
     /// While the disk is full, whatever needs space fails with `StorageFull`.
@@ -232,7 +248,13 @@ impl Disk for FakeDisk {
     }
 
     fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
-        let file = self.begin()?.file(path)?;
+        let mut state = self.begin()?;
+        let file = state.file(path)?;
+        if let Some((_, left @ 1..)) = state.unreadable.as_mut().filter(|(bad, _)| path.starts_with(bad)) {
+            *left -= 1;
+            return Err(io::Error::other("simulated read error"));
+        }
+        drop(state);
         Ok(locked(&file).read(range))
     }
 
@@ -283,6 +305,7 @@ impl Disk for FakeDisk {
         let moved = Node::File(state.file(from)?);
         state.check_file_name(to)?;
         state.names.remove(&*key(from));
+        state.unreadable.take_if(|(bad, _)| bad == to);
         let replaced = state.names.insert(key(to).into(), moved.clone());
         state.used_bytes -= replaced.as_ref().map_or(0, Node::len_bytes);
         state.unsynced.rename(from, to, moved, replaced);
@@ -292,6 +315,7 @@ impl Disk for FakeDisk {
     fn remove(&self, path: &Path) -> io::Result<()> {
         let mut state = self.begin()?;
         state.file(path)?;
+        state.unreadable.take_if(|(bad, _)| bad == path);
         state.set(path, None);
         Ok(())
     }
@@ -394,7 +418,7 @@ impl State {
             return outcome;
         }
         let file = self.file(path)?;
-        if self.full && !bytes.is_empty() {
+        if (self.full || self.full_under.as_ref().is_some_and(|dir| path.starts_with(dir))) && !bytes.is_empty() {
             return Err(ErrorKind::StorageFull.into());
         }
         if outcome.is_err() {

@@ -19,6 +19,7 @@ use std::any::Any;
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use bytes::Bytes;
 use driftcast_core::Blob;
@@ -29,9 +30,10 @@ pub use cuttable::CuttableDisk;
 pub use fake::{FakeDisk, Splitter};
 pub use real::RealDisk;
 
-/// How a sync fails on a directory that we may not list, or on a read-only image such as squashfs. What is in such
-/// a directory, a mount point for one, was put there by whoever set the machine up.
-const NEVER_SYNCABLE: [io::ErrorKind; 2] = [io::ErrorKind::PermissionDenied, io::ErrorKind::InvalidInput];
+/// How a sync fails on a directory that we may not list, on a read-only image such as squashfs, or on a disk that has
+/// turned read-only. Nothing that this program does can make what is in such a directory more durable.
+const NEVER_SYNCABLE: [io::ErrorKind; 3] =
+    [io::ErrorKind::PermissionDenied, io::ErrorKind::InvalidInput, io::ErrorKind::ReadOnlyFilesystem];
 
 /// A file system. Errors use the usual kinds: `NotFound`, `StorageFull`, `WouldBlock`.
 pub trait Disk: Send + Sync {
@@ -76,6 +78,9 @@ pub trait Disk: Send + Sync {
     fn reverts_at_boot(&self, _dir: &Path) -> Option<Bytes> {
         None
     }
+
+    /// Gives a passing fault time to pass. A simulated disk takes none.
+    fn pause(&self, _time: Duration) {}
 
     /// The file as it is now, whatever happens to its name later. A real disk reads it only as it is used.
     fn open(&self, path: &Path) -> io::Result<Blob> {
@@ -131,10 +136,7 @@ pub trait Disk: Send + Sync {
         };
         match created {
             // Another process may be making it too, or an earlier attempt may have stopped before its sync.
-            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => match self.sync_dir(parent(dir)) {
-                Err(error) if NEVER_SYNCABLE.contains(&error.kind()) => Ok(()),
-                synced => synced,
-            },
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => if_syncable(self.sync_dir(parent(dir))),
             created => created.and_then(|()| self.sync_dir(parent(dir))),
         }
     }
@@ -202,6 +204,11 @@ pub fn if_present<T>(result: io::Result<T>) -> io::Result<Option<T>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         other => other.map(Some),
     }
+}
+
+/// For the sync of what an earlier process may have left unsynced.
+pub(crate) fn if_syncable(synced: io::Result<()>) -> io::Result<()> {
+    synced.or_else(|error| if NEVER_SYNCABLE.contains(&error.kind()) { Ok(()) } else { Err(error) })
 }
 
 /// The directory that holds `path`.

@@ -38,6 +38,10 @@ impl Disk for RealDisk {
         super::overlay::is_in_ram(dir).then(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default().into())
     }
 
+    fn pause(&self, time: std::time::Duration) {
+        std::thread::sleep(time);
+    }
+
     fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
         let mut file = File::open(path)?;
         let end = range.end.min(file.metadata()?.len());

@@ -107,3 +107,13 @@ fn a_retirement_leaves_the_bundle_or_none_whenever_the_power_fails() {
         assert_eq!(store.activate(&bundle("list", 1)).is_err(), is_retired);
     }
 }
+
+#[test]
+fn an_old_floor_is_raised_past_a_rollback_although_its_own_release_is_still_cached() {
+    let (device, again) = (Device::holding(0, &[]), signed(&TRUST, "list", 3, content("list", 1)));
+    activate(&device.start().0, &bundle("list", 1)).unwrap();
+    let old_floor = device.disk.snapshot(&device.paths.floor);
+    activate(&device.start().0, &again).unwrap();
+    device.disk.restore(&old_floor);
+    assert_eq!(active_counter(&device.start().1, "list"), Some(3));
+}

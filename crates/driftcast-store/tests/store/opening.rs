@@ -210,3 +210,11 @@ fn a_second_floor_copy_that_a_power_cut_left_unwritten_is_no_loss_but_damage_is_
         assert_eq!(device.disk.read(&second).unwrap(), whole);
     }
 }
+
+#[test]
+fn a_journal_is_read_at_a_start_through_passing_errors() {
+    let (device, key) = (Device::holding(0, &[]), Key::Journal(PayloadId([1; 12])));
+    device.start().0.append(&key, "symbols".into()).unwrap();
+    device.disk.fail_reads(&device.paths.data.join("cache"), 20);
+    assert_eq!(device.start().1.journals[0].1.to_bytes().unwrap(), "symbols");
+}

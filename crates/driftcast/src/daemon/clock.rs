@@ -12,6 +12,8 @@ use super::sys;
 
 /// Asking the kernel about NTP is a system call, and the answer changes slowly.
 const TRUST_CHECK_US: u64 = 1_000_000;
+/// A wall clock that moves this far against the uptime has been stepped.
+const STEP_MS: u64 = 100;
 
 /// Reads this machine's clocks for a node.
 #[derive(Default)]
@@ -20,37 +22,64 @@ pub struct Clock {
     next_trust_check: Uptime,
     /// The wall clock less the uptime. It moves only when the wall clock is stepped.
     offset_ms: i64,
+    /// That offset and each hardware clock's lead, when the node started.
+    at_start: (i64, Vec<i64>),
+    /// The offset when the node was last told of the hardware clocks.
+    told_offset_ms: i64,
 }
 
 /// A hardware clock counts only if it has about the time, in UTC or any zone. One with no battery starts again from a
 /// fixed date, and the system then resumes from the last time that it saved.
 pub(super) fn this_boot() -> Boot {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|text| driftcast_core::sha256(&text));
-    let number = |rtc: &fs::DirEntry, name| fs::read_to_string(rtc.path().join(name)).ok()?.trim().parse::<u64>().ok();
-    let wall_s = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs();
-    let has_the_time =
-        |rtc: fs::DirEntry| number(&rtc, "since_epoch").is_some_and(|rtc_s| rtc_s.abs_diff(wall_s) < 86_400);
     Boot {
         id: id.and_then(|hash| hash.first_chunk().copied()).map(u64::from_le_bytes),
-        has_hardware_clock: fs::read_dir("/sys/class/rtc").into_iter().flatten().flatten().any(has_the_time),
+        has_hardware_clock: hardware_leads_ms().any(|lead_ms| lead_ms.abs() < 86_400_000),
     }
+}
+
+/// How far each hardware clock is ahead of the wall clock.
+fn hardware_leads_ms() -> impl Iterator<Item = i64> {
+    let seconds =
+        |rtc: fs::DirEntry| fs::read_to_string(rtc.path().join("since_epoch")).ok()?.trim().parse::<i64>().ok();
+    let clocks = fs::read_dir("/sys/class/rtc").into_iter().flatten().flatten();
+    clocks.filter_map(seconds).map(|rtc_s| rtc_s.saturating_mul(1000).saturating_sub(wall_ms()))
+}
+
+/// The standard library asks the C library, so tests can move the wall clock with libfaketime.
+fn wall_ms() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64
 }
 
 impl Clock {
     /// Starts a node on this machine's clocks.
     pub fn start_node(&mut self, config: Config, recovered: Recovered, seed: u64) -> Node {
-        Node::restore(config, Recovered { boot: this_boot(), ..recovered }, seed, self.now())
+        let now = self.now();
+        (self.at_start, self.told_offset_ms) = ((self.offset_ms, hardware_leads_ms().collect()), self.offset_ms);
+        Node::restore(config, Recovered { boot: this_boot(), ..recovered }, seed, now)
+    }
+
+    /// Wakes the node. After a step of the wall clock, it says whether the hardware clock made that step too.
+    pub fn wake(&mut self, node: &mut Node, now: Now) {
+        node.wake(now);
+        if std::mem::replace(&mut self.told_offset_ms, self.offset_ms).abs_diff(self.offset_ms) > STEP_MS {
+            let (back_ms, leads_ms) = (self.at_start.0 - self.offset_ms, &self.at_start.1);
+            let gains_ms =
+                hardware_leads_ms().zip(leads_ms).map(|(lead_ms, first_ms)| lead_ms.saturating_sub(*first_ms));
+            node.observe_hardware_clock(
+                now,
+                back_ms <= 0 || gains_ms.min().is_none_or(|gain_ms| gain_ms < back_ms / 2),
+            );
+        }
     }
 
     /// Uptime includes time spent suspended: a truck that slept for a week has week-old policy.
     pub fn now(&mut self) -> Now {
-        // The standard library asks the C library, so tests can move the wall clock with libfaketime.
-        let (boot, wall) = (clock_gettime(ClockId::Boottime), SystemTime::now());
+        let (boot, wall_ms) = (clock_gettime(ClockId::Boottime), wall_ms());
         let uptime = Uptime(boot.tv_sec as u64 * 1_000_000 + boot.tv_nsec as u64 / 1_000);
-        let wall_ms = wall.duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
         let offset_ms = wall_ms - (uptime.0 / 1_000) as i64;
         // Setting the clock by hand ends its synchronisation, so a step is never trusted on old news.
-        let stepped = std::mem::replace(&mut self.offset_ms, offset_ms).abs_diff(offset_ms) > 100;
+        let stepped = std::mem::replace(&mut self.offset_ms, offset_ms).abs_diff(offset_ms) > STEP_MS;
         if stepped || uptime >= self.next_trust_check {
             self.wall_trusted = sys::wall_clock_is_synchronised();
             self.next_trust_check = uptime + TRUST_CHECK_US;

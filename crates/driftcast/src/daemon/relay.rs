@@ -125,7 +125,7 @@ impl Relay {
     fn tick(&mut self, now: Now) {
         self.next_tick = now.uptime + TICK_US;
         driftcast_core::payload::trim_plans();
-        self.node.wake(now);
+        self.clock.wake(&mut self.node, now);
         let must_look =
             !self.waiter.hears_network_changes() && (now.uptime.0 / TICK_US).is_multiple_of(BLIND_LOOK_TICKS);
         let network_changed = std::mem::take(&mut self.network_changed) || must_look;
@@ -200,9 +200,11 @@ impl Relay {
 fn log(event: &Event) {
     match event {
         Event::Activated { class, version } => info!("{class}: version {version} is active"),
-        Event::Retired { class } => info!("{class}: the issuer has retired the class, and its bundle is removed"),
+        Event::Retired { class } => {
+            info!("{class}: the class is retired or no longer taken, and its bundle is removed")
+        }
         Event::Withdrawn { class } => {
-            warn!("{class}: the active bundle was damaged; it is withdrawn and will be fetched again")
+            warn!("{class}: the active bundle was damaged or unreadable; it is withdrawn and will be fetched again")
         }
         Event::Learned { release } => info!("{}: version {} is announced", release.class, release.version),
         Event::Rotated { epoch } => info!("the fleet's keys are now those of epoch {epoch}"),

@@ -1,4 +1,4 @@
-//! Notices within seconds when something other than the daemon touches an active bundle.
+//! Notices within seconds when something other than the daemon touches an active bundle, adds one, or removes the floor.
 //!
 //! It looks only at the files' metadata, and leaves the verdict to the node's own hashing.
 
@@ -30,15 +30,24 @@ type Marks = BTreeMap<OsString, Mark>;
 
 pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
     let events = handle.subscribe();
-    let mut known = marks(&active);
+    let floor = handle.store().paths().floor.clone();
+    // Whatever came between the store's opening and now counts as new.
+    let (mut known, mut known_names) = (marks(&active), Vec::new());
     let watch = move || {
         loop {
             let event = events.recv_timeout(LOOK_EVERY);
             if let Err(RecvTimeoutError::Disconnected) = event {
                 return;
             }
-            if is_suspect(&mut known, marks(&active), event.as_deref().ok()) {
+            let seen = marks(&active);
+            let names: Vec<_> = seen.keys().chain(marks(&floor).keys()).cloned().collect();
+            let has_other_names = std::mem::replace(&mut known_names, names) != known_names;
+            if is_suspect(&mut known, seen, event.as_deref().ok()) {
                 handle.scrub();
+            } else if has_other_names || matches!(event.as_deref(), Ok(Event::Withdrawn { .. } | Event::Retired { .. }))
+            {
+                // A file that has just been removed may be back already.
+                let _ = handle.with_node(|node, _| node.tidy());
             }
         }
     };

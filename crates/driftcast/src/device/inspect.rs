@@ -28,6 +28,14 @@ pub fn report(place: &Place) -> Result<Report> {
             // Another user may not ask, and the daemon finds out by itself in the end.
             let _ = control::call(&place.data, Request::Scrub, PATIENCE);
         }
+        // Until the file changes, a higher version is only in the floor, whose sync may yet fail.
+        let is_in_floor_only = match on_disk.state {
+            ClassState::Retired => claimed.version.is_some() && place.paths()?.active(&class).exists(),
+            _ => on_disk.version > claimed.version && on_disk.sha256 == claimed.sha256,
+        };
+        if is_in_floor_only {
+            continue;
+        }
         if on_disk.version != claimed.version {
             // Only the daemon knows what heartbeats have announced.
             let newest_version = on_disk.newest_version.max(claimed.newest_version);

@@ -8,7 +8,7 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use anyhow::Result;
-use driftcast_core::node::{ClassState, Event, Status};
+use driftcast_core::node::{Event, Status};
 use driftcast_core::{ClassName, Version};
 use driftcast_store::Paths;
 use tokio::sync::watch;
@@ -79,7 +79,7 @@ impl Device {
 /// Looks at a file only when it is new, so that one which is being tampered with sets off no hook.
 fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &Paths) -> BTreeMap<ClassName, Active> {
     let classes = status.classes.into_iter().filter_map(|(class, status)| {
-        let version = if status.state == ClassState::Retired { status.newest_version } else { status.version }?;
+        let version = status.version.or(status.removed_version)?;
         let (sha256, path) = (status.sha256, paths.active(&class));
         let same = known.get(&class).filter(|active| active.version == version).cloned();
         Some((class, same.unwrap_or_else(|| Active { version, sha256, file: identity(&path), path })))

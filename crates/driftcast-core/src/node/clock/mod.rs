@@ -42,6 +42,18 @@ pub enum ClockTrust {
     Slow,
 }
 
+/// What has become of a step back that the hardware clock did not follow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LoneStep {
+    #[default]
+    None,
+    /// The wall clock is behind the hardware clock.
+    Lasting,
+    /// A boot has undone it, unless the system set the hardware clock as it stopped. The kept time allows for that,
+    /// and so is probably ahead.
+    Undone,
+}
+
 /// A [`Clock`] on disk. The times are milliseconds since 1970, all at one moment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedClock {
@@ -52,6 +64,9 @@ pub struct SavedClock {
     pub is_timed: bool,
     /// The signed time, and the newest heartbeat's own.
     pub signed: Option<(i64, Timestamp)>,
+    /// It follows the rest of the notes, and only if there is one.
+    #[serde(skip)]
+    pub lone_step: LoneStep,
 }
 
 impl SavedClock {
@@ -75,6 +90,11 @@ pub struct Clock {
     signed: Option<(i64, Timestamp)>,
     /// The offset of a recent heartbeat, and when it was heard, for the next to keep pace with.
     pacer: Option<(i64, Uptime)>,
+    lone_step: LoneStep,
+    /// How much of the kept time's advance at this start may be owed to a step that the boot undid.
+    doubted_ms: i64,
+    /// Set if nothing timed the boot before this start: how far behind the kept time was known to be until then.
+    lag_before_gap_ms: Option<i64>,
 }
 
 pub fn millis(uptime: Uptime) -> i64 {
@@ -87,13 +107,31 @@ impl Clock {
         let (uptime_ms, started) = (millis(now.uptime), now.uptime);
         let wall_ms = now.wall_ms - uptime_ms;
         let (is_synchronised, is_timed) = (false, true);
-        let mut clock =
-            Self { boot, started, is_synchronised, wall_ms, kept_ms: wall_ms, is_timed, signed: None, pacer: None };
+        let (kept_ms, (signed, pacer, lone_step, doubted_ms, lag_before_gap_ms)) = (wall_ms, Default::default());
+        let mut clock = Self {
+            boot,
+            started,
+            is_synchronised,
+            wall_ms,
+            kept_ms,
+            is_timed,
+            signed,
+            pacer,
+            lone_step,
+            doubted_ms,
+            lag_before_gap_ms,
+        };
         if let Some(saved) = saved {
             clock.resume(&saved, now);
         }
         clock.observe(now);
         clock
+    }
+
+    /// For a device that has run before and has lost what it saved. Its wall clock may only have resumed.
+    pub fn forgotten(boot: Boot, now: Now) -> Self {
+        let clock = Self::new(None, boot, now);
+        Self { is_timed: clock.is_synchronised || !clock.is_lost_at_boot(), ..clock }
     }
 
     fn resume(&mut self, saved: &SavedClock, now: Now) {
@@ -113,6 +151,14 @@ impl Clock {
         self.kept_ms = saved.kept_ms + shift_ms;
         self.signed = saved.signed.map(|(signed_ms, time)| (signed_ms + shift_ms, time));
         self.is_timed = saved.is_timed && passed_ms.is_some();
+        let signed_lead_ms = saved.signed.filter(|_| !saved.is_timed).map_or(0, |signed| signed.0 - saved.kept_ms);
+        self.lag_before_gap_ms = passed_ms.is_none().then_some(signed_lead_ms.max(0));
+        self.lone_step = saved.lone_step;
+        if saved.lone_step == LoneStep::Lasting && !is_same_boot {
+            let is_undone = passed_ms.is_some() && now.wall_ms + JITTER_MS >= saved.kept_ms;
+            self.lone_step = if is_undone { LoneStep::Undone } else { LoneStep::None };
+            self.doubted_ms = if is_undone && !now.wall_trusted { (saved.kept_ms - saved.wall_ms).max(0) } else { 0 };
+        }
         // A wall clock that only resumed must not be taken for one that has been set.
         let lead_ms = (saved.wall_ms - saved.kept_ms).max(0);
         if passed_ms.is_none() && (0..lead_ms + RESUMED_MS).contains(&(self.wall_ms - self.kept_ms)) {
@@ -127,9 +173,24 @@ impl Clock {
         if now.wall_trusted {
             // A hardware clock that ran fast has carried the signed time too far as well.
             self.signed.iter_mut().for_each(|(signed_ms, _)| *signed_ms -= (self.kept_ms - wall_ms).max(0));
-            (self.kept_ms, self.is_timed) = (wall_ms, true);
+            self.believe_wall();
         }
         self.differs_from(&before)
+    }
+
+    /// Notes whether the hardware clock has followed the wall clock's steps. Returns whether that is worth saving.
+    pub fn observe_hardware(&mut self, has_followed: bool) -> bool {
+        let before = self.lone_step;
+        self.lone_step = match before {
+            _ if !has_followed && self.kept_ms > self.wall_ms + JITTER_MS => LoneStep::Lasting,
+            LoneStep::Lasting => LoneStep::None,
+            other => other,
+        };
+        self.lone_step != before
+    }
+
+    fn believe_wall(&mut self) {
+        (self.kept_ms, self.is_timed, self.lone_step) = (self.wall_ms, true, LoneStep::None);
     }
 
     /// Takes the time of a new heartbeat. Returns whether it is [fresh](Self::is_fresh), or shows that it is by keeping
@@ -143,9 +204,12 @@ impl Clock {
         let is_set_forward = self.wall_ms > self.kept_ms + if self.is_timed { 0 } else { SKEW_MS }
             && (self.wall_ms - heard_ms).abs() < (self.kept_ms - heard_ms).abs()
             && (agrees(self.wall_ms) || (self.is_timed && (0..WILD_MS).contains(&(self.wall_ms - heard_ms))));
-        let is_set_back = self.kept_ms > self.wall_ms + WILD_MS && paced_ms.is_some() && agrees(self.wall_ms);
+        // Heartbeats can be replayed at their pace, so something else must show that the kept time is the wrong one.
+        let is_doubted = self.lone_step == LoneStep::Undone && 2 * heard_ms < self.wall_ms + self.kept_ms;
+        let is_ahead = self.kept_ms > self.wall_ms + if is_doubted { 0 } else { WILD_MS };
+        let is_set_back = is_ahead && paced_ms.is_some() && agrees(self.wall_ms);
         if is_set_forward || is_set_back {
-            (self.kept_ms, self.is_timed) = (self.wall_ms, true);
+            self.believe_wall();
         }
 
         // A late heartbeat must not make a slow clock forget that it is slow. The earlier bound is given up only if the
@@ -154,7 +218,10 @@ impl Clock {
         let earlier_ms = paced_ms.filter(|_| agrees(self.own_ms())).or(earlier_ms);
         self.signed = Some((earlier_ms.map_or(heard_ms, |earlier_ms| earlier_ms.max(heard_ms)), time));
 
-        let is_live = paced_ms.is_some() && heard_ms - self.own_ms() <= WILD_MS;
+        // A clock that nothing timed still gives the earliest that the node can have started, so heartbeats that agree
+        // with it came after all that the device had. They say nothing of how late it is.
+        let is_near = if self.is_timed { heard_ms - self.own_ms() <= WILD_MS } else { agrees(self.own_ms()) };
+        let is_live = paced_ms.is_some() && is_near;
         self.is_fresh(time, millis(now)) || (is_live && self.is_after_start(time))
     }
 
@@ -171,12 +238,12 @@ impl Clock {
     /// Whether a statement that is dated `time`, and was first heard at that uptime, was signed after the node started.
     /// One that came before its own date may be of any age.
     pub fn is_fresh(&self, time: Timestamp, heard_ms: i64) -> bool {
-        self.is_after_start(time) && time.unix_ms() <= self.own_ms() + heard_ms + JITTER_MS
+        self.is_timed && self.is_after_start(time) && time.unix_ms() <= self.own_ms() + heard_ms + JITTER_MS
     }
 
     /// Whether a date lies after the start of the node, as far as the clock can tell.
     pub fn is_after_start(&self, time: Timestamp) -> bool {
-        self.is_timed && time.unix_ms() > self.latest_ms() + millis(self.started)
+        time.unix_ms() > self.latest_ms() + millis(self.started)
     }
 
     /// Whether the wall clock stops when the power is off.
@@ -203,6 +270,20 @@ impl Clock {
         self.kept_ms
     }
 
+    /// The uptime at which a statement dated `issued` was first heard, from the kept time that was saved for that.
+    ///
+    /// After a boot that nothing timed, the uptime will move once the clock is set. So a statement that came before its
+    /// date is put where no such move can make it look rightly dated.
+    pub fn heard_ms(&self, issued: Timestamp, heard: Timestamp) -> i64 {
+        let is_misdated = |lag_ms: i64| issued.unix_ms() - SKEW_MS > heard.unix_ms() + lag_ms;
+        let heard_ms = if self.lag_before_gap_ms.is_some_and(is_misdated) { 0 } else { heard.unix_ms() };
+        heard_ms - (self.kept_ms - self.doubted_ms)
+    }
+
+    pub fn boot_id(&self) -> Option<u64> {
+        self.boot.id
+    }
+
     fn own_ms(&self) -> i64 {
         self.wall_ms.max(self.kept_ms)
     }
@@ -217,7 +298,8 @@ impl Clock {
     /// Whether a restart from `earlier` could tell too early a time, or none.
     pub fn differs_from(&self, earlier: &Self) -> bool {
         let moved_ms = (self.wall_ms - earlier.wall_ms).abs().max((self.kept_ms - earlier.kept_ms).abs());
-        self.trust() != earlier.trust() || moved_ms.max(self.latest_ms() - earlier.latest_ms()) >= JITTER_MS
+        (self.trust(), self.lone_step) != (earlier.trust(), earlier.lone_step)
+            || moved_ms.max(self.latest_ms() - earlier.latest_ms()) >= JITTER_MS
     }
 
     pub fn saved(&self, now: Uptime) -> SavedClock {
@@ -229,6 +311,7 @@ impl Clock {
             kept_ms: self.kept_ms + uptime_ms,
             is_timed: self.is_timed,
             signed: self.signed.map(|(signed_ms, time)| (signed_ms + uptime_ms, time)),
+            lone_step: self.lone_step,
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::io::Read;
 
 use super::install::Stage;
-use super::payload::{examine, is_payload};
+use super::payload::{Fault, examine, is_payload};
 use super::recipe::{Inputs, Need, Recipe, Start, unread_base};
 use crate::node::waypoint::Waypoint;
 use crate::payload::PayloadSpec;
@@ -113,7 +113,7 @@ impl Assemble {
 
     fn damaged_base(&self, inputs: &Inputs, storage: &dyn Storage) -> Option<Assembled> {
         let Start::Active(base) = &self.recipe.start else { return None };
-        if super::active_is_damaged(base, storage) {
+        if let Err(Fault::Damaged) = super::examine_active(base, storage) {
             return Some(Assembled::BaseDamaged(base.clone()));
         }
         let is_misread = inputs.start.first().is_some_and(|bytes| memo::sha256(bytes) != base.sha256);

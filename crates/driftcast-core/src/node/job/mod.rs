@@ -98,6 +98,7 @@ pub enum Task {
     Sync,
     Remove(Key),
     SaveTrust(Trust),
+    SaveClock(Bytes),
     Solve(Solve),
     Seal(Box<Seal>),
     Index(PayloadSpec),
@@ -120,7 +121,9 @@ pub enum Task {
     Activate(VerifiedBundle),
     /// Ends the work on a bundle, and removes its draft if it has one.
     Discard(Release),
-    Withdraw(ClassName),
+    /// Leaves only these classes among the active bundles, and mends the store. They are filled in when the job is given
+    /// out, since no activation is under way then.
+    Tidy(Vec<ClassName>),
     CheckActive(Release),
     CheckPayload(PayloadSpec),
     /// Finds out whether a payload that gave wrong bytes is damaged.
@@ -176,8 +179,9 @@ pub enum Outcome {
     /// It was cancelled, or needs more memory than it was given.
     Postponed(Recompress),
     Installed(Release, Installed),
-    Withdrawn(ClassName, Result<(), StorageError>),
-    ActiveDamaged(Release),
+    /// Whether cached files have vanished.
+    Tidied(Result<bool, StorageError>),
+    ActiveChecked(Release, Result<(), Fault>),
     PayloadFailed(PayloadId, Fault),
 }
 
@@ -191,6 +195,8 @@ impl Outcome {
                 | Self::Journaled { .. }
                 | Self::Synced(_)
                 | Self::Removed(..)
+                | Self::Tidied(_)
+                | Self::ActiveChecked(..)
                 | Self::Solved { .. }
                 | Self::Indexed { .. }
                 | Self::Minted { .. }
@@ -252,6 +258,12 @@ impl Job {
         Done { outcome: self.task.run(storage, self.load), mint, load: self.load }
     }
 
+    pub(super) fn supply_shown_classes(&mut self, shown: impl FnOnce() -> Vec<ClassName>) {
+        if let Task::Tidy(classes) = &mut self.task {
+            *classes = shown();
+        }
+    }
+
     /// Lets a mint work from memory if `solved` has its block.
     pub(super) fn supply_solved_block(&mut self, solved: impl FnOnce(PayloadId, u32) -> Option<Bytes>) {
         if let Task::Mint { spec, subtree, covering_span } = self.task
@@ -275,10 +287,12 @@ impl Task {
 
     fn measure(&self) -> (JobKind, u64) {
         match self {
-            Self::Write(_, bytes) | Self::Journal { bytes, .. } => (JobKind::Write, bytes.len() as u64),
+            Self::Write(_, bytes) | Self::Journal { bytes, .. } | Self::SaveClock(bytes) => {
+                (JobKind::Write, bytes.len() as u64)
+            }
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
-            Self::Remove(_) | Self::Withdraw(_) | Self::Discard(_) => (JobKind::Remove, 0),
+            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
@@ -355,6 +369,11 @@ impl Task {
             Self::Sync => Outcome::Synced(storage.sync_one()),
             Self::Remove(key) => Outcome::Removed(key.clone(), storage.remove(&key)),
             Self::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
+            Self::SaveClock(bytes) => {
+                // It is only a spare, and the next start tries again.
+                let _ = storage.save_clock(bytes);
+                Outcome::Nothing
+            }
             Self::Solve(solve) => {
                 let result = solve.run(storage);
                 Outcome::Solved { id: solve.spec.id, block: solve.block, ticket: solve.ticket, result }
@@ -380,9 +399,8 @@ impl Task {
                 storage.discard(&Draft::Bundle(release.class.clone()));
                 Outcome::Installed(release, Installed::Discarded)
             }
-            Self::Withdraw(class) => Outcome::Withdrawn(class.clone(), storage.withdraw(&class)),
-            Self::CheckActive(release) if active_is_damaged(&release, storage) => Outcome::ActiveDamaged(release),
-            Self::CheckActive(_) => Outcome::Nothing,
+            Self::Tidy(shown) => Outcome::Tidied(tidy(&shown, storage)),
+            Self::CheckActive(release) => Outcome::ActiveChecked(release.clone(), examine_active(&release, storage)),
             Self::CheckPayload(spec) => payload::examine(&spec, storage)
                 .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),
             Self::Diagnose(spec) => Outcome::PayloadFailed(spec.id, payload::diagnose(&spec, storage)),
@@ -421,10 +439,18 @@ fn recompress(job: Recompress, granted_bytes: u64, storage: &dyn Storage) -> Out
     }
 }
 
-/// A read that fails for another reason than a missing file proves nothing, and must not take policy away.
-fn active_is_damaged(release: &Release, storage: &dyn Storage) -> bool {
-    match storage.open_active(&release.class) {
-        Ok(file) => file.sha256().is_ok_and(|sha256| sha256 != release.sha256),
-        Err(error) => error == StorageError::Missing,
-    }
+/// Each step is tried, whatever became of the others.
+fn tidy(shown: &[ClassName], storage: &dyn Storage) -> Result<bool, StorageError> {
+    let withdrawn = storage.active_classes().and_then(|found| {
+        let results: Vec<_> = found.iter().filter(|it| !shown.contains(it)).map(|it| storage.withdraw(it)).collect();
+        results.into_iter().collect::<Result<(), _>>()
+    });
+    withdrawn.and(storage.mend())
+}
+
+fn examine_active(release: &Release, storage: &dyn Storage) -> Result<(), Fault> {
+    let file = storage.open_active(&release.class)?;
+    let unread = |error| StorageError::Io(format!("cannot read the bundle of {}: {error}", release.class));
+    let is_sound = file.len() == release.len && file.sha256().map_err(unread)? == release.sha256;
+    if is_sound { Ok(()) } else { Err(Fault::Damaged) }
 }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use super::{Job, JobKind, Lane, Task, WHOLE_BYTES};
-use crate::memory;
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::storage::Key;
+use crate::{ClassName, memory};
 
 /// How many [`Lane::Compute`] jobs on blocks run at once, since each keeps a block's scratch space. Those on whole
 /// bundles can take many seconds, so they are counted apart, and the urgent ones among them apart again.
@@ -130,6 +130,12 @@ impl Queue {
                     .for_each(Running::cancel);
             }
             Task::Sync if self.waiting.iter().any(|earlier| matches!(earlier, Task::Sync)) => return,
+            Task::Tidy(_) if self.waiting.iter().any(|earlier| matches!(earlier, Task::Tidy(_))) => return,
+            Task::CheckActive(release)
+                if self.waiting.iter().any(|earlier| matches!(earlier, Task::CheckActive(same) if same == release)) =>
+            {
+                return;
+            }
             _ => {}
         }
         self.waiting.push_back(task);
@@ -154,6 +160,12 @@ impl Queue {
 
     pub fn is_empty(&self) -> bool {
         self.waiting.is_empty() && self.running.is_empty()
+    }
+
+    /// Whether a job is running that may replace the class's active bundle.
+    pub fn is_activating(&self, class: &ClassName) -> bool {
+        let on_disk = self.running.iter().filter(|running| running.load.lane == Lane::Disk);
+        on_disk.flat_map(|running| &running.release).any(|release| release.class == *class)
     }
 
     /// Ends the work on the bundles of some releases. Each ends in a [`Task::Discard`], unless it is done first.
@@ -301,15 +313,11 @@ impl Queue {
 /// The jobs of one payload or release all get one priority, so they keep their order.
 fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
     let (is_urgent, bytes) = match task {
-        Task::Remove(_)
-        | Task::Withdraw(_)
-        | Task::Discard(_)
-        | Task::SaveTrust(_)
-        | Task::Write(Key::Release(..), _) => {
+        Task::Remove(_) | Task::Tidy(_) | Task::Discard(_) | Task::SaveTrust(_) | Task::Write(Key::Release(..), _) => {
             return Priority::Prerequisite;
         }
         Task::Sync => return Priority::Idle,
-        Task::Write(..) | Task::CheckActive(_) => return Priority::Bulk,
+        Task::Write(..) | Task::SaveClock(_) | Task::CheckActive(_) => return Priority::Bulk,
         _ => match (task.payload(), task.release()) {
             (Some(spec), _) => (urgency.of_payload(spec.id), spec.len),
             (_, release) => release.map_or((false, 0), |release| (urgency.of_release(release), release.len)),

@@ -40,6 +40,8 @@ pub enum Sealed {
     Stored(Option<Arc<MerkleCap>>),
     Unfinished(Box<Seal>),
     WrongBytes,
+    /// A payload that its first bytes come from could not be read.
+    PrefixUnreadable,
     /// The journal no longer gives this block.
     BlockLost(u32),
     /// The journal or the file could not be read.
@@ -124,11 +126,11 @@ impl Seal {
                 }
                 Stretch::Solved(bytes) => piece.extend_from_slice(&bytes),
                 Stretch::Known(block) => {
-                    self.prefix.read(geometry.bytes_of(block), storage, &mut piece).ok_or(Sealed::WrongBytes)?
+                    self.prefix.read(geometry.bytes_of(block), storage, &mut piece).ok_or(Sealed::PrefixUnreadable)?
                 }
                 Stretch::Unsolved(solve) => match solve.run(storage) {
                     Solved::Bytes(bytes) => piece.extend_from_slice(&bytes),
-                    Solved::PrefixUnreadable => return Err(Sealed::WrongBytes),
+                    Solved::PrefixUnreadable => return Err(Sealed::PrefixUnreadable),
                     Solved::JournalUnreadable(error) => return Err(Sealed::Unreadable(error)),
                     _ => return Err(Sealed::BlockLost(solve.block)),
                 },

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use self::room::Room;
 pub use self::room::{Wanted, remaking};
 use self::routes::Route;
-pub use self::setbacks::Setbacks;
+pub use self::setbacks::{Setbacks, UNREADABLE_LIMIT_US};
 use super::Config;
 use super::catalog::{Catalog, Class};
 use super::holding::Holdings;
@@ -137,10 +137,14 @@ impl Inputs<'_> {
             }
         }
         targets.sort_by_key(|(id, routes)| {
-            (!classes[id].lacks_urgent(routes[0].release.urgent), routes[0].transfer_bytes)
+            let (class, Route { release, transfer_bytes, .. }) = (&classes[id], &routes[0]);
+            // Every neighbour may have dropped a former release, so one that must be fetched gets only what is left.
+            let is_last = class.is_repair(release) && *transfer_bytes > 0;
+            (is_last, !class.lacks_urgent(release.urgent), *transfer_bytes)
         });
         for id in contested {
-            let places: Vec<_> = (0..targets.len()).filter(|place| targets[*place].0 == *id).collect();
+            let takes_turns = |(of, routes): &(_, Vec<Route>)| of == id && !classes[id].is_repair(&routes[0].release);
+            let places: Vec<_> = (0..targets.len()).filter(|place| takes_turns(&targets[*place])).collect();
             if let [first, second] = places[..] {
                 let is_newest = targets[first].1[0].release.version == classes[id].newest_version();
                 if classes[id].work.turn.is_in_between == is_newest {

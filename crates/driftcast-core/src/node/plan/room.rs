@@ -96,6 +96,9 @@ impl<'a> Room<'a> {
         let instead_of = between
             .map(|other| other.checkpoint.payload.id)
             .filter(|id| self.wanted.iter().any(|wanted| wanted.id == *id));
+        // A repair is fetched only while no neighbour gives a later release.
+        let later = self.wanted.iter().map(|wanted| wanted.id).find(|wanted| self.admitted[wanted].1 == id);
+        let instead_of = if class.is_repair(release) { later } else { instead_of };
         for spec in &route.payloads {
             self.want(
                 id,

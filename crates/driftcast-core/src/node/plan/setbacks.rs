@@ -9,8 +9,8 @@ use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::{ClassId, ClassName, Uptime, Version, memory};
 
-/// A payload that cannot be read for this long is fetched again, as its sectors may be bad for good.
-const UNREADABLE_LIMIT_US: u64 = 30_000_000;
+/// A file that cannot be read for this long is made or fetched again, as its sectors may be bad for good.
+pub const UNREADABLE_LIMIT_US: u64 = 30_000_000;
 /// A payload that made way on a full disk is not fetched again for this long.
 const BARRED_US: u64 = 600_000_000;
 /// A check may have failed for a passing reason, so a rejected bundle is tried again at doubling intervals.

@@ -4,7 +4,7 @@ use super::State;
 use super::work::Blocked;
 use crate::node::Event;
 use crate::node::class::Class;
-use crate::node::job::{Assemble, Assembled, Fault, Installed, Origin, Task, first_task};
+use crate::node::job::{Assemble, Assembled, Fault, Installed, Origin, Start, Task, first_task};
 use crate::node::timers::{RETRY_US, Timer};
 use crate::node::waypoint::Waypoint;
 use crate::statement::Release;
@@ -38,10 +38,13 @@ impl State {
             Assembled::NoScratch(error) => self.refused(now, release, &error),
             Assembled::Paused(waypoint) => class.work.waypoint = Some(waypoint),
             Assembled::Unread(spec) => self.give_up(spec.id),
-            Assembled::BaseDamaged(base) => self.withdraw(&base),
+            Assembled::BaseDamaged(base) => self.bundle_read(now, &base, Err(Fault::Damaged)),
             Assembled::BaseUnreadable(error) => {
                 class.work.retry_at = now + RETRY_US;
                 self.files.failed(now, &error, &mut self.agenda);
+                if let Start::Active(base) = &job.recipe.start {
+                    self.bundle_read(now, base, Err(Fault::Unreadable(error)));
+                }
             }
             Assembled::Needs(need) => self.setbacks.note_need(release, job.origin, need),
             Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
@@ -99,23 +102,20 @@ impl State {
 
     fn activated(&mut self, now: Now, release: Release) {
         self.class_of(&release).activated(release.clone());
-        self.catalog.refresh();
         self.agenda.counters.activations += 1;
         self.files.stored(now.uptime, &mut self.agenda);
+        self.report_active(&release);
+        self.replan(now, &[]);
+    }
+
+    pub(super) fn report_active(&mut self, release: &Release) {
+        self.catalog.refresh();
+        self.agenda.plan_is_stale = true;
         let (class, version) = (release.class.clone(), release.version);
         self.agenda.events.push_back(if release.retires {
             Event::Retired { class }
         } else {
             Event::Activated { class, version }
         });
-        self.replan(now, &[]);
-    }
-
-    pub(super) fn withdraw(&mut self, release: &Release) {
-        let class = self.class_of(release);
-        if class.active.take_if(|active| active == release).is_some() {
-            self.agenda.counters.damaged_files += 1;
-            self.agenda.queue(Task::Withdraw(release.class.clone()));
-        }
     }
 }

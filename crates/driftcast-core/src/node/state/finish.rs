@@ -1,17 +1,17 @@
 //! What a node does with the result of each job. Those that make bundles active are in [`super::activate`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::State;
 use super::work::Blocked;
+use crate::node::LinkId;
 use crate::node::holding::PayloadState;
 use crate::node::job::{Done, Fault, Outcome, Recompress, Sealed, Solved, Task};
 use crate::node::partial::Stage;
 use crate::node::timers::{RETRY_US, Timer};
-use crate::node::{Event, LinkId};
 use crate::parcel::Candidate;
 use crate::payload::{MerkleCap, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree, Tree};
 use crate::storage::{Key, StorageError};
@@ -34,13 +34,8 @@ impl State {
             done.outcome,
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
         );
-        let has_read = matches!(done.outcome, Outcome::Minted { .. } | Outcome::Indexed { .. });
         self.agenda.plan_is_stale |= done.outcome.may_change_plan();
         let subtree = self.take_outcome(now, done.outcome);
-        if has_read {
-            // A failed read may be followed by no write for hours, and trouble that is over must not be shown.
-            self.files.clear_trouble_if_idle(&self.agenda);
-        }
         if frees_memory {
             self.flush_journals(now.uptime, false);
         }
@@ -95,15 +90,8 @@ impl State {
             Outcome::Recompressed(id, made) => self.recompressed(id, made),
             Outcome::Postponed(job) => self.postponed(job),
             Outcome::Installed(release, result) => self.installed(now, release, result),
-            Outcome::Withdrawn(class, result) => {
-                self.agenda.events.push_back(Event::Withdrawn { class });
-                if let Err(error) = result {
-                    self.files.failed(uptime, &error, &mut self.agenda);
-                }
-            }
-            // While the class is busy, the check may have seen its next bundle.
-            Outcome::ActiveDamaged(release) if !self.class_of(&release).work.busy => self.withdraw(&release),
-            Outcome::ActiveDamaged(_) => {}
+            Outcome::Tidied(result) => self.tidied(uptime, result),
+            Outcome::ActiveChecked(release, result) => self.bundle_read(uptime, &release, result),
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
         }
         None
@@ -114,7 +102,11 @@ impl State {
         let Some(partial) = self.payloads.partial_mut(id) else { return };
         let needs_more = !matches!(result, Solved::Bytes(_));
         let error = if let Solved::JournalUnreadable(error) = &result { Some(error.clone()) } else { None };
+        let is_prefix_unread = matches!(result, Solved::PrefixUnreadable);
         partial.end_solve(block, ticket, result);
+        if is_prefix_unread && partial.stage == Stage::Collecting {
+            return self.prefix_unread(now, id);
+        }
         if let Some(error) = error {
             return self.unreadable(now, id, &error);
         }
@@ -186,6 +178,7 @@ impl State {
             }
             Sealed::WrongBytes if was_adopted => (partial.stage, partial.candidate) = (Stage::Collecting, None),
             Sealed::WrongBytes => partial.start_again_without_prefix(),
+            Sealed::PrefixUnreadable => self.prefix_unread(now, spec.id),
             Sealed::BlockLost(block) => {
                 partial.forget_block(block);
                 partial.stage = Stage::Collecting;
@@ -208,6 +201,17 @@ impl State {
                 self.unreadable(now, spec.id, &error);
             }
         }
+    }
+
+    /// Tries a payload again later. The files that its start comes from are looked into, and given up only if they fail.
+    fn prefix_unread(&mut self, now: Uptime, id: PayloadId) {
+        let Some(partial) = self.payloads.partial_mut(id) else { return };
+        partial.stage = Stage::Refused(now + RETRY_US);
+        let sources: BTreeMap<_, _> = partial.prefix.sources().map(|spec| (spec.id, *spec)).collect();
+        for spec in sources.into_values().filter(|spec| self.payloads.is_whole(spec.id)) {
+            self.agenda.queue(Task::CheckPayload(spec));
+        }
+        self.agenda.timers.set_by(Timer::Retry, now + RETRY_US);
     }
 
     pub(super) fn payload_failed(&mut self, now: Uptime, id: PayloadId, fault: Fault) {

@@ -3,10 +3,12 @@
 mod activate;
 mod finish;
 mod replan;
+mod upkeep;
 mod work;
 
 use fastrand::Rng;
 
+use self::upkeep::Upkeep;
 use self::work::Urgent;
 use super::admission::{self, Admission, ImportReport};
 use super::agenda::Agenda;
@@ -37,6 +39,7 @@ pub struct State {
     mints: Mints,
     files: Files,
     setbacks: Setbacks,
+    upkeep: Upkeep,
     /// The payloads that the last plan asks for, best first.
     wanted: Vec<Wanted>,
     /// The most that the last plan can have on disk.
@@ -47,12 +50,22 @@ pub struct State {
 
 impl State {
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let Recovered { trust, floor, active, releases, payloads, journals, notes, boot, fatal } = recovered;
-        let notes = notes.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default();
-        let files = Files::restore(&releases, trust.epoch());
+        let Recovered { trust, floor, active, unread, releases, payloads, journals, notes, spare_clock, boot, fatal } =
+            recovered;
+        let has_run = notes.is_some() || !releases.is_empty() || !floor.versions.is_empty();
+        let [notes, spare] =
+            [notes, spare_clock].map(|it| it.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default());
+        let spare_of_this_boot =
+            spare.clock.filter(|saved| saved.boot == boot.id).map(|saved| Clock::new(Some(saved), boot, now));
+        let files = Files::restore(&releases, trust.epoch(), spare_of_this_boot);
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
-        let clock = Clock::new(notes.clock, boot, now);
-        let is_first_run = notes.clock.is_none_or(|saved| saved.boot != boot.id) && clock.is_lost_at_boot();
+        let clock = match notes.clock.or(spare.clock) {
+            None if has_run => Clock::forgotten(boot, now),
+            saved => Clock::new(saved, boot, now),
+        };
+        let is_first_run =
+            [notes.clock, spare.clock].iter().any(|saved| saved.is_none_or(|saved| saved.boot != boot.id))
+                && clock.is_lost_at_boot();
         notes.remind(&mut catalog, &clock, now.uptime);
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
@@ -62,7 +75,7 @@ impl State {
         };
         let urgency = Urgent { catalog: &catalog, wanted: &[] };
         let payloads = Payloads::restore(now.uptime, (payloads, journals), find_spec, &urgency, &mut agenda);
-        let (admission, mints, wanted, planned_bytes) = Default::default();
+        let (admission, mints, upkeep, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
         let mut state = Self {
             config,
@@ -73,6 +86,7 @@ impl State {
             mints,
             files,
             setbacks,
+            upkeep,
             wanted,
             planned_bytes,
             agenda,
@@ -81,7 +95,9 @@ impl State {
         if is_first_run {
             state.save_notes(now.uptime);
         }
+        state.begin_upkeep(now.uptime, &unread);
         state.replan(now, &[]);
+        state.keep_up();
         state
     }
 
@@ -138,6 +154,13 @@ impl State {
         }
     }
 
+    pub fn observe_hardware_clock(&mut self, now: Now, has_followed: bool) {
+        self.wake(now);
+        if self.clock.observe_hardware(has_followed) {
+            self.save_notes(now.uptime);
+        }
+    }
+
     pub fn flush(&mut self, now: Now) {
         self.clock.observe(now);
         self.tend_store(now.uptime, true);
@@ -145,12 +168,17 @@ impl State {
     }
 
     pub fn scrub(&mut self, now: Uptime) {
-        let active = self.catalog.classes.values().filter_map(|class| class.active.clone()).map(Task::CheckActive);
-        let whole = self.payloads.holdings.values().filter(|holding| holding.partial().is_none());
-        for task in active.chain(whole.map(|holding| Task::CheckPayload(holding.spec))).collect::<Vec<_>>() {
-            self.agenda.queue(task);
-        }
+        self.tidy();
+        self.check_bundles(false);
+        self.keep_up();
+        self.check_payloads();
         self.agenda.timers.set(Timer::Scrub, now + SCRUB_US);
+    }
+
+    fn check_payloads(&mut self) {
+        for holding in self.payloads.holdings.values().filter(|holding| holding.partial().is_none()) {
+            self.agenda.queue(Task::CheckPayload(holding.spec));
+        }
     }
 
     fn fire_timers(&mut self, now: Uptime) {
@@ -167,6 +195,9 @@ impl State {
     }
 
     fn retry(&mut self, now: Uptime) {
+        // The work may have failed for want of a directory.
+        self.agenda.queue(Task::Tidy(Vec::new()));
+        self.check_bundles(true);
         self.mints.retry(&self.payloads.holdings);
         self.files.retry_removals(&self.payloads.holdings, &mut self.agenda);
         for id in self.setbacks.unreadable() {

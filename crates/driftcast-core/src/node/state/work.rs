@@ -42,6 +42,7 @@ impl State {
     pub fn poll_job(&mut self) -> Option<Job> {
         let mut job = self.agenda.jobs.pop(&Urgent { catalog: &self.catalog, wanted: &self.wanted })?;
         job.supply_solved_block(|id, block| self.payloads.partial(id)?.solved(block).cloned());
+        job.supply_shown_classes(|| self.shown_classes());
         Some(job)
     }
 
@@ -65,6 +66,14 @@ impl State {
     /// What the device holds for classes that it does not take gives way to any of its own updates. Urgent work may
     /// also take the rest, apart from what urgent releases are built from. The largest files go first.
     pub(super) fn make_room(&mut self, now: Uptime, blocked: Blocked<'_>) -> bool {
+        let is_blocked = |target: &Release| match blocked {
+            Blocked::Payload(spec) => target.payloads().any(|own| own == spec),
+            Blocked::Bundle(release) => release == target,
+            Blocked::Roots => false,
+        };
+        if self.free_unreadable(now, is_blocked) {
+            return true;
+        }
         let (mut own, mut needed, mut urgent) = (Vec::new(), Vec::new(), Vec::new());
         for class in self.catalog.classes.values().filter(|class| class.takes) {
             own.extend(class.releases().flat_map(|release| release.payloads()).map(|spec| spec.id));

@@ -1,5 +1,9 @@
 //! A real node on a real store, whose disk fails or stops in the middle of its jobs.
 
+mod ages;
+mod truck;
+mod upkeep;
+
 use std::path::Path;
 use std::sync::Arc;
 

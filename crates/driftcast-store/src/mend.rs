@@ -1,0 +1,108 @@
+//! What a running store does about files that something else has removed, damaged or replaced.
+
+use std::io;
+
+use crate::disk::{Access, Disk, if_present, temp_path};
+use crate::error::StoreError;
+use crate::floor::{FloorRecord, Found};
+use crate::locked;
+use crate::open::{all_files, copy_roots, read_marker};
+use crate::store::{State, Store, is_out_of_room};
+
+/// More than both copies of a floor take, with a file system's rounding.
+const PROBE_BYTES: usize = 64_000;
+
+impl Store {
+    /// Makes the directories, the marker and the copies of the floor and the roots again where need be. Returns whether
+    /// files have vanished from the cache.
+    pub(crate) fn mend_files(&self) -> io::Result<bool> {
+        self.notice_losses(&mut locked(&self.state))?;
+        let mut state = self.begin()?;
+        let found = self.read_floor(&mut state)?;
+        self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
+        self.resolve_doubt(&mut state)?;
+        let is_current = found.copies.iter().all(|copy| copy.as_ref() == Some(&state.floor));
+        // A lost floor that has learnt nothing is not worth a file.
+        if !is_current && (state.floor.enrolled || state.floor.has_bounds()) {
+            self.save_floor(&mut state)?;
+        }
+        state.floor.trust().iter().for_each(|trust| copy_roots(&self.disk, &self.paths, trust));
+        Ok(std::mem::take(&mut state.has_lost_cache))
+    }
+
+    /// Leaves it to [`Self::begin`] to make and lock what is missing.
+    fn notice_losses(&self, state: &mut State) -> io::Result<()> {
+        let (disk, paths) = (&self.disk, &self.paths);
+        let files = all_files(disk, paths)?;
+        let vanished = disk.forget_all_but(&files);
+        state.has_lost_cache |= vanished.iter().any(|path| path.starts_with(paths.cache_dir()));
+        for (dir, lock) in [(&paths.data, &mut state.data_lock), (&paths.floor, &mut state.floor_lock)] {
+            if if_present(disk.list(dir))?.is_none() {
+                *lock = None;
+            }
+        }
+        let has_dir = |dir| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
+        state.is_laid_out &= paths.subdirs().iter().all(has_dir) && read_marker(disk, paths)?.is_some();
+        Ok(())
+    }
+
+    /// Reads the copies, and takes in any floor that this process has not seen, as on storage that was mounted late.
+    /// Call it before a lost floor is written, which could otherwise lower that one.
+    pub(crate) fn read_floor(&self, state: &mut State) -> io::Result<Found> {
+        let found = match Found::read(&self.disk, &self.paths) {
+            // The copies that cannot be read now are taken for those that were.
+            Err(StoreError::Io { .. }) if state.floor.enrolled => Found::default(),
+            found => found?,
+        };
+        for copy in found.copies.iter().flatten() {
+            if state.seen_floors.contains(copy) {
+                continue;
+            }
+            if !state.floor.absorb(copy) {
+                let dir = self.paths.floor.display();
+                return Err(io::Error::other(format!("the floor that has appeared in {dir} has other roots")));
+            }
+            state.seen_floors.push(copy.clone());
+        }
+        Ok(found)
+    }
+
+    pub(crate) fn save_floor(&self, state: &mut State) -> io::Result<()> {
+        let floor = state.floor.clone();
+        self.write_floor(state, &floor, |floor| floor.save(&self.disk, &self.paths))
+    }
+
+    /// A full disk is reported as such only if it is the data's, where evicting can help.
+    pub(crate) fn write_floor(
+        &self,
+        state: &mut State,
+        floor: &FloorRecord,
+        save: impl FnOnce(&FloorRecord) -> io::Result<()>,
+    ) -> io::Result<()> {
+        if !state.seen_floors.contains(floor) {
+            state.seen_floors.push(floor.clone());
+        }
+        match save(floor) {
+            Ok(()) => {
+                state.seen_floors.retain(|seen| seen == floor);
+                Ok(())
+            }
+            Err(error) if is_out_of_room(&error) && self.data_has_room() => {
+                Err(io::Error::other(format!("there is no room for the floor in {}", self.paths.floor.display())))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Two directories can share their room without sharing a device number, so this asks by writing.
+    fn data_has_room(&self) -> bool {
+        let probe = temp_path(&self.paths.staged_dir().join("@probe"));
+        let mut noise = Vec::with_capacity(PROBE_BYTES);
+        while noise.len() < PROBE_BYTES {
+            noise.extend(driftcast_core::sha256(&noise.len().to_le_bytes()));
+        }
+        let written = self.disk.write(&probe, noise.into(), Access::Public);
+        let _ = self.disk.remove(&probe);
+        written.is_ok()
+    }
+}
