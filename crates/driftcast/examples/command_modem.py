@@ -10,6 +10,7 @@ The commands are made up, in the style of most message modems. Replace them with
     +SKY: 1 or +SKY: 0     the network is in reach, or is not; AT+SKY? asks
 """
 
+import contextlib
 import os
 import select
 import socket
@@ -38,7 +39,9 @@ def main(socket_path: str, port_path: str) -> None:
             *lines, unfinished_line = (unfinished_line + received).split(b"\r\n")
             for line in lines:
                 if line.startswith(b"+RECV: "):
-                    daemon.send(b"frame " + bytes.fromhex(line.removeprefix(b"+RECV: ").decode()))
+                    # A line that was garbled on the wire is a lost frame.
+                    with contextlib.suppress(ValueError):
+                        daemon.send(b"frame " + bytes.fromhex(line.removeprefix(b"+RECV: ").decode()))
                 elif line == b"+SKY: 1" and not is_up:
                     is_up = True
                     daemon.send(UP)

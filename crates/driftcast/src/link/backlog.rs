@@ -10,7 +10,8 @@ use driftcast_core::node::Path;
 const FIRST_QUERY_GAP_FRAMES: u32 = 2;
 const QUERY_GAP_GROWTH: u32 = 4;
 const MAX_QUERY_GAP_FRAMES: u32 = 16;
-/// A modem that has left this many queries in a row unanswered is paced by the link's rate alone.
+/// A modem that has left this many queries in a row unanswered is paced by the link's rate alone. It may only be
+/// starting, so it is still asked after every [`MAX_QUERY_GAP_FRAMES`], though no answer is waited for.
 const MAX_UNANSWERED: u32 = 3;
 const ANSWER_WITHIN_US: u64 = 2_000_000;
 /// A modem that is behind is asked again within these limits.
@@ -46,6 +47,8 @@ pub struct Backlog {
     recheck_us: Option<u64>,
     unanswered: u32,
     has_answered: bool,
+    /// The frames since the last query to a modem that does not answer.
+    unasked_frames: u32,
 }
 
 impl Backlog {
@@ -67,6 +70,7 @@ impl Backlog {
             recheck_us: None,
             unanswered: 0,
             has_answered: false,
+            unasked_frames: 0,
         }
     }
 
@@ -93,6 +97,10 @@ impl Backlog {
 
     pub fn count_frame(&mut self, now: Uptime, bytes: usize) {
         if !self.has_answered {
+            self.unasked_frames += u32::from(self.unanswered == MAX_UNANSWERED);
+            if self.unasked_frames >= MAX_QUERY_GAP_FRAMES {
+                self.ask_at = Some(now);
+            }
             return;
         }
         self.last_bytes = bytes as u64;
@@ -120,7 +128,7 @@ impl Backlog {
         }
         if self.unanswered == MAX_UNANSWERED {
             (self.has_answered, self.recheck_us, self.ask_at) = (false, None, None);
-            return false;
+            return std::mem::take(&mut self.unasked_frames) > 0;
         }
         self.unanswered += 1;
         self.ask_at = Some(now + ANSWER_WITHIN_US);
@@ -245,5 +253,26 @@ mod tests {
         let (asked, ready): (Vec<_>, Vec<_>) =
             seconds.map(|now| (backlog.take_query(now), backlog.ready_at().is_some())).unzip();
         assert_eq!([asked, ready].map(|flags| flags.iter().filter(|&&flag| flag).count()), [3, 58]);
+    }
+
+    #[test]
+    fn a_modem_that_starts_late_or_restarts_is_paced_before_many_frames_wait_in_it() {
+        let mut backlog = Backlog::new(Uptime(0), Some(1_200), 9_600, false);
+        let mut times = (0..).map(|tenth| Uptime(tenth * 100_000));
+        for _starts in 0..2 {
+            for now in times.by_ref().take(600) {
+                if !backlog.take_query(now) && backlog.ready_at().is_some_and(|at| at <= now) {
+                    backlog.count_frame(now, FRAME_BYTES as usize);
+                }
+            }
+            assert_eq!(backlog.path(), None);
+            let is_asked = |now: &Uptime| {
+                backlog.count_frame(*now, FRAME_BYTES as usize);
+                backlog.take_query(*now)
+            };
+            let now = times.by_ref().take(MAX_QUERY_GAP_FRAMES as usize).find(is_asked).unwrap();
+            backlog.take_answer(now, 10 * FRAME_BYTES);
+            assert!(backlog.path().is_some() && backlog.ready_at().is_none());
+        }
     }
 }

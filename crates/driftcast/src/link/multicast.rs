@@ -121,15 +121,16 @@ impl Multicast {
         };
         let route_of = |sender: &Option<(DatagramSocket, Route)>| sender.as_ref().map(|(_, route)| *route);
         let route = route_of(&sender);
-        if self
-            .joined
-            .as_ref()
-            .is_some_and(|old| (old.interface_index, route_of(&old.sender)) == (interface_index, route))
-        {
+        // The kernel ends a membership with its interface, and does not say which one the routing table chose.
+        let listener = self.listen(interface_index).inspect_err(|_| self.leave(wiring))?;
+        let is_same = |old: &&mut Joined| (old.interface_index, route_of(&old.sender)) == (interface_index, route);
+        if let Some(joined) = self.joined.as_mut().filter(is_same) {
+            if interface_index == ANY_INTERFACE {
+                joined.listener = listener;
+            }
             return outcome;
         }
         self.leave(wiring);
-        let listener = self.listen(interface_index)?;
         let kind = if route.is_some() { LinkKind::Shared } else { LinkKind::ReceiveOnly };
         let (mtu, frame_overhead) = (route.map_or(MAX_MTU, |route| route.mtu), datagram::overhead_bytes(self.group));
         let link = wiring.open(LinkConfig { kind, rate_bps: u64::MAX, mtu, frame_overhead });
