@@ -17,8 +17,8 @@ const OVERLAP_BYTES: usize = 256 << 10;
 pub(super) const MAX_NESTED_BYTES: usize = driftcast_core::MAX_BUNDLE_BYTES as usize;
 /// Setting up a decoder takes about as long as unpacking this much, so a file of false starts is bounded too.
 const BYTES_PER_ATTEMPT: u64 = 4096;
-/// A file in a tar archive starts at a multiple of this.
-const TAR_BLOCK_BYTES: usize = 512;
+/// A file in a tar archive starts this far after the word `ustar` in its header.
+const TAR_MAGIC_TO_FILE: usize = 255;
 
 type Finder = fn(&[u8]) -> Option<&'static str>;
 
@@ -63,7 +63,9 @@ impl Search {
                 self.descend(&name, &content, depth)?;
             }
             // Where a file starts, a signature is no chance.
-            let starts_file = signature.start() == last_end || signature.start().is_multiple_of(TAR_BLOCK_BYTES);
+            let magic_at = signature.start().checked_sub(TAR_MAGIC_TO_FILE);
+            let starts_file =
+                signature.start() == last_end || magic_at.is_some_and(|at| bytes[at..].starts_with(b"ustar"));
             match flaw {
                 None => {
                     last_end = signature.start() + used;
@@ -96,7 +98,7 @@ impl Search {
             window.extend_from_slice(part);
             if window.len() >= full_len {
                 outcome = self.layer(&window, false, depth).and_then(|unfinished_at| {
-                    let done = unfinished_at.min(window.len() - OVERLAP_BYTES) / TAR_BLOCK_BYTES * TAR_BLOCK_BYTES;
+                    let done = unfinished_at.min(window.len() - OVERLAP_BYTES);
                     window.drain(..done);
                     full_len = (2 * window.len()).clamp(PIECE_BYTES, MAX_NESTED_BYTES + PIECE_BYTES);
                     if window.len() > MAX_NESTED_BYTES { Err(Refusal::Unsearchable) } else { Ok(()) }

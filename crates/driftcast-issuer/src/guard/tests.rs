@@ -170,7 +170,8 @@ fn what_cannot_be_opened_is_refused_and_a_signature_by_chance_is_not() {
     let member = |method: u8| [&b"PK\x03\x04\x15\0\0\0"[..], &[method], &[0; 17], b"\x01\0\0\0k", &[7; 99]].concat();
     let (packed, mut damaged) = (zstd::encode_all(&key()[..], 1).unwrap(), gzip(&key()));
     damaged[10] = 0xff;
-    let in_tar = [&[0; 512][..], &damaged].concat();
+    let in_tar = [&[0; 257][..], b"ustar", &[0; 250], &damaged].concat();
+    assert_eq!(search(&[&[0; 512][..], &damaged].concat()), Ok(()));
     for bundle in [[&b"stub"[..], &member(9)].concat(), member(98), packed[..12].to_vec(), in_tar] {
         assert!(matches!(search(&bundle), Err(Refusal::Unopened(_))), "{bundle:?}");
     }
