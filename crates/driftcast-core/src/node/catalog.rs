@@ -29,8 +29,10 @@ pub struct Catalog {
     /// Why a statement that the fleet's keys signed could not be read.
     pub unreadable: Option<StatementError>,
     pub digest: [u8; 4],
-    /// Another root for the newest epoch. Devices that took it refuse every statement of this one's keys.
+    /// A root that others hold in place of one of this chain's. They refuse every statement of the newest keys.
     pub twin_root: Option<Statement>,
+    /// On the issuer's node, a release of replaced keys for each class that has no other.
+    pub orphans: BTreeMap<ClassId, Release>,
     /// Whether the node takes no class, as the issuer's does.
     is_issuers: bool,
 }
@@ -54,6 +56,7 @@ impl Catalog {
             unreadable: None,
             digest: [0; 4],
             twin_root: None,
+            orphans: BTreeMap::new(),
             is_issuers: config.classes.as_ref().is_some_and(|classes| classes.is_empty()),
         };
         for (name, version) in &floor.versions {
@@ -115,7 +118,7 @@ impl Catalog {
             if class.newest.is_none() {
                 class.newest = class.fallback.take().map(|(fallback, _)| fallback);
             }
-            class.vouched = None;
+            (class.vouched, class.confirmed) = (None, None);
         }
         (self.heartbeat, self.fresh_heartbeat, self.unreadable, self.twin_root) = (None, None, None, None);
         self.refresh();
@@ -157,16 +160,33 @@ impl Catalog {
         }))
     }
 
-    fn may_be_twin_root(&self, head: &Head<'_>) -> bool {
-        let [_, .., newest] = self.trust.roots() else { return false };
-        self.twin_root.is_none() && head.version.epoch() == self.trust.epoch() && !head.is_like(&newest.head())
+    /// Whether only the issuer's ignorance of its class could make a release news.
+    pub fn may_be_orphan(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
+        let is_unknown =
+            |id| !self.orphans.contains_key(&id) && self.classes.get(&id).is_none_or(|it| it.newest.is_none());
+        self.is_issuers
+            && self.orphans.len() < MAX_NAMES
+            && !self.upholds(head, lead)
+            && is_unknown(ClassId::of(lead.class))
     }
 
-    /// Takes a root of the newest epoch, if it is valid and differs in more than its seal.
+    /// The active releases that a root has left behind, in classes of which the issuer has said nothing since.
+    pub fn left_behind(&self) -> impl Iterator<Item = &Release> {
+        let is_listed = |id| self.heartbeat.as_ref().is_none_or(|heartbeat| heartbeat.listing(id).is_some());
+        let silent = self.classes.iter().filter(move |(id, class)| class.newest.is_none() && !is_listed(**id));
+        silent.filter_map(|(_, class)| class.active.as_ref()).filter(|active| !self.trust.upholds(active))
+    }
+
+    /// One twin is enough for each epoch, and a later epoch's matters more.
+    fn may_be_twin_root(&self, head: &Head<'_>) -> bool {
+        let held = self.twin_root.as_ref().map_or(1, |twin| twin.head().version.epoch());
+        let own = self.trust.roots().get((head.version.epoch() as usize).wrapping_sub(1));
+        head.version.epoch() > held && own.is_some_and(|own| !head.is_like(&own.head()))
+    }
+
+    /// Takes a root of an epoch that has begun, if it is valid and its holders cannot follow this chain.
     pub fn take_twin_root(&mut self, statement: &Statement) -> Result<(), StatementError> {
-        let earlier = &self.trust.roots()[..self.trust.roots().len() - 1];
-        let twin = Trust::from_roots(earlier.iter().chain([statement]).cloned())?;
-        (!twin.continues(&self.trust)).then(|| self.twin_root = Some(statement.clone())).ok_or(NO_RIVAL)
+        self.trust.stranded_by(statement)?.map(|_| self.twin_root = Some(statement.clone())).ok_or(NO_RIVAL)
     }
 
     /// Notes that the driver has handed over this statement.
@@ -216,7 +236,9 @@ impl Catalog {
                 head.version <= class.active_version()
                     || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
             });
-            (is_superseded || !self.upholds(head, lead)) && !class.is_some_and(|class| class.may_be_rival(head, lead))
+            (is_superseded || !self.upholds(head, lead))
+                && !class.is_some_and(|class| class.may_be_rival(head, lead))
+                && !self.may_be_orphan(head, lead)
         };
         match head.kind {
             Kind::Root => head.version.epoch() <= self.trust.epoch() && !self.may_be_twin_root(head),

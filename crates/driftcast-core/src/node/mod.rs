@@ -325,11 +325,13 @@ impl Node {
 
     /// Releases that contradict the newest of their class: one with an urgent version that it leaves out, another bundle
     /// with its version, or a later decision than the one that it repeats. Their keys may since have been revoked.
+    /// The issuer's node also lists a release of replaced keys if its class has no other.
     pub fn rival_releases(&self) -> impl Iterator<Item = &Release> {
-        self.state.catalog.classes.values().filter_map(|class| class.rival.as_ref())
+        let catalog = &self.state.catalog;
+        catalog.classes.values().filter_map(|class| class.rival.as_ref()).chain(catalog.orphans.values())
     }
 
-    /// A second valid root for the newest epoch, if one has been heard.
+    /// A valid root whose holders cannot follow the node's own chain, if one has been heard.
     pub fn twin_root(&self) -> Option<&crate::statement::Statement> {
         self.state.catalog.twin_root.as_ref()
     }

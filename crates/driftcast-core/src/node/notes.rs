@@ -20,6 +20,9 @@ pub struct Notes {
     confirmed: Confirmed,
     heard: Vec<(ClassId, Vec<(Timestamp, Timestamp)>)>,
     heartbeats_heard: Vec<(Timestamp, Timestamp)>,
+    /// The device may restart before it is next in reach of the issuer. In the file this comes last, if there is one.
+    #[serde(skip)]
+    twin_root: Option<Statement>,
 }
 
 impl Notes {
@@ -31,6 +34,7 @@ impl Notes {
             confirmed: catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
             heard: heard.filter(|(_, dates)| !dates.is_empty()).collect(),
             heartbeats_heard: catalog.heartbeat_dates.saved(clock),
+            twin_root: catalog.twin_root.clone(),
         }
     }
 
@@ -40,14 +44,17 @@ impl Notes {
 
     /// Gives a restored catalog everything but the clock.
     pub fn remind(self, catalog: &mut Catalog, clock: &Clock, now: Uptime) {
-        for (id, confirmed) in self.confirmed {
+        // A heartbeat lists only releases of its own epoch, and its word ends with that.
+        let epoch = catalog.trust.epoch();
+        for (id, confirmed) in self.confirmed.into_iter().filter(|(_, (version, _))| version.epoch() == epoch) {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
         }
         for (id, dates) in self.heard {
             catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
         }
         let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
-        catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == catalog.trust.epoch());
+        catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == epoch);
+        let _ = self.twin_root.map(|twin| catalog.take_twin_root(&twin));
         catalog.refresh();
         catalog.date_heartbeats(now);
         catalog.heartbeat_dates.restore(self.heartbeats_heard, clock);
@@ -55,9 +62,11 @@ impl Notes {
 
     pub fn to_bytes(&self) -> Bytes {
         let mut body = encoding::encode(&(FORMAT, self));
-        if let Some(clock) = self.clock.filter(|clock| clock.lone_step != LoneStep::None) {
-            encoding::append(&mut body, &clock.lone_step);
+        let lone_step = self.clock.map_or(LoneStep::None, |clock| clock.lone_step);
+        if lone_step != LoneStep::None || self.twin_root.is_some() {
+            encoding::append(&mut body, &lone_step);
         }
+        self.twin_root.iter().for_each(|twin| encoding::append(&mut body, twin));
         [&sha256(&body)[..CHECKSUM_BYTES], &body].concat().into()
     }
 
@@ -73,8 +82,9 @@ impl Notes {
 
     fn from_format_2(mut bytes: &[u8]) -> Option<Self> {
         let notes: Self = encoding::take(&mut bytes)?;
-        let lone_step = if bytes.is_empty() { LoneStep::None } else { encoding::decode(bytes)? };
-        Some(Self { clock: notes.clock.map(|clock| SavedClock { lone_step, ..clock }), ..notes })
+        let lone_step = if bytes.is_empty() { LoneStep::None } else { encoding::take(&mut bytes)? };
+        let twin_root = if bytes.is_empty() { None } else { Some(encoding::decode(bytes)?) };
+        Some(Self { clock: notes.clock.map(|clock| SavedClock { lone_step, ..clock }), twin_root, ..notes })
     }
 
     /// Format 1 saved how far the wall clock was behind, the time reached, and last a margin if it had one.

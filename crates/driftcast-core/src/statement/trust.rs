@@ -85,6 +85,20 @@ impl Trust {
         self.fleet == start.fleet && self.bodies.starts_with(&start.bodies)
     }
 
+    /// Checks a root for an epoch that this chain has reached. If its holders can neither stay with this chain nor take
+    /// its next root, it returns their chain.
+    pub fn stranded_by(&self, twin: &Statement) -> Result<Option<Self>, StatementError> {
+        let epoch = twin.head().version.epoch();
+        let shared = (epoch as usize).checked_sub(1).filter(|shared| (1..self.bodies.len()).contains(shared));
+        let shared = shared.ok_or(StatementError::UnknownEpoch(epoch))?;
+        let (bodies, statements) = (self.bodies[..shared].into(), self.statements[..shared].into());
+        let mut branch = Self { fleet: self.fleet, bodies, statements };
+        branch.extend(twin.clone())?;
+        let rejoins =
+            || self.statements.get(shared + 1).is_some_and(|next| branch.clone().extend(next.clone()).is_ok());
+        Ok((!self.continues(&branch) && !rejoins()).then_some(branch))
+    }
+
     /// Checks a release under the root of its own epoch, which may be an old one.
     pub fn verify_release(&self, statement: &Statement) -> Result<Release, StatementError> {
         self.check_kind(statement, Kind::Release)?;
@@ -123,11 +137,24 @@ impl Trust {
         if head.kind == kind { self.check_head(&head) } else { Err(StatementError::Malformed) }
     }
 
+    /// The root that lists a head's key.
+    fn root_of(&self, head: &Head<'_>) -> Result<&RootBody, StatementError> {
+        let epoch = head.version.epoch();
+        self.root_at(if head.kind == Kind::Root { epoch.max(2) - 1 } else { epoch })
+    }
+
+    /// The least difficulty of a head's stamp. A root may come from an issuer that has forgotten the one before it, so
+    /// the difficulty from before that one will do too.
+    pub(crate) fn stamp_bits_of(&self, head: &Head<'_>) -> Result<u8, StatementError> {
+        let root = self.root_of(head)?;
+        let earlier = self.root_at(root.epoch - 1).ok().filter(|_| head.kind == Kind::Root);
+        Ok(root.stamp_bits.min(earlier.unwrap_or(root).stamp_bits))
+    }
+
     /// Checks a head's stamp and signature.
     pub(crate) fn check_head(&self, head: &Head<'_>) -> Result<(), StatementError> {
-        let epoch = head.version.epoch();
-        let root = self.root_at(if head.kind == Kind::Root { epoch.max(2) - 1 } else { epoch })?;
-        head.stamp(root.stamp_bits).ok_or(StatementError::BadStamp)?;
+        let root = self.root_of(head)?;
+        head.stamp(self.stamp_bits_of(head)?).ok_or(StatementError::BadStamp)?;
         let signer = usize::from(head.signer);
         let key = match head.kind {
             Kind::Root => root.root_keys.get(signer),

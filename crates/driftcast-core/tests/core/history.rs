@@ -2,7 +2,9 @@
 
 use driftcast_core::node::{ClassState, Config, LinkConfig, LinkKind};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{self, Kind, ReleaseKey, SigningKey, Statement, StatementError, Unstamped};
+use driftcast_core::statement::{
+    self, Kind, ReleaseKey, RootBody, RootDraft, SigningKey, Statement, StatementError, Unstamped,
+};
 use driftcast_core::{MAX_CLASSES, wire};
 
 use crate::rig::*;
@@ -287,6 +289,80 @@ fn a_device_that_cannot_verify_its_neighbours_shows_them_its_root_and_they_note_
     truck.hear_statement(&stamped(Unstamped::sign(Kind::Release, &body, unknown_key, 1400).unwrap(), 4));
     meet(&mut [&mut gateway, &mut truck], 0.0, 5.0, |_| false);
     assert_eq!(gateway.node.twin_root(), Some(&twin));
+}
+
+/// Rotates to a root with the same keys, which `change` may alter.
+fn rotate_with(signer: &mut Signer, change: impl Fn(&mut RootBody)) -> Statement {
+    let (old, mut body) =
+        (signer.trust.clone(), RootBody { epoch: signer.trust.epoch() + 1, ..signer.trust.root().clone() });
+    change(&mut body);
+    let mut draft = RootDraft::new(body);
+    draft.endorse(Some(&old), &signer.key).unwrap();
+    let root = stamped(Unstamped::root(&draft, Some(&old), &signer.key, 1400).unwrap(), old.root().stamp_bits);
+    signer.trust.extend(root.clone()).unwrap();
+    root
+}
+
+#[test]
+fn a_twin_with_a_harder_stamp_is_shown_to_the_other_side_and_healed_by_the_next_root() {
+    let (mut signer, mut forgotten) = (Signer::new(1400, 2), Signer::new(1400, 2));
+    let twin = rotate_with(&mut forgotten, |root| root.stamp_bits = 16);
+    rotate_with(&mut signer, |_| ());
+    let mut gateway = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("list", b"deny 1", false));
+    let mut truck = Device::new(&forgotten, 2, radio(1400));
+    meet(&mut [&mut gateway, &mut truck], 0.0, 20.0, |devices| devices[0].node.twin_root().is_some());
+    assert_eq!(gateway.node.twin_root(), Some(&twin));
+
+    let (root, deny) = (rotate_with(&mut signer, |_| ()), signer.whole("list", b"deny 17", true));
+    gateway.hear_statement(&root);
+    let mut gateway = gateway.holding(&deny);
+    meet(&mut [&mut gateway, &mut truck], 0.0, 20.0, |devices| devices[1].has(&deny));
+    gateway.hear_statement(&twin);
+    assert!(truck.has(&deny) && gateway.node.twin_root().is_none());
+}
+
+#[test]
+fn a_twin_that_was_met_elsewhere_reaches_the_issuer_after_a_restart_and_after_a_root_that_does_not_heal_it() {
+    for rotations in [1, 2] {
+        let (mut signer, mut forgotten) = (Signer::new(1400, 4), Signer::new(1400, 4));
+        let twin = forgotten.rotate(&[]);
+        (0..rotations).for_each(|_| drop(rotate_with(&mut signer, |_| ())));
+        let (mut truck, mut issuer) = (Device::new(&signer, 1, radio(1400)), Device::new(&signer, 2, radio(1400)));
+        truck.hear_statement(&twin);
+        meet(&mut [&mut truck], 0.0, 5.0, |_| false);
+        truck.restart();
+        truck.hear_statement(&signer.heartbeat(signer.time.unix_ms() + 10));
+        meet(&mut [&mut issuer, &mut truck], 0.0, 5.0, |devices| devices[0].node.twin_root().is_some());
+        assert_eq!((issuer.node.twin_root(), truck.node.trust()), (Some(&twin), &signer.trust));
+    }
+}
+
+#[test]
+fn a_new_root_voids_what_the_old_heartbeat_key_confirmed_across_a_restart_too() {
+    let mut signer = Signer::new(1400, 4);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("list", b"allow all", true));
+    let is_confirmed = |truck: &Device| truck.status("list").confirmed_age_s < truck.status("list").age_s;
+    truck.hear_statement(&signer.heartbeat(truck.now.wall_ms));
+    meet(&mut [&mut truck], 0.0, 1.0, |_| false);
+    truck.restart();
+    assert!(is_confirmed(&truck));
+    truck.hear_statement(&signer.rotate(&[]));
+    assert!(!is_confirmed(&truck));
+    truck.restart();
+    assert!(!is_confirmed(&truck));
+}
+
+#[test]
+fn a_device_shows_the_issuer_a_class_that_a_rotation_left_behind_and_no_heartbeat_lists() {
+    let (mut signer, mut rebuilt) = (Signer::new(1400, 4), Signer::new(1400, 4));
+    let badges = signer.whole("badges", b"deny 17", true);
+    let mut gateway = Device::new(&signer, 1, radio(1400)).holding(&badges);
+    gateway.hear_statement(&rebuilt.rotate(&[]));
+    let config = Config { classes: Some([].into()), ..Config::default() };
+    let mut issuer = Device::with_config(&rebuilt, 2, radio(1400), config);
+    gateway.hear_statement(&rebuilt.heartbeat(gateway.now.wall_ms));
+    meet(&mut [&mut issuer, &mut gateway], 0.0, 5.0, |_| false);
+    assert!(issuer.node.rival_releases().eq([&badges.release]) && issuer.node.newest_releases().next().is_none());
 }
 
 #[test]

@@ -68,7 +68,8 @@ impl Admission {
         let Some(mark) = self.screen_head(cx, now, head) else { return };
         if self.limiter.is_open(now) {
             self.check(cx, now, head, mark);
-        } else {
+        } else if meets(&crate::memo::work(head), cx.catalog.trust.root().stamp_bits) {
+            // One with an earlier root's easier stamp gets only the checks that are to spare.
             self.limiter.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
             cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
         }
@@ -104,15 +105,15 @@ impl Admission {
     /// Steps 1 to 3, which cost a few hashes at most.
     fn screen(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
         cx.is_news(now, head)?;
-        let refused = &mut cx.agenda.counters.refused;
-        let stamp = crate::memo::work(head);
-        if !meets(&stamp, cx.catalog.trust.root().stamp_bits) {
-            refused.bad_stamp += 1;
+        let (trust, stamp) = (&cx.catalog.trust, crate::memo::work(head));
+        if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
+            cx.agenda.counters.refused.bad_stamp += 1;
+            self.objections.show_root(trust, now, cx.agenda);
             return Err(StatementError::BadStamp.into());
         }
         let mark: Mark = std::array::from_fn(|i| stamp[24 + i]);
         if self.limiter.is_known_bad(&mark) {
-            refused.known_bad += 1;
+            cx.agenda.counters.refused.known_bad += 1;
             return Err(StatementError::BadSignature.into());
         }
         Ok(mark)
@@ -150,10 +151,21 @@ impl Admission {
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
         }
-        if statement.head().kind == Kind::Root && statement.head().version.epoch() == cx.catalog.trust.epoch() {
-            self.limiter.charge(now, cx.catalog.trust.roots().len() as u64 + endorsement_checks(&statement));
+        let head = statement.head();
+        if head.kind == Kind::Release && ReleaseLead::peek(&head).is_some_and(|it| cx.catalog.may_be_orphan(&head, it))
+        {
+            let release = Release::open(&cx.catalog.trust, &statement)?;
+            cx.catalog.orphans.insert(release.class.id(), release);
+            cx.agenda.events.push_back(Event::Contradicted);
+            return Ok(());
+        }
+        if head.kind == Kind::Root && head.version.epoch() <= cx.catalog.trust.epoch() {
+            self.limiter.charge(now, 2 * endorsement_checks(&statement));
             cx.catalog.take_twin_root(&statement)?;
+            cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
             self.objections.raise(&statement, now, cx.agenda);
+            // It may be this node's own root that the issuer lacks.
+            self.objections.show_root(&cx.catalog.trust, now, cx.agenda);
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
         }
@@ -177,6 +189,10 @@ impl Admission {
         for kept in cx.catalog.kept().filter(|kept| is_heartbeat || class == Some(kept.class.id())) {
             self.objections.raise(kept.statement(), now, cx.agenda);
         }
+        cx.catalog.twin_root.iter().for_each(|twin| self.objections.raise(twin, now, cx.agenda));
+        if is_heartbeat {
+            self.objections.show_left_behind(cx.catalog, now, cx.agenda);
+        }
         cx.agenda.news.get_or_insert_default().statements.push(statement);
         Ok(())
     }
@@ -185,7 +201,8 @@ impl Admission {
         let checks = endorsement_checks(&statement);
         self.limiter.charge(now, checks);
         cx.agenda.counters.signature_checks += checks;
-        cx.catalog.trust.extend(statement)?;
+        let extended = cx.catalog.trust.extend(statement);
+        extended.inspect_err(|_| self.objections.show_root(&cx.catalog.trust, now, cx.agenda))?;
         cx.catalog.rotated();
         self.objections = Objections::default();
         self.limiter.forget_bad();
@@ -290,7 +307,7 @@ impl Context<'_> {
                 class.map_or(is_upheld, |class| {
                     (is_upheld && self.would_take(now, class, head.version, lead.urgent))
                         || class.may_be_rival(head, lead)
-                })
+                }) || catalog.may_be_orphan(head, lead)
             }
             _ => !catalog.has_passed(head),
         };

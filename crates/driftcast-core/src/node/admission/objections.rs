@@ -5,17 +5,34 @@
 
 use crate::Uptime;
 use crate::node::agenda::Agenda;
+use crate::node::catalog::Catalog;
 use crate::node::timers::Timer;
 use crate::statement::{Statement, Trust};
 
-/// The first wait before a node shows its root again. It doubles, so forgeries buy only a few repeats in an epoch.
-const ROOT_PAUSE_US: u64 = 60_000_000;
+/// The first wait before a node shows something again unasked. It doubles, so there are only a few repeats in an epoch.
+const FIRST_PAUSE_US: u64 = 60_000_000;
 
 #[derive(Default)]
 pub struct Objections {
     waiting: Vec<Statement>,
-    root_showings: u32,
-    root_due_at: Uptime,
+    root: Showings,
+    left_behind: Showings,
+}
+
+#[derive(Default)]
+struct Showings {
+    count: u32,
+    due_at: Uptime,
+}
+
+impl Showings {
+    fn take_turn(&mut self, now: Uptime) -> bool {
+        let is_due = now >= self.due_at;
+        if is_due {
+            (self.due_at, self.count) = (now + (FIRST_PAUSE_US << self.count.min(20)), self.count + 1);
+        }
+        is_due
+    }
 }
 
 impl Objections {
@@ -26,14 +43,19 @@ impl Objections {
         agenda.timers.set_by(Timer::Soon, now);
     }
 
-    /// A stamped statement with a wrong signature may come from a neighbour that has another root for this epoch.
+    /// A statement that fails its checks may come from a neighbour that has another root for this epoch.
     pub fn show_root(&mut self, trust: &Trust, now: Uptime, agenda: &mut Agenda) {
         if let [_, .., newest] = trust.roots()
-            && now >= self.root_due_at
+            && self.root.take_turn(now)
         {
-            self.root_due_at = now + (ROOT_PAUSE_US << self.root_showings.min(20));
-            self.root_showings += 1;
             self.raise(newest, now, agenda);
+        }
+    }
+
+    /// An issuer that was rebuilt may not know of a class that its rotation has left with no release.
+    pub fn show_left_behind(&mut self, catalog: &Catalog, now: Uptime, agenda: &mut Agenda) {
+        if catalog.left_behind().next().is_some() && self.left_behind.take_turn(now) {
+            catalog.left_behind().for_each(|release| self.raise(release.statement(), now, agenda));
         }
     }
 
