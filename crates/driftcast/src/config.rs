@@ -70,7 +70,7 @@ fn read(path: &Path, known: &[&Arg]) -> Result<Vec<Setting>> {
         let line = text[..key.span().start].matches('\n').count() + 1;
         let key = format!("{}", key.get_ref());
         let values = find(known, &key)
-            .and_then(|arg| values(arg, value.get_ref(), folder))
+            .and_then(|arg| values_if_meant(arg, known, value.get_ref(), folder))
             .with_context(|| format!("line {line}, `{key}`"))?;
         Ok(Setting { key, values })
     };
@@ -83,6 +83,16 @@ fn find<'a>(known: &[&'a Arg], key: &str) -> Result<&'a Arg> {
         names.sort();
         names.dedup();
         anyhow!("unknown key; the keys are {}", names.join(", "))
+    })
+}
+
+/// No values, if they are for another command that has a different use for the key: `trust` is a file to `issuer join`,
+/// and a version to `issuer revoke`.
+fn values_if_meant(arg: &Arg, known: &[&Arg], value: &DeValue, folder: &Path) -> Result<Vec<OsString>> {
+    values(arg, value, folder).or_else(|error| {
+        let mut others =
+            known.iter().filter(|it| name(it) == name(arg) && it.get_value_names() != arg.get_value_names());
+        if others.any(|other| values(other, value, folder).is_ok()) { Ok(Vec::new()) } else { Err(error) }
     })
 }
 
@@ -115,8 +125,15 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
         }
     }
     // A service's working directory is arbitrary, so a relative path starts at the file's folder.
-    Ok(match arg.get_value_hint() {
-        ValueHint::AnyPath | ValueHint::FilePath | ValueHint::DirPath => folder.join(text).into(),
+    let whole = || Ok::<_, anyhow::Error>(std::path::absolute(folder.join("."))?.display().to_string());
+    let form = arg.get_value_names().and_then(<[_]>::first).map(|form| form.as_str());
+    Ok(match (arg.get_value_hint(), form, text.split_once("://")) {
+        (ValueHint::AnyPath | ValueHint::FilePath | ValueHint::DirPath, ..) => folder.join(text).into(),
+        // Any of a command's words may be a path, so it runs in that folder.
+        (_, Some("CLASS=COMMAND"), _) => format!("{}\0{text}", whole()?).into(),
+        (_, Some("LINK"), Some((scheme @ ("unix" | "serial"), rest))) if !rest.starts_with('/') => {
+            format!("{scheme}://{}/{rest}", whole()?.trim_end_matches('/')).into()
+        }
         _ => text.into(),
     })
 }
@@ -133,7 +150,7 @@ fn with_defaults(command: Command, typed: &ArgMatches, settings: &[Setting]) -> 
         }
         // As a flag it leaves its place, so the arguments that were typed fill the later ones.
         missing_positionals -= usize::from(arg.is_positional());
-        arg.long(&setting.key).required(false).default_values(&setting.values)
+        arg.long(&setting.key).required(false).default_values(&setting.values).hide_default_value(true)
     });
     match typed.subcommand() {
         Some((sub, typed)) => command.mut_subcommand(sub, |sub| with_defaults(sub, typed, settings)),

@@ -59,3 +59,6 @@ mod manual;
 mod process;
 mod services;
 mod status;
+
+#[doc(hidden)]
+pub use services::keeper::keep_if_asked;

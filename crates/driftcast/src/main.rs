@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 fn main() -> ExitCode {
-    driftcast::cli::main().unwrap_or_else(|error| {
+    driftcast::keep_if_asked().unwrap_or_else(driftcast::cli::main).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE
     })

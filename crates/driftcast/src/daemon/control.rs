@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, IoSlice, IoSliceMut, Read, Take, Write};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -21,6 +21,7 @@ use driftcast_core::parcel::OpenParcel;
 use driftcast_store::RealDisk;
 use driftcast_store::disk::if_present;
 use rustix::cmsg_space;
+use rustix::net::sockopt::socket_peercred;
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage, SendFlags,
     recvmsg, sendmsg,
@@ -34,6 +35,9 @@ const PUBLIC_SOCKET: &str = "control.sock";
 /// For everything else. The file's mode decides who may ask, since the ids of a client outside the daemon's
 /// container mean nothing inside it.
 const OWNERS_SOCKET: &str = "owner.sock";
+/// For status, while the disk has no room for those two. It is in the abstract namespace, where anyone can take or reach
+/// any name. So the client checks who listens, and sends the open directory to show that it may read that.
+const DISKLESS_SOCKET: &str = "driftcast-status";
 const BACKLOG: i32 = 128;
 const MAX_CLIENTS: usize = 32;
 const CLIENT_SILENCE_LIMIT: Duration = Duration::from_secs(10);
@@ -58,16 +62,24 @@ pub enum Request {
 /// A socket's file, by way of an open directory: a socket's path may have only 107 bytes, and
 /// the data directory's can be far longer.
 struct Address {
-    _directory: File,
+    directory: File,
+    /// It starts with a NUL if the socket has no file.
     path: PathBuf,
 }
 
 impl Address {
     fn of(data: &Path, name: &str) -> io::Result<Self> {
         let directory = File::open(data)?;
-        let path = format!("/proc/self/fd/{}/{name}", directory.as_raw_fd()).into();
-        Ok(Self { _directory: directory, path })
+        let path = match name {
+            DISKLESS_SOCKET => format!("\0{name}/{}", identity(&directory)?),
+            _ => format!("/proc/self/fd/{}/{name}", directory.as_raw_fd()),
+        };
+        Ok(Self { directory, path: path.into() })
     }
+}
+
+fn identity(file: &File) -> io::Result<String> {
+    file.metadata().map(|found| format!("{}:{}", found.dev(), found.ino()))
 }
 
 /// Closes a socket and removes its file when dropped.
@@ -87,16 +99,24 @@ impl Drop for Served {
 pub(super) fn serve(data: &Path, handle: &Handle) -> Result<[Served; 2]> {
     // Under the lock, a socket that is already there is a dead daemon's.
     handle.lock_data()?;
-    let listen = |name, mode| listen(data, name, mode, handle.clone()).with_context(|| format!("cannot make {name}"));
+    let listen =
+        |name, mode| listen(data, name, Some(mode), handle.clone()).with_context(|| format!("cannot make {name}"));
     Ok([listen(OWNERS_SOCKET, 0o600)?, listen(PUBLIC_SOCKET, 0o666)?])
 }
 
-fn listen(data: &Path, name: &'static str, mode: u32, handle: Handle) -> io::Result<Served> {
+/// Answers for status by a socket that needs nothing of the disk.
+pub(super) fn serve_diskless(data: &Path, handle: &Handle) -> io::Result<Served> {
+    listen(data, DISKLESS_SOCKET, None, handle.clone())
+}
+
+/// `mode` is that of the socket's file, if it has one.
+fn listen(data: &Path, name: &'static str, mode: Option<u32>, handle: Handle) -> io::Result<Served> {
     let (address, listener) = (Address::of(data, name)?, Arc::new(Socket::new(Domain::UNIX, Type::STREAM, None)?));
-    if_present(fs::remove_file(&address.path))?;
+    let proof = mode.is_none().then(|| identity(&address.directory)).transpose()?;
+    mode.map(|_| if_present(fs::remove_file(&address.path))).transpose()?;
     listener.bind(&SockAddr::unix(&address.path)?)?;
     // Nobody can connect until it listens, and by then it has its mode.
-    fs::set_permissions(&address.path, Permissions::from_mode(mode))?;
+    mode.map(|mode| fs::set_permissions(&address.path, Permissions::from_mode(mode))).transpose()?;
     listener.listen(BACKLOG)?;
     let (served, handle) = (Served { address, listener: listener.clone() }, Arc::new(handle));
     super::thread("control").spawn(move || {
@@ -104,8 +124,8 @@ fn listen(data: &Path, name: &'static str, mode: u32, handle: Handle) -> io::Res
             match listener.accept() {
                 // Each client's thread holds one reference. One that is turned away reads the disk.
                 Ok((client, _)) if Arc::strong_count(&handle) <= MAX_CLIENTS => {
-                    let (client, handle) = (UnixStream::from(client), handle.clone());
-                    let _ = super::thread("client").spawn(move || reply(&client, name, &handle));
+                    let (client, handle, proof) = (UnixStream::from(client), handle.clone(), proof.clone());
+                    let _ = super::thread("client").spawn(move || reply(&client, name, proof, &handle));
                 }
                 Ok(_) => {}
                 Err(error) if error.kind() == ErrorKind::InvalidInput => return,
@@ -116,11 +136,12 @@ fn listen(data: &Path, name: &'static str, mode: u32, handle: Handle) -> io::Res
     Ok(served)
 }
 
-fn reply(mut client: &UnixStream, socket: &str, handle: &Handle) -> io::Result<()> {
+/// `proof` is the identity of a file that the client must send.
+fn reply(mut client: &UnixStream, socket: &str, proof: Option<String>, handle: &Handle) -> io::Result<()> {
     client.set_read_timeout(Some(CLIENT_SILENCE_LIMIT))?;
     client.set_write_timeout(Some(CLIENT_SILENCE_LIMIT))?;
     let head = |verdict: u8, len: u64| [&[verdict][..], &len.to_le_bytes()].concat();
-    let (verdict, body) = match answer(client, socket, handle) {
+    let (verdict, body) = match answer(client, socket, proof, handle) {
         Ok(Body::Bytes(body)) => (SUCCESS, body),
         Ok(Body::Parcel(parcel)) => {
             // The client may be writing to a slow stick.
@@ -139,8 +160,9 @@ enum Body {
     Parcel(OpenParcel),
 }
 
-fn answer(client: &UnixStream, socket: &str, handle: &Handle) -> Result<Body> {
+fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Handle) -> Result<Body> {
     let (code, file) = receive(client)?;
+    ensure!(proof.is_none() || proof == file.as_ref().and_then(|file| identity(file).ok()), "send the data directory");
     let requests = [Request::Status, Request::Scrub, Request::Import, Request::Export];
     let request = requests.into_iter().find(|&request| request as u8 == code).context("unknown request")?;
     ensure!(request == Request::Status || socket == OWNERS_SOCKET, "only root and the daemon's own user may do this");
@@ -220,12 +242,21 @@ pub fn open(data: &Path, request: Request, file: Option<&File>, patience: Durati
     let answer = ask(data, OWNERS_SOCKET, request, file, patience);
     let is_silent = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::WouldBlock);
     let is_final = request != Request::Status || answer.as_ref().map_or_else(is_silent, Option::is_some);
-    if is_final { answer } else { ask(data, PUBLIC_SOCKET, request, file, patience) }
+    if is_final {
+        return answer;
+    }
+    match (ask(data, PUBLIC_SOCKET, request, file, patience)?, File::open(data)) {
+        (None, Ok(directory)) => ask(data, DISKLESS_SOCKET, request, Some(&directory), patience),
+        (answer, _) => Ok(answer),
+    }
 }
 
 fn ask(data: &Path, socket: &str, request: Request, file: Option<&File>, patience: Duration) -> Result<Option<Answer>> {
     let explain = |error| explain(error, patience);
     let Some(mut daemon) = connect(data, socket, patience).map_err(explain)? else { return Ok(None) };
+    if socket == DISKLESS_SOCKET && ![0, data.metadata()?.uid()].contains(&socket_peercred(&daemon)?.uid.as_raw()) {
+        return Ok(None);
+    }
     let mut head = [0; 9];
     send(&daemon, request, file).and_then(|()| daemon.read_exact(&mut head)).map_err(explain)?;
     let [verdict, len @ ..] = head;

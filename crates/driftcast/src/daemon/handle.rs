@@ -1,17 +1,18 @@
 //! How other threads reach the node.
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use driftcast_core::Now;
 use driftcast_core::node::{Event, ImportReport, Node};
 use driftcast_core::parcel::OpenParcel;
+use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
 use super::relay::{Relay, Request};
-use super::{IssuerReport, Report, Waker};
+use super::{HookRecord, IssuerReport, Report, Waker};
 
 /// The node's thread does no long work, so this long a silence means that it is stuck.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
@@ -25,11 +26,12 @@ pub struct Handle {
     waker: Waker,
     storage: Arc<Store>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
+    hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
 }
 
 impl Handle {
     pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
-        Self { requests, waker, storage, issuer: Arc::default() }
+        Self { requests, waker, storage, issuer: Arc::default(), hooks: Arc::default() }
     }
 
     /// Runs `action` on the node's thread, between two frames. Fails if the daemon has stopped or
@@ -41,7 +43,13 @@ impl Handle {
     /// What `device status` shows. Unlike the command, it does not hash the active bundles.
     pub fn report(&self) -> Result<Report> {
         let report = self.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
-        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer: *locked(&self.issuer), ..report })
+        let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
+        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, ..report })
+    }
+
+    /// Sets what reports say of these hooks from now on.
+    pub(crate) fn tell_of_hooks(&self, records: impl IntoIterator<Item = (ClassName, HookRecord)>) {
+        locked(&self.hooks).get_or_insert_default().extend(records);
     }
 
     /// Sets what reports say of the issuer from now on.

@@ -29,7 +29,7 @@ pub use clock::Clock;
 pub use handle::Handle;
 pub(crate) use memory::enforced_limit_bytes;
 pub use memory::memory_limit_bytes;
-pub use report::{DaemonState, IssuerReport, Report};
+pub use report::{DaemonState, HookRecord, HookState, IssuerReport, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
 pub use wait::Waker;
 
@@ -121,7 +121,8 @@ impl Daemon {
         // On a full disk there may be no room for the socket, and relaying matters more.
         let (data, handle) = (self.paths.data.clone(), self.handle());
         let serve = move || control::serve(&data, &handle);
-        let _socket = retry::until_done("for now, `device status` will show only what is on disk", serve)?;
+        let sockets = retry::until_done("for now, `device import` and `export` cannot reach this daemon", serve)?;
+        let _stopgap = sockets.get().is_none().then(|| control::serve_diskless(&self.paths.data, &self.handle));
         sentry::start(self.paths.active_dir(), self.handle())?;
         self.relay.run()
     }

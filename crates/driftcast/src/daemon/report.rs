@@ -1,7 +1,9 @@
 //! Everything that a device says about itself: `device status --json`, and the API's status.
 
-use driftcast_core::Now;
+use std::collections::BTreeMap;
+
 use driftcast_core::node::{Counters, Node, Status};
+use driftcast_core::{ClassName, Now, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::link::TransportReport;
@@ -23,6 +25,38 @@ pub struct Report {
     /// Only `issuer run` has one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub issuer: Option<IssuerReport>,
+    /// Only a daemon that could have hooks says anything of them.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hooks: Option<BTreeMap<ClassName, HookRecord>>,
+}
+
+/// What a class's hook last did.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HookRecord {
+    /// Its words.
+    pub command: Vec<String>,
+    /// The version that it ran for.
+    pub version: Version,
+    /// The inode and modification time of the file that it ran for. Empty for a retirement.
+    pub file: String,
+    /// How far it got.
+    pub state: HookState,
+    /// How often it has failed for this version.
+    pub failures: u32,
+    /// Why the hook is in doubt: its last failure, or that it has never been seen to succeed.
+    pub error: Option<String>,
+}
+
+/// How far a hook's last run got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HookState {
+    /// It has not been seen to end, or is yet to begin.
+    Started,
+    /// It exited with 0.
+    Succeeded,
+    /// It ended in any other way.
+    Failed,
 }
 
 /// How the issuer that feeds a daemon stood when it was last asked.
@@ -61,6 +95,7 @@ impl Report {
             transports: Vec::new(),
             counters: node.counters().clone(),
             issuer: None,
+            hooks: None,
         }
     }
 }

@@ -4,7 +4,8 @@
 
 use std::fs::File;
 use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::net::SocketAddr;
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -19,7 +20,7 @@ use rustix::process::geteuid;
 use super::RunArgs;
 use super::owner::{MakesFloor, as_owner};
 use crate::daemon::Setup;
-use crate::link;
+use crate::link::{self, Line, LinkSpec, Medium};
 use crate::services::hooks;
 
 pub fn check(args: &RunArgs) -> Result<()> {
@@ -29,6 +30,7 @@ pub fn check(args: &RunArgs) -> Result<()> {
             File::open(file).with_context(|| format!("the device's owner cannot read {}", file.display()))?;
         }
         check_store(&setup)?;
+        check_links(&setup.links)?;
         args.checks.find_programs()?;
         args.hooks.find_programs()?;
         hooks::check_formats(&setup.paths.data)?;
@@ -73,4 +75,39 @@ fn check_directory(dir: &Path) -> Result<()> {
         Err(Errno::ROFS) if nearest == dir => Ok(()),
         allowed => allowed.with_context(|| nearest.display().to_string()).with_context(unusable),
     }
+}
+
+/// What can be told without opening them. A medium that is not there yet is opened when it comes.
+fn check_links(links: &[LinkSpec]) -> Result<()> {
+    let mut bound: Vec<SocketAddr> = Vec::new();
+    let mut check = |link: &LinkSpec| {
+        match &link.medium {
+            Medium::Udp { bind, peers } => {
+                let Ok(local) = bind.parse::<SocketAddr>() else { return Ok(()) };
+                let reaches = |from: &SocketAddr, to: &SocketAddr| {
+                    from.is_ipv4() == to.ip().to_canonical().is_ipv4() || (from.is_ipv6() && from.ip().is_unspecified())
+                };
+                let covers = |one: &SocketAddr, other: &SocketAddr| {
+                    one.port() == other.port() && (one == other || one.ip().is_unspecified() && reaches(one, other))
+                };
+                let is_taken = bound.iter().any(|other| covers(other, &local) || covers(&local, other));
+                ensure!(!is_taken, "another link has its port");
+                bound.extend((local.port() != 0).then_some(local));
+                let mut peers = peers.iter().filter_map(|peer| peer.parse().ok());
+                ensure!(peers.all(|peer| reaches(&local, &peer)), "it and a peer are of different IP versions");
+            }
+            Medium::Kiss { line: Line::Serial { port, .. }, .. } => {
+                ensure!(port.metadata().map_or(true, |it| it.file_type().is_char_device()), "it is not a serial port");
+            }
+            Medium::Program { socket } => {
+                std::os::unix::net::SocketAddr::from_pathname(socket)?;
+                let is_free = socket.symlink_metadata().map_or(true, |it| it.file_type().is_socket());
+                ensure!(is_free, "another file has its name");
+                parent(socket).exists().then(|| check_directory(parent(socket))).transpose()?;
+            }
+            _ => {}
+        }
+        Ok(())
+    };
+    links.iter().try_for_each(|link| check(link).with_context(|| format!("cannot open link {link}")))
 }

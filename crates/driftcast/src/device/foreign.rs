@@ -13,7 +13,7 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 13] = [
+const OTHER_NAMES: [&str; 14] = [
     "active",
     "cache",
     "checks",
@@ -22,6 +22,7 @@ const OTHER_NAMES: [&str; 13] = [
     "home",
     "hooks",
     "hooks.json",
+    "opa",
     "owner.sock",
     "risks",
     "roots",

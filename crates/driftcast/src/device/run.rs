@@ -32,7 +32,8 @@ fn serve(setup: Setup, args: RunArgs) -> Result<()> {
     let (data, handle) = (args.place.data.clone(), daemon.handle());
     let remember = move || {
         handle.lock_data()?;
-        args.checks.remember(&data)
+        args.checks.remember(&data)?;
+        args.hooks.remember(&data)
     };
     let _saved = retry::until_done("for now, other commands do not know this daemon's checks and hooks", remember)?;
     info!("{} is ready", args.place.data.display());
@@ -42,7 +43,7 @@ fn serve(setup: Setup, args: RunArgs) -> Result<()> {
 }
 
 pub fn setup(args: &RunArgs) -> Result<Setup> {
-    args.hooks.check(&args.keep.class)?;
+    args.hooks.check(&args.keep.class, &args.place.data)?;
     args.checks.validate(&args.keep.class)?;
     let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
     let (trust, links) = (files::read_trust(&args.trust)?, args.links.specs()?);

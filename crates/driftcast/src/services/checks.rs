@@ -17,18 +17,15 @@ use driftcast_store::disk::if_present;
 use driftcast_store::{BundleCheck, Summed};
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncReadExt;
-use tokio::net::unix::pipe;
 use tokio::sync::watch;
 
-use super::program::{self, Program};
+use super::program::{self, LAST_OUTPUT, Program};
 use crate::files;
 
 /// No class has this name.
 const SETTINGS_NAME: &str = "@commands";
 /// How much of a failed check's output goes into its reason.
 const MAX_REASON_BYTES: u64 = 500;
-/// How long output is still read after the check has ended, in case something that it started has the pipe open.
-const LAST_OUTPUT: Duration = Duration::from_millis(100);
 /// How often a running check is asked whether its bundle is still wanted.
 const CANCEL_POLL: Duration = Duration::from_millis(20);
 
@@ -53,7 +50,7 @@ pub struct Rejection {
 impl CheckArgs {
     /// `taken` is the classes that the device activates; empty for all.
     pub fn validate(&self, taken: &[ClassName]) -> Result<()> {
-        program::check_classes("check", &self.check, taken)
+        program::check_classes("check", &self.check, |class| taken.is_empty() || taken.contains(class))
     }
 
     /// Fails if a check's program is missing. A daemon starts regardless, and rejects that class's bundles.
@@ -117,10 +114,8 @@ impl Checker {
     }
 
     async fn test(&self, check: &Program, release: &Release, file: &Path) -> Result<()> {
-        let (output, input) = std::io::pipe()?;
-        let mut command = check.command(&std::path::absolute(file)?, release.version, &hex::encode(release.sha256));
-        command.stdin(File::open(file)?).stdout(input.try_clone()?).stderr(input);
-        let (running, mut output) = (check.spawn(command)?, pipe::Receiver::from_owned_fd(output.into())?);
+        let command = check.command(&std::path::absolute(file)?, release.version, &hex::encode(release.sha256));
+        let (running, mut output) = check.spawn(command, File::open(file)?)?;
         let mut said = Vec::new();
         let listen = async {
             let _ = (&mut output).take(MAX_REASON_BYTES).read_to_end(&mut said).await;
@@ -137,9 +132,7 @@ impl Checker {
                 }
             }
         };
-        // The reason is shown on one line, and must not steer a terminal.
-        let said = String::from_utf8_lossy(&said).replace(char::is_control, " ");
-        let said = said.split_whitespace().collect::<Vec<_>>().join(" ");
+        let said = program::one_line(&said);
         verdict.map_err(|error| if said.is_empty() { error } else { anyhow!("{error:#}: {said}") })
     }
 
@@ -171,16 +164,14 @@ impl BundleCheck for Checker {
         let verdict = self.judge(check, release, file).map_err(|error| format!("{error:#}"));
         // The node knows the verdict too, so a record that cannot be written matters only after a restart.
         let record = folder(&self.data).join(release.class.as_str());
+        // An urgent version is tried again although a later one is known, whose verdict status must still show.
+        let is_newest = rejections(&self.data).get(&release.class).is_none_or(|last| last.version <= release.version);
         match &verdict {
-            Err(reason) if !*self.stopping.borrow() && !is_cancelled() => {
+            Err(reason) if is_newest && !*self.stopping.borrow() && !is_cancelled() => {
                 let rejection = Summed::new(Rejection { version: release.version, reason: reason.clone() });
                 let _ = serde_json::to_vec(&rejection).map(|json| files::write(&record, json));
             }
-            Ok(())
-                if rejections(&self.data).get(&release.class).is_some_and(|last| last.version <= release.version) =>
-            {
-                let _ = fs::remove_file(record);
-            }
+            Ok(()) if is_newest && record.exists() => drop(fs::remove_file(record)),
             _ => {}
         }
         verdict

@@ -1,4 +1,4 @@
-//! The services' view of the daemon: which bundles are active, and questions to the node.
+//! The services' view of the daemon: which bundles are active.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -7,16 +7,13 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
-use anyhow::Result;
 use driftcast_core::node::{Event, Status};
 use driftcast_core::{ClassName, Version};
 use driftcast_store::Paths;
 use tokio::sync::watch;
-use tokio::task::spawn_blocking;
 
 use super::systemd;
 use crate::daemon::Handle;
-use crate::status::Overview;
 
 /// A bundle that the node has reported active, or the retirement that has removed it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +21,7 @@ pub struct Active {
     pub version: Version,
     /// `None` for a retirement.
     pub sha256: Option<String>,
+    pub bytes: u64,
     pub path: PathBuf,
     /// Tells a repaired or restored file from the one before, though their version is the same.
     pub file: String,
@@ -34,7 +32,7 @@ pub struct Device {
     /// First changes when the node first answers, and closes when the daemon begins to stop.
     pub active: watch::Receiver<BTreeMap<ClassName, Active>>,
     pub data: PathBuf,
-    handle: Handle,
+    pub handle: Handle,
 }
 
 impl Device {
@@ -64,25 +62,19 @@ impl Device {
         std::thread::Builder::new().name("follower".into()).spawn(follow)?;
         Ok(device)
     }
-
-    pub async fn probe(&self) -> Result<()> {
-        let handle = self.handle.clone();
-        spawn_blocking(move || handle.with_node(|_, _| ())).await?
-    }
-
-    pub async fn overview(&self) -> Result<Overview> {
-        let (handle, data) = (self.handle.clone(), self.data.clone());
-        spawn_blocking(move || Ok(Overview::new(handle.report()?, &data))).await?
-    }
 }
 
 /// Looks at a file only when it is new, so that one which is being tampered with sets off no hook.
 fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &Paths) -> BTreeMap<ClassName, Active> {
     let classes = status.classes.into_iter().filter_map(|(class, status)| {
         let version = status.version.or(status.removed_version)?;
-        let (sha256, path) = (status.sha256, paths.active(&class));
-        let same = known.get(&class).filter(|active| active.version == version).cloned();
-        Some((class, same.unwrap_or_else(|| Active { version, sha256, file: identity(&path), path })))
+        let (sha256, bytes, path) = (status.sha256, status.bytes.unwrap_or_default(), paths.active(&class));
+        let same = known.get(&class).filter(|active| active.version == version && active.sha256 == sha256).cloned();
+        let new = || {
+            let file = if sha256.is_some() { identity(&path) } else { String::new() };
+            Active { version, sha256, bytes, path, file }
+        };
+        Some((class, same.unwrap_or_else(new)))
     });
     classes.collect()
 }

@@ -1,10 +1,11 @@
 //! What the daemon offers to the rest of its machine: the local API, hooks, and messages to systemd.
-//! They share one thread, apart from the node's, and a daemon that uses none of them starts none.
+//! They run apart from the node's thread, and a daemon that uses none of them starts no thread for them.
 
 mod api;
 pub mod checks;
 mod device;
 pub mod hooks;
+pub mod keeper;
 mod program;
 mod systemd;
 
@@ -48,7 +49,7 @@ pub fn duration(text: &str) -> Result<Duration> {
 /// A daemon with its services.
 pub struct Served {
     daemon: Daemon,
-    thread: Option<JoinHandle<()>>,
+    threads: Vec<JoinHandle<()>>,
 }
 
 impl Served {
@@ -59,12 +60,17 @@ impl Served {
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
         hooks::check_formats(&paths.data)?;
         let signals = StopSignals::claim_process().context("cannot watch for signals")?;
+        let memory_bytes = setup.config.memory_bytes;
         let daemon = Daemon::open(setup)?;
         signals.forward_to(daemon.handle())?;
-        hooks.forget_others(&paths.data);
-        let is_needed = listener.is_some() || !hooks.is_empty() || systemd::is_listening();
-        let thread = is_needed.then(|| start(listener, hooks, daemon.handle(), paths)).transpose()?;
-        Ok(Self { daemon, thread })
+        hooks.announce(&paths.data, &daemon.handle());
+        let mut threads = Vec::new();
+        if listener.is_some() || !hooks.is_empty() || systemd::is_listening() {
+            let device = Device::follow(daemon.handle(), paths)?;
+            threads.extend((!hooks.is_empty()).then(|| hooks.start(device.clone())).transpose()?);
+            threads.push(start(listener, device, memory_bytes)?);
+        }
+        Ok(Self { daemon, threads })
     }
 
     /// See [`Daemon::check_with`].
@@ -79,7 +85,7 @@ impl Served {
     /// Runs until the daemon has stopped, and any hook that was under way has been ended.
     pub fn run(self) -> Result<()> {
         let outcome = self.daemon.run();
-        drop(self.thread.map(JoinHandle::join));
+        self.threads.into_iter().for_each(|thread| drop(thread.join()));
         outcome
     }
 }
@@ -94,20 +100,18 @@ fn listen(address: SocketAddr) -> Result<TcpListener> {
     Ok(listener)
 }
 
-fn start(listener: Option<TcpListener>, hooks: HookArgs, handle: Handle, paths: Paths) -> Result<JoinHandle<()>> {
-    // These threads hash bundles and wait for the node. Each leaves a heap of its own resident.
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(3).build()?;
+fn start(listener: Option<TcpListener>, mut device: Device, memory_bytes: u64) -> Result<JoinHandle<()>> {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(api::WORKERS).build()?;
     let listener = runtime.block_on(async { listener.map(tokio::net::TcpListener::from_std).transpose() })?;
-    let mut device = Device::follow(handle, paths)?;
     let serve = async move {
         // The node's first answer: recovery is over, the links are open, and it has begun to relay.
         if device.active.changed().await.is_err() {
             return;
         }
         if let Some(listener) = listener {
-            tokio::spawn(api::serve(listener, device.clone()));
+            tokio::spawn(api::serve(listener, device.clone(), memory_bytes));
         }
-        hooks.start(&device);
         systemd::notify(NotifyState::Ready);
         while device.active.changed().await.is_ok() {}
         systemd::notify(NotifyState::Stopping);

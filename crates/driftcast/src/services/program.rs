@@ -1,59 +1,81 @@
-//! An operator's command for a class, as hooks and checks have it: no shell, a time limit, and its own process group.
+//! An operator's command for a class, as hooks and checks have it: no shell, a time limit, and a [`keeper`].
 
-use std::path::Path;
+use std::fs::File;
+use std::io::Read;
+use std::os::fd::OwnedFd;
+use std::os::unix::ffi::OsStrExt;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftcast_core::{ClassName, Version};
-use rustix::process::{Pid, Signal, kill_process_group};
 use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
+use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
-use super::systemd;
+use super::{keeper, systemd};
 
-/// One `CLASS=COMMAND`.
+/// A killed process ends within a moment, unless it is another user's or waits for a disk.
+pub const END_LIMIT: Duration = Duration::from_secs(1);
+/// How long a run's last output and its keeper are waited for. Both stay while something that it started lives.
+pub const LAST_OUTPUT: Duration = Duration::from_millis(100);
+/// How much of a script the kernel reads for its `#!` line, and how many scripts it lets be interpreters.
+const FIRST_LINE_BYTES: u64 = 256;
+const MAX_INTERPRETERS: u32 = 4;
+
+/// One `CLASS=COMMAND`. A config file puts its directory and a NUL first, which no command line can.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Program {
     pub class: ClassName,
     /// The program and its arguments; never empty.
     pub words: Vec<String>,
+    /// Where it runs, if not where its caller does. Left out, also of a checksum, if there is none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    dir: Option<PathBuf>,
 }
 
 impl FromStr for Program {
     type Err = anyhow::Error;
 
     fn from_str(text: &str) -> Result<Self> {
+        let (dir, text) = text.split_once('\0').map_or((None, text), |(dir, text)| (Some(dir.into()), text));
         let (class, command) = text.split_once('=').context("it must be CLASS=COMMAND")?;
         let words = shlex::split(command).context("the command has an unclosed quote")?;
         ensure!(!words.is_empty(), "the command is empty");
-        Ok(Self { class: class.trim().parse()?, words })
+        // A later import must run the same check, wherever it is started.
+        let is_relative = words[0].contains('/') && !words[0].starts_with('/');
+        let dir = dir.or_else(|| std::env::current_dir().ok().filter(|_| is_relative));
+        Ok(Self { class: class.trim().parse()?, words, dir })
     }
 }
 
-/// Refuses `programs` that could never run. `taken` is the classes that the device activates; empty for all.
-pub fn check_classes(role: &str, programs: &[Program], taken: &[ClassName]) -> Result<()> {
+/// Refuses `programs` that could never run.
+pub fn check_classes(role: &str, programs: &[Program], may_run: impl Fn(&ClassName) -> bool) -> Result<()> {
     for (index, Program { class, .. }) in programs.iter().enumerate() {
         let is_first = programs[..index].iter().all(|program| program.class != *class);
         ensure!(is_first, "class {class} has two {role}s; put both commands in one script");
-        ensure!(taken.is_empty() || taken.contains(class), "class {class} has a {role}, but --class leaves it out");
+        ensure!(may_run(class), "class {class} has a {role}, but --class leaves it out");
     }
     Ok(())
 }
 
 impl Program {
+    /// Fails if the kernel could not start it.
     pub fn find(&self, role: &str) -> Result<()> {
-        let (class, name) = (&self.class, &self.words[0]);
-        ensure!(which::which(name).is_ok(), "the {role} of {class} cannot run: {name} is missing or not executable");
-        Ok(())
+        let dir = self.dir.clone().map_or_else(std::env::current_dir, Ok)?;
+        find(self.words[0].as_ref(), &dir, MAX_INTERPRETERS)
+            .with_context(|| format!("the {role} of {} cannot run", self.class))
     }
 
     /// The command for one bundle, which is described in its environment.
     pub fn command(&self, file: &Path, version: Version, sha256: &str) -> Command {
-        let mut command = Command::new(&self.words[0]);
-        command.args(&self.words[1..]).stdin(Stdio::null()).process_group(0);
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0(keeper::NAME).arg(self.dir.clone().unwrap_or_default()).args(&self.words).process_group(0);
         command.env("DRIFTCAST_CLASS", self.class.as_str()).env("DRIFTCAST_FILE", file);
         command.env("DRIFTCAST_VERSION", version.to_string()).env("DRIFTCAST_SHA256", sha256);
         for name in systemd::VARIABLES {
@@ -62,33 +84,68 @@ impl Program {
         command
     }
 
-    pub fn spawn(&self, mut command: Command) -> Result<Running<'_>> {
-        let name = &self.words[0];
-        Ok(Running { child: command.spawn().with_context(|| format!("cannot start {name}"))?, name })
+    /// Returns the run, and all that it prints.
+    pub fn spawn(&self, mut command: Command, input: impl Into<Stdio>) -> Result<(Running<'_>, pipe::Receiver)> {
+        let (name, (output, writer)) = (&self.words[0], std::io::pipe()?);
+        let (line, keepers_end) = std::os::unix::net::UnixStream::pair()?;
+        line.set_nonblocking(true)?;
+        command.stdin(OwnedFd::from(keepers_end)).stdout(input).stderr(writer);
+        let keeper = command.spawn().with_context(|| format!("cannot start {name}"))?;
+        Ok((Running { keeper, line: UnixStream::from_std(line)?, name }, pipe::Receiver::from_owned_fd(output.into())?))
     }
 }
 
-/// A process group, which is killed if it is given up on: at its time limit, or when the daemon stops.
+fn find(name: &Path, dir: &Path, interpreters_left: u32) -> Result<()> {
+    let shown = name.to_string_lossy().escape_debug().to_string();
+    let path = which::which_in(name, std::env::var_os("PATH"), dir);
+    let path = path.map_err(|_| anyhow!("{shown} is missing or not executable"))?;
+    let mut start = Vec::new();
+    // A program may be executable and not readable.
+    if File::open(path).and_then(|file| file.take(FIRST_LINE_BYTES).read_to_end(&mut start)).is_err() {
+        return Ok(());
+    }
+    let Some(script) = start.strip_prefix(b"#!") else {
+        // Machine code of any format has a NUL early on.
+        ensure!(start.contains(&0), "{shown} does not start with a #! line");
+        return Ok(());
+    };
+    let line = script.split(|byte| *byte == b'\n').next().unwrap_or_default();
+    ensure!(!line.ends_with(b"\r"), "{shown} has Windows line ends");
+    ensure!(interpreters_left > 0, "{shown} is one script too many as an interpreter");
+    let words = line.split(|byte| b" \t".contains(byte)).filter(|word| !word.is_empty());
+    let words: Vec<_> = words.map(|word| Path::new(std::ffi::OsStr::from_bytes(word))).collect();
+    let check = |name: &Path| find(name, dir, interpreters_left - 1).with_context(|| format!("the #! line of {shown}"));
+    let is_program = |word: &Path| !word.to_string_lossy().starts_with('-') && !word.to_string_lossy().contains('=');
+    match words[..] {
+        [] => bail!("the #! line of {shown} is empty"),
+        [env, name] if env.ends_with("env") && is_program(name) => check(&dir.join(env)).and_then(|()| check(name)),
+        [interpreter, ..] => check(&dir.join(interpreter)),
+    }
+}
+
+/// A run, all of which is killed if it fails or is given up on: at its time limit, or when this is dropped.
 pub struct Running<'a> {
-    child: Child,
+    keeper: Child,
+    line: UnixStream,
     name: &'a str,
 }
 
 impl Running<'_> {
     pub async fn succeeds_within(mut self, time_limit: Duration) -> Result<()> {
-        let (name, limit) = (self.name, humantime::format_duration(time_limit));
-        let ended = timeout(time_limit, self.child.wait()).await.ok();
-        let status = ended.with_context(|| format!("{name} timed out after {limit}"))??;
-        ensure!(status.success(), "{name} ended with {status}");
+        let (name, mut verdict) = (self.name, String::new());
+        let Ok(heard) = timeout(time_limit, self.line.read_to_string(&mut verdict)).await else {
+            let _ = self.line.shutdown().await;
+            let _ = timeout(END_LIMIT, self.keeper.wait()).await;
+            bail!("{name} timed out after {}", humantime::format_duration(time_limit));
+        };
+        let _ = timeout(LAST_OUTPUT, self.keeper.wait()).await;
+        ensure!(heard? > 0, "{name} was cut short");
+        ensure!(verdict == keeper::SUCCESS, "{verdict}");
         Ok(())
     }
 }
 
-impl Drop for Running<'_> {
-    fn drop(&mut self) {
-        // There is no id once the child has been waited for, so a reused id is never signalled.
-        if let Some(leader) = self.child.id().and_then(|id| Pid::from_raw(id as i32)) {
-            let _ = kill_process_group(leader, Signal::KILL);
-        }
-    }
+/// Output as one line, which cannot steer a terminal.
+pub fn one_line(output: &[u8]) -> String {
+    String::from_utf8_lossy(output).replace(char::is_control, " ").split_whitespace().collect::<Vec<_>>().join(" ")
 }

@@ -14,10 +14,9 @@ use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, ClassStatus};
 use serde::Serialize;
 
-use crate::daemon::Report;
+use crate::daemon::{HookRecord, HookState, Report};
 use crate::device::{self, Place};
-use crate::services::checks;
-use crate::services::hooks::{self, HookRecord, HookState};
+use crate::services::{checks, hooks};
 
 /// What Nagios and its kin call critical. Other errors exit with 1.
 const TOO_OLD: u8 = 2;
@@ -64,7 +63,21 @@ impl Overview {
                 (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
             }
         }
-        Self { report, hooks: hooks::read_all(data) }
+        Self { hooks: report.hooks.take().unwrap_or_else(|| hooks::read_all(data)), report }
+    }
+
+    /// Why the hook of `name` is not known to have succeeded for the active version, or for its retirement.
+    pub fn hook_doubt(&self, name: &ClassName) -> Option<&'static str> {
+        let (hook, class) = (self.hooks.get(name)?, self.report.status.classes.get(name));
+        // The version, and whether it has no file.
+        let due = class.and_then(|class| Some((class.version.or(class.removed_version)?, class.version.is_none())));
+        match (hook.state, due) {
+            (HookState::Failed, _) => Some("its hook has failed"),
+            (_, None) => Some("it has a hook, but no bundle to run that for"),
+            _ if hook.error.is_some() => Some("its hook is not known to work"),
+            (HookState::Succeeded, Some(due)) if due == (hook.version, hook.file.is_empty()) => None,
+            _ => Some("its hook has not run for the active version"),
+        }
     }
 
     /// The classes that programs on this device rely on, unlike those that it only carries.
@@ -85,26 +98,20 @@ impl Overview {
         if self.taken_classes().next().is_none() {
             return vec!["no bundle is active".into()];
         }
-        let hook_fault = |name: &ClassName, due| match self.hooks.get(name)? {
-            hook if hook.state == HookState::Failed => Some(format!("{name}: its hook has failed")),
-            hook if hook.is_failing() => Some(format!("{name}: its hook is not known to work")),
-            hook => (hook.version < due).then(|| format!("{name}: its hook has not run for the active version")),
-        };
         let fault = |(name, class): (&ClassName, &ClassStatus)| {
             Some(match (class.version, class.confirmed_age_s) {
                 _ if class.state == ClassState::Rejected => {
                     format!("{name}: the newest version is rejected: {}", class.note.as_deref().unwrap_or_default())
                 }
-                _ if class.state == ClassState::Retired => return hook_fault(name, class.newest_version?),
                 (None, _) => format!("{name}: no bundle is active"),
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
                     format!("{name}: last known to be the newest {} ago", text::span(age_s))
                 }
-                (Some(active), _) => return hook_fault(name, active),
+                _ => return None,
             })
         };
-        let classes = self.report.status.classes.iter();
-        classes.filter(|(_, class)| class.state != ClassState::Relaying).filter_map(fault).collect()
+        let hook_fault = |name| Some(format!("{name}: {}", self.hook_doubt(name)?));
+        self.taken_classes().filter_map(fault).chain(self.hooks.keys().filter_map(hook_fault)).collect()
     }
 }

@@ -6,9 +6,8 @@ use bytesize::ByteSize;
 use driftcast_core::node::{ClassState, ClassStatus, ClockTrust};
 
 use super::Overview;
-use crate::daemon::DaemonState;
+use crate::daemon::{DaemonState, HookState};
 use crate::link::TransportReport;
-use crate::services::hooks::HookState;
 
 impl Display for Overview {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -66,10 +65,10 @@ impl Overview {
                 failures => format!("{name}: the hook has failed {failures} time(s): {error}"),
             };
             problems.extend(hook.error.iter().map(failed));
-            let active = status.classes.get(name).and_then(|class| class.version);
-            let is_due = |active: &_| hook.state == HookState::Started || hook.version < *active;
-            problems
-                .extend(active.filter(is_due).map(|active| format!("{name}: the hook has yet to finish for {active}")));
+            let due = status.classes.get(name).and_then(|class| class.version.or(class.removed_version));
+            let is_unfinished = |due: &_| hook.state != HookState::Failed || hook.version != *due;
+            let due = due.filter(is_unfinished).filter(|_| self.hook_doubt(name).is_some());
+            problems.extend(due.map(|due| format!("{name}: the hook has yet to finish for {due}")));
         }
         for link in &self.report.transports {
             problems.extend(link.problem.iter().map(|problem| format!("{}: {problem}", link.name)));

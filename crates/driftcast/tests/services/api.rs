@@ -199,6 +199,8 @@ fn status_and_metrics_report_the_active_bundle() {
     let rig = Rig::new();
     let _daemon = rig.start(&[]);
     let version = rig.deliver("policy", b"one");
+    // The API may trail `active/` by one sync.
+    assert_eq!(unzipped(&served(&rig, "policy")), b"one");
     let class = &rig.status()["classes"]["policy"];
     assert_eq!(class["version"], version);
     assert_eq!(class["sha256"], etag(b"one").trim_matches('"'));
@@ -263,4 +265,26 @@ fn an_api_port_in_use_is_refused_before_the_disk_is_touched() {
     let (_listener, device) = (TcpListener::bind(taken).unwrap(), fleet.unenrolled("device"));
     fails(device.run_command(&[""; 0]).arg("--api").arg(taken.to_string()), &format!("cannot listen on {taken}"));
     assert!(!device.data.exists());
+}
+
+fn ask(rig: &Rig, request: &str) -> TcpStream {
+    let mut client = TcpStream::connect(rig.api).unwrap();
+    client.set_read_timeout(Some(DEADLINE)).unwrap();
+    let _ = client.write_all(request.as_bytes());
+    client
+}
+
+#[test]
+fn a_long_poll_that_has_closed_its_sending_half_is_answered_and_those_that_have_gone_give_way() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&[]);
+    let poll = "GET /bundles/policy HTTP/1.1\r\nHost: truck\r\nPrefer: wait=3600\r\nConnection: close\r\n\r\n";
+    let waiting = ask(&rig, poll);
+    waiting.shutdown(std::net::Shutdown::Write).unwrap();
+    rig.deliver("policy", b"one");
+    assert!(read_all(waiting).starts_with(b"HTTP/1.1 200"));
+
+    let abandoned: Vec<_> = (0..128).map(|_| ask(&rig, &(poll.replace("policy", "later") + "\n"))).collect();
+    drop(abandoned);
+    wait_until("the API answers again", || client().get(format!("http://{}/health", rig.api)).call().is_ok());
 }

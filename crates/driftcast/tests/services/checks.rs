@@ -138,3 +138,58 @@ fn opa_keeps_a_bundle_that_does_not_compile_from_becoming_active() {
     assert!(rejection(&rig.device, version).contains("undefined function cuont"));
     assert_eq!(rig.device.active("policy"), Some(good));
 }
+
+#[test]
+fn device_check_fails_on_scripts_places_and_links_that_cannot_work() {
+    use std::os::unix::fs::PermissionsExt;
+    let (fleet, other) = (Fleet::new(), Fleet::new());
+    let device = fleet.device("truck");
+    let check = |flags: &[&str]| {
+        let mut command = device.command("check");
+        command.arg("--trust").arg(&device.trust).args(flags).current_dir(fleet.path(""));
+        command
+    };
+    for (text, cause) in [
+        ("#!/bin/sh\r\ntrue\r\n", "Windows line ends"),
+        ("#!/no/such/shell\n", "/no/such/shell is missing"),
+        ("#!/usr/bin/env no-such-python\n", "no-such-python is missing"),
+        ("\u{feff}#!/bin/sh\n", "does not start with a #! line"),
+        ("#!./script\n", "too many"),
+    ] {
+        fs::write(fleet.path("script"), text).unwrap();
+        fs::set_permissions(fleet.path("script"), fs::Permissions::from_mode(0o755)).unwrap();
+        fails(&mut check(&["--check=policy=./script"]), cause);
+    }
+    other.device("truck");
+    let foreign_floor = format!("--floor={}", other.path("truck.floor").display());
+    for (flags, cause) in [
+        (&["--floor=truck/floor"][..], "overlap"),
+        (&["--floor=script"], "is not one"),
+        (&["--floor=script/floor"], "is not one"),
+        (&[&foreign_floor], "belongs to fleet"),
+        (&["--link=udp://0.0.0.0:7400", "--link=udp://127.0.0.1:7400"], "another link has its port"),
+        (&["--link=udp://127.0.0.1:0?peer=[::1]:7400"], "different IP versions"),
+        (&["--link=serial://script"], "not a serial port"),
+        (&["--link=unix://script"], "another file has its name"),
+    ] {
+        fails(&mut check(flags), cause);
+    }
+    fs::write(fleet.path("script"), "#!/usr/bin/env sh\n").unwrap();
+    succeeds(&mut check(&["--check=policy=./script", "--link=udp://[::]:7400?peer=127.0.0.1:7401"]));
+}
+
+#[test]
+fn a_check_ends_with_the_import_that_began_it() {
+    let fleet = Fleet::new();
+    let device = fleet.unenrolled("truck");
+    let hang = "--check=policy=sh -c 'echo $$ >pid; exec sleep 300'";
+    succeeds(device.command("init").arg("--trust").arg(&device.trust).args([hang, "--check-timeout=1h"]));
+    fleet.publish("policy", b"one");
+    succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+    let mut import = device.command("import");
+    let import = crate::support::Process::spawn(import.arg("parcel").current_dir(fleet.path("")), fleet.path("log"));
+    let pid = || fs::read_to_string(fleet.path("pid")).unwrap_or_default();
+    wait_until("the check has begun", || pid().ends_with('\n'));
+    import.kill();
+    wait_until("the check is gone", || !fs::exists(format!("/proc/{}", pid().trim())).unwrap());
+}

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::rig::Rig;
@@ -58,8 +59,9 @@ fn a_hook_sees_each_new_bundle_and_does_not_run_again_after_a_restart() {
 #[test]
 fn a_hook_cut_short_by_a_crash_runs_again() {
     let rig = Rig::new();
-    let hook = script(&rig, "echo run >>runs; [ -e crashed ] || { touch crashed; kill -9 $PPID; }");
+    let hook = script(&rig, "echo run >>runs; [ -e crashed ] || { touch crashed; kill -9 $(cat daemon); }");
     let mut daemon = rig.start(&[hook]);
+    fs::write(rig.fleet.path("daemon"), daemon.id().to_string()).unwrap();
     let version = rig.fleet.publish("crl", b"one");
     wait_until("the hook has crashed the daemon", || !daemon.is_alive());
     hook_when(&rig, version, "started");
@@ -175,13 +177,15 @@ fn a_run_that_outlives_its_daemon_is_ended_before_the_next_but_a_service_that_a_
         r#"exec 3<&0
         case $(cat "$DRIFTCAST_FILE") in
             first) timeout 120 sleep 120 <&3 & echo $! >service ;;
-            slow) [ -e orphan ] || { echo $$ >orphan; sleep 120; } ;;
+            slow) [ -e orphan ] || { exec 3<&- </dev/null; echo $PPID >keeper; echo $$ >orphan; sleep 120; } ;;
         esac"#,
     );
     let daemon = rig.start(&[hook, "--hook-timeout=1h"]);
     hook_when(&rig, rig.deliver("crl", b"first"), "succeeded");
     rig.deliver("crl", b"slow");
     wait_until("the slow run has begun", || read(&rig, "orphan").ends_with('\n'));
+    daemon.signal(Signal::STOP);
+    succeeds(std::process::Command::new("kill").arg("-9").arg(read(&rig, "keeper").trim()));
     daemon.kill();
     assert!(is_running(&read(&rig, "orphan")));
 
@@ -248,4 +252,89 @@ fn a_retirement_runs_the_hook_and_its_failure_is_seen() {
     hook_when(&rig, version, "succeeded");
     succeeds(rig.device.command("status").arg("--max-age=1h"));
     assert_eq!((read(&rig, "last"), rig.get("/bundles/crl", &[]).status().as_u16()), ("1:0\n".into(), 404));
+}
+
+#[test]
+fn no_process_of_a_run_that_failed_timed_out_or_lost_its_daemon_sees_the_next() {
+    for (ending, limit) in [("exit 1", "1h"), ("sleep 300", "2"), ("sleep 300", "1h")] {
+        let rig = Rig::new();
+        // It has another session, environment, input and parent.
+        let hook = script(
+            &rig,
+            &format!(
+                r#"[ -s pid ] && {{ [ -e /proc/$(cat pid) ] && touch overlap; exit 0; }}
+                (env -i setsid bash -c 'for fd in {{0..20}}; do eval "exec $fd>&-"; done; echo $$ >pid; sleep 300' &)
+                until [ -s pid ]; do sleep 0.02; done; {ending}"#
+            ),
+        );
+        let flags = [hook, "--hook-timeout", limit];
+        let mut _daemon = rig.start(&flags);
+        let version = rig.deliver("crl", b"one");
+        wait_until("the process has escaped", || read(&rig, "pid").ends_with('\n'));
+        if (ending, limit) == ("sleep 300", "1h") {
+            _daemon.kill();
+            _daemon = rig.start(&flags);
+        }
+        hook_when(&rig, version, "succeeded");
+        assert!(!rig.fleet.path("overlap").exists(), "{ending} {limit}");
+    }
+}
+
+#[test]
+fn a_hook_is_sound_only_on_the_evidence_of_a_success_for_the_active_version() {
+    let rig = Rig::new();
+    let max_age = || {
+        let mut status = rig.device.command("status");
+        status.arg("--max-age=1d");
+        status
+    };
+    let hook = script(&rig, "echo said so; [ -e slow ] && sleep 300; true");
+    let daemon = rig.start(&[hook, "--hook=crls=true"]);
+    hook_when(&rig, rig.deliver("crl", b"one"), "succeeded");
+    wait_until("its output is in the log", || daemon.log().contains("the hook of crl says: said so"));
+    assert_eq!(rig.metric("driftcast_hook_failing{class=\"crls\"}"), Some(1.0));
+    daemon.stop();
+    fails(&mut max_age(), "crls: it has a hook, but no bundle");
+
+    rig.start(&[hook]).stop();
+    succeeds(&mut max_age());
+    fs::remove_dir_all(rig.device.data.join("hooks")).unwrap();
+    fails(&mut max_age(), "crl: its hook is not known to work");
+
+    let daemon = rig.start(&[hook, "--hook-timeout=1h"]);
+    hook_when(&rig, rig.deliver("crl", b"two"), "succeeded");
+    touch(&rig, "slow");
+    hook_when(&rig, rig.deliver("crl", b"three"), "started");
+    assert_eq!(rig.metric("driftcast_hook_failing{class=\"crl\"}"), Some(1.0));
+    daemon.stop();
+    fails(&mut max_age(), "crl: its hook has not run for the active version");
+}
+
+#[test]
+fn a_failure_that_cannot_be_recorded_is_told_from_memory() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&[script(&rig, "! [ -e fail ]")]);
+    hook_when(&rig, rig.deliver("crl", b"one"), "succeeded");
+    fs::create_dir(rig.device.data.join("hooks/.crl")).unwrap();
+    touch(&rig, "fail");
+    hook_when(&rig, rig.deliver("crl", b"two"), "failed");
+    fails(rig.device.command("status").arg("--max-age=1d"), "crl: its hook has failed");
+}
+
+#[test]
+fn a_config_files_commands_and_sockets_start_at_its_directory() {
+    let (fleet, config) = (Fleet::new(), "etc/device.toml");
+    let device = fleet.device("device");
+    fs::create_dir(fleet.path("etc")).unwrap();
+    fs::write(fleet.path("etc/hook.sh"), "touch ran").unwrap();
+    std::os::unix::fs::symlink("/bin/sh", fleet.path("etc/shell")).unwrap();
+    let text = "hook = ['crl=./shell hook.sh']\ncheck = ['crl=./shell -c true']\nlink = ['unix://modem.sock']";
+    fs::write(fleet.path(config), text).unwrap();
+    succeeds(device.command("check").arg("--trust").arg(&device.trust).arg("--config").arg(fleet.path(config)));
+    device.start_as(device.run_command(&[""; 0]).args(["--config", config]).current_dir(fleet.path(""))).stop();
+    fleet.publish("crl", b"one");
+    succeeds(fleet.issuer("export").arg(fleet.path("stick")));
+    succeeds(device.command("import").arg(fleet.path("stick")));
+    let _daemon = device.start_as(device.run_command(&[""; 0]).arg("--config").arg(fleet.path(config)));
+    wait_until("the hook has run", || fleet.path("etc/ran").exists() && fleet.path("etc/modem.sock").exists());
 }

@@ -104,3 +104,22 @@ fn what_root_does_to_a_stopped_device_leaves_its_files_to_the_daemons_user() {
     }
     assert_eq!(fleet.path("copy").metadata().unwrap().uid(), 0);
 }
+
+#[test]
+#[ignore = "needs root"]
+fn a_link_in_place_of_active_does_not_have_root_run_the_owners_checks() {
+    const USER: u32 = 4242;
+    let fleet = Fleet::new();
+    let (device, parcel) = (fleet.unenrolled("truck"), fleet.path("parcel"));
+    fleet.publish("crl", b"one");
+    succeeds(fleet.issuer("export").arg(&parcel));
+    fs::set_permissions(fleet.path(""), Permissions::from_mode(0o755)).unwrap();
+    for dir in [&device.data, &fleet.path("roots-own")] {
+        fs::create_dir(dir).and_then(|()| fs::set_permissions(dir, Permissions::from_mode(0o755))).unwrap();
+    }
+    chown(&device.data, Some(USER), Some(USER)).unwrap();
+    succeeds(device.command("init").arg("--trust").arg(&device.trust).arg("--check=crl=sh -c 'id -u; exit 1'"));
+    fs::remove_dir(device.data.join("active")).unwrap();
+    std::os::unix::fs::symlink(fleet.path("roots-own"), device.data.join("active")).unwrap();
+    crate::support::fails(device.command("import").arg(&parcel), "exit status: 1: 4242");
+}

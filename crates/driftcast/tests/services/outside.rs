@@ -1,6 +1,7 @@
 //! Unmodified outside programs, using what has crossed a relay.
 
 use std::fs::{self, File};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -15,6 +16,27 @@ fn command(rig: &Rig, line: &str) -> Command {
     let mut command = Command::new(words.next().unwrap());
     command.args(words).current_dir(rig.fleet.path(""));
     command
+}
+
+struct Opa {
+    at: SocketAddr,
+    _process: Process,
+}
+
+impl Opa {
+    fn start(rig: &Rig, at: SocketAddr, config: &Value) -> Self {
+        fs::write(rig.fleet.path("opa.json"), config.to_string()).unwrap();
+        let run = format!("opa run --server --addr {at} --config-file opa.json --skip-version-check");
+        Self { at, _process: Process::spawn(&mut command(rig, &run), rig.fleet.path("opa.log")) }
+    }
+
+    fn comes_to_hold(&self, expected: &Value) {
+        wait_until(&format!("OPA's data is {expected}"), || {
+            let reply = client().get(format!("http://{}/v1/data", self.at)).call();
+            let text = reply.and_then(|reply| reply.into_body().read_to_string());
+            text.is_ok_and(|text| serde_json::from_str::<Value>(&text).unwrap()["result"] == *expected)
+        });
+    }
 }
 
 #[test]
@@ -75,22 +97,36 @@ fn opa_unloads_a_retired_class_keeps_the_others_and_loads_it_again_when_it_is_re
         "services": {"local": {"url": format!("http://{}", rig.api)}},
         "bundles": {"door": publish("door"), "gate": publish("gate")},
     });
-    fs::write(rig.fleet.path("opa.json"), config.to_string()).unwrap();
-    let run = format!("opa run --server --addr {opa_at} --config-file opa.json --skip-version-check");
-    let _opa = Process::spawn(&mut command(&rig, &run), rig.fleet.path("opa.log"));
-    let enforces = |expected: Value| {
-        wait_until(&format!("OPA's data is {expected}"), || {
-            let text =
-                client().get(format!("http://{opa_at}/v1/data")).call().and_then(|r| r.into_body().read_to_string());
-            text.is_ok_and(|text| serde_json::from_str::<Value>(&text).unwrap()["result"] == expected)
-        });
-    };
+    let opa = Opa::start(&rig, opa_at, &config);
     let both = json!({"door": {"open": true}, "gate": {"open": true}});
-    enforces(both.clone());
+    opa.comes_to_hold(&both);
     succeeds(rig.fleet.issuer("retire").arg("door"));
-    enforces(json!({"gate": {"open": true}}));
+    opa.comes_to_hold(&json!({"gate": {"open": true}}));
     publish("door");
-    enforces(both);
+    opa.comes_to_hold(&both);
+}
+
+#[test]
+#[ignore = "needs opa"]
+fn opa_drops_the_data_of_a_bundle_without_roots_that_was_retired_while_the_daemon_was_stopped() {
+    let (rig, opa_at) = (Rig::new(), address());
+    let daemon = rig.start(&[]);
+    fs::create_dir(rig.fleet.path("source")).unwrap();
+    fs::write(rig.fleet.path("source/data.json"), r#"{"permits": ["b17"]}"#).unwrap();
+    succeeds(&mut command(&rig, "opa build --bundle source --output built.tar.gz"));
+    rig.deliver("policy", &fs::read(rig.fleet.path("built.tar.gz")).unwrap());
+    let polling = json!({"long_polling_timeout_seconds": 60, "min_delay_seconds": 1, "max_delay_seconds": 2});
+    let config = json!({
+        "services": {"local": {"url": format!("http://{}", rig.api)}},
+        "bundles": {"policy": {"service": "local", "resource": "bundles/policy", "polling": polling}},
+    });
+    let opa = Opa::start(&rig, opa_at, &config);
+    opa.comes_to_hold(&json!({"permits": ["b17"]}));
+    wait_until("the claim is saved", || rig.device.data.join("opa/policy").exists());
+    daemon.stop();
+    succeeds(rig.fleet.issuer("retire").arg("policy"));
+    let _daemon = rig.start(&[]);
+    opa.comes_to_hold(&json!({}));
 }
 
 #[test]

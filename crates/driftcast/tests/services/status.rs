@@ -72,3 +72,14 @@ fn every_command_has_a_man_page_and_completions() {
         assert!(succeeds(driftcast().args(["completions", shell])).contains("max-age"), "{shell}");
     }
 }
+
+#[test]
+fn a_daemon_that_can_make_no_socket_file_is_still_seen_to_run() {
+    let rig = Rig::new();
+    std::fs::create_dir(rig.device.data.join("owner.sock")).unwrap();
+    let daemon = rig.start(&[]);
+    assert!(!rig.device.data.join("control.sock").exists());
+    assert_eq!(rig.device.status()["transports"][0]["up"], true);
+    daemon.stop();
+    assert_eq!(rig.device.status()["daemon"], "stopped");
+}

@@ -2,16 +2,14 @@
 
 use std::fs::{self, File};
 use std::path::Path;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use rustix::fs::{CWD, Mode, mkfifoat};
 use rustix::process::Signal;
 
-use crate::rig::{Rig, client};
+use crate::rig::Rig;
 use crate::support::{Process, noise, wait_until};
 use crate::systemd::Manager;
-
-const SILENCE: Duration = Duration::from_secs(2);
 
 fn hang(path: &Path) {
     let pipe = path.with_file_name(".pipe");
@@ -69,7 +67,7 @@ fn a_write_that_hangs_outside_any_job_does_the_same() {
     hang(&rig.device.data.join("hooks/.crl"));
     let daemon = rig.start(&["--hook=crl=true"]);
     rig.deliver("crl", b"one");
-    let health = || client().get(format!("http://{}/health", rig.api)).config().timeout_global(Some(SILENCE));
-    wait_until("the thread of the hooks and the API is held up", || health().build().call().is_err());
+    wait_until("the hooks' thread is held up", || !rig.status()["hooks"]["crl"]["file"].as_str().unwrap().is_empty());
+    assert_eq!(rig.text("/health"), "ok\n");
     gives_up_after_80_s(daemon);
 }

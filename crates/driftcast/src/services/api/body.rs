@@ -1,38 +1,67 @@
 //! A reply's body, read a piece at a time so that a 100 MB bundle costs no more memory than a small one.
 
-use std::io::{self, Cursor, Read};
+use std::io::Read;
 use std::pin::Pin;
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
+use anyhow::Result;
 use hyper::body::{Bytes, Frame, SizeHint};
+use tokio::sync::OwnedSemaphorePermit;
 
-const PIECE_BYTES: u64 = 32_768;
+use super::workers::Workers;
 
+pub const PIECE_BYTES: u64 = 32_768;
+
+/// The next piece, and what follows it if anything does.
+type Next = Pin<Box<dyn Future<Output = Result<(Bytes, Option<Source>)>> + Send>>;
+
+#[derive(Default)]
 pub struct Body {
-    source: Box<dyn Read + Send>,
+    next: Option<Next>,
     len: Option<u64>,
 }
 
+pub struct Source {
+    pub reader: Box<dyn Read + Send>,
+    pub workers: Workers,
+    /// The share of the memory that the reader takes.
+    pub _place: OwnedSemaphorePermit,
+}
+
+impl Source {
+    fn next(mut self) -> Next {
+        let workers = self.workers.clone();
+        let read = move || {
+            let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
+            let len = self.reader.by_ref().take(PIECE_BYTES).read_to_end(&mut piece)?;
+            Ok((piece.into(), (len > 0).then_some(self)))
+        };
+        Box::pin(async move { workers.run(read).await })
+    }
+}
+
 impl Body {
-    pub fn new(source: impl Read + Send + 'static, len: Option<u64>) -> Self {
-        Self { source: Box::new(source), len }
+    pub fn new(source: Source, len: Option<u64>) -> Self {
+        Self { next: Some(source.next()), len }
     }
 
-    pub fn whole(bytes: impl AsRef<[u8]> + Send + 'static) -> Self {
-        let len = bytes.as_ref().len() as u64;
-        Self::new(Cursor::new(bytes), Some(len))
+    pub fn whole(bytes: impl Into<Bytes>) -> Self {
+        let bytes = bytes.into();
+        Self { len: Some(bytes.len() as u64), next: Some(Box::pin(async { Ok((bytes, None)) })) }
     }
 }
 
 impl hyper::body::Body for Body {
     type Data = Bytes;
-    type Error = io::Error;
+    type Error = anyhow::Error;
 
-    // Reading blocks, but briefly: a bundle has just been hashed, so it is in the page cache.
-    fn poll_frame(mut self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<Option<io::Result<Frame<Bytes>>>> {
-        let mut piece = Vec::new();
-        let read = self.source.by_ref().take(PIECE_BYTES).read_to_end(&mut piece);
-        Poll::Ready(read.map(|len| (len > 0).then(|| Frame::data(piece.into()))).transpose())
+    fn poll_frame(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Option<Result<Frame<Bytes>>>> {
+        let Some(next) = &mut self.next else { return Poll::Ready(None) };
+        let read = ready!(next.as_mut().poll(cx));
+        self.next = None;
+        let (piece, rest) = read?;
+        self.next = rest.map(Source::next);
+        Poll::Ready((!piece.is_empty()).then(|| Ok(Frame::data(piece))))
     }
 
     fn size_hint(&self) -> SizeHint {

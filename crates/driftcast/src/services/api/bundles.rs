@@ -1,19 +1,24 @@
 //! `/bundles/CLASS`: Open Policy Agent's bundle protocol, with ETags and long polling.
 
 use std::fs::File;
-use std::io::{self, BufRead};
+use std::io::{BufRead, Read};
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use driftcast_core::ClassName;
-use flate2::{Compression, bufread::GzEncoder, write};
+use flate2::{Compression, bufread::GzEncoder};
 use headers::{ETag, HeaderMapExt, IfNoneMatch};
 use hyper::{HeaderMap, StatusCode};
-use tokio::time::{Instant, timeout_at};
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout, timeout_at};
 
+use super::body::{PIECE_BYTES, Source};
 use super::checked::Checked;
-use super::{Body, Reply, text};
+use super::retirement::{Claims, empty_bundle};
+use super::workers::Workers;
+use super::{Body, Client, Reply, text};
 use crate::files::GZIP_START;
 use crate::services::{Active, Device};
 
@@ -22,54 +27,118 @@ const BUNDLE_TYPE: &str = "application/vnd.openpolicyagent.bundles";
 const MAX_WAIT_S: u64 = 3_600;
 /// How long a file may differ from what the node says is active, between its rename and its report.
 const SETTLE: Duration = Duration::from_secs(2);
+pub const WORKERS: usize = 2;
+/// Long enough to hash the largest bundle on slow flash.
+const DISK_LIMIT: Duration = Duration::from_secs(60);
+/// A download holds a compressor, pieces and a socket's buffer: an eighth of this.
+const MEMORY_PER_DOWNLOAD_BYTES: u64 = 4_000_000;
+/// Longer than a stalled client keeps its place.
+const PLACE_LIMIT: Duration = Duration::from_secs(15);
+/// The ETags of a retirement's two empty bundles.
+const CLEARED: &str = "cleared";
+const RETIRED: &str = "retired";
 
-pub async fn reply(class: &str, headers: &HeaderMap, device: &Device) -> Result<Reply> {
-    let class: ClassName = match class.parse() {
-        Ok(class) => class,
-        Err(error) => return Ok(text(StatusCode::NOT_FOUND, &format!("{error}"))),
-    };
-    let held = headers.typed_get::<IfNoneMatch>();
-    // OPA keeps its last bundle after a 404, so it is given an empty one. Other clients would take that for content.
-    let is_opa = preferences(headers).any(|preference| preference.starts_with("modes="));
-    let is_served = |active: &Active| active.sha256.is_some() || is_opa;
-    let is_news =
-        |active: &Active| is_served(active) && held.as_ref().is_none_or(|held| held.precondition_passes(&etag(active)));
-    let deadline = Instant::now() + preferred_wait(headers);
-    let mut changes = device.active.clone();
-    loop {
-        // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
-        let news = changes.wait_for(|all| all.get(&class).is_some_and(is_news));
-        drop(timeout_at(deadline, news).await);
-        let Some(active) = changes.borrow().get(&class).cloned().filter(is_served) else {
-            return Ok(text(StatusCode::NOT_FOUND, &format!("no bundle of class {class} is active")));
+pub struct Bundles {
+    device: Device,
+    workers: Workers,
+    downloads: Arc<Semaphore>,
+    claims: Arc<Claims>,
+}
+
+impl Bundles {
+    pub fn new(device: Device, memory_bytes: u64) -> Self {
+        let places = (memory_bytes / MEMORY_PER_DOWNLOAD_BYTES).clamp(1, super::MAX_CONNECTIONS as u64);
+        let (workers, downloads) = (Workers::new(WORKERS, DISK_LIMIT), Arc::new(Semaphore::new(places as usize)));
+        Self { claims: Claims::new(&device.data), device, workers, downloads }
+    }
+
+    pub async fn reply(&self, class: &str, headers: &HeaderMap, client: &Client) -> Result<Reply> {
+        let class: ClassName = match class.parse() {
+            Ok(class) => class,
+            Err(error) => return Ok(text(StatusCode::NOT_FOUND, &format!("{error}"))),
         };
-        if !is_news(&active) {
-            return Ok(tagged(StatusCode::NOT_MODIFIED, &active, Body::new(io::empty(), None)));
+        let held = headers.typed_get::<IfNoneMatch>();
+        let holds = |tag: &str| held.as_ref().is_some_and(|held| !held.precondition_passes(&etag(tag)));
+        // Only OPA is given a retirement's empty bundle. Other clients would take that for content.
+        let is_opa = preferences(headers).any(|preference| preference.starts_with("modes="));
+        let is_served = |active: &Active| active.sha256.is_some() || is_opa;
+        let is_news = |active: &Active| is_served(active) && !holds(tag(active));
+        let deadline = Instant::now() + preferred_wait(headers);
+        let mut changes = self.device.active.clone();
+        let current = changes.borrow().get(&class).cloned();
+        if let Some(held) = current.filter(|active| is_opa && !is_news(active)) {
+            let _ = self.note_claim(&class, &held).await;
         }
-        let Active { path, sha256: Some(sha256), .. } = active.clone() else {
-            return Ok(tagged(StatusCode::OK, &active, Body::whole(empty_bundle()?)));
-        };
-        let error = match tokio::task::spawn_blocking(move || open_checked(&path, &sha256)).await? {
-            Ok(body) => return Ok(tagged(StatusCode::OK, &active, body)),
-            Err(error) => error,
-        };
-        let replaced = changes.wait_for(|all| all.get(&class) != Some(&active));
-        if !matches!(tokio::time::timeout(SETTLE, replaced).await, Ok(Ok(_))) {
-            return Err(error.context(format!("the active bundle of class {class} is damaged, or is being replaced")));
+        loop {
+            // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
+            let news = async { drop(changes.wait_for(|all| all.get(&class).is_some_and(is_news)).await) };
+            tokio::select! {
+                _ = timeout_at(deadline, news) => {}
+                () = client.must_give_way() => {}
+            }
+            let Some(active) = changes.borrow().get(&class).cloned().filter(is_served) else {
+                return Ok(text(StatusCode::NOT_FOUND, &format!("no bundle of class {class} is active")));
+            };
+            if !is_news(&active) {
+                return Ok(tagged(StatusCode::NOT_MODIFIED, tag(&active), Body::default()));
+            }
+            if active.sha256.is_none() {
+                let (claims, class) = (self.claims.clone(), class.clone());
+                let clears = !holds(CLEARED) && self.workers.run(move || Ok(claims.is_everything(&class))).await?;
+                let tag = if clears { CLEARED } else { RETIRED };
+                return Ok(tagged(StatusCode::OK, tag, Body::whole(empty_bundle(clears)?)));
+            }
+            let noted = if is_opa { self.note_claim(&class, &active).await } else { Ok(()) };
+            let error = match noted.and(self.open(&active).await) {
+                Ok(body) => return Ok(tagged(StatusCode::OK, tag(&active), body)),
+                Err(error) => error,
+            };
+            let replaced = changes.wait_for(|all| all.get(&class) != Some(&active));
+            if !matches!(timeout(SETTLE, replaced).await, Ok(Ok(_))) {
+                return Err(error.context(format!("the active bundle of class {class} cannot be sent")));
+            }
         }
+    }
+
+    async fn note_claim(&self, class: &ClassName, active: &Active) -> Result<()> {
+        let Some(sha256) = active.sha256.clone().filter(|sha256| !self.claims.has_seen(class, sha256)) else {
+            return Ok(());
+        };
+        let (claims, class, path) = (self.claims.clone(), class.clone(), active.path.clone());
+        self.workers.run(move || claims.note(class, sha256, &path)).await
+    }
+
+    async fn open(&self, active: &Active) -> Result<Body> {
+        let (path, sha256) = (active.path.clone(), tag(active).to_owned());
+        let open = move || open_checked(&path, &sha256);
+        // A bundle of one piece takes no place, and so waits for no other client.
+        if active.bytes <= PIECE_BYTES {
+            let read = move || {
+                let mut bytes = Vec::new();
+                open()?.0.read_to_end(&mut bytes)?;
+                Ok(Body::whole(bytes))
+            };
+            return self.workers.run(read).await;
+        }
+        let place = timeout(PLACE_LIMIT, self.downloads.clone().acquire_owned()).await.ok();
+        let _place = place.context("other downloads take all the memory that there is for them")??;
+        let (reader, len) = self.workers.run(open).await?;
+        Ok(Body::new(Source { reader, workers: self.workers.clone(), _place }, len))
     }
 }
 
 /// The bundle's hash rather than its version, so that a key rotation makes no client reload.
-fn etag(active: &Active) -> ETag {
-    format!("\"{}\"", active.sha256.as_deref().unwrap_or("retired"))
-        .parse()
-        .expect("letters and digits in quotes are an ETag")
+fn tag(active: &Active) -> &str {
+    active.sha256.as_deref().unwrap_or(RETIRED)
 }
 
-fn tagged(status: StatusCode, active: &Active, body: Body) -> Reply {
+fn etag(tag: &str) -> ETag {
+    format!("\"{tag}\"").parse().expect("letters and digits in quotes are an ETag")
+}
+
+fn tagged(status: StatusCode, tag: &str, body: Body) -> Reply {
     let mut reply = super::reply(status, BUNDLE_TYPE, body);
-    reply.headers_mut().typed_insert(etag(active));
+    reply.headers_mut().typed_insert(etag(tag));
     reply
 }
 
@@ -84,21 +153,12 @@ fn preferred_wait(headers: &HeaderMap) -> Duration {
     Duration::from_secs(wait_s.unwrap_or(0).min(MAX_WAIT_S))
 }
 
-/// Without a manifest, a bundle would claim all of OPA's data, and be refused beside any other.
-fn empty_bundle() -> io::Result<Vec<u8>> {
-    let (manifest, mut header) = (br#"{"revision": "retired", "roots": []}"#, tar::Header::new_ustar());
-    header.set_size(manifest.len() as u64);
-    let mut archive = tar::Builder::new(write::GzEncoder::new(Vec::new(), Compression::fast()));
-    archive.append_data(&mut header, ".manifest", &manifest[..])?;
-    archive.into_inner()?.finish()
-}
-
 /// An activation replaces the name and leaves the open file alone. Damage to that file breaks the reply off.
-fn open_checked(path: &Path, sha256: &str) -> Result<Body> {
+fn open_checked(path: &Path, sha256: &str) -> Result<(Box<dyn Read + Send>, Option<u64>)> {
     let mut file = Checked::new(File::open(path)?, sha256)?;
     let (is_gzip, len) = (file.fill_buf()?.starts_with(&GZIP_START), file.len);
     Ok(match is_gzip {
-        true => Body::new(file, Some(len)),
-        false => Body::new(GzEncoder::new(file, Compression::fast()), None),
+        true => (Box::new(file), Some(len)),
+        false => (Box::new(GzEncoder::new(file, Compression::fast())), None),
     })
 }

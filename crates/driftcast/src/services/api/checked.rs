@@ -27,7 +27,10 @@ impl<R: Read + Seek> Checked<R> {
         loop {
             let hash = read_piece(&mut file, &mut hasher, &mut piece)?;
             if piece.is_empty() {
-                require(hex::encode(hash) == sha256, "its hash is not the signed one")?;
+                require(
+                    hex::encode(hash) == sha256,
+                    "it is damaged, or is being replaced: its hash is not the signed one",
+                )?;
                 break;
             }
             hashes.push(hash);

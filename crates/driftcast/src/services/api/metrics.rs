@@ -45,7 +45,8 @@ const CLASS: &[Column<ClassStatus>] = &[
     ("bundle_age_seconds", "Time since the active version was issued", |class| class.age_s),
     ("bundle_confirmed_age_seconds", "Time since it was last known to be the newest", |class| class.confirmed_age_s),
     ("bundle_missing_bytes", "Bytes still to fetch for the newest release", |class| {
-        Some(class.progress.map_or(0, |progress| progress.total_bytes - progress.have_bytes) as f64)
+        let missing = class.progress.map(|progress| (progress.total_bytes - progress.have_bytes) as f64);
+        missing.or((class.state == ClassState::Current).then_some(0.0))
     }),
 ];
 
@@ -84,8 +85,8 @@ pub fn render(overview: &Overview) -> Result<String> {
             report.transports.iter().filter_map(|link| Some(([&*link.name], value(link)?))),
         )?;
     }
-    let hooks = overview.hooks.iter().map(|(class, hook)| ([class.as_str()], hook.is_failing().into()));
-    page.add("hook_failing", "1 if the hook's last run failed, or none has succeeded", ["class"], hooks)?;
+    let hooks = overview.hooks.keys().map(|class| ([class.as_str()], overview.hook_doubt(class).is_some().into()));
+    page.add("hook_failing", "1 unless the hook is known to have succeeded for the active version", ["class"], hooks)?;
     for (name, help, count) in report.counters.iter() {
         page.add(&format!("{name}_total"), help, [], [([], count as f64)])?;
     }

@@ -6,19 +6,25 @@
 mod record;
 mod turn;
 
+use std::io;
 use std::path::Path;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
 use driftcast_core::ClassName;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, BufReader};
+use tokio::net::unix::pipe;
 use tokio::time::timeout;
 
-pub use self::record::{HookRecord, HookState, check_formats, read_all};
-use self::turn::Turn;
+pub use self::record::{check_formats, read_all};
 use super::program::{self, Program};
 use super::{Active, Device};
+use crate::daemon::{Handle, HookRecord, HookState};
 
+/// A longer line of a hook's output is logged in parts.
+const MAX_LINE_BYTES: u64 = 1_000;
 const FIRST_RETRY: Duration = Duration::from_secs(1);
 const SLOWEST_RETRY: Duration = Duration::from_secs(300);
 
@@ -34,9 +40,16 @@ pub struct HookArgs {
 }
 
 impl HookArgs {
-    /// `taken` is the classes that the device activates; empty for all.
-    pub fn check(&self, taken: &[ClassName]) -> Result<()> {
-        program::check_classes("hook", &self.hook, taken)
+    /// `taken` is the classes that the device activates; empty for all. The hook of one that it has stopped taking
+    /// is told so.
+    pub fn check(&self, taken: &[ClassName], data: &Path) -> Result<()> {
+        let may_run = |class: &_| taken.is_empty() || taken.contains(class) || read_all(data).contains_key(class);
+        program::check_classes("hook", &self.hook, may_run)
+    }
+
+    /// Saves which hooks there are, for `device status` on the stopped device.
+    pub fn remember(&self, data: &Path) -> Result<()> {
+        record::write_list(data, &self.hook)
     }
 
     /// Fails if a hook's program is missing. A daemon starts regardless, since relaying matters more.
@@ -48,27 +61,35 @@ impl HookArgs {
         self.hook.is_empty()
     }
 
-    /// Otherwise status would show the last failure of a hook that is gone, for ever.
-    pub(super) fn forget_others(&self, data: &Path) {
+    /// Has the daemon report these hooks, and forgets any others.
+    pub(super) fn announce(&self, data: &Path, daemon: &Handle) {
         record::retain(data, |class| self.hook.iter().any(|hook| hook.class == *class));
+        daemon.tell_of_hooks(
+            self.hook.iter().map(|hook| (hook.class.clone(), record::shown(data, hook))).collect::<Vec<_>>(),
+        );
     }
 
-    pub(super) fn start(self, device: &Device) {
+    /// The hooks have a thread of their own, since their records and programs may be on a disk that has stalled.
+    /// It ends when the daemon begins to stop, and so do the runs that are under way.
+    pub(super) fn start(self, mut device: Device) -> io::Result<JoinHandle<()>> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         for hook in self.hook {
-            tokio::spawn(follow(hook, self.hook_timeout, device.clone()));
+            runtime.spawn(follow(hook, self.hook_timeout, device.clone()));
         }
+        let until_stop = async move { while device.active.changed().await.is_ok() {} };
+        thread::Builder::new().name("hooks".into()).spawn(move || runtime.block_on(until_stop))
     }
 }
 
 /// Runs the hook whenever it is due, one run at a time, until the daemon stops.
 async fn follow(hook: Program, time_limit: Duration, device: Device) -> Option<()> {
-    let (Device { active: mut changes, data, .. }, class) = (device, &hook.class);
-    let mut last = record::read(&data, class).filter(|record| record.command == hook.words);
+    let (mut changes, class) = (device.active.clone(), &hook.class);
+    let mut last = record::last(&device.data, &hook);
     loop {
         let active = changes.wait_for(|all| all.contains_key(class)).await.ok()?[class].clone();
         let mut record = HookRecord::following(last, &hook.words, active.version, &active.file);
         if record.state != HookState::Succeeded {
-            attempt(&hook, &active, time_limit, &data, &mut record).await;
+            attempt(&hook, &active, time_limit, &device, &mut record).await;
         }
         let pause = match record.state {
             HookState::Succeeded => Duration::MAX,
@@ -80,15 +101,18 @@ async fn follow(hook: Program, time_limit: Duration, device: Device) -> Option<(
     }
 }
 
-async fn attempt(hook: &Program, active: &Active, time_limit: Duration, data: &Path, record: &mut HookRecord) {
-    let class = &hook.class;
+async fn attempt(hook: &Program, active: &Active, time_limit: Duration, device: &Device, record: &mut HookRecord) {
+    let (class, data) = (&hook.class, &device.data);
+    let tell = |record: &HookRecord| device.handle.tell_of_hooks([(class.clone(), record.clone())]);
+    tell(record);
     record::write(data, class, record);
     let run = async {
-        let turn = Turn::take(&record::lock_path(data, class)).await?;
+        let input = turn::take(&record::lock_path(data, class)).await?;
         let mut command = hook.command(&active.path, active.version, active.sha256.as_deref().unwrap_or_default());
         command.env("DRIFTCAST_RETIRED", if active.sha256.is_none() { "1" } else { "" });
-        command.stdin(turn.as_stdin()?);
-        hook.spawn(command)?.succeeds_within(time_limit).await
+        let (running, output) = hook.spawn(command, input)?;
+        tokio::spawn(log(class.clone(), output));
+        running.succeeds_within(time_limit).await
     };
     match run.await {
         Ok(()) => {
@@ -102,4 +126,12 @@ async fn attempt(hook: &Program, active: &Active, time_limit: Duration, data: &P
         }
     }
     record::write(data, class, record);
+    tell(record);
+}
+
+async fn log(class: ClassName, output: pipe::Receiver) {
+    let (mut output, mut line) = (BufReader::new(output), Vec::new());
+    while let Ok(1..) = (&mut output).take(MAX_LINE_BYTES).read_until(b'\n', &mut line).await {
+        tracing::info!("the hook of {class} says: {}", program::one_line(&std::mem::take(&mut line)));
+    }
 }

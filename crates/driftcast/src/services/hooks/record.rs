@@ -1,6 +1,6 @@
 //! What each hook last did, kept in `DATA/hooks/CLASS` for the next start and for `device status`.
 //!
-//! Records are not synced: one that is lost, old or damaged only makes its hook run again.
+//! Records are not synced: one that is lost, old or damaged puts its hook in doubt, and makes it run again.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -9,28 +9,19 @@ use std::path::{Path, PathBuf};
 use anyhow::Result;
 use driftcast_core::{ClassName, Version};
 use driftcast_store::Summed;
+use driftcast_store::disk::if_present;
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HookRecord {
-    pub command: Vec<String>,
-    /// The version that it ran for.
-    pub version: Version,
-    /// The inode and modification time of the file that it ran for.
-    pub file: String,
-    pub state: HookState,
-    /// How often it has failed for this version.
-    pub failures: u32,
-    /// Why the hook is in doubt: its last failure, or that it has never been seen to succeed.
-    pub error: Option<String>,
-}
+use crate::daemon::{HookRecord, HookState};
+use crate::files;
+use crate::services::program::Program;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum HookState {
-    Started,
-    Succeeded,
-    Failed,
+/// Lists the hooks that the daemon was last given, so that a record which is missing is noticed.
+const LIST_NAME: &str = "hooks.json";
+
+#[derive(PartialEq, Serialize, Deserialize)]
+struct List {
+    hooks: Vec<Program>,
 }
 
 impl HookRecord {
@@ -52,11 +43,6 @@ impl HookRecord {
         }
     }
 
-    /// Whether there is reason to think that the hook does not work.
-    pub fn is_failing(&self) -> bool {
-        self.error.is_some()
-    }
-
     /// Stands in for a record that cannot be believed. That may have told of a failure, so this does.
     fn unknown(why: String) -> Self {
         Self { state: HookState::Failed, error: Some(why), ..Self::new(Vec::new(), Version::NONE, String::new()) }
@@ -67,7 +53,7 @@ fn folder(data: &Path) -> PathBuf {
     data.join("hooks")
 }
 
-/// The file behind a hook's [`super::Turn`].
+/// The file behind a hook's [`super::turn`].
 pub(super) fn lock_path(data: &Path, class: &ClassName) -> PathBuf {
     folder(data).join(format!("{class}@lock"))
 }
@@ -87,13 +73,45 @@ pub fn check_formats(data: &Path) -> Result<()> {
 
 fn parse(data: &Path, class: &ClassName) -> Result<Option<HookRecord>> {
     let path = folder(data).join(class.as_str());
-    let Ok(json) = fs::read(&path) else { return Ok(None) };
+    let json = match if_present(fs::read(&path)) {
+        Ok(Some(json)) => json,
+        Ok(None) => return Ok(None),
+        Err(error) => return Ok(Some(HookRecord::unknown(format!("its record cannot be read: {error}")))),
+    };
     let damaged = || HookRecord::unknown("its record is damaged; the daemon's next start runs it again".into());
     Ok(Some(Summed::parse(&json, &path)?.and_then(Summed::intact).unwrap_or_else(damaged)))
 }
 
+/// What the disk says of each hook.
 pub fn read_all(data: &Path) -> BTreeMap<ClassName, HookRecord> {
-    recorded_classes(data).filter_map(|class| read(data, &class).map(|record| (class, record))).collect()
+    let Some(List { hooks }) = read_list(data) else {
+        return recorded_classes(data).filter_map(|class| read(data, &class).map(|record| (class, record))).collect();
+    };
+    hooks.iter().map(|hook| (hook.class.clone(), shown(data, hook))).collect()
+}
+
+/// The record of this very command.
+pub(super) fn last(data: &Path, hook: &Program) -> Option<HookRecord> {
+    read(data, &hook.class).filter(|record| record.command == hook.words)
+}
+
+/// As [`last`], or else a record that says why there is none.
+pub(super) fn shown(data: &Path, hook: &Program) -> HookRecord {
+    let known = read(data, &hook.class).filter(|record| record.command.is_empty() || record.command == hook.words);
+    known.unwrap_or_else(|| HookRecord::following(None, &hook.words, Version::NONE, ""))
+}
+
+fn read_list(data: &Path) -> Option<List> {
+    let path = data.join(LIST_NAME);
+    Summed::parse(&fs::read(&path).ok()?, &path).ok()??.intact()
+}
+
+pub(super) fn write_list(data: &Path, hooks: &[Program]) -> Result<()> {
+    let (path, list) = (data.join(LIST_NAME), List { hooks: hooks.to_vec() });
+    if read_list(data).as_ref() == Some(&list) || (hooks.is_empty() && !path.exists()) {
+        return Ok(());
+    }
+    files::write(&path, serde_json::to_vec_pretty(&Summed::new(list))?)
 }
 
 /// A full disk must not keep a hook from running, so a failure is only logged.
@@ -106,6 +124,8 @@ pub(super) fn write(data: &Path, class: &ClassName, record: &HookRecord) {
         .and_then(|()| fs::rename(&draft, folder.join(class.as_str())));
     if let Err(error) = written {
         tracing::warn!("cannot record the hook of {class} in {}: {error}", folder.display());
+        // The last record may tell of a success.
+        let _ = fs::remove_file(folder.join(class.as_str()));
     }
 }
 

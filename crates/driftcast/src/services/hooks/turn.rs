@@ -1,75 +1,75 @@
 //! Keeps two runs of one hook from overlapping, even when the daemon that began the first has been killed.
 //!
-//! A run's standard input is an empty file that the daemon has locked. The daemon unlocks it when the run ends, so
-//! a lock that is still held at the next run is held by an orphan, which could otherwise install old policy last.
+//! A run's input is an empty file that the daemon has locked. Its [`keeper`] unlocks it after a success, and otherwise
+//! holds it until all of the run has ended. If the keeper was killed too, the orphans that hold the lock are ended here,
+//! or they could install old policy last.
 
-use std::fs::{self, File, Metadata, TryLockError};
-use std::io;
-use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::fs::{self, File, Metadata, Permissions, TryLockError};
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt};
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
+use rustix::fs::OFlags;
 use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process_group};
+use tokio::time::Instant;
 
-/// A killed process ends within a moment, unless it is another user's or waits for a disk.
-const LOOKS: u32 = 50;
+use crate::services::keeper;
+use crate::services::program::END_LIMIT;
+
 const PAUSE: Duration = Duration::from_millis(20);
+/// Whoever can open the file can lock it.
+const MODE: u32 = 0o600;
 
-/// The right to run a hook. It has no lock if a full disk has no room for the file, since the hook matters more.
-pub struct Turn(Option<File>);
-
-impl Turn {
-    /// Ends any earlier run that outlived its daemon, and fails if it cannot.
-    pub async fn take(path: &Path) -> Result<Self> {
-        let _ = File::create_new(path);
-        let Ok(file) = File::open(path) else { return Ok(Self(None)) };
-        for _ in 0..LOOKS {
-            match file.try_lock() {
-                Ok(()) => return Ok(Self(Some(file))),
-                Err(TryLockError::WouldBlock) => kill_groups_reading(&file.metadata()?)?,
-                Err(TryLockError::Error(error)) => return Err(error.into()),
-            }
-            tokio::time::sleep(PAUSE).await;
-        }
-        bail!("a run that outlived an earlier daemon is still going, and cannot be ended")
+/// The input for a hook's next run, once no earlier one is left. It has no lock if a full disk has no room for the
+/// file, since the hook matters more.
+pub async fn take(path: &Path) -> Result<Stdio> {
+    let create = |_| File::options().write(true).create_new(true).mode(MODE).open(path).and_then(|_| File::open(path));
+    let Ok(file) = File::open(path).or_else(create) else { return Ok(Stdio::null()) };
+    let (lock, deadline) = (file.metadata()?, Instant::now() + END_LIMIT);
+    if lock.mode() & 0o777 != MODE {
+        let _ = file.set_permissions(Permissions::from_mode(MODE));
     }
-
-    pub fn as_stdin(&self) -> io::Result<Stdio> {
-        self.0.as_ref().map_or(Ok(Stdio::null()), |file| file.try_clone().map(Stdio::from))
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(file.into()),
+            Err(TryLockError::WouldBlock) => kill_orphans(&lock),
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+        }
+        ensure!(Instant::now() < deadline, "an earlier run is still going, and cannot be ended");
+        tokio::time::sleep(PAUSE).await;
     }
 }
 
-impl Drop for Turn {
-    fn drop(&mut self) {
-        // Closing would not do: a service that the hook has started may keep the file open.
-        if let Some(file) = &self.0 {
-            let _ = file.unlock();
-        }
-    }
-}
-
-/// Kills the process group of everyone who holds the lock through standard input. The kernel is asked, since an id
+/// Kills the process group of everyone who has inherited the lock, keepers aside. The kernel is asked, since an id
 /// that was saved might be another process's by now.
-fn kill_groups_reading(lock: &Metadata) -> io::Result<()> {
-    for process in fs::read_dir("/proc")?.flatten() {
-        let Some(pid) = process.file_name().to_str().and_then(|name| Pid::from_raw(name.parse().ok()?)) else {
-            continue;
-        };
-        let is_lock = |input: Metadata| (input.dev(), input.ino()) == (lock.dev(), lock.ino());
-        // A service that a finished run left behind has the same file, but without the lock.
-        let is_locked = |info: String| info.lines().any(|line| line.starts_with("lock:"));
-        if fs::metadata(process.path().join("fd/0")).is_ok_and(is_lock)
-            && fs::read_to_string(process.path().join("fdinfo/0")).is_ok_and(is_locked)
-            && is_own_namespace()
+fn kill_orphans(lock: &Metadata) {
+    for pid in keeper::processes().filter(|_| is_own_namespace()) {
+        let held = descriptors_holding(pid, lock);
+        if !held.is_empty()
+            && !held.iter().any(|descriptor| descriptor.ends_with("1"))
             && let Ok(group) = getpgid(Some(pid))
             && group != getpgrp()
         {
             let _ = kill_process_group(group, Signal::KILL);
         }
     }
-    Ok(())
+}
+
+fn descriptors_holding(pid: Pid, lock: &Metadata) -> Vec<PathBuf> {
+    let process = PathBuf::from(format!("/proc/{}", pid.as_raw_nonzero()));
+    let holds = |descriptor: &fs::DirEntry| {
+        let info = fs::read_to_string(descriptor.path()).ok()?;
+        let field = |name| info.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+        // A service that a finished run left behind has the same file, but without the lock.
+        field("lock:")?;
+        // A child of the daemon has all of its files until it has started its program.
+        let is_inherited = u32::from_str_radix(field("flags:")?, 8).ok()? & OFlags::CLOEXEC.bits() == 0;
+        let file = process.join("fd").join(descriptor.file_name()).metadata().ok()?;
+        (is_inherited && (file.dev(), file.ino()) == (lock.dev(), lock.ino())).then(|| descriptor.path())
+    };
+    process.join("fdinfo").read_dir().into_iter().flatten().flatten().filter_map(|entry| holds(&entry)).collect()
 }
 
 /// Whether the ids in `/proc` are the ones that this process signals by.
