@@ -128,6 +128,8 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
     let whole = || Ok::<_, anyhow::Error>(std::path::absolute(folder.join("."))?.display().to_string());
     let form = arg.get_value_names().and_then(<[_]>::first).map(|form| form.as_str());
     Ok(match (arg.get_value_hint(), form, text.split_once("://")) {
+        // A key may be a file or a token.
+        _ if text.starts_with("pkcs11:") => text.into(),
         (ValueHint::AnyPath | ValueHint::FilePath | ValueHint::DirPath, ..) => folder.join(text).into(),
         // Any of a command's words may be a path, so it runs in that folder.
         (_, Some("CLASS=COMMAND"), _) => format!("{}\0{text}", whole()?).into(),

@@ -92,8 +92,6 @@ pub struct ClassStatus {
     pub confirmed_age_s: Option<f64>,
     /// The newest version that a release or a heartbeat has named.
     pub newest_version: Option<Version>,
-    /// The retirement that removed the bundle, until a later release is active.
-    pub retired_version: Option<Version>,
     /// How far fetching a newer version has got.
     pub progress: Option<Progress>,
     /// Why the class is not current, where the state does not say it all.
@@ -248,14 +246,15 @@ impl Sources<'_> {
         ClassStatus {
             state,
             version: active.map(|active| active.version),
-            removed_version: class.floor.filter(|_| matches!(state, ClassState::Retired | ClassState::Relaying)),
+            removed_version: class
+                .floor
+                .filter(|_| !class.takes || class.active.as_ref().is_some_and(|active| active.retires)),
             sha256: active.map(|active| hex::encode(active.sha256)),
             bytes: active.map(|active| active.len),
             issued_unix_s: active.map(|active| active.issued.unix_ms() as f64 / 1000.0),
             age_s,
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
-            retired_version: class.active.as_ref().filter(|active| active.retires).map(|active| active.version),
             progress: target.map(|target| {
                 let payloads = routes::cheapest(class, target, &self.payloads.holdings).payloads;
                 Progress {

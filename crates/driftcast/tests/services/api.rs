@@ -133,7 +133,7 @@ fn a_damaged_or_withdrawn_bundle_is_not_served() {
 #[test]
 fn damage_in_the_middle_of_a_reply_ends_it_before_a_wrong_byte_is_sent() {
     // More than the sockets' buffers hold, so the daemon cannot have read the end when the headers come.
-    let bundle = [&[0x1f, 0x8b, 8], &noise(16_000_000, 6)[..]].concat();
+    let bundle = read_all(GzEncoder::new(&noise(16_000_000, 6)[..], Compression::none()));
     let rig = Rig::new();
     let _daemon = rig.start(&[]);
     rig.deliver("policy", &bundle);
@@ -182,8 +182,8 @@ fn connections_over_the_limit_are_closed_and_delay_no_activation() {
 fn clients_that_stop_reading_lose_their_connections() {
     let rig = Rig::new();
     let _daemon = rig.start(&[]);
-    // It looks gzipped, so the daemon does not compress it 128 times.
-    rig.deliver("maps", &[&[0x1f, 0x8b, 8][..], &noise(8_000_000, 1)].concat());
+    // It is gzipped, so the daemon does not compress it 128 times.
+    rig.deliver("maps", &read_all(GzEncoder::new(&noise(8_000_000, 1)[..], Compression::none())));
     let stall = |_| {
         let mut client = TcpStream::connect(rig.api).unwrap();
         rustix::net::sockopt::set_socket_recv_buffer_size(&client, 4096).unwrap();
