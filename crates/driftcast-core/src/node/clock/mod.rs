@@ -214,7 +214,11 @@ impl Clock {
 
         // A late heartbeat must not make a slow clock forget that it is slow. The earlier bound is given up only if the
         // issuer has set its own clock back, or something better bears the device's clock out.
-        let earlier_ms = self.signed.filter(|(_, last)| *last <= time && !self.is_synchronised).map(|signed| signed.0);
+        // A date that goes back by less than half of what would be given up may only be a second issuer's.
+        let earlier_ms = self.signed.filter(|_| !self.is_synchronised).and_then(|(signed_ms, last)| {
+            let back_ms = (last.unix_ms() - time.unix_ms()).max(0);
+            (2 * back_ms < signed_ms - heard_ms).then_some(signed_ms - back_ms)
+        });
         let earlier_ms = paced_ms.filter(|_| agrees(self.own_ms())).or(earlier_ms);
         self.signed = Some((earlier_ms.map_or(heard_ms, |earlier_ms| earlier_ms.max(heard_ms)), time));
 

@@ -218,3 +218,12 @@ fn a_slow_clock_takes_the_second_of_two_live_heartbeats_for_fresh_unless_its_dat
         assert_eq!(world.undergo(Hear(0)).is_some(), is_fresh, "{error_ms}");
     }
 }
+
+#[test]
+fn a_stale_heartbeat_of_a_second_issuer_whose_clock_is_behind_does_not_hide_a_slow_clock() {
+    for behind_ms in [SECOND, 100 * SECOND, HOUR] {
+        let mut world = after(World::new(true, -72 * HOUR), &[Hear(0), Pass(72 * HOUR)]);
+        world.hear(START_MS - behind_ms);
+        assert_eq!(world.clock.trust(), ClockTrust::Slow, "{behind_ms}");
+    }
+}
