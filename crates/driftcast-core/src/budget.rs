@@ -27,8 +27,10 @@ const RESERVE: usize = 2;
 const SEALED: usize = 3;
 /// Each bucket's depth, as a share of the budget.
 const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
-/// The most that each of the small buckets takes of the refill. The general one gets the rest.
+/// The most that each of the two reserves takes of the refill. The general one gets the rest.
 const REFILL_SHARE: f64 = 0.1;
+/// Upkeep may take this much, since a small budget must still keep a peer's lease.
+const UPKEEP_REFILL_SHARE: f64 = 0.3;
 
 /// What a link may still spend.
 #[derive(Clone, Debug)]
@@ -79,15 +81,13 @@ impl Meter {
     /// `Saved::default()`.
     pub fn new(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
         let day = bytes_per_day as f64;
-        // A frame's size is known only once it is made, so each of three buckets can be overdrawn by one.
-        let refill = day * (1.0 - DEPTHS.iter().sum::<f64>()) - 3.0 * frame_bytes as f64;
         let mut meter = Self {
             bytes_per_day: day,
-            refill_bytes_per_day: refill.max(day / 4.0),
+            refill_bytes_per_day: 0.0,
             levels: std::array::from_fn(|bucket| {
                 (DEPTHS[bucket] * day - saved.deficits[bucket] as f64).clamp(-day, day)
             }),
-            frame_bytes: frame_bytes as f64,
+            frame_bytes: 0.0,
             is_holding_back: true,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
@@ -95,8 +95,17 @@ impl Meter {
             urgent_versions: saved.urgent_versions,
             unsaved_bytes: f64::INFINITY,
         };
+        meter.fit(frame_bytes);
         meter.advance(now);
         meter
+    }
+
+    /// Allows for frames that cost this much, if they are larger than the meter knew of.
+    pub fn fit(&mut self, frame_bytes: usize) {
+        self.frame_bytes = self.frame_bytes.max(frame_bytes as f64);
+        // A frame's size is known only once it is made, so each of three buckets can be overdrawn by one.
+        let refill = self.bytes_per_day * (1.0 - DEPTHS.iter().sum::<f64>()) - 3.0 * self.frame_bytes;
+        self.refill_bytes_per_day = refill.max(self.bytes_per_day / 4.0);
     }
 
     /// Refills up to `now`. Call it before anything else, and every second or so while [`Self::is_holding_back`].
@@ -162,12 +171,18 @@ impl Meter {
     pub fn allowance(&self) -> Allowance {
         let bytes = |level: f64| if level > 0.0 { level.max(self.frame_bytes) as u64 } else { 0 };
         let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
-        Allowance { ordinary_bytes, urgent_bytes: ordinary_bytes + bytes(self.levels[RESERVE]) }
+        let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
+        Allowance { ordinary_bytes, urgent_bytes: ordinary_bytes + bytes(self.levels[RESERVE]), upkeep_bytes }
     }
 
     /// Whether handshakes should be rationed, so that no one stranger takes the last of them.
     pub fn is_upkeep_low(&self) -> bool {
         self.is_holding_back && self.levels[UPKEEP] < self.room(UPKEEP)
+    }
+
+    /// Whether the rest of the upkeep should be kept for new contacts.
+    pub fn is_upkeep_scarce(&self) -> bool {
+        self.is_holding_back && 3.0 * self.levels[UPKEEP] < self.room(UPKEEP)
     }
 
     /// The most that the next 24 hours could carry.
@@ -214,7 +229,8 @@ impl Meter {
     fn refill(&mut self, elapsed_us: f64) {
         let income = self.refill_bytes_per_day * elapsed_us / DAY_US;
         let mut left = income;
-        let shares = [SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income * REFILL_SHARE));
+        let shares = [(SEALED, REFILL_SHARE), (RESERVE, REFILL_SHARE), (UPKEEP, UPKEEP_REFILL_SHARE)];
+        let shares = shares.map(|(bucket, share)| (bucket, income * share));
         let overflow = [GENERAL, SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income));
         for (bucket, most) in shares.into_iter().chain(overflow) {
             let added = self.room(bucket).min(most).min(left).max(0.0);

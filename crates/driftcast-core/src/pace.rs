@@ -10,11 +10,13 @@ pub struct Pacer {
     catch_up_us: u64,
     /// In nanoseconds, since a frame on a fast link takes only a few microseconds.
     free_at_ns: u128,
+    /// The rate at which the last frame was counted.
+    rate_bps: u64,
 }
 
 impl Default for Pacer {
     fn default() -> Self {
-        Self { catch_up_us: CATCH_UP_US, free_at_ns: 0 }
+        Self { catch_up_us: CATCH_UP_US, free_at_ns: 0, rate_bps: 1 }
     }
 }
 
@@ -29,9 +31,18 @@ impl Pacer {
         Uptime((self.free_at_ns / 1000) as u64)
     }
 
+    /// Works the wait out again, if the rate has risen since the last frame was counted.
+    pub fn hasten(&mut self, now: Uptime, rate_bps: u64) {
+        let (old_bps, new_bps) = (self.rate_bps, self.rate_bps.max(rate_bps));
+        let owed_ns = self.free_at_ns.saturating_sub(u128::from(now.0) * 1000);
+        self.free_at_ns = self.free_at_ns - owed_ns + owed_ns * u128::from(old_bps) / u128::from(new_bps);
+        self.rate_bps = new_bps;
+    }
+
     /// Counts a frame, with its headers.
     pub fn spend(&mut self, now: Uptime, bytes: usize, rate_bps: u64) {
-        let airtime_ns = bytes as u128 * 8_000_000_000 / u128::from(rate_bps.max(1));
+        self.rate_bps = rate_bps.max(1);
+        let airtime_ns = bytes as u128 * 8_000_000_000 / u128::from(self.rate_bps);
         self.free_at_ns = self.free_at_ns.max(u128::from(now.0.saturating_sub(self.catch_up_us)) * 1000) + airtime_ns;
     }
 }

@@ -109,6 +109,22 @@ pub struct PeerState {
     pub rate_bps: u64,
     /// The largest frame that the sender wants to be sent.
     pub mtu: u32,
+    /// It follows the other fields, and earlier releases leave it out.
+    #[serde(skip)]
+    pub standing: Option<Standing>,
+}
+
+/// What lets two ends find an urgent release without their inventories, and save a spent budget for it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether the sender's budget holds ordinary data back.
+    pub holds_back: bool,
+    /// Whether the sender has lost its floor, and can activate nothing without a new heartbeat.
+    pub awaits_heartbeat: bool,
+    /// Equal on devices that know the same root and urgent versions.
+    pub urgent_digest: [u8; 4],
+    /// The highest of those versions, or the start of that root's epoch if that is higher.
+    pub newest_urgent: Version,
 }
 
 impl Advert {

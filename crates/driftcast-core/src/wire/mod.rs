@@ -4,7 +4,7 @@ mod hints;
 
 use serde::Serialize;
 
-pub use self::hints::{Advert, Inventory, Lacking, LeafMap, PeerState, Priority, Request};
+pub use self::hints::{Advert, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Standing};
 use crate::encoding;
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
 use crate::statement::Statement;
@@ -74,7 +74,8 @@ impl<'a> Part<'a> {
                 match kind {
                     ADVERT => encoding::take(&mut body).map(Self::Advert),
                     REQUEST => encoding::take(&mut body).map(Self::Request),
-                    PEER_STATE => encoding::take(&mut body).map(Self::PeerState),
+                    PEER_STATE => encoding::take(&mut body)
+                        .map(|state| Self::PeerState(PeerState { standing: encoding::take(&mut body), ..state })),
                     HEAD => Some(Self::Head(body)),
                     PIECE => Some(Self::Piece(body)),
                     _ => Some(Self::Skipped),
@@ -133,7 +134,10 @@ impl Request {
 impl PeerState {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_part(out, PEER_STATE, self);
+        match &self.standing {
+            Some(standing) => write_part(out, PEER_STATE, &(self, standing)),
+            None => write_part(out, PEER_STATE, self),
+        }
     }
 }
 

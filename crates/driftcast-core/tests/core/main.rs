@@ -15,3 +15,4 @@ mod relaying;
 mod rig;
 mod stalls;
 mod superseding;
+mod wires;

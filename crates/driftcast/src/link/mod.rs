@@ -38,6 +38,8 @@ use crate::daemon::Waker;
 
 /// The most frames sent in one turn, so that a fast link cannot hold up receiving.
 const SEND_BATCH_FRAMES: usize = 64;
+/// Stands between the problems of one link.
+const PROBLEM_SEPARATOR: &str = "; ";
 
 /// Refuses what [`Link::new`] would: a budget's file of a newer format.
 pub fn check_formats(specs: &[LinkSpec], data: &Path) -> Result<()> {
@@ -102,6 +104,11 @@ trait Transport: Send {
     /// When one of its core links can take a frame; `None` until it calls [`Wiring::stir`].
     fn ready_at(&self, _link: LinkId) -> Option<Uptime> {
         Some(Uptime(0))
+    }
+
+    /// When it can take an urgent frame, although [`Self::ready_at`] is `None`.
+    fn urgent_at(&self, _link: LinkId) -> Option<Uptime> {
+        None
     }
 
     fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic);
@@ -182,7 +189,7 @@ impl Link {
             let Some(turn @ (to, _)) = self.transport.blocker().is_none().then(|| wiring.next_turn()).flatten() else {
                 break;
             };
-            if let Some(traffic) = wiring.poll_frame(turn, &mut self.frame) {
+            if let Some(traffic) = wiring.poll_frame(turn, self.transport.ready_at(to).is_none(), &mut self.frame) {
                 self.transport.send(&mut wiring, to, &self.frame, traffic);
             }
         }

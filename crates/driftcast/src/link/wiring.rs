@@ -11,9 +11,9 @@ use driftcast_core::pace::Pacer;
 use driftcast_core::{Now, Uptime};
 use tracing::{Level, debug, enabled, info, warn};
 
-use super::budget::Budget;
+use super::budget::{self, Budget};
 use super::turns::Turns;
-use super::{Direction, LinkSpec, Transport, TransportReport};
+use super::{Direction, LinkSpec, PROBLEM_SEPARATOR, Transport, TransportReport};
 
 /// What a link keeps whatever its medium.
 pub struct Accounts {
@@ -25,8 +25,8 @@ pub struct Accounts {
     turns: Turns,
     pacer: Pacer,
     budget: Option<Budget>,
-    /// Whether ordinary and urgent data were allowed when the outlets were last told.
-    allowed: (bool, bool),
+    /// Whether ordinary data, urgent data and upkeep were allowed when the outlets were last told.
+    allowed: [bool; 3],
     /// What was last logged of each outlet.
     silences: BTreeMap<LinkId, Option<Silence>>,
     pub report: TransportReport,
@@ -40,14 +40,15 @@ pub struct Wiring<'a> {
 }
 
 impl Accounts {
-    pub fn new(spec: LinkSpec, data: &FilePath, now: Now) -> Result<Self> {
+    pub fn new(mut spec: LinkSpec, data: &FilePath, now: Now) -> Result<Self> {
+        spec.mtu = budget::largest_frame(&spec);
         Ok(Self {
             outlets: BTreeSet::new(),
             stale: BTreeSet::new(),
             turns: Turns::default(),
             pacer: Pacer::default(),
             budget: Budget::open(data, &spec, now)?,
-            allowed: (true, true),
+            allowed: allowed(Allowance::UNLIMITED),
             silences: BTreeMap::new(),
             report: TransportReport {
                 name: spec.label(),
@@ -79,7 +80,13 @@ impl Accounts {
     pub fn note(&mut self, problem: Option<String>) {
         if problem != self.report.problem {
             match &problem {
-                Some(problem) => warn!("link {}: {problem}", self.report.name),
+                Some(problem) => {
+                    let known: BTreeSet<_> =
+                        self.report.problem.iter().flat_map(|old| old.split(PROBLEM_SEPARATOR)).collect();
+                    for new in problem.split(PROBLEM_SEPARATOR).filter(|part| !known.contains(part)) {
+                        warn!("link {}: {new}", self.report.name);
+                    }
+                }
                 None => info!("link {} is up", self.report.name),
             }
             self.report.problem = problem;
@@ -100,7 +107,7 @@ impl Accounts {
         TransportReport {
             peers: self.outlets.len(),
             budget_left_bytes: self.budget.as_ref().map(|budget| budget.left_bytes(now)),
-            problem: Some(problems.collect::<Vec<_>>().join("; ")).filter(|text| !text.is_empty()),
+            problem: Some(problems.collect::<Vec<_>>().join(PROBLEM_SEPARATOR)).filter(|text| !text.is_empty()),
             ..self.report.clone()
         }
     }
@@ -123,6 +130,20 @@ impl Wiring<'_> {
         self.accounts.budget.as_ref().map(|budget| &budget.meter)
     }
 
+    fn allowance(&self) -> Allowance {
+        self.meter().map_or(Allowance::UNLIMITED, Meter::allowance)
+    }
+
+    /// When the rate next allows a frame.
+    pub fn free_at(&self) -> Uptime {
+        self.accounts.pacer.free_at()
+    }
+
+    /// Whether an outlet is waiting for its turn.
+    pub fn has_frame(&self) -> bool {
+        self.accounts.turns.next_at().is_some_and(|at| at <= self.now.uptime)
+    }
+
     /// Adds a core link for a medium, within the link's own direction, rate and frame size.
     pub fn open(&mut self, medium: LinkConfig) -> LinkId {
         let spec = &self.accounts.spec;
@@ -134,6 +155,8 @@ impl Wiring<'_> {
         let (rate_bps, mtu) = (spec.rate_bps.min(medium.rate_bps), spec.mtu.min(medium.mtu));
         let link = self.node.add_link(self.now, LinkConfig { kind, rate_bps, mtu, ..medium });
         if kind != LinkKind::ReceiveOnly {
+            self.accounts.budget.iter_mut().for_each(|budget| budget.meter.fit(mtu + medium.frame_overhead));
+            self.node.allow(link, self.allowance());
             self.accounts.outlets.insert(link);
             self.stir(link);
         }
@@ -161,9 +184,9 @@ impl Wiring<'_> {
     /// Tells the node that a shared link's last frame has left. The node times the radio by its polls, so this one
     /// does not wait for the link's rate, and takes no frame.
     pub fn note_left(&mut self, link: LinkId) {
-        self.node.allow(link, Allowance { ordinary_bytes: 0, urgent_bytes: 0 });
+        self.node.allow(link, Allowance { urgent_bytes: 0, ..self.allowance().urgent_only() });
         self.node.poll_frame(self.now, link, &mut Vec::new());
-        self.node.allow(link, self.meter().map_or(Allowance::UNLIMITED, Meter::allowance));
+        self.node.allow(link, self.allowance());
         self.stir(link);
     }
 
@@ -178,17 +201,21 @@ impl Wiring<'_> {
     /// Brings the budget, and the place of each outlet that was stirred or whose time has come, up to date.
     pub fn refresh(&mut self, transport: &dyn Transport) {
         let accounts = &mut *self.accounts;
-        let allowance = accounts.budget.as_mut().map(|budget| budget.update(self.now, self.node));
-        let allowed = allowance.map_or((true, true), |left| (left.ordinary_bytes > 0, left.urgent_bytes > 0));
-        if std::mem::replace(&mut accounts.allowed, allowed) != allowed {
+        let allowance =
+            accounts.budget.as_mut().map_or(Allowance::UNLIMITED, |budget| budget.update(self.now, self.node));
+        if std::mem::replace(&mut accounts.allowed, allowed(allowance)) != accounts.allowed {
             accounts.stale.clone_from(&accounts.outlets);
         }
         while let Some(link) = accounts.stale.pop_first().or_else(|| accounts.turns.pop_due(self.now.uptime)) {
-            allowance.into_iter().for_each(|allowance| self.node.allow(link, allowance));
+            let ready_at = transport.ready_at(link);
+            self.node.allow(link, if ready_at.is_some() { allowance } else { allowance.urgent_only() });
+            let ready_at = ready_at.or_else(|| transport.urgent_at(link));
+            let send_at = self.node.send_at(link).zip(ready_at).map(|(due_at, ready_at)| due_at.max(ready_at));
+            self.node.allow(link, allowance);
             if enabled!(Level::DEBUG) {
                 accounts.log_silence(link, self.node.silence(self.now, link));
             }
-            match self.node.send_at(link).and_then(|at| Some(at.max(transport.ready_at(link)?))) {
+            match send_at {
                 None => accounts.turns.remove(link),
                 Some(at) if at > self.now.uptime => accounts.turns.postpone(link, at),
                 Some(_) if self.node.is_urgent_due(self.now, link) => accounts.turns.queue(link, Traffic::Urgent),
@@ -202,12 +229,17 @@ impl Wiring<'_> {
         (self.accounts.pacer.free_at() <= self.now.uptime).then(|| self.accounts.turns.pop_next())?
     }
 
-    /// Ends an outlet's turn. It may have had nothing to send after all.
-    pub fn poll_frame(&mut self, (link, turn): (LinkId, Traffic), frame: &mut Vec<u8>) -> Option<Traffic> {
-        let allowance = self.meter().map_or(Allowance::UNLIMITED, Meter::allowance);
+    /// Ends an outlet's turn. It may have had nothing to send after all. Only an urgent frame passes a stall.
+    pub fn poll_frame(
+        &mut self,
+        (link, turn): (LinkId, Traffic),
+        is_stalled: bool,
+        frame: &mut Vec<u8>,
+    ) -> Option<Traffic> {
+        let allowance = self.allowance();
         // Its own queue keeps a share for ordinary frames, but those must not pass other outlets' urgent ones.
         let is_reserved = turn == Traffic::Urgent && self.accounts.turns.has_urgent();
-        self.node.allow(link, if is_reserved { Allowance { ordinary_bytes: 0, ..allowance } } else { allowance });
+        self.node.allow(link, if is_reserved || is_stalled { allowance.urgent_only() } else { allowance });
         let traffic = self.node.poll_frame(self.now, link, frame);
         self.node.allow(link, allowance);
         self.stir(link);
@@ -244,4 +276,8 @@ impl Wiring<'_> {
         self.accounts.report.send_errors += 1;
         debug!("link {}: a frame was not sent: {error}", self.accounts.report.name);
     }
+}
+
+fn allowed(left: Allowance) -> [bool; 3] {
+    [left.ordinary_bytes > 0, left.urgent_bytes > 0, left.upkeep_bytes > Some(0)]
 }

@@ -3,8 +3,8 @@
 use super::View;
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::{Head, Kind, ReleaseLead, Statement};
-use crate::wire::{Advert, Inventory, Lacking, Priority, Request};
-use crate::{ClassId, Version};
+use crate::wire::{Advert, Inventory, Lacking, Priority, Request, Standing};
+use crate::{ClassId, Version, encoding, hash};
 
 /// The most that a class takes in an inventory.
 const ENTRY_BYTES: usize = 12;
@@ -33,11 +33,41 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking }
 }
 
+/// What the device knows of roots and urgent versions.
+pub fn standing(catalog: &Catalog) -> Standing {
+    let versions = catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.urgent)));
+    let (epoch, urgent): (_, Vec<_>) = (catalog.trust.epoch(), versions.filter(|it| it.1 != Version::NONE).collect());
+    Standing {
+        holds_back: false,
+        awaits_heartbeat: catalog.awaits_vouching(),
+        urgent_digest: hash::cut(&[&encoding::encode(&(epoch, &urgent))]),
+        newest_urgent: urgent.iter().map(|(_, version)| *version).fold(Version::new(epoch, 0), Version::max),
+    }
+}
+
+fn page_size(mtu: usize) -> usize {
+    (mtu / 2 / ENTRY_BYTES).min(u64::BITS as usize)
+}
+
+/// How many pages the inventory has.
+pub fn pages(catalog: &Catalog, mtu: usize) -> u64 {
+    catalog.inventory().count().div_ceil(page_size(mtu)).max(1) as u64
+}
+
+/// The numbers of this device's pages that cover classes of which `theirs` lists a newer release.
+pub fn pages_behind(catalog: &Catalog, theirs: &Inventory, mtu: usize) -> impl Iterator<Item = u64> {
+    let own = |id: &ClassId| catalog.classes.get(id).map_or(Version::NONE, Class::newest_version);
+    theirs.newest.iter().take(u64::BITS as usize).filter(move |(id, version)| *version > own(id)).map(move |(id, _)| {
+        let place = catalog.inventory().take_while(|(own, _)| own < id).count();
+        ((place / page_size(mtu)) as u64).min(pages(catalog, mtu) - 1)
+    })
+}
+
 /// A page of the inventory that takes up to half of a frame. Successive numbers go round the pages.
 pub fn page(view: View<'_>, mtu: usize, number: u64) -> Inventory {
     let all: Vec<_> = view.catalog.inventory().collect();
-    let size = (mtu / 2 / ENTRY_BYTES).min(u64::BITS as usize);
-    let start = (number % all.len().div_ceil(size).max(1) as u64) as usize * size;
+    let size = page_size(mtu);
+    let start = (number % pages(view.catalog, mtu)) as usize * size;
     let newest = all[start..all.len().min(start + size)].to_vec();
     let gives = newest.iter().rev().fold(0, |gives, (id, _)| gives << 1 | u64::from(can_give(view, *id)));
     let after = start.checked_sub(1).map(|before| all[before].0);
@@ -52,12 +82,17 @@ pub fn can_give(view: View<'_>, id: ClassId) -> bool {
 
 /// Whether the advert's sender says that it can give a release of which this device wants a payload.
 pub fn gives_wanted(view: View<'_>, advert: &Advert) -> bool {
-    let is_wanted = |(id, version): (ClassId, Version)| {
+    given_and_wanted(view, advert).next().is_some()
+}
+
+/// The entries of an advert's inventory that [`gives_wanted`] holds for.
+pub fn given_and_wanted(view: View<'_>, advert: &Advert) -> impl Iterator<Item = (ClassId, Version)> {
+    let is_wanted = move |&(id, version): &(ClassId, Version)| {
         let releases = view.catalog.classes.get(&id).into_iter().flat_map(Class::releases);
         let mut payloads = releases.filter(|release| release.version <= version).flat_map(|release| release.payloads());
         payloads.any(|spec| view.wanted.iter().any(|wanted| wanted.id == spec.id))
     };
-    !view.wanted.is_empty() && advert.inventory.iter().flat_map(Inventory::given).any(is_wanted)
+    advert.inventory.iter().filter(move |_| !view.wanted.is_empty()).flat_map(Inventory::given).filter(is_wanted)
 }
 
 /// Whether both know the same roots and releases, and neither is waiting for the other's heartbeat.
@@ -110,6 +145,30 @@ pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(
         }
     }
     catalog.heartbeat.iter().filter(|beat| beat.counter > advert.heartbeat).for_each(|beat| answer(beat.statement()));
+}
+
+/// The releases that a peer in the same epoch must lack, since their urgent versions are above all that it knows.
+pub fn urgent_above(catalog: &Catalog, theirs: Version) -> impl Iterator<Item = &Statement> {
+    let newest = catalog.classes.values().filter_map(|class| class.newest.as_ref());
+    newest.filter(move |release| release.urgent > theirs).map(|release| release.statement())
+}
+
+/// A release's class and urgent version. `None` for any other statement.
+pub fn lead_of(head: &Head<'_>) -> Option<(ClassId, Version)> {
+    let lead = ReleaseLead::peek(head).filter(|_| head.kind == Kind::Release)?;
+    Some((ClassId::of(lead.class), lead.urgent))
+}
+
+/// Whether the advert's page shows that its sender knows that version of the class, or a later one.
+pub fn shows(advert: &Advert, class: ClassId, version: Version) -> bool {
+    advert.inventory.as_ref().is_some_and(|page| page.covers(class) && page.version_of(class) >= version)
+}
+
+/// Whether a statement that the advert's sender lacks is a root, or leads to an urgent version that it lacks.
+pub fn is_pressing_for(advert: &Advert, head: &Head<'_>) -> bool {
+    let is_lacked =
+        |(class, urgent)| !shows(advert, class, urgent) || advert.lacking.iter().any(|it| it.class == class);
+    is_pressing(head) && lead_of(head).is_none_or(is_lacked)
 }
 
 /// The request that the advert's sender would make, if it knew of an urgent release that it lacks.

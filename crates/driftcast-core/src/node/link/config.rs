@@ -57,6 +57,8 @@ pub struct Allowance {
     pub ordinary_bytes: u64,
     /// For [`Traffic::Urgent`]. It includes the other.
     pub urgent_bytes: u64,
+    /// While the budget holds ordinary data back: what is left for the short reports that find urgent releases.
+    pub upkeep_bytes: Option<u64>,
 }
 
 /// What a frame is for.
@@ -64,14 +66,23 @@ pub struct Allowance {
 pub enum Traffic {
     /// Anything else.
     Ordinary,
-    /// A root, a release with an urgent version, that release's symbols, or this node's own request for them.
+    /// A root, a release with an urgent version, that release's symbols, or a report that leads to them.
     /// A frame that was received counts only if it was new and passed its check.
     Urgent,
 }
 
 impl Allowance {
     /// A link with no budget.
-    pub const UNLIMITED: Self = Self { ordinary_bytes: u64::MAX, urgent_bytes: u64::MAX };
+    pub const UNLIMITED: Self = Self { ordinary_bytes: u64::MAX, urgent_bytes: u64::MAX, upkeep_bytes: None };
+
+    /// The same, for a turn that only [`Traffic::Urgent`] may take.
+    pub fn urgent_only(self) -> Self {
+        Self { ordinary_bytes: 0, urgent_bytes: self.bytes(Traffic::Urgent), ..self.without_upkeep() }
+    }
+
+    pub(super) fn without_upkeep(self) -> Self {
+        Self { upkeep_bytes: self.upkeep_bytes.map(|_| 0), ..self }
+    }
 
     pub(super) fn bytes(&self, traffic: Traffic) -> u64 {
         match traffic {

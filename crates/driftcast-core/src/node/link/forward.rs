@@ -4,6 +4,7 @@
 //! when an asker's map shows that it was lost: selective repeat.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 
 use super::leaves::LeafSet;
 use super::proofs::{ProofPlanner, Run};
@@ -31,6 +32,8 @@ pub struct Forwarder {
     /// Whether `known` has every leaf of the blocks that are owed, up to `arrived`.
     is_searched: bool,
     in_flight: VecDeque<(Uptime, u32)>,
+    /// Whether the asker has itself sent symbols, so that it may need fewer than it is owed.
+    pub is_fed_by_asker: bool,
     pub proofs: ProofPlanner,
 }
 
@@ -67,6 +70,15 @@ impl Forwarder {
         }
         // A failed solve throws useless symbols out, and a large payload's leave memory.
         while let Some(leaf) = self.next(partial).filter(|leaf| partial.symbol(*leaf).is_none()) {
+            self.lacked.remove(leaf);
+        }
+    }
+
+    /// Notes leaves that the asker has sent.
+    pub fn skip(&mut self, leaves: Range<u32>) {
+        self.is_fed_by_asker = true;
+        for leaf in leaves {
+            self.known.insert(leaf);
             self.lacked.remove(leaf);
         }
     }

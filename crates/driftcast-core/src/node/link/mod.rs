@@ -16,10 +16,12 @@ mod group;
 mod leaves;
 mod newcomer;
 mod outbox;
+mod pages;
 mod peer;
 mod portion;
 mod proofs;
 mod radio;
+mod ration;
 mod requests;
 mod serve;
 mod shared;
@@ -27,6 +29,7 @@ mod silence;
 mod source;
 mod statements;
 mod tenure;
+mod thrift;
 mod timers;
 mod trickle;
 mod tuning;
@@ -40,9 +43,11 @@ pub use self::advert::is_pressing;
 use self::carousel::Carousel;
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
 use self::peer::Peer;
+use self::ration::Ration;
 pub use self::requests::Arrival;
 use self::shared::Shared;
 pub use self::silence::Silence;
+use self::tuning::{LONGEST_NOTICE_US, Timing};
 use self::view::Context;
 pub use self::view::{Effects, View};
 use super::LinkStatus;
@@ -60,6 +65,10 @@ pub struct Link {
     config: LinkConfig,
     path: Path,
     allowance: Allowance,
+    /// On a shared link with a spent budget: whether a neighbour has been heard that may know more, since the last
+    /// advert. Upkeep pays for no others, or a lone device's beacons would leave nothing for its next contact.
+    owes_advert: bool,
+    adverts: Ration,
     pacer: Pacer,
     driver: Driver,
     heard_at: Option<Uptime>,
@@ -97,8 +106,9 @@ impl Link {
             LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
             LinkKind::ReceiveOnly => Driver::Listen,
         };
-        let (pacer, sent, received) = Default::default();
-        Self { id, config, path, allowance: Allowance::UNLIMITED, pacer, driver, heard_at: None, sent, received }
+        let (owes_advert, pacer, heard_at, sent, received) = Default::default();
+        let (allowance, adverts) = (Allowance::UNLIMITED, Ration::new(0, LONGEST_NOTICE_US));
+        Self { id, config, path, allowance, owes_advert, adverts, pacer, driver, heard_at, sent, received }
     }
 
     pub fn id(&self) -> LinkId {
@@ -107,6 +117,9 @@ impl Link {
 
     pub fn allow(&mut self, allowance: Allowance) {
         self.allowance = allowance;
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.hold_back(allowance.upkeep_bytes.is_some());
+        }
     }
 
     pub fn measure(&mut self, path: Path) {
@@ -162,10 +175,19 @@ impl Link {
             (Driver::Shared(shared), Part::Label(label)) => shared.hear_label(*label),
             (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(now, true, head),
             (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(now, false, piece),
-            (Driver::Shared(shared), Part::Advert(advert)) => shared.hear_advert(cx, advert),
+            (Driver::Shared(shared), Part::Advert(advert)) => {
+                let catalog = cx.view.catalog;
+                self.owes_advert |= cx.allowance.upkeep_bytes.is_some()
+                    && !(advert::is_consistent(catalog, advert) || advert::is_only_behind(catalog, advert));
+                shared.hear_advert(cx, advert);
+            }
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
             (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => peer.hear_branch(cx, *tag),
-            (Driver::Peer(peer), Part::PeerState(state)) => peer.hear_state(now, *state),
+            (Driver::Peer(peer), Part::PeerState(state)) => {
+                peer.hear_state(now, *state);
+                self.pacer.hasten(now, peer.ceiling().rate_bps);
+            }
+            (Driver::Peer(peer), Part::Head(_)) => peer.hear_head(now),
             (Driver::Peer(peer), Part::Advert(advert)) => peer.hear_advert(cx, advert),
             (Driver::Peer(peer), Part::Request(request)) => peer.hear_request(cx, request),
             _ => {}
@@ -189,14 +211,16 @@ impl Link {
     }
 
     pub fn is_urgent_due(&self, now: Uptime) -> bool {
-        let urgent_only = Allowance { ordinary_bytes: 0, urgent_bytes: self.allowance.bytes(Traffic::Urgent) };
-        self.send_at_within(urgent_only).is_some_and(|at| at <= now)
+        self.send_at_within(self.allowance.urgent_only()).is_some_and(|at| at <= now)
     }
 
     #[inline]
     fn send_at_within(&self, allowance: Allowance) -> Option<Uptime> {
         let due_at = match &self.driver {
-            Driver::Shared(shared) => shared.send_at(allowance),
+            Driver::Shared(shared) => {
+                let advert_at = self.owes_advert.then(|| Some(shared.send_at(allowance)?.max(self.adverts.free_at())));
+                shared.send_at(allowance.without_upkeep()).into_iter().chain(advert_at.flatten()).min()
+            }
             Driver::Peer(peer) => peer.send_at(allowance),
             Driver::Carousel(carousel) => {
                 self.config.least_permitted(allowance).and_then(|least| carousel.send_at(least))
@@ -213,7 +237,16 @@ impl Link {
         self.send_at_within(self.allowance).filter(|at| *at <= now)?;
         let cx = &mut self.context(access, now);
         let (traffic, ceiling) = match &mut self.driver {
-            Driver::Shared(shared) => (shared.poll(cx, out), self.config),
+            Driver::Shared(shared) => {
+                if !self.owes_advert || self.adverts.free_at() > now {
+                    cx.allowance = cx.allowance.without_upkeep();
+                }
+                let traffic = shared.poll(cx, out);
+                if traffic == Traffic::Ordinary && !out.is_empty() && std::mem::take(&mut self.owes_advert) {
+                    self.adverts.spend(now, &Timing::new(self.config, self.path));
+                }
+                (traffic, self.config)
+            }
             Driver::Peer(peer) => (peer.poll(cx, out), peer.ceiling()),
             Driver::Carousel(carousel) => {
                 let least = self.config.least_permitted(self.allowance)?;

@@ -76,10 +76,18 @@ impl Outbox {
     }
 
     fn statements_at(&self, pressing: bool, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
-        let due_at =
-            self.statements.due_at(pressing).filter(|_| timing.config.permits(allowance, Traffic::of(pressing)))?;
+        let is_permitted = |pressing| timing.config.permits(allowance, Traffic::of(pressing));
+        let due_at = self.statements.due_at(pressing).filter(|_| is_permitted(pressing))?;
+        // A statement's pieces stay together, unless the budget has stopped it half way.
+        if !self.statements.is_sending(pressing) && self.statements.is_sending(!pressing) && is_permitted(!pressing) {
+            return None;
+        }
         // The rest of a statement that has been begun is not held back.
-        Some(if self.statements.is_sending() { due_at } else { due_at.max(gate(Load::Statements { pressing })) })
+        Some(if self.statements.is_sending(pressing) {
+            due_at
+        } else {
+            due_at.max(gate(Load::Statements { pressing }))
+        })
     }
 
     #[inline]

@@ -10,16 +10,24 @@ use fastrand::Rng;
 use rustc_hash::FxHasher;
 
 use super::outbox::{Next, Outbox, ungoverned};
+use super::pages::Pages;
 use super::portion::Portion;
-use super::requests::{Arrival, Occasion, Requests, needy, priority, traffic};
+use super::ration::pause_us;
+use super::requests::{Arrival, Occasion, Requests, needy, priority};
+use super::thrift::Thrift;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, Timing};
+use super::tuning::{LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, SLOWEST_FRAME_S, Timing};
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Traffic, View, advert};
-use crate::Uptime;
 use crate::node::agenda::News;
+use crate::node::holding::Holding;
 use crate::payload::PayloadId;
-use crate::wire::{Advert, PeerState, Priority, Request};
+use crate::statement::{Kind, Statement};
+use crate::wire::{Advert, PeerState, Priority, Request, Standing};
+use crate::{ClassId, Uptime, Version};
+
+/// After this many unanswered reports the inventory is left out, since a peer that cannot answer may still pay for them.
+const FULL_RETRIES: u8 = 3;
 
 pub struct Peer {
     pub timers: Timers,
@@ -33,10 +41,20 @@ pub struct Peer {
     round_trip_us: Option<u64>,
     /// What was sent before this had arrived, or been lost, when the frame in hand was made.
     as_of: Uptime,
+    /// The peer has shown that it heard this wire's reports up to then.
+    echoed_to: Uptime,
+    thrift: Thrift,
+    /// When the peer was last told that this end's budget had refilled.
+    resumed_at: Uptime,
+    /// What the peer has offered of the releases that are wanted.
+    offers: BTreeMap<ClassId, Version>,
     requests: Requests,
     portions: BTreeMap<PayloadId, Portion>,
     /// The best priority among the needs.
     need: Option<Priority>,
+    /// The payloads that the last report asked for, and the best priority among them.
+    asked: Vec<[u8; 4]>,
+    asked_priority: Option<Priority>,
     report: Trickle,
     /// A hash of what a report would say, to notice when that changes.
     told: u64,
@@ -48,16 +66,16 @@ pub struct Peer {
     reply_at: Option<Uptime>,
     reported_at: Uptime,
     bytes_since_report: u64,
-    page: u64,
+    pages: Pages,
     parts: usize,
 }
 
 impl Peer {
-    /// Wires with the same `origins` send the same leaves of a payload, so a gateway mints them once for all.
     pub fn new(link: LinkId, config: LinkConfig, origins: u64, mut rng: Rng, now: Uptime) -> Self {
         let mut report = Trickle::new(now, &mut rng);
         report.prompt(now, |_| 0);
         let mut peer = Self {
+            pages: Pages::new(&mut rng),
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             outbox: Outbox::new(link, origins),
             config,
@@ -66,9 +84,15 @@ impl Peer {
             opened_at: now,
             round_trip_us: None,
             as_of: now,
+            echoed_to: now,
+            thrift: Thrift::new(),
+            resumed_at: now,
+            offers: BTreeMap::new(),
             requests: Requests::default(),
             portions: BTreeMap::new(),
             need: None,
+            asked: Vec::new(),
+            asked_priority: None,
             report,
             told: 0,
             changed_at: now,
@@ -78,7 +102,6 @@ impl Peer {
             reply_at: None,
             reported_at: now,
             bytes_since_report: 0,
-            page: 0,
             parts: 0,
         };
         peer.measure(config, Path::default());
@@ -88,8 +111,14 @@ impl Peer {
     /// The lower of the two ends' rates and frame sizes.
     pub fn ceiling(&self) -> LinkConfig {
         let Some((theirs, _)) = self.theirs else { return self.config };
-        let (rate_bps, mtu) = (self.config.rate_bps.min(theirs.rate_bps), self.config.mtu.min(theirs.mtu as usize));
-        LinkConfig { rate_bps, mtu, ..self.config }.within_limits()
+        let asked = LinkConfig { rate_bps: theirs.rate_bps, mtu: theirs.mtu as usize, ..self.config }.within_limits();
+        let mtu = self.config.mtu.min(asked.mtu);
+        let least_bps = 8 * (mtu + self.config.frame_overhead) as u64 / SLOWEST_FRAME_S;
+        LinkConfig { rate_bps: self.config.rate_bps.min(asked.rate_bps.max(least_bps)), mtu, ..self.config }
+    }
+
+    pub fn hold_back(&mut self, holds_back: bool) {
+        self.thrift.own.holds_back = holds_back;
     }
 
     pub fn measure(&mut self, config: LinkConfig, path: Path) {
@@ -115,20 +144,37 @@ impl Peer {
         // An echo from the future is of an earlier start of this device.
         let echo = theirs.echo.map(|echo| self.opened_at + echo).filter(|echo| *echo <= now);
         if let Some(sample_us) = echo.map(|echo| now.since(echo).min(2 * LONGEST_SILENCE_US)) {
-            self.round_trip_us = Some(self.round_trip_us.map_or(sample_us, |mean_us| (3 * mean_us + sample_us) / 4));
+            // One false or late echo must not outlast the next true one.
+            let mean_us = self.round_trip_us.map_or(sample_us, |mean_us| (3 * mean_us + sample_us) / 4);
+            self.round_trip_us = Some(mean_us.min(4 * sample_us));
         }
+        let (old_slot_us, was_held_back) = (self.timers.timing.slot_us, self.thrift.is_peer_holding_back());
         self.theirs = Some((theirs, now));
+        self.thrift.hear(now, theirs.standing, theirs.wants_reply);
         self.measure(self.config, self.path);
+        let timing = self.timers.timing;
         // The echo does not allow for a queue that has grown since its stamp, nor for a full frame's airtime.
-        let margin_us = self.timers.timing.slot_us;
-        self.as_of = echo.map_or(self.opened_at, |echo| echo.earlier_by(margin_us));
-        if theirs.wants_reply {
-            self.reply_at.get_or_insert(now.max(self.reported_at + self.timers.timing.slot_us / 2));
+        self.echoed_to = echo.map_or(self.opened_at, |echo| echo.earlier_by(timing.slot_us));
+        self.as_of = if echo.is_some() { self.echoed_to } else { now.earlier_by(timing.answer_us()) };
+        // Pauses that came from an earlier hint must not outlast it.
+        let is_faster = 2 * timing.slot_us < old_slot_us;
+        if is_faster {
+            self.outbox.statements.hurry(now);
+            self.reply_at = self.reply_at.map(|at| at.min(now));
         }
-        // The wire is back after an outage.
-        if std::mem::take(&mut self.unanswered) > 2 && self.is_waiting() {
+        if theirs.wants_reply {
+            self.reply_at.get_or_insert(now.max(self.reported_at + timing.slot_us / 2));
+        }
+        let is_back =
+            std::mem::take(&mut self.unanswered) > 2 || (was_held_back && !self.thrift.is_peer_holding_back());
+        if (is_back || is_faster) && self.is_waiting() {
             self.report.hurry(now, 0);
         }
+    }
+
+    /// A peer that sends a statement may repeat it, or send others that a spent budget cannot pay for.
+    pub fn hear_head(&mut self, now: Uptime) {
+        self.thrift.call_for_notice(now + self.timers.timing.answer_us());
     }
 
     pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
@@ -138,23 +184,54 @@ impl Peer {
         }
         let (now, catalog) = (cx.now, cx.view.catalog);
         let was_consistent = std::mem::replace(&mut self.is_consistent, advert::is_consistent(catalog, heard));
-        let has_news =
-            was_consistent || (heard.inventory.is_some() && self.theirs.is_some_and(|(theirs, _)| theirs.wants_reply));
-        if (was_consistent && !self.is_consistent)
-            || (has_news && self.report.rounds() > 2 && advert::gives_wanted(cx.view, heard))
-        {
+        // An offer is news once. The peer may have a bundle and not its payloads.
+        let offered = advert::given_and_wanted(cx.view, heard);
+        let new_offers = offered.filter(|(id, version)| self.offers.insert(*id, *version) != Some(*version)).count();
+        if (was_consistent && !self.is_consistent) || (new_offers > 0 && self.report.rounds() > 2) {
             self.report.hurry(now, 0);
         }
-        if self.is_consistent && self.need.is_none() && self.as_of + 2 * self.timers.timing.slot_us >= self.changed_at {
+        if !self.is_waiting() {
             self.report.defer(now + self.timers.rng.u64(LONGEST_SILENCE_US / 2..=LONGEST_SILENCE_US));
         }
-        self.outbox.statements.forget_all_but_those_sent_since(if self.is_consistent { now } else { self.as_of });
-        advert::lacked(catalog, heard, |statement| {
-            self.outbox.statements.owe(now, self.as_of, statement, &mut self.timers, cx.effects.counters);
-        });
+        self.pages.hear(catalog, heard, self.timers.timing.config.mtu, !self.thrift.is_on());
+        self.answer(cx, heard);
         for stream in &mut self.outbox.streams.all {
             stream.cancel();
             stream.lapses_at = stream.lapses_at.min(now + self.timers.timing.patience_us());
+        }
+    }
+
+    /// Owes the statements that an advert shows to be lacking, and forgets those that it shows not to be.
+    fn answer(&mut self, cx: &mut Context<'_>, heard: &Advert) {
+        let (now, catalog, theirs, is_thrifty) = (cx.now, cx.view.catalog, self.thrift.theirs, self.thrift.is_on());
+        let mut lacked = Vec::new();
+        if let Some(theirs) = theirs.filter(|_| heard.epoch == catalog.trust.epoch() && !self.is_consistent) {
+            lacked.extend(advert::urgent_above(catalog, theirs.newest_urgent));
+        }
+        advert::lacked(catalog, heard, |statement| lacked.push(statement));
+        let is_worth_sending = |statement: &Statement| {
+            !is_thrifty || advert::is_pressing_for(heard, &statement.head()) || is_awaited(theirs, statement)
+        };
+        lacked.retain(|statement| is_worth_sending(statement));
+        if is_thrifty && !lacked.is_empty() && !self.thrift.grants_answer(now, &self.timers.timing) {
+            return;
+        }
+        if self.is_consistent || (is_thrifty && self.thrift.agrees() && lacked.is_empty()) {
+            self.outbox.statements.forget_all_but_those_sent_since(now);
+        }
+        // What an earlier page called for stays owed, since the pages may come faster than the answers go.
+        self.outbox.statements.take_report(self.as_of, |statement| {
+            let head = statement.head();
+            let is_current = |class| catalog.classes.get(&class).is_some_and(|it| it.newest_version() == head.version);
+            let may_lack = |(class, _)| is_current(class) && !advert::shows(heard, class, head.version);
+            advert::lead_of(&head).is_some_and(may_lack) && is_worth_sending(statement)
+        });
+        for statement in lacked {
+            self.outbox.statements.owe(now, self.as_of, statement, &mut self.timers, cx.effects.counters);
+        }
+        // One that has asked so often as to be rationed will ask again.
+        if is_thrifty && self.thrift.would_answer(now) {
+            self.outbox.statements.insist();
         }
     }
 
@@ -162,13 +239,18 @@ impl Peer {
         self.parts += 1;
         let Some(holding) = cx.view.tagged(request.tag).filter(|_| self.parts <= 1 + MAX_REQUESTS) else { return };
         let timing = self.timers.timing;
-        let stream = self.outbox.streams.entry(cx, &timing, holding, request);
+        // Each stream starts at leaves of its own, or short contacts, and two wires to one peer, would bring the same.
+        self.outbox.streams.reseed(self.timers.rng.u64(..));
+        let stream = self.outbox.streams.wire_entry(cx, &timing, holding, request);
         stream.lapses_at = cx.now + 4 * timing.patience_us();
         stream.hear(cx, request, self.as_of);
     }
 
     pub fn hear_branch(&mut self, cx: &Context<'_>, tag: [u8; 2]) {
-        if self.requests.note_frame(cx.view, tag) {
+        let is_refused = |asked: &[u8; 4]| {
+            asked.starts_with(&tag) && cx.view.tagged(*asked).and_then(Holding::partial).is_some_and(|it| it.is_full)
+        };
+        if self.requests.note_frame(cx.view, tag) || self.asked.iter().any(is_refused) {
             self.report.hurry(cx.now, 0);
         }
     }
@@ -177,6 +259,8 @@ impl Peer {
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: &Arrival) {
         let (now, timing) = (cx.now, self.timers.timing);
         self.requests.note(cx, &timing, timing.patience_us(), arrival);
+        self.outbox.streams.skip(arrival.id, arrival.leaves.clone());
+        self.thrift.note_progress();
         self.bytes_since_report += arrival.bytes;
         let stalls_at = self.requests.get(arrival.id).and_then(|transfer| transfer.stalls_at(&timing)).unwrap_or(now);
         let is_running_out = self.bytes_since_report > REQUEST_BYTES as u64 / 4;
@@ -196,13 +280,27 @@ impl Peer {
         self.requests.forget_finished(cx.view);
         self.portions.retain(|id, _| cx.view.partial(*id).is_some());
         self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
+        let is_from_peer = news.link == Some(self.outbox.streams.link());
+        let has_urgent_news = self.thrift.know(advert::standing(cx.view.catalog));
         // The peer probably lacks them, and asking first would cost a round trip. A pressing one is sent until the peer
-        // has it, since a peer that has spent its budget cannot ask.
-        for statement in news.statements.iter().filter(|_| news.link != Some(self.outbox.streams.link())) {
-            let times = if advert::is_pressing(&statement.head()) { u8::MAX } else { 1 };
-            self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
+        // has it, since a peer that has spent its budget may be unable to ask.
+        for statement in news.statements.iter().filter(|_| !is_from_peer) {
+            let head = statement.head();
+            let is_newest =
+                |(id, _)| cx.view.catalog.classes.get(&id).is_some_and(|it| it.newest_version() == head.version);
+            // Every later release of a class names its urgent version too.
+            let is_routine = !has_urgent_news && advert::lead_of(&head).is_some_and(is_newest);
+            let is_pressing = advert::is_pressing(&head);
+            if !self.thrift.is_on() || (is_pressing && !is_routine) || is_awaited(self.thrift.theirs, statement) {
+                let times = if is_pressing { u8::MAX } else { 1 };
+                self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
+            }
         }
         self.need = needy(cx.view).next().map(|(wanted, _)| priority(wanted));
+        let urgent = Some(Priority::Urgent);
+        if (has_urgent_news && is_from_peer) || (self.asked_priority == urgent && self.need != urgent) {
+            self.thrift.owe_receipt();
+        }
         let told = fingerprint(cx.view);
         if std::mem::replace(&mut self.told, told) != told {
             self.is_consistent &= !news.changes_inventory();
@@ -213,7 +311,11 @@ impl Peer {
     }
 
     fn is_waiting(&self) -> bool {
-        !self.is_consistent || self.need.is_some() || self.as_of + 2 * self.timers.timing.slot_us < self.changed_at
+        !self.is_consistent || self.need.is_some() || !self.has_echoed(self.changed_at.max(self.resumed_at))
+    }
+
+    fn has_echoed(&self, at: Uptime) -> bool {
+        self.echoed_to + 2 * self.timers.timing.slot_us >= at
     }
 
     /// A peer that answers but cannot help is asked ever less often. A silent one may be back at any moment.
@@ -225,12 +327,27 @@ impl Peer {
         Limits { max_us: max_us.max(self.timers.pressing.min_us), ..self.timers.pressing }
     }
 
-    fn report_at(&self, allowance: Allowance) -> Option<Uptime> {
+    /// When a report is due that serves an urgent release, if the allowance has room for it.
+    fn urgent_report_at(&self, allowance: Allowance) -> Option<Uptime> {
         let timing = &self.timers.timing;
-        if timing.permits_report(allowance) {
-            return self.report.due_at().into_iter().chain(self.reply_at).min();
-        }
-        self.report.due_at().filter(|_| self.need.is_some_and(|need| timing.config.permits(allowance, traffic(need))))
+        let request_at = self.report.due_at().filter(|_| self.need == Some(Priority::Urgent));
+        let due_at = match self.thrift.is_on() {
+            false => request_at,
+            true if self.pages.is_sweeping() && self.thrift.may_lack() => Some(Uptime(0)),
+            true => self.thrift.urgent_at(timing, request_at),
+        };
+        due_at.filter(|_| timing.config.permits(allowance, Traffic::Urgent))
+    }
+
+    fn report_at(&self, allowance: Allowance) -> Option<Uptime> {
+        let ordinary_at = match self.thrift.is_on() {
+            _ if !self.timers.timing.permits_report(allowance) => None,
+            _ if self.thrift.has_resumed() => Some(Uptime(0)),
+            true => self.thrift.notice_at(self.theirs.is_some(), self.reported_at),
+            false if self.pages.is_sweeping() => Some(Uptime(0)),
+            false => self.report.due_at().into_iter().chain(self.reply_at).min(),
+        };
+        ordinary_at.into_iter().chain(self.urgent_report_at(allowance)).min()
     }
 
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
@@ -251,6 +368,10 @@ impl Peer {
             Next::Nothing => Traffic::Ordinary,
             Next::Statements(traffic) | Next::Symbols { traffic, .. } => {
                 self.reply_at.take_if(|_| gives_way);
+                if self.thrift.is_on() {
+                    let timing = &self.timers.timing;
+                    self.outbox.statements.back_off(cx.now, |times| pause_us(timing, times, LONGEST_SILENCE_US));
+                }
                 traffic
             }
             Next::Report => self.write_report(cx, out),
@@ -264,28 +385,67 @@ impl Peer {
         portion.apply(partial, stalls_at.is_some_and(|at| cx.now < at), request);
     }
 
+    /// What a report has beside its requests, while no budget holds anything back.
+    fn plan_report(&self, cx: &Context<'_>, is_own: bool) -> Plan {
+        // A reply asks for none, or two ends that cannot agree would never stop.
+        let wants_reply = is_own && self.is_waiting() && self.bytes_since_report == 0;
+        // Between ends that know the same releases, a page says only what its sender can give.
+        let tells_gifts = !self.has_echoed(self.changed_at) || (!is_own && cx.allowance == Allowance::UNLIMITED);
+        let has_page = (!self.is_consistent || tells_gifts) && self.unanswered < FULL_RETRIES;
+        Plan { wants_reply, has_page: has_page || self.pages.is_sweeping(), traffic: Traffic::Ordinary }
+    }
+
+    /// The same while one does. It counts the report against its ration.
+    fn plan_thrifty_report(&mut self, cx: &Context<'_>) -> Plan {
+        let (now, timing) = (cx.now, self.timers.timing);
+        let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= now);
+        if !is_due(self.urgent_report_at(cx.allowance)) {
+            self.thrift.count_notice(now, &timing);
+            // An earlier release cannot say whether what it knows is urgent.
+            let has_page = self.thrift.theirs.is_none() && self.pages.is_behind();
+            return Plan { wants_reply: self.theirs.is_none(), has_page, traffic: Traffic::Ordinary };
+        }
+        if !self.thrift.may_lack() {
+            self.pages.stop();
+        }
+        let mut wants_reply = false;
+        if !self.pages.is_sweeping() {
+            self.thrift.count_urgent_report(now, &timing);
+            wants_reply = is_due(self.thrift.question_at(&timing));
+        }
+        if wants_reply {
+            if self.thrift.needs_inventory() {
+                self.pages.sweep(cx.view.catalog, timing.config.mtu);
+            }
+            self.thrift.count_question(now);
+        }
+        Plan { wants_reply, has_page: self.pages.is_sweeping(), traffic: Traffic::Urgent }
+    }
+
     fn write_report(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
         let (now, timing, draw) = (cx.now, self.timers.timing, self.timers.rng.u64(..));
         self.need = needy(cx.view).next().map(|(wanted, _)| priority(wanted));
-        // A reply asks for none, or two ends that cannot agree would never stop.
-        let is_own = self.report.is_due(now);
-        let wants_reply = is_own && self.is_waiting() && std::mem::take(&mut self.bytes_since_report) == 0;
-        let echo = self.theirs.map(|(theirs, at)| theirs.stamp.saturating_add(now.since(at)));
-        let (rate_bps, mtu) = (self.config.rate_bps, self.config.mtu as u32);
-        PeerState { stamp: now.since(self.opened_at), echo, wants_reply, rate_bps, mtu }.write(out);
-        let mut advert = advert::compose(cx.view.catalog, [0; 2], draw);
-        if self.is_waiting() || !is_own {
-            (advert.inventory, self.page) =
-                (Some(advert::page(cx.view, timing.config.mtu * 3 / 4, self.page)), self.page + 1);
+        if self.thrift.has_resumed() {
+            (self.resumed_at, self.unanswered) = (now, 0);
+            self.report.hurry(now, 0);
         }
-        advert.write(out);
-        let occasion =
-            Occasion { now, timing: &timing, allowance: cx.allowance, fruitless: self.fruitless, draw, others: None };
+        let is_own = self.report.is_due(now);
+        let Plan { wants_reply, has_page, traffic } =
+            if self.thrift.is_on() { self.plan_thrifty_report(cx) } else { self.plan_report(cx, is_own) };
+        let echo = self.theirs.map(|(theirs, at)| theirs.stamp.saturating_add(now.since(at)));
+        let (rate_bps, mtu, standing) = (self.config.rate_bps, self.config.mtu as u32, Some(self.thrift.report()));
+        PeerState { stamp: now.since(self.opened_at), echo, wants_reply, rate_bps, mtu, standing }.write(out);
+        let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
+        Advert { inventory, ..advert::compose(cx.view.catalog, [0; 2], draw) }.write(out);
+        let allowance = if self.thrift.is_on() { cx.allowance.urgent_only() } else { cx.allowance };
+        let occasion = Occasion { now, timing: &timing, allowance, fruitless: self.fruitless, draw, others: None };
         let mut requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
         for request in &mut requests {
             self.apportion(cx, request);
             request.write(out);
         }
+        self.asked = requests.iter().map(|request| request.tag).collect();
+        self.asked_priority = requests.iter().map(|request| request.priority).max();
         (self.reply_at, self.reported_at, self.bytes_since_report) = (None, now, 0);
         if is_own {
             self.unanswered = self.unanswered.saturating_add(wants_reply.into());
@@ -296,8 +456,20 @@ impl Peer {
             self.report.defer(now + idle_us);
         }
         self.outbox.charge_report(cx, &timing, out.len());
-        Traffic::of(requests.iter().any(|request| request.priority == Priority::Urgent))
+        traffic.max(Traffic::of(self.asked_priority == Some(Priority::Urgent)))
     }
+}
+
+/// What a report has beside its requests, and what it is for unless they are urgent.
+struct Plan {
+    wants_reply: bool,
+    has_page: bool,
+    traffic: Traffic,
+}
+
+/// Whether it is a heartbeat, and the peer can activate nothing without one.
+fn is_awaited(theirs: Option<Standing>, statement: &Statement) -> bool {
+    theirs.is_some_and(|theirs| theirs.awaits_heartbeat) && statement.head().kind == Kind::Heartbeat
 }
 
 /// Changes whenever the device knows, can give or needs something else.

@@ -172,8 +172,10 @@ impl Requests {
         let Occasion { now, timing, allowance, fruitless, draw, others } = *occasion;
         let is_flowing = |id| self.get(id).is_some_and(|transfer| transfer.is_flowing(now, timing));
         // A dearer route is worth asking for once the cheaper one has had its chance.
-        let is_worth_asking = |(wanted, _): &(&Wanted, _)| {
+        let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
+                // On a wire nobody else can use symbols that would be refused.
+                && !(others.is_none() && partial.is_full)
                 && wanted
                     .instead_of
                     .is_none_or(|better| !is_flowing(better) && (fruitless >= 3 || is_flowing(wanted.id)))

@@ -1,6 +1,7 @@
 //! The sending side of transfers: one stream for each payload that neighbours ask for, whoever asks.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -55,6 +56,8 @@ pub struct Stream {
     refill_at: Option<Uptime>,
     mints_paid_at: Uptime,
     is_ready: bool,
+    /// On a wire: whether the last request had a map.
+    was_mapped: bool,
 }
 
 enum Supply {
@@ -153,10 +156,30 @@ impl Streams {
                 refill_at: None,
                 mints_paid_at: now,
                 is_ready: false,
+                was_mapped: false,
             });
             self.all.len() - 1
         });
         &mut self.all[place]
+    }
+
+    /// [`Self::entry`] on a wire. Its asker leaves the map out once most symbols come twice, which for minted ones means
+    /// that another sender has been at the same leaves. The stream then goes on elsewhere.
+    pub fn wire_entry(
+        &mut self,
+        cx: &mut Context<'_>,
+        timing: &Timing,
+        holding: &Holding,
+        request: &Request,
+    ) -> &mut Stream {
+        let (link, seed, is_mapped) = (self.link, self.seed, request.map.len > 0);
+        let stream = self.entry(cx, timing, holding, request);
+        if std::mem::replace(&mut stream.was_mapped, is_mapped) && !is_mapped && !stream.is_forwarding() {
+            let supply = Self::supply(link, seed, holding, u64::from_le_bytes(request.touched), timing);
+            *stream.supply.owed() = std::mem::take(std::mem::replace(&mut stream.supply, supply).owed());
+            stream.is_ready = false;
+        }
+        stream
     }
 
     /// Follows the payloads: a stream ends with its payload, and mints once that is whole.
@@ -164,7 +187,11 @@ impl Streams {
         self.all.retain_mut(|stream| {
             let Some(holding) = view.holdings.get(&stream.spec.id) else { return false };
             if holding.partial().is_some() != stream.is_forwarding() {
-                let owed = std::mem::take(stream.supply.owed());
+                let owed = match &stream.supply {
+                    // A peer that has helped to make the payload whole has probably finished too. If not, it asks again.
+                    Supply::Forward(forwarder) if forwarder.is_fed_by_asker => BTreeMap::new(),
+                    _ => std::mem::take(stream.supply.owed()),
+                };
                 (stream.supply, stream.is_ready) = (Self::supply(self.link, self.seed, holding, 0, timing), false);
                 *stream.supply.owed() = owed;
             }
@@ -179,6 +206,14 @@ impl Streams {
                 source.minted(subtree);
                 stream.refill_at = Some(Uptime(0));
             }
+        }
+    }
+
+    /// Keeps leaves that came from a wire's peer from being forwarded back to it: split horizon.
+    pub fn skip(&mut self, id: PayloadId, leaves: Range<u32>) {
+        let supply = self.all.iter_mut().find(|stream| stream.spec.id == id).map(|stream| &mut stream.supply);
+        if let Some(Supply::Forward(forwarder)) = supply {
+            forwarder.skip(leaves);
         }
     }
 

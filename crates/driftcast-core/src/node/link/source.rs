@@ -67,8 +67,10 @@ impl SymbolSource {
         };
         let origins = std::iter::repeat_with(|| rng.u32(..geometry.block_leaves())).take(ORIGIN_DRAWS);
         let (origin, is_in_order) = (origins.max_by_key(clear_run).unwrap_or(0), config.kind == LinkKind::Wire);
-        // A start inside a subtree would cost each block one more mint.
-        let origin = if is_in_order && geometry.blocks > 1 { origin - origin % SUBTREE_LEAVES } else { origin };
+        // A start inside a subtree costs each block one more mint. But short contacts must not all bring the first leaves
+        // of one, which are too few.
+        let is_aligned = is_in_order && geometry.blocks > 1 && touched[0] == 0;
+        let origin = if is_aligned { origin - origin % SUBTREE_LEAVES } else { origin };
         Self {
             spec: *spec,
             geometry,

@@ -14,8 +14,8 @@ const LULL_PAUSES: u64 = 8;
 #[derive(Default)]
 pub struct Statements {
     owed: Vec<Owed>,
-    /// The statement that is going out in several frames, and its next piece.
-    sending: Option<(Statement, usize)>,
+    /// The pressing statement that is going out in several frames, with its next piece, and the same of the others.
+    sending: [Option<(Statement, usize)>; 2],
     /// The earliest timer of the pressing statements, and of the others.
     due_at: [Option<Uptime>; 2],
 }
@@ -62,15 +62,12 @@ impl Owed {
 impl Statements {
     /// When a pressing statement, or one of the others, is next due.
     pub fn due_at(&self, pressing: bool) -> Option<Uptime> {
-        match &self.sending {
-            Some((statement, _)) => (is_pressing(&statement.head()) == pressing).then_some(Uptime(0)),
-            None => self.due_at[usize::from(!pressing)],
-        }
+        if self.is_sending(pressing) { Some(Uptime(0)) } else { self.due_at[usize::from(!pressing)] }
     }
 
     /// Whether some pieces of a statement have gone, and the rest have not.
-    pub fn is_sending(&self) -> bool {
-        self.sending.is_some()
+    pub fn is_sending(&self, pressing: bool) -> bool {
+        self.sending[usize::from(!pressing)].is_some()
     }
 
     /// A neighbour lacked the statement at `as_of`. Whatever was sent after that may yet reach it.
@@ -114,9 +111,33 @@ impl Statements {
         self.refresh();
     }
 
-    /// Only what is still on its way need be remembered once the neighbours have left, or a peer has reported anew.
+    /// Only what is still on its way need be remembered once the neighbours have left.
     pub fn forget_all_but_those_sent_since(&mut self, since: Uptime) {
-        self.owed.retain(|owed| owed.aired_at > Some(since));
+        self.take_report(since, |_| false);
+    }
+
+    /// A peer has reported what it had at `as_of`. Keeps what is on its way, and what it `may_lack` of the unsent.
+    pub fn take_report(&mut self, as_of: Uptime, may_lack: impl Fn(&Statement) -> bool) {
+        self.owed.retain(|owed| owed.aired_at.map_or_else(|| may_lack(&owed.statement), |at| at > as_of));
+        self.refresh();
+    }
+
+    /// Sends the pressing statements that are owed again and again, for a peer that may be unable to ask twice.
+    pub fn insist(&mut self) {
+        self.owed.iter_mut().filter(|owed| owed.is_pressing && owed.is_asked).for_each(|owed| owed.pushes = u8::MAX);
+    }
+
+    /// Puts off the repeats of what has just been sent. `pause_us` is told how often it was sent before.
+    pub fn back_off(&mut self, now: Uptime, pause_us: impl Fn(u8) -> u64) {
+        for owed in self.owed.iter_mut().filter(|owed| owed.aired_at == Some(now)) {
+            owed.timer.defer(now + pause_us(owed.timer.rounds().saturating_sub(1)));
+        }
+        self.refresh();
+    }
+
+    /// Ends every pause, since the link is faster than they were made for.
+    pub fn hurry(&mut self, now: Uptime) {
+        self.owed.iter_mut().for_each(|owed| owed.timer.hurry(now, 0));
         self.refresh();
     }
 
@@ -190,9 +211,10 @@ impl Statements {
         counters: &mut Counters,
         out: &mut Vec<u8>,
     ) {
+        let sending = &mut self.sending[usize::from(!pressing)];
         loop {
             let before = out.len();
-            if self.sending.is_none() {
+            if sending.is_none() {
                 let order = |owed: &&mut Owed| {
                     let head = owed.statement.head();
                     (
@@ -212,9 +234,9 @@ impl Statements {
                 owed.timer.fire(now, owed.limits(timers));
                 owed.aired_at = Some(now);
                 owed.go_on(now, timers);
-                self.sending = Some((owed.statement.clone(), 0));
+                *sending = Some((owed.statement.clone(), 0));
             }
-            let Some((statement, next)) = &mut self.sending else { break };
+            let Some((statement, next)) = sending else { break };
             wire::write_piece(out, *next == 0, &statement.pieces()[*next]);
             if out.len() > timers.timing.config.mtu {
                 out.truncate(before);
@@ -226,7 +248,7 @@ impl Statements {
             }
             counters.sent_statement_bytes += (out.len() - before) as u64;
             *next += 1;
-            self.sending.take_if(|(statement, next)| *next >= statement.pieces().len());
+            sending.take_if(|(statement, next)| *next >= statement.pieces().len());
         }
         self.refresh();
     }

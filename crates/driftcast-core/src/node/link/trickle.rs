@@ -40,7 +40,7 @@ pub struct Trickle {
     draw: f64,
 }
 
-fn doubled(first_us: u64, times: u8, most_us: u64) -> u64 {
+pub fn doubled(first_us: u64, times: u8, most_us: u64) -> u64 {
     first_us.saturating_mul(1 << times.min(32)).min(most_us)
 }
 

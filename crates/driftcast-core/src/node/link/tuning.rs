@@ -47,6 +47,17 @@ pub const LONGEST_BACKOFF_US: u64 = 1_000_000;
 /// What nobody is waiting for takes this many times the backoff, so that it is seldom said twice.
 pub const LEISURE: u64 = 8;
 
+/// The first pause before a spent budget pays for the same again, which is TCP's first timeout (RFC 6298).
+pub const FIRST_RATIONED_US: u64 = 1_000_000;
+/// The longest pause between the notices that a neighbour draws from a spent budget. The smallest can pay for that.
+pub const LONGEST_NOTICE_US: u64 = 3_600_000_000;
+/// A wire reports this often to a peer that holds back, in case it has only been said to.
+pub const HELD_REPORT_US: u64 = 4 * LONGEST_SILENCE_US;
+/// So many reports may draw statements from a spent budget without a pause: every page of an inventory, and a few more.
+pub const QUICK_ANSWERS: u8 = 16;
+/// A peer is not believed if it asks for a rate at which a full frame takes longer than this.
+pub const SLOWEST_FRAME_S: u64 = 10;
+
 /// A device draws a new nonce this often, so that a listener cannot know it again at another place.
 pub const NONCE_US: u64 = 60_000_000;
 
@@ -162,6 +173,7 @@ impl Timing {
     /// A report is short, so it can go while a budget has too little left for symbols.
     pub fn permits_report(&self, allowance: Allowance) -> bool {
         allowance.ordinary_bytes >= (crate::MIN_MTU + self.config.frame_overhead) as u64
+            || allowance.upkeep_bytes > Some(0)
     }
 
     pub fn short_bytes(&self) -> u64 {

@@ -21,6 +21,9 @@ use super::LinkSpec;
 const MAX_OVERHEAD_BYTES: usize = 48;
 /// A program's link has no frame size until the program gives one, and few media carry more than this.
 const USUAL_MTU: usize = 1_400;
+/// A link with a budget sends no frame over Ethernet's, or this part of a day's bytes, since a bucket pays for a whole one.
+const ETHERNET_MTU: usize = 1_472;
+const FRAME_DIVISOR: u64 = 20;
 const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Budget {
@@ -28,6 +31,11 @@ pub struct Budget {
     saves: Sender<Saved>,
     saver: JoinHandle<()>,
     is_unsaved: Arc<AtomicBool>,
+}
+
+/// The largest frame that a link's budget can pay for.
+pub fn largest_frame(spec: &LinkSpec) -> usize {
+    spec.budget_bytes_per_day.map_or(spec.mtu, |bytes| spec.mtu.min(ETHERNET_MTU.max((bytes / FRAME_DIVISOR) as usize)))
 }
 
 /// Fails where [`Budget::open`] would.

@@ -19,6 +19,7 @@ use driftcast_core::Uptime;
 use driftcast_core::node::{self, LinkConfig, LinkId, LinkKind, Traffic};
 use rustix::event::Timespec;
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use socket2::{Domain, SockAddr, Socket, Type};
 
 use self::credit::Credit;
@@ -26,6 +27,8 @@ pub use self::message::{Description, Message};
 use super::{Inbox, Transport, Wiring, at_start};
 
 const MAX_CONNECTIONS: usize = 1_024;
+/// Connections leave this many open files to the store, the other links and the daemon's clients.
+const SPARE_FILES: u64 = 256;
 /// This many connections are read in one turn, and this many messages from each.
 const BATCH: usize = 32;
 /// Status shows this much of a program's reason for being down.
@@ -37,6 +40,8 @@ pub(super) struct Programs {
     listener: Option<Socket>,
     /// Watches the listener and every connection, each by its descriptor's number.
     epoll: OwnedFd,
+    /// Whether the listener is not watched until the next second, since it stays readable while `accept` fails.
+    is_resting: bool,
     connections: BTreeMap<u64, Connection>,
     by_link: BTreeMap<LinkId, u64>,
     /// Why the last medium to go down did so.
@@ -60,16 +65,29 @@ impl Connection {
 
 impl Programs {
     pub fn new(path: &Path) -> Result<Self> {
+        let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+        let raised = current.map(|files| files.saturating_add(MAX_CONNECTIONS as u64).min(maximum.unwrap_or(u64::MAX)));
+        // If it stays as it is, the link takes fewer connections.
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: raised, maximum });
         let epoll = epoll::create(CreateFlags::CLOEXEC)?;
         let listener = at_start(listen(path, &epoll))?;
         let (connections, by_link) = Default::default();
-        Ok(Self { path: path.into(), listener, epoll, connections, by_link, last_reason: None })
+        Ok(Self { path: path.into(), listener, epoll, is_resting: false, connections, by_link, last_reason: None })
     }
 
     fn accept(&mut self) {
-        while let Some(Ok((socket, _))) = self.listener.as_ref().map(Socket::accept) {
+        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        while let Some(listener) = &self.listener {
+            let socket = match listener.accept() {
+                Ok((socket, _)) => socket,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return,
+                Err(_) => return self.is_resting = epoll::delete(&self.epoll, listener).is_ok(),
+            };
             if self.connections.len() == MAX_CONNECTIONS {
                 refuse(&socket, &format!("a link takes {MAX_CONNECTIONS} connections"));
+            } else if socket.as_raw_fd() as u64 >= files - SPARE_FILES.min(files / 2) {
+                // A new descriptor is the lowest that is free, so all below it are in use.
+                refuse(&socket, &format!("the daemon is near its limit of {files} open files"));
             } else if let Ok(key) = watch(&self.epoll, &socket) {
                 self.connections
                     .insert(key, Connection { socket, medium: None, credit: Credit::default(), is_full: false });
@@ -190,6 +208,9 @@ impl Transport for Programs {
     fn maintain(&mut self, wiring: &mut Wiring, _network_changed: bool) -> io::Result<()> {
         if self.listener.is_none() {
             self.listener = Some(listen(&self.path, &self.epoll)?);
+        }
+        if let Some(listener) = self.listener.as_ref().filter(|_| self.is_resting) {
+            self.is_resting = watch(&self.epoll, listener).is_err();
         }
         if self.connections.values().any(|connection| connection.is_stuck(wiring.now.uptime)) {
             return Err(io::Error::other("a program has stopped giving credit, or reading frames"));

@@ -27,6 +27,8 @@ const FIRST_TIMEOUT_US: u64 = 1_000_000;
 const TIMEOUT_MARGIN_US: f64 = 10_000.0;
 /// A stalled flow tries this often before it doubles the wait, since on a bad path few polls get there and back.
 const STALLED_TRIES: u32 = 4;
+/// Urgent frames that pass a stalled window wait for a timeout, and for a pause that doubles between these bounds.
+const PASS_US: (u64, u64) = (250_000, 30_000_000);
 /// A window that has been less than half used for this long, and for this many round trips, starts afresh.
 const IDLE: (u64, f64) = (1_000_000, 3.0);
 /// How much of a pause may be made up in a burst, since a thread wakes late.
@@ -75,6 +77,9 @@ pub struct Flow {
     /// The last poll or report, from which a timeout runs, and how many have passed in a row.
     waiting_since: Uptime,
     timeouts: u32,
+    /// The last frame, and how many have passed a stalled window since the peer was last heard.
+    sent_at: Uptime,
+    passes: u32,
     next_frame_us: f64,
     used_at: Uptime,
     /// Sending has stopped until the path is empty, so that the base round trip can be measured.
@@ -101,6 +106,8 @@ impl Flow {
             rtt_us: rtt_us.map(|rtt_us| (rtt_us as f64, rtt_us as f64 / 2.0)),
             waiting_since: now,
             timeouts: 0,
+            sent_at: now,
+            passes: 0,
             next_frame_us: 0.0,
             used_at: now,
             is_draining: false,
@@ -113,6 +120,12 @@ impl Flow {
         (!self.is_stalled()).then_some(Uptime(self.next_frame_us as u64))
     }
 
+    /// When an urgent frame may pass a stalled window, as TCP's probes do. The peer may hear well, and have no budget
+    /// left for reports.
+    pub fn pass_at(&self) -> Uptime {
+        self.sent_at + self.timeout_us(0, 0).max((PASS_US.0 << self.passes.min(32)).min(PASS_US.1))
+    }
+
     /// The length to pad a frame to, if the path is so fast that frames should be sent in batches of one length.
     pub fn batch_len(&self, len: usize) -> Option<usize> {
         let (full, (rtt_us, _)) = (self.size.bytes(), self.rtt_us?);
@@ -123,6 +136,8 @@ impl Flow {
     /// Counts a frame, and returns the poll that must follow it, if one must.
     pub fn send(&mut self, now: Uptime, len: usize) -> Option<Control> {
         let (bytes, rtt_us) = (len + HEADER_BYTES, self.rtt_us.map_or(0.0, |(smoothed, _)| smoothed));
+        let is_passing = self.is_stalled();
+        (self.sent_at, self.passes) = (now, self.passes + u32::from(is_passing));
         if !self.is_busy() && now.since(self.used_at) > IDLE.0.max((IDLE.1 * rtt_us) as u64) {
             self.window.restart(now, self.in_flight_bytes());
             self.used_at = now;
@@ -149,7 +164,7 @@ impl Flow {
         let is_rtt_stale = self.received_bytes.wrapping_sub(self.received_when_polled) > RECEIVER_POLL_BYTES;
         let probe = self.size.take_probe();
         let is_due = self.sent.bytes - self.polled_bytes >= gap_bytes || (self.is_stalled() && self.polls.is_empty());
-        (is_due || is_rtt_stale || self.is_draining || probe.is_some())
+        (is_due || is_passing || is_rtt_stale || self.is_draining || probe.is_some())
             .then(|| self.padded_poll(now, probe.unwrap_or(0)))
     }
 
@@ -169,10 +184,14 @@ impl Flow {
     }
 
     fn backoff(&self, doublings: u32, longest_us: u64) -> Uptime {
+        self.waiting_since + self.timeout_us(doublings, longest_us)
+    }
+
+    fn timeout_us(&self, doublings: u32, longest_us: u64) -> u64 {
         let once_us = self.rtt_us.map_or(FIRST_TIMEOUT_US, |(smoothed, deviation)| {
             (smoothed + (4.0 * deviation).max(TIMEOUT_MARGIN_US)) as u64
         });
-        self.waiting_since + once_us.saturating_mul(1 << doublings.min(32)).min(longest_us.max(once_us))
+        once_us.saturating_mul(1 << doublings.min(32)).min(longest_us.max(once_us))
     }
 
     pub fn time_out(&mut self, now: Uptime) -> Control {
@@ -187,7 +206,7 @@ impl Flow {
 
     pub fn receive(&mut self, len: usize) {
         self.received_bytes = self.received_bytes.wrapping_add((len + HEADER_BYTES) as u32);
-        self.timeouts = 0;
+        (self.timeouts, self.passes) = (0, 0);
     }
 
     /// Answers the peer's poll.
@@ -201,7 +220,7 @@ impl Flow {
         let Some(skipped) = self.polls.iter().position(|poll| poll.id == id) else { return false };
         let poll = self.polls[skipped];
         self.polls.drain(..=skipped);
-        (self.waiting_since, self.timeouts) = (now, 0);
+        (self.waiting_since, self.timeouts, self.passes) = (now, 0, 0);
         let rtt_us = now.since(poll.at) as f64;
         self.latest_rtt_us = rtt_us;
         self.rtt_us = Some(self.rtt_us.map_or((rtt_us, rtt_us / 2.0), |(smoothed, deviation)| {

@@ -8,6 +8,7 @@ mod flow_tests;
 mod frame_size;
 mod guests;
 mod peer;
+mod polls;
 mod port;
 mod table;
 mod tally;
@@ -31,7 +32,7 @@ use super::cookie::Cookies;
 use super::datagram;
 use super::options::MAX_MTU;
 use super::resolve::{Name, look_up};
-use super::{Direction, Inbox, Transport, Wiring, at_start};
+use super::{Direction, Inbox, PROBLEM_SEPARATOR, Transport, Wiring, at_start};
 use crate::daemon::Waker;
 
 /// Never used twice, and higher for a later peer.
@@ -101,7 +102,8 @@ impl Udp {
             None if !name.is_pending() => {
                 // Two names for one address are one peer.
                 let is_configured = |&id: &PeerId| self.table.get(id).is_some_and(|peer| peer.role == Role::Configured);
-                let twin = addresses.iter().filter_map(|&address| self.table.at_address(address)).find(is_configured);
+                let twin =
+                    addresses.iter().filter_map(|&address| self.table.at_address(address, None)).find(is_configured);
                 let added = twin.map_or_else(|| self.table.add(wiring, port, Role::Configured, &addresses, None), Ok);
                 *id = Some(added.map_err(|error| io::Error::other(format!("cannot reach {}: {error}", name.text)))?);
                 Ok(())
@@ -116,12 +118,13 @@ impl Udp {
         wiring.count_received(wire_bytes);
         let (now, control) = (wiring.now.uptime, Control::parse(frame));
         let is_two_way = wiring.spec().direction == Direction::Both;
-        if let Some(id) = self.table.at_address(meta.addr).filter(|_| is_two_way) {
+        if let Some(id) = self.table.at_address(meta.addr, meta.dst_ip).filter(|_| is_two_way) {
             self.table.update(wiring, id, |peer, wiring| {
                 peer.hear(now, meta.addr);
-                let may_spend = |wiring: &Wiring| self.door.may_spend(wiring, meta.addr, answer_bytes);
+                let may_answer =
+                    |wiring: &Wiring, traffic| self.door.may_answer(wiring, meta.addr, answer_bytes, traffic);
                 let traffic = match control {
-                    Some(control) => peer.obey(wiring, port, control, may_spend),
+                    Some(control) => peer.obey(wiring, port, control, may_answer),
                     None => peer.receive(wiring, frame),
                 };
                 wiring.bill_received(wire_bytes, traffic);
@@ -187,7 +190,10 @@ impl Transport for Udp {
         if network_changed {
             self.table.ids().into_iter().for_each(|id| self.check_route(wiring, id));
         }
-        (0..self.named.len()).map(|index| self.maintain_named(wiring, index, network_changed)).fold(Ok(()), Result::and)
+        let problems =
+            (0..self.named.len()).filter_map(|index| self.maintain_named(wiring, index, network_changed).err());
+        let problems: Vec<_> = problems.map(|problem| problem.to_string()).collect();
+        if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join(PROBLEM_SEPARATOR))) }
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -208,6 +214,10 @@ impl Transport for Udp {
 
     fn ready_at(&self, link: LinkId) -> Option<Uptime> {
         self.table.get(self.table.of_link(link)?)?.ready_at()
+    }
+
+    fn urgent_at(&self, link: LinkId) -> Option<Uptime> {
+        self.table.get(self.table.of_link(link)?)?.urgent_at()
     }
 
     fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic) {

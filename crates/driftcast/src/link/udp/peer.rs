@@ -16,6 +16,8 @@ use crate::link::{Direction, Wiring, padded};
 const LEASE_US: u64 = 300_000_000;
 /// A configured peer is polled this often, which renews our lease and holds a carrier's address translation open.
 const KEEPALIVE_US: u64 = 50_000_000;
+/// A small budget polls less often, but within the lease, since meeting anew costs more.
+const LONGEST_KEEPALIVE_US: u64 = 240_000_000;
 /// A configured peer is reported once it has left polls unanswered for this long.
 const SILENT_AFTER_US: u64 = 120_000_000;
 const LONGEST_ROUND_TRIP_US: u64 = 90_000_000;
@@ -24,10 +26,17 @@ const ECHO_GAP_US: u64 = 100_000;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
     Configured,
-    /// `reached_at` is the address of ours that it used, and from which it expects answers.
+    /// `reached_at` is the address of ours that it used, and from which it expects answers. One that uses two is two
+    /// guests.
     Guest {
         reached_at: Option<IpAddr>,
     },
+}
+
+impl Role {
+    pub fn reached_at(self) -> Option<IpAddr> {
+        if let Self::Guest { reached_at } = self { reached_at } else { None }
+    }
 }
 
 pub struct Peer {
@@ -46,6 +55,8 @@ pub struct Peer {
     /// What the last frame was each way. Polls and reports are billed as the frames that they pace.
     last_sent: Traffic,
     last_received: Traffic,
+    /// Whether an urgent frame has been sent since its last poll. It may have to ask for more.
+    is_owed_report: bool,
     /// Its entry among the table's timers.
     pub alarm: Option<Uptime>,
 }
@@ -78,6 +89,7 @@ impl Peer {
             next_echo: Uptime(0),
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
+            is_owed_report: false,
             alarm: None,
         };
         if wiring.spec().direction == Direction::Both {
@@ -101,6 +113,10 @@ impl Peer {
         self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at)
     }
 
+    pub fn urgent_at(&self) -> Option<Uptime> {
+        self.flow.as_ref().map(Flow::pass_at)
+    }
+
     /// Fails if the kernel refuses the frame, or the budget does.
     pub fn send(&mut self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
         let batch_len = self.flow.as_ref().and_then(|flow| flow.batch_len(frame.len()));
@@ -110,6 +126,7 @@ impl Peer {
             None => port.send(wiring, self.target(), frame, traffic)?,
         }
         self.last_sent = traffic;
+        self.is_owed_report |= traffic == Traffic::Urgent;
         let len = batch_len.unwrap_or(frame.len());
         if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(wiring.now.uptime, len)) {
             self.send_control(wiring, port, poll, traffic);
@@ -132,24 +149,25 @@ impl Peer {
         self.last_received
     }
 
-    /// Acts on one of its control frames, and says what that was for. `may_spend` is asked before a report that no
-    /// urgent data waits for.
+    /// Acts on one of its control frames, and says what that was for. `may_answer` is asked before a report, and is
+    /// told whether urgent data waits for it.
     pub fn obey(
         &mut self,
         wiring: &mut Wiring,
         port: &mut Port,
         control: Control,
-        may_spend: impl FnOnce(&Wiring) -> bool,
+        may_answer: impl FnOnce(&Wiring, Traffic) -> bool,
     ) -> Traffic {
         let (now, Some(flow)) = (wiring.now.uptime, &mut self.flow) else { return Traffic::Ordinary };
         match control {
             Control::Poll { id, .. } => {
-                let (report, traffic) =
+                let (report, received) =
                     (flow.report(id), std::mem::replace(&mut self.last_received, Traffic::Ordinary));
-                if traffic == Traffic::Urgent || may_spend(wiring) {
+                let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
+                if may_answer(wiring, traffic) {
                     self.send_control(wiring, port, report, traffic);
                 }
-                return traffic;
+                return received;
             }
             Control::Report { id, received_bytes } if flow.take_report(now, id, received_bytes) => {
                 let path = flow.path();
@@ -191,10 +209,21 @@ impl Peer {
         self.poll_at(wiring).into_iter().chain(self.lapses_at()).min()
     }
 
-    pub fn wake(&mut self, wiring: &mut Wiring, port: &mut Port) {
-        let (now, is_due) = (wiring.now.uptime, self.poll_at(wiring).is_some_and(|at| at <= wiring.now.uptime));
+    pub fn is_poll_due(&self, wiring: &Wiring) -> bool {
+        self.poll_at(wiring).is_some_and(|at| at <= wiring.now.uptime)
+    }
+
+    /// Whether it has been heard within a lease.
+    pub fn answers(&self, now: Uptime) -> bool {
+        self.link.is_some() && now.since(self.heard_at) < LEASE_US
+    }
+
+    pub fn poll(&mut self, wiring: &mut Wiring, port: &mut Port) {
+        let (now, is_due) = (wiring.now.uptime, self.is_poll_due(wiring));
         let Some(flow) = self.flow.as_mut().filter(|_| is_due) else { return };
-        let traffic = if flow.ready_at().is_none() { self.last_sent } else { Traffic::Ordinary };
+        // Urgent frames that wait for a stalled window bring polls of their own, so the reserve pays for only one more.
+        let last_sent = std::mem::replace(&mut self.last_sent, Traffic::Ordinary);
+        let traffic = if flow.ready_at().is_none() { last_sent } else { Traffic::Ordinary };
         let poll = if flow.unanswered_since().is_some() {
             self.current = (self.current + 1) % self.routes.len();
             flow.time_out(now)
@@ -208,7 +237,8 @@ impl Peer {
         let flow = self.flow.as_ref()?;
         // A small budget would go on keepalives alone.
         let exchange_bytes = 2 * (control::FRAME_BYTES + datagram::overhead_bytes(self.routes[0].0));
-        let keepalive_us = KEEPALIVE_US.max(wiring.meter().map_or(0, |meter| meter.upkeep_interval_us(exchange_bytes)));
+        let affordable_us = wiring.meter().map_or(0, |meter| meter.upkeep_interval_us(exchange_bytes));
+        let keepalive_us = affordable_us.clamp(KEEPALIVE_US, LONGEST_KEEPALIVE_US);
         match (self.role, flow.unanswered_since()) {
             (Role::Guest { .. }, _) => flow.timeout_at(keepalive_us),
             (Role::Configured, Some(_)) => flow.timeout_at(keepalive_us).or(Some(flow.retry_at(keepalive_us))),
@@ -243,6 +273,6 @@ impl Peer {
     }
 
     fn target(&self) -> Target {
-        (self.routes[self.current].0, if let Role::Guest { reached_at } = self.role { reached_at } else { None })
+        (self.routes[self.current].0, self.role.reached_at())
     }
 }

@@ -1,8 +1,8 @@
 //! A UDP link's peers, found by address, by core link and by their next timer. Nothing here visits them all.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use driftcast_core::Uptime;
 use driftcast_core::node::LinkId;
@@ -10,32 +10,37 @@ use driftcast_core::node::LinkId;
 use super::PeerId;
 use super::guests::Guests;
 use super::peer::{self, Peer, Role};
-use super::port::Port;
-use crate::link::Wiring;
+use super::polls::Polls;
+use super::port::{Port, Target};
+use crate::link::{Wiring, control, datagram};
 
 pub const MAX_GUESTS: usize = 16_384;
 
 pub struct Table {
     peers: BTreeMap<PeerId, Box<Peer>>,
-    by_address: HashMap<SocketAddr, PeerId>,
+    by_address: BTreeMap<Target, PeerId>,
     by_link: BTreeMap<LinkId, PeerId>,
     alarms: BTreeSet<(Uptime, PeerId)>,
+    polls: Polls,
+    /// When the next of those may go.
+    polls_at: Option<Uptime>,
     guests: Guests,
     last_id: u64,
 }
 
 impl Table {
     pub fn new() -> Self {
-        let (peers, by_address, by_link, alarms, guests) = Default::default();
-        Self { peers, by_address, by_link, alarms, guests, last_id: 0 }
+        let (peers, by_address, by_link, alarms, polls, polls_at, guests) = Default::default();
+        Self { peers, by_address, by_link, alarms, polls, polls_at, guests, last_id: 0 }
     }
 
     pub fn get(&self, id: PeerId) -> Option<&Peer> {
         self.peers.get(&id).map(Box::as_ref)
     }
 
-    pub fn at_address(&self, address: SocketAddr) -> Option<PeerId> {
-        self.by_address.get(&address).copied()
+    /// The configured peer with that address, or else the guest that sends from it to `reached_at`.
+    pub fn at_address(&self, address: SocketAddr, reached_at: Option<IpAddr>) -> Option<PeerId> {
+        [None, reached_at].into_iter().find_map(|reached_at| self.by_address.get(&(address, reached_at))).copied()
     }
 
     pub fn of_link(&self, link: LinkId) -> Option<PeerId> {
@@ -58,7 +63,9 @@ impl Table {
     ) -> io::Result<PeerId> {
         let routes = peer::routes_to(port, addresses)?;
         for &address in addresses {
-            self.at_address(address).into_iter().for_each(|twin| self.remove(wiring, twin));
+            let same = self.by_address.range((address, None)..).take_while(|((other, _), _)| *other == address);
+            let twins = same.filter(|((_, at), _)| role == Role::Configured || *at == role.reached_at());
+            twins.map(|(_, twin)| *twin).collect::<Vec<_>>().into_iter().for_each(|twin| self.remove(wiring, twin));
         }
         self.last_id += 1;
         let (id, seed) = (PeerId(self.last_id), getrandom::u64().map_err(io::Error::other)?);
@@ -70,7 +77,7 @@ impl Table {
             self.guests.insert(addresses[0], id);
         }
         let peer = Peer::new(wiring, role, routes, rtt_us, seed);
-        self.by_address.extend(peer.addresses().map(|address| (address, id)));
+        self.by_address.extend(peer.addresses().map(|address| ((address, role.reached_at()), id)));
         self.by_link.extend(peer.link.map(|link| (link, id)));
         self.peers.insert(id, peer.into());
         self.update(wiring, id, |_, _| ());
@@ -80,7 +87,7 @@ impl Table {
     pub fn remove(&mut self, wiring: &mut Wiring, id: PeerId) {
         let Some(peer) = self.peers.remove(&id) else { return };
         for address in peer.addresses() {
-            self.by_address.remove(&address);
+            self.by_address.remove(&(address, peer.role.reached_at()));
             self.guests.remove(address, id);
         }
         if let Some(link) = peer.link {
@@ -109,20 +116,31 @@ impl Table {
     }
 
     pub fn wake_at(&self) -> Option<Uptime> {
-        self.alarms.first().map(|&(at, _)| at)
+        self.alarms.first().map(|&(at, _)| at).into_iter().chain(self.polls_at).min()
     }
 
-    /// Polls the peers that are due, and forgets the guests that have lapsed.
+    /// Polls the peers that are due, as far as the rate allows, and forgets the guests that have lapsed.
     pub fn wake(&mut self, wiring: &mut Wiring, port: &mut Port) {
         let now = wiring.now.uptime;
-        while let Some((_, id)) = self.wake_at().filter(|&at| at <= now).and_then(|_| self.alarms.pop_first()) {
-            if self.get(id).is_some_and(|peer| peer.has_lapsed(now)) {
-                self.remove(wiring, id);
+        while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now) {
+            self.alarms.pop_first();
+            match self.peers.get_mut(&id) {
+                Some(peer) if peer.has_lapsed(now) => self.remove(wiring, id),
+                Some(peer) if peer.is_poll_due(wiring) => {
+                    // No alarm is earlier, so it is given none while it waits.
+                    peer.alarm = Some(Uptime(0));
+                    self.polls.queue(id, !peer.answers(now));
+                }
+                _ => _ = self.update(wiring, id, |peer, _| peer.alarm = None),
             }
+        }
+        let wire_bytes = control::FRAME_BYTES + datagram::overhead_bytes(port.socket.local);
+        while let Some(id) = self.polls.pop(wiring, wire_bytes) {
             self.update(wiring, id, |peer, wiring| {
                 peer.alarm = None;
-                peer.wake(wiring, port);
+                peer.poll(wiring, port);
             });
         }
+        self.polls_at = self.polls.next_at(wiring);
     }
 }

@@ -1,0 +1,211 @@
+//! A wire on which a budget holds ordinary data back.
+
+use driftcast_core::node::{Allowance, Traffic};
+use driftcast_core::parcel::Parcel;
+use driftcast_core::wire::{Advert, Part, PeerState, Standing, parts};
+
+use super::line::*;
+use super::{MINUTE, publish, stock};
+use crate::rig::*;
+
+const HOUR: u64 = 60 * MINUTE;
+/// What is left of a budget once only its reserve is.
+const RESERVE_ONLY: Allowance = Allowance { ordinary_bytes: 0, urgent_bytes: 140_000, upkeep_bytes: Some(0) };
+
+fn line_of(classes: usize, mtu: usize, seed: u64) -> (Line, Signer) {
+    let mut signer = Signer::new(256, 0);
+    let mut line = Line::new(&signer, seed, wire(1_000_000, mtu), 40_000);
+    stock(&mut line, &mut signer, classes);
+    (line, signer)
+}
+
+fn spend_upkeep(line: &mut Line, end: usize) {
+    while line.meters[end].as_mut().unwrap().send(1_000, Traffic::Ordinary) {}
+}
+
+#[test]
+fn what_is_lost_is_sent_again_whichever_end_holds_back_and_with_no_upkeep_at_one() {
+    for (seed, spent) in (0..60).zip([&[GATEWAY][..], &[TRUCK], &[GATEWAY, TRUCK]].into_iter().cycle()) {
+        let (mut line, mut signer) = line_of(3, 1400, seed);
+        let all = [publish(&mut line, &mut signer, 0, 50_000, true)];
+        spent.iter().for_each(|end| line.spend(*end, 2_000_000));
+        spend_upkeep(&mut line, spent[seed as usize % spent.len()]);
+        line.loss = 0.2;
+        line.meet();
+        assert!(line.deliver(&all, MINUTE) && line.sent_bytes[GATEWAY] < 95_000, "seed {seed}: {:?}", line.sent_bytes);
+    }
+}
+
+#[test]
+fn routine_releases_cost_a_spent_budget_next_to_nothing_and_a_revocation_still_comes_at_once() {
+    for spent in [GATEWAY, TRUCK] {
+        let (mut line, mut signer) = line_of(40, 1400, 1);
+        // Every later release of this class names an urgent version, which both ends have.
+        let revoked = publish(&mut line, &mut signer, 0, 10, true);
+        line.give(TRUCK, &revoked);
+        line.spend(spent, 100_000);
+        line.meet();
+        let (reserve_bytes, mut carried_bytes) = (line.reserve_bytes(spent), 0);
+        for class in (0..2).cycle().take(60) {
+            publish(&mut line, &mut signer, class, 10, false);
+            carried_bytes += line.run(MINUTE);
+        }
+        assert!(carried_bytes < 2_000, "end {spent}: {carried_bytes} bytes in an hour");
+        assert!(line.reserve_bytes(spent) >= reserve_bytes);
+        let all = [publish(&mut line, &mut signer, 7, 1_000, true)];
+        assert!(line.deliver(&all, SECOND), "end {spent}");
+    }
+}
+
+#[test]
+fn a_day_of_releases_stays_within_a_small_budget_and_ordinary_data_goes_on() {
+    for metered in [GATEWAY, TRUCK] {
+        let (mut line, mut signer) = line_of(32, 1400, 1);
+        line.meter(metered, 100_000);
+        line.meet();
+        let all = [publish(&mut line, &mut signer, 1, 25_000, false)];
+        for _ in 0..48 {
+            publish(&mut line, &mut signer, 0, 10, false);
+            line.run(HOUR / 2);
+        }
+        assert!(line.sent_bytes.iter().sum::<u64>() <= 100_000, "end {metered}: {:?}", line.sent_bytes);
+        assert!(line.deliver(&all, 0), "end {metered}: {:?}", line.ends[TRUCK].status("zone1").progress);
+    }
+}
+
+#[test]
+fn half_of_a_routine_statement_blocks_no_revocation() {
+    let (mut line, mut signer) = line_of(40, 256, 1);
+    line.meet();
+    line.run(SECOND);
+    let gateway = &mut line.ends[GATEWAY];
+    let routine = signer.heartbeat(gateway.now.wall_ms);
+    assert!(routine.pieces().len() > 1);
+    gateway.node.import(gateway.now, Parcel { statements: vec![routine], payloads: vec![] });
+    let is_head = |frame: Vec<u8>| parts(&frame).any(|part| matches!(part, Part::Head(_)));
+    assert!((0..1_000).any(|_| (gateway.pass(1_000), gateway.speak().is_some_and(is_head)).1));
+    line.spend(GATEWAY, 100_000);
+    let all = [publish(&mut line, &mut signer, 0, 14, true)];
+    assert!(line.deliver(&all, SECOND));
+}
+
+#[test]
+fn a_truck_that_has_lost_its_floor_is_sent_a_heartbeat_although_it_holds_back() {
+    let (mut line, mut signer) = line_of(0, 1400, 1);
+    line.ends[TRUCK].is_enrolled = false;
+    line.ends[TRUCK].restart();
+    let all = [publish(&mut line, &mut signer, 0, 14, true)];
+    line.spend(TRUCK, 100_000);
+    line.meet();
+    assert!(!line.deliver(&all, 10 * MINUTE));
+    let (gateway, mut parcel) = (&mut line.ends[GATEWAY], all[0].parcel());
+    parcel.statements.push(signer.heartbeat(gateway.now.wall_ms));
+    gateway.node.import(gateway.now, parcel);
+    assert!(line.deliver(&all, SECOND));
+}
+
+#[test]
+fn a_spent_radio_keeps_its_upkeep_for_a_neighbour_that_knows_more() {
+    let mut signer = Signer::new(256, 0);
+    let published = signer.whole("list", b"deny 17", true);
+    let (mut holder, mut truck) = (Device::new(&signer, 1, radio(1400)), Device::new(&signer, 2, radio(1400)));
+    truck.node.allow(truck.link, Allowance { upkeep_bytes: Some(1_460), ..RESERVE_ONLY });
+    holder = holder.holding(&published);
+    for _ in 0..600 {
+        [&mut holder, &mut truck].into_iter().for_each(|device| device.pass(SECOND));
+        holder.speak();
+        assert_eq!(truck.speak(), None);
+    }
+    fetch(&mut holder, &mut truck, &published, 0.0, 2.0);
+}
+
+#[test]
+fn a_truck_sends_nothing_back_to_a_gateway_that_was_still_fetching() {
+    let mut signer = Signer::new(256, 0);
+    let published = signer.whole("list", &noise(1, 50_000), true);
+    let frames = published.frames(0..published.payloads[0].0.geometry().block_symbols + 8);
+    for frames_a_ms in [1, 5, 40] {
+        let mut line = Line::new(&signer, 1, wire(3_000_000, 1400), 0);
+        line.spend(GATEWAY, 2_000_000);
+        line.meet();
+        let gateway = &mut line.ends[GATEWAY];
+        let uplink = gateway.node.add_link(gateway.now, line.config);
+        gateway.node.import(gateway.now, Parcel { payloads: vec![], ..published.parcel() });
+        line.run(50_000);
+        for batch in frames.chunks(frames_a_ms) {
+            let gateway = &mut line.ends[GATEWAY];
+            batch.iter().for_each(|frame| _ = gateway.node.receive(gateway.now, uplink, frame));
+            line.run(1_000);
+        }
+        line.run(5 * SECOND);
+        let truck = &line.ends[TRUCK];
+        assert_eq!((truck.has(&published), truck.node.counters().sent_symbol_bytes), (true, 0), "{frames_a_ms}");
+    }
+}
+
+#[test]
+fn a_request_that_another_link_has_met_is_taken_back() {
+    let (mut line, mut signer) = line_of(0, 1400, 1);
+    let published = publish(&mut line, &mut signer, 0, 100_000, true);
+    line.spend(TRUCK, 2_000_000);
+    line.meet();
+    let before = line.run(200_000);
+    line.give(TRUCK, &published);
+    let after = line.run(MINUTE);
+    assert!(before > 10_000 && after < 8_000, "{before} bytes, and then {after}");
+}
+
+#[test]
+fn a_dead_peer_costs_the_reserve_few_repeats_and_one_that_comes_back_waits_for_none() {
+    let (mut line, mut signer) = line_of(1, 1400, 1);
+    line.meet();
+    line.run(SECOND);
+    line.spend(GATEWAY, 2_000_000);
+    line.loss = 1.0;
+    let (all, before) = ([publish(&mut line, &mut signer, 0, 5_000, true)], line.sent_bytes[GATEWAY]);
+    line.run(5 * MINUTE);
+    assert!(line.sent_bytes[GATEWAY] - before < 3_000, "{:?}", line.sent_bytes);
+    line.loss = 0.0;
+    let truck = &mut line.ends[TRUCK];
+    truck.restart();
+    assert!(line.deliver(&all, SECOND));
+}
+
+#[test]
+fn no_stream_of_reports_draws_much_from_a_spent_budget() {
+    let mut signer = Signer::new(256, 0);
+    let published = signer.whole("list", &noise(1, 5_000), true);
+    let standings: [fn(u64) -> Option<Standing>; 3] = [
+        |_| None,
+        |_| Some(Standing::default()),
+        |now_us| {
+            let (urgent_digest, newest_urgent) = ((now_us as u32).to_le_bytes(), driftcast_core::Version(u64::MAX));
+            Some(Standing { holds_back: now_us % 20_000 == 0, urgent_digest, newest_urgent, awaits_heartbeat: true })
+        },
+    ];
+    for (standing, is_echoed) in standings.into_iter().flat_map(|standing| [(standing, false), (standing, true)]) {
+        let (mut gateway, mut frames) = (Device::new(&signer, 1, wire(3_000_000, 1400)).holding(&published), [0; 2]);
+        gateway.node.allow(gateway.link, Allowance { upkeep_bytes: Some(20_000), ..RESERVE_ONLY });
+        for now_us in (0..10 * MINUTE).step_by(10_000) {
+            let (mut frame, echo, standing) = (Vec::new(), is_echoed.then_some(now_us), standing(now_us));
+            PeerState { stamp: 1, echo, wants_reply: true, rate_bps: 3_000_000, mtu: 1400, standing }.write(&mut frame);
+            Advert { epoch: 1, inventory: Some(Default::default()), ..Advert::default() }.write(&mut frame);
+            gateway.hear(&frame);
+            gateway.pass(10_000);
+            frames[usize::from(now_us >= 5 * MINUTE)] += std::iter::from_fn(|| gateway.speak()).count();
+        }
+        assert!(frames[0] < 100 && frames[1] < 15, "{frames:?} frames for {:?}, echo {is_echoed}", standing(0));
+    }
+}
+
+#[test]
+fn a_false_word_of_holding_back_does_not_last() {
+    let (mut line, mut signer) = line_of(1, 1400, 1);
+    line.meet();
+    line.run(SECOND);
+    let (mut frame, standing) = (Vec::new(), Some(Standing { holds_back: true, ..Standing::default() }));
+    PeerState { rate_bps: 1_000_000, mtu: 1400, standing, ..PeerState::default() }.write(&mut frame);
+    line.ends.iter_mut().for_each(|device| device.hear(&frame));
+    let all = [publish(&mut line, &mut signer, 0, 1_000, false)];
+    assert!(line.deliver(&all, 9 * MINUTE));
+}
