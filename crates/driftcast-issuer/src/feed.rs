@@ -4,6 +4,8 @@
 //! the start, with each heartbeat, and after the events that [`Heard::changes_with`]. The node is not passed in, so
 //! that stamping and disk work can be kept off its thread.
 
+mod delegate;
+
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
@@ -167,16 +169,22 @@ impl Feed {
         outbox::cached_news(&self.issuer.0, &mut locked(&self.cache_cursor))
     }
 
-    /// A heartbeat, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
+    /// A heartbeat, the issuer's or a delegate's, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
     pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
         if !self.take_turn(now) {
             return Ok(None);
         }
-        let heartbeat = self.issuer.heartbeat(Timestamp::from_unix_ms(now.wall_ms));
+        let time = Timestamp::from_unix_ms(now.wall_ms);
+        let heartbeat = match self.issuer.heartbeat(time) {
+            Err(no_key @ IssuerError::NoKey { .. }) => {
+                delegate::heartbeats(&self.issuer.0, time).and_then(|made| made.ok_or(no_key))
+            }
+            own => own.map(|own| vec![own]),
+        };
         self.is_heartbeat_refused.store(heartbeat.as_ref().is_err_and(may_pass), Ordering::Relaxed);
         match heartbeat.inspect_err(|error| self.retry_soon(now, error)) {
             Err(IssuerError::NothingToConfirm) => Ok(None),
-            heartbeat => Ok(Some(Parcel { statements: vec![heartbeat?], payloads: Vec::new() })),
+            heartbeat => Ok(Some(Parcel { statements: heartbeat?, payloads: Vec::new() })),
         }
     }
 

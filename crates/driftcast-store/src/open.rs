@@ -40,7 +40,8 @@ impl Store {
     /// As [`Self::enrol`], and the device never activates anything older than the releases in `file`.
     pub fn enrol_from(disk: &dyn Disk, paths: &Paths, file: &TrustFile) -> Result<Enrolment, StoreError> {
         let trust = &file.trust;
-        let claim = Claim::take(disk, paths, trust)?;
+        let mut claim = Claim::take(disk, paths, trust)?;
+        claim.require(file);
         let [data_lock, _floor_lock] = claim.locks;
         let _data_lock = data_lock?;
         let entries = disk.list(&paths.data).map_err(cannot("list", &paths.data))?;
@@ -55,8 +56,6 @@ impl Store {
             (false, false) => Enrolment::Fresh,
         };
         floor.enrolled |= enrolment == Enrolment::Fresh;
-        let is_in_chain = trust.continues(&claim.trust) || claim.trust.continues(trust);
-        file.newest.iter().filter(|_| is_in_chain).for_each(|release| floor.require(release));
         // The floor goes first: data without a floor would look like a floor that was lost.
         disk.create_dir_all(&paths.floor, Access::Public)
             .and_then(|()| floor.save(disk, paths))
@@ -73,7 +72,21 @@ impl Store {
         trust: &Trust,
         cap_bytes: u64,
     ) -> Result<(Self, Recovered), StoreError> {
-        let claim = Claim::take(&*disk, paths, trust)?;
+        Self::open_from(disk, paths, &trust.clone().into(), cap_bytes)
+    }
+
+    /// As [`Self::open`], and a device without its floor never activates anything older than the releases in `file`.
+    pub fn open_from(
+        disk: Arc<dyn Disk>,
+        paths: &Paths,
+        file: &TrustFile,
+        cap_bytes: u64,
+    ) -> Result<(Self, Recovered), StoreError> {
+        let trust = &file.trust;
+        let mut claim = Claim::take(&*disk, paths, trust)?;
+        if !claim.floor.enrolled {
+            claim.require(file);
+        }
         let [data_lock, floor_lock] = claim.locks.map(Result::ok);
         let mut files = all_files(&*disk, paths)?;
         // Whatever has appeared in a directory that could not be made is another process's.
@@ -147,6 +160,11 @@ impl Claim {
         let saved = if floor.is_within(given) { None } else { floor.trust() };
         let trust = saved.unwrap_or_else(|| given.clone());
         Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot })
+    }
+
+    fn require(&mut self, file: &TrustFile) {
+        let is_in_chain = file.trust.continues(&self.trust) || self.trust.continues(&file.trust);
+        file.newest.iter().filter(|_| is_in_chain).for_each(|release| self.floor.require(release));
     }
 
     fn read(disk: &dyn Disk, paths: &Paths, given: &Trust) -> Result<(bool, Found), StoreError> {

@@ -165,3 +165,15 @@ fn a_floor_on_an_overlay_in_ram_counts_as_lost_and_one_on_a_disk_or_plain_tmpfs_
     export(&fleet, "new");
     assert_eq!(run_with_own_mounts(&fleet, BOOTS), "1:/0\n1:/0\n0:deny 17/1\n0:deny 17/1\ndeny 17");
 }
+
+#[test]
+fn a_truck_that_runs_without_init_refuses_what_is_older_than_its_trust_file() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"allow 17");
+    let old = export(&fleet, "old.parcel");
+    let newest = fleet.publish("list", b"deny 17");
+    let truck = fleet.unenrolled("truck");
+    let _daemon = truck.start(&[udp(address(), &[])]);
+    truck.command("import").arg(old).output().unwrap();
+    assert_eq!(truck.status()["classes"]["list"]["newest_version"], newest);
+}

@@ -6,6 +6,7 @@ use super::Config;
 pub use super::class::Class;
 use super::clock::Clock;
 use super::dates::Dates;
+use super::delegates::Delegates;
 use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
@@ -23,6 +24,7 @@ pub struct Catalog {
     fresh_heartbeat: Option<Heartbeat>,
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
     pub heartbeat_dates: Dates,
+    pub delegates: Delegates,
     pub classes: BTreeMap<ClassId, Class>,
     /// False if the floor was lost.
     pub enrolled: bool,
@@ -51,6 +53,7 @@ impl Catalog {
             heartbeat: None,
             fresh_heartbeat: None,
             heartbeat_dates: Dates::default(),
+            delegates: Delegates::default(),
             classes: BTreeMap::new(),
             enrolled: floor.enrolled,
             unreadable: None,
@@ -112,8 +115,11 @@ impl Catalog {
 
     /// Gives up the heartbeat, and every release that the new root does not uphold and that is not active.
     pub fn rotated(&mut self) {
-        for class in self.classes.values_mut() {
-            class.newest.take_if(|newest| !self.trust.upholds(newest));
+        self.delegates = Delegates::default();
+        for (id, class) in &mut self.classes {
+            let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
+            let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
+            class.rumoured = class.rumoured.max(listed).max(dropped);
             class.fallback.take_if(|(fallback, _)| !self.trust.upholds(fallback));
             if class.newest.is_none() {
                 class.newest = class.fallback.take().map(|(fallback, _)| fallback);
@@ -128,6 +134,7 @@ impl Catalog {
     pub fn take_heartbeat(&mut self, heartbeat: Heartbeat) -> bool {
         let mut has_displaced = false;
         for (id, class) in &mut self.classes {
+            class.rumoured.take_if(|_| heartbeat.listing(*id).is_some());
             // The issuer has set its clock back, so that confirmation was dated in the future.
             class.confirmed.take_if(|(_, time)| *time > heartbeat.time);
             // Of two bundles with one version, a device that has activated neither takes the one that the issuer names.
@@ -199,8 +206,9 @@ impl Catalog {
     /// Whether a class's newest release may go on a one-way link. A thief cannot reach the issuer's beam, so of what the
     /// issuer's node has only heard, it lends the beam to a delegate's releases alone.
     pub fn may_beam(&self, class: &Class) -> bool {
-        let is_delegates = |release: &Release| self.trust.signer_of(release).is_some_and(|key| !key.classes.is_empty());
-        !self.is_issuers || class.is_newest_imported || class.newest.iter().all(is_delegates)
+        !self.is_issuers
+            || class.is_newest_imported
+            || class.newest.iter().all(|newest| is_delegates(&self.trust, newest))
     }
 
     /// The releases that the device keeps against the issuer's word, even if it has lost their bundles. The issuer may
@@ -244,6 +252,7 @@ impl Catalog {
             Kind::Root => head.version.epoch() <= self.trust.epoch() && !self.may_be_twin_root(head),
             Kind::Release => ReleaseLead::peek(head).is_none_or(is_old_release),
             _ if head.version.epoch() < self.trust.epoch() => true,
+            Kind::Heartbeat if head.signer != 0 => self.delegates.has_passed(head),
             Kind::Heartbeat => head.version <= self.heartbeat_counter(),
             // One is enough to show that the program is too old.
             Kind::Unknown => self.unreadable.is_some(),
@@ -254,6 +263,11 @@ impl Catalog {
     pub fn upholds(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
         let epoch = head.version.epoch();
         epoch == self.trust.epoch() || self.trust.upholds_signer(epoch, head.signer, lead.class)
+    }
+
+    /// The issuer's heartbeat and those of the delegates, which travel with it.
+    pub fn heartbeats(&self) -> impl Iterator<Item = &Statement> {
+        self.heartbeat.iter().map(Heartbeat::statement).chain(self.delegates.statements())
     }
 
     pub fn heartbeat_counter(&self) -> Version {
@@ -295,10 +309,12 @@ impl Catalog {
         self.fresh_heartbeat.take_if(|heartbeat| !clock.is_after_start(heartbeat.time));
         for (id, class) in &mut self.classes {
             let fresh = class.targets().filter(|release| class.dates.is_fresh(release.issued, clock));
-            // A heartbeat leaves out the classes that have ended.
-            let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
+            // The issuer's heartbeat leaves out the classes that have ended, but also all that a delegate publishes.
+            let has_ended = |release: &&Release| release.retires && !is_delegates(&self.trust, release);
+            let retirement = class.targets().next().filter(has_ended).map(|release| release.version);
+            let delegated = self.delegates.version_of(&class.name, &self.trust, clock, self.fresh_heartbeat.is_some());
             let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id).or(retirement));
-            class.vouched = fresh.map(|release| release.version).chain(listed).min();
+            class.vouched = fresh.map(|release| release.version).chain(listed).chain(delegated).min();
         }
     }
 
@@ -312,4 +328,8 @@ impl Catalog {
     pub fn vouches_for(&self, class: &Class, release: &Release) -> bool {
         self.enrolled || class.has_sure_floor() || class.vouched.is_some_and(|vouched| vouched <= release.version)
     }
+}
+
+fn is_delegates(trust: &Trust, release: &Release) -> bool {
+    trust.signer_of(release).is_some_and(|key| !key.classes.is_empty())
 }

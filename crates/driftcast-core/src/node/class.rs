@@ -25,6 +25,9 @@ pub struct Class {
     pub bounds: Vec<Release>,
     /// On a device without its floor: the lowest version that a fresh statement has shown to be the newest.
     pub vouched: Option<Version>,
+    /// The highest version that was known when a root ended its keys, until the new keys speak of the class. It is never
+    /// fetched, and shows only that the active version may not be the newest.
+    pub rumoured: Option<Version>,
     pub active: Option<Release>,
     /// The highest release that the newest root upholds.
     pub newest: Option<Release>,
@@ -88,6 +91,7 @@ impl Class {
             floor: None,
             bounds: Vec::new(),
             vouched: None,
+            rumoured: None,
             active: None,
             newest: None,
             fallback: None,
@@ -207,6 +211,7 @@ impl Class {
             self.same_date = Some((release.version, now));
         }
         self.dates.hear(release.issued, now);
+        self.rumoured = None;
         if release.version < self.newest_version() {
             self.work.turn.is_offered = true;
             if let Some((old, _)) = self.fallback.replace((release, now)) {

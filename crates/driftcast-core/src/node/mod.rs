@@ -11,6 +11,7 @@ mod class;
 mod clock;
 mod counters;
 mod dates;
+mod delegates;
 mod files;
 mod history;
 mod holding;

@@ -208,7 +208,7 @@ impl Sources<'_> {
         let dispute = self.dispute(class).filter(|_| class.takes && target.is_none());
         let announced = self.catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(class.name.id()));
         let newest = class.newest_version().max(class.active_version()).max(announced.unwrap_or_default());
-        let newest = newest.max(class.floor.unwrap_or_default());
+        let newest = newest.max(class.floor.max(class.rumoured).unwrap_or_default());
         let is_unvouched = target.is_some_and(|target| !self.catalog.vouches_for(class, target));
         let rejection = target.and_then(|target| self.setbacks.rejection(target));
         let state = match active {

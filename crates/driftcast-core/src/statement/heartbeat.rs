@@ -4,7 +4,9 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use super::fields::Fields;
-use super::{Kind, ReleaseBody, SecretKey, Statement, StatementError, Trust, Unstamped, require};
+use super::{
+    Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+};
 use crate::{ClassId, MAX_CLASSES, Timestamp, Version, encoding};
 
 /// What a heartbeat says.
@@ -106,9 +108,23 @@ impl Unstamped {
         let index = (trust.root().heartbeat_key == key.public()).then_some(0);
         Self::sign(Kind::Heartbeat, &body.to_bytes(), trust.signer(key, index, body.counter)?, mtu)
     }
+
+    /// As [`Self::heartbeat`], with a delegated key. It counts only for that key's classes.
+    pub fn delegates_heartbeat(
+        body: &HeartbeatBody,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
+        body.validate()?;
+        let mut keys = trust.root().release_keys.iter();
+        let index =
+            keys.position(|listed| listed.key == key.public() && !listed.classes.is_empty()).map(|place| place + 1);
+        Self::sign(Kind::Heartbeat, &body.to_bytes(), trust.signer(key, index, body.counter)?, mtu)
+    }
 }
 
-/// A heartbeat that the heartbeat key has signed.
+/// A heartbeat that the heartbeat key, or a delegate, has signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Heartbeat(Arc<(HeartbeatBody, Statement)>);
 
@@ -121,6 +137,11 @@ impl Heartbeat {
         Fields::read(format, rest)?.refuse_critical()?;
         body.validate()?;
         Ok(Self(Arc::new((body, statement.clone()))))
+    }
+
+    /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.
+    pub(crate) fn delegate<'a>(root: &'a RootBody, head: &Head<'_>) -> Option<&'a ReleaseKey> {
+        root.release_keys.get(usize::from(head.signer).checked_sub(1)?).filter(|listed| !listed.classes.is_empty())
     }
 
     /// As it was signed, to be stored or passed on.

@@ -105,9 +105,12 @@ impl Trust {
         Release::open(self, statement)
     }
 
-    /// Checks a heartbeat under the root of its own epoch, which may be an old one.
+    /// Checks a heartbeat of the issuer's under the root of its own epoch, which may be an old one.
     pub fn verify_heartbeat(&self, statement: &Statement) -> Result<Heartbeat, StatementError> {
         self.check_kind(statement, Kind::Heartbeat)?;
+        if statement.head().signer != 0 {
+            return Err(StatementError::KeyNotAllowed);
+        }
         Heartbeat::open(statement)
     }
 
@@ -159,7 +162,8 @@ impl Trust {
         let key = match head.kind {
             Kind::Root => root.root_keys.get(signer),
             Kind::Release | Kind::Unknown => root.release_keys.get(signer).map(|listed| &listed.key),
-            Kind::Heartbeat => (signer == 0).then_some(&root.heartbeat_key),
+            Kind::Heartbeat if signer == 0 => Some(&root.heartbeat_key),
+            Kind::Heartbeat => Heartbeat::delegate(root, head).map(|listed| &listed.key),
         };
         head.check_signature(self.fleet, key.ok_or(StatementError::KeyNotAllowed)?)
     }

@@ -1,5 +1,6 @@
-use driftcast_core::Timestamp;
-use driftcast_core::node::ClassState;
+use driftcast_core::node::{ClassState, LinkConfig, LinkKind};
+use driftcast_core::statement::{HeartbeatBody, Listing, ReleaseKey, SecretKey, SigningKey, Unstamped};
+use driftcast_core::{Timestamp, Version};
 
 use crate::rig::*;
 
@@ -187,4 +188,32 @@ fn a_clock_set_back_while_the_device_was_off_does_not_make_policy_look_fresh() {
     device.now.wall_ms -= 500_000;
     device.restart();
     assert_eq!(device.status("policy").age_s, None);
+}
+
+#[test]
+fn a_relay_passes_a_delegates_heartbeat_on_with_the_issuers_on_every_kind_of_link() {
+    use LinkKind::*;
+    for kinds in [[Shared, Shared], [Wire, Wire], [SendOnly, ReceiveOnly]] {
+        let (mut signer, mut key) = (Signer::new(1400, 4), SigningKey::from_bytes(&[9; 32]));
+        signer.rotate(&[ReleaseKey { key: key.public(), classes: vec![name("maps")] }]);
+        let issuers = signer.heartbeat(START_MS + 500);
+        std::mem::swap(&mut signer.key, &mut key);
+        signer.time = Timestamp::from_unix_ms(START_MS - 60_000);
+        let maps = signer.whole("maps", b"map", false);
+        let (time, newest) = (Timestamp::from_unix_ms(START_MS + 500), vec![Listing::of(&maps.release)]);
+        let body = HeartbeatBody { counter: Version::new(2, 1), time, newest };
+        let delegates = stamped(Unstamped::delegates_heartbeat(&body, &signer.trust, &signer.key, 1400).unwrap(), 4);
+
+        let [mut relay, mut device] =
+            [0, 1].map(|n| Device::new(&signer, n as u64, LinkConfig { kind: kinds[n], ..radio(1400) }));
+        let statements = vec![issuers, delegates];
+        relay.node.import(relay.now, driftcast_core::parcel::Parcel { statements, payloads: Vec::new() });
+        relay = relay.holding(&maps);
+        device.is_enrolled = false;
+        device.restart();
+        // What the relay said before they met is lost.
+        meet(&mut [&mut relay], 0.0, 5.0, |_| false);
+        device.pass(5 * SECOND);
+        fetch(&mut relay, &mut device, &maps, 0.0, 120.0);
+    }
 }

@@ -1,6 +1,7 @@
 //! A real node on a real store, whose disk fails or stops in the middle of its jobs.
 
 mod ages;
+mod lost_floors;
 mod truck;
 mod upkeep;
 

@@ -8,7 +8,7 @@ use driftcast_core::node::{ClassStatus, Config, Event, Node, Status};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{Release, Statement};
 use driftcast_core::{Boot, ClassName, Now, Timestamp, Uptime, Version};
-use driftcast_issuer::{Content, Decision, Issuer, Setup};
+use driftcast_issuer::{Change, Content, Decision, Issuer, Setup};
 use driftcast_store::{Access, BundleCheck, Disk, FakeDisk, Store, settle};
 
 use crate::paths;
@@ -138,6 +138,13 @@ impl Truck {
             Decision { content: Content::Nothing, urgent: false, now: Timestamp::from_unix_ms(self.true_ms) };
         self.issuer.decide(self.issuer.begin(&class()).unwrap(), &decision, &|_| ()).unwrap();
         self.import(self.issuer.export().unwrap());
+    }
+
+    /// The device is not told.
+    pub fn rotate(&self, change: &Change) {
+        let mut rng = fastrand::Rng::with_seed(self.true_ms as u64);
+        let (mut entropy, now) = (|| std::array::from_fn(|_| rng.u8(..)), Timestamp::from_unix_ms(self.true_ms));
+        self.issuer.accept(&self.issuer.propose(change, &[], now, &mut entropy).unwrap()).unwrap();
     }
 
     pub fn import(&mut self, parcel: Parcel) {

@@ -117,3 +117,13 @@ fn an_old_floor_is_raised_past_a_rollback_although_its_own_release_is_still_cach
     device.disk.restore(&old_floor);
     assert_eq!(active_counter(&device.start().1, "list"), Some(3));
 }
+
+#[test]
+fn a_device_that_starts_without_a_floor_takes_nothing_older_than_its_trust_file_lists() {
+    let (device, file) =
+        (Device::blank(0), TrustFile { trust: TRUST.clone(), newest: vec![bundle("list", 5).release().clone()] });
+    let (store, recovered) =
+        Store::open_from(std::sync::Arc::new(device.disk.clone()), &device.paths, &file, NO_CAP).unwrap();
+    assert_eq!((recovered.floor.enrolled, recovered.floor.minimums), (false, file.newest));
+    assert!(store.activate(&bundle("list", 4)).is_err());
+}

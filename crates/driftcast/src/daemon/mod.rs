@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, ensure};
 use driftcast_core::node::Config;
-use driftcast_core::statement::Trust;
+use driftcast_core::statement::{Release, Trust, TrustFile};
 use driftcast_core::storage::Recovered;
 use driftcast_store::{BundleCheck, Paths, RealDisk, Store};
 use tracing::warn;
@@ -67,6 +67,11 @@ impl Daemon {
     /// Opens the links, recovers the store, and saves the floor's place, the classes and the cap for the
     /// `driftcast device` commands. A link that is refused leaves the disk untouched.
     pub fn open(setup: Setup) -> Result<Self> {
+        Self::open_from(setup, Vec::new())
+    }
+
+    /// As [`Self::open`]. A device without its floor takes nothing older than `newest`, the releases of its trust file.
+    pub fn open_from(setup: Setup, newest: Vec<Release>) -> Result<Self> {
         let Setup { paths, trust, config, links } = setup;
         // The store's lock decides, but a second daemon would first trip over the first one's port.
         ensure!(
@@ -85,7 +90,8 @@ impl Daemon {
         let links = links.into_iter().map(|spec| Link::new(spec, &paths.data, &waker, clock.now()));
         let links = links.collect::<Result<Vec<_>>>()?;
 
-        let (store, recovered) = Store::open(Arc::new(RealDisk), &paths, &trust, config.storage_cap_bytes)?;
+        let (store, recovered) =
+            Store::open_from(Arc::new(RealDisk), &paths, &TrustFile { trust, newest }, config.storage_cap_bytes)?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
         let risks = risk::Risks::new(&paths.data, config.memory_bytes);

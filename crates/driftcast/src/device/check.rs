@@ -24,7 +24,7 @@ use crate::link::{self, Line, LinkSpec, Medium};
 use crate::services::hooks;
 
 pub fn check(args: &RunArgs) -> Result<()> {
-    let setup = super::run::setup(args)?;
+    let (setup, _) = super::run::setup(args)?;
     as_owner(&setup.paths, MakesFloor(false), |_| {
         for file in args.place.config.iter().chain([&args.trust]).filter(|file| file.is_file() || !file.exists()) {
             File::open(file).with_context(|| format!("the device's owner cannot read {}", file.display()))?;

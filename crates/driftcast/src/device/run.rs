@@ -4,6 +4,7 @@ use std::os::unix::fs::MetadataExt;
 
 use anyhow::Result;
 use driftcast_core::node::Config;
+use driftcast_core::statement::{Release, TrustFile};
 use tracing::{info, warn};
 
 use super::RunArgs;
@@ -14,19 +15,19 @@ use crate::services::Served;
 use crate::services::checks::Checker;
 
 pub fn run(args: RunArgs) -> Result<()> {
-    let setup = setup(&args)?;
-    let Some(owner) = other_owner(&setup.paths.data) else { return serve(setup, args) };
+    let (setup, newest) = setup(&args)?;
+    let Some(owner) = other_owner(&setup.paths.data) else { return serve(setup, newest, args) };
     warn!(
         "{} belongs to user {}, so the daemon, its checks and its hooks run as that user",
         args.place.data.display(),
         owner.uid()
     );
     // Hooks and other commands are told these paths, so the owner must be able to use them as they are.
-    as_owner(&setup.paths.clone(), MakesFloor(args.place.has_chosen(&setup.paths)), |_| serve(setup, args))
+    as_owner(&setup.paths.clone(), MakesFloor(args.place.has_chosen(&setup.paths)), |_| serve(setup, newest, args))
 }
 
-fn serve(setup: Setup, args: RunArgs) -> Result<()> {
-    let daemon = Served::open(setup, &args.api, args.hooks.clone())?;
+fn serve(setup: Setup, newest: Vec<Release>, args: RunArgs) -> Result<()> {
+    let daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
     let checker = Checker::new(args.checks.clone(), &args.place.data);
     daemon.check_with(checker.clone());
     let (data, handle) = (args.place.data.clone(), daemon.handle());
@@ -42,11 +43,12 @@ fn serve(setup: Setup, args: RunArgs) -> Result<()> {
     outcome
 }
 
-pub fn setup(args: &RunArgs) -> Result<Setup> {
+/// With the releases that the trust file lists.
+pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
     args.hooks.check(&args.keep.class, &args.place.data)?;
     args.checks.validate(&args.keep.class)?;
     let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
-    let (trust, links) = (files::read_trust(&args.trust)?, args.links.specs()?);
+    let (TrustFile { trust, newest }, links) = (files::read_trust_file(&args.trust)?, args.links.specs()?);
     let paths = args.place.paths_to_claim(&args.trust)?;
-    Ok(Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config() }, links })
+    Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config() }, links }, newest))
 }

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftcast_core::statement::Release;
 use driftcast_store::Paths;
 use sd_notify::NotifyState;
 
@@ -55,13 +56,18 @@ pub struct Served {
 impl Served {
     /// The API's port is taken first, so that a refusal leaves the disk untouched.
     pub fn open(setup: Setup, api: &ApiArgs, hooks: HookArgs) -> Result<Self> {
+        Self::open_from(setup, Vec::new(), api, hooks)
+    }
+
+    /// As [`Self::open`], by [`Daemon::open_from`].
+    pub fn open_from(setup: Setup, newest: Vec<Release>, api: &ApiArgs, hooks: HookArgs) -> Result<Self> {
         let listener = api.api.map(listen).transpose()?;
         // Hooks are given the path, and may change directory.
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
         hooks::check_formats(&paths.data)?;
         let signals = StopSignals::claim_process().context("cannot watch for signals")?;
         let memory_bytes = setup.config.memory_bytes;
-        let daemon = Daemon::open(setup)?;
+        let daemon = Daemon::open_from(setup, newest)?;
         signals.forward_to(daemon.handle())?;
         hooks.announce(&paths.data, &daemon.handle());
         let mut threads = Vec::new();

@@ -173,6 +173,13 @@ impl Admission {
             Kind::Root => self.accept_root(cx, now, statement.clone()),
             Kind::Release => self.accept_release(cx, now, &statement),
             Kind::Unknown => Err(StatementError::Unknown("a kind")),
+            Kind::Heartbeat if statement.head().signer != 0 => Heartbeat::open(&statement).map(|heartbeat| {
+                cx.catalog.delegates.take(heartbeat, now);
+                if !cx.catalog.enrolled {
+                    cx.catalog.vouch(cx.clock);
+                    cx.agenda.plan_is_stale = true;
+                }
+            }),
             Kind::Heartbeat => Heartbeat::open(&statement).map(|heartbeat| {
                 cx.agenda.plan_is_stale |= cx.catalog.take_heartbeat(heartbeat);
                 cx.agenda.has_new_heartbeat = true;
@@ -184,7 +191,7 @@ impl Admission {
         self.assemblies.retain(|head| !cx.catalog.has_passed(head));
         cx.agenda.counters.statements_accepted += 1;
         // No advert can ask for these, and the issuer cannot settle a dispute that it never hears of.
-        let is_heartbeat = statement.head().kind == Kind::Heartbeat;
+        let is_heartbeat = (statement.head().kind, statement.head().signer) == (Kind::Heartbeat, 0);
         let class = ReleaseLead::peek(&statement.head()).map(|lead| ClassId::of(lead.class));
         for kept in cx.catalog.kept().filter(|kept| is_heartbeat || class == Some(kept.class.id())) {
             self.objections.raise(kept.statement(), now, cx.agenda);

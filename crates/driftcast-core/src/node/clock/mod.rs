@@ -245,6 +245,11 @@ impl Clock {
         self.is_timed && self.is_after_start(time) && time.unix_ms() <= self.own_ms() + heard_ms + JITTER_MS
     }
 
+    /// As [`Self::is_fresh`], by a time that heartbeats may have set, and for a signer whose clock is not the issuer's.
+    pub fn is_recent(&self, time: Timestamp, heard_ms: i64) -> bool {
+        self.is_after_start(time) && time.unix_ms() <= self.latest_ms() + heard_ms + SKEW_MS
+    }
+
     /// Whether a date lies after the start of the node, as far as the clock can tell.
     pub fn is_after_start(&self, time: Timestamp) -> bool {
         time.unix_ms() > self.latest_ms() + millis(self.started)

@@ -144,7 +144,9 @@ pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(
             answer(held.statement());
         }
     }
-    catalog.heartbeat.iter().filter(|beat| beat.counter > advert.heartbeat).for_each(|beat| answer(beat.statement()));
+    if catalog.heartbeat_counter() > advert.heartbeat {
+        catalog.heartbeats().for_each(answer);
+    }
 }
 
 /// The releases that a peer in the same epoch must lack, since their urgent versions are above all that it knows.

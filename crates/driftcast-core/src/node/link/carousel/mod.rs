@@ -117,8 +117,9 @@ impl Carousel {
             && allowed == Traffic::Ordinary
             && self.heartbeat_at.is_some_and(|at| at <= now)
         {
-            self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|heartbeat| {
-                self.ordinary_frames = frames_of(effects.counters, heartbeat.statement(), self.config.mtu);
+            self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| {
+                let frames = |heartbeat| frames_of(effects.counters, heartbeat, self.config.mtu);
+                self.ordinary_frames = view.catalog.heartbeats().flat_map(frames).collect();
                 now + HEARTBEAT_US.max(HEARTBEAT_AIRTIMES * airtime_us(&self.config, &self.ordinary_frames))
             });
         }

@@ -1,0 +1,122 @@
+//! What may vouch for a class on a device that has lost its floor.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use driftcast_core::node::ClassState;
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{HeartbeatBody, Listing, ReleaseKey, SecretKey, SigningKey, Statement, Unstamped};
+use driftcast_core::{Now, Timestamp, Version};
+use driftcast_issuer::{Change, Content, Decision, Feed, Issuer, Joining};
+use driftcast_store::FakeDisk;
+
+use crate::paths;
+use crate::truck::*;
+
+/// A truck, and an office to which the issuer has delegated `class`.
+struct Fleet {
+    truck: Truck,
+    office: Issuer,
+    key: SigningKey,
+}
+
+impl Fleet {
+    fn delegating(class: &str) -> Self {
+        let (mut truck, key) = (Truck::holding(b"the issuer's"), SigningKey::from_bytes(&[9; 32]));
+        let delegate = vec![ReleaseKey { key: key.public(), classes: vec![class.parse().unwrap()] }];
+        truck.rotate(&Change { delegate, ..Change::default() });
+        truck.import(truck.issuer.export().unwrap());
+        let (at, file) = (driftcast_issuer::Paths::beside(Path::new("/office")), truck.issuer.trust().unwrap().into());
+        let office =
+            Issuer::join(Arc::new(FakeDisk::new(0)), &at, Joining::Alone { mtu: 200 }, &file, &[key.clone().into()]);
+        Self { truck, office: office.unwrap(), key }
+    }
+
+    fn decide(&mut self, content: Content) -> Parcel {
+        self.truck.pass(10);
+        let decision = Decision { content, urgent: true, now: Timestamp::from_unix_ms(self.truck.true_ms) };
+        self.office.decide(self.office.begin(&class()).unwrap(), &decision, &|_| ()).unwrap();
+        self.office.export().unwrap()
+    }
+
+    fn heartbeat(&self) -> Vec<Statement> {
+        let now = Now { wall_ms: self.truck.true_ms, ..self.truck.now };
+        Feed::new(self.office.clone()).heartbeat(now).unwrap().unwrap().statements
+    }
+
+    /// The truck loses all that it has, and starts with a clock that has this error.
+    fn wipe(&mut self, error_ms: i64) {
+        self.truck.pass(10);
+        [paths().data, paths().floor].iter().for_each(|dir| self.truck.disk.remove_tree(dir));
+        self.truck.reboot(600, error_ms);
+        self.truck.pass(1);
+    }
+}
+
+#[test]
+fn only_its_delegates_fresh_heartbeat_brings_a_delegated_class_back() {
+    for error_ms in [0, -300_000] {
+        let mut fleet = Fleet::delegating("list");
+        let (allowing, replay) = (fleet.decide(Content::Bundle("allow 17".into())), fleet.heartbeat());
+        let denying = fleet.decide(Content::Bundle("DENY 17".into()));
+        fleet.wipe(error_ms);
+        fleet.truck.import(allowing);
+        fleet.truck.hear(replay);
+        fleet.truck.hear_heartbeats(0);
+        assert_eq!((fleet.truck.status().state, fleet.truck.shown()), (ClassState::Waiting, None));
+        let fresh = fleet.heartbeat();
+        fleet.truck.hear(fresh);
+        assert_eq!(fleet.truck.shown(), None);
+        fleet.truck.import(denying);
+        assert_eq!(fleet.truck.shown(), Some(b"DENY 17".to_vec()), "{error_ms}");
+    }
+}
+
+#[test]
+fn a_delegates_retirement_counts_only_by_its_own_heartbeat() {
+    for is_revived in [true, false] {
+        let mut fleet = Fleet::delegating("list");
+        fleet.decide(Content::Bundle("allow 17".into()));
+        let retirement = fleet.decide(Content::Nothing);
+        if is_revived {
+            fleet.decide(Content::Bundle("DENY 17".into()));
+        }
+        fleet.wipe(0);
+        fleet.truck.import(retirement);
+        fleet.truck.hear_heartbeats(0);
+        let fresh = fleet.heartbeat();
+        fleet.truck.hear(fresh);
+        assert_eq!(fleet.truck.status().state, if is_revived { ClassState::Waiting } else { ClassState::Retired });
+    }
+}
+
+#[test]
+fn a_delegates_heartbeat_vouches_for_no_other_class_and_never_stands_for_the_issuers() {
+    let mut fleet = Fleet::delegating("maps");
+    let (old, trust) = (fleet.truck.issuer.export().unwrap(), fleet.truck.issuer.trust().unwrap());
+    let newest = vec![Listing::of(&trust.verify_release(old.statements.last().unwrap()).unwrap())];
+    fleet.wipe(0);
+    fleet.truck.import(old);
+    let (counter, time) =
+        (Version::new(trust.epoch(), Version::MAX_COUNTER), Timestamp::from_unix_ms(fleet.truck.true_ms));
+    let signed =
+        Unstamped::delegates_heartbeat(&HeartbeatBody { counter, time, newest }, &trust, &fleet.key, 200).unwrap();
+    let nonce = signed.search(trust.root().stamp_bits, 0..).unwrap();
+    let statement = signed.stamp(nonce);
+    assert!(trust.verify_heartbeat(&statement).is_err());
+    fleet.truck.hear(vec![statement]);
+    assert_eq!((fleet.truck.shown(), fleet.truck.report().heartbeat_age_s), (None, None));
+    fleet.truck.hear_heartbeats(0);
+    assert_eq!(fleet.truck.status().state, ClassState::Current);
+}
+
+#[test]
+fn a_new_root_does_not_make_a_device_that_was_behind_look_current() {
+    let mut truck = Truck::holding(b"allow 17");
+    truck.hear(truck.publish(&noise(1, 3000)).statements);
+    truck.rotate(&Change::default());
+    truck.hear(truck.issuer.trust().unwrap().roots().to_vec());
+    assert_eq!(truck.status().state, ClassState::Fetching);
+    truck.import(truck.issuer.export().unwrap());
+    assert_eq!(truck.status().state, ClassState::Current);
+}
