@@ -211,3 +211,59 @@ fn an_old_bundle_gives_way_to_a_revocation_but_not_to_a_steady_feed_of_them() {
     let [young, old, in_feed] = [&[20][..], &[70], &feed].map(share_after);
     assert!(young > 0.1 && old < 0.02 && in_feed > 0.1, "{young}, {old} and {in_feed}");
 }
+
+/// The frames of a stretch of the beam, sent as fast as its rate allows.
+fn stretch(sender: &mut Device, seconds: u64) -> Vec<Vec<u8>> {
+    let speak = |_| {
+        sender.pass(SECOND / 20);
+        sender.speak()
+    };
+    (0..20 * seconds).filter_map(speak).collect()
+}
+
+#[test]
+fn ten_minutes_of_short_passes_bring_every_class() {
+    for (classes, are_urgent, pass_s, restarts) in [(16, false, 20, false), (16, false, 5, true), (32, true, 8, false)]
+    {
+        let mut signer = Signer::new(340, 4);
+        let publish = |seed| signer.whole(&format!("zone{seed}"), &noise(seed, 16_000 / classes as usize), are_urgent);
+        let published: Vec<_> = (0..classes).map(publish).collect();
+        let mut sender = published[1..].iter().fold(sender(&signer, &published[0]), Device::holding);
+        sender.hear_statement(&signer.heartbeat(START_MS));
+        let mut truck = listener(&signer);
+        for _ in 0..600 / pass_s {
+            if restarts {
+                sender.restart();
+            }
+            sender.node.remove_link(sender.link);
+            sender.link = sender.node.add_link(sender.now, beam(LinkKind::SendOnly, 340));
+            stretch(&mut sender, pass_s).iter().for_each(|frame| truck.hear(frame));
+            truck.pass(pass_s * SECOND);
+        }
+        let lacking = published.iter().filter(|published| !truck.has(published)).count();
+        assert_eq!(lacking, 0, "of {classes} classes, in passes of {pass_s} s");
+    }
+}
+
+#[test]
+fn a_listener_that_is_many_roots_behind_has_everything_in_ten_minutes() {
+    const MONTH_CS: u64 = 30 * 24 * 360_000;
+    for (rotations, loss, seed) in [(3, 0.2, 1), (8, 0.2, 2), (12, 0.2, 3), (12, 0.1, 4), (12, 0.0, 5), (24, 0.0, 6)] {
+        let mut signer = Signer::new(256, 4);
+        let (mut truck, mut sender) = (listener(&signer), Device::new(&signer, seed, beam(LinkKind::SendOnly, 256)));
+        for _ in 0..rotations {
+            signer.time.0 += MONTH_CS;
+            sender.hear_statement(&signer.rotate(&[]));
+            sender.pass(SECOND);
+        }
+        signer.time.0 += MONTH_CS;
+        let published = signer.whole("routes", &noise(1, 50_000), false);
+        sender.hear_statement(&signer.heartbeat(signer.time.unix_ms()));
+        let (mut sender, mut dice) = (sender.holding(&published), fastrand::Rng::with_seed(seed));
+        for _ in 0..600 {
+            stretch(&mut sender, 1).iter().filter(|_| dice.f64() >= loss).for_each(|frame| truck.hear(frame));
+            truck.pass(SECOND);
+        }
+        assert!(truck.has(&published), "at epoch {} after {rotations} rotations", truck.node.trust().epoch());
+    }
+}

@@ -175,8 +175,8 @@ impl Signer {
         let key = SigningKey::from_bytes(&[100 + epoch as u8; 32]);
         let own = ReleaseKey { key: key.public(), classes: vec![] };
         let (root_keys, release_keys) = (vec![key.public()], [&[own], delegates].concat());
-        let body =
-            RootBody { epoch, root_keys, release_keys, heartbeat_key: key.public(), ..self.trust.root().clone() };
+        let (issued, heartbeat_key) = (self.time, key.public());
+        let body = RootBody { epoch, issued, root_keys, release_keys, heartbeat_key, ..self.trust.root().clone() };
         let mut draft = RootDraft::new(body);
         [&self.key, &key].into_iter().for_each(|key| draft.endorse(old, key).unwrap());
         let root = stamped(Unstamped::root(&draft, old, &self.key, self.mtu).unwrap(), self.trust.root().stamp_bits);

@@ -18,6 +18,13 @@ pub struct Flow {
     cost: f64,
 }
 
+impl Flow {
+    /// One that has just sent something of this cost, on a link that has sent nothing else.
+    pub fn owing(cost: f64) -> Self {
+        Self { start: 0.0, cost }
+    }
+}
+
 impl FairQueue {
     /// When the flow's next frame would start. The flow with the lowest tag goes first.
     pub fn tag(&self, flow: Flow, weight: f64) -> f64 {

@@ -124,6 +124,12 @@ impl Rhythm {
         Some(parts)
     }
 
+    /// About how long a cycle's symbols take.
+    pub fn airtime_us(&self, config: &LinkConfig) -> u64 {
+        let frame_us = config.airtime_us(self.frame_leaves as usize * self.geometry.symbol_size + FRAME_BYTES);
+        frame_us * u64::from(self.cycle_leaves.div_ceil(self.frame_leaves))
+    }
+
     /// Rounds a leaf down to where a frame's proof is shortest.
     pub fn align(&self, leaf: u32) -> u32 {
         leaf - leaf % self.frame_leaves

@@ -42,9 +42,16 @@ const OPENING_LAGS: u64 = 4;
 const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..2.0;
 const TIGHT_BYTES: u64 = 1200;
 
+/// Whoever misses one root of a chain waits for the whole chain to come round, so each is sent this many times in a row.
+const ROOT_REPEATS: usize = 2;
+/// Its listeners need the rest of the promised time for their releases, so a chain's floor is that of this many rounds.
+const CHAIN_ROUNDS: f64 = 2.0;
+
 /// Something that the beam repeats.
 pub struct Item {
     pub statement: Statement,
+    /// The roots that go out before it, in turn, if it is a root.
+    pub before: Vec<Statement>,
     pub payload: Option<PayloadSpec>,
     /// The size of the need for which the payload is cut into cycles.
     pub need_bytes: u64,
@@ -127,19 +134,24 @@ impl Plan<'_> {
         if release.urgent == Version::NONE { f64::INFINITY } else { age_s }
     }
 
-    /// Oldest first, since a device can take them only in that order. It can use nothing else until it has them all.
+    /// The old roots are one item and the young ones another. Each goes out oldest first, since a device can take them
+    /// only in that order. It can use nothing else until it has them all.
     fn add_roots(&mut self) {
         let trust = &self.view.catalog.trust;
-        let roots = &trust.roots()[1..];
-        for (epoch, root) in (2..).zip(roots) {
+        let roots = (2..).zip(&trust.roots()[1..]).map(|(epoch, root)| {
             // A root is no younger than a later one, whatever its date says.
             let from_here = (epoch..=trust.epoch()).flat_map(|epoch| trust.root_at(epoch));
-            let age_s = from_here.map(|root| self.age_s(root.issued)).fold(0.0, f64::max);
-            // However many there are, they have one item's share between them.
-            let weight = (1.0 + urgent_weight(age_s)) / (roots.len() as f64).powi(2);
-            let is_young = age_s < URGENT_S;
+            (root, from_here.map(|root| self.age_s(root.issued)).fold(0.0, f64::max))
+        });
+        let roots: Vec<_> = roots.collect();
+        for chain in roots.chunk_by(|(_, one_s), (_, next_s)| (*one_s < URGENT_S) == (*next_s < URGENT_S)) {
+            let ((newest, age_s), repeats) = (chain[chain.len() - 1], if chain.len() > 1 { ROOT_REPEATS } else { 1 });
+            let mut before: Vec<_> = chain.iter().flat_map(|(root, _)| vec![(*root).clone(); repeats]).collect();
+            // However many there are, they have one statement's gain between them.
+            let (weight, is_young) = ((1.0 + urgent_weight(age_s)) / before.len() as f64, age_s < URGENT_S);
             let group = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: !is_young };
-            self.add(root, None, Traffic::of(is_young), [group]);
+            before.pop();
+            self.add_after(before, newest, None, Traffic::of(is_young), [group]);
         }
     }
 
@@ -196,15 +208,28 @@ impl Plan<'_> {
         traffic: Traffic,
         groups: impl IntoIterator<Item = Group>,
     ) {
+        self.add_after(Vec::new(), statement, payload, traffic, groups);
+    }
+
+    fn add_after(
+        &mut self,
+        before: Vec<Statement>,
+        statement: &Statement,
+        payload: Option<(PayloadSpec, u64)>,
+        traffic: Traffic,
+        groups: impl IntoIterator<Item = Group>,
+    ) {
         let frame_s = |len: usize| self.config.airtime_us(len) as f64 / 1e6;
-        let statement_s: f64 = statement.pieces().iter().map(|piece| frame_s(piece.len())).sum();
+        let airtime_s =
+            |statement: &Statement| statement.pieces().iter().map(|piece| frame_s(piece.len())).sum::<f64>();
+        let (statement_s, before_s) = (airtime_s(statement), before.iter().map(airtime_s).sum::<f64>());
         let (item, byte_s) = (self.items.len(), frame_s(self.config.mtu) / self.config.mtu as f64);
         let anchor_bytes = cycle::anchor_bytes(self.config, statement.pieces().last().map_or(0, |piece| piece.len()));
         let anchor_s = 8.0 * anchor_bytes as f64 / self.config.rate_bps as f64;
         let (symbol_s, opening_s) =
             payload.map_or((0.0, 0.0), |(spec, _)| (frame_s(spec.symbol_size as usize), statement_s + anchor_s));
         self.needs.extend(groups.into_iter().map(|Group { bytes, weight, least_wait_s, are_stragglers }| {
-            let airtime_s = statement_s + bytes as f64 * byte_s;
+            let airtime_s = CHAIN_ROUNDS * before_s + statement_s + bytes as f64 * byte_s;
             Need {
                 item,
                 bytes,
@@ -219,6 +244,7 @@ impl Plan<'_> {
         let (payload, need_bytes) = (payload.map(|(spec, _)| spec), payload.map_or(0, |(_, bytes)| bytes));
         self.items.push(Item {
             statement: statement.clone(),
+            before,
             payload,
             need_bytes,
             is_tight: false,

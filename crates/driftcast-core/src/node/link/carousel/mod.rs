@@ -24,9 +24,13 @@ use crate::{Timestamp, Uptime, wire};
 
 /// The heartbeat is repeated after this many times its own airtime, and at most once a second.
 const HEARTBEAT_AIRTIMES: u64 = 200;
+/// The first one comes at random within this many, so that it takes little of passes however short.
+const FIRST_HEARTBEAT_AIRTIMES: u64 = 20;
 const HEARTBEAT_US: u64 = 1_000_000;
 /// A statement that has no symbols is repeated no sooner than this, even if the beam has nothing else.
 const STATEMENT_US: u64 = 250_000;
+/// A chain of roots goes out in one go, so that one round of it is enough. A longer one than this leaves room for others.
+const CHAIN_US: u64 = 30_000_000;
 
 /// One payload with the statement that makes it usable, or a statement alone.
 struct Programme {
@@ -35,6 +39,8 @@ struct Programme {
     flow: Flow,
     /// How many cycles have been sent with this statement.
     cycles: u32,
+    /// Where in [`Item::before`] the next cycle starts.
+    next_root: usize,
     rests_until: Uptime,
 }
 
@@ -55,6 +61,7 @@ pub struct Carousel {
     /// See [`demand::schedule`].
     lull_end: Timestamp,
     is_stale: bool,
+    is_new: bool,
     /// The rest of the cycle being sent, and of an ordinary one that has had to wait for it or for the budget.
     urgent_frames: VecDeque<Vec<u8>>,
     ordinary_frames: VecDeque<Vec<u8>>,
@@ -75,6 +82,7 @@ impl Carousel {
             queue,
             lull_end: Timestamp(0),
             is_stale: true,
+            is_new: true,
             urgent_frames,
             ordinary_frames,
             announced: None,
@@ -111,6 +119,9 @@ impl Carousel {
     ) -> Traffic {
         if std::mem::take(&mut self.is_stale) {
             self.reschedule(view, effects);
+            if std::mem::take(&mut self.is_new) {
+                self.start_at_random(view, effects.counters, now);
+            }
             self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
         }
         if self.queued(allowed).is_none()
@@ -148,11 +159,20 @@ impl Carousel {
         else {
             return;
         };
-        let Programme { item, symbols, flow, cycles, rests_until } = &mut self.programmes[place];
+        let Programme { item, symbols, flow, cycles, next_root, rests_until } = &mut self.programmes[place];
         let mut frames = VecDeque::new();
         let is_said = self.announced.take().is_some_and(|said| said == item.statement);
         if symbols.as_ref().is_none_or(|(_, rhythm)| *cycles % rhythm.cycles_per_statement == 0 && !is_said) {
-            frames = frames_of(effects.counters, &item.statement, self.config.mtu);
+            while let Some(root) = item.before.get(*next_root)
+                && airtime_us(&self.config, &frames) < CHAIN_US
+            {
+                frames.extend(frames_of(effects.counters, root, self.config.mtu));
+                *next_root += 1;
+            }
+            if *next_root >= item.before.len() {
+                frames.extend(frames_of(effects.counters, &item.statement, self.config.mtu));
+                *next_root = 0;
+            }
         }
         match symbols.as_mut().zip(item.payload.and_then(|spec| view.holdings.get(&spec.id))) {
             Some(((rotation, rhythm), holding)) => rotation.write(rhythm, holding, effects, &mut frames),
@@ -167,7 +187,9 @@ impl Carousel {
     fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
         let (mut old, items) =
             (std::mem::take(&mut self.programmes), demand::schedule(view, &self.config, &mut self.lull_end));
-        self.announce(&items, &old, effects.counters);
+        if !self.is_new {
+            self.announce(&items, &old, effects.counters);
+        }
         for item in items {
             let is_same = |programme: &Programme| {
                 programme.item.payload == item.payload
@@ -178,6 +200,31 @@ impl Carousel {
                 Some(programme) => self.programmes.push(programme),
                 None => effects.counters.refused.too_large_for_link += 1,
             }
+        }
+    }
+
+    /// Starts as if the beam had been on for some time, or every pass of a satellite would send the same first classes.
+    fn start_at_random(&mut self, view: View<'_>, counters: &mut Counters, now: Uptime) {
+        let Self { config, rng, queue, .. } = self;
+        let statement_us = |it: &Statement| it.pieces().iter().map(|piece| config.airtime_us(piece.len())).sum::<u64>();
+        for Programme { item, symbols, flow, next_root, .. } in &mut self.programmes {
+            let chain_us = item.before.iter().map(statement_us).sum::<u64>().min(CHAIN_US);
+            let rest_us = symbols.as_ref().map_or(chain_us, |(_, rhythm)| rhythm.airtime_us(config));
+            *flow = Flow::owing(rng.f64() * (statement_us(&item.statement) + rest_us) as f64);
+            *next_root = rng.usize(..=item.before.len());
+        }
+        let first_heartbeat_us = |statement| rng.u64(..=FIRST_HEARTBEAT_AIRTIMES * statement_us(statement));
+        let heartbeat = view.catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement());
+        self.heartbeat_at = heartbeat.map(first_heartbeat_us).map(|wait_us| now + wait_us);
+        // While one statement goes out, symbols are minted. Otherwise whichever is quickest to mint would always be first.
+        let items = || self.programmes.iter().map(|programme| &programme.item);
+        let urgent =
+            items().filter(|item| item.traffic == Traffic::Urgent).max_by_key(|it| it.statement.head().version);
+        let next = || queue.next(self.programmes.iter().map(|it| (&it.item, it.flow, it.item.share)));
+        if let Some(Item { statement, traffic, .. }) = urgent.or_else(next) {
+            let (frames, traffic) = (frames_of(counters, statement, config.mtu), *traffic);
+            self.announced = Some(statement.clone());
+            *self.frames(traffic) = frames;
         }
     }
 
@@ -203,13 +250,15 @@ impl Carousel {
         effects: &mut Effects<'_>,
     ) -> Option<Programme> {
         let statement_frames = wire::statement_frames(&item.statement, self.config.mtu)?.iter().map(Vec::len).collect();
-        let (flow, cycles, rests_until) = match &kept {
-            Some(kept) if kept.item.statement == item.statement => (kept.flow, kept.cycles, kept.rests_until),
-            Some(kept) => (kept.flow, 0, Uptime(0)),
+        let (flow, cycles, next_root, rests_until) = match &kept {
+            Some(kept) if kept.item.statement == item.statement => {
+                (kept.flow, kept.cycles, kept.next_root, kept.rests_until)
+            }
+            Some(kept) => (kept.flow, 0, 0, Uptime(0)),
             None => Default::default(),
         };
         let Some(spec) = &item.payload else {
-            return Some(Programme { item, symbols: None, flow, cycles, rests_until });
+            return Some(Programme { item, symbols: None, flow, cycles, next_root, rests_until });
         };
         let audience =
             Audience { need_bytes: item.need_bytes, share: item.share, is_tight: item.is_tight, statement_frames };
@@ -217,7 +266,7 @@ impl Carousel {
         let new = || Rotation::new(spec, self.link, &self.config, &mut self.rng);
         let mut rotation = kept.and_then(|kept| kept.symbols).map_or_else(new, |(rotation, _)| rotation);
         rotation.refill(view.holdings.get(&spec.id)?, effects);
-        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, rests_until })
+        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, next_root, rests_until })
     }
 }
 
