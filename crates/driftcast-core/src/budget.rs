@@ -15,6 +15,10 @@ const EARLIEST_WALL_MS: i64 = 1_704_067_200_000;
 const RESUME_BYTES: f64 = 8_000.0;
 /// Spending is saved this share of the budget ahead, which is the most that a crash forfeits.
 const SAVED_AHEAD: f64 = 0.01;
+/// A small bucket's part of that is at most this share of its depth, and no more than it has paid since the start.
+const SMALL_SAVED_AHEAD: f64 = 0.05;
+/// The most time that steps of the wall clock are credited with, from one start to the next.
+const MOST_STOPPED_MS: i64 = 2 * 86_400_000;
 
 /// Pays for everything while it lasts. Only this bucket is ever deep in debt.
 const GENERAL: usize = 0;
@@ -44,11 +48,16 @@ pub struct Meter {
     refilled_to: Uptime,
     /// The wall-clock time that matches `refilled_to`, if the clock has ever been set.
     wall_ms: Option<i64>,
+    /// See [`Saved::behind_ms`].
+    behind_ms: Option<i64>,
     /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
-    stop_credit_us: f64,
+    stop_credit_ms: i64,
     urgent_versions: u64,
     /// Spent or refilled since the last [`Meter::take_save`], or infinite if a save is due for another reason.
     unsaved_bytes: f64,
+    /// What each bucket has paid since the start, and how far that may go before a save is due.
+    paid_bytes: [f64; 4],
+    saved_to_bytes: [f64; 4],
 }
 
 /// A meter as it is kept across restarts.
@@ -56,6 +65,9 @@ pub struct Meter {
 pub struct Saved {
     /// When it was saved, if the wall clock had been set.
     pub wall_ms: Option<i64>,
+    /// The same by a clock that has been seen days behind that one. Either may be right, so time counts by both.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind_ms: Option<i64>,
     /// How far each bucket is below its depth, so that a new budget takes over the old one's spending.
     pub deficits: [i64; 4],
     /// The wrapping sum of the urgent versions that have already opened the sealed bucket.
@@ -91,9 +103,12 @@ impl Meter {
             is_holding_back: true,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
-            stop_credit_us: 2.0 * DAY_US,
+            behind_ms: saved.behind_ms,
+            stop_credit_ms: MOST_STOPPED_MS,
             urgent_versions: saved.urgent_versions,
             unsaved_bytes: f64::INFINITY,
+            paid_bytes: [0.0; 4],
+            saved_to_bytes: [0.0; 4],
         };
         meter.fit(frame_bytes);
         meter.advance(now);
@@ -115,16 +130,27 @@ impl Meter {
     pub fn advance(&mut self, now: Now) {
         let elapsed_ms = now.uptime.since(self.refilled_to) / 1_000;
         self.refilled_to = self.refilled_to + elapsed_ms * 1_000;
-        self.wall_ms = self.wall_ms.map(|wall_ms| wall_ms.saturating_add(elapsed_ms as i64));
-        let mut stopped_us = 0.0;
-        if now.wall_ms >= EARLIEST_WALL_MS {
-            let expected_ms = self.wall_ms.unwrap_or(now.wall_ms);
-            stopped_us = (now.wall_ms.saturating_sub(expected_ms) as f64 * 1e3).clamp(0.0, self.stop_credit_us);
-            self.stop_credit_us = if now.wall_trusted { 0.0 } else { self.stop_credit_us - stopped_us };
-            // A clock that is behind must not earn the same time again when it is put right.
-            self.wall_ms = Some(if now.wall_trusted { now.wall_ms } else { expected_ms.max(now.wall_ms) });
+        self.count_time(elapsed_ms as i64);
+        if now.wall_ms < EARLIEST_WALL_MS {
+            return;
         }
-        self.refill(elapsed_ms as f64 * 1e3 + stopped_us);
+        let is_behind = self.wall_ms.is_some_and(|wall_ms| wall_ms.saturating_sub(now.wall_ms) > MOST_STOPPED_MS);
+        let expected_ms = if is_behind { self.behind_ms } else { self.wall_ms };
+        let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, self.stop_credit_ms);
+        self.stop_credit_ms -= stopped_ms;
+        self.count_time(stopped_ms);
+        if now.wall_trusted {
+            (self.wall_ms, self.behind_ms, self.stop_credit_ms) = (Some(now.wall_ms), None, 0);
+        } else {
+            // A clock that is behind must not earn the same time again when it is put right.
+            let mark_ms = if is_behind { &mut self.behind_ms } else { &mut self.wall_ms };
+            *mark_ms = Some(now.wall_ms).max(*mark_ms);
+        }
+    }
+
+    fn count_time(&mut self, elapsed_ms: i64) {
+        self.wall_ms.iter_mut().chain(&mut self.behind_ms).for_each(|ms| *ms = ms.saturating_add(elapsed_ms));
+        self.refill(elapsed_ms as f64 * 1e3);
     }
 
     /// Takes each class's newest verified urgent version, and opens part of the sealed bucket if they have changed.
@@ -199,19 +225,27 @@ impl Meter {
     /// lead is used, so the driver can write in the background.
     pub fn take_save(&mut self) -> Option<Saved> {
         let ahead = self.bytes_per_day * SAVED_AHEAD;
-        if self.unsaved_bytes < ahead / 2.0 {
+        let is_covered = |bucket: usize| self.paid_bytes[bucket] <= self.saved_to_bytes[bucket];
+        if self.unsaved_bytes < ahead / 2.0 && is_covered(UPKEEP) && is_covered(RESERVE) {
             return None;
         }
         self.unsaved_bytes = 0.0;
         let mut saved = self.save();
         saved.deficits[GENERAL] += ahead as i64;
+        // A debt in the general bucket stops neither of these.
+        for bucket in [UPKEEP, RESERVE] {
+            let lead = self.paid_bytes[bucket].min(SMALL_SAVED_AHEAD * DEPTHS[bucket] * self.bytes_per_day);
+            self.saved_to_bytes[bucket] = self.paid_bytes[bucket] + lead / 2.0;
+            saved.deficits[bucket] += lead as i64;
+            saved.deficits[GENERAL] -= lead as i64;
+        }
         Some(saved)
     }
 
     /// The exact state, for a clean stop.
     pub fn save(&self) -> Saved {
         let deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
-        Saved { wall_ms: self.wall_ms, deficits, urgent_versions: self.urgent_versions }
+        Saved { wall_ms: self.wall_ms, behind_ms: self.behind_ms, deficits, urgent_versions: self.urgent_versions }
     }
 
     fn room(&self, bucket: usize) -> f64 {
@@ -223,6 +257,7 @@ impl Meter {
         let taken = bytes.min(self.levels[bucket] + self.refill_bytes_per_day).max(0.0);
         self.levels[bucket] -= taken;
         self.unsaved_bytes += taken;
+        self.paid_bytes[bucket] += taken;
         self.is_holding_back |= self.levels[GENERAL] <= 0.0;
     }
 
@@ -351,6 +386,40 @@ mod tests {
         meter.advance(at(0, 2 * TODAY_MS));
         assert_eq!(meter.left_bytes(), 840_000);
         assert_eq!(Meter::new(BUDGET, FRAME, saved, after(DAY_S)).left_bytes(), BUDGET);
+    }
+
+    #[test]
+    fn a_date_far_ahead_does_not_end_the_credit_for_time_stopped() {
+        for is_righted_before_the_stop in [true, false] {
+            let mut meter = fresh();
+            meter.advance(at(0, after(365 * DAY_S).wall_ms));
+            if is_righted_before_the_stop {
+                meter.advance(after(0));
+            }
+            for day in [3, 6, 9] {
+                drain(&mut meter, Traffic::Ordinary);
+                meter = Meter::new(BUDGET, FRAME, meter.save(), after(day * DAY_S));
+                assert!(meter.left_bytes() == BUDGET || (day == 3 && !is_righted_before_the_stop), "day {day}");
+            }
+            drain(&mut meter, Traffic::Ordinary);
+            assert_eq!(Meter::new(BUDGET, FRAME, meter.save(), after(9 * DAY_S)).left_bytes(), 840_000);
+        }
+    }
+
+    #[test]
+    fn crashes_neither_refill_the_small_buckets_nor_empty_them_much_faster() {
+        for (traffic, depth_bytes) in [(Traffic::Urgent, 70_000), (Traffic::Ordinary, 10_000)] {
+            let (mut meter, mut sent_bytes) = (fresh(), 0);
+            meter.receive(200_000, Traffic::Ordinary);
+            let mut on_disk = meter.save();
+            for _crash in 0..400 {
+                meter = Meter::new(BUDGET, FRAME, on_disk, after(0));
+                on_disk = meter.take_save().unwrap();
+                sent_bytes += if meter.send(FRAME, traffic) { FRAME } else { 0 };
+                on_disk = meter.take_save().unwrap_or(on_disk);
+            }
+            assert!((depth_bytes / 2..=depth_bytes).contains(&sent_bytes), "{traffic:?}: {sent_bytes}");
+        }
     }
 
     proptest! {

@@ -226,6 +226,12 @@ fn padded(frame: &[u8], len: usize) -> Vec<u8> {
     padded
 }
 
+/// Fails with all of a link's problems, if it has any.
+fn outcome_of(problems: impl IntoIterator<Item = impl ToString>) -> io::Result<()> {
+    let problems: Vec<_> = problems.into_iter().map(|problem| problem.to_string()).collect();
+    if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join(PROBLEM_SEPARATOR))) }
+}
+
 /// Sorts a first attempt to open a medium: only an error that needs the operator stops the daemon.
 fn at_start<T>(opened: io::Result<T>) -> io::Result<Option<T>> {
     use io::ErrorKind::{AddrInUse, InvalidInput, IsADirectory, PermissionDenied, ResourceBusy};

@@ -16,8 +16,10 @@ use super::ration::pause_us;
 use super::requests::{Arrival, Occasion, Requests, needy, priority};
 use super::thrift::Thrift;
 use super::timers::Timers;
-use super::trickle::{Limits, Trickle};
-use super::tuning::{LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, SLOWEST_FRAME_S, Timing};
+use super::trickle::{Limits, Trickle, doubled};
+use super::tuning::{
+    LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S, Timing,
+};
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Traffic, View, advert};
 use crate::node::agenda::News;
 use crate::node::holding::Holding;
@@ -269,9 +271,22 @@ impl Peer {
                 portion.count(partial, arrival.bytes / partial.geometry.symbol_size as u64)
             });
         let renew_at = if is_running_out || is_stale { now } else { self.reported_at + timing.patience_us() / 2 };
-        (self.fruitless, self.unanswered) = (0, 0);
+        let starves_at = self.starves_at(cx.view, arrival.id);
+        (self.fruitless, self.unanswered) = (if starves_at.is_some() { self.fruitless } else { 0 }, 0);
         self.report.reset(now);
-        self.report.prompt(now, |_| stalls_at.min(renew_at).since(now));
+        self.report.prompt(now, |_| starves_at.into_iter().fold(stalls_at.min(renew_at), Uptime::min).since(now));
+    }
+
+    /// When to ask again for the best payload, if it is urgent and a lesser one that is coming would hide its silence.
+    fn starves_at(&self, view: View<'_>, coming: PayloadId) -> Option<Uptime> {
+        let timing = &self.timers.timing;
+        let is_better = |id| view.wanted.iter().take_while(|it| it.id != coming).any(|it| it.id == id);
+        let best = view.wanted.first().filter(|best| best.urgent && best.id != coming).and_then(|_| needy(view).next());
+        let (best, _) = best.filter(|(best, _)| best.urgent && is_better(best.id))?;
+        let first_us = if self.asked.contains(&best.id.tag()) { timing.answer_us() } else { timing.slot_us / 2 };
+        let pause_us = doubled(first_us, self.fruitless / ROUNDS_PER_DOUBLING, timing.patience_us());
+        let stalls_at = self.requests.get(best.id).and_then(|transfer| transfer.stalls_at(timing));
+        Some(stalls_at.into_iter().fold(self.reported_at + pause_us, Uptime::max))
     }
 
     /// Reacts to a change in what the device knows, holds or wants.

@@ -193,3 +193,17 @@ fn a_report_of_an_earlier_release_has_no_standing_and_one_of_this_release_starts
     assert_eq!(read(state)[..9], [5, 7, 7, 1, 9, 1, 100, 200, 1]);
     assert_eq!(read(PeerState { standing: Some(Default::default()), ..state })[..9], [5, 14, 7, 1, 9, 1, 100, 200, 1]);
 }
+
+#[test]
+fn lost_symbols_of_a_revocation_are_asked_for_while_a_routine_bundle_flows() {
+    for seed in 0..10 {
+        let mut signer = Signer::new(256, 0);
+        let mut line = Line::new(&signer, seed, wire(4_000, 256), 20 * SECOND);
+        publish(&mut line, &mut signer, 0, 1_000_000, false);
+        line.loss = 0.1;
+        line.meet();
+        line.run(2 * MINUTE);
+        let all = [publish(&mut line, &mut signer, 1, 20_000, true)];
+        assert!(line.deliver(&all, 5 * MINUTE), "seed {seed}: {:?}", line.ends[TRUCK].status("zone1").progress);
+    }
+}

@@ -92,7 +92,12 @@ mod tests {
     use super::*;
 
     fn spent(bytes: i64) -> Saved {
-        Saved { wall_ms: Some(1_800_000_000_000), deficits: [bytes, 1, 2, 3], urgent_versions: u64::MAX }
+        Saved {
+            wall_ms: Some(1_800_000_000_000),
+            behind_ms: None,
+            deficits: [bytes, 1, 2, 3],
+            urgent_versions: u64::MAX,
+        }
     }
 
     fn saved_file() -> (tempfile::TempDir, PathBuf) {

@@ -5,13 +5,13 @@
 mod credit;
 mod message;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::io::{self, ErrorKind, Read};
 use std::mem::MaybeUninit;
 use std::net::Shutdown;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
-use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
@@ -24,7 +24,7 @@ use socket2::{Domain, SockAddr, Socket, Type};
 
 use self::credit::Credit;
 pub use self::message::{Description, Message};
-use super::{Inbox, Transport, Wiring, at_start};
+use super::{Inbox, Transport, Wiring, at_start, outcome_of};
 
 const MAX_CONNECTIONS: usize = 1_024;
 /// Connections leave this many open files to the store, the other links and the daemon's clients.
@@ -37,7 +37,7 @@ const MAX_REASON_CHARS: usize = 200;
 pub(super) struct Programs {
     path: PathBuf,
     /// `None` until the socket's directory exists.
-    listener: Option<Socket>,
+    listener: Option<Listener>,
     /// Watches the listener and every connection, each by its descriptor's number.
     epoll: OwnedFd,
     /// Whether the listener is not watched until the next second, since it stays readable while `accept` fails.
@@ -48,9 +48,17 @@ pub(super) struct Programs {
     last_reason: Option<String>,
 }
 
+struct Listener {
+    socket: Socket,
+    /// The device and inode of the socket's file, which anyone who may write to its directory can remove.
+    file: Option<(u64, u64)>,
+}
+
 struct Connection {
     socket: Socket,
     medium: Option<(LinkId, Description)>,
+    /// Why its program says that the medium is down.
+    reason: Option<String>,
     credit: Credit,
     /// The program has given more credit than it reads, and the socket holds no more.
     is_full: bool,
@@ -77,7 +85,7 @@ impl Programs {
 
     fn accept(&mut self) {
         let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        while let Some(listener) = &self.listener {
+        while let Some(Listener { socket: listener, .. }) = &self.listener {
             let socket = match listener.accept() {
                 Ok((socket, _)) => socket,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return,
@@ -89,8 +97,10 @@ impl Programs {
                 // A new descriptor is the lowest that is free, so all below it are in use.
                 refuse(&socket, &format!("the daemon is near its limit of {files} open files"));
             } else if let Ok(key) = watch(&self.epoll, &socket) {
-                self.connections
-                    .insert(key, Connection { socket, medium: None, credit: Credit::default(), is_full: false });
+                self.connections.insert(
+                    key,
+                    Connection { socket, medium: None, reason: None, credit: Credit::default(), is_full: false },
+                );
             }
         }
     }
@@ -141,7 +151,7 @@ impl Programs {
                 let link = wiring.open(LinkConfig { kind, mtu, rate_bps, frame_overhead: overhead_bytes });
                 let round_trip_us = round_trip.map(|time| time.as_micros() as u64);
                 wiring.measure(link, node::Path { round_trip_us, ..Default::default() });
-                from.medium = Some((link, description));
+                (from.medium, from.reason) = (Some((link, description)), None);
                 from.credit.wait_from(wiring.now.uptime);
                 self.by_link.insert(link, key);
             }
@@ -157,7 +167,7 @@ impl Programs {
     fn go_down(&mut self, wiring: &mut Wiring, connection: &mut Connection, reason: Option<String>) {
         self.close(wiring, connection);
         connection.credit = Credit::default();
-        self.last_reason = reason;
+        (connection.reason, self.last_reason) = (reason.clone(), reason);
     }
 
     fn close(&mut self, wiring: &mut Wiring, connection: &mut Connection) {
@@ -169,7 +179,7 @@ impl Programs {
 }
 
 /// Replaces a socket that nobody listens at, which a crash leaves behind, but no other file.
-fn listen(path: &Path, epoll: &OwnedFd) -> io::Result<Socket> {
+fn listen(path: &Path, epoll: &OwnedFd) -> io::Result<Listener> {
     let (address, socket) = (SockAddr::unix(path)?, || Socket::new(Domain::UNIX, Type::SEQPACKET.nonblocking(), None));
     if path.symlink_metadata().is_ok_and(|file| file.file_type().is_socket())
         && socket()?.connect(&address).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
@@ -182,7 +192,11 @@ fn listen(path: &Path, epoll: &OwnedFd) -> io::Result<Socket> {
     fs::set_permissions(path, fs::Permissions::from_mode(0o660))?;
     listener.listen(MAX_CONNECTIONS as i32)?;
     watch(epoll, &listener)?;
-    Ok(listener)
+    Ok(Listener { socket: listener, file: file_at(path) })
+}
+
+fn file_at(path: &Path) -> Option<(u64, u64)> {
+    path.symlink_metadata().ok().map(|file| (file.dev(), file.ino()))
 }
 
 fn watch(epoll: &OwnedFd, socket: &Socket) -> io::Result<u64> {
@@ -206,19 +220,22 @@ fn refuse(mut socket: &Socket, cause: &str) {
 
 impl Transport for Programs {
     fn maintain(&mut self, wiring: &mut Wiring, _network_changed: bool) -> io::Result<()> {
+        self.listener.take_if(|listener| listener.file != file_at(&self.path));
         if self.listener.is_none() {
+            self.is_resting = false;
             self.listener = Some(listen(&self.path, &self.epoll)?);
         }
         if let Some(listener) = self.listener.as_ref().filter(|_| self.is_resting) {
-            self.is_resting = watch(&self.epoll, listener).is_err();
+            self.is_resting = watch(&self.epoll, &listener.socket).is_err();
         }
+        let mut problems: BTreeSet<_> = self.connections.values().filter_map(|it| it.reason.as_deref()).collect();
         if self.connections.values().any(|connection| connection.is_stuck(wiring.now.uptime)) {
-            return Err(io::Error::other("a program has stopped giving credit, or reading frames"));
+            problems.insert("a program has stopped giving credit, or reading frames");
         }
-        if self.is_up() {
-            return Ok(());
+        if !self.is_up() && (problems.is_empty() || self.last_reason.is_some()) {
+            problems.insert(self.last_reason.as_deref().unwrap_or("no program has brought it up"));
         }
-        Err(io::Error::other(self.last_reason.as_deref().unwrap_or("no program has brought it up")))
+        outcome_of(problems)
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
@@ -267,7 +284,7 @@ impl Transport for Programs {
 
 impl Drop for Programs {
     fn drop(&mut self) {
-        if self.listener.is_some() {
+        if self.listener.as_ref().is_some_and(|listener| listener.file == file_at(&self.path)) {
             let _ = fs::remove_file(&self.path);
         }
     }

@@ -14,6 +14,7 @@ mod table;
 mod tally;
 mod window;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
@@ -32,8 +33,11 @@ use super::cookie::Cookies;
 use super::datagram;
 use super::options::MAX_MTU;
 use super::resolve::{Name, look_up};
-use super::{Direction, Inbox, PROBLEM_SEPARATOR, Transport, Wiring, at_start};
+use super::{Direction, Inbox, Transport, Wiring, at_start, outcome_of};
 use crate::daemon::Waker;
+
+/// The routes to this many peers are looked at again each second, if they are narrow.
+const ROUTES_A_SECOND: usize = 128;
 
 /// Never used twice, and higher for a later peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,14 +47,23 @@ pub struct Udp {
     bind: Name,
     /// `None` until the address to bind exists.
     port: Option<Port>,
-    /// The configured peers. Each is in the table while there is a route to it.
-    named: Vec<(Name, Option<PeerId>)>,
+    named: Vec<Named>,
     table: Table,
+    /// The last peer whose route was looked at in turn.
+    checked: PeerId,
     /// Where frames from everyone else go: they are verified like any others, and never answered.
     strangers: Option<LinkId>,
     cookies: Cookies,
     door: Door,
     waker: Waker,
+}
+
+/// A configured peer. It is in the table while there is a route to it.
+struct Named {
+    name: Name,
+    /// Those of the name's addresses that no other name has taken. `None` if others have them all.
+    addresses: Option<Vec<SocketAddr>>,
+    id: Option<PeerId>,
 }
 
 impl Udp {
@@ -59,27 +72,38 @@ impl Udp {
         // Looked up in place this once, so that a port in use stops the daemon before it starts.
         bind.addresses = look_up(&bind.text);
         let port = at_start(Port::open(&bind))?;
-        let named: Vec<_> = peers.iter().map(|peer| (Name::new(peer), None)).collect();
+        let named: Vec<_> =
+            peers.iter().map(|peer| Named { name: Name::new(peer), addresses: None, id: None }).collect();
         if let Some(local) = port.as_ref().map(|port| port.socket.local)
-            && let Some((peer, _)) =
-                named.iter().find(|(name, _)| !name.addresses.is_empty() && reachable(name, local).is_empty())
+            && let Some(peer) = named
+                .iter()
+                .map(|named| &named.name)
+                .find(|name| !name.addresses.is_empty() && reachable(name, local).is_empty())
         {
             bail!("{local} and peer {} are of different IP versions; bind [::] to reach both", peer.text);
         }
         let mut secret = [0; 64];
         getrandom::fill(&mut secret)?;
         let (cookies, door) = (Cookies::new(&secret), Door::new());
-        Ok(Self { bind, port, named, table: Table::new(), strangers: None, cookies, door, waker: waker.clone() })
+        Ok(Self {
+            bind,
+            port,
+            named,
+            table: Table::new(),
+            checked: PeerId(0),
+            strangers: None,
+            cookies,
+            door,
+            waker: waker.clone(),
+        })
     }
 
     /// Starts a peer afresh, and so greets it at once, if its routes are not what they were.
     fn check_route(&mut self, wiring: &mut Wiring, id: PeerId) {
         let (Some(port), Some(peer)) = (&self.port, self.table.get(id)) else { return };
-        let name = self.named.iter_mut().find(|(_, named)| *named == Some(id));
-        let addresses = match &name {
-            Some((name, _)) => reachable(name, port.socket.local),
-            None => peer.addresses().collect(),
-        };
+        let named = self.named.iter_mut().find(|named| named.id == Some(id));
+        let addresses =
+            named.as_ref().and_then(|it| it.addresses.clone()).unwrap_or_else(|| peer.addresses().collect());
         if peer::routes_to(port, &addresses).is_ok_and(|routes| routes == peer.routes) {
             return;
         }
@@ -87,24 +111,42 @@ impl Udp {
         self.table.remove(wiring, id);
         // With no route just now, a configured peer is tried again every second, and a guest comes back by itself.
         let added = self.table.add(wiring, port, role, &addresses, rtt_us).ok();
-        name.into_iter().for_each(|(_, named)| *named = added);
+        named.into_iter().for_each(|named| named.id = added);
     }
 
-    fn maintain_named(&mut self, wiring: &mut Wiring, index: usize, network_changed: bool) -> io::Result<()> {
-        let (now, (name, id)) = (wiring.now.uptime, &mut self.named[index]);
-        if let (true, Some(id)) = (name.poll(now, network_changed, &self.waker), *id) {
-            self.check_route(wiring, id);
+    /// Nothing announces that the kernel has forgotten a router's word of a narrow path.
+    fn check_narrow_routes(&mut self, wiring: &mut Wiring) {
+        let batch: Vec<_> = self.table.after(self.checked).take(ROUTES_A_SECOND).collect();
+        self.checked = batch.get(ROUTES_A_SECOND - 1).map_or(PeerId(0), |(id, _)| *id);
+        let narrow = batch.iter().filter(|(_, peer)| peer.mtu(wiring) < wiring.spec().mtu).map(|(id, _)| *id);
+        narrow.collect::<Vec<_>>().into_iter().for_each(|id| self.check_route(wiring, id));
+    }
+
+    /// Gives each address to one name: of those that have it, the one with the fewest. So each is tried, and none twice.
+    fn share_addresses(&mut self, wiring: &mut Wiring, local: SocketAddr) {
+        let (mut all, mut taken) = (Vec::from_iter(&mut self.named), BTreeSet::new());
+        all.sort_by_key(|named| named.name.addresses.len());
+        for named in all {
+            let found = reachable(&named.name, local);
+            let own: Vec<_> = found.iter().copied().filter(|address| taken.insert(*address)).collect();
+            let addresses = Some(own).filter(|own| !own.is_empty() || found.is_empty());
+            if named.addresses != addresses {
+                named.addresses = addresses;
+                named.id.take().into_iter().for_each(|id| self.table.remove(wiring, id));
+            }
         }
-        let (Some(port), (name, id)) = (&self.port, &mut self.named[index]) else { return Ok(()) };
-        let addresses = reachable(name, port.socket.local);
+    }
+
+    fn maintain_named(&mut self, wiring: &mut Wiring, index: usize) -> io::Result<()> {
+        let (Some(port), Named { name, addresses: Some(addresses), id }) = (&self.port, &mut self.named[index]) else {
+            return Ok(());
+        };
         match id.and_then(|id| self.table.get(id)) {
-            Some(peer) if peer.is_silent(now) => Err(io::Error::other(format!("{} does not answer", name.text))),
+            Some(peer) if peer.is_silent(wiring.now.uptime) => {
+                Err(io::Error::other(format!("{} does not answer", name.text)))
+            }
             None if !name.is_pending() => {
-                // Two names for one address are one peer.
-                let is_configured = |&id: &PeerId| self.table.get(id).is_some_and(|peer| peer.role == Role::Configured);
-                let twin =
-                    addresses.iter().filter_map(|&address| self.table.at_address(address, None)).find(is_configured);
-                let added = twin.map_or_else(|| self.table.add(wiring, port, Role::Configured, &addresses, None), Ok);
+                let added = self.table.add(wiring, port, Role::Configured, addresses, None);
                 *id = Some(added.map_err(|error| io::Error::other(format!("cannot reach {}: {error}", name.text)))?);
                 Ok(())
             }
@@ -190,10 +232,12 @@ impl Transport for Udp {
         if network_changed {
             self.table.ids().into_iter().for_each(|id| self.check_route(wiring, id));
         }
-        let problems =
-            (0..self.named.len()).filter_map(|index| self.maintain_named(wiring, index, network_changed).err());
-        let problems: Vec<_> = problems.map(|problem| problem.to_string()).collect();
-        if problems.is_empty() { Ok(()) } else { Err(io::Error::other(problems.join(PROBLEM_SEPARATOR))) }
+        self.check_narrow_routes(wiring);
+        self.named.iter_mut().for_each(|named| _ = named.name.poll(wiring.now.uptime, network_changed, &self.waker));
+        if let Some(local) = self.port.as_ref().map(|port| port.socket.local) {
+            self.share_addresses(wiring, local);
+        }
+        outcome_of((0..self.named.len()).filter_map(|index| self.maintain_named(wiring, index).err()))
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {

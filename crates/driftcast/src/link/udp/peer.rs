@@ -252,7 +252,7 @@ impl Peer {
         (self.role != Role::Configured).then_some(self.heard_at + LEASE_US)
     }
 
-    fn mtu(&self, wiring: &Wiring) -> usize {
+    pub fn mtu(&self, wiring: &Wiring) -> usize {
         self.routes.iter().map(|(_, route)| route.mtu).fold(wiring.spec().mtu, usize::min)
     }
 

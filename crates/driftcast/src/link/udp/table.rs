@@ -47,6 +47,11 @@ impl Table {
         self.by_link.get(&link).copied()
     }
 
+    /// The peers that came after `id`.
+    pub fn after(&self, id: PeerId) -> impl Iterator<Item = (PeerId, &Peer)> {
+        self.peers.range(PeerId(id.0 + 1)..).map(|(id, peer)| (*id, peer.as_ref()))
+    }
+
     pub fn ids(&self) -> Vec<PeerId> {
         self.peers.keys().copied().collect()
     }
