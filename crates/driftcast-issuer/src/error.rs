@@ -68,10 +68,16 @@ pub enum IssuerError {
     #[error("no heartbeat is signed, since this issuer cannot know that any release is the newest")]
     NothingToConfirm,
     #[error(
-        "{class} was not published: one that overlapped it or began later committed first, as version {by}, and this \
-         one would have undone it. Check that the bundle includes that change, and publish it again"
+        "{class} was not published: one that may have overlapped it or began later committed first, as version {by}, \
+         and this one would have undone it. Check that the bundle includes that change, and publish it again"
     )]
     Superseded { class: ClassName, by: Version },
+    #[error(
+        "{class} was not published: it could undo the urgent version {version}, which is in a conflict or was only \
+         overheard. See `driftcast issuer status`, and publish a bundle that includes that change with --urgent{}",
+        winner.map(|won| format!(", or accept the winner with `driftcast issuer settle ISSUER {class} {won}`")).unwrap_or_default()
+    )]
+    Unreviewed { class: ClassName, version: Version, winner: Option<Version> },
     #[error("this issuer has published no class {0}")]
     NoClass(ClassName),
     #[error(

@@ -12,7 +12,7 @@ use crate::{IssuerError, Result};
 
 const JSON_FORMAT: u32 = 1;
 /// The format of the state, the floor and the files that they name.
-const STATE_FORMAT: u32 = 3;
+const STATE_FORMAT: u32 = 4;
 
 /// The places of an issuer's files on one machine.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -68,6 +68,11 @@ impl Paths {
         self.dir.join("authored.json")
     }
 
+    /// Says when decisions came to this machine, during this boot.
+    pub(crate) fn arrivals(&self) -> PathBuf {
+        self.floor.join("issuer-arrivals")
+    }
+
     /// Two copies, written in this order.
     pub(crate) fn floor_copies(&self) -> [PathBuf; 2] {
         ["issuer-a", "issuer-b"].map(|name| self.floor.join(name))
@@ -114,7 +119,7 @@ where
         None => return Ok(Found::Nothing),
         Some((1, body)) => return Ok(Found::Format1(body)),
         Some((2, body)) => serde_json::from_slice::<Old>(&body).map(T::from),
-        Some((STATE_FORMAT, body)) => serde_json::from_slice(&body),
+        Some((3 | STATE_FORMAT, body)) => serde_json::from_slice(&body),
         Some((format, _)) => return Err(IssuerError::UnknownFormat { path: path.into(), format }),
     };
     Ok(Found::Intact(parsed.map_err(|_| StoreError::UnknownContents { path: path.into() })?))

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::At;
 use crate::format2::{self, Entry, Heard, Mark};
 use crate::history::Source;
+use crate::keys::Keyring;
 use crate::log::Record;
 use crate::shelf::{self, FORMAT_1_NUMBER};
 use crate::state::{Signed, State, statements};
@@ -82,7 +83,8 @@ pub(crate) fn floor_roots(paths: &Paths, body: &Bytes) -> Result<Vec<Signed>> {
 
 /// `catalog` and `floor` are the bodies of those files, where they are intact.
 pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, floor: Option<&Bytes>) -> Result<State> {
-    let has_floor = floor.is_some();
+    // A directory with a key of a newer format is refused before anything in it changes.
+    let (keyring, has_floor) = (Keyring::load(disk, &paths.keys())?, floor.is_some());
     let catalog: Catalog = catalog.map_or(Ok(Catalog::default()), |body| sealed::decode(body, &paths.catalog()))?;
     let floor: Floor = floor.map_or(Ok(Floor::default()), |body| sealed::decode(body, &paths.floor))?;
     let mut chain = State::default();
@@ -117,9 +119,11 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
         state.entries.insert(release.class.clone(), Entry { release: Signed(statement), era, files });
         state.log.add(line.into());
     }
+    let mut held = trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some()).peekable();
+    let is_delegate = held.peek().is_some() && held.all(|listed| !listed.classes.is_empty());
     for (class, marks) in &floor.classes {
-        let heard_from =
-            if crate::ledger::is_delegated(trust.root(), class) { Source::Colleague } else { Source::Stranger };
+        let is_anothers = is_delegate || crate::ledger::is_delegated(trust.root(), class);
+        let heard_from = if is_anothers { Source::Colleague } else { Source::Stranger };
         for (known, source) in [(marks.published, Source::Forgotten), (marks.heard, heard_from)] {
             let Some((version, urgent, position)) = known else { continue };
             if newest.get(class).is_none_or(|newest| *newest < version) {

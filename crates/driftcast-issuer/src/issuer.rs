@@ -21,7 +21,7 @@ use crate::state::State;
 use crate::status::{self, ClassReport, Status};
 use crate::store::{self, Store};
 use crate::upkeep::Losses;
-use crate::{Entropy, IssuerError, Paths, Result, hearing, signing, upkeep};
+use crate::{Entropy, IssuerError, Moment, Paths, Result, arrivals, hearing, signing, upkeep};
 
 /// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
 #[derive(Clone)]
@@ -93,6 +93,11 @@ impl Issuer {
         Self(self.0.without_store())
     }
 
+    /// The same issuer, for a dry run: what only reads the state does not merge, mend or upgrade it.
+    pub fn only_looking(&self) -> Self {
+        Self(Machine { only_looks: true, ..self.0.clone() })
+    }
+
     /// The chain of roots, as in `trust.json`.
     pub fn trust(&self) -> Result<Trust> {
         Ok(self.0.read()?.trust)
@@ -123,7 +128,8 @@ impl Issuer {
     /// It fails if the floor or the trust file cannot be brought up to date. Until the floor can be, nothing is signed,
     /// but what was published before can be read and sent.
     pub fn finish(&self) -> Result<()> {
-        self.0.hand_out(&signing::renewed_ledger(&self.0)?)
+        let ledger = signing::renewed_ledger(&self.0)?;
+        arrivals::conclude(&self.0, &arrivals::undated(&ledger.state), || self.0.hand_out(&ledger))
     }
 
     /// Tries each kind of request on a shared store, and names one that it refuses or gets wrong.
@@ -156,19 +162,25 @@ impl Issuer {
 
     /// Notes what the class holds. Call it as soon as a publication is asked for, before its bundle is read.
     pub fn begin(&self, class: &ClassName) -> Result<Start> {
-        publish::begin(&self.0, class)
+        self.begin_at(class, Moment::now())
+    }
+
+    /// As [`Self::begin`], for a publication that was asked for earlier, when a program `began`.
+    pub fn begin_at(&self, class: &ClassName, began: Moment) -> Result<Start> {
+        publish::begin(&self.0, class, began)
     }
 
     /// Signs and commits the next version of the start's class. Any number of threads, processes and machines may do so
     /// at once. It fails with [`IssuerError::Superseded`] if the class has changed since the start; an urgent decision
-    /// fails only if that change was urgent too.
+    /// fails only if that change was urgent too. A routine one fails with [`IssuerError::Unreviewed`] while an urgent
+    /// one is in a conflict, or was only overheard. With a shared store it returns up to a second after its commit.
     pub fn decide(&self, start: Start, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
         publish::decide(&self.0, &start, decision, progress)
     }
 
     /// The record that [`Self::decide`] would make now. Nothing is signed, and no version is used.
     pub fn rehearse(&self, class: &ClassName, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Record> {
-        publish::rehearse(&self.0, class, decision, progress)
+        publish::rehearse(&self.only_looking().0, class, decision, progress)
     }
 
     /// The bundle of one of the class's recent versions, or with `None` of its newest.
@@ -242,7 +254,7 @@ impl Issuer {
 
     /// The decisions that a revocation could sign again: the last that the log has of each class.
     pub fn candidates(&self) -> Result<Vec<Candidate>> {
-        rotate::candidates(&self.0)
+        rotate::candidates(&self.only_looking().0)
     }
 
     /// Makes new online keys and the root that lists them, and saves it in [`crate::Paths::proposal`]. It is signed
@@ -259,7 +271,10 @@ impl Issuer {
 
     /// Moves to a sealed root. The root and the releases signed under it are committed together.
     pub fn accept(&self, proposal: &Proposal) -> Result<Rotation> {
-        rotate::accept(&self.0, proposal)
+        let rotation = rotate::accept(&self.0, proposal)?;
+        // Whoever next writes to the store dates what this leaves undated.
+        let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
+        Ok(rotation)
     }
 
     fn change(&self, change: impl Fn(&mut State)) -> Result<()> {

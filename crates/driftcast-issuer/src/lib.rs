@@ -46,8 +46,10 @@
 #![deny(missing_docs)]
 
 pub mod advice;
+mod arrivals;
 mod authorship;
 mod build;
+mod clock;
 mod downloads;
 mod epoch_note;
 mod error;
@@ -84,6 +86,7 @@ mod trust_file;
 mod upkeep;
 
 pub use build::Memory;
+pub use clock::Moment;
 pub use epoch_note::EpochNote;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};

@@ -7,21 +7,22 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Instant;
 
-use driftcast_core::Timestamp;
 use driftcast_core::statement::Trust;
+use driftcast_core::{Timestamp, sha256};
 use driftcast_store::{Disk, Lock};
 
+use crate::clock::Moment;
 use crate::error::At;
 use crate::files::{self, Found};
+use crate::history::Lane;
 use crate::keys::Keyring;
 use crate::ledger::Ledger;
 use crate::shelf::Shelf;
 use crate::state::{State, statements};
 use crate::store::{Head, Store};
 use crate::stores::Stores;
-use crate::{IssuerError, Paths, Result, floor, format1, format2, hearing, lock, trust_file, upkeep};
+use crate::{IssuerError, Paths, Result, arrivals, floor, format1, format2, hearing, lock, trust_file, upkeep};
 
 /// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
 const MAX_FAILED_WRITES: u32 = 3;
@@ -37,6 +38,8 @@ pub(crate) struct Machine {
     pub stores: Stores,
     /// What the log calls it.
     pub name: Option<String>,
+    /// Whether a read leaves every file as it is, even one of an earlier format.
+    pub only_looks: bool,
 }
 
 /// The state, and the replicas that it was merged from.
@@ -99,7 +102,7 @@ impl Machine {
 
     /// The state for showing and sending, which a full disk does not prevent.
     pub fn read(&self) -> Result<Ledger> {
-        if self.stores.is_cut_off {
+        if self.stores.is_cut_off || self.only_looks {
             return self.verify(self.gather()?.state);
         }
         match self.ledger() {
@@ -115,19 +118,28 @@ impl Machine {
         Ok(Ledger { unsent: unsent.map(|(class, (_, own))| (class.clone(), own.version)).collect(), ..kept })
     }
 
-    /// The state as the replicas have it, and when they had answered. The floor learns of it, and nothing else changes.
-    pub fn first_read(&self) -> Result<(State, Instant)> {
-        let (reading, answered) = (self.gather()?, Instant::now());
+    /// The state, and what a shared store has of it. The floor learns of it, and nothing else changes.
+    pub fn first_read(&self) -> Result<(State, Option<State>)> {
+        let reading = self.gather()?;
         if self.stores.shared().is_some() && reading.kept.as_ref() != Some(&reading.state) {
             // A publication that is refused for what it had not seen can then be run again.
             let _ = self.record(&reading.state);
         }
-        Ok((reading.state, answered))
+        Ok((reading.state, self.stores.shared().and(reading.stored)))
     }
 
     /// The latest time that a shared store's clock can show, once it has answered. No statement is dated after it.
     pub fn store_time(&self) -> Option<Timestamp> {
-        self.stores.shared()?.clock()
+        let latest_us = self.stores.shared()?.clock()?.at(Moment::now()).latest_us;
+        Some(Timestamp::from_unix_ms((latest_us / 1000) as i64))
+    }
+
+    pub fn lane(&self) -> Lane {
+        match (&self.stores.remote, self.stores.is_cut_off) {
+            (None, _) => Lane::Only,
+            (Some(_), false) => Lane::Shared,
+            (Some(_), true) => Lane::Apart(sha256(self.name.as_deref().unwrap_or_default().as_bytes())[0]),
+        }
     }
 
     /// This machine's own replica, which never waits for a shared store.
@@ -168,6 +180,7 @@ impl Machine {
             return Err(IssuerError::Moved(address.clone()));
         }
 
+        let is_floor_lost = matches!(floor.state, Found::Nothing);
         let is_floor_sound = matches!(floor.state, Found::Intact(_)) && !floor.is_copy;
         let (stored, kept, is_migrated) = match (stored, floor.state) {
             (Found::Intact(stored), kept) => (Some(stored), kept.intact(), false),
@@ -175,8 +188,6 @@ impl Machine {
             (_, Found::Intact(kept)) => (None, Some(kept), false),
             (Found::Nothing, Found::Nothing) => (None, None, false),
             (catalog, kept) => {
-                // A directory with a key of a newer format is refused before anything in it changes.
-                self.keyring()?;
                 let [catalog, kept] = [catalog, kept].map(Found::format_1);
                 (None, Some(format1::migrate(disk, paths, catalog.as_ref(), kept.as_ref())?), true)
             }
@@ -186,9 +197,12 @@ impl Machine {
             (stored, kept) => stored.or(kept).unwrap_or_default(),
         };
         state.drop_forgeries();
-        // A shared store has forgotten nothing unless it was set back, whatever became of this machine.
+        // Only a floor can show that a shared store was set back, and one that is lost may have done so.
         let is_restored = match &stores.remote {
-            Some(_) => stored.as_ref().is_some_and(|stored| stored.generation < state.generation),
+            Some(_) => {
+                is_floor_lost
+                    || kept.as_ref().zip(stored.as_ref()).is_some_and(|(kept, stored)| kept.is_ahead_of(stored))
+            }
             None => !is_floor_sound && !is_migrated,
         };
         if is_restored {
@@ -208,7 +222,7 @@ impl Machine {
             let _lock = self.lock()?;
             let is_unchanged = floor::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
             if is_unchanged && reading.kept.as_ref() != Some(state) {
-                floor::write(&*self.disk, &self.paths, state, self.shared_address())?;
+                self.write_floor(&reading.state, state, self.shared_address())?;
             }
             return Ok(is_unchanged);
         }
@@ -219,6 +233,10 @@ impl Machine {
         let mut next = state.clone();
         if let (Some(shared), Some(stored)) = (self.stores.shared(), &reading.stored) {
             self.supply(shared, &reading.state, stored)?;
+            arrivals::announce_in_store(self, stored, &mut next);
+        } else {
+            let _lock = self.lock()?;
+            arrivals::announce_here(self, &reading.state, &next);
         }
         if let Some(page) = next.log.turn_page() {
             // Racing writers turn the same page, and in a directory one must not replace it under the other.
@@ -250,17 +268,30 @@ impl Machine {
     pub fn record(&self, state: &State) -> Result<()> {
         let _lock = self.lock()?;
         let floor = floor::read(&*self.disk, &self.paths)?;
-        let mut merged = match floor.state.intact() {
+        let kept = floor.state.intact();
+        let mut merged = match kept.clone() {
             Some(kept) => state.clone().merge(kept, &self.stores.without_shared()).ok_or_else(|| self.other_fleet())?,
             None => state.clone(),
         };
         merged.drop_forgeries();
-        floor::write(&*self.disk, &self.paths, &merged, floor.address.or(self.shared_address()))
+        // A directory has had all of it already.
+        let held = if self.stores.remote.is_some() { &kept.unwrap_or_default() } else { &merged };
+        self.write_floor(held, &merged, floor.address.or(self.shared_address()))
+    }
+
+    /// The machine has `held` that much before. The caller holds the directory's lock.
+    fn write_floor(&self, held: &State, state: &State, address: Option<String>) -> Result<()> {
+        arrivals::announce_here(self, held, state);
+        floor::write(&*self.disk, &self.paths, state, address)?;
+        arrivals::date_here(self, state);
+        Ok(())
     }
 
     /// Brings the trust file up to the ledger.
     pub fn hand_out(&self, ledger: &Ledger) -> Result<()> {
         let _lock = self.lock()?;
+        // Whoever committed a decision may have been killed before dating it.
+        arrivals::date_here(self, &ledger.state);
         trust_file::update(&*self.disk, &self.paths, ledger)
     }
 

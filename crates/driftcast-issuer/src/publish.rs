@@ -1,12 +1,12 @@
 //! Deciding what a class holds: note what it holds now, build the payloads, sign, and commit by one swap of the head.
 
-use std::time::Instant;
-
 use driftcast_core::statement::{Lineage, Release, ReleaseBody, Trust};
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
+use crate::arrivals::{self, Evidence};
 use crate::build::{self, Built, Site};
-use crate::history::{History, Mark, Source};
+use crate::clock::Moment;
+use crate::history::{Mark, Source};
 use crate::keys::Key;
 use crate::ledger::{self, Ledger};
 use crate::log::Record;
@@ -24,14 +24,11 @@ const MAX_NAMES: usize = 256;
 #[derive(Debug)]
 pub struct Start {
     class: ClassName,
-    /// The machine's own replica at that moment, and the store's first answer.
-    cached: History,
-    first_read: History,
-    /// How long that answer took, in centiseconds.
-    waited_cs: u64,
+    evidence: Evidence,
     /// The latest time that a shared store's clock showed.
     store_time: Option<Timestamp>,
     is_blind: bool,
+    may_have_leapt: bool,
 }
 
 impl Start {
@@ -39,6 +36,12 @@ impl Start {
     /// issuer has forgotten then gives way only to another urgent one.
     pub fn is_blind(&self) -> bool {
         self.is_blind
+    }
+
+    /// Whether the restored state dates from the program of format 2. That one may since have signed a century ahead,
+    /// and devices would then take nothing more before a rotation.
+    pub fn may_have_leapt(&self) -> bool {
+        self.may_have_leapt
     }
 }
 
@@ -116,15 +119,26 @@ struct Draft {
     files: Files,
 }
 
-/// Nothing is written, so no slow or repeated request can move the start.
-pub(crate) fn begin(machine: &Machine, class: &ClassName) -> Result<Start> {
-    let (asked, cached) = (Instant::now(), machine.stores.shared().map(|_| machine.cached()).transpose()?);
-    let (state, answered) = machine.first_read()?;
-    let waited_cs = answered.saturating_duration_since(asked).as_millis() as u64 / 10;
-    let (cached, first_read) = (cached.as_ref().unwrap_or(&state).history(class).clone(), state.history(class).clone());
-    let is_blind = state.restores.may_lack_release(class);
-    admit(machine, &machine.verify(state)?, class)?;
-    Ok(Start { class: class.clone(), cached, first_read, waited_cs, store_time: machine.store_time(), is_blind })
+/// However late the replicas are read, their dates show what they held when the command `began`.
+pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Result<Start> {
+    let cached = machine.stores.shared().map(|_| machine.cached()).transpose()?;
+    let (state, stored) = machine.first_read()?;
+    let evidence = Evidence::new(machine, class, began, cached.as_ref().unwrap_or(&state), stored.as_ref());
+    let (is_blind, ledger) = (state.restores.may_lack_release(class), machine.verify(state)?);
+    admit(machine, &ledger, class)?;
+    let may_have_leapt = is_blind && may_have_leapt(&ledger, class);
+    Ok(Start { class: class.clone(), evidence, store_time: machine.store_time(), is_blind, may_have_leapt })
+}
+
+/// Only the program of format 2 signed statements of that format with no lineage.
+fn may_have_leapt(ledger: &Ledger, class: &ClassName) -> bool {
+    ledger.state.classes.get(class).and_then(|class| class.entries.last()).is_some_and(
+        |Entry { mark, release, .. }| {
+            mark.lineage.replaces.is_none()
+                && release.0.head().format > 1
+                && mark.rank.version.epoch() == ledger.trust.epoch()
+        },
+    )
 }
 
 pub(crate) fn decide(
@@ -136,7 +150,7 @@ pub(crate) fn decide(
     let (class, mut draft) = (&start.class, None::<Draft>);
     // Devices would take a release that is dated ahead of its time to be younger than it is.
     let now = start.store_time.map_or(decision.now, |latest| decision.now.min(latest));
-    let seen = start.cached.as_seen(&start.first_read, decision.now, start.waited_cs);
+    let seen = start.evidence.seen(machine, decision.urgent)?;
     let publication = machine.transact(|state| {
         if let Some(Draft { publication, .. }) = &draft
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
@@ -157,12 +171,17 @@ pub(crate) fn decide(
         state.restores.note_publication(class);
         state.log.add(publication.record.clone());
         Ok(publication.clone())
-    })?;
+    });
+    if let Err(IssuerError::Superseded { .. }) = publication {
+        // Its writer may not have dated the other decision, and this command must work when it is run again.
+        let _ = machine.ledger().and_then(|_| arrivals::conclude(machine, std::slice::from_ref(class), || Ok(())));
+    }
+    let publication = publication?;
     let tidy = || {
         if machine.stores.remote.is_some() {
             authorship::note(machine, class, &Mark::from(&*publication.release))?;
         }
-        upkeep::tidy(machine, class)
+        arrivals::conclude(machine, std::slice::from_ref(class), || upkeep::tidy(machine, class))
     };
     Ok(Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication })
 }
@@ -239,7 +258,13 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
 
 fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, now: Timestamp) -> Result<Plan> {
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
-    let version = history.next_version(ledger.trust.epoch(), now);
+    if !is_urgent && let Some(version) = history.unreviewed(&ledger.trusts(class)) {
+        let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
+        let is_logged = ledger.classes[class].newest.1 != Source::Stranger;
+        let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
+        return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
+    }
+    let version = history.next_version(ledger.trust.epoch(), now).and_then(|lowest| machine.lane().from(lowest));
     let version = version.ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
     let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
     let is_last = |(_, own): &(Entry, Release)| {

@@ -159,8 +159,10 @@ pub(crate) fn join(
     let is_delegated = |key| release_key(key).is_some_and(|listed| !listed.classes.is_empty());
     let is_delegate = !keys.is_empty() && keys.iter().all(is_delegated) && machine.stores.remote.is_none();
     match floor::read(disk, paths)? {
-        // A new delegate has forgotten nothing, so its missing floor must not pass for a restore.
-        floor::Floor { state: Found::Nothing, .. } if is_delegate => floor::write(disk, paths, &state, None)?,
+        // A new delegate or sharer has forgotten nothing, so its missing floor must not pass for a restore.
+        floor::Floor { state: Found::Nothing, .. } if is_delegate || machine.stores.remote.is_some() => {
+            floor::write(disk, paths, &state, machine.shared_address())?;
+        }
         // The operator has left the store that the floor names, and that may hold more.
         floor::Floor { state: Found::Intact(mut kept), address: address @ Some(_), .. }
             if address != machine.shared_address() =>
@@ -259,7 +261,7 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
     let [floor_file, _] = paths.floor_copies();
     let [local, floor] = [paths.catalog(), floor_file].map(|head| Directory::new(disk.clone(), head));
     let stores = Stores { local, floor, remote, is_cut_off: false };
-    Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None })
+    Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None, only_looks: false })
 }
 
 /// Makes and locks the directory.

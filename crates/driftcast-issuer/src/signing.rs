@@ -3,11 +3,12 @@
 use driftcast_core::statement::{HeartbeatBody, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped};
 use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
 
-use crate::history::Source;
+use crate::history::{History, Mark, Source};
 use crate::keys::Key;
 use crate::ledger::Ledger;
 use crate::log::Record;
 use crate::machine::Machine;
+use crate::shelf::Shelf;
 use crate::stamp::stamp;
 use crate::state::{Entry, Files, State};
 use crate::{IssuerError, Result};
@@ -57,15 +58,29 @@ impl<'a> Repeater<'a> {
         let (ledger, mut records) = (self.machine.verify(state.clone())?, Vec::new());
         for class in ledger.classes.keys() {
             let Some((renewal, (entry, own))) = ledger.renewal(class).zip(ledger.own(class)) else { continue };
+            let mut unproven = renewal.outranks.iter().filter(|_| renewal.needs_proof);
+            if !unproven.all(|rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival)) {
+                continue;
+            }
             let (rank, lineage) = (renewal.mark.rank, renewal.mark.lineage);
-            let repeats = Some(rank.decision).filter(|decision| *decision != rank.version);
-            let body = ReleaseBody { version: rank.version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
+            let Some(version) = self.machine.lane().from(rank.version) else { continue };
+            let repeats = Some(rank.decision).filter(|decision| *decision != version);
+            let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
             match self.repeat(state, &ledger.trust, &body, &entry.files) {
                 Err(IssuerError::NoKey { .. }) => {}
                 record => records.push(record?),
             }
         }
         Ok(records)
+    }
+
+    /// As much of a class's history as the statements on its shelves bear out.
+    fn signed_history(&self, ledger: &Ledger, class: &ClassName) -> History {
+        let (mut history, stores) = (History::default(), &self.machine.stores);
+        let entries = ledger.state.classes.get(class).into_iter().flat_map(|class| &class.entries);
+        let shelves = entries.filter_map(|entry| Shelf::open(stores, &ledger.trust, class, Some(entry)).ok());
+        shelves.flat_map(|shelf| shelf.releases).for_each(|release| history.add(Mark::from(&*release), Source::Log));
+        history
     }
 }
 

@@ -9,6 +9,7 @@ use driftcast_core::statement::{Release, Statement, Trust};
 use driftcast_core::{ClassName, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::arrivals::ByClass;
 use crate::history::{History, Mark, Source};
 use crate::log::Log;
 use crate::restores::Restores;
@@ -34,6 +35,9 @@ pub(crate) struct State {
     pub heartbeat: Version,
     pub restores: Restores,
     pub classes: BTreeMap<ClassName, Class>,
+    /// When decisions came into a shared store. Only that store's replica counts, so these are not merged.
+    #[serde(default, with = "packed")]
+    pub arrivals: ByClass,
     pub log: Log,
     /// Where the state is kept now, if not here.
     pub moved_to: Option<String>,
@@ -74,6 +78,7 @@ impl Class {
 
     fn merge(&mut self, other: Self) {
         self.history.merge(&other.history);
+        self.history.resolve_hashless();
         self.history.compact();
         self.entries.extend(other.entries);
         // Of two entries for one release, the one with files comes first and stays.
@@ -88,17 +93,27 @@ impl State {
     /// The union of two replicas, or `None` if they belong to different fleets. `stores` is read only for the log's
     /// pages, and a failure there costs no more than a record that is kept twice.
     pub fn merge(self, other: Self, stores: &Stores) -> Option<Self> {
-        let (mut merged, other) = if other.generation > self.generation { (other, self) } else { (self, other) };
+        let is_ahead = other.generation > self.generation;
+        let (mut merged, mut other) = if is_ahead { (other, self) } else { (self, other) };
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
         merged.revocations.extend(other.revocations);
         merged.twins.extend(other.twins);
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
         merged.restores.merge(other.restores);
-        merged.log.merge(other.log, stores);
-        for (name, class) in other.classes {
-            let known = merged.classes.entry(name).or_default();
+        let (own_log, other_log) = (merged.log.clone(), std::mem::take(&mut other.log));
+        merged.log.merge(other_log.clone(), stores);
+        for (name, mut class) in other.classes {
+            let known = merged.classes.entry(name.clone()).or_default();
             if *known != class {
+                // What replaced an older replica's strays may have been dropped since.
+                class.history.strays.retain(|_| other.generation == merged.generation);
+                let unknown = |history, log| unlogged(&name, history, log, &merged.log);
+                let apart = unknown(&class.history, &own_log);
+                if !apart.is_empty() && !is_ahead && stores.shared().is_some() {
+                    let apart = [apart, unknown(&known.history, &other_log)].concat();
+                    known.history.note_strays(&class.history, &apart);
+                }
                 known.merge(class);
             }
         }
@@ -127,10 +142,20 @@ impl State {
         }
         self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
         for class in self.classes.values_mut() {
+            class.history.resolve_hashless();
             class.history.marks.retain(|Mark { rank, .. }, _| {
                 rank.version.epoch() <= epoch && rank.urgent <= rank.decision && rank.decision <= rank.version
             });
         }
+    }
+
+    /// Whether this copy shows that the `stored` state was set back. Later writes may have raised its generation again.
+    pub fn is_ahead_of(&self, stored: &Self) -> bool {
+        self.generation > stored.generation
+            || self
+                .arrivals
+                .iter()
+                .any(|(class, arrivals)| arrivals.shows_loss(self.history(class), stored.history(class)))
     }
 
     /// The entries of a class that have files.
@@ -140,9 +165,18 @@ impl State {
 
     /// The history of a class, which is empty if it has none.
     pub fn history(&self, class: &ClassName) -> &History {
-        static EMPTY: History = History { marks: BTreeMap::new(), accepted: BTreeSet::new() };
+        static EMPTY: History = History { marks: BTreeMap::new(), accepted: BTreeSet::new(), strays: BTreeSet::new() };
         self.classes.get(class).map_or(&EMPTY, |class| &class.history)
     }
+}
+
+/// The latest decisions of `history` that the other replica's `log` lacks. `merged` has dropped what is in its pages.
+fn unlogged(class: &ClassName, history: &History, log: &Log, merged: &Log) -> Vec<Mark> {
+    let has = |log: &Log, mark: &Mark| {
+        let mut records = log.recent().iter().filter(|record| record.class == *class);
+        records.any(|record| record.version == mark.id().version && record.sha256.starts_with(&mark.rank.content.0))
+    };
+    history.heads().into_iter().filter(|head| has(merged, head) && !has(log, head)).cloned().collect()
 }
 
 /// A statement, written in hexadecimal.
@@ -183,7 +217,9 @@ mod packed {
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>, T: DeserializeOwned>(from: D) -> Result<T, D::Error> {
-        let bytes = BASE64_STANDARD.decode(String::deserialize(from)?).map_err(Error::custom)?;
+        let mut bytes = BASE64_STANDARD.decode(String::deserialize(from)?).map_err(Error::custom)?;
+        // A history of format 3 ends before its strays. This reads as an empty set there, and is ignored elsewhere.
+        bytes.push(0);
         postcard::from_bytes(&bytes).map_err(Error::custom)
     }
 }

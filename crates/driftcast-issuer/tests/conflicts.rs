@@ -3,7 +3,7 @@
 mod support;
 
 use driftcast_core::statement::Release;
-use driftcast_core::{Bytes, Timestamp};
+use driftcast_core::{Bytes, Timestamp, Version};
 use driftcast_issuer::{Change, Conflict, Content, Decision, EpochNote, IssuerError, Revocation, Standing};
 use driftcast_store::{Disk, FakeDisk};
 use support::{Rig, class, noise, revocation, versions};
@@ -70,27 +70,119 @@ fn of_two_urgent_decisions_the_later_wins_and_the_operator_can_prefer_the_other(
 }
 
 #[test]
-fn a_machine_that_was_away_for_hundreds_of_releases_adds_its_revocation_and_no_false_alarm() {
-    for has_revoked in [false, true] {
-        let [v1, deny] = versions();
+fn a_machine_that_was_away_for_hundreds_of_releases_adds_its_decision_and_no_false_alarm() {
+    for made_urgent in [None, Some(true), Some(false)] {
+        let [v1, own] = versions();
         let ([first, second], bucket) = pair(&v1);
-        if has_revoked {
-            in_outage(&second, &deny, true, 0);
-        }
+        let has_revoked =
+            made_urgent.map(|urgent| in_outage(&second, &own, urgent, 0)).is_some_and(|it| it.urgent == it.version);
         let head_bytes = |count| {
             (0..count).for_each(|seed| drop(first.publish("list", &noise(seed, 10))));
             bucket.peek("/bucket/catalog".as_ref()).unwrap().len()
         };
         let (early_bytes, late_bytes) = (head_bytes(140), head_bytes(64));
         assert!(late_bytes < early_bytes + 500, "the head grew from {early_bytes} to {late_bytes} bytes");
-        assert_eq!(conflict(&second).is_some(), has_revoked);
-        assert_eq!(first.exported("list").unwrap().1 == deny, has_revoked);
-        assert_eq!(second.issuer.history().unwrap().len(), 205 + 2 * usize::from(has_revoked));
+        assert_eq!([&second, &first].map(|rig| conflict(rig).is_some()), [made_urgent.is_some(); 2]);
+        assert_eq!(first.exported("list").unwrap().1 == own, has_revoked);
+        let added = usize::from(made_urgent.is_some()) + usize::from(has_revoked);
+        assert_eq!(second.issuer.history().unwrap().len(), 205 + added);
+
+        // Its replica still has the conflict when it comes back from a second absence.
+        first.publish_urgent("list", &v1);
+        head_bytes(70);
+        assert_eq!(conflict(&second), None);
+    }
+}
+
+fn refuses_routine(rig: &Rig, bundle: &Bytes) -> (Version, Option<Version>) {
+    let decision = Decision { content: Content::Bundle(bundle.clone()), urgent: false, now: rig.tick() };
+    assert!(rig.issuer.rehearse(&class("list"), &decision, &|_| ()).is_err());
+    match rig.issuer.publish(&class("list"), bundle.clone(), false, rig.tick()) {
+        Err(IssuerError::Unreviewed { version, winner, .. }) => (version, winner),
+        other => panic!("{other:?}"),
     }
 }
 
 #[test]
-fn a_job_that_began_before_a_revocation_was_heard_fails_and_one_that_begins_after_replaces_it() {
+fn a_routine_job_ends_no_conflict_that_has_a_revocation_in_it_until_that_is_settled() {
+    for has_heir in [false, true] {
+        let [v1, deny, heir, routine] = versions();
+        let ([first, second], _) = pair(&v1);
+        let revoked = in_outage(&second, &deny, true, 0);
+        let winner = if has_heir { in_outage(&second, &heir, false, 0) } else { revoked.clone() };
+        first.publish("list", &routine);
+        second.issuer.finish().unwrap();
+        assert_eq!(refuses_routine(&first, &routine), (revoked.version, Some(winner.version)));
+        assert!(conflict(&first).is_some());
+        first.issuer.settle(&class("list"), winner.version).unwrap();
+        assert!(first.publish("list", &routine).may_follow(&winner));
+    }
+}
+
+#[test]
+fn a_routine_job_ends_a_conflict_between_routine_decisions() {
+    let [v1, deny, one, other] = versions();
+    let ([first, second], _) = pair(&v1);
+    second.publish_urgent("list", &deny);
+    in_outage(&second, &one, false, 0);
+    first.publish("list", &other);
+    assert!(conflict(&second).is_some());
+    first.publish("list", &other);
+    assert_eq!(conflict(&second), None);
+}
+
+#[test]
+fn a_winner_is_signed_again_above_a_loser_that_is_later_in_version_urgent_version_and_date() {
+    let [v1, deny, other, routine] = versions();
+    let ([first, second], _) = pair(&v1);
+    let winner = in_outage(&second, &deny, true, 0);
+    first.clock.set(second.tick());
+    first.publish("list", &routine);
+    first.issuer.publish(&class("list"), other, true, Timestamp(first.tick().0 - 6_000)).unwrap();
+    let loser = first.publish("list", &routine);
+    assert_eq!(conflict(&second).map(|it| (it.winner.unwrap().version, it.is_in_force)), Some((winner.version, true)));
+    let (sent, bundle) = first.exported("list").unwrap();
+    assert!(sent.may_follow(&loser) && bundle == deny);
+}
+
+#[test]
+fn a_machine_that_is_cut_off_never_chooses_a_version_that_the_bucket_may_give() {
+    for (skew_cs, signs_again) in [(-6_000, false), (0, false), (1, false), (-6_000, true)] {
+        let [v1, deny, one, other] = versions();
+        let ([first, second], _) = pair(&v1);
+        let now = Timestamp(first.tick().0.wrapping_add_signed(skew_cs));
+        let alone = second.issuer.without_store();
+        alone.publish(&class("list"), deny, true, now).unwrap();
+        let heard = first.issuer.publish(&class("list"), one, false, if signs_again { first.tick() } else { now });
+        if signs_again {
+            alone.adopt(&first.trust(), &[heard.unwrap().release], None).and_then(|()| alone.finish()).unwrap();
+            first.issuer.publish(&class("list"), other, false, now).unwrap();
+        }
+        let log = second.issuer.history().unwrap();
+        let used: std::collections::BTreeSet<_> = log.iter().map(|record| record.version).collect();
+        assert_eq!((used.len(), log.len()), (log.len(), if signs_again { 5 } else { 3 }));
+    }
+}
+
+#[test]
+fn a_machine_that_has_lost_its_floor_cannot_tell_that_the_bucket_was_not_set_back() {
+    for is_cut_off in [false, true] {
+        let [v1] = versions();
+        let ([first, second], _) = pair(&v1);
+        assert!(second.vouched("list").is_some());
+        first.disk.remove_tree(&first.paths.floor);
+        if is_cut_off {
+            first.issuer.without_store().finish().unwrap();
+        }
+        first.issuer.finish().unwrap();
+        assert_eq!((first.vouched("list"), second.vouched("list")), (None, None));
+        first.issuer.resume().unwrap();
+        assert!(second.vouched("list").is_some());
+    }
+}
+
+#[test]
+fn a_job_that_began_before_a_revocation_was_heard_fails_and_only_an_urgent_one_that_begins_after_replaces_it() {
     let [v1, deny, routine] = versions();
     let ([first, second], _) = pair(&v1);
     let start = first.issuer.begin(&class("list")).unwrap();
@@ -98,7 +190,8 @@ fn a_job_that_began_before_a_revocation_was_heard_fails_and_one_that_begins_afte
     first.hear(&revoked);
     let decision = Decision { content: Content::Bundle(routine.clone()), urgent: false, now: first.tick() };
     assert!(matches!(first.issuer.decide(start, &decision, &|_| ()), Err(IssuerError::Superseded { .. })));
-    assert!(first.publish("list", &routine).may_follow(&revoked));
+    assert_eq!(refuses_routine(&first, &routine), (revoked.version, None));
+    assert!(first.publish_urgent("list", &routine).may_follow(&revoked));
     assert_eq!((conflict(&second), first.issuer.classes().unwrap()[0].suspected_theft), (None, None));
     assert_eq!(first.issuer.history().unwrap().len(), 3);
 }

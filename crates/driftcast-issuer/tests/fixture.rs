@@ -1,4 +1,4 @@
-//! What the last releases of formats 1 and 2 wrote: issuer directories, a bucket and a device. Every later build must open
+//! What the last releases of formats 1, 2 and 3 wrote: issuer directories, a bucket and a device. Every later build must open
 //! them, so never write them again: add others beside them. Their keys are public and belong to no real fleet.
 
 mod support;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use driftcast_core::{Bytes, Timestamp};
 use driftcast_issuer::store::Directory;
-use driftcast_issuer::{Change, Issuer, IssuerError, Proposal, Standing};
+use driftcast_issuer::{Change, Content, Decision, Issuer, IssuerError, Proposal, Standing};
 use driftcast_store::{Access, Disk, FakeDisk, RealDisk};
 use support::{class, exported};
 
@@ -67,12 +67,12 @@ fn the_second_copy_of_a_format_1_floor_is_enough() {
 fn a_catalog_or_floor_of_a_newer_format_is_refused_and_left_alone() {
     for name in ["/issuer/catalog", "/issuer.floor/issuer-a"] {
         let (disk, issuer) = fixture();
-        let checksum = hex::encode(driftcast_core::sha256(b"4\nunheard of"));
-        disk.replace(Path::new(name), format!("driftcast-store 4 {checksum}\nunheard of").into(), Access::Public)
+        let checksum = hex::encode(driftcast_core::sha256(b"5\nunheard of"));
+        disk.replace(Path::new(name), format!("driftcast-store 5 {checksum}\nunheard of").into(), Access::Public)
             .unwrap();
         let files = disk.files();
         let refused = issuer.publish(&class("revocations"), list(1), false, Timestamp(0)).unwrap_err();
-        assert!(matches!(refused, IssuerError::UnknownFormat { format: 4, .. }), "{refused}");
+        assert!(matches!(refused, IssuerError::UnknownFormat { format: 5, .. }), "{refused}");
         assert_eq!(disk.files(), files);
     }
 }
@@ -121,7 +121,60 @@ fn a_format_2_bucket_opens_with_its_whole_log_and_takes_in_a_revocation_from_an_
     assert!(log.iter().all(|record| record.version <= revocation.version));
     assert!(status.classes[0].conflict.is_some() && status.classes[1].vouched);
 
-    let next = issuer.publish(&class("revocations"), list(303), false, revocation.issued).unwrap();
+    let publish = |urgent| issuer.publish(&class("revocations"), list(303), urgent, revocation.issued);
+    assert!(matches!(publish(false), Err(IssuerError::Unreviewed { .. })));
+    let next = publish(true).unwrap();
     assert!(next.release.may_follow(&revocation) && next.record.patch_bytes.is_some_and(|bytes| bytes < 50));
     assert_eq!((next.trouble, &issuer.classes().unwrap()[0].conflict), (None, &None));
+}
+
+/// Each machine made a revocation that the other did not know of.
+#[test]
+fn two_revocations_that_format_2_made_apart_are_a_conflict() {
+    let disk = Arc::new(load("format-2-apart"));
+    let bucket = Arc::new(Directory::new(disk.clone(), "/bucket/catalog".into()));
+    let issuer = Issuer::open_with(disk, Path::new("/shared"), |_| Ok(bucket)).unwrap();
+    let conflict = issuer.classes().unwrap().remove(0).conflict.unwrap();
+    assert_eq!((exported(&issuer, "revocations").unwrap().1, conflict.losers.len()), (list(3), 1));
+    assert_eq!(issuer.bundle(&class("revocations"), Some(conflict.losers[0].version)).unwrap(), list(2));
+    issuer.settle(&class("revocations"), conflict.winner.unwrap().version).unwrap();
+    assert_eq!(issuer.classes().unwrap()[0].conflict, None);
+}
+
+/// The same story, after which the operator accepted the winner.
+#[test]
+fn a_format_3_bucket_opens_with_its_settled_conflict() {
+    let disk = Arc::new(load("format-3"));
+    let bucket = Arc::new(Directory::new(disk.clone(), "/bucket/catalog".into()));
+    let issuer = Issuer::open_with(disk, Path::new("/shared"), |_| Ok(bucket)).unwrap();
+    let ((old, bundle), report) = (exported(&issuer, "revocations").unwrap(), issuer.classes().unwrap().remove(0));
+    assert_eq!((bundle, issuer.history().unwrap().len(), report.conflict, report.vouched), (list(3), 3, None, true));
+    let next = issuer.publish(&class("revocations"), list(4), false, old.issued).unwrap().release;
+    assert!(next.may_follow(&old) && next.lineage.replaces.iter().flatten().count() == 2);
+}
+
+#[test]
+fn a_dry_run_upgrades_nothing() {
+    for format in ["format-1", "format-2"] {
+        let disk = load(format);
+        let contents = || disk.files().into_iter().map(|(path, _)| (disk.peek(&path), path)).collect::<Vec<_>>();
+        let (before, issuer) = (contents(), Issuer::open(Arc::new(disk.clone()), Path::new("/issuer")).unwrap());
+        let decision = Decision { content: Content::Bundle(list(304)), urgent: false, now: Timestamp(0) };
+        issuer.rehearse(&class("revocations"), &decision, &|_| ()).unwrap();
+        assert_eq!((issuer.candidates().unwrap().len(), issuer.only_looking().classes().unwrap().len()), (2, 2));
+        assert!(contents() == before, "{format}");
+    }
+}
+
+#[test]
+fn only_a_restored_state_of_format_2_may_have_leapt() {
+    for (format, has_floor) in [("format-1", false), ("format-2", true), ("format-2", false)] {
+        let disk = load(format);
+        if !has_floor {
+            disk.remove_tree(Path::new("/issuer.floor"));
+        }
+        let issuer = Issuer::open(Arc::new(disk), Path::new("/issuer")).unwrap();
+        let start = issuer.begin(&class("revocations")).unwrap();
+        assert_eq!(start.may_have_leapt(), format == "format-2" && !has_floor);
+    }
 }

@@ -207,6 +207,9 @@ fn a_wiped_issuers_revocation_beats_all_that_it_forgot_once_it_hears_of_that_wha
         assert!(trust.verify_heartbeat(&rig.issuer.heartbeat(after).unwrap()).unwrap().counter > old_heartbeat.counter);
         assert_eq!((rig.vouched("list"), rig.vouched("other")), (Some(next.version), None));
         assert_eq!(rig.issuer.classes().unwrap()[0].suspected_theft, None);
+        let routine = rig.issuer.publish(&class("list"), v2.clone(), false, rig.tick());
+        assert!(matches!(routine, Err(IssuerError::Unreviewed { winner: Some(_), .. })), "{routine:?}");
+        rig.issuer.settle(&class("list"), next.place().id().version).unwrap();
         assert!(rig.publish("list", &v2).may_follow(&next));
     }
 }

@@ -43,11 +43,12 @@ fn a_sweep_of_the_bucket_spares_a_revocation_that_arrives_from_an_outage_meanwhi
 fn files_that_came_from_an_outage_are_removed_once_nothing_names_them() {
     let mut lists = id_lists(1, 2_000, 1);
     let ([first, second], bucket) = pair(&lists.next().unwrap());
-    second.issuer.without_store().publish(&class("list"), lists.next().unwrap(), true, second.tick()).unwrap();
+    let revoked = second.issuer.without_store().publish(&class("list"), lists.next().unwrap(), true, second.tick());
     first.publish("list", &lists.next().unwrap());
     second.issuer.finish().unwrap();
     let payloads = || bucket.files().into_iter().filter(|(path, _)| path.starts_with("/bucket/payloads"));
     let before: Vec<_> = payloads().collect();
+    first.issuer.settle(&class("list"), revoked.unwrap().release.version).unwrap();
     (0..KEPT_VERSIONS as u64).for_each(|seed| _ = first.publish("list", &noise(seed, 9000)));
     assert!(!before.is_empty() && payloads().all(|file| !before.contains(&file)));
 }

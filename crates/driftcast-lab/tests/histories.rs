@@ -118,9 +118,14 @@ fn a_device_that_has_lost_its_data_still_tells_the_issuer_which_decision_its_flo
 }
 
 #[test]
-fn a_winner_that_is_signed_again_unaware_of_its_successor_gives_way_to_that_once_the_bucket_is_back() {
+fn a_winner_that_is_signed_again_unaware_of_its_successor_does_not_displace_that() {
     let [cut_first, cut_second] = [0, 1].map(|site| Connect { site, reach: Reach::Out });
     let [successor, rival] = [0, 1].map(|site| Publish { site, class: 0, urgent: false, again: false });
     let heal = Connect { site: 1, reach: Reach::Up };
-    holds(&[Share, cut_second, PUBLISH, cut_first, successor, rival, heal, MEET, Meet(Who::Site(1), TRUCK)]);
+    for successors in [&[successor][..], &[successor; 2]] {
+        holds(
+            &[&[Share, cut_second, PUBLISH, cut_first], successors, &[rival, heal, MEET, Meet(Who::Site(1), TRUCK)]]
+                .concat(),
+        );
+    }
 }

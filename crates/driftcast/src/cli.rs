@@ -2,12 +2,17 @@
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use driftcast_issuer::Moment;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 use crate::{config, device, issuer, manual, process};
+
+/// When the command began. A publication replaces only what was committed before that.
+pub(crate) static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
 #[derive(Debug, Parser)]
@@ -47,6 +52,7 @@ enum Command {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
+    LazyLock::force(&BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
     let matches = config::apply(Cli::command(), &args)?.get_matches_from(args);
     let cli = Cli::from_arg_matches(&matches)?;

@@ -4,7 +4,9 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use super::fields::Fields;
-use super::{Delivery, Head, Kind, Lineage, Rank, SecretKey, Statement, StatementError, Trust, Unstamped, require};
+use super::{
+    Delivery, Head, Kind, Lineage, Place, Rank, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+};
 use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
 
 /// The ids of a release's fields. Both are critical.
@@ -76,14 +78,16 @@ impl ReleaseBody {
         self.repeats.unwrap_or(self.version)
     }
 
-    /// Whether a device that has had `floor` may move to this release, by [`Rank::may_follow`].
+    /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`].
     pub fn may_follow(&self, floor: &Self) -> bool {
-        self.rank().may_follow(&floor.rank())
+        self.place().may_follow(&floor.place())
     }
 
-    fn rank(&self) -> Rank<([u8; 32], bool)> {
+    /// Where it stands in its class's history.
+    pub fn place(&self) -> Place<'_, 32> {
         let content = (self.sha256, self.retires);
-        Rank { version: self.version, decision: self.decision(), urgent: self.urgent, content }
+        let rank = Rank { version: self.version, decision: self.decision(), urgent: self.urgent, content };
+        Place { rank, issued: self.issued, lineage: &self.lineage }
     }
 
     /// The body in the newest format.

@@ -8,32 +8,40 @@ use driftcast_core::{Timestamp, Version};
 use super::mark::Mark;
 
 /// One release for each decision. Every edge leads to a lower version, so one pass from the top visits any ancestry.
-pub struct Graph<'a>(pub BTreeMap<DecisionId, &'a Mark>);
+pub struct Graph<'a> {
+    pub marks: BTreeMap<DecisionId, &'a Mark>,
+    /// As [`super::History::strays`].
+    pub strays: &'a BTreeSet<DecisionId>,
+}
 
 /// All that some decisions replace, directly or through others.
-#[derive(Default)]
-pub struct Ancestry {
+pub struct Ancestry<'a> {
+    strays: &'a BTreeSet<DecisionId>,
     named: BTreeSet<DecisionId>,
     /// Where the chain leads to a decision that is not in the graph: its version, and the urgent version of its child.
     gaps: Vec<(Version, Version)>,
 }
 
-impl Ancestry {
+impl Ancestry<'_> {
     /// A gap is taken to hide every lower version, except one whose urgent version shows that it was left out.
     fn hides(&self, version: Version, urgent: Version) -> bool {
         self.gaps.iter().any(|(gap, included)| version < *gap && urgent <= *included)
     }
 
     pub fn has(&self, mark: &Mark) -> bool {
-        self.named.contains(&mark.id()) || self.hides(mark.id().version, mark.urgent())
+        let id = mark.id();
+        self.named.contains(&id)
+            || (mark.is_hashless() && self.named.iter().any(|named| named.version == id.version))
+            || (!self.strays.contains(&id) && self.hides(id.version, mark.urgent()))
     }
 }
 
 impl<'a> Graph<'a> {
     /// Walks down from the decisions that `starts` picks. Returns those of them that no other replaces, highest first.
-    pub fn walk(&self, starts: impl Fn(&DecisionId) -> bool) -> (Vec<&'a Mark>, Ancestry) {
-        let (mut heads, mut ancestry) = (Vec::new(), Ancestry::default());
-        for (id, mark) in self.0.iter().rev() {
+    pub fn walk(&self, starts: impl Fn(&DecisionId) -> bool) -> (Vec<&'a Mark>, Ancestry<'a>) {
+        let (mut heads, mut ancestry) =
+            (Vec::new(), Ancestry { strays: self.strays, named: BTreeSet::new(), gaps: Vec::new() });
+        for (id, mark) in self.marks.iter().rev() {
             match (ancestry.has(mark), starts(id)) {
                 (false, false) => continue,
                 (false, true) => heads.push(*mark),
@@ -45,7 +53,7 @@ impl<'a> Graph<'a> {
             };
             for parent in replaced.iter().filter(|parent| parent.version < id.version) {
                 ancestry.named.insert(*parent);
-                ancestry.gaps.extend((!self.0.contains_key(parent)).then(|| (parent.version, mark.urgent())));
+                ancestry.gaps.extend((!self.marks.contains_key(parent)).then(|| (parent.version, mark.urgent())));
             }
         }
         (heads, ancestry)
@@ -54,11 +62,11 @@ impl<'a> Graph<'a> {
     /// The decisions that no other names. A new one names them all, since a gap that hides one may close later.
     pub fn unnamed(&self) -> Vec<DecisionId> {
         let replaced = self
-            .0
+            .marks
             .iter()
             .flat_map(|(id, mark)| mark.lineage.replaces.iter().flatten().filter(|parent| parent.version < id.version));
         let replaced: BTreeSet<_> = replaced.collect();
-        self.0.keys().filter(|id| !replaced.contains(id)).copied().collect()
+        self.marks.keys().filter(|id| !replaced.contains(id)).copied().collect()
     }
 
     /// The urgent decisions that `head` is or includes, latest first. Two such lists compare as the latest decision that
@@ -70,7 +78,7 @@ impl<'a> Graph<'a> {
     ) -> Vec<(Timestamp, DecisionId)> {
         let (_, ancestry) = self.walk(|id| *id == head.id());
         let is_included = |mark: &Mark| mark.id() == head.id() || ancestry.has(mark);
-        let trusted = || self.0.iter().filter(|(id, _)| is_trusted(id)).map(|(_, mark)| *mark);
+        let trusted = || self.marks.iter().filter(|(id, _)| is_trusted(id)).map(|(_, mark)| *mark);
         let urgent = || trusted().filter(|mark| mark.is_urgent());
         let mut found: Vec<_> =
             urgent().filter(|mark| is_included(mark)).map(|mark| (mark.issued, mark.id())).collect();

@@ -1,6 +1,6 @@
 //! What a history keeps of one release.
 
-use driftcast_core::statement::{DecisionId, Lineage, Rank, ReleaseBody};
+use driftcast_core::statement::{DecisionId, Lineage, Place, Rank, ReleaseBody};
 use driftcast_core::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
@@ -29,21 +29,26 @@ impl From<&ReleaseBody> for Mark {
 }
 
 impl Mark {
-    /// The decision that the release makes, or signs again.
+    pub fn place(&self) -> Place<'_, 8> {
+        Place { rank: self.rank, issued: self.issued, lineage: &self.lineage }
+    }
+
     pub fn id(&self) -> DecisionId {
-        let [first, second, ..] = self.rank.content.0;
-        let version = self.restates().map_or(self.rank.decision, |(version, _)| version);
-        DecisionId { version, content: [first, second] }
+        self.place().id()
     }
 
-    /// The newest urgent version that the decision was or included when it was made.
     pub fn urgent(&self) -> Version {
-        self.restates().map_or(self.rank.urgent, |(_, urgent)| urgent)
+        self.place().urgent()
     }
 
-    /// A thief could claim versions that no later decision would replace.
-    fn restates(&self) -> Option<(Version, Version)> {
-        self.lineage.restates.filter(|(version, urgent)| *version < self.rank.decision && *urgent <= self.rank.urgent)
+    /// Whether a device that has `floor` takes this release.
+    pub fn may_follow(&self, floor: &Self) -> bool {
+        self.place().may_follow(&floor.place())
+    }
+
+    /// Earlier formats kept only the version of some releases. Such a mark stands for any release with that version.
+    pub fn is_hashless(&self) -> bool {
+        self.rank.content.0 == [0; 8]
     }
 
     pub fn fingerprint(&self) -> Fingerprint {

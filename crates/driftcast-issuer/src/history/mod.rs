@@ -21,6 +21,8 @@ use serde::{Deserialize, Serialize};
 
 use self::graph::Graph;
 pub use self::mark::{Fingerprint, Mark, Source};
+pub use self::start::Arrivals;
+pub use self::versions::Lane;
 
 /// A replica drops the marks of older decisions, whose lines stay in the log. The gap that this leaves hides them.
 const KEPT_LOGGED: usize = 64;
@@ -35,6 +37,8 @@ pub struct History {
     pub marks: BTreeMap<Mark, Source>,
     /// The decisions whose defeat the operator has accepted.
     pub accepted: BTreeSet<DecisionId>,
+    /// The decisions that the logs show to have been made apart from the rest. No gap hides them.
+    pub strays: BTreeSet<DecisionId>,
 }
 
 /// What a class holds, and what is in conflict with that.
@@ -62,6 +66,9 @@ pub struct Renewal {
     pub mark: Mark,
     /// The highest rival, if the release outranks one. Without one it only repeats its decision.
     pub outranks: Option<Mark>,
+    /// Whether that rival is later by every signed measure. The rest of a replica is not signed, so the release is made
+    /// only if signed statements show that the rival [did not replace](History::are_apart) the winner.
+    pub needs_proof: bool,
 }
 
 impl History {
@@ -73,6 +80,38 @@ impl History {
     pub fn merge(&mut self, other: &Self) {
         other.marks.iter().for_each(|(mark, source)| self.add(mark.clone(), *source));
         self.accepted.extend(&other.accepted);
+        self.strays.extend(&other.strays);
+    }
+
+    /// Notes those of `decisions` as strays that only a gap would hide, once `other` is merged in.
+    pub fn note_strays(&mut self, other: &Self, decisions: &[Mark]) {
+        let mut union = self.clone();
+        union.merge(other);
+        let is_head = |history: &Self, mark| history.heads().contains(&mark);
+        for mark in decisions.iter().filter(|mark| !is_head(&union, mark)) {
+            let is_included = union.marks.keys().any(|it| it.id() != mark.id() && it.urgent() == mark.id().version);
+            let mut apart = union.clone();
+            apart.strays.insert(mark.id());
+            self.strays.extend((!is_included && is_head(&apart, mark)).then(|| mark.id()));
+        }
+    }
+
+    /// The decisions that no other replaces.
+    pub fn heads(&self) -> Vec<&Mark> {
+        self.graph().walk(|_| true).0
+    }
+
+    /// Gives up each hashless mark whose release is now known, which keeps the better of their sources.
+    pub fn resolve_hashless(&mut self) {
+        let hashless: Vec<_> = self.marks.keys().filter(|mark| mark.is_hashless()).cloned().collect();
+        for stand_in in hashless {
+            let is_meant = |mark: &&Mark| mark.rank.version == stand_in.rank.version && !mark.is_hashless();
+            if let Some(meant) = self.marks.keys().find(is_meant).cloned()
+                && let Some(source) = self.marks.remove(&stand_in)
+            {
+                self.add(meant, source);
+            }
+        }
     }
 
     /// Drops the oldest marks, so that a replica stays small.
@@ -91,6 +130,7 @@ impl History {
         });
         let ids: BTreeSet<_> = self.marks.keys().map(Mark::id).collect();
         self.accepted.retain(|id| ids.contains(id));
+        self.strays.retain(|id| ids.contains(id));
     }
 
     /// The releases that may yet be sent, built on or outranked, so that their statements and files are needed.
@@ -113,7 +153,7 @@ impl History {
     /// Whether a release that is not in the set was made knowing of every decision in it.
     pub fn is_replaced_by(&self, mark: &Mark) -> bool {
         let mut graph = self.graph();
-        graph.0.insert(mark.id(), mark);
+        graph.marks.insert(mark.id(), mark);
         graph.walk(|_| true).0 == [mark]
     }
 
@@ -134,7 +174,7 @@ impl History {
         let losers = heads.into_iter().chain(untrusted).filter(|head| !self.accepted.contains(&head.id()));
         let obstructs = |mark: &&Mark| {
             let is_repeat = |winner: &Mark| mark.id() == winner.id() && mark.rank.content == winner.rank.content;
-            winner.is_some_and(|(winner, _)| !is_repeat(winner) && !winner.rank.may_follow(&mark.rank))
+            winner.is_some_and(|(winner, _)| !is_repeat(winner) && !winner.may_follow(mark))
         };
         Outcome {
             losers: losers.cloned().collect(),
@@ -166,25 +206,49 @@ impl History {
         };
         let version = Version(self.marks.keys().next_back()?.rank.version.0.checked_add(1)?).max(lowest);
         let mut mark = Mark { rank: Rank { version, ..winner.rank }, ..winner.clone() };
-        obstacles.retain(|obstacle| trusts(obstacle) && !mark.rank.may_follow(&obstacle.rank));
+        obstacles.retain(|obstacle| trusts(obstacle) && !mark.may_follow(obstacle));
         let outranks = obstacles.iter().max_by_key(|obstacle| obstacle.rank.decision).cloned();
+        let mut needs_proof = false;
         if let Some(highest) = &outranks {
-            // The rest of a replica is not signed, so a release that is later by every signed measure is never undone.
-            let is_later = highest.id().version > winner.id().version
+            needs_proof = highest.id().version > winner.id().version
                 && highest.urgent() >= winner.urgent()
                 && highest.issued > winner.issued;
             // Two issuers that share no store may know too little to agree, and must not outbid each other for ever.
             let is_outbidding = winner.lineage.restates.is_some()
                 && highest.lineage.restates.is_some()
                 && self.marks[highest] != Source::Log;
-            if is_later || is_outbidding {
-                return None;
-            }
             mark.rank.decision = Version(highest.rank.decision.max(winner.rank.decision).0 + 1);
             mark.rank.urgent = obstacles.iter().map(|obstacle| obstacle.rank.urgent).fold(winner.rank.urgent, Ord::max);
             mark.lineage.restates = Some((winner.id().version, winner.urgent()));
+            if is_outbidding || !obstacles.iter().all(|obstacle| mark.may_follow(obstacle)) {
+                return None;
+            }
         }
-        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks })
+        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks, needs_proof })
+    }
+
+    /// Whether `rival` was made without knowing of `winner`. A decision that is missing here can only hide the winner.
+    pub fn are_apart(&self, winner: &Mark, rival: &Mark) -> bool {
+        self.marks.contains_key(rival) && !self.graph().walk(|id| *id == rival.id()).1.has(winner)
+    }
+
+    /// The version of an urgent decision that nobody is known to have looked at, so that no routine publication may
+    /// replace it: one that only some sides of an unsettled conflict include, or one that was only overheard.
+    pub fn unreviewed(&self, trusts: Trusts<'_>) -> Option<Version> {
+        let (graph, outcome) = (self.graph(), self.outcome(trusts));
+        let urgent_in = |side: &Mark| -> BTreeSet<_> {
+            graph.urgent_decisions(side, |_| true).into_iter().map(|(_, id)| id).collect()
+        };
+        let winner = outcome.winner.as_ref();
+        let won = winner.map(|(mark, _)| urgent_in(mark)).unwrap_or_default();
+        let contested = outcome.rivals().into_iter().flat_map(|rival| &urgent_in(rival) ^ &won).max();
+        let overheard = winner.filter(|(_, source)| *source == Source::Stranger).and_then(|_| {
+            let reviewed = self.marks.iter().filter(|(_, source)| **source != Source::Stranger);
+            let reviewed: BTreeSet<_> = reviewed.map(|(mark, _)| mark.urgent()).collect();
+            let latest = graph.urgent_decisions(&winner?.0, |_| true).into_iter().map(|(_, id)| id).max()?;
+            (!reviewed.contains(&latest.version)).then_some(latest)
+        });
+        contested.or(overheard).map(|id| id.version)
     }
 
     /// What a new decision says of this history: the decisions that it replaces, and the urgent version that it includes.
@@ -200,6 +264,7 @@ impl History {
     /// A thief can sign a release that claims to repeat any decision, so the log speaks for a decision if it can.
     fn graph(&self) -> Graph<'_> {
         let from = |is_logged| self.marks.iter().filter(move |(_, source)| (**source == Source::Log) == is_logged);
-        Graph(from(false).chain(from(true)).map(|(mark, _)| (mark.id(), mark)).collect())
+        let marks = from(false).chain(from(true)).map(|(mark, _)| (mark.id(), mark)).collect();
+        Graph { marks, strays: &self.strays }
     }
 }

@@ -1,34 +1,78 @@
 //! What the operator of a publication could have seen, and whether the class has changed since.
 
-use driftcast_core::{Timestamp, Version};
+use driftcast_core::Version;
+use driftcast_core::statement::DecisionId;
+use serde::{Deserialize, Serialize};
 
-use super::{History, Mark};
+use super::{History, Mark, Source};
 
-/// A store that answers within this many centiseconds shows the class as it was at the start, except for what is dated
-/// in between. A second is more than a connection to a distant bucket takes.
-const PROMPT_CS: u64 = 100;
-/// After a slower answer, a decision is only taken to be older than the command if it is dated this long before it.
-/// Ten minutes cover a slow build, and the skew that S3 tolerates is little more.
-const SURELY_OLDER_CS: u64 = 60_000;
+/// Only a command that is held up for more decisions than this must take every one for new.
+const KEPT_ARRIVALS: usize = 8;
+
+/// When a class's decisions came into one replica, in microseconds by that replica's clock.
+///
+/// A write may be held up for any time, so it cannot date itself. A decision is announced before or with its commit,
+/// and dated afterwards, by whoever next finds it there.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Arrivals {
+    /// Oldest first, each with a time by which it was there.
+    recent: Vec<(DecisionId, Option<u64>)>,
+    /// Every other decision was there by this time.
+    others_by_us: u64,
+}
+
+impl Arrivals {
+    /// Announces the decisions of `next` that `held` lacks.
+    pub fn announce(&mut self, held: &History, next: &History) {
+        for id in next.marks.keys().map(Mark::id).filter(|id| !held.has(*id)) {
+            if self.recent.iter().all(|(listed, _)| *listed != id) {
+                self.recent.push((id, None));
+            }
+        }
+    }
+
+    /// Notes that the replica `held` these decisions by `now_us`. That also mends what a clock that was ahead has dated.
+    pub fn date(&mut self, held: &History, now_us: u64) {
+        for (_, by_us) in self.recent.iter_mut().filter(|(id, _)| held.has(*id)) {
+            *by_us = Some(by_us.map_or(now_us, |by_us| by_us.min(now_us)));
+        }
+        let dropped = self.recent.drain(..self.recent.len().saturating_sub(KEPT_ARRIVALS));
+        self.others_by_us =
+            dropped.map(|(_, by_us)| by_us.unwrap_or(now_us)).fold(self.others_by_us, u64::max).min(now_us);
+    }
+
+    /// The time by which all of `held` was there, or `None` while some of it is not dated.
+    pub fn all_by_us(&self, held: &History) -> Option<u64> {
+        let mut dates = self.recent.iter().filter(|(id, _)| held.has(*id));
+        dates.try_fold(self.others_by_us, |latest, (_, by_us)| Some(latest.max((*by_us)?)))
+    }
+
+    /// Whether the replica once took a decision that it now lacks. `kept` is a copy of what it held then.
+    pub fn shows_loss(&self, kept: &History, held: &History) -> bool {
+        let mut logged = kept.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark);
+        logged
+            .any(|mark| self.recent.iter().any(|(id, _)| *id == mark.id()) && !held.has(mark.id()) && !held.knows(mark))
+    }
+
+    /// What surely was there at `then_us`, of all that the replica has `held` since.
+    pub fn held_at(&self, held: &History, then_us: u64) -> History {
+        let by_us =
+            |id| self.recent.iter().find(|(listed, _)| *listed == id).map_or(Some(self.others_by_us), |it| it.1);
+        let mut then = held.clone();
+        then.marks.retain(|mark, _| by_us(mark.id()).is_some_and(|by_us| by_us <= then_us));
+        then
+    }
+}
 
 impl History {
-    /// What the class held when a command `began`. This is the machine's own replica at that moment, and `first_read`
-    /// is the store's, which had come `waited_cs` later.
-    pub fn as_seen(&self, first_read: &Self, began: Timestamp, waited_cs: u64) -> Self {
-        let may_be_new = |issued: Timestamp| match waited_cs {
-            ..=PROMPT_CS => issued > began && issued.0 <= began.0.saturating_add(waited_cs),
-            _ => issued.0.saturating_add(SURELY_OLDER_CS) > began.0,
-        };
-        let mut seen = first_read.clone();
-        seen.marks.retain(|mark, _| !may_be_new(mark.issued));
-        seen.merge(self);
-        seen
+    fn has(&self, id: DecisionId) -> bool {
+        self.marks.keys().any(|mark| mark.id() == id)
     }
 
     /// A decision that a publication must not replace, because its operator had only `seen` the others. An urgent
     /// publication gives way only to another urgent one.
     pub fn unseen<'a>(&'a self, seen: &Self, is_urgent: bool) -> Option<&'a Mark> {
-        let is_seen = |mark: &Mark| seen.marks.keys().any(|it| it.id() == mark.id()) || seen.knows(mark);
+        let is_seen = |mark: &Mark| seen.has(mark.id()) || seen.knows(mark);
         let brings_urgent = |mark: &Mark| {
             mark.is_urgent()
                 || (mark.urgent() != Version::NONE && seen.marks.keys().all(|it| it.urgent() != mark.urgent()))

@@ -77,7 +77,7 @@ fn a_writer_of_the_store_cannot_have_an_old_release_signed_above_a_later_one() {
     let [_, old, _, last] =
         [1, 2, 3, 4].map(|bundle| decide(&mut history, bundle, bundle % 2 == 1, u64::from(bundle) * 100));
     // The marks between the two are not signed, so the writer unlinks and misdates them.
-    let mut forged = History::default();
+    let (genuine, mut forged) = (history.clone(), History::default());
     for mut mark in history.marks.into_keys() {
         if ![&old, &last].contains(&&mark) {
             mark.issued = Timestamp(if mark < old { 1000 } else { 0 });
@@ -86,17 +86,42 @@ fn a_writer_of_the_store_cannot_have_an_old_release_signed_above_a_later_one() {
         forged.add(mark, Source::Log);
     }
     assert_eq!(winner(&forged), old);
-    assert_eq!(forged.renewal(&|_| true, Version::new(1, 0)), None);
+    assert!(forged.renewal(&|_| true, Version::new(1, 0)).unwrap().needs_proof);
+    // Nor does it help to withhold any of the signed statements.
+    for withheld in genuine.marks.keys() {
+        let mut signed = genuine.clone();
+        signed.marks.remove(withheld);
+        assert!(!signed.are_apart(&old, &last));
+    }
 }
 
 #[test]
-fn after_a_slow_first_answer_only_what_the_machine_had_or_is_long_past_counts_as_seen() {
-    let (cached, mut stored, began) = (History::default(), History::default(), 1_000_000);
-    let mut is_seen = |time, waited_cs| {
-        stored = History::default();
-        decide(&mut stored, 1, true, time);
-        stored.unseen(&cached.as_seen(&stored, Timestamp(began), waited_cs), false).is_none()
-    };
-    assert_eq!([began - 500, began + 5, began + 500].map(|time| is_seen(time, 10)), [true, false, true]);
-    assert_eq!([began - 100_000, began - 500, began + 500].map(|time| is_seen(time, 300)), [true, false, false]);
+fn a_decision_counts_as_there_only_from_its_date_even_once_its_entry_is_dropped() {
+    let (mut history, mut arrivals) = (History::default(), Arrivals::default());
+    for bundle in 1..=20 {
+        let before = history.clone();
+        decide(&mut history, bundle, false, 100);
+        arrivals.announce(&before, &history);
+        assert_eq!((arrivals.held_at(&history, u64::MAX), arrivals.all_by_us(&history)), (before, None));
+        arrivals.date(&history, bundle.into());
+        assert!((0..=bundle).all(|then| arrivals.held_at(&history, then.into()).marks.len() <= then.into()));
+        assert_eq!(arrivals.held_at(&history, bundle.into()), history);
+    }
+    // The clock is set back.
+    arrivals.date(&history, 3);
+    assert_eq!(arrivals.held_at(&history, 3), history);
+}
+
+#[test]
+fn a_mark_of_which_only_the_version_was_kept_is_no_rival_of_its_own_release_or_of_the_next() {
+    let mut signer = History::default();
+    let releases = [1, 2].map(|bundle| decide(&mut signer, bundle, false, u64::from(bundle) * 100));
+    for heard in &releases {
+        let (mut upgraded, rank) = (History::default(), Rank { content: ([0; 8], false), ..releases[0].rank });
+        upgraded.add(Mark { rank, lineage: Lineage::default(), ..releases[0].clone() }, Source::Colleague);
+        upgraded.add(heard.clone(), Source::Colleague);
+        upgraded.resolve_hashless();
+        let outcome = upgraded.outcome(&|_| true);
+        assert_eq!((&winner(&upgraded), outcome.rivals().len()), (heard, 0));
+    }
 }

@@ -9,13 +9,14 @@ mod directory;
 
 use std::sync::Arc;
 
-use driftcast_core::{Bytes, Timestamp};
+use driftcast_core::Bytes;
 
 #[cfg(feature = "s3")]
 pub use bucket::Bucket;
 pub use directory::Directory;
 
 use crate::Result;
+pub use crate::clock::ClockReading;
 
 /// The head as it was read.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -31,10 +32,10 @@ pub trait Store: Send + Sync {
     /// Where it is, for messages and for the issuer's settings.
     fn address(&self) -> String;
 
-    /// The latest time that the store's own clock can show now, judged from its past answers. It sends nothing.
+    /// What the store's past answers say of its own clock. It sends nothing.
     ///
-    /// A right clock is never ahead of this. `None` if the store has no clock, or has not answered yet.
-    fn clock(&self) -> Option<Timestamp> {
+    /// `None` if it has not answered yet, or has no clock. Its first answer then stands for a publication's start.
+    fn clock(&self) -> Option<ClockReading> {
         None
     }
 

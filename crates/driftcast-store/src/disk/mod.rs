@@ -74,6 +74,11 @@ pub trait Disk: Send + Sync {
         Ok(None)
     }
 
+    /// What tells this boot of the machine from others. A simulated disk has none.
+    fn boot_id(&self) -> Option<Bytes> {
+        None
+    }
+
     /// If the next boot will undo every change to `dir` and bring older files back: what tells this boot from others.
     fn reverts_at_boot(&self, _dir: &Path) -> Option<Bytes> {
         None

@@ -34,8 +34,12 @@ impl ReadAt for OpenFile {
 }
 
 impl Disk for RealDisk {
+    fn boot_id(&self) -> Option<Bytes> {
+        Some(fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default().into())
+    }
+
     fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
-        super::overlay::is_in_ram(dir).then(|| fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default().into())
+        super::overlay::is_in_ram(dir).then(|| self.boot_id())?
     }
 
     fn pause(&self, time: std::time::Duration) {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Args;
-use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Version};
+use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{Content, Decision, Follows, Issuer, Memory, Record, Stage, Start, advice};
 
 use super::{Reach, list, now, status};
+use crate::cli::BEGAN;
 use crate::files;
 
 /// The slowest link that Driftcast is built for.
@@ -50,8 +51,14 @@ impl DecisionArgs {
     /// Notes what the class holds before `content` is called, since reading and checking a bundle may take long.
     fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Record> {
         // A release that was dated after a slow store's answer would look younger than it is.
-        let now = now();
-        let start = (!self.dry_run).then(|| issuer.begin(&self.class)).transpose()?;
+        let now = Timestamp(now().0.saturating_sub(BEGAN.elapsed().as_millis() as u64 / 10));
+        let start = (!self.dry_run).then(|| issuer.begin_at(&self.class, *BEGAN)).transpose()?;
+        anyhow::ensure!(
+            !self.unheard || !start.as_ref().is_some_and(Start::may_have_leapt),
+            "this issuer was restored from a backup that an earlier program wrote. If that program was later given \
+             --unheard, it signed a century ahead, and devices would ignore this release. Run `driftcast issuer \
+             rotate` first, or if it never was, pass --urgent in place of --unheard"
+        );
         let urgent = self.urgent || (self.unheard && start.as_ref().is_some_and(Start::is_blind));
         let decision = Decision { content: content()?, urgent, now };
         let progress = |stage| {
@@ -93,7 +100,11 @@ impl DecisionArgs {
     }
 
     fn run(&self, content: Content) -> Result<()> {
-        self.reach.with_issuer(|issuer| self.report(&self.decide(issuer, || Ok(content))?))
+        self.with_issuer(|issuer| self.report(&self.decide(issuer, || Ok(content))?))
+    }
+
+    fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
+        self.reach.with_issuer(|issuer| command(&if self.dry_run { issuer.only_looking() } else { issuer.clone() }))
     }
 }
 
@@ -172,7 +183,7 @@ pub struct PublishArgs {
 
 impl PublishArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.reach.with_issuer(|issuer| self.publish(issuer))
+        self.decision.with_issuer(|issuer| self.publish(issuer))
     }
 
     fn publish(&self, issuer: &Issuer) -> Result<()> {

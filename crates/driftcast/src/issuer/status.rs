@@ -168,9 +168,13 @@ fn alarms(status: &Status) -> Vec<String> {
 fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {
     let remedy = match conflict.winner.as_ref().filter(|_| conflict.is_in_force) {
         Some(Contender { version, .. }) => {
-            format!("Publish the class again, or accept that with `driftcast issuer settle ISSUER {class} {version}`")
+            format!(
+                "Publish the class again with --urgent, or accept that with `driftcast issuer settle ISSUER {class} {version}`"
+            )
         }
-        None => "Devices may disagree until you publish the class again, roll it back or retire it".into(),
+        None => {
+            "Devices may disagree until you publish the class again, roll it back or retire it, with --urgent".into()
+        }
     };
     format!("conflict in {class}: {}. {remedy}", contenders(conflict))
 }

@@ -147,7 +147,8 @@ fn a_publisher_that_dies_or_stalls_at_any_request_neither_holds_up_another_nor_u
             }
             Fate::Pass
         });
-        let mut command = first.publishing("list", &list(edits.next().unwrap()));
+        let held = list(edits.next().unwrap());
+        let mut command = first.publishing("list", &held);
         let mut slow = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
         let mut is_held = false;
         wait_until("the publisher stalls or ends", || {
@@ -163,7 +164,14 @@ fn a_publisher_that_dies_or_stalls_at_any_request_neither_holds_up_another_nor_u
         }
 
         let (urgent, began) = (list(edits.next().unwrap()), Instant::now());
-        let record = second.publish("list", &urgent);
+        let tried = second.publishing("list", &urgent).output().unwrap();
+        let record = serde_json::from_slice(&tried.stdout).unwrap_or_else(|_| {
+            // Nothing dates a commit whose writer stalled just after it, so it may have come after this command began.
+            let (said, last) = (String::from_utf8_lossy(&tried.stderr), second.log().pop().unwrap());
+            assert!(said.contains(&format!("as version {}", last["version"])), "step {step}: {said}");
+            assert_eq!(last["sha256"], hex::encode(driftcast_core::sha256(&held)), "step {step}");
+            second.publish("list", &urgent)
+        });
         gateway.wait_for("list", &urgent);
         slowest = slowest.max(began.elapsed());
         // The requests that were held now reach the server, even though their sender may be dead.
@@ -221,14 +229,17 @@ fn an_outage_stops_publishing_and_confirming_but_not_relaying_or_a_publication_w
 
 #[test]
 #[ignore = "needs weed"]
-fn a_lost_bucket_is_filled_again_from_a_machine_and_a_wiped_machine_loses_nothing() {
+fn a_lost_bucket_is_filled_again_from_a_machine_and_a_lost_floor_raises_the_same_doubt() {
     let (fleet, server, empty) = (Fleet::new(), Server::start(), Server::start());
     let first = Machine::first(&fleet, &server);
     let record = first.publish("list", &list(0));
     fails(first.command("move").args(["--state", "s3://fleet/elsewhere"]), "other machines may be using it");
     let second = first.add(&fleet, &server, "second");
+    assert_eq!(confirmed(&second), record["version"].as_u64());
     fs::remove_dir_all(second.dir.with_added_extension("floor")).unwrap();
     succeeds(second.command("status").arg("--without-store"));
+    assert_eq!(confirmed(&second), None);
+    succeeds(&mut second.command("resume"));
     assert_eq!(confirmed(&second), record["version"].as_u64());
 
     let first = Machine::new(&fleet, &empty, "issuer");

@@ -39,34 +39,41 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     let has_ended = calm.calm();
     let (merged, (winner, source, has_alarm)) = (&calm.bucket, calm.verdict(&calm.bucket));
     let mut survivors = world.floors.iter().chain([&world.bucket]).flat_map(|replica| &replica.history.marks);
-    let is_merged = calm.floors.iter().all(|floor| floor == merged)
+    let is_merged = calm.floors.iter().all(|floor| (&floor.history, floor.epoch) == (&merged.history, merged.epoch))
         && survivors.all(|(mark, source)| merged.history.marks.get(mark).is_some_and(|kept| kept <= source));
 
     let includes = &calm.truths[bundle_of(&winner)].includes;
     let known: Vec<_> = merged.history.marks.keys().map(bundle_of).collect();
-    // If a decision is lost from every replica and device, nothing shows which others it had replaced.
-    let is_whole = known.iter().flat_map(|place| &calm.truths[*place].includes).all(|place| known.contains(place));
-    let is_loud = has_alarm || !is_whole || known.iter().all(|place| includes.contains(place));
+    // A decision that is lost from every replica and device may have replaced any lower one.
+    let lost = || includes.iter().filter(|place| !known.contains(place)).map(|place| &calm.truths[*place]);
+    let is_hidden = |place: &usize| lost().any(|lost| lost.version > calm.truths[*place].version);
+    let is_loud = has_alarm || known.iter().all(|place| includes.contains(place) || is_hidden(place));
+    let is_known = |lost| known.iter().any(|place| calm.truths[*place].includes.contains(lost));
+    let is_reported = calm.given_up.iter().all(|(lost, by)| *by != bundle_of(&winner) || is_known(lost));
     let is_in_force = |world: &World, bundle| world.devices.iter().all(|device| bundle_of(&device.active) == bundle);
+    // After a wrong clock, a loser may look to its holders just like an heir of the winner. The alarm then stays.
     let obstacles = merged.history.outcome(&|_| true).obstacles;
-    let is_later = obstacles.iter().any(|it| it.issued > winner.issued && it.urgent() >= winner.urgent());
+    let may_be_heir = obstacles.iter().any(|it| it.issued > winner.issued && it.urgent() == winner.urgent());
     let agree = is_in_force(&calm, bundle_of(&calm.devices[0].active));
 
     let mut settled = calm.clone();
     if has_alarm {
-        settled.take(Step::Publish(Order { machine: 0, is_urgent: false, is_skewed: true }, Request::Answered));
+        settled.take(Step::Publish(Order { machine: 0, is_urgent: true, is_skewed: true }, Request::Answered));
         settled.calm();
     }
     let (last, _, still_has_alarm) = settled.verdict(&settled.bucket);
     let promises = [
         ("a publication replaces only what its operator could have seen", !world.has_replaced_unseen),
+        ("a routine publication replaces no revocation that nobody has looked at", !world.has_replaced_unreviewed),
+        ("a device never returns to a decision that its own replaced", !calm.has_returned),
+        ("the issuer hears of a revocation that the winner displaced unknowingly", is_reported),
         ("a device leaves an urgent decision only for one that includes it or another", !calm.has_undone_urgent),
         ("every decision that survives in a replica reaches all of them", has_ended && is_merged),
         ("no urgent decision loses to an ordinary one", known.iter().all(|it| answers(&calm.truths, &winner, *it))),
         ("a decision gives way to one that did not know of it only with an alarm", is_loud),
         ("without an alarm, every device has the winner", has_alarm || is_in_force(&calm, bundle_of(&winner))),
-        ("devices agree if the winner is in the log", source != Source::Log || agree || is_later),
-        ("one publication ends any alarm", !still_has_alarm && is_in_force(&settled, bundle_of(&last))),
+        ("devices agree if the winner is in the log", source != Source::Log || agree || may_be_heir),
+        ("one urgent publication ends any alarm", !still_has_alarm && is_in_force(&settled, bundle_of(&last))),
     ];
     promises.into_iter().find_map(|(promise, is_kept)| (!is_kept).then_some(promise))
 }
@@ -155,4 +162,18 @@ fn each_kind_of_mishap_is_safe_to_a_greater_depth_and_undoes_a_revocation_under_
         let found = (1..=KIND_DEPTH).find_map(|depth| check(steps.clone(), depth, Some(rule)));
         println!("{rule:?} breaks {:?}", found.expect("the check has missed a known fault"));
     }
+}
+
+#[test]
+fn a_winner_that_is_signed_again_displaces_none_of_its_successors() {
+    let apart = |step| match step {
+        Step::Publish(order, request) => !order.is_skewed && (order.machine == 1) == (request == Request::Outage),
+        _ => matches!(
+            step,
+            Step::Sync(1) | Step::Carry { machine: 1, truck: 1 } | Step::Restore { machine: true, bucket: true }
+        ),
+    };
+    let steps =
+        all_steps().into_iter().filter(|step| apart(*step) && !matches!(step, Step::Publish(_, Request::ReplyLost)));
+    assert_eq!(check(steps.chain([Step::BackUp]).collect(), KIND_DEPTH, None), None);
 }

@@ -6,9 +6,9 @@ use std::collections::BTreeSet;
 use driftcast_core::statement::Rank;
 use driftcast_core::{Timestamp, Version};
 
-use crate::history::{History, Mark, Source};
+use crate::history::{Arrivals, History, Mark, Source};
 
-/// Longer than a prompt answer from a store, and shorter than [`SKEW_CS`].
+/// Shorter than [`SKEW_CS`].
 const TICK_CS: u64 = 200;
 const SKEW_CS: u64 = 500;
 const CENTURY_CS: u64 = 100 * 365 * 86_400 * 100;
@@ -75,6 +75,8 @@ pub enum Step {
 pub struct Replica {
     pub history: History,
     pub epoch: u32,
+    /// By the true clock. They stay with the replica, and are not merged.
+    arrivals: Arrivals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -82,6 +84,8 @@ pub struct Device {
     pub active: Mark,
     /// What it passes on besides.
     newest: Mark,
+    /// An urgent release that the active one displaced without knowing of it.
+    displaced: Option<Mark>,
     epoch: u32,
 }
 
@@ -90,7 +94,6 @@ struct Job {
     order: Order,
     began: Timestamp,
     began_cs: u64,
-    cached: History,
     seen: Option<History>,
     /// How many decisions had been made when it began.
     earlier: usize,
@@ -101,6 +104,7 @@ struct Job {
 pub struct Truth {
     pub is_urgent: bool,
     pub began_cs: u64,
+    pub version: Version,
     /// Itself, and every decision that it replaced, directly or through others.
     pub includes: BTreeSet<usize>,
 }
@@ -120,7 +124,12 @@ pub struct World {
     job: Option<Job>,
     pub truths: Vec<Truth>,
     pub has_replaced_unseen: bool,
+    pub has_replaced_unreviewed: bool,
     pub has_undone_urgent: bool,
+    /// Whether a device has left a decision for one that it had replaced.
+    pub has_returned: bool,
+    /// The urgent decisions that devices gave up, each for a decision whose signer knew only lower versions.
+    pub given_up: BTreeSet<(usize, usize)>,
     /// Whether a device has left an urgent decision for one that began before it.
     pub has_gone_back: bool,
 }
@@ -134,6 +143,17 @@ impl Replica {
         self.history.merge(&other.history);
         self.history.compact();
         self.epoch = self.epoch.max(other.epoch);
+    }
+
+    /// Writes `next` over it. A writer whose reply is lost dates nothing.
+    fn write(&mut self, next: &Self, dated_cs: Option<u64>) {
+        self.arrivals.announce(&self.history, &next.history);
+        (self.history, self.epoch) = (next.history.clone(), next.epoch);
+        dated_cs.into_iter().for_each(|now_cs| self.arrivals.date(&next.history, now_cs));
+    }
+
+    fn held_at(&self, then_cs: u64) -> History {
+        self.arrivals.held_at(&self.history, then_cs)
     }
 }
 
@@ -151,11 +171,19 @@ impl World {
             bucket: replica,
             may_leap: None,
             last_epoch: 1,
-            devices: [(); 3].map(|()| Device { active: first.clone(), newest: first.clone(), epoch: 1 }),
+            devices: [(); 3].map(|()| Device {
+                active: first.clone(),
+                newest: first.clone(),
+                displaced: None,
+                epoch: 1,
+            }),
             job: None,
-            truths: vec![Truth { is_urgent, began_cs: true_cs, includes: [0].into() }],
+            truths: vec![Truth { is_urgent, began_cs: true_cs, version: first.rank.version, includes: [0].into() }],
             has_replaced_unseen: false,
+            has_replaced_unreviewed: false,
             has_undone_urgent: false,
+            has_returned: false,
+            given_up: BTreeSet::new(),
             has_gone_back: false,
         }
     }
@@ -164,8 +192,7 @@ impl World {
         match step {
             Step::Publish(order, request) => {
                 let job = self.begin(order, request != Request::Outage);
-                let seen = job.seen.clone().or_else(|| Some(job.cached.clone()));
-                self.commit(Job { seen, ..job }, request);
+                self.commit(job, request);
             }
             Step::Begin { order, is_answered } if self.job.is_none() => self.job = Some(self.begin(order, is_answered)),
             Step::Begin { .. } => {}
@@ -230,9 +257,15 @@ impl World {
     fn begin(&mut self, order: Order, is_answered: bool) -> Job {
         self.true_cs += TICK_CS;
         let began = Timestamp(self.true_cs - u64::from(order.is_skewed) * SKEW_CS);
-        let cached = self.floors[order.machine].history.clone();
-        let seen = is_answered.then(|| cached.as_seen(&self.bucket.history, began, 0));
-        Job { order, began, began_cs: self.true_cs, cached, seen, earlier: self.truths.len() }
+        let seen = is_answered.then(|| self.seen(order.machine, self.true_cs, true));
+        Job { order, began, began_cs: self.true_cs, seen, earlier: self.truths.len() }
+    }
+
+    /// What a command takes to have been there before it began, if it reads the replicas now.
+    fn seen(&self, machine: usize, began_cs: u64, has_bucket: bool) -> History {
+        let mut seen = self.floors[machine].held_at(began_cs - 1);
+        seen.merge(&if has_bucket { self.bucket.held_at(began_cs - 1) } else { History::default() });
+        seen
     }
 
     fn commit(&mut self, job: Job, request: Request) {
@@ -242,13 +275,14 @@ impl World {
         }
         let mut seen = job.seen.unwrap_or_else(|| match self.old_rule {
             Some(OldRule::StartsAtFirstAnswer) => replica.history.clone(),
-            _ => job.cached.as_seen(&self.bucket.history, job.began, self.true_cs - job.began_cs),
+            _ => self.seen(machine, job.began_cs, request != Request::Outage),
         });
         if self.old_rule == Some(OldRule::IgnoresWhatWasHeard) {
             let heard = replica.history.marks.iter().filter(|(_, source)| **source != Source::Log);
             heard.for_each(|(mark, source)| seen.add(mark.clone(), *source));
         }
-        if replica.history.unseen(&seen, is_urgent).is_some() {
+        let is_unreviewed = self.old_rule.is_none() && replica.history.unreviewed(&|_| true).is_some();
+        if replica.history.unseen(&seen, is_urgent).is_some() || (is_unreviewed && !is_urgent) {
             return;
         }
         let mut now = job.began;
@@ -261,44 +295,59 @@ impl World {
         let mut includes: BTreeSet<_> = replaced.copied().collect();
         let mut unseen = includes.iter().filter(|place| **place >= job.earlier);
         self.has_replaced_unseen |= unseen.any(|place| !is_urgent || self.truths[*place].is_urgent);
+        self.has_replaced_unreviewed |= !is_urgent && self.has_unreviewed(&replica.history);
         includes.insert(self.truths.len());
-        self.truths.push(Truth { is_urgent, began_cs: job.began_cs, includes });
+        self.truths.push(Truth { is_urgent, began_cs: job.began_cs, version: mark.rank.version, includes });
         replica.history.add(mark, Source::Log);
         if request != Request::Outage {
-            self.bucket = replica.clone();
+            self.bucket.write(&replica, (request == Request::Answered).then_some(self.true_cs));
         }
         if request != Request::ReplyLost {
-            self.floors[machine] = replica;
+            self.floors[machine].write(&replica, Some(self.true_cs));
         }
+    }
+
+    /// Whether, in truth, it has an urgent decision that no logged one includes, or that one of its latest leaves out.
+    fn has_unreviewed(&self, history: &History) -> bool {
+        let includes = |mark: &Mark, place| self.truths[bundle_of(mark)].includes.contains(&place);
+        let is_latest =
+            |mark: &&Mark| history.marks.keys().all(|it| it.id() == mark.id() || !includes(it, bundle_of(mark)));
+        history.marks.keys().filter(|mark| mark.is_urgent()).map(bundle_of).any(|urgent| {
+            !history.marks.iter().any(|(mark, source)| *source == Source::Log && includes(mark, urgent))
+                || history.marks.keys().filter(is_latest).any(|latest| !includes(latest, urgent))
+        })
     }
 
     fn sync(&mut self, machine: usize) {
-        self.floors[machine].merge(&self.bucket);
+        let mut merged = self.floors[machine].clone();
+        merged.merge(&self.bucket);
+        self.floors[machine].write(&merged, Some(self.true_cs));
         self.renew(machine);
-        self.bucket = self.floors[machine].clone();
+        self.bucket.write(&self.floors[machine], Some(self.true_cs));
     }
 
     fn renew(&mut self, machine: usize) {
-        let Replica { history, epoch } = &mut self.floors[machine];
+        let Replica { history, epoch, .. } = &mut self.floors[machine];
         let outcome = history.outcome(&|_| true);
         let is_lapsed = outcome.winner.is_some_and(|(winner, _)| winner.rank.version.epoch() < *epoch);
         let is_obstructed = !outcome.obstacles.is_empty()
             && !matches!(self.old_rule, Some(OldRule::HighestVersionWins | OldRule::LeapsACentury));
-        if let Some(renewal) =
-            history.renewal(&|_| true, Version::new(*epoch, 0)).filter(|_| is_lapsed || is_obstructed)
+        if let Some(renewal) = history.renewal(&|_| true, Version::new(*epoch, 0))
+            && (is_lapsed || is_obstructed)
         {
             history.add(renewal.mark, Source::Log);
         }
     }
 
     fn hear(&mut self, machine: usize, device: usize) {
-        let (floor, device) = (&mut self.floors[machine], &self.devices[device]);
+        let (mut floor, device) = (self.floors[machine].clone(), &self.devices[device]);
         floor.epoch = floor.epoch.max(device.epoch);
-        for mark in [&device.active, &device.newest] {
+        for mark in [&device.active, &device.newest].into_iter().chain(&device.displaced) {
             if !floor.history.knows(mark) {
                 floor.history.add(mark.clone(), Source::Stranger);
             }
         }
+        self.floors[machine].write(&floor, Some(self.true_cs));
     }
 
     fn send(&mut self, machine: usize, device: usize) {
@@ -308,7 +357,7 @@ impl World {
 
     fn meet(&mut self, truck: usize) {
         for (from, to) in [(truck, GATEWAY), (GATEWAY, truck)] {
-            let Device { active, newest, epoch } = self.devices[from].clone();
+            let Device { active, newest, epoch, .. } = self.devices[from].clone();
             self.receive(to, epoch, [&active, &newest]);
         }
     }
@@ -320,15 +369,27 @@ impl World {
             if mark.rank.version > device.newest.rank.version {
                 device.newest = mark.clone();
             }
-            let mut floor = device.active.rank;
+            let (mut held, floor) = (device.active.clone(), device.active.rank);
             if self.old_rule == Some(OldRule::HighestVersionWins) {
-                floor.urgent = Version::NONE;
+                held.rank.urgent = Version::NONE;
             }
-            if mark.rank.version > floor.version && mark.rank.may_follow(&floor) {
+            if mark.rank.version > floor.version && mark.may_follow(&held) {
                 let overrules = mark.rank.decision.epoch() > floor.version.epoch();
                 self.has_undone_urgent |= !overrules && !answers(&self.truths, mark, bundle_of(&device.active));
                 let [had, has] = [&device.active, mark].map(|mark| &self.truths[bundle_of(mark)]);
                 self.has_gone_back |= had.is_urgent && has.began_cs < had.began_cs;
+                self.has_returned |= had != has && had.includes.contains(&bundle_of(mark));
+                let earlier = || has.includes.iter().filter(|it| **it != bundle_of(mark)).map(|it| &self.truths[*it]);
+                if had.is_urgent
+                    && had.version != has.version
+                    && !overrules
+                    && mark.lineage.restates.is_none()
+                    && earlier().all(|it| it.version < had.version)
+                {
+                    self.given_up.insert((bundle_of(&held), bundle_of(mark)));
+                }
+                let displaced = [held].into_iter().chain(device.displaced.take());
+                device.displaced = displaced.filter(|it| mark.place().overlooks(it.rank.urgent)).max();
                 device.active = mark.clone();
             }
         }
@@ -345,8 +406,8 @@ pub fn answers(truths: &[Truth], mark: &Mark, earlier: usize) -> bool {
         .all(|lacked| has.difference(&truths[*lacked].includes).any(|it| is_urgent(&it)))
 }
 
-fn next_mark(Replica { history, epoch }: &Replica, bundle: usize, is_urgent: bool, now: Timestamp) -> Mark {
+fn next_mark(Replica { history, epoch, .. }: &Replica, bundle: usize, is_urgent: bool, now: Timestamp) -> Mark {
     let (version, (lineage, included)) = (history.next_version(*epoch, now).unwrap(), history.succession());
-    let (urgent, content) = (if is_urgent { version } else { included }, ([bundle as u8; 8], false));
+    let (urgent, content) = (if is_urgent { version } else { included }, ([bundle as u8, 1, 1, 1, 1, 1, 1, 1], false));
     Mark { rank: Rank { version, decision: version, urgent, content }, issued: now, position: 0, lineage }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use driftcast_core::{Bytes, Timestamp};
+use driftcast_core::Bytes;
 use driftcast_store::locked;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::aws::AmazonS3Builder;
@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use self::client::Client;
 use self::clock::Clock;
 use self::requests::{ANSWER_LIMIT, NO_ANSWER};
-use super::{Head, Store};
+use super::{ClockReading, Head, Store};
 use crate::{IssuerError, Result};
 
 const HEAD: &str = "catalog";
@@ -260,8 +260,8 @@ impl Store for Bucket {
         self.address.clone()
     }
 
-    fn clock(&self) -> Option<Timestamp> {
-        self.clock.latest()
+    fn clock(&self) -> Option<ClockReading> {
+        self.clock.reading()
     }
 
     fn check(&self) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Single HTTP requests: where they may go, and how long their answers may take to begin.
 
 use std::io;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::select_ok;
@@ -13,6 +13,7 @@ use reqwest::{Certificate, NoProxy, Proxy, redirect};
 use tokio::time::{sleep, timeout};
 
 use super::clock::Clock;
+use crate::Moment;
 
 /// How long an answer may take to begin. An operator with a revocation must soon learn that the store is out.
 pub const ANSWER_LIMIT: Duration = Duration::from_secs(10);
@@ -50,11 +51,11 @@ impl Requests {
     }
 
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let asked = Instant::now();
+        let asked = Moment::now();
         let answer = self.client.call(request).await?;
         let text_of = |name| answer.headers().get(name).and_then(|value| value.to_str().ok());
         if let Some(date) = text_of(header::DATE).and_then(|date| httpdate::parse_http_date(date).ok()) {
-            self.clock.hear(date, asked, Instant::now());
+            self.clock.hear(date, asked, Moment::now());
         }
         match text_of(header::LOCATION).filter(|_| answer.status().is_redirection()) {
             // The query of a signed request has the session's token.

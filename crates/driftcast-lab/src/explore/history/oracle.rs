@@ -82,8 +82,7 @@ impl Oracle {
         known.iter().any(|later| self.publications[*later].outranks.contains(&place))
     }
 
-    /// Checks a release that an issuer sends while it has these publications in its records. A device cannot tell a
-    /// winner that was signed again from a later decision, so only the issuer can keep that from undoing one.
+    /// Checks a release that an issuer sends while it has these publications in its records.
     pub fn check_sent(&self, release: &Release, known: &Known) -> Result<()> {
         let place = self.identify(release).filter(|_| release.lineage.restates.is_some());
         require(!place.is_some_and(|place| self.is_superseded(place, known)), "undone", || {
@@ -133,10 +132,15 @@ impl Oracle {
             |place: &usize| self.publications[*place].release.urgent == self.publications[*place].release.version;
         // Only a decision under a later root overrules an urgent one without being or including another.
         let is_rivalled = |lacked: &usize| has.difference(&includes(*lacked)).any(is_urgent);
-        let is_answered =
-            had.difference(&has).filter(|it| is_urgent(it)).all(is_rivalled) || to.0.epoch() > from.0.epoch();
-        // A machine may sign a winner again above a rival, not knowing that another has replaced the winner meanwhile.
-        let is_earlier = to.1 != from.1 && had.contains(&to.1) && release.lineage.restates.is_none();
+        let is_answered = had.difference(&has).filter(|it| is_urgent(it)).all(is_rivalled)
+            || release.decision().epoch() > from.0.epoch();
+        // A device knows its release's parents. It tells a more distant forebear that was signed again only by dates.
+        let is_parent =
+            self.publications[from.1].release.lineage.replaces.iter().flatten().any(|id| *id == release.place().id());
+        let is_misdated = |it: &Publication| (it.release.issued.unix_ms() - it.at_ms).abs() > SLACK_MS;
+        let may_be_misled =
+            release.lineage.restates.is_some() && !is_parent && self.publications.iter().any(is_misdated);
+        let is_earlier = to.1 != from.1 && had.contains(&to.1) && !may_be_misled;
         require(is_answered && !is_earlier, "undone", || format!("{name} went back from {from:?} to {to:?}"))
     }
 

@@ -46,9 +46,15 @@ fn new_machine() -> Machine<Records> {
 pub(super) fn unless_refused<T>(outcome: Result<T, IssuerError>) -> Result<Option<T>> {
     use IssuerError::*;
     match outcome {
-        Err(NoClass(_) | Unheard(_) | EpochTaken { .. } | NoKey { .. } | Superseded { .. } | Unavailable { .. }) => {
-            Ok(None)
-        }
+        Err(
+            NoClass(_)
+            | Unheard(_)
+            | EpochTaken { .. }
+            | NoKey { .. }
+            | Superseded { .. }
+            | Unreviewed { .. }
+            | Unavailable { .. },
+        ) => Ok(None),
         outcome => Ok(Some(outcome?)),
     }
 }

@@ -1,0 +1,168 @@
+//! Dating each decision's commit, so that a publication can tell what was there when its command began.
+//!
+//! A shared store's [`Arrivals`] are in its head, by its own clock. That clock is known only roughly, so a writer waits
+//! until its commit is surely in the past. The machine's own are in a file beside the floor, by the time since boot.
+//! That file is never synced, since all that outlives a boot was there before any command of the next.
+
+use std::collections::BTreeMap;
+use std::thread::sleep;
+use std::time::Duration;
+
+use driftcast_core::ClassName;
+use driftcast_store::Access;
+use driftcast_store::disk::temp_path;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{ClockReading, Moment};
+use crate::files::{self, Found};
+use crate::history::{Arrivals, History};
+use crate::machine::Machine;
+use crate::state::State;
+use crate::{IssuerError, Result};
+
+/// How closely a reader can find the tick of a store's clock. A writer waits this much longer.
+const MARGIN_US: u64 = 100_000;
+const TICK_POLL: Duration = Duration::from_millis(20);
+/// A reader sees three ticks in this time. A writer would need longer only after answers that took seconds.
+const LONGEST_WAIT: Duration = Duration::from_secs(3);
+
+pub(crate) type ByClass = BTreeMap<ClassName, Arrivals>;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+struct File {
+    boot: String,
+    classes: ByClass,
+    /// The shared store's address and clock. Readings add up over commands, which shortens their waits.
+    store: Option<(String, ClockReading)>,
+}
+
+/// `None` on a simulated disk, where no time passes within a step.
+fn read(machine: &Machine) -> Option<File> {
+    let (boot, path) = (hex::encode(machine.disk.boot_id()?), machine.paths.arrivals());
+    let found = files::decode::<File, File>(machine.disk.read(&path).ok().as_ref(), &path);
+    Some(
+        found.ok().and_then(Found::intact).filter(|file| file.boot == boot).unwrap_or(File { boot, ..File::default() }),
+    )
+}
+
+/// The caller holds the directory's lock. Where this fails, so does the floor, which is reported.
+fn update(machine: &Machine, change: impl FnOnce(&mut File)) {
+    let Some(old) = read(machine) else { return };
+    let (mut new, path) = (old.clone(), machine.paths.arrivals());
+    change(&mut new);
+    if new != old {
+        let written = machine.disk.write(&temp_path(&path), files::encode(&new), Access::Public);
+        let _ = written.and_then(|()| machine.disk.rename(&temp_path(&path), &path));
+    }
+}
+
+fn announce(arrivals: &mut ByClass, held: &State, next: &State) {
+    for (name, class) in next.classes.iter().filter(|(name, class)| class.history != *held.history(name)) {
+        arrivals.entry(name.clone()).or_default().announce(held.history(name), &class.history);
+    }
+}
+
+fn date(arrivals: &mut ByClass, held: &State, now_us: u64) {
+    arrivals.iter_mut().for_each(|(class, arrivals)| arrivals.date(held.history(class), now_us));
+}
+
+/// Comes before `next` replaces `held` in the directory or the floor. The caller holds the directory's lock.
+pub(crate) fn announce_here(machine: &Machine, held: &State, next: &State) {
+    update(machine, |file| announce(&mut file.classes, held, next));
+}
+
+/// Comes once `held` is committed. The caller holds the directory's lock.
+pub(crate) fn date_here(machine: &Machine, held: &State) {
+    update(machine, |file| date(&mut file.classes, held, Moment::now().us));
+}
+
+/// Prepares `next` to replace `stored` in the shared store.
+pub(crate) fn announce_in_store(machine: &Machine, stored: &State, next: &mut State) {
+    if let Some(clock) = store_clock(machine) {
+        let mut arrivals = std::mem::take(&mut next.arrivals);
+        date(&mut arrivals, stored, clock.at(Moment::now()).latest_us);
+        announce(&mut arrivals, stored, next);
+        next.arrivals = arrivals;
+    }
+}
+
+fn store_clock(machine: &Machine) -> Option<ClockReading> {
+    let store = machine.stores.shared()?;
+    let saved = || read(machine)?.store.filter(|(address, _)| *address == store.address());
+    Some(store.clock()?.within(saved().map(|(_, clock)| clock)))
+}
+
+fn all_by_us(state: &State, class: &ClassName) -> Option<u64> {
+    state.arrivals.get(class).map_or(Some(0), |arrivals| arrivals.all_by_us(state.history(class)))
+}
+
+/// The classes of which the shared store has a decision that is not dated yet.
+pub(crate) fn undated(state: &State) -> Vec<ClassName> {
+    state.arrivals.keys().filter(|class| all_by_us(state, class).is_none()).cloned().collect()
+}
+
+/// Dates what the shared store holds, does `meanwhile`, and returns once any command that begins, on any machine, can
+/// tell that the decisions of `classes` came before it.
+pub(crate) fn conclude(machine: &Machine, classes: &[ClassName], meanwhile: impl FnOnce() -> Result<()>) -> Result<()> {
+    if classes.is_empty() || store_clock(machine).is_none() {
+        return meanwhile();
+    }
+    let dated = machine.transact(|state| {
+        let now_us = store_clock(machine).map_or(u64::MAX, |clock| clock.at(Moment::now()).latest_us);
+        let mut arrivals = std::mem::take(&mut state.arrivals);
+        date(&mut arrivals, state, now_us);
+        state.arrivals = arrivals;
+        Ok(classes.iter().filter_map(|class| all_by_us(state, class)).fold(0, u64::max))
+    });
+    let (by_us, outcome) = (dated.map_err(IssuerError::into_cause)?, meanwhile());
+    if let Some((address, clock)) = machine.shared_address().zip(store_clock(machine)) {
+        let _ = machine.lock().map(|_lock| update(machine, |file| file.store = Some((address, clock))));
+        let left_us = (by_us + MARGIN_US).saturating_sub(clock.at(Moment::now()).earliest_us);
+        sleep(Duration::from_micros(left_us).min(LONGEST_WAIT));
+    }
+    outcome
+}
+
+/// The evidence of what one class held when a command began.
+#[derive(Debug)]
+pub(crate) struct Evidence {
+    began: Moment,
+    /// What this machine surely had by then.
+    here: History,
+    /// The shared store's first answer.
+    stored: (History, Arrivals),
+}
+
+impl Evidence {
+    /// `cached` is this machine's replica, as it was read after the command `began`.
+    pub fn new(machine: &Machine, class: &ClassName, began: Moment, cached: &State, stored: Option<&State>) -> Self {
+        let of_class = |arrivals: &ByClass| arrivals.get(class).cloned().unwrap_or_default();
+        let here = of_class(&read(machine).unwrap_or_default().classes).held_at(cached.history(class), began.us);
+        let stored = stored.map(|stored| (stored.history(class).clone(), of_class(&stored.arrivals)));
+        Self { began, here, stored: stored.unwrap_or_default() }
+    }
+
+    /// What the operator could surely have seen. If the publication would fail for a decision that is dated too near
+    /// its start, this first watches the store's clock tick, which shows more closely when that start was.
+    pub fn seen(&self, machine: &Machine, is_urgent: bool) -> Result<History> {
+        let ((stored, arrivals), asked) = (&self.stored, Moment::now());
+        let seen_at = |store_us| {
+            let mut seen = arrivals.held_at(stored, store_us);
+            seen.merge(&self.here);
+            seen
+        };
+        loop {
+            let Some((store, clock)) = machine.stores.shared().zip(store_clock(machine)) else {
+                return Ok(seen_at(0));
+            };
+            let began = clock.at(self.began);
+            let [surely, perhaps] = [began.earliest_us, began.latest_us].map(seen_at);
+            let passes = |seen| stored.unseen(seen, is_urgent).is_none();
+            if passes(&surely) || !passes(&perhaps) || asked.elapsed() > LONGEST_WAIT {
+                return Ok(surely);
+            }
+            sleep(TICK_POLL);
+            store.head()?;
+        }
+    }
+}
