@@ -311,13 +311,15 @@ impl Peer {
                 self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
             }
         }
+        let had_need = self.need.is_some();
         self.need = needy(cx.view).next().map(|(wanted, _)| priority(wanted));
         let urgent = Some(Priority::Urgent);
         if (has_urgent_news && is_from_peer) || (self.asked_priority == urgent && self.need != urgent) {
             self.thrift.owe_receipt();
         }
         let told = fingerprint(cx.view);
-        if std::mem::replace(&mut self.told, told) != told {
+        // A report that was made during a solve asked for nothing. If that solve fails, nothing else has changed.
+        if std::mem::replace(&mut self.told, told) != told || (!had_need && self.need.is_some()) {
             self.is_consistent &= !news.changes_inventory();
             (self.changed_at, self.fruitless) = (now, 0);
             self.report.reset(now);

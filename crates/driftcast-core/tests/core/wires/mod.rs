@@ -2,6 +2,7 @@
 
 mod budgets;
 mod line;
+mod slow_solves;
 
 use driftcast_core::node::LinkConfig;
 use driftcast_core::wire::{Advert, Part, PeerState, parts};
