@@ -7,6 +7,8 @@ use driftcast_core::statement::StatementError;
 use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
+use crate::naming::DecisionName;
+
 /// Why the issuer refused or failed. Each message names the cause, and the remedy if there is one.
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
@@ -63,8 +65,13 @@ pub enum IssuerError {
          publish the class again"
     )]
     NotInForce(ClassName, Version),
-    #[error("version {0} is not the last that the log has of any class, so it would not be signed again")]
-    NoCandidate(Version),
+    #[error(
+        "{name} fits more than one decision, and one of them may be a thief's. Name one exactly, with the hash from your \
+         own records: {}", meanings.iter().map(DecisionName::to_string).collect::<Vec<_>>().join(", ")
+    )]
+    Ambiguous { name: DecisionName, meanings: Vec<DecisionName> },
+    #[error("for the devices that hold a twin root, {0}. To give those devices up, start again with --abandon-twin")]
+    TwinUnsigned(StatementError),
     #[error("no heartbeat is signed, since this issuer cannot know that any release is the newest")]
     NothingToConfirm,
     #[error(
@@ -143,6 +150,12 @@ pub enum KeyError {
     SecretFile { path: PathBuf, cause: std::io::Error },
     #[error("the passphrase is wrong, or the key is not the Ed25519 key that its file names")]
     WrongPassphrase,
+    #[error(
+        "the passphrase is wrong for the online keys, and the new ones keep theirs; nothing has changed. If the root \
+         key has its own, run this without --key, and then `issuer sign` and `issuer accept`. To set a new one, pass \
+         --passphrase"
+    )]
+    OtherPassphrase,
     #[error("the passphrase is empty, or was not typed the same twice")]
     BadNewPassphrase,
     #[error("the PKCS#11 URI is malformed: {0}")]

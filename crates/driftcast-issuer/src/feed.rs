@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
 use driftcast_core::node::{Config, Event, Node};
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Heartbeat, Release, Trust};
+use driftcast_core::statement::{Heartbeat, Release, Statement, Trust};
 use driftcast_core::{ClassName, Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
@@ -37,7 +37,7 @@ pub struct Heard {
     trust: Trust,
     releases: Vec<Release>,
     heartbeat: Option<Heartbeat>,
-    has_twin_root: bool,
+    twin_root: Option<Statement>,
     payload_losses: u64,
 }
 
@@ -46,8 +46,8 @@ impl Heard {
     pub fn of(node: &Node) -> Self {
         let (trust, releases) =
             (node.trust().clone(), node.newest_releases().chain(node.rival_releases()).cloned().collect());
-        let (heartbeat, has_twin_root) = (node.heartbeat().cloned(), node.twin_root().is_some());
-        Self { trust, releases, heartbeat, has_twin_root, payload_losses: node.payload_losses() }
+        let (heartbeat, twin_root) = (node.heartbeat().cloned(), node.twin_root().cloned());
+        Self { trust, releases, heartbeat, twin_root, payload_losses: node.payload_losses() }
     }
 
     /// Whether the issuer should hear of the node again after `event`.
@@ -204,7 +204,7 @@ impl Feed {
         }
         let adopt = |issuer: &Issuer| {
             issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())?;
-            if heard.has_twin_root { issuer.report_twin_root(heard.trust.epoch()) } else { Ok(()) }
+            heard.twin_root.iter().try_for_each(|root| issuer.report_twin_root(root))
         };
         if self.issuer.shared_address().is_none() {
             return adopt(&self.issuer);

@@ -4,30 +4,67 @@ use driftcast_core::statement::{Release, ReleaseKey, Trust, TrustFile};
 
 use crate::history::{Mark, Source};
 use crate::keys::Keyring;
+use crate::machine::Machine;
 use crate::state::{Entry, Files, State, signed_roots};
-use crate::{IssuerError, Paths, Result};
+use crate::{IssuerError, Paths, Result, suspicion};
 
 /// Loads the machine's keys, which few reads of the state need.
 type Keys<'a> = &'a dyn Fn() -> Result<Keyring>;
 
 /// Takes in what a node of this fleet has verified.
 pub(crate) fn learn_from_fleet(
+    machine: &Machine,
     state: &mut State,
-    (trust, releases): (&Trust, &[Release]),
-    keys: Keys<'_>,
-    paths: &Paths,
+    trust: &Trust,
+    releases: &[Release],
 ) -> Result<()> {
-    state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(paths.relay().data))?;
+    state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(machine.paths.relay().data))?;
+    let mut has_raised = false;
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
-        let (class, mark) = (&release.class, Mark::from(&**release));
-        if !state.history(class).knows(&mark) {
-            // What a restore made the issuer forget cannot know of anything that it has signed since.
-            let may_be_forgotten = state.restores.may_lack_release(class)
-                || (state.restores.may_lack_anything() && !state.history(class).is_replaced_by(&mark));
-            add(state, trust, release, keys, if may_be_forgotten { Source::Forgotten } else { Source::Stranger })?;
+        let (history, mark) = (state.history(&release.class), Mark::from(&**release));
+        // Only a restore explains a class that the issuer never knew, and a revoked key must not make up new ones.
+        if history.marks.is_empty() && !trust.upholds(release) && !state.restores.may_lack_anything() {
+            continue;
+        }
+        let known = history.marks.get(&mark).copied();
+        if matches!(known, Some(Source::Log | Source::Forgotten)) {
+            continue;
+        }
+        let is_news = !history.knows(&mark);
+        let source = match own_key(state, trust, release, &machine.keyring()?) {
+            None => Source::Colleague,
+            Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
+            Some(key) => {
+                // Also if later decisions hide it, since the key is stolen all the same.
+                has_raised |= trust.upholds(release) && state.suspicions.raise(release, key.key);
+                Source::Stranger
+            }
+        };
+        if is_news {
+            add(state, release, source);
         }
     }
+    if has_raised {
+        suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
+    }
     Ok(())
+}
+
+/// Whether this issuer may have signed a release that its log lacks.
+fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool {
+    let (restores, history, epoch) = (&state.restores, state.history(&release.class), release.version.epoch());
+    let is_delegated = !key.classes.is_empty();
+    // Each rotation makes the issuer a new key.
+    let is_key_from_after_restores = !is_delegated
+        && epoch as usize == state.roots.len()
+        && state.rotations.contains(&epoch)
+        && !restores.may_lack_root();
+    let is_from_before_joining = is_delegated && state.suspicions.joined.is_some_and(|at| release.issued <= at);
+    // What the issuer has forgotten cannot know of anything that it has signed since.
+    let knows_own = history.last_logged().is_some() && history.is_replaced_by(&Mark::from(&**release));
+    !is_key_from_after_restores
+        && (restores.may_lack_release(&release.class)
+            || ((restores.may_lack_anything() || is_from_before_joining) && !knows_own))
 }
 
 /// An issuer wrote the file, so no thief is suspected of what it lists.
@@ -35,19 +72,30 @@ pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_
     state.extend_roots(&signed_roots(&file.trust)).ok_or(IssuerError::OtherFleet(paths.trust()))?;
     for release in &file.newest {
         if !state.history(&release.class).knows(&Mark::from(&**release)) {
-            add(state, &file.trust, release, keys, Source::Forgotten)?;
+            let is_own = own_key(state, &file.trust, release, &keys()?).is_some();
+            add(state, release, if is_own { Source::Forgotten } else { Source::Colleague });
         }
     }
     Ok(())
 }
 
-/// `source` applies if the key that signed the release is one that only this issuer should use.
-fn add(state: &mut State, trust: &Trust, release: &Release, keys: Keys<'_>, source: Source) -> Result<()> {
-    let keyring = keys()?;
+fn add(state: &mut State, release: &Release, source: Source) {
+    state.classes.entry(release.class.clone()).or_default().add(Entry::new(release, Files::new()), source);
+}
+
+/// The key that signed a release, if all that it signs belongs in this state's log.
+fn own_key<'a>(state: &State, trust: &'a Trust, release: &Release, keyring: &Keyring) -> Option<&'a ReleaseKey> {
+    let listed = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
     let is_held = |listed: &ReleaseKey| keyring.get(listed.key).is_some();
-    let is_delegate = trust.root().release_keys.iter().any(|listed| !listed.classes.is_empty() && is_held(listed));
-    let is_ours = trust.signer_of(release).is_some_and(|key| is_held(key) || (key.classes.is_empty() && !is_delegate));
-    let class = state.classes.entry(release.class.clone()).or_default();
-    class.add(Entry::new(release, Files::new()), if is_ours { source } else { Source::Colleague });
-    Ok(())
+    let is_logged = |listed: &ReleaseKey| {
+        let key = Some(hex::encode(listed.key.0));
+        state.log.recent().iter().any(|record| record.key == key)
+    };
+    // A delegate that has joined the issuer's store keeps the issuer's log.
+    let is_delegates_log = || {
+        listed().any(is_held)
+            && state.rotations.is_empty()
+            && !listed().any(|listed| listed.classes.is_empty() && (is_held(listed) || is_logged(listed)))
+    };
+    trust.signer_of(release).filter(|key| is_held(key) || (key.classes.is_empty() && !is_delegates_log()))
 }

@@ -11,13 +11,15 @@ use driftcast_store::Disk;
 use crate::keys::Key;
 use crate::log::Record;
 use crate::machine::Machine;
+use crate::naming::DecisionName;
 use crate::outbox::{self, Cursor, Export};
 use crate::proposal::Proposal;
 use crate::publish::{self, Content, Decision, Publication, Start};
-use crate::rotate::{self, Candidate, Change, Rotation};
+use crate::revocation::{self, Candidate, Revocation};
+use crate::rotate::{self, Change, Rotation};
 use crate::setup::{self, Joining, Setup};
 use crate::stage::Stage;
-use crate::state::State;
+use crate::state::{Signed, State};
 use crate::status::{self, ClassReport, Status};
 use crate::store::{self, Store};
 use crate::upkeep::Losses;
@@ -211,9 +213,23 @@ impl Issuer {
         self.change(|state| state.restores.note_neighbour())
     }
 
-    /// Takes note that `epoch` has a second root, which a node of this fleet has verified.
-    pub fn report_twin_root(&self, epoch: u32) -> Result<()> {
-        self.change(|state| state.twins.extend([epoch]))
+    /// Takes note of when [`Self::join`] made the directory. What a delegate's key signed before is no sign of theft.
+    pub fn report_joined(&self, now: Timestamp) -> Result<()> {
+        self.change(|state| state.suspicions.joined = Some(now))
+    }
+
+    /// Takes note of a root that some devices hold in place of one of this issuer's.
+    pub fn report_twin_root(&self, root: &Statement) -> Result<()> {
+        self.change(|state| {
+            state.twins.insert(root.head().version.epoch());
+            state.twin_roots.note(Signed(root.clone()));
+        })
+    }
+
+    /// The chains of the devices that hold a twin root, and cannot follow this issuer's.
+    pub fn stranded(&self) -> Result<Vec<Trust>> {
+        let ledger = self.0.read()?;
+        Ok(ledger.state.twin_roots.stranded(&ledger.trust))
     }
 
     /// Adds to the history the statements that a node of this fleet has verified, so that later versions outrank them.
@@ -221,7 +237,7 @@ impl Issuer {
     pub fn adopt(&self, trust: &Trust, releases: &[Release], heartbeat: Option<&HeartbeatBody>) -> Result<()> {
         let adopt = |state: &mut State| {
             state.heartbeat = state.heartbeat.max(heartbeat.map_or(Version::NONE, |heartbeat| heartbeat.counter));
-            hearing::learn_from_fleet(state, (trust, releases), &|| self.0.keyring(), self.paths())
+            hearing::learn_from_fleet(&self.0, state, trust, releases)
         };
         self.0.transact(adopt).map_err(IssuerError::into_cause)
     }
@@ -252,9 +268,26 @@ impl Issuer {
         outbox::news(&self.0, cursor, None)
     }
 
-    /// The decisions that a revocation could sign again: the last that the log has of each class.
-    pub fn candidates(&self) -> Result<Vec<Candidate>> {
-        rotate::candidates(&self.only_looking().0)
+    /// The same issuer, or [`Self::without_store`] and the reason if the state in its shared store makes no sense. A
+    /// revocation goes by this, so that nothing which a thief writes there can stop it.
+    pub fn despite_store(&self) -> (Self, Option<IssuerError>) {
+        let (machine, trouble) = revocation::despite_store(&self.0);
+        (Self(machine), trouble)
+    }
+
+    /// What `revocation` would do with the last decision that the log has of each class. Nothing changes.
+    pub fn candidates(&self, revocation: &Revocation) -> Result<Vec<Candidate>> {
+        Ok(revocation::judge(&self.0, &revocation::look(&self.0)?, revocation))
+    }
+
+    /// The names that `revocation` trusts and that fit no candidate.
+    pub fn stale_names(&self, revocation: &Revocation) -> Result<Vec<DecisionName>> {
+        Ok(revocation::stale_names(&revocation::look(&self.0)?, revocation))
+    }
+
+    /// Whether this machine has an online key whose protection the new keys of `change` can inherit.
+    pub fn has_online_key(&self, change: &Change) -> Result<bool> {
+        rotate::has_online_key(&self.0, change)
     }
 
     /// Makes new online keys and the root that lists them, and saves it in [`crate::Paths::proposal`]. It is signed
@@ -271,7 +304,16 @@ impl Issuer {
 
     /// Moves to a sealed root. The root and the releases signed under it are committed together.
     pub fn accept(&self, proposal: &Proposal) -> Result<Rotation> {
-        let rotation = rotate::accept(&self.0, proposal)?;
+        self.put_in_force(proposal, false)
+    }
+
+    /// [`Self::accept`], on the operator's word that the fleet has no later root, although the issuer was restored.
+    pub fn accept_unheard(&self, proposal: &Proposal) -> Result<Rotation> {
+        self.put_in_force(proposal, true)
+    }
+
+    fn put_in_force(&self, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
+        let rotation = rotate::accept(&self.0, proposal, unheard)?;
         // Whoever next writes to the store dates what this leaves undated.
         let _ = self.0.cached().and_then(|state| arrivals::conclude(&self.0, &arrivals::undated(&state), || Ok(())));
         Ok(rotation)

@@ -151,12 +151,6 @@ impl Ledger {
             && self.classes[class].outcome.obstacles.is_empty();
         self.offered(class).map(|(_, release)| release).filter(|_| is_sure)
     }
-
-    /// A release that this issuer's key signed elsewhere, while that key is still in force.
-    pub fn suspected_theft(&self, class: &ClassName) -> Option<Version> {
-        let mut strangers = self.state.history(class).marks.iter().filter(|(_, source)| **source == Source::Stranger);
-        strangers.next_back().map(|(mark, _)| mark.rank.version).filter(|version| version.epoch() == self.trust.epoch())
-    }
 }
 
 fn is_trusted(state: &State, trust: &Trust, verified: &BTreeMap<Mark, Release>, mark: &Mark) -> bool {

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::build::Memory;
+use crate::history::Digest;
 use crate::store::Store;
 use crate::stores::Stores;
 use crate::{Result, files};
@@ -56,6 +57,10 @@ pub struct Record {
 }
 
 impl Record {
+    pub(crate) fn digest(&self) -> Digest {
+        (std::array::from_fn(|place| self.sha256[place]), self.retires)
+    }
+
     pub(crate) fn new(body: &ReleaseBody, patch_bytes: Option<u64>, key: PublicKey, machine: Option<&str>) -> Self {
         Self {
             class: body.class.clone(),

@@ -243,7 +243,7 @@ impl Machine {
             let _lock = self.stores.shared().is_none().then(|| self.lock()).transpose()?;
             self.stores.save_page(page)?;
         }
-        next.generation += 1;
+        next.generation = next.generation.saturating_add(1);
         let is_written = self.stores.main().swap(reading.head.as_ref(), files::encode(&next))?;
         *state = next;
         Ok(is_written)

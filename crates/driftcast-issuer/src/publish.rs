@@ -11,6 +11,7 @@ use crate::keys::Key;
 use crate::ledger::{self, Ledger};
 use crate::log::Record;
 use crate::machine::Machine;
+use crate::naming::DecisionName;
 use crate::shelf::Shelf;
 use crate::stage::Stage;
 use crate::state::{Entry, Files};
@@ -52,6 +53,8 @@ pub enum Content {
     Bundle(Bytes),
     /// The bundle of one of the class's last [`crate::KEPT_VERSIONS`] versions.
     Earlier(Version),
+    /// The same, for a version that a thief may have used too.
+    Named(DecisionName),
     /// Nothing: the class ends, and devices free its storage.
     Nothing,
 }
@@ -203,11 +206,15 @@ pub(crate) fn bundle(machine: &Machine, class: &ClassName, version: Option<Versi
     let ledger = machine.read()?;
     let (entry, own) = ledger.own(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
     let shelf = Shelf::open(&machine.stores, &ledger.trust, class, Some(entry))?;
-    earlier_bundle(machine, &shelf, version.unwrap_or(own.version))
+    earlier_bundle(
+        machine,
+        &shelf,
+        &version.map_or_else(|| DecisionName::new(None, own.version, &own.sha256), Into::into),
+    )
 }
 
 /// A decision that lost a conflict is on a shelf of its own, and the operator may prefer it.
-fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, version: Version) -> Result<Bytes> {
+fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> Result<Bytes> {
     let (class, Ledger { state, trust, .. }) = (shelf.class, machine.read()?);
     let entries = state.classes.get(class).into_iter().flat_map(|class| &class.entries);
     let others = entries.filter(|entry| !entry.files.is_empty());
@@ -217,13 +224,16 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, version: Version) -> Res
         let releases = [shelf].into_iter().chain(&others).flat_map(|it| it.releases.iter().map(move |own| (own, it)));
         releases.filter(|(release, _)| !release.retires)
     };
+    let (version, log) = (name.version(), state.log.clone().read(&machine.stores)?);
+    let name = name.within(class).pinned(&state, &log)?;
+    let named = || kept().filter(|(release, _)| name.allows(class, &release.sha256));
     let first_version = |release: &Release| Mark::from(&**release).id().version;
     // Only the last repeat of a decision is kept, and the log has the others.
     let is_repeat = |record: &&Record| record.class == *class && record.version == version && record.resigned;
-    let found = match kept().find(|(release, _)| [release.version, first_version(release)].contains(&version)) {
+    let found = match named().find(|(release, _)| [release.version, first_version(release)].contains(&version)) {
         Some(found) => Some(found),
-        None => state.log.read(&machine.stores)?.iter().find(is_repeat).and_then(|record| {
-            kept().find(|(kept, _)| {
+        None => log.iter().filter(is_repeat).find_map(|record| {
+            named().find(|(kept, _)| {
                 kept.sha256 == record.sha256 && (first_version(kept)..kept.version).contains(&version)
             })
         }),
@@ -333,9 +343,12 @@ fn build(
     let class = shelf.class;
     let (bundle, retires) = match content {
         Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
-        Content::Earlier(version) if plan.entry.is_some() => (earlier_bundle(machine, shelf, *version)?, false),
+        Content::Earlier(version) if plan.entry.is_some() => {
+            (earlier_bundle(machine, shelf, &(*version).into())?, false)
+        }
+        Content::Named(name) if plan.entry.is_some() => (earlier_bundle(machine, shelf, name)?, false),
         Content::Nothing if plan.may_exist => (Bytes::new(), true),
-        Content::Earlier(_) | Content::Nothing => return Err(IssuerError::NoClass(class.clone())),
+        Content::Earlier(_) | Content::Named(_) | Content::Nothing => return Err(IssuerError::NoClass(class.clone())),
     };
     let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
     let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };

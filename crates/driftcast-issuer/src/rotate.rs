@@ -1,20 +1,22 @@
 //! Moving to a new root: new online keys, and each class's newest release signed again with them.
 
-use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, RootBody, Trust};
-use driftcast_core::{ClassName, Timestamp, Version};
+use driftcast_core::statement::{PublicKey, Release, ReleaseKey, RootBody, Trust};
+use driftcast_core::{ClassName, Timestamp};
 
 use crate::epoch_note::EpochNote;
 use crate::error::At;
-use crate::history::Source;
-use crate::keys::{Custody, Key, NewKeys};
+use crate::keys::{Custody, Key, NewKeys, Role};
 use crate::ledger::{Ledger, Standing};
 use crate::log::Record;
 use crate::machine::Machine;
 use crate::proposal::Proposal;
+use crate::revocation::{self, Candidate, Fate, Revocation};
 use crate::signing::Repeater;
-use crate::state::{State, signed_roots};
-use crate::status::Contender;
-use crate::{Entropy, IssuerError, Result, authorship};
+use crate::state::signed_roots;
+use crate::{Entropy, IssuerError, Result, authorship, suspicion};
+
+const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.classes.is_empty())?.key);
+const HEARTBEAT: Role = |root| Some(root.heartbeat_key);
 
 /// What a new root changes, besides replacing the issuer's own release and heartbeat keys.
 #[derive(Clone, Debug, Default)]
@@ -23,6 +25,8 @@ pub struct Change {
     pub revocation: Option<Revocation>,
     /// The operator knows that the fleet has no later root, although the issuer was restored.
     pub unheard: bool,
+    /// The operator gives up the devices that hold a twin root, so the new root need not satisfy theirs.
+    pub abandon_twins: bool,
     /// The notes of those root keys that are kept outside the issuer's directory.
     pub notes: Vec<EpochNote>,
     /// Root keys and delegated keys to drop.
@@ -39,49 +43,24 @@ pub struct Change {
     pub custody: Option<Custody>,
 }
 
-/// After a theft, a decision of the old keys counts only if the revocation signs it again. It does so for those that
-/// were made on this machine, since a thief may have written the others to a shared store.
-#[derive(Clone, Debug, Default)]
-pub struct Revocation {
-    /// The operator decides that each class is to hold its [`Candidate`], urgently, whatever was signed elsewhere.
-    /// Without this, candidates are only repeated, and a device that has a later release keeps it.
-    pub overrule: bool,
-    /// The versions of candidates from other machines that the operator trusts.
-    pub trusted: Vec<Version>,
-}
-
-/// The last decision that the log has of a class.
-#[derive(Clone, Debug)]
-pub struct Candidate {
-    /// Its class.
-    pub class: ClassName,
-    /// The signed facts of it.
-    pub decision: Contender,
-    /// Whether it is known to have been made on this machine.
-    pub is_made_here: bool,
-}
-
 /// What accepting a root did.
 #[derive(Clone, Debug)]
 pub struct Rotation {
     /// The chain with the new root.
     pub trust: Trust,
+    /// For a revocation, what became of each class's last decision.
+    pub candidates: Vec<Candidate>,
     /// The releases that were signed again.
     pub resigned: Vec<Record>,
     /// Classes of which devices may have a thief's release. They keep it until the operator decides.
     pub disputed: Vec<ClassName>,
-    /// The other classes whose newest release may not be the one held here. They must be published anew.
+    /// The other classes whose newest release may not be the one held here, or has lost its files. They must be published anew.
     pub left_behind: Vec<ClassName>,
 }
 
-pub(crate) fn candidates(machine: &Machine) -> Result<Vec<Candidate>> {
-    let ledger = machine.read()?;
-    let candidate = |class: &ClassName| {
-        let mark = &ledger.own(class)?.0.mark;
-        let is_made_here = authorship::is_made_here(machine, class, mark);
-        Some(Candidate { class: class.clone(), decision: mark.into(), is_made_here })
-    };
-    Ok(ledger.classes.keys().filter_map(candidate).collect())
+/// Whether the machine has an online key whose protection new ones can inherit.
+pub(crate) fn has_online_key(machine: &Machine, change: &Change) -> Result<bool> {
+    Ok(machine.keyring()?.predecessor(&machine.read()?.trust, &change.add_root_keys, RELEASE).is_some())
 }
 
 pub(crate) fn propose(
@@ -93,33 +72,37 @@ pub(crate) fn propose(
 ) -> Result<Proposal> {
     let (ledger, keyring, paths) = (machine.ledger()?, machine.keyring()?, &machine.paths);
     refuse_second_root(machine, &ledger, change)?;
-    let own_marks = || ledger.classes.values().filter_map(|verdict| Some(&verdict.own.as_ref()?.0.mark));
-    // A version that is no longer a class's last names nothing, or a thief could hold off the revocation by publishing.
-    let named = change
-        .revocation
-        .iter()
-        .flat_map(|revocation| &revocation.trusted)
-        .flat_map(|version| own_marks().filter(|mark| [mark.rank.version, mark.id().version].contains(version)));
-    let trusted: Vec<_> = named.map(|mark| mark.fingerprint()).collect();
 
     let (old, mut keys) = (ledger.trust.root(), NewKeys::new(&*machine.disk));
-    let mut generate = |role, replaced: Option<PublicKey>| {
-        let inherited = || replaced.and_then(|key| keyring.get(key)).map(Key::custody).unwrap_or_default();
-        keys.generate(&change.custody.clone().unwrap_or_else(inherited), role, entropy)
-    };
-    let own = old.release_keys.iter().find(|listed| listed.classes.is_empty());
-    let release = generate("release", own.map(|listed| listed.key))?;
-    let heartbeat = generate("heartbeat", Some(old.heartbeat_key))?;
+    let mut generate =
+        |name, role| match (&change.custody, keyring.predecessor(&ledger.trust, &change.add_root_keys, role)) {
+            (None, Some(old)) => keys.succeed(old, name, entropy),
+            (custody, _) => keys.generate(&custody.clone().unwrap_or_default(), name, entropy),
+        };
+    let (release, heartbeat) = (generate("release", RELEASE)?, generate("heartbeat", HEARTBEAT)?);
     let now = machine.store_time().map_or(now, |latest| now.min(latest));
     let body = next_root(old, change, release.public(), heartbeat.public(), now)?;
-    let overrule = change.revocation.as_ref().is_some_and(|revocation| revocation.overrule);
-    let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu, overrule)?;
-    proposal.trusted = change.revocation.as_ref().map(|_| trusted);
+    let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu)?;
+    proposal.allow_for(&ledger.state.restores.found);
+    if let Some(revocation) = &change.revocation {
+        // Signatures may take days to collect, and by then a short name could fit something else.
+        let named = revocation::judge(machine, &ledger, revocation).into_iter().filter(|it| it.fate == Fate::Named);
+        let ambiguous = revocation.trusted.iter().filter(|name| name.meanings(&ledger.state, &[]).len() > 1).cloned();
+        proposal.revoke(Revocation { trusted: named.map(|it| it.name()).chain(ambiguous).collect(), ..*revocation });
+    }
+    let stranded = if change.abandon_twins { Vec::new() } else { ledger.state.twin_roots.stranded(&ledger.trust) };
+    stranded.iter().try_for_each(|branch| proposal.heal(branch))?;
     let mut signers = root_keys.to_vec();
     for (_, key) in keyring.0 {
         signers.extend(proposal.wants(&key)?.then_some(key));
     }
     proposal.sign(&signers)?;
+    if change.abandon_twins {
+        machine.transact(|state| {
+            state.twin_roots.abandon(ledger.trust.epoch());
+            Ok(())
+        })?;
+    }
     let _lock = machine.lock()?;
     keys.save(&paths.keys())?;
     keys.keep();
@@ -127,8 +110,8 @@ pub(crate) fn propose(
     Ok(proposal)
 }
 
-/// Hearing a neighbour proves nothing about the rest of the fleet, so it takes a root key's note or the operator's word
-/// to show that a restored issuer has forgotten no root. A key that has never rotated has no note. Since it may also
+/// Hearing a neighbour proves nothing about the rest of the fleet, so it takes the root keys' notes or the operator's
+/// word to show that a restored issuer has forgotten no root. A key that has never rotated has no note. Since it may also
 /// have lost one, that counts only together with a neighbour.
 fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Result<()> {
     let (fleet, epoch) = (ledger.trust.fleet().to_string(), ledger.trust.epoch());
@@ -136,24 +119,33 @@ fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Re
     // A root that still waits in the directory was never put into force, so the operator may start again.
     let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
     let waiting = waiting.filter(|waiting| !may_lack_root && waiting.body().epoch == epoch + 1);
-    let mut is_vouched_for = change.unheard;
+    let mut vouching = std::collections::BTreeSet::new();
     for note in &change.notes {
         match note.last_epoch(&fleet) {
             Some(last) if last > epoch => {
                 let taken = || Err(IssuerError::EpochTaken { note: note.path().into(), epoch: last });
                 waiting.as_ref().map_or_else(taken, |waiting| note.check(waiting))?;
             }
-            Some(last) => is_vouched_for |= last == epoch,
-            None => is_vouched_for |= epoch == 1 && !ledger.state.restores.is_unheard(),
+            Some(last) if last == epoch => drop(vouching.insert(note.path())),
+            None if epoch == 1 && !ledger.state.restores.is_unheard() => drop(vouching.insert(note.path())),
+            _ => {}
         }
     }
-    if may_lack_root && !is_vouched_for { Err(IssuerError::Unheard(epoch)) } else { Ok(()) }
+    // Other holders may have signed a root without these keys. If that took most of them, one will refuse this root.
+    let (holders, threshold) = (ledger.trust.root().root_keys.len(), usize::from(ledger.trust.root().threshold));
+    let needed = if 2 * threshold > holders { 1 } else { holders - threshold + 1 };
+    if may_lack_root && !change.unheard && vouching.len() < needed { Err(IssuerError::Unheard(epoch)) } else { Ok(()) }
 }
 
-pub(crate) fn accept(machine: &Machine, proposal: &Proposal) -> Result<Rotation> {
+/// `unheard` is as in [`Change`].
+pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
     let (trust, mut made) = (proposal.trust()?, None::<Rotation>);
     let (roots, mut repeater) = (signed_roots(&trust), Repeater::new(machine));
-    let rotation = machine.transact(|state| {
+    // The signatures cover only the root, so the copy that never left says best what else was meant.
+    let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
+    let waiting = waiting.filter(|waiting| waiting.body() == proposal.body());
+    let revocation = waiting.iter().chain([proposal]).find_map(Proposal::revocation);
+    let mut rotation = machine.transact(|state| {
         if let Some(made) = made.as_ref().filter(|_| state.roots.starts_with(&roots)) {
             return Ok(made.clone());
         }
@@ -163,66 +155,57 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal) -> Result<Rotation>
         if state.roots != roots[..roots.len() - 1] {
             return Err(IssuerError::StaleProposal { proposed: trust.epoch() - 1, current: state.roots.len() as u32 });
         }
+        // A root from before a restore may have been given up for another, which the issuer has forgotten.
+        let is_allowed_for = waiting.iter().chain([proposal]).any(|it| it.allows_for(&state.restores.found));
+        if trust.epoch() > 1 && state.restores.may_lack_root() && !is_allowed_for && !unheard {
+            return Err(IssuerError::Unheard(trust.epoch() - 1));
+        }
         require_online_keys(machine, trust.root())?;
+        let before = state.clone();
         state.roots.clone_from(&roots);
         state.rotations.insert(trust.epoch());
         state.restores.note_rotation();
-        let resigned = match &proposal.trusted {
-            // An earlier program's proposal may overrule without saying that it revokes.
-            None if !proposal.overrule => repeater.renew(state)?,
-            _ => carry_over_trusted(machine, state, proposal, &mut repeater)?,
+        suspicion::review(state, &trust, &machine.stores);
+        let (candidates, resigned) = match &revocation {
+            None => (Vec::new(), repeater.renew(state)?),
+            Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
-        Ok(made.insert(describe(machine.verify(state.clone())?, resigned)).clone())
+        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned)).clone())
     })?;
-    let finished = machine.ledger().and_then(|ledger| machine.hand_out(&ledger));
+    let finished = machine.ledger().and_then(|ledger| {
+        machine.hand_out(&ledger)?;
+        for record in &rotation.resigned {
+            let is_it = |(_, own): &&(_, Release)| own.version == record.version && own.sha256 == record.sha256;
+            let Some((entry, own)) = ledger.own(&record.class).filter(is_it) else { continue };
+            if revocation.is_none() && !revocation::has_payloads(machine, entry, own) {
+                // The repeat serves the devices that have its bundle, and no other.
+                rotation.left_behind.push(record.class.clone());
+            } else if revocation.is_some() && machine.stores.remote.is_some() {
+                // A later revocation can then vouch for what this one did.
+                authorship::note(machine, &record.class, &entry.mark)?;
+            }
+        }
+        Ok(())
+    });
     finished.map_err(|error| IssuerError::Unfinished(error.into()))?;
     // What is left over can sign nothing that a device with the new root accepts.
     let _ = discard_retired(machine, &trust);
     Ok(rotation)
 }
 
-/// Signs again each candidate that is trusted and known to be the last, and leaves no other of the old keys trusted.
-fn carry_over_trusted(
-    machine: &Machine,
-    state: &mut State,
-    proposal: &Proposal,
-    repeater: &mut Repeater<'_>,
-) -> Result<Vec<Record>> {
-    let (old, mut records) = (machine.verify(state.clone())?, Vec::new());
-    state.revocations.insert(old.trust.epoch());
-    let version = Version::new(old.trust.epoch(), old.trust.root().issued.0);
-    for (class, verdict) in &old.classes {
-        let Some((entry, own)) = &verdict.own else { continue };
-        let is_trusted = old.trusts(class)(&entry.mark)
-            && (authorship::is_made_here(machine, class, &entry.mark)
-                || proposal.trusted.iter().flatten().any(|trusted| *trusted == entry.mark.fingerprint()));
-        let is_last = old.offered(class).is_some() || (proposal.overrule && verdict.newest.1 == Source::Stranger);
-        if !is_trusted || !is_last || old.may_be_superseded(class, own) {
-            continue;
-        }
-        let body = match proposal.overrule {
-            true => {
-                let (lineage, _) = old.state.history(class).succession();
-                ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
-            }
-            false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },
-        };
-        records.push(repeater.repeat(state, &old.trust, &body, &entry.files)?);
-    }
-    Ok(records)
-}
-
-fn describe(ledger: Ledger, resigned: Vec<Record>) -> Rotation {
+fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>) -> Rotation {
     let (mut disputed, mut left_behind) = (Vec::new(), Vec::new());
+    let is_revocation = ledger.state.revocations.contains(&ledger.trust.epoch());
     for (class, verdict) in &ledger.classes {
+        let is_refused = is_revocation && !verdict.outcome.obstacles.is_empty();
         match ledger.standing(class) {
-            _ if verdict.outcome.winner.is_none() => disputed.push(class.clone()),
+            _ if verdict.outcome.winner.is_none() || is_refused => disputed.push(class.clone()),
             Standing::Overtaken => disputed.push(class.clone()),
             Standing::Current | Standing::Ended | Standing::Delegated => {}
             _ => left_behind.push(class.clone()),
         }
     }
-    Rotation { trust: ledger.trust, resigned, disputed, left_behind }
+    Rotation { trust: ledger.trust, candidates, resigned, disputed, left_behind }
 }
 
 /// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.

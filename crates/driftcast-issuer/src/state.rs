@@ -14,6 +14,8 @@ use crate::history::{History, Mark, Source};
 use crate::log::Log;
 use crate::restores::Restores;
 use crate::stores::Stores;
+use crate::suspicion::{self, Suspicions};
+use crate::twins::TwinRoots;
 
 /// The number under which each of a class's files was saved, by its name without the number.
 pub(crate) type Files = BTreeMap<String, u64>;
@@ -31,6 +33,11 @@ pub(crate) struct State {
     pub revocations: BTreeSet<u32>,
     /// The epochs for which two different roots are known.
     pub twins: BTreeSet<u32>,
+    /// Those roots, as far as they are known. Earlier programs kept only the epochs.
+    #[serde(default)]
+    pub twin_roots: TwinRoots,
+    #[serde(default)]
+    pub suspicions: Suspicions,
     /// The last heartbeat's counter.
     pub heartbeat: Version,
     pub restores: Restores,
@@ -99,6 +106,7 @@ impl State {
         merged.rotations.extend(other.rotations);
         merged.revocations.extend(other.revocations);
         merged.twins.extend(other.twins);
+        merged.twin_roots.merge(other.twin_roots);
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
         merged.restores.merge(other.restores);
         let (own_log, other_log) = (merged.log.clone(), std::mem::take(&mut other.log));
@@ -117,16 +125,29 @@ impl State {
                 known.merge(class);
             }
         }
+        if merged.suspicions.merge(other.suspicions)
+            && let Ok(trust) = Trust::from_roots(statements(&merged.roots))
+        {
+            suspicion::review(&mut merged, &trust, stores);
+        }
         Some(merged)
     }
 
     /// Takes a longer chain of roots, and notes an epoch for which the two differ. `None` if it is another fleet's.
     pub fn extend_roots(&mut self, roots: &[Signed]) -> Option<()> {
-        if !roots.starts_with(&self.roots) && !self.roots.starts_with(roots) {
-            let [own, other] = [&self.roots[..], roots].map(|roots| Trust::from_roots(statements(roots)).ok());
-            let (own, other) = own.zip(other).filter(|(own, other)| own.fleet() == other.fleet())?;
-            let twins = (1..=own.epoch().min(other.epoch())).filter(|&at| own.root_at(at) != other.root_at(at));
-            self.twins.extend(twins);
+        let verified = |roots: &[Signed]| Trust::from_roots(statements(roots)).ok();
+        let (shorter, longer) =
+            if roots.len() > self.roots.len() { (&self.roots[..], roots) } else { (roots, &self.roots[..]) };
+        if !longer.starts_with(shorter) {
+            let (own, other) = verified(&self.roots).zip(verified(roots)).filter(|(a, b)| a.fleet() == b.fleet())?;
+            for at in (1..=own.epoch().min(other.epoch())).filter(|&at| own.root_at(at) != other.root_at(at)) {
+                self.twins.insert(at);
+                [&own, &other].iter().for_each(|it| self.twin_roots.note(Signed(it.roots()[at as usize - 1].clone())));
+            }
+        } else if (1..longer.len()).contains(&shorter.len()) && verified(longer).is_none() {
+            // Whoever can write to a store can append anything, and must not spoil the other replica with it.
+            self.roots = shorter.to_vec();
+            return Some(());
         }
         if roots.len() > self.roots.len() {
             self.roots = roots.to_vec();
@@ -140,6 +161,7 @@ impl State {
         for epochs in [&mut self.rotations, &mut self.revocations, &mut self.twins] {
             epochs.retain(|at| *at <= epoch);
         }
+        self.twin_roots.abandoned_through = self.twin_roots.abandoned_through.min(epoch);
         self.heartbeat = Some(self.heartbeat).filter(|counter| counter.epoch() <= epoch).unwrap_or_default();
         for class in self.classes.values_mut() {
             class.history.resolve_hashless();

@@ -8,7 +8,7 @@ use crate::history::Mark;
 use crate::ledger::{Ledger, Standing};
 use crate::machine::Machine;
 use crate::shelf::{self, Shelf};
-use crate::{Result, files};
+use crate::{Result, files, suspicion};
 
 /// Everything that `issuer status` shows, read at one moment.
 #[derive(Clone, Debug)]
@@ -19,8 +19,10 @@ pub struct Status {
     pub is_restored: bool,
     /// Whether its relay has had no neighbour since. That blocks no publication, only some rotations.
     pub is_unheard: bool,
-    /// Whether two different roots exist for the newest epoch, so that the fleet is split until the next rotation.
+    /// Whether some devices hold another root than this chain has, and cannot follow it.
     pub has_twin_roots: bool,
+    /// The epochs of such roots that are not the newest, so that no rotation can reach their devices any more.
+    pub stranded_epochs: Vec<u32>,
     /// Every class of which a release is known to exist.
     pub classes: Vec<ClassReport>,
 }
@@ -44,7 +46,7 @@ pub struct ClassReport {
     pub vouched: bool,
     /// Whether a rotation has left the class with no release that a new device would take.
     pub lapsed: bool,
-    /// A version that this issuer's key signed elsewhere. Only a new root clears it, or its arrival in the log.
+    /// A version that this issuer's key signed elsewhere. Only a root that drops the key clears it, or its arrival in the log.
     pub suspected_theft: Option<Version>,
     /// Decisions that wait for the operator to publish the class again, or to accept the outcome.
     pub conflict: Option<Conflict>,
@@ -95,6 +97,7 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
     let mut versions: std::collections::BTreeMap<_, _> =
         ledger.classes.iter().map(|(class, verdict)| (class, verdict.newest.0.rank.version)).collect();
     versions.extend(ledger.unsent.iter().map(|(class, version)| (class, *version)));
+    let suspected = suspicion::suspected(&ledger, &machine.stores);
     for (class, version) in versions {
         let own = ledger.own(class).map(|(_, release)| release);
         classes.push(ClassReport {
@@ -109,15 +112,24 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
             },
             vouched: ledger.vouched(class).is_some(),
             lapsed: ledger.is_lapsed(class),
-            suspected_theft: ledger.suspected_theft(class),
+            suspected_theft: suspected.get(class).copied(),
             conflict: conflict(&ledger, class),
         });
     }
     let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));
     let is_restored =
         if classes.is_empty() { restores.may_lack_root() } else { own.any(|it| restores.may_lack_release(&it.class)) };
-    let has_twin_roots = ledger.state.twins.contains(&ledger.trust.epoch());
-    Ok(Status { is_restored, is_unheard: restores.is_unheard(), has_twin_roots, trust: ledger.trust, classes })
+    let (epoch, stranded) = (ledger.trust.epoch(), ledger.state.twin_roots.stranded(&ledger.trust));
+    let has_twin_roots = ledger.state.twins.contains(&epoch) || !stranded.is_empty();
+    let stranded_epochs = stranded.iter().map(Trust::epoch).filter(|at| *at < epoch).collect();
+    Ok(Status {
+        is_restored,
+        is_unheard: restores.is_unheard(),
+        has_twin_roots,
+        stranded_epochs,
+        trust: ledger.trust,
+        classes,
+    })
 }
 
 /// Only a directory is looked at, since each look at a shared store is billed. [`crate::Issuer::mend`] does that.

@@ -228,9 +228,11 @@ fn a_revocation_signs_again_only_what_was_made_here_or_is_named_and_nothing_else
         let ([first, thief], _) = pair(&v1);
         let genuine = first.exported("list").unwrap().0;
         first.publish("own", &maps);
+        // A version that two classes share would name neither.
+        thief.clock.set(first.tick());
         let named = thief.publish("maps", &maps);
         thief.publish_urgent("list", &evil);
-        let revocation = Some(Revocation { overrule, trusted: vec![named.version] });
+        let revocation = Some(Revocation { overrule, trusted: vec![named.version.into()] });
         let rotation = first.rotate(&Change { revocation, ..Change::default() });
         let resigned: Vec<_> = rotation.resigned.iter().map(|record| record.class.as_str()).collect();
         assert_eq!(

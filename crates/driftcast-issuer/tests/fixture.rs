@@ -161,7 +161,10 @@ fn a_dry_run_upgrades_nothing() {
         let (before, issuer) = (contents(), Issuer::open(Arc::new(disk.clone()), Path::new("/issuer")).unwrap());
         let decision = Decision { content: Content::Bundle(list(304)), urgent: false, now: Timestamp(0) };
         issuer.rehearse(&class("revocations"), &decision, &|_| ()).unwrap();
-        assert_eq!((issuer.candidates().unwrap().len(), issuer.only_looking().classes().unwrap().len()), (2, 2));
+        assert_eq!(
+            (issuer.candidates(&Default::default()).unwrap().len(), issuer.only_looking().classes().unwrap().len()),
+            (2, 2)
+        );
         assert!(contents() == before, "{format}");
     }
 }

@@ -36,7 +36,7 @@ fn a_move_into_a_bucket_that_is_in_use_keeps_what_others_have_noted_there() {
     let (buckets, [v1]) = (FakeDisk::new(2), versions());
     let [first, second] = Rig::new(1).share(&buckets);
     first.publish("list", &v1);
-    second.issuer.report_twin_root(1).unwrap();
+    second.issuer.report_twin_root(&second.trust().roots()[0]).unwrap();
     let moved = first.issuer.without_store().move_to(bucket::at(&buckets, "/bucket")).unwrap();
     assert!(moved.status().unwrap().has_twin_roots);
 }

@@ -2,17 +2,272 @@
 
 mod support;
 
-use driftcast_issuer::{Change, Revocation};
-use driftcast_store::FakeDisk;
-use support::{Rig, class, versions};
+use std::sync::Arc;
+
+use driftcast_core::statement::{Release, ReleaseKey};
+use driftcast_core::{Bytes, Timestamp, sha256};
+use driftcast_issuer::keys::Key;
+use driftcast_issuer::store::Directory;
+use driftcast_issuer::{
+    Change, Content, Decision, DecisionName, Fate, Issuer, IssuerError, Joining, Proposal, Revocation, Rotation,
+};
+use driftcast_store::{Access, Disk, FakeDisk, sealed};
+use support::{Rig, class, noise, revocation, versions};
+
+fn revoke(rig: &Rig, overrule: bool, trusted: &[DecisionName]) -> Rotation {
+    let revocation = Some(Revocation { overrule, trusted: trusted.into() });
+    rig.rotate(&Change { revocation, unheard: true, ..Change::default() })
+}
+
+fn fates(rotation: &Rotation) -> Vec<Fate> {
+    rotation.candidates.iter().map(|candidate| candidate.fate).collect()
+}
+
+fn exactly(release: &Release) -> DecisionName {
+    format!("{}={}:{}", release.class, release.version, hex::encode(release.sha256)).parse().unwrap()
+}
+
+fn is_alarmed(rig: &Rig) -> bool {
+    rig.issuer.classes().unwrap().iter().any(|report| report.suspected_theft.is_some())
+}
+
+fn delegate_maps(rig: &Rig) -> Key {
+    let key = rig.key();
+    let delegate = vec![ReleaseKey { key: key.public(), classes: vec![class("maps")] }];
+    rig.rotate(&Change { delegate, ..Change::default() });
+    key
+}
+
+/// A machine with the keys that `rig` has now, and none of its state.
+fn thief_of(rig: &Rig) -> Rig {
+    let thief = rig.delegate(&rig.key_of_releases());
+    thief.clock.set(Timestamp(rig.clock.get().0 + 50));
+    thief
+}
 
 #[test]
 fn a_publication_after_the_operator_looked_leaves_its_class_disputed_and_does_not_stop_the_revocation() {
     let [good, evil] = versions();
     let [first, runner] = Rig::new(1).share(&FakeDisk::new(2));
     let listed = runner.publish_urgent("list", &good);
-    runner.publish("list", &evil);
-    let revocation = Some(Revocation { overrule: false, trusted: vec![listed.version] });
-    let rotation = first.rotate(&Change { revocation, ..Change::default() });
+    runner.publish_urgent("list", &evil);
+    let rotation = revoke(&first, false, &[listed.version.into()]);
     assert_eq!((rotation.trust.epoch(), rotation.resigned, rotation.disputed), (2, vec![], vec![class("list")]));
+}
+
+#[test]
+fn a_number_that_two_decisions_share_trusts_neither_and_an_exact_name_trusts_one() {
+    for hides_ours in [false, true] {
+        let [good, evil] = versions();
+        let [first, runner] = Rig::new(1).share(&FakeDisk::new(2));
+        let (now, publish) = (runner.tick(), |name, bundle: &Bytes, now| {
+            runner.issuer.publish(&class(name), bundle.clone(), true, now).unwrap().release
+        });
+        let (ours, theirs) = (publish("routes", &good, now), publish("list", &evil, now));
+        assert_eq!(ours.version, theirs.version);
+        if hides_ours {
+            publish("routes", &evil, runner.tick());
+        }
+        let rotation = revoke(&first, true, &[ours.version.into()]);
+        assert_eq!((fates(&rotation)[0], rotation.resigned), (Fate::Ambiguous, vec![]));
+        let rotation = revoke(&first, true, &[exactly(&ours)]);
+        assert_eq!(fates(&rotation), [Fate::Untrusted, if hides_ours { Fate::Untrusted } else { Fate::Named }]);
+        assert_eq!(first.exported("routes").map(|(_, bundle)| bundle), (!hides_ours).then_some(good));
+    }
+}
+
+#[test]
+fn a_rollback_refuses_a_number_that_a_thief_has_used_too_and_takes_an_exact_name() {
+    let [good, evil, noticed] = versions();
+    let [first, thief] = Rig::new(1).share(&FakeDisk::new(2));
+    // Each is cut off, and has the same name, so both take the same version.
+    let apart = |rig: &Rig, bundle: &Bytes| {
+        rig.issuer.without_store().publish(&class("list"), bundle.clone(), true, rig.tick()).unwrap().release
+    };
+    let (ours, twin) = (apart(&first, &good), apart(&thief, &evil));
+    assert_eq!(ours.version, twin.version);
+    apart(&thief, &noticed);
+    [&thief, &first].into_iter().for_each(|rig| rig.issuer.finish().unwrap());
+    assert_eq!(revoke(&first, true, &[]).disputed, [class("list")]);
+
+    let roll_back = |content| {
+        let decision = Decision { content, urgent: true, now: first.tick() };
+        first.issuer.decide(first.issuer.begin(&class("list")).unwrap(), &decision, &|_| ())
+    };
+    assert!(matches!(roll_back(Content::Earlier(ours.version)), Err(IssuerError::Ambiguous { .. })));
+    assert_eq!(roll_back(Content::Named(exactly(&ours))).unwrap().release.sha256, sha256(&good));
+}
+
+#[test]
+fn a_second_revocation_finishes_what_the_first_left_and_keeps_what_that_did() {
+    let [good, evil] = versions();
+    let [first, runner] = Rig::new(1).share(&FakeDisk::new(2));
+    first.publish_urgent("list", &good);
+    let (maps, routes) = (runner.publish("maps", &good), runner.publish("routes", &good));
+    let stolen = thief_of(&first).publish_urgent("list", &evil);
+    first.hear(&stolen);
+    assert_eq!(fates(&revoke(&first, false, &[exactly(&maps)])), [Fate::Overtaken, Fate::Named, Fate::Untrusted]);
+    assert_eq!(fates(&revoke(&first, true, &[exactly(&routes)])), [Fate::MadeHere, Fate::MadeHere, Fate::Named]);
+    assert_eq!(revoke(&first, true, &[]).disputed, []);
+    let (sent, bundle) = first.exported("list").unwrap();
+    assert!(bundle == good && sent.may_follow(&stolen));
+}
+
+#[test]
+fn a_class_whose_files_are_lost_is_named_by_a_rotation_and_left_disputed_by_a_revocation() {
+    let (rig, [good]) = (Rig::new(1), versions());
+    rig.publish("list", &good);
+    rig.disk.remove_tree(&rig.paths.dir.join("payloads"));
+    assert_eq!(rig.rotate(&Change::default()).left_behind, [class("list")]);
+    let rotation = revoke(&rig, true, &[]);
+    assert_eq!((fates(&rotation), rotation.disputed), (vec![Fate::Unsendable], vec![class("list")]));
+}
+
+#[test]
+fn nothing_that_a_thief_writes_over_the_buckets_state_stops_a_revocation() {
+    type Edit = fn(&mut serde_json::Value);
+    let edits: [Edit; 5] = [
+        |state| *state = "junk".into(),
+        |state| state["moved_to"] = "elsewhere".into(),
+        |state| state["generation"] = u64::MAX.into(),
+        |state| state["roots"] = vec![state["roots"][0].clone(); 2].into(),
+        |state| state["log"]["pages"] = vec!["../catalog"].into(),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let (bucket, head, [good]) = (FakeDisk::new(2), "/bucket/catalog".as_ref(), versions());
+        let [first, _] = Rig::new(1).share(&bucket);
+        first.publish("list", &good);
+        let (format, body) = sealed::unseal(&bucket.peek(head).unwrap()).unwrap();
+        let mut state = serde_json::from_slice(&body).unwrap();
+        edit(&mut state);
+        bucket.replace(head, sealed::seal_as(format, state.to_string().as_bytes()), Access::Public).unwrap();
+
+        let (issuer, _) = first.issuer.despite_store();
+        let proposal = issuer.propose(&revocation(), &[], first.tick(), &mut || first.secret()).unwrap();
+        issuer.accept(&proposal).unwrap();
+        assert_eq!(first.handed_out(), proposal.trust().unwrap(), "edit {index}");
+    }
+}
+
+#[test]
+fn a_revocations_file_is_one_that_earlier_programs_refuse_and_a_rotations_is_not() {
+    for (change, format) in [(Change::default(), 1), (revocation(), 2)] {
+        let rig = Rig::new(1);
+        let proposal = rig.issuer.propose(&change, &[], rig.tick(), &mut || rig.secret()).unwrap();
+        assert_eq!(sealed::unseal(&rig.disk.peek(&rig.paths.proposal()).unwrap()).unwrap().0, format);
+        assert_eq!(Proposal::read(&rig.disk, &rig.paths.proposal()).unwrap(), proposal);
+    }
+}
+
+#[test]
+fn a_key_from_after_a_restore_raises_the_alarm_and_one_from_before_a_conflict_and_both_are_overruled() {
+    for has_rotated in [false, true] {
+        let (rig, [good, evil]) = (Rig::new(1), versions());
+        rig.wipe();
+        if has_rotated {
+            rig.rotate(&Change { unheard: true, ..Change::default() });
+        }
+        let thief = thief_of(&rig);
+        rig.publish_urgent("list", &good);
+        let stolen = thief.publish_urgent("list", &evil);
+        rig.hear(&stolen);
+        assert_eq!((is_alarmed(&rig), rig.issuer.classes().unwrap()[0].conflict.is_some()), (has_rotated, true));
+        assert_eq!(revoke(&rig, true, &[]).disputed, []);
+        assert!(rig.exported("list").is_some_and(|(sent, bundle)| bundle == good && sent.may_follow(&stolen)));
+    }
+}
+
+#[test]
+fn a_delegate_in_the_bucket_that_hears_the_thief_first_raises_the_alarm() {
+    let (rig, bucket, [evil]) = (Rig::new(1), FakeDisk::new(2), versions());
+    let key = delegate_maps(&rig);
+    let [first, _] = rig.share(&bucket);
+    let store = Joining::Sharing(Arc::new(Directory::new(Arc::new(bucket), "/bucket/catalog".into())));
+    let office = Issuer::join(Arc::new(FakeDisk::new(3)), &first.paths, store, &first.trust().into(), &[key]).unwrap();
+    office.adopt(&first.trust(), &[thief_of(&first).publish_urgent("list", &evil)], None).unwrap();
+    assert!(is_alarmed(&first));
+}
+
+#[test]
+fn only_a_root_that_drops_the_key_ends_the_alarm_however_many_releases_come_before_or_after() {
+    let (rig, [evil]) = (Rig::new(1), versions());
+    let (office, thief) = (rig.delegate(&delegate_maps(&rig)), thief_of(&rig));
+    let (early, hidden) = (thief.publish("maps", &evil), thief.publish("list", &evil));
+    let other = rig.stolen();
+    rig.hear(&early);
+    office.hear(&early);
+    (0..20).for_each(|seed| _ = rig.hear(&office.publish_urgent("maps", &noise(seed, 10))));
+    assert!(is_alarmed(&rig) && !is_alarmed(&office));
+    rig.rotate(&Change::default());
+    assert!(!is_alarmed(&rig));
+
+    let own: Vec<_> = (0..140).map(|seed| other.publish("list", &noise(seed, 10))).collect();
+    other.hear(&own[0]);
+    assert!(!is_alarmed(&other));
+    other.hear(&hidden);
+    assert!(is_alarmed(&other));
+}
+
+#[test]
+fn what_a_standby_heard_in_an_outage_is_no_theft_once_any_page_of_the_log_has_it() {
+    let [first, standby] = Rig::new(1).share(&FakeDisk::new(2));
+    let heard = first.publish("list", &noise(0, 10));
+    standby.issuer.without_store().adopt(&first.trust(), &[heard], None).unwrap();
+    (1..140).for_each(|seed| drop(first.publish("list", &noise(seed, 10))));
+    assert!(!is_alarmed(&standby) && !is_alarmed(&first));
+}
+
+#[test]
+fn a_rebuilt_delegate_suspects_only_what_its_key_signed_after_it_joined() {
+    let (rig, [v1, v2]) = (Rig::new(1), versions());
+    let key = delegate_maps(&rig);
+    let (lost, rebuilt) = (rig.delegate(&key), rig.delegate(&key));
+    let forgotten = lost.publish("maps", &v1);
+    rebuilt.issuer.report_joined(lost.tick()).unwrap();
+    rebuilt.hear(&forgotten);
+    assert!(!is_alarmed(&rebuilt));
+    rebuilt.hear(&lost.publish("maps", &v2));
+    assert!(is_alarmed(&rebuilt));
+}
+
+/// Draws what a thief with a runner's secrets, the operator and a delegate do, and then follows the manual.
+#[test]
+fn whatever_a_thief_does_in_the_bucket_or_on_the_air_the_manuals_steps_end_with_the_operators_bundles() {
+    for seed in 0..40 {
+        let (rig, mut rng) = (Rig::new(seed), fastrand::Rng::with_seed(seed));
+        let office = rig.delegate(&delegate_maps(&rig));
+        let [first, runner] = rig.share(&FakeDisk::new(seed));
+        let (names, outsider, mut stolen) = (["a", "b", "c"], thief_of(&first), Vec::new());
+        let mut good = names.map(|name| first.publish_urgent(name, &noise(0, 20)));
+        for step in 1..12 {
+            let (at, bundle) = (rng.usize(..3), noise(step, 20));
+            let reused = Timestamp(good[rng.usize(..3)].version.counter());
+            let publish =
+                |issuer: &Issuer, now| Some(issuer.publish(&class(names[at]), bundle.clone(), true, now).ok()?.release);
+            let now = first.tick();
+            match rng.u8(..6) {
+                0 => good[at] = publish(&first.issuer, now).unwrap(),
+                1 => good[at] = publish(&runner.issuer, now).unwrap(),
+                2 => stolen.extend(publish(&runner.issuer, if rng.bool() { now } else { reused })),
+                3 => stolen.extend(publish(&outsider.issuer, now).inspect(|it| _ = first.hear(it))),
+                4 => stolen.extend(publish(&outsider.issuer, reused).inspect(|it| _ = first.hear(it))),
+                _ => _ = first.hear(&office.publish_urgent("maps", &bundle)),
+            }
+        }
+        let trusted = good.each_ref().map(|it| if rng.bool() { exactly(it) } else { it.version.into() });
+        if rng.bool() {
+            revoke(&first, false, &trusted);
+        }
+        let disputed = revoke(&first, true, &trusted).disputed;
+        for release in &good {
+            if disputed.contains(&release.class) {
+                let decision = Decision { content: Content::Named(exactly(release)), urgent: true, now: first.tick() };
+                first.issuer.decide(first.issuer.begin(&release.class).unwrap(), &decision, &|_| ()).unwrap();
+            }
+            let (sent, _) = first.exported(release.class.as_str()).unwrap();
+            let beats = |theirs: &Release| theirs.class != sent.class || sent.may_follow(theirs);
+            assert!(sent.sha256 == release.sha256 && stolen.iter().all(beats), "seed {seed}, {}", sent.class);
+        }
+        assert!(!is_alarmed(&first) && !disputed.contains(&class("maps")), "seed {seed}");
+    }
 }

@@ -52,6 +52,27 @@ fn keys_with_a_passphrase_sign_only_with_it_and_stay_encrypted_through_a_rotatio
     );
 }
 
+#[test]
+fn a_rotation_keeps_the_passphrase_of_any_earlier_online_key_or_says_that_there_is_none() {
+    holds(
+        r#"export DRIFTCAST_PASSPHRASE=safe; root=$(dc issuer keygen root.key --passphrase)
+        DRIFTCAST_PASSPHRASE=online dc issuer init issuer --stamp-bits 8 --passphrase --root-key "$root"
+        dc issuer sign issuer/next-root --key root.key; dc issuer accept issuer issuer/next-root; cp -a issuer backup
+        refused "wrong for the online keys" dc issuer rotate issuer --key root.key; diff -r issuer/keys backup/keys
+
+        export DRIFTCAST_PASSPHRASE=online
+        for restores in true false; do
+            refused "signatures are missing" dc issuer rotate issuer
+            DRIFTCAST_PASSPHRASE=safe dc issuer sign issuer/next-root --key root.key; dc issuer accept issuer issuer/next-root
+            if $restores; then rm -r issuer; mv backup issuer; fi
+        done
+        lacks '"secret"' issuer/keys; delivers 'deny 17'
+
+        rm issuer/keys/*; DRIFTCAST_PASSPHRASE=safe dc issuer rotate issuer --key root.key 2>said; grep "plain files" said
+        refused "No such file" dc issuer rotate issuer --key 'etc/pkcs11:object=a?pin-value=246810'; lacks 246810 said"#,
+    );
+}
+
 const TOKEN: &str = r#"
     export SOFTHSM2_CONF=$PWD/softhsm.conf; mkdir tokens; echo "directories.tokendir = $PWD/tokens" >softhsm.conf
     softhsm2-util --init-token --free --label 'our fleet' --pin 246810 --so-pin 135791
@@ -78,6 +99,7 @@ fn every_role_signs_in_a_token_and_no_secret_reaches_a_file() {
         delivers 'deny 17'
         refused "3 Ed25519 keys match" dc issuer rotate issuer --key "$token"
         maps=$(dc issuer keygen maps.key --token "$token")
+        refused "not one of" dc issuer rotate issuer --key "$(jq -r .uri maps.key)&pin-value=246810"; lacks 246810 said
         dc issuer rotate issuer --key "$root" --delegate "$maps=maps"; delivers 'deny 18'
         dc issuer join office --trust issuer/trust.json --key "$(jq -r .uri maps.key)"
         dc issuer publish office maps list; dc issuer export office parcel

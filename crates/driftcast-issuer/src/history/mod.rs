@@ -20,7 +20,7 @@ use driftcast_core::statement::{DecisionId, Lineage, Rank};
 use serde::{Deserialize, Serialize};
 
 use self::graph::Graph;
-pub use self::mark::{Fingerprint, Mark, Source};
+pub use self::mark::{Digest, Fingerprint, Mark, Source};
 pub use self::start::Arrivals;
 pub use self::versions::Lane;
 

@@ -22,7 +22,21 @@ static KNOWN: Mutex<Known> = Mutex::new(Known { passphrase: None, keys: Vec::new
 struct Known {
     /// The last that opened or protected a key. New keys get it too.
     passphrase: Option<Phrase>,
-    keys: Vec<(Encrypted, SigningKey)>,
+    /// Each with the passphrase that opens it.
+    keys: Vec<(Encrypted, SigningKey, Phrase)>,
+}
+
+impl Known {
+    fn protect(&mut self, key: &SigningKey, passphrase: Phrase, random: [u8; 32]) -> Encrypted {
+        let encrypted = Encrypted(encrypt(key, &passphrase, random).expect("the parameters are fixed and valid"));
+        self.learn(&encrypted, key, &passphrase);
+        encrypted
+    }
+
+    fn learn(&mut self, encrypted: &Encrypted, key: &SigningKey, passphrase: &Phrase) {
+        self.passphrase = Some(passphrase.clone());
+        self.keys.push((encrypted.clone(), key.clone(), passphrase.clone()));
+    }
 }
 
 /// The DER of an `EncryptedPrivateKeyInfo`.
@@ -40,18 +54,28 @@ impl Encrypted {
             }
         };
         let passphrase = passphrase.filter(|passphrase| !passphrase.is_empty()).ok_or(KeyError::BadNewPassphrase)?;
-        let encrypted = Self(encrypt(key, &passphrase, random).expect("the parameters are fixed and valid"));
-        known.passphrase = Some(passphrase);
-        known.keys.push((encrypted.clone(), key.clone()));
-        Ok(encrypted)
+        Ok(known.protect(key, passphrase, random))
+    }
+
+    /// Protects `key` with the passphrase of this one, which is `public`'s.
+    pub fn alike(&self, public: &VerifyingKey, key: &SigningKey, random: [u8; 32]) -> Result<Self, KeyError> {
+        let (_, passphrase) = self.open(Some(public)).map_err(|error| match error {
+            KeyError::WrongPassphrase => KeyError::OtherPassphrase,
+            error => error,
+        })?;
+        Ok(KNOWN.lock().unwrap_or_else(PoisonError::into_inner).protect(key, passphrase, random))
     }
 
     /// The key itself, which must be `public`'s if that is given.
     pub fn unlock(&self, public: Option<&VerifyingKey>) -> Result<SigningKey, KeyError> {
+        Ok(self.open(public)?.0)
+    }
+
+    fn open(&self, public: Option<&VerifyingKey>) -> Result<(SigningKey, Phrase), KeyError> {
         let mut known = KNOWN.lock().unwrap_or_else(PoisonError::into_inner);
         let is_right = |key: &SigningKey| public.is_none_or(|public| key.verifying_key() == *public);
-        if let Some((_, key)) = known.keys.iter().find(|(encrypted, key)| encrypted == self && is_right(key)) {
-            return Ok(key.clone());
+        if let Some((_, key, passphrase)) = known.keys.iter().find(|(it, key, _)| it == self && is_right(key)) {
+            return Ok((key.clone(), passphrase.clone()));
         }
         let open = |passphrase: Phrase| {
             let key = SigningKey::from_pkcs8_encrypted_der(&self.0, passphrase.as_bytes()).ok().filter(is_right)?;
@@ -71,9 +95,8 @@ impl Encrypted {
             }
         };
         let (key, passphrase) = opened.ok_or(KeyError::WrongPassphrase)?;
-        known.passphrase = Some(passphrase);
-        known.keys.push((self.clone(), key.clone()));
-        Ok(key)
+        known.learn(self, &key, &passphrase);
+        Ok((key, passphrase))
     }
 
     pub fn to_pem(&self, public: &VerifyingKey) -> String {

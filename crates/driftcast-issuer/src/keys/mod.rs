@@ -11,7 +11,7 @@ mod uri;
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::statement::{PublicKey, SigningKey};
+use driftcast_core::statement::{PublicKey, RootBody, SigningKey, Trust};
 use driftcast_store::{Access, Disk};
 use ed25519_dalek::ed25519::signature;
 use ed25519_dalek::{Signature, VerifyingKey};
@@ -90,6 +90,13 @@ impl Key {
             Secret::Token(uri) => Custody::Token(uri.edited(&uri::OF_KEY, &[]).to_string()),
         }
     }
+
+    /// Makes a key that is protected just as this one is: by the same passphrase, or in the same token.
+    fn successor(&self, role: &str, entropy: Entropy<'_>) -> Result<Self> {
+        let Secret::Encrypted(old) = &self.secret else { return self.custody().generate(role, entropy) };
+        let key = SigningKey::from_bytes(&entropy());
+        Ok(Self { public: key.verifying_key(), secret: Secret::Encrypted(old.alike(&self.public, &key, entropy())?) })
+    }
 }
 
 impl std::fmt::Debug for Key {
@@ -166,6 +173,12 @@ pub fn write(disk: &dyn Disk, path: &Path, key: &Key) -> Result<()> {
     files::write_json(disk, path, &KeyFile { public: key.public().0, place }, Access::Private)
 }
 
+/// What a message may say of the path that [`read`] is given, which may be a URI, even a mistyped one, with a PIN.
+pub fn shown(path: &Path) -> String {
+    let text = path.to_string_lossy();
+    text.to_ascii_lowercase().find("pin-value").map_or(text.to_string(), |at| format!("{}pin-value=...", &text[..at]))
+}
+
 /// Opens a key's file, or the key that `path` names if it is a PKCS#11 URI.
 pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
     if let Some(uri) = path.to_str().filter(|text| text.starts_with(uri::SCHEME)) {
@@ -173,7 +186,7 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
         return Ok(Key { public, secret: Secret::Token(uri) });
     }
     let damaged = || IssuerError::Damaged { path: path.into(), expected: EXPECTED };
-    if let Ok(blocks) = pem::parse_many(disk.read(path).at(path)?)
+    if let Ok(blocks) = pem::parse_many(disk.read(path).at(shown(path))?)
         && !blocks.is_empty()
     {
         return encrypted::from_pem(&blocks)?.ok_or_else(damaged);
@@ -188,6 +201,9 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
     };
     key.filter(|key| key.public().0 == file.public).ok_or_else(damaged)
 }
+
+/// Picks one of a root's online keys.
+pub(crate) type Role = fn(&RootBody) -> Option<PublicKey>;
 
 /// The keys in an issuer's directory. Their roles are whatever the root says; file names are for people.
 pub(crate) struct Keyring(pub Vec<(PathBuf, Key)>);
@@ -217,6 +233,15 @@ impl Keyring {
             write(disk, &path, key)?;
         }
         Ok(key.public())
+    }
+
+    /// The online key whose protection a new one inherits: the newest here that `role` picks from a root, or else any.
+    pub fn predecessor(&self, trust: &Trust, root_keys: &[PublicKey], role: Role) -> Option<&Key> {
+        let roots = || (1..=trust.epoch()).rev().filter_map(|epoch| trust.root_at(epoch).ok());
+        let is_root = |key| root_keys.contains(&key) || roots().any(|root| root.root_keys.contains(&key));
+        let online = || self.0.iter().map(|(_, key)| key).filter(|key| !is_root(key.public()));
+        let listed = roots().filter_map(role).find_map(|key| self.get(key));
+        listed.or_else(|| online().max_by_key(|key| key.custody() != Custody::Plain))
     }
 
     pub fn get(&self, public: PublicKey) -> Option<&Key> {

@@ -25,6 +25,11 @@ impl<'a> NewKeys<'a> {
         custody.generate(role, entropy).inspect(|key| self.keys.push((role, key.clone())))
     }
 
+    /// Makes a key that is protected as `old` is.
+    pub(crate) fn succeed(&mut self, old: &Key, role: &'static str, entropy: Entropy<'_>) -> Result<Key> {
+        old.successor(role, entropy).inspect(|key| self.keys.push((role, key.clone())))
+    }
+
     /// Gives each key a file in `dir`.
     pub(crate) fn save(&mut self, dir: &Path) -> Result<()> {
         self.keys.iter().try_for_each(|(role, key)| {

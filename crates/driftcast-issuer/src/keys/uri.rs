@@ -96,7 +96,7 @@ impl Uri {
     pub fn module(&self) -> PathBuf {
         let path = self.text("module-path").map(PathBuf::from);
         let Some(name) = self.text("module-name").filter(|_| path.as_ref().is_none_or(|path| path.is_dir())) else {
-            return path.unwrap_or(DEFAULT_MODULE.into());
+            return path.map_or(DEFAULT_MODULE.into(), |path| only_module_in(&path).unwrap_or(path));
         };
         // A module's name has neither the system's affixes nor a fixed case.
         let names = [format!("lib{name}.so"), format!("{name}.so")];
@@ -123,6 +123,13 @@ impl Uri {
         });
         printed.map(prompt::first_line).map(Some).map_err(|cause| KeyError::SecretFile { path: program.into(), cause })
     }
+}
+
+/// RFC 7512 lets `module-path` name a directory of modules.
+fn only_module_in(dir: &Path) -> Option<PathBuf> {
+    let files = std::fs::read_dir(dir).ok()?.flatten().map(|entry| entry.path());
+    let modules: Vec<_> = files.filter(|file| file.extension().is_some_and(|extension| extension == "so")).collect();
+    <[_; 1]>::try_from(modules).ok().map(|[module]| module)
 }
 
 /// Where modules are installed, in the order in which they are searched.
@@ -160,6 +167,14 @@ mod tests {
             let uri = Uri::parse(&format!("pkcs11:?module-name={name}&module-path={}", dir.path().display()));
             assert_eq!(uri.unwrap().module(), dir.path().join(file));
         }
+    }
+
+    #[test]
+    fn a_directory_with_one_module_needs_no_name() {
+        let dir = tempfile::tempdir().unwrap();
+        std::fs::write(dir.path().join("libvendor.so"), "").unwrap();
+        let uri = Uri::parse(&format!("pkcs11:?module-path={}", dir.path().display()));
+        assert_eq!(uri.unwrap().module(), dir.path().join("libvendor.so"));
     }
 
     #[test]

@@ -104,6 +104,13 @@ impl Rig {
         driftcast_issuer::keys::generate(&mut || self.secret())
     }
 
+    /// The release key that is in force.
+    pub fn key_of_releases(&self) -> Key {
+        let (listed, files) = (self.trust().root().release_keys[0].key, self.disk.files().into_iter());
+        let mut keys = files.filter_map(|(path, _)| driftcast_issuer::keys::read(&self.disk, &path).ok());
+        keys.find(|key| key.public() == listed).unwrap()
+    }
+
     pub fn trust(&self) -> Trust {
         self.issuer.trust().unwrap()
     }

@@ -110,7 +110,7 @@ pub struct JoinArgs {
     #[arg(long, value_name = "FILE")]
     trust: PathBuf,
 
-    /// A secret key that the newest root lists, to copy into ISSUER/keys; may be repeated
+    /// One of the issuer's secret keys, to copy into ISSUER/keys; may be repeated
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
 }
@@ -126,6 +126,9 @@ impl JoinArgs {
         self.place.place.refuse_other_user()?;
         refuse_daemon(&paths)?;
         let issuer = Issuer::join(Arc::new(RealDisk), &paths, joining, &file, &keys)?;
+        if issuer.shared_address().is_none() {
+            issuer.report_joined(now())?;
+        }
         super::note_home(&issuer);
         let (status, keys) = (issuer.status()?, held_keys(&issuer));
         writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;

@@ -147,7 +147,7 @@ impl Reach {
 }
 
 /// How new keys are protected.
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 struct CustodyArgs {
     /// Encrypt new keys with a passphrase, from DRIFTCAST_PASSPHRASE_FILE, DRIFTCAST_PASSPHRASE or the terminal
     #[arg(long)]

@@ -8,7 +8,7 @@ use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
-use driftcast_issuer::{Content, Decision, Follows, Issuer, Memory, Record, Stage, Start, advice};
+use driftcast_issuer::{Content, Decision, DecisionName, Follows, Issuer, Memory, Record, Stage, Start, advice};
 
 use super::{Reach, list, now, status};
 use crate::cli::BEGAN;
@@ -113,13 +113,14 @@ pub struct RollbackArgs {
     #[command(flatten)]
     decision: DecisionArgs,
 
-    /// One of the class's last 16 versions, from `issuer log`
-    version: u64,
+    /// One of the class's last 16 versions, from `issuer log`; the start of its hash tells it from a thief's
+    #[arg(value_name = "VERSION[:SHA256]")]
+    version: DecisionName,
 }
 
 impl RollbackArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.run(Content::Earlier(Version(self.version)))
+        self.decision.run(Content::Named(self.version))
     }
 }
 

@@ -5,12 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use driftcast_core::Version;
 use driftcast_core::statement::{PublicKey, ReleaseKey};
-use driftcast_issuer::{Change, EpochNote, Issuer, Proposal, Revocation};
+use driftcast_issuer::{Candidate, Change, DecisionName, EpochNote, Fate, Issuer, Proposal, Revocation, keys};
 use driftcast_store::RealDisk;
 
-use super::status::{describe_decision, describe_root};
+use super::status::{describe_decision, describe_root, describe_stranded};
 use super::{CustodyArgs, Place, entropy, list, now, public_key, read_keys};
 
 #[derive(Debug, Args)]
@@ -46,43 +45,57 @@ pub struct RotateArgs {
     #[arg(long)]
     unheard: bool,
 
+    /// Give up the devices that hold a twin root, and do without the signatures that theirs asks for
+    #[arg(long)]
+    abandon_twin: bool,
+
     #[command(flatten)]
     custody: CustodyArgs,
 }
 
 impl RotateArgs {
     pub fn run(self) -> Result<()> {
-        self.rotate(None, "the keys have not changed")
+        self.rotate(&self.place.open()?, None, "the keys have not changed")
     }
 
-    fn rotate(self, revocation: Option<Revocation>, otherwise: &str) -> Result<()> {
-        let issuer = self.place.open()?;
+    fn rotate(&self, issuer: &Issuer, revocation: Option<Revocation>, otherwise: &str) -> Result<()> {
         let (keys, trust) = (read_keys(&self.key)?, issuer.trust()?);
+        let roots: Vec<_> = issuer.stranded()?.into_iter().chain([trust.clone()]).collect();
         for (path, key) in self.key.iter().zip(keys.iter().map(PublicKey::from)) {
-            let is_root = trust.root().root_keys.contains(&key) || self.add_root_key.contains(&key);
-            ensure!(is_root, "{} is not one of the old or new root keys; `issuer status` lists them", path.display());
+            let is_root = roots.iter().any(|it| it.root().root_keys.contains(&key)) || self.add_root_key.contains(&key);
+            let path = keys::shown(path);
+            ensure!(is_root, "{path} is not one of the old or new root keys; `issuer status` lists them");
         }
         let mut notes = read_notes(&self.key, Some(&issuer.paths().dir))?;
         let change = Change {
             revocation,
             notes: notes.clone(),
             unheard: self.unheard,
-            custody: self.custody.chosen(),
-            remove: self.remove,
-            delegate: self.delegate,
-            add_root_keys: self.add_root_key,
+            abandon_twins: self.abandon_twin,
+            custody: self.custody.clone().chosen(),
+            remove: self.remove.clone(),
+            delegate: self.delegate.clone(),
+            add_root_keys: self.add_root_key.clone(),
             threshold: self.new_threshold,
             stamp_bits: self.new_stamp_bits,
         };
+        let is_unprotected = change.custody.is_none() && !issuer.has_online_key(&change)?;
         let proposal = issuer.propose(&change, &keys, now(), &mut entropy)?;
-        if issuer.status()?.is_restored {
+        if is_unprotected {
+            eprintln!(
+                "note: no earlier online key is here, so the new keys are plain files. To protect them, rotate with \
+                 --passphrase or --token"
+            );
+        }
+        if issuer.status().is_ok_and(|status| status.is_restored) {
             let epoch = proposal.body().epoch;
             eprintln!("warning: this issuer was restored. If a device has epoch {epoch} already, rotate once more");
         }
         write_notes(&mut notes, &proposal);
         if proposal.is_sealed() {
-            return accept(&issuer, &proposal);
+            return accept(issuer, &proposal, self.unheard);
         }
+        change.revocation.iter().try_for_each(|revocation| show(&issuer.candidates(revocation)?))?;
         ask_for_signatures(&proposal, &issuer.paths().proposal())?;
         if keys.is_empty() && trust.root().threshold == 1 {
             eprintln!("note: if the root key is at hand, run this again with --key FILE instead");
@@ -100,9 +113,9 @@ pub struct RevokeArgs {
     #[arg(long)]
     overrule: bool,
 
-    /// Trust a class's last decision although another machine made it; may be repeated
-    #[arg(long, value_name = "VERSION")]
-    trust: Vec<u64>,
+    /// Trust a class's last decision although another machine made it, as --dry-run names it; may be repeated
+    #[arg(long, value_name = "[CLASS=]VERSION[:SHA256]")]
+    trust: Vec<DecisionName>,
 
     /// List what would be signed again, and change nothing
     #[arg(long)]
@@ -111,20 +124,15 @@ pub struct RevokeArgs {
 
 impl RevokeArgs {
     pub fn run(self) -> Result<()> {
-        let trusted: Vec<_> = self.trust.into_iter().map(Version).collect();
-        for candidate in self.rotation.place.open()?.candidates()? {
-            let verdict = match (candidate.is_made_here, trusted.contains(&candidate.decision.version)) {
-                (true, _) => "trusted, since it was made here",
-                (false, true) => "trusted, as you said",
-                (false, false) => "not trusted without --trust, since a thief could have put it in the log",
-            };
-            writeln!(stdout(), "{} {}: {verdict}", candidate.class, describe_decision(&candidate.decision))?;
+        let issuer = despite_store(&self.rotation.place.open()?);
+        let revocation = Revocation { overrule: self.overrule, trusted: self.trust };
+        for name in issuer.stale_names(&revocation)? {
+            eprintln!("warning: --trust {name} is not the last decision of any class, so it trusts nothing");
         }
         if self.dry_run {
-            return Ok(());
+            return show(&issuer.candidates(&revocation)?);
         }
-        let revocation = Revocation { overrule: self.overrule, trusted };
-        self.rotation.rotate(Some(revocation), "nothing is revoked, and the stolen key still works")?;
+        self.rotation.rotate(&issuer, Some(revocation), "nothing is revoked, and the stolen key still works")?;
         if !self.overrule {
             eprintln!(
                 "note: the old keys are revoked, but a device that has a later release from them keeps it. If the \
@@ -133,6 +141,35 @@ impl RevokeArgs {
         }
         Ok(())
     }
+}
+
+fn despite_store(issuer: &Issuer) -> Issuer {
+    let (issuer, trouble) = issuer.despite_store();
+    if let Some(trouble) = trouble {
+        eprintln!(
+            "warning: {trouble}\nA thief may have done that, so this goes by what this machine last saw. Pass \
+             --without-store to later commands, until `driftcast issuer move` has filled a store again"
+        );
+    }
+    issuer
+}
+
+fn show(candidates: &[Candidate]) -> Result<()> {
+    for candidate in candidates {
+        let remedy = || format!("If it is yours, pass --trust {}", candidate.name());
+        let verdict = match candidate.fate {
+            Fate::MadeHere => "trusted, since it was made here".into(),
+            Fate::Named => "trusted, as you said".into(),
+            Fate::Delegated => "a delegate's, which stands as long as its key does".into(),
+            Fate::Untrusted => format!("not trusted, since a thief could have put it in the log. {}", remedy()),
+            Fate::Ambiguous => format!("not trusted, since your --trust fits another decision too. {}", remedy()),
+            Fate::Overtaken => "left disputed without --overrule, since a release from elsewhere beats it".into(),
+            Fate::MayBeSuperseded => "left disputed, since a later release of yours or a delegate's may exist".into(),
+            Fate::Unsendable => "left disputed, since its files are lost or damaged".into(),
+        };
+        writeln!(stdout(), "{} {}: {verdict}", candidate.class, describe_decision(&candidate.decision))?;
+    }
+    Ok(())
 }
 
 #[derive(Debug, Args)]
@@ -152,12 +189,18 @@ impl SignArgs {
             Some(old) => writeln!(stdout(), "fleet {}\nnow {}", old.fleet(), describe_root(old.root()))?,
             None => writeln!(stdout(), "a new fleet")?,
         }
+        for twin in proposal.twins()? {
+            writeln!(stdout(), "on some devices {}", describe_root(twin.root()))?;
+        }
         writeln!(stdout(), "proposed {}", describe_root(proposal.body()))?;
+        if proposal.revokes() {
+            writeln!(stdout(), "it revokes the old online keys after a theft")?;
+        }
         if proposal.overrules() {
             writeln!(stdout(), "it overrules whatever the old keys signed elsewhere")?;
         }
         for (path, key) in self.key.iter().zip(&keys) {
-            ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", path.display());
+            ensure!(proposal.wants(key)?, "{} is not one of the old or new root keys", keys::shown(path));
         }
         if !keys.is_empty() {
             let mut notes = read_notes(&self.key, None)?;
@@ -177,16 +220,25 @@ pub struct AcceptArgs {
 
     /// The proposed root, as the last holder signed it
     proposal: PathBuf,
+
+    /// Go on although this issuer was restored since it proposed the root; no device may show that epoch yet
+    #[arg(long)]
+    unheard: bool,
 }
 
 impl AcceptArgs {
     pub fn run(self) -> Result<()> {
-        accept(&self.place.open()?, &Proposal::read(&RealDisk, &self.proposal)?)
+        let (issuer, proposal) = (self.place.open()?, Proposal::read(&RealDisk, &self.proposal)?);
+        accept(&if proposal.revokes() { despite_store(&issuer) } else { issuer }, &proposal, self.unheard)
     }
 }
 
-fn accept(issuer: &Issuer, proposal: &Proposal) -> Result<()> {
-    let rotation = issuer.accept(proposal)?;
+fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
+    let rotation = if unheard { issuer.accept_unheard(proposal) } else { issuer.accept(proposal) }?;
+    show(&rotation.candidates)?;
+    for branch in issuer.stranded().unwrap_or_default() {
+        eprintln!("warning: {}", describe_stranded(branch.epoch()));
+    }
     let mut out = stdout().lock();
     writeln!(out, "fleet {}\n{}", rotation.trust.fleet(), describe_root(rotation.trust.root()))?;
     for record in &rotation.resigned {
@@ -194,7 +246,7 @@ fn accept(issuer: &Issuer, proposal: &Proposal) -> Result<()> {
     }
     if !rotation.left_behind.is_empty() {
         let classes = list(&rotation.left_behind);
-        writeln!(out, "publish these again, as their newest releases may not be the ones held here: {classes}")?;
+        writeln!(out, "publish these again, as their newest releases may not be held here: {classes}")?;
     }
     writeln!(out, "give {} to new devices", issuer.paths().trust().display())?;
     if issuer.shared_address().is_some() {

@@ -146,7 +146,7 @@ pub(super) fn doubts(status: &Status) -> Vec<String> {
 
 /// A sentence for each reason why `issuer status` fails.
 fn alarms(status: &Status) -> Vec<String> {
-    let twins = status.has_twin_roots.then(|| {
+    let twins = (status.has_twin_roots && status.stranded_epochs.is_empty()).then(|| {
         let epoch = status.trust.epoch();
         format!(
             "conflict: epoch {epoch} has two roots, so the fleet is split. Run `driftcast issuer rotate` to heal it"
@@ -162,7 +162,15 @@ fn alarms(status: &Status) -> Vec<String> {
             format!("the {urgent}release of {class} is lost, and may not have been sent. Publish it again")
         }),
     });
-    twins.into_iter().chain(classes).chain(describe_theft(status)).collect()
+    let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
+    twins.into_iter().chain(stranded).chain(classes).chain(describe_theft(status)).collect()
+}
+
+pub(super) fn describe_stranded(epoch: u32) -> String {
+    format!(
+        "the fleet is split: some devices hold another root for epoch {epoch}, which does not endorse the next. Enrol \
+         them afresh, and end this alarm with `driftcast issuer rotate --abandon-twin`"
+    )
 }
 
 fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {

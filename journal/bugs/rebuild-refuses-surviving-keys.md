@@ -1,0 +1,10 @@
+# A rebuild refused the keys that had survived
+
+Script: `rebuild_refuses_surviving_keys`.
+
+- **Found by** a model that tested the operator's tools.
+- **How it showed.** With a trust file from before the last rotation, `join --key` said that the root lists no such key.
+- **Cause.** `join` took the file's newest root for the fleet's.
+- **Fix.** Without a bucket it keeps the key, and says that nothing can be published yet.
+- **Test.** The script.
+- **Cost.** A wrong key file now gets that note, and no error.
