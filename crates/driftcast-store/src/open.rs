@@ -250,13 +250,27 @@ pub(crate) fn lock_late(disk: &dyn Disk, dir: &Path, files: &[PathBuf], held: &m
     Ok(())
 }
 
+/// Anyone who may read a directory can lock it, so a private file in it decides. The directory's own lock is for
+/// earlier releases, and decides where that file is missing, as it may be on a full or read-only disk.
 fn lock_dir(disk: &dyn Disk, dir: &Path) -> Result<Lock, StoreError> {
-    let lock = match disk.lock(dir, Wait::No) {
+    let public = match disk.lock(dir, Wait::No) {
         Err(error) if error.kind() == ErrorKind::NotFound => {
             disk.create_dir_all(dir, Access::Public).map_err(cannot("create", dir))?;
             disk.lock(dir, Wait::No)
         }
         other => other,
+    };
+    let file = dir.join("lock");
+    let private = match disk.lock(&file, Wait::No) {
+        Err(error) if error.kind() == ErrorKind::NotFound && public.is_ok() => {
+            disk.write(&file, Bytes::new(), Access::Private).and_then(|()| disk.lock(&file, Wait::No))
+        }
+        other => other,
+    };
+    let lock = match private {
+        Ok(private) => Ok(Lock::new((private, public.ok()))),
+        Err(held) if held.kind() == ErrorKind::WouldBlock => Err(held),
+        Err(_) => public,
     };
     lock.map_err(|error| match error.kind() {
         ErrorKind::WouldBlock => StoreError::InUse { dir: dir.into() },

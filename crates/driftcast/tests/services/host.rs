@@ -99,7 +99,8 @@ fn what_root_does_to_a_stopped_device_leaves_its_files_to_the_daemons_user() {
     let mut paths = vec![device.data.clone(), fleet.path("truck.floor")];
     while let Some(path) = paths.pop() {
         let found = path.metadata().unwrap();
-        assert_eq!((found.uid(), found.gid(), found.mode() & 0o044), (USER, USER, 0o044), "{path:?}");
+        let readers = if path.ends_with("lock") { 0 } else { 0o044 };
+        assert_eq!((found.uid(), found.gid(), found.mode() & 0o044), (USER, USER, readers), "{path:?}");
         paths.extend(path.read_dir().into_iter().flatten().map(|entry| entry.unwrap().path()));
     }
     assert_eq!(fleet.path("copy").metadata().unwrap().uid(), 0);
