@@ -27,6 +27,11 @@ pub(crate) fn for_urgent_jobs(limit_bytes: u64) -> u64 {
     URGENT_BYTES.min(limit_bytes / 8)
 }
 
+/// What the versions that wait in memory between jobs may take, if there are several.
+pub(crate) fn for_waypoints(limit_bytes: u64) -> u64 {
+    for_jobs(limit_bytes) / 4
+}
+
 /// Whether a device has the memory to solve several blocks at once.
 pub(crate) fn allows_parallel_blocks(limit_bytes: u64) -> bool {
     limit_bytes >= FETCHING_BYTES

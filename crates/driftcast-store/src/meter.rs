@@ -40,6 +40,7 @@ struct Books {
     /// Files whose bytes [`Meter::sync_one`] has yet to make durable.
     deferred: BTreeSet<PathBuf>,
     usage: Usage,
+    is_cap_lifted: bool,
 }
 
 impl Meter {
@@ -53,6 +54,14 @@ impl Meter {
 
     pub fn usage(&self) -> Usage {
         locked(&self.books).usage
+    }
+
+    /// Lets `change` pass the cap. It is for a rewrite of the floor, without which a store over its cap could never shrink.
+    pub fn uncapped<T>(&self, change: impl FnOnce() -> T) -> T {
+        locked(&self.books).is_cap_lifted = true;
+        let result = change();
+        locked(&self.books).is_cap_lifted = false;
+        result
     }
 
     pub fn len_bytes(&self, path: &Path) -> Option<u64> {
@@ -102,12 +111,12 @@ impl Meter {
     fn make_room(&self, more_bytes: u64) -> io::Result<()> {
         let books = locked(&self.books);
         let needed_bytes = books.usage.used_bytes.saturating_add(more_bytes);
-        if needed_bytes > self.cap_bytes {
+        if needed_bytes > self.cap_bytes && !books.is_cap_lifted {
             let (short, cap) = (needed_bytes - self.cap_bytes, self.cap_bytes);
             let message = format!("it would pass the storage cap of {cap} bytes by {short}");
             return Err(io::Error::new(io::ErrorKind::QuotaExceeded, message));
         }
-        if books.unsynced.values().sum::<u64>() <= self.cap_bytes - needed_bytes {
+        if books.unsynced.values().sum::<u64>() <= self.cap_bytes.saturating_sub(needed_bytes) {
             return Ok(());
         }
         // In name order, so `active` gains a moved bundle before `staged` loses it.

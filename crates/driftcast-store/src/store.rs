@@ -169,7 +169,8 @@ impl Store {
         }
 
         state.doubt = Some(release.class.clone());
-        self.write_floor(state, &raised, |raised| raised.save_for_activation(disk, paths))?;
+        let mut raise = || self.write_floor(state, &raised, |raised| raised.save_for_activation(disk, paths));
+        if release.retires { disk.uncapped(raise) } else { raise() }?;
         if !in_place {
             disk.rename(&staged, &active)?;
         } else if release.retires {

@@ -90,7 +90,7 @@ impl Catalog {
                 class.bounds.push(release.clone());
                 class.dates.hear(release.issued, now);
             }
-            if is_upheld && class.would_take(release.version, release.urgent, now, || false) {
+            if is_upheld && class.would_take(release.version, release.urgent, now, |_| false) {
                 class.take(release.clone(), now);
             }
             class.history.remember(release);

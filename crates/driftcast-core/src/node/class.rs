@@ -13,7 +13,7 @@ const COOLDOWN_US: u64 = 60_000_000;
 /// Added for each such release. It is longer than a turn, so a relay that has many cannot go round them for ever.
 const COOLDOWN_EACH_US: u64 = 6_000_000;
 const MAX_COOLING: usize = 512;
-/// An in-between release that has had no new symbol for this long gives way: to the newest, or to another like it.
+/// An in-between release that has had no new symbol for this long gives way to another like it.
 pub const STUCK_US: u64 = 3_000_000;
 
 pub struct Class {
@@ -68,19 +68,13 @@ pub struct Work {
     pub short_bytes: u64,
     /// How much memory beyond the limit making the newest release would take.
     pub short_memory_bytes: u64,
-    pub turn: Turn,
+    /// Whether the in-between release needs nothing more from a neighbour, and nothing is known to stop it.
+    pub is_fallback_in_hand: bool,
+    /// This in-between release was in hand, and did not fit.
+    pub unfit: Version,
     /// The checkpoints that the device has failed to make by itself, which must be fetched.
     pub unmade: Vec<PayloadId>,
     pub waypoint: Option<Waypoint>,
-}
-
-/// Which release has the room, when the storage cap leaves enough for only one of two.
-#[derive(Clone, Copy, Default)]
-pub struct Turn {
-    pub is_in_between: bool,
-    pub began: Option<Uptime>,
-    /// Whether an in-between release has just come after the newest, probably from a neighbour that has it.
-    pub is_offered: bool,
 }
 
 impl Class {
@@ -189,19 +183,50 @@ impl Class {
         self.takes && urgent > self.active.as_ref().map_or(Version::NONE, |active| active.decision())
     }
 
-    /// Whether a release would be taken. `fallback_is_stuck` is asked only if it would replace the fallback.
-    pub fn would_take(&self, version: Version, urgent: Version, now: Uptime, stuck: impl FnOnce() -> bool) -> bool {
+    /// Whether a release is below the newest, and would bring an urgent version that the device lacks.
+    pub fn is_in_between(&self, version: Version, urgent: Version) -> bool {
+        self.is_ahead(version) && version < self.newest_version() && self.lacks_urgent(urgent)
+    }
+
+    fn is_ahead(&self, version: Version) -> bool {
         let is_too_low =
             version < self.floor.unwrap_or_default() || self.bounds.iter().any(|bound| version < bound.version);
-        if is_too_low || version <= self.active_version() {
-            return false;
-        }
+        !is_too_low && version > self.active_version()
+    }
+
+    /// The former releases that could take the place of the in-between one.
+    pub fn candidates(&self) -> impl Iterator<Item = &Release> {
+        let is_other = |release: &&Release| self.fallback().is_none_or(|held| held.version != release.version);
+        self.history.releases().filter(|release| self.is_in_between(release.version, release.urgent)).filter(is_other)
+    }
+
+    /// Whether a release would be taken. `gives_way` is asked only if it would replace the fallback, and is told whether
+    /// the release has lately been replaced itself.
+    pub fn would_take(
+        &self,
+        version: Version,
+        urgent: Version,
+        now: Uptime,
+        gives_way: impl FnOnce(bool) -> bool,
+    ) -> bool {
         let cooldown_us = COOLDOWN_US + COOLDOWN_EACH_US * self.cooling.len() as u64;
-        version > self.newest_version()
-            || (version < self.newest_version()
-                && self.lacks_urgent(urgent)
-                && !self.cooling.iter().any(|(cooling, at)| *cooling == version && now.since(*at) < cooldown_us)
-                && self.fallback().is_none_or(|fallback| fallback.version != version && stuck()))
+        let is_cooling =
+            || self.cooling.iter().any(|(cooling, at)| *cooling == version && now.since(*at) < cooldown_us);
+        (version > self.newest_version() && self.is_ahead(version))
+            || (self.is_in_between(version, urgent)
+                && self.fallback().is_none_or(|fallback| fallback.version != version && gives_way(is_cooling())))
+    }
+
+    /// Leaves the in-between release among the [candidates](Self::candidates).
+    pub fn set_fallback_aside(&mut self) {
+        self.fallback.take().into_iter().for_each(|(release, _)| self.history.remember(release));
+    }
+
+    /// Makes one of the [candidates](Self::candidates) the in-between release.
+    pub fn promote(&mut self, release: Release, now: Uptime) {
+        self.set_fallback_aside();
+        self.dates.hear(release.issued, now);
+        self.fallback = Some((release, now));
     }
 
     /// Takes a release that [`Self::would_take`] allows.
@@ -213,19 +238,21 @@ impl Class {
         self.dates.hear(release.issued, now);
         self.rumoured = None;
         if release.version < self.newest_version() {
-            self.work.turn.is_offered = true;
+            self.work.is_fallback_in_hand = false;
             if let Some((old, _)) = self.fallback.replace((release, now)) {
                 self.cooling.retain(|(version, _)| *version != old.version);
                 self.cooling.insert(0, (old.version, now));
                 self.cooling.truncate(MAX_COOLING);
+                self.history.remember(old);
             }
         } else if let Some(old) = self.newest.replace(release) {
             (self.rival, self.is_newest_imported) = (None, false);
             if self.lacks_urgent(old.urgent) {
+                self.history.remember(old.clone());
                 self.fallback.get_or_insert((old, now));
             }
         }
-        let held: Vec<_> = self.releases().map(|release| release.issued).collect();
+        let held: Vec<_> = self.releases().chain(self.candidates()).map(|release| release.issued).collect();
         self.dates.retain(|issued| held.contains(&issued));
     }
 

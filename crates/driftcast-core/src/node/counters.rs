@@ -81,7 +81,7 @@ counters! {
         answer_evicted: "Statements owed to neighbours that were given up to make room for others",
         fallback_evicted: "In-between releases given up for others after making no progress",
         nodes_evicted: "Verified tree nodes that no symbol followed",
-        unjournaled_symbols: "Symbols kept in memory only, because their journal was full",
+        unjournaled_symbols: "Symbols kept in memory only, because their proofs were gone",
         known_bad_evicted: "Failed statements forgotten to make room for others",
         stream_evicted: "Requests given up to make room for others",
         too_large_for_link: "Symbols or statements that did not fit a link's frames",

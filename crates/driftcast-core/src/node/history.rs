@@ -1,16 +1,17 @@
 //! Superseded releases whose payloads are still worth their room.
 //!
 //! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
-//! what a slow neighbour is in the middle of fetching. None of them is ever activated or announced.
+//! what a slow neighbour is in the middle of fetching. None of them is announced, or activated unless it first becomes
+//! its class's in-between release.
 
 use std::collections::BTreeSet;
 
 use super::holding::Holdings;
 use super::library::{self, Index};
-use crate::Uptime;
 use crate::log::FORMER_CHECKPOINTS;
 use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
+use crate::{Uptime, Version};
 
 /// A listener on a slow link may hear a few symbols each of this many releases before it has enough.
 const MAX_RELEASES: usize = 64;
@@ -22,6 +23,8 @@ pub struct History {
     /// The catalog's releases when it was last looked at.
     current: Vec<Release>,
     former: Vec<Former>,
+    /// The one that would be the next in-between release, which is kept with all that is held of it.
+    pub reserved: Option<Version>,
 }
 
 struct Former {
@@ -31,13 +34,19 @@ struct Former {
 }
 
 impl History {
-    /// Adds a release that the store had at the start.
+    /// Adds a release that the store had at the start, or that has just been displaced.
     pub fn remember(&mut self, release: Release) {
-        self.former.push(Former { release, kept: Vec::new() });
+        if self.releases().all(|known| *known != release) {
+            self.former.push(Former { release, kept: Vec::new() });
+        }
     }
 
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
         self.former.iter().map(|former| &former.release)
+    }
+
+    pub fn reserve(&self) -> impl Iterator<Item = &Release> {
+        self.releases().filter(|release| self.reserved == Some(release.version))
     }
 
     /// The payloads to keep if there is room, best first.
@@ -66,7 +75,9 @@ impl History {
             let mut kept = cover.add(&release);
             let checkpoint = &release.checkpoint.payload;
             checkpoints += usize::from(kept.contains(checkpoint) && cover.is_whole(checkpoint));
-            if leased.contains(&release) {
+            if self.reserved == Some(release.version) {
+                kept = release.payloads().copied().collect();
+            } else if leased.contains(&release) {
                 kept = release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect();
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
                 continue;

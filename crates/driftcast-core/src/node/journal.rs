@@ -10,7 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::job::{Fault, Task, WHOLE_BYTES};
+use super::job::{Fault, Task};
 use super::partial::PartialPayload;
 use super::spill::REVIEW_BYTES;
 use super::timers::RETRY_US;
@@ -37,7 +37,7 @@ pub struct Journal {
     unwritten: Vec<u32>,
     /// The write that is under way.
     batch: Option<Batch>,
-    /// The leaves for which there was no room.
+    /// The leaves whose proofs were gone.
     left_out: Vec<u32>,
     /// Where each block's records are.
     stretches: BTreeMap<u32, Vec<Range<u32>>>,
@@ -49,6 +49,7 @@ pub struct Journal {
     is_torn: bool,
     /// Set until all is written, when memory is short or the program is stopping.
     pub is_pressed: bool,
+    has_made_way: bool,
 }
 
 struct Batch {
@@ -59,10 +60,13 @@ struct Batch {
 }
 
 impl Journal {
-    /// The room that a payload's journal is given. Symbols beyond that stay in memory only, unless the payload is too
-    /// large for that; its journal then goes on for as long as the store has room.
+    /// The room that a payload's journal is given at first. Small, scattered symbols have longer proofs than that allows.
     pub fn room(spec: &PayloadSpec) -> u64 {
         spec.len + spec.len / 4 + 4096
+    }
+
+    pub fn outgrown_bytes(&self, spec: &PayloadSpec) -> u64 {
+        self.bytes.saturating_sub(Self::room(spec))
     }
 
     pub fn note(&mut self, leaf: u32) {
@@ -234,11 +238,26 @@ impl PartialPayload {
         Some(due_at.max(journal.retry_at))
     }
 
+    fn start_journal_again(&mut self) {
+        let unwritten = self.kept(0..self.geometry.leaves()).collect();
+        self.journal = Journal { unwritten, has_made_way: self.journal.has_made_way, ..Journal::default() };
+    }
+
+    /// Gives up a journal that has outgrown its room, when the payload does not fit beside it, unless that has been
+    /// tried. Returns whether its file is to be removed.
+    pub fn shed_journal(&mut self) -> bool {
+        let sheds = self.journal.outgrown_bytes(&self.spec) > 0 && !self.has_spilled() && !self.journal.has_made_way;
+        if sheds {
+            self.journal.has_made_way = true;
+            self.start_journal_again();
+        }
+        sheds
+    }
+
     pub fn write_journal(&mut self, now: Uptime, left_out: &mut u64) -> Option<Task> {
         let (spec, afresh) = (self.spec, std::mem::take(&mut self.journal.is_torn) && !self.has_spilled());
         if afresh {
-            let unwritten = self.kept(0..self.geometry.leaves()).collect();
-            self.journal = Journal { unwritten, ..Journal::default() };
+            self.start_journal_again();
         }
         let count = self.journal.unwritten.len().min(LARGEST_BATCH_BYTES / self.geometry.symbol_size);
         let mut leaves: Vec<u32> = self.journal.unwritten.drain(..count).collect();
@@ -256,8 +275,7 @@ impl PartialPayload {
             let span = Span::leaves(run.clone(), top.unwrap_or(self.geometry.depth()));
             let is_proved = wire::write_symbols(&mut record, spec.id, &span, &self.tree).is_some();
             run.clone().filter_map(|leaf| self.symbol(leaf)).for_each(|symbol| record.extend_from_slice(symbol));
-            let fits = self.journal.bytes + (out.len() + record.len() + 4) as u64 <= Journal::room(&spec);
-            if is_proved && (fits || spec.len > WHOLE_BYTES) {
+            if is_proved {
                 last_leaf = Some(run.end - 1);
                 let start = out.len() as u32;
                 encoding::append(&mut out, &record.len());

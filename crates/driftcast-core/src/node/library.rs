@@ -7,7 +7,10 @@ use std::ops::Range;
 
 use super::catalog::Class;
 use super::holding::{Holding, Holdings};
+use super::partial::PartialPayload;
 use super::prefix::{Earlier, Piece, Pieces, Prefix};
+use crate::Uptime;
+use crate::parcel::Candidate;
 use crate::payload::{CODEC_LINEAR, PayloadId, PayloadSpec};
 use crate::statement::Release;
 
@@ -81,6 +84,8 @@ pub struct Library<'a> {
     pub releases: Vec<&'a Release>,
     pub holdings: &'a Holdings,
     pub index: Index,
+    /// The payloads of a parcel that is being imported.
+    offered: &'a [Candidate],
     /// Each payload once, with the first release that names it.
     payloads: Vec<(&'a Release, &'a PayloadSpec, Vec<Extent>)>,
 }
@@ -88,7 +93,7 @@ pub struct Library<'a> {
 impl<'a> Library<'a> {
     pub fn of(class: &'a Class, holdings: &'a Holdings) -> Self {
         let releases = class.known_releases().collect();
-        let mut library = Self { releases, holdings, index: Index::default(), payloads: Vec::new() };
+        let mut library = Self { releases, holdings, index: Index::default(), offered: &[], payloads: Vec::new() };
         for release in &library.releases {
             for (spec, contents) in contents(release) {
                 if library.payloads.iter().all(|(_, other, _)| other.id != spec.id) {
@@ -102,8 +107,32 @@ impl<'a> Library<'a> {
         library
     }
 
+    pub fn offering(self, offered: &'a [Candidate]) -> Self {
+        Self { offered, ..self }
+    }
+
     pub fn is_whole(&self, spec: &PayloadSpec) -> bool {
         self.holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none())
+    }
+
+    pub fn is_offered(&self, spec: &PayloadSpec) -> bool {
+        self.offered.iter().any(|offer| spec.matches(&offer.sha256))
+    }
+
+    /// Whether a payload can be made whole with no neighbour's help.
+    pub fn is_in_hand(&self, spec: &PayloadSpec) -> bool {
+        let is_adopted = self.partial(spec).is_some_and(|partial| partial.candidate.is_some());
+        is_adopted || self.is_offered(spec) || self.lacked_bytes(spec) == 0
+    }
+
+    pub fn partial(&self, spec: &PayloadSpec) -> Option<&'a PartialPayload> {
+        self.holdings.get(&spec.id)?.partial()
+    }
+
+    /// When the last symbol came, if any of these payloads is partly fetched.
+    pub fn progress_at<'s>(&self, specs: impl IntoIterator<Item = &'s PayloadSpec>) -> Option<Uptime> {
+        let partials = specs.into_iter().filter_map(|spec| self.partial(spec));
+        partials.filter(|partial| partial.touched != 0).map(|partial| partial.last_useful_at).max()
     }
 
     /// What has to cross a link before a payload is whole.

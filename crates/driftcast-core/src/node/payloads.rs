@@ -2,6 +2,7 @@
 //!
 //! It knows nothing of releases or classes. The plan says which payloads to hold.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use super::agenda::Agenda;
@@ -19,6 +20,8 @@ pub struct Payloads {
     pub holdings: Holdings,
     /// The tags of the holdings that were partial at the last plan. Most symbols heard are of none of them.
     pub partial_tags: Vec<[u8; 2]>,
+    /// See [`super::plan::Plan::watched`].
+    pub watched: BTreeMap<PayloadId, u64>,
     /// How many whole or partial payloads have been given up as damaged or unreadable.
     pub losses: u64,
     /// Tells a solve's result from that of an earlier solve of the same block.
@@ -61,6 +64,12 @@ impl Payloads {
 
     pub fn partial_mut(&mut self, id: PayloadId) -> Option<&mut PartialPayload> {
         self.holdings.get_mut(&id)?.partial_mut()
+    }
+
+    /// A payload that is not whole, which is held from now on if it was not.
+    pub fn begin(&mut self, spec: &PayloadSpec) -> Option<&mut PartialPayload> {
+        let new = || Holding::new(*spec, PayloadState::Partial(PartialPayload::new(spec).into()), 0);
+        self.holdings.entry(spec.id).or_insert_with(new).partial_mut()
     }
 
     pub fn is_whole(&self, id: PayloadId) -> bool {
@@ -159,7 +168,9 @@ impl Payloads {
             Some((id, InsertResult::Symbols(kept))) => {
                 refused.duplicate_symbols += u64::from(branch.span.count - kept);
                 agenda.counters.symbols_accepted += u64::from(kept);
+                let watched_bytes = self.watched.get(&id).copied();
                 let partial = self.partial_mut(id)?;
+                agenda.plan_is_stale |= watched_bytes.is_some_and(|bytes| partial.needed_bytes() <= bytes);
                 partial.last_useful_at = now;
                 let (due_at, block) = (partial.journal_due_at(), partial.geometry.block_of(branch.span.first));
                 agenda.timers.set_by(Timer::Journal, due_at);

@@ -17,7 +17,7 @@ pub enum Timer {
     Sync,
     /// Work that the store refused is tried again.
     Retry,
-    /// A release's turn at the room under the storage cap ends.
+    /// A release that has room under the storage cap may have stalled.
     Turn,
     /// A barred payload may be fetched again, or a rejected bundle checked again.
     Setback,

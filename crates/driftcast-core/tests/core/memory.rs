@@ -160,7 +160,7 @@ fn patching_to_a_superseded_version_is_cancelled() {
 
 #[test]
 fn the_check_of_an_urgent_version_gives_way_to_a_later_one_but_a_storm_does_not_stop_every_check() {
-    for (count, first_active) in [(2, 1), (5, 0)] {
+    for count in [2, 5] {
         let mut signer = Signer::new(1400, 0);
         let mut device = Device::new(&signer, 1, radio(1400));
         device.files().has_checks = true;
@@ -176,7 +176,7 @@ fn the_check_of_an_urgent_version_gives_way_to_a_later_one_but_a_storm_does_not_
             check = begun.or(work_but(&mut device, |job| job.lane() == Lane::Outside).pop());
             activated.extend(versions.iter().position(|published| device.has(published)));
         }
-        assert_eq!(activated.first(), Some(&first_active));
+        assert_eq!(activated.first(), Some(&1));
         check.into_iter().for_each(|job| finish(&mut device, job));
         device.work();
         assert!(device.has(versions.last().unwrap()));

@@ -271,6 +271,8 @@ pub struct Files {
     pub reads_fail: bool,
     /// Every bundle has a check, which passes unless it is cancelled.
     pub has_checks: bool,
+    /// A version that has a check, which fails.
+    pub rejected: Option<Version>,
     /// The next read of this file finds it damaged, and by the one after it has been repaired.
     pub briefly_damaged: Option<Key>,
 }
@@ -366,10 +368,14 @@ impl Storage for Memory {
     }
 
     fn has_check(&self, _: &ClassName) -> bool {
-        self.0.lock().unwrap().has_checks
+        let files = self.0.lock().unwrap();
+        files.has_checks || files.rejected.is_some()
     }
 
-    fn run_check(&self, _: &Release) -> Result<(), String> {
+    fn run_check(&self, release: &Release) -> Result<(), String> {
+        if self.0.lock().unwrap().rejected == Some(release.version) {
+            return Err("it is bad".into());
+        }
         if driftcast_core::is_cancelled() { Err("it was killed".into()) } else { Ok(()) }
     }
 

@@ -1,3 +1,5 @@
+mod room;
+
 use std::collections::BTreeSet;
 
 use driftcast_core::node::ClassState;

@@ -4,6 +4,8 @@ mod assemblies;
 mod limiter;
 mod objections;
 
+use std::collections::VecDeque;
+
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +21,14 @@ use super::job::Task;
 use super::payloads::Payloads;
 use super::timers::Timer;
 use super::{Config, Event, LinkId};
-use crate::statement::{Assembly, Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, meets};
+use crate::parcel::{Candidate, OpenParcel};
+use crate::statement::{
+    Assembly, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, meets,
+};
 use crate::{ClassId, Uptime, Version};
+
+/// An in-between release that has brought nothing for this long gives way even to one that it has replaced.
+const BARREN_US: u64 = 3 * STUCK_US;
 
 /// The statements that are on their way into the catalog.
 #[derive(Default)]
@@ -237,7 +245,6 @@ impl Admission {
         if cx.catalog.disputes(&release) {
             return Err(StatementError::Invalid("the issuer's heartbeat gives this version to another bundle"));
         }
-        cx.make_way_for_newest(&release);
         let class = cx.catalog.entry(&release.class, cx.config);
         if class.name != release.class {
             return Err(StatementError::Invalid("another class has the same id"));
@@ -256,15 +263,21 @@ impl Admission {
     }
 
     /// Checks a parcel's statements. They are not rationed, as an operator brought them.
-    pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, statements: Vec<Statement>) -> ImportReport {
+    pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, parcel: &OpenParcel) -> ImportReport {
         let mut report = ImportReport::default();
-        for statement in statements {
+        let mut left: VecDeque<_> = parcel.statements.iter().map(|statement| (statement, true)).collect();
+        while let Some((statement, is_first_try)) = left.pop_front() {
+            cx.make_way_for_carried(statement, &parcel.payloads);
             match self.import_statement(cx, now, statement.clone()) {
+                // A retirement later in the parcel may free a slot.
+                Err(Dropped::Refused(StatementError::TooManyClasses)) if is_first_try => {
+                    left.push_back((statement, false))
+                }
                 Ok(()) => report.accepted += 1,
                 Err(Dropped::NotNewer) => report.not_newer += 1,
                 Err(Dropped::Refused(error)) => report.refused.push(error.to_string()),
             }
-            cx.catalog.note_imported(&statement);
+            cx.catalog.note_imported(statement);
         }
         report
     }
@@ -323,10 +336,13 @@ impl Context<'_> {
     }
 
     fn would_take(&self, now: Uptime, class: &Class, version: Version, urgent: Version) -> bool {
-        let is_stuck = |(release, since): &(Release, Uptime)| {
-            !class.work.busy && self.payloads.last_progress(release.payloads(), *since) + STUCK_US < now
-        };
-        class.would_take(version, urgent, now, || class.fallback.iter().all(is_stuck))
+        class.would_take(version, urgent, now, |is_cooling| {
+            let Some((held, since)) = &class.fallback else { return true };
+            let stalled_us = now.since(self.payloads.last_progress(held.payloads(), *since));
+            let has_brought_nothing = || self.payloads.last_progress(held.payloads(), Uptime(0)) <= *since;
+            let is_due = stalled_us > STUCK_US && (!is_cooling || (stalled_us > BARREN_US && has_brought_nothing()));
+            is_due && !class.work.busy && !class.work.is_fallback_in_hand
+        })
     }
 
     /// Step 4.
@@ -363,16 +379,15 @@ impl Context<'_> {
         }))
     }
 
-    /// Before `next` supersedes a class's newest release, drops an in-between release that has stalled while that one
-    /// went on. The newest then takes its place, so a storm of releases cannot keep a device on one that nobody has.
-    fn make_way_for_newest(&mut self, next: &Release) {
-        let id = next.class.id();
-        let Some(class) = self.catalog.classes.get(&id).filter(|class| !class.work.busy) else { return };
-        let (Some(newest), Some((between, since))) = (&class.newest, &class.fallback) else { return };
-        let has_stalled = self.payloads.last_progress(between.payloads(), *since) + STUCK_US
-            < self.payloads.last_progress(newest.payloads(), Uptime(0));
-        if has_stalled && next.version > newest.version && class.lacks_urgent(newest.urgent) {
-            self.catalog.classes.entry(id).and_modify(|class| class.fallback = None);
+    /// Makes way for an in-between release that comes with payloads. The plan then keeps the better of the two.
+    fn make_way_for_carried(&mut self, statement: &Statement, offered: &[Candidate]) {
+        let Ok(body) = ReleaseBody::unverified(statement) else { return };
+        let Some(class) = self.catalog.classes.get_mut(&body.class.id()) else { return };
+        if class.is_in_between(body.version, body.urgent)
+            && class.fallback().is_some_and(|held| held.version != body.version)
+            && body.delivery.payloads().any(|spec| offered.iter().any(|offer| spec.matches(&offer.sha256)))
+        {
+            class.set_fallback_aside();
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use super::{Job, JobKind, Lane, Task, WHOLE_BYTES};
+use super::{Job, JobKind, Lane, Recipe, Recompress, Start, Task, WHOLE_BYTES};
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::storage::Key;
@@ -295,6 +295,17 @@ impl Queue {
     pub fn pressure_bytes(&self) -> u64 {
         let InUse { plain_bytes, all_bytes } = self.in_use();
         plain_bytes.max(memory::shortfall(self.limit_bytes, all_bytes))
+    }
+
+    /// The versions that waiting jobs keep in memory, to make checkpoints of them.
+    pub fn parked_bytes(&self) -> u64 {
+        let start = |task: &Task| match task {
+            Task::Recompress(Recompress { recipe: Recipe { start: Start::Bytes(bytes), .. }, .. }) => {
+                bytes.len() as u64
+            }
+            _ => 0,
+        };
+        self.waiting.iter().map(start).sum()
     }
 
     fn in_use(&self) -> InUse {

@@ -13,6 +13,7 @@ use crate::storage::{Storage, StorageError};
 use crate::{MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
 
 /// A version to start from.
+#[derive(Clone)]
 pub enum Start {
     Active(Release),
     /// A checkpoint.
@@ -21,6 +22,7 @@ pub enum Start {
 }
 
 /// A version, and the steps to apply to it.
+#[derive(Clone)]
 pub struct Recipe {
     pub start: Start,
     pub steps: Pieces,

@@ -3,14 +3,15 @@
 //! The plan is a pure function of [`Inputs`]. It is worked out afresh after every change, so no event has to undo
 //! another.
 
+mod claims;
 mod room;
 pub mod routes;
 mod setbacks;
-pub mod turns;
 
 use std::collections::BTreeMap;
 
-use self::room::Room;
+use self::claims::{Claim, Standing};
+use self::room::{Room, Service};
 pub use self::room::{Wanted, remaking};
 use self::routes::Route;
 pub use self::setbacks::{Setbacks, UNREADABLE_LIMIT_US};
@@ -20,7 +21,7 @@ use super::holding::Holdings;
 use super::library::Library;
 use crate::parcel::Candidate;
 use crate::payload::{PayloadId, PayloadSpec};
-use crate::{ClassId, memory};
+use crate::{ClassId, Uptime};
 
 /// Left free for the floor, the notes and the store's own small files.
 const RESERVED_BYTES: u64 = 128 * 1024;
@@ -33,6 +34,7 @@ pub struct Inputs<'a> {
     pub setbacks: &'a Setbacks,
     /// The payloads of a parcel that is being imported.
     pub offered: &'a [Candidate],
+    pub now: Uptime,
 }
 
 #[derive(Default)]
@@ -43,115 +45,131 @@ pub struct Plan {
     pub short: BTreeMap<ClassId, u64>,
     /// The same, where it is memory that they do not fit.
     pub short_of_memory: BTreeMap<ClassId, u64>,
-    /// The classes in which one release got room and the other did not.
-    pub contested: Vec<ClassId>,
     /// The payloads that are whole or have room to become so.
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
     /// Partial payloads that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,
+    /// Payloads that are asked for although they have no room until a symbol comes.
+    pub sounded: BTreeMap<PayloadId, PayloadSpec>,
+    /// The plan must be made again as soon as a symbol leaves one of these payloads lacking no more than so many bytes.
+    pub watched: BTreeMap<PayloadId, u64>,
+    /// It must also be made again at this time.
+    pub expires_at: Option<Uptime>,
     /// The payloads to ask for, best first.
     pub wanted: Vec<Wanted>,
     /// The most that this plan can have on disk.
     pub planned_bytes: u64,
 }
 
+/// What became of the claims.
+struct Shares<'a, 'c> {
+    room: Room<'a>,
+    /// One for each release that got room.
+    chosen: Vec<&'c Claim<'a>>,
+    /// Each of the other releases' claims, and each detour, that got none, with the bytes that it lacks.
+    refused: Vec<(&'c Claim<'a>, u64)>,
+}
+
+impl<'a, 'c> Shares<'a, 'c> {
+    fn of(room: Room<'a>, claims: &[&'c Claim<'a>], is_contested: bool) -> Self {
+        let mut shares = Self { room, chosen: Vec::new(), refused: Vec::new() };
+        for claim in claims {
+            if shares.chosen_for(claim).is_none() {
+                match shares.room.admit_claim(claim) {
+                    Ok(()) => shares.chosen.push(claim),
+                    Err(short_bytes) => shares.refused.push((claim, short_bytes)),
+                }
+            }
+        }
+        let Self { mut room, chosen, mut refused } = shares;
+        refused.retain(|(claim, _)| !chosen.iter().any(|other| other.is_for_same_release(claim)));
+        if is_contested {
+            claims.iter().for_each(|claim| room.keep_progress(claim));
+        }
+        for main in &chosen {
+            for detour in claims.iter().filter(|claim| claim.is_for_same_release(main)) {
+                refused.extend(room.admit_detour(main, detour).err().map(|short_bytes| (*detour, short_bytes)));
+            }
+        }
+        Self { room, chosen, refused }
+    }
+
+    fn chosen_for(&self, claim: &Claim<'_>) -> Option<&'c Claim<'a>> {
+        self.chosen.iter().copied().find(|chosen| chosen.is_for_same_release(claim))
+    }
+
+    /// Whether a refused claim would get room if its symbols began to come.
+    fn would_win(&self, claim: &Claim<'_>, mut empty: Room<'_>) -> bool {
+        let is_ahead = |other: &&&Claim<'_>| other.standing == Standing::Live && other.worth() <= claim.worth();
+        let gives_way = |other: &&Claim<'_>| !other.is_for_same_release(claim) && empty.admit_claim(other).is_ok();
+        !matches!(claim.standing, Standing::Live | Standing::Rejected)
+            && self.chosen.iter().filter(is_ahead).all(gives_way)
+            && empty.admit_claim(claim).is_ok()
+    }
+}
+
 impl Inputs<'_> {
-    /// Gives out the room, best use first. In a `contested` class, the release whose turn it is goes first.
-    pub fn plan(&self, contested: &[ClassId]) -> Plan {
+    /// Gives out the room, best use first.
+    pub fn plan(&self) -> Plan {
         let classes = &self.catalog.classes;
-        let libraries = classes.iter().map(|(id, class)| (*id, Library::of(class, self.holdings))).collect();
+        let library = |class| Library::of(class, self.holdings).offering(self.offered);
+        let libraries = classes.iter().map(|(id, class)| (*id, library(class))).collect();
         let statements =
             classes.values().flat_map(Class::known_releases).flat_map(|release| release.statement().pieces());
         let statement_bytes: usize = statements.map(|piece| 2 * piece.len()).sum();
         let active_bytes: u64 = classes.values().filter_map(|class| Some(class.active.as_ref()?.len)).sum();
         let used_bytes = RESERVED_BYTES + statement_bytes as u64 + active_bytes;
-        let mut room = Room::new(&libraries, self.setbacks, self.config, used_bytes);
+        let empty = Room::new(&libraries, self.setbacks, self.config, used_bytes);
 
-        let (mut plan, mut refused) = (Plan::default(), Vec::new());
-        for (id, mut routes) in self.targets(&libraries, contested) {
-            let class = &classes[&id];
-            let (is_newest, mut short_bytes) = (routes[0].release.version == class.newest_version(), u64::MAX);
-            let limit_bytes = self.config.memory_bytes;
-            let over_bytes = |route: &Route| {
-                let job_limit_bytes = self.setbacks.job_limit_bytes(&route.release, limit_bytes);
-                let need_bytes = self.setbacks.need(route, limit_bytes).memory_bytes.max(job_limit_bytes);
-                let unfetched = route.payloads.iter().filter(|spec| !libraries[&id].is_whole(spec));
-                let fetching = unfetched.map(|spec| memory::limit_to_fetch(spec.len).saturating_sub(limit_bytes));
-                fetching.fold(memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes), u64::max)
-            };
-            if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
-                plan.short_of_memory.extend(is_newest.then_some((id, least_bytes)));
-                continue;
-            }
-            routes.retain(|route| over_bytes(route) == 0);
-            let fits = |route: &Route| {
-                let scratch_bytes = self.setbacks.need(route, limit_bytes).scratch_bytes;
-                room.admit_route(id, class, route, scratch_bytes)
-                    .inspect_err(|by| short_bytes = short_bytes.min(*by))
-                    .is_ok()
-            };
-            if let Some(route) = routes.into_iter().find(fits) {
-                plan.chosen.push((id, route));
-                continue;
-            }
-            refused.push(id);
-            if is_newest {
-                // While the in-between release has the room, the newest one reports what it lacked in its own turn.
-                let is_waiting = class.work.turn.is_in_between && plan.chosen.iter().any(|(other, _)| *other == id);
-                plan.short.insert(id, if is_waiting { class.work.short_bytes } else { short_bytes });
+        let (claims, short_of_memory) = self.claims(&libraries);
+        let mut order: Vec<_> = claims.iter().collect();
+        let mut shares = Shares::of(empty.clone(), &order, false);
+        let mut plan = Plan { short_of_memory, ..Plan::default() };
+        let is_contested = shares.refused.iter().any(|(claim, _)| empty.clone().admit_claim(claim).is_ok());
+        if is_contested {
+            order.sort_by_key(|claim| claim.standing);
+            shares = Shares::of(empty.clone(), &order, true);
+            plan.expires_at = claims.iter().filter_map(|claim| claim.stalls_at).min();
+        }
+        let (sounded, short): (Vec<_>, Vec<_>) =
+            shares.refused.iter().copied().partition(|(claim, _)| shares.would_win(claim, empty.clone()));
+        for (claim, short_bytes) in short {
+            let has_way = sounded.iter().any(|(other, _)| other.is_for_same_release(claim));
+            let is_newest = claim.route.release.version == claim.class.newest_version();
+            if is_newest && !has_way && shares.chosen_for(claim).is_none() {
+                let least_bytes = plan.short.entry(claim.id).or_insert(short_bytes);
+                *least_bytes = short_bytes.min(*least_bytes);
             }
         }
-        plan.contested = refused.into_iter().filter(|id| plan.chosen.iter().any(|(other, _)| other == id)).collect();
-        for (id, route) in &plan.chosen {
-            room.admit_detours(*id, &classes[id], route);
+        for (claim, _) in sounded {
+            shares.room.sound(shares.chosen_for(claim), claim);
         }
-        for (takes, checkpoints) in [(true, false), (true, true), (false, false), (false, true)] {
-            for (id, class) in classes.iter().filter(|(_, class)| class.takes == takes) {
-                // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
-                let is_behind = !plan.short_of_memory.contains_key(id)
-                    && class.targets().any(|target| self.catalog.vouches_for(class, target));
-                room.admit_for_others(*id, class, checkpoints, is_behind, self.offered);
-            }
+        let Shares { mut room, chosen, .. } = shares;
+        if is_contested {
+            room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
-        for takes in [true, false] {
-            classes
-                .iter()
-                .filter(|(_, class)| class.takes == takes)
-                .for_each(|(id, class)| room.admit_history(*id, class));
-        }
-        Plan {
-            planned_bytes: room.planned_bytes(),
-            admitted: room.admitted,
-            frozen: room.frozen,
-            wanted: room.wanted,
-            ..plan
-        }
+        self.admit_the_rest(&mut room, &plan.short_of_memory);
+        plan.chosen = chosen.iter().map(|claim| (claim.id, claim.route.clone())).collect();
+        let planned_bytes = room.planned_bytes();
+        let Room { admitted, frozen, sounded, watched, wanted, .. } = room;
+        Plan { planned_bytes, admitted, frozen, sounded, watched, wanted, ..plan }
     }
 
-    /// The ways to each release that is to be activated: urgent ones first, and then those with least to transfer.
-    fn targets(&self, libraries: &BTreeMap<ClassId, Library<'_>>, contested: &[ClassId]) -> Vec<(ClassId, Vec<Route>)> {
-        let (classes, mut targets) = (&self.catalog.classes, Vec::new());
-        for (id, class) in classes {
-            for release in class.targets().filter(|release| release.version != class.work.broken) {
-                targets.push((*id, routes::routes(&libraries[id], class, release)));
-            }
-        }
-        targets.sort_by_key(|(id, routes)| {
-            let (class, Route { release, transfer_bytes, .. }) = (&classes[id], &routes[0]);
-            // Every neighbour may have dropped a former release, so one that must be fetched gets only what is left.
-            let is_last = class.is_repair(release) && *transfer_bytes > 0;
-            (is_last, !class.lacks_urgent(release.urgent), *transfer_bytes)
-        });
-        for id in contested {
-            let takes_turns = |(of, routes): &(_, Vec<Route>)| of == id && !classes[id].is_repair(&routes[0].release);
-            let places: Vec<_> = (0..targets.len()).filter(|place| takes_turns(&targets[*place])).collect();
-            if let [first, second] = places[..] {
-                let is_newest = targets[first].1[0].release.version == classes[id].newest_version();
-                if classes[id].work.turn.is_in_between == is_newest {
-                    targets.swap(first, second);
+    /// Gives what the device does not need for itself to its neighbours, and then to former releases.
+    fn admit_the_rest(&self, room: &mut Room<'_>, short_of_memory: &BTreeMap<ClassId, u64>) {
+        let classes = |takes| self.catalog.classes.iter().filter(move |(_, class)| class.takes == takes);
+        for takes in [true, false] {
+            for service in Service::ALL {
+                for (id, class) in classes(takes) {
+                    // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
+                    let may_activate =
+                        |target| self.catalog.vouches_for(class, target) && self.setbacks.rejection(target).is_none();
+                    let is_behind =
+                        !short_of_memory.contains_key(id) && class.targets().next().is_some_and(may_activate);
+                    room.admit_for_others(*id, class, service, is_behind);
                 }
             }
         }
-        targets
+        classes(true).chain(classes(false)).for_each(|(id, class)| room.admit_history(*id, class));
     }
 }

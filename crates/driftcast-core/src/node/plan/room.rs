@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use super::routes::{self, Route};
+use super::claims::Claim;
+use super::routes;
 use super::setbacks::Setbacks;
 use crate::node::Config;
 use crate::node::catalog::Class;
-use crate::node::job::{Origin, Recipe};
+use crate::node::job::{Origin, Recipe, WHOLE_BYTES};
 use crate::node::journal::Journal;
 use crate::node::library::Library;
 use crate::node::partial::Stage;
-use crate::parcel::Candidate;
 use crate::payload::{CODEC_LINEAR, MerkleCap, NODE_BYTES, PayloadId, PayloadSpec};
 use crate::statement::Release;
 use crate::{ClassId, memory};
@@ -27,7 +27,32 @@ pub struct Wanted {
     pub instead_of: Option<PayloadId>,
 }
 
+/// What a payload does for neighbours, in the order in which such payloads get room.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Service {
+    /// The stream, or steps after the checkpoint.
+    RecentSteps,
+    HeldCheckpoint,
+    LackedCheckpoint,
+    /// Steps before the checkpoint, which only make cheaper what the checkpoint does too.
+    OldSteps,
+}
+
+impl Service {
+    pub const ALL: [Self; 4] = [Self::RecentSteps, Self::HeldCheckpoint, Self::LackedCheckpoint, Self::OldSteps];
+
+    fn of(library: &Library<'_>, release: &Release, spec: &PayloadSpec) -> Self {
+        match *spec == release.checkpoint.payload {
+            true if library.is_whole(spec) => Self::HeldCheckpoint,
+            true => Self::LackedCheckpoint,
+            false if spec.codec == CODEC_LINEAR || release.whole().any(|needed| needed == spec) => Self::RecentSteps,
+            false => Self::OldSteps,
+        }
+    }
+}
+
 /// The payloads admitted so far, and the room that they take.
+#[derive(Clone)]
 pub struct Room<'a> {
     libraries: &'a BTreeMap<ClassId, Library<'a>>,
     setbacks: &'a Setbacks,
@@ -37,10 +62,15 @@ pub struct Room<'a> {
     pub admitted: BTreeMap<PayloadId, (PayloadSpec, ClassId)>,
     /// Partial ones that stay as they are, with the room that each takes.
     pub frozen: BTreeMap<PayloadId, u64>,
+    /// See [`super::Plan::sounded`] and [`super::Plan::watched`].
+    pub sounded: BTreeMap<PayloadId, PayloadSpec>,
+    pub watched: BTreeMap<PayloadId, u64>,
     pub wanted: Vec<Wanted>,
     lasting_bytes: u64,
     /// Changes to the store happen one at a time, so only the largest file on its way in counts twice.
     passing_bytes: u64,
+    /// The same, of only what is in hand.
+    due_bytes: u64,
 }
 
 impl<'a> Room<'a> {
@@ -50,7 +80,7 @@ impl<'a> Room<'a> {
         config: &Config,
         used_bytes: u64,
     ) -> Self {
-        let (admitted, frozen, wanted) = Default::default();
+        let (admitted, frozen, sounded, watched, wanted) = Default::default();
         let (cap_bytes, memory_bytes) = (config.storage_cap_bytes, config.memory_bytes);
         Self {
             libraries,
@@ -59,9 +89,12 @@ impl<'a> Room<'a> {
             memory_bytes,
             admitted,
             frozen,
+            sounded,
+            watched,
             wanted,
             lasting_bytes: used_bytes,
             passing_bytes: 0,
+            due_bytes: 0,
         }
     }
 
@@ -71,7 +104,8 @@ impl<'a> Room<'a> {
     }
 
     /// Admits the way to a release and asks for it, or says by how many bytes it does not fit.
-    pub fn admit_route(&mut self, id: ClassId, class: &Class, route: &Route, scratch_bytes: u64) -> Result<(), u64> {
+    pub fn admit_claim(&mut self, claim: &Claim<'_>) -> Result<(), u64> {
+        let &Claim { id, class, ref route, scratch_bytes, .. } = claim;
         let (library, release) = (&self.libraries[&id], &route.release);
         let mut payloads = route.payloads.clone();
         // Neighbours may have dropped a former checkpoint, so fetching one must leave room for the release's own.
@@ -80,9 +114,14 @@ impl<'a> Room<'a> {
         {
             payloads.extend(release.whole().filter(|spec| !route.payloads.contains(spec)));
         }
+        let active = class.active.as_ref();
+        // A retirement writes no bundle, and neither does a release that signs the active bytes again.
+        let is_repeat = active.is_some_and(|active| active.sha256 == release.sha256) && release.len <= WHOLE_BYTES;
         self.lasting_bytes += scratch_bytes;
-        self.admit(id, &payloads, (class.active.as_ref().map_or(0, |active| active.len), release.len))
-            .inspect_err(|_| self.lasting_bytes -= scratch_bytes)?;
+        if let Err(short_bytes) = self.admit(id, &payloads, (active.map_or(0, |active| active.len), release.len)) {
+            self.lasting_bytes -= scratch_bytes;
+            return if payloads.is_empty() && (release.retires || is_repeat) { Ok(()) } else { Err(short_bytes) };
+        }
         // Of two whole bundles, the one that has begun to come goes on alone. Sharing a slow link, in a storm of
         // releases, neither would be done before it is gone.
         let has_begun = |other: &&Release| {
@@ -110,53 +149,95 @@ impl<'a> Room<'a> {
         Ok(())
     }
 
-    /// Admits the other ways to a chosen release, if there is room. A neighbour that came by the checkpoint may lack the
-    /// patch, and one that came by the patch may lack the checkpoint.
-    pub fn admit_detours(&mut self, id: ClassId, class: &Class, chosen: &Route) {
-        let (library, release) = (&self.libraries[&id], &chosen.release);
+    /// Admits another way to a chosen release. A neighbour that came by the checkpoint may lack the patch, and one that
+    /// came by the patch may lack the checkpoint. It fails only if the way is of use and does not fit.
+    pub fn admit_detour(&mut self, chosen: &Claim<'_>, detour: &Claim<'_>) -> Result<(), u64> {
+        let Claim { id, class, route, .. } = detour;
         let is_far = class.work.waypoint.as_ref().is_some_and(|waypoint| waypoint.is_far);
-        for detour in
-            routes::routes(library, class, release).iter().filter(|route| route.origin != Origin::FormerCheckpoint)
+        // The checkpoint races a long replay, on airtime that nothing urgent wants.
+        let is_racing = is_far && route.origin == Origin::Checkpoint;
+        let avoided = self.avoided(chosen, detour);
+        if (avoided.is_some() || is_racing)
+            && route.origin != Origin::FormerCheckpoint
+            && !route.payloads.iter().any(|spec| self.setbacks.is_barred(spec.id))
         {
-            let is_avoided = |spec: &&PayloadSpec| library.lacked_bytes(spec) > 0 && !detour.payloads.contains(spec);
-            let instead_of = chosen.payloads.iter().find(is_avoided).map(|spec| spec.id);
-            // The checkpoint races a long replay, on airtime that nothing urgent wants.
-            let is_racing = is_far && detour.origin == Origin::Checkpoint;
-            if (instead_of.is_some() || is_racing)
-                && !detour.payloads.iter().any(|spec| self.setbacks.is_barred(spec.id))
-                && self.admit(id, &detour.payloads, (0, 0)).is_ok()
-            {
-                let urgent = instead_of.is_some() && class.lacks_urgent(release.urgent);
-                for spec in &detour.payloads {
-                    self.want(id, class, release, Wanted { id: spec.id, urgent, taken: true, instead_of });
+            self.admit(*id, &route.payloads, (0, 0))?;
+            let urgent = avoided.is_some() && detour.is_urgent();
+            let instead_of = avoided.filter(|_| detour.worth() >= chosen.worth());
+            for spec in &route.payloads {
+                self.want(*id, class, &route.release, Wanted { id: spec.id, urgent, taken: true, instead_of });
+            }
+        }
+        Ok(())
+    }
+
+    /// A payload that the chosen way lacks, and the other does without.
+    fn avoided(&self, chosen: &Claim<'_>, other: &Claim<'_>) -> Option<PayloadId> {
+        let is_avoided = |spec: &&PayloadSpec| {
+            self.libraries[&chosen.id].lacked_bytes(spec) > 0 && !other.route.payloads.contains(spec)
+        };
+        chosen.route.payloads.iter().find(is_avoided).map(|spec| spec.id)
+    }
+
+    /// Asks for a claim that has no room. `chosen` is the way to its release that has.
+    pub fn sound(&mut self, chosen: Option<&Claim<'_>>, claim: &Claim<'_>) {
+        let cheaper = chosen.filter(|chosen| chosen.worth() <= claim.worth());
+        let instead_of = cheaper.and_then(|cheaper| self.avoided(cheaper, claim));
+        for spec in claim.route.payloads.iter().filter(|spec| !self.libraries[&claim.id].is_in_hand(spec)) {
+            self.sounded.insert(spec.id, *spec);
+            self.watched.insert(spec.id, u64::MAX);
+            if self.wanted.iter().all(|other| other.id != spec.id) {
+                self.wanted.push(Wanted { id: spec.id, urgent: claim.is_urgent(), taken: true, instead_of });
+            }
+        }
+    }
+
+    /// Keeps what has been fetched for a claim, if need be in room that others have but will not fill for a while.
+    pub fn keep_progress(&mut self, claim: &Claim<'_>) {
+        let library = &self.libraries[&claim.id];
+        let is_begun = |spec: &&PayloadSpec| library.is_whole(spec) || library.progress_at([*spec]).is_some();
+        for spec in claim.route.payloads.iter().filter(is_begun) {
+            if !self.keep(claim.id, spec) {
+                let mut lending = self.lending();
+                if lending.keep(claim.id, spec) {
+                    *self = lending;
                 }
             }
         }
     }
 
-    /// Admits what the device holds, makes or fetches for its neighbours' sake: one class's segments, or its checkpoints.
-    pub fn admit_for_others(
-        &mut self,
-        id: ClassId,
-        class: &Class,
-        checkpoints: bool,
-        is_behind: bool,
-        offered: &[Candidate],
-    ) {
+    /// This room, without what is needed only once a payload is half here, or all here. Each is watched for that.
+    fn lending(&self) -> Self {
+        let mut room = Self { passing_bytes: self.due_bytes, ..self.clone() };
+        for (spec, class) in self.admitted.values().filter(|(spec, _)| !self.watched.contains_key(&spec.id)) {
+            let library = &self.libraries[class];
+            let is_early = !library.is_in_hand(spec) && library.lacked_bytes(spec) > spec.len / 2;
+            let lent_bytes = if is_early { spec.len / 2 } else { 0 };
+            room.watched.insert(spec.id, lent_bytes);
+            room.lasting_bytes -= lent_bytes;
+        }
+        room
+    }
+
+    /// Admits the payloads of one class that the device holds, makes or fetches to do its neighbours a service.
+    pub fn admit_for_others(&mut self, id: ClassId, class: &Class, service: Service, is_behind: bool) {
         let library = &self.libraries[&id];
-        for release in class.releases() {
+        let checkpoints = matches!(service, Service::HeldCheckpoint | Service::LackedCheckpoint);
+        // The retirement may need the room that this frees.
+        let is_ending = is_behind && class.targets().next().is_some_and(|target| target.retires);
+        for release in class.releases().filter(|_| !is_ending) {
             let (is_newest, is_active) =
                 (class.newest.as_ref() == Some(release), class.active.as_ref() == Some(release));
             // Once it is up to date it may be able to make the newest release's other payloads by itself.
             let fetches = is_newest && !is_behind;
-            for spec in release.payloads().filter(|spec| (**spec == release.checkpoint.payload) == checkpoints) {
+            for spec in release.payloads().filter(|spec| Service::of(library, release, spec) == service) {
                 // Whoever has a version active must be able to serve it, even if it knows of a later one.
                 let is_made =
                     || library.lacked_bytes(spec) == 0 || (checkpoints && remaking(library, class, release).is_some());
                 let holding = library.holdings.get(&spec.id);
                 let is_started = holding
                     .is_some_and(|held| is_newest || held.partial().is_some_and(|partial| partial.tried_recompressing));
-                let is_offered = is_newest && offered.iter().any(|offer| spec.matches(&offer.sha256));
+                let is_offered = is_newest && library.is_offered(spec);
                 if !(fetches || is_offered || is_started || library.is_whole(spec) || (is_active && is_made()))
                     || self.setbacks.is_barred(spec.id)
                     || self.admit(id, &[*spec], (0, 0)).is_err()
@@ -180,8 +261,10 @@ impl<'a> Room<'a> {
 
     /// Gives the room that is left to the payloads of a class's former releases.
     pub fn admit_history(&mut self, id: ClassId, class: &Class) {
+        let is_reserved =
+            |spec: &PayloadSpec| class.history.reserve().any(|release| release.payloads().any(|it| it == spec));
         // After a rotation, the release that is signed again names the payloads that were being fetched.
-        let may_count = |spec: &&PayloadSpec| spec.codec == CODEC_LINEAR || class.newest.is_none();
+        let may_count = |spec: &&PayloadSpec| spec.codec == CODEC_LINEAR || class.newest.is_none() || is_reserved(spec);
         let library = &self.libraries[&id];
         for spec in class.history.kept().filter(|spec| library.is_whole(spec) || may_count(spec)) {
             self.keep(id, spec);
@@ -193,8 +276,9 @@ impl<'a> Room<'a> {
     fn admit(&mut self, class: ClassId, payloads: &[PayloadSpec], (old_len, new_len): (u64, u64)) -> Result<(), u64> {
         let mut lasting = self.lasting_bytes + new_len.saturating_sub(old_len);
         let (mut passing, mut staged) = (self.passing_bytes, new_len.min(old_len));
+        let (library, mut due, mut outgrown) = (&self.libraries[&class], self.due_bytes, 0);
         for spec in payloads.iter().filter(|spec| !self.admitted.contains_key(&spec.id)) {
-            let is_whole = self.libraries[&class].is_whole(spec);
+            let is_whole = library.is_whole(spec);
             lasting += MerkleCap::stored_bytes(spec) + if is_whole { spec.len } else { Journal::room(spec) };
             lasting -= self.frozen.get(&spec.id).unwrap_or(&0);
             if !is_whole {
@@ -202,15 +286,20 @@ impl<'a> Room<'a> {
                     return Err(short_bytes);
                 }
                 passing = passing.max(spec.len);
+                due = due.max(if library.is_in_hand(spec) { spec.len } else { 0 });
+                outgrown += library.partial(spec).map_or(0, |partial| partial.journal.outgrown_bytes(spec));
                 // The journal has made way for its payload by the time that the bundle is staged.
                 staged = staged.saturating_sub(Journal::room(spec) - spec.len);
             }
         }
         let passing = passing.max(staged);
-        if lasting + passing > self.cap_bytes {
-            return Err(lasting + passing - self.cap_bytes);
+        // A journal that has outgrown its room makes way for its own payload, but for no other.
+        let needed = lasting + passing + if self.passing_bytes == 0 { 0 } else { outgrown };
+        if needed > self.cap_bytes {
+            return Err(needed - self.cap_bytes);
         }
-        (self.lasting_bytes, self.passing_bytes) = (lasting, passing);
+        self.due_bytes = due.max(if payloads.iter().all(|spec| library.is_in_hand(spec)) { staged } else { 0 });
+        (self.lasting_bytes, self.passing_bytes) = ((lasting + outgrown).min(self.cap_bytes - passing), passing);
         for spec in payloads {
             self.frozen.remove(&spec.id);
             self.admitted.entry(spec.id).or_insert((*spec, class));
@@ -218,22 +307,21 @@ impl<'a> Room<'a> {
         Ok(())
     }
 
-    /// Keeps a payload as it is, if there is room.
-    fn keep(&mut self, class: ClassId, spec: &PayloadSpec) {
-        let Some(holding) = self.libraries[&class].holdings.get(&spec.id) else { return };
-        let Some(partial) = holding.partial() else {
-            // If it does not fit, it is evicted, and its bytes are fetched instead.
-            let _ = self.admit(class, &[*spec], (0, 0));
-            return;
-        };
+    /// Keeps a payload as it is, and says whether there was room.
+    fn keep(&mut self, class: ClassId, spec: &PayloadSpec) -> bool {
+        let Some(holding) = self.libraries[&class].holdings.get(&spec.id) else { return false };
+        let Some(partial) = holding.partial() else { return self.admit(class, &[*spec], (0, 0)).is_ok() };
         let record_bytes = u64::from(spec.symbol_size) + u64::from(partial.geometry.depth() + 1) * NODE_BYTES as u64;
         let kept_bytes = || partial.kept(0..partial.geometry.leaves()).count() as u64 * record_bytes;
-        let bytes = Journal::room(spec).min(if partial.has_spilled() { u64::MAX } else { kept_bytes() });
+        let most_bytes = Journal::room(spec) + partial.journal.outgrown_bytes(spec);
+        let bytes = most_bytes.min(if partial.has_spilled() { u64::MAX } else { kept_bytes() });
         let is_known = self.admitted.contains_key(&spec.id) || self.frozen.contains_key(&spec.id);
-        if !is_known && self.planned_bytes() + bytes <= self.cap_bytes {
+        let fits = self.planned_bytes() + bytes <= self.cap_bytes;
+        if !is_known && fits {
             self.lasting_bytes += bytes;
             self.frozen.insert(spec.id, bytes);
         }
+        is_known || fits
     }
 
     /// Keeps what saves fetching a partial payload of `release`. Returns whether that is still being worked out, so
@@ -243,7 +331,7 @@ impl<'a> Room<'a> {
         if library.is_whole(spec) {
             return false;
         }
-        library.prefix(spec).sources().for_each(|source| self.keep(id, source));
+        library.prefix(spec).sources().for_each(|source| _ = self.keep(id, source));
         if spec != checkpoint && !(release.opens_with_checkpoint && release.segments.first() == Some(spec)) {
             return false;
         }
@@ -256,7 +344,7 @@ impl<'a> Room<'a> {
             || recipe.is_some()
             || (spec != checkpoint && partial.is_some_and(|partial| partial.candidate.is_some())))
             && self.admit(id, &[*checkpoint], (0, 0)).is_ok();
-        recipe.iter().flat_map(Recipe::sources).filter(|_| is_remade).for_each(|source| self.keep(id, source));
+        recipe.iter().flat_map(Recipe::sources).filter(|_| is_remade).for_each(|source| _ = self.keep(id, source));
         is_remade
     }
 

@@ -11,6 +11,7 @@ use crate::payload::PayloadSpec;
 use crate::statement::Release;
 
 /// One way to a release: a version to start from, and the payloads that lead on from it.
+#[derive(Clone)]
 pub struct Route {
     pub release: Release,
     pub origin: Origin,
@@ -18,6 +19,8 @@ pub struct Route {
     pub payloads: Vec<PayloadSpec>,
     /// What has still to cross a link.
     pub transfer_bytes: u64,
+    /// Whether it needs nothing that is not here or in a parcel.
+    pub is_in_hand: bool,
 }
 
 /// The cheapest way to `release`.
@@ -34,10 +37,11 @@ pub fn routes(library: &Library<'_>, class: &Class, release: &Release) -> Vec<Ro
         let mut payloads: Vec<_> = Vec::new();
         recipe.sources().for_each(|spec| payloads.extend((!payloads.contains(spec)).then_some(*spec)));
         let transfer_bytes = payloads.iter().map(|spec| library.lacked_bytes(spec)).sum();
-        Route { release: release.clone(), origin, recipe, payloads, transfer_bytes }
+        let is_in_hand = payloads.iter().all(|spec| library.is_in_hand(spec));
+        Route { release: release.clone(), origin, recipe, payloads, transfer_bytes, is_in_hand }
     };
     let mut routes: Vec<_> = starts(library, class, release).map(route).collect();
-    routes.sort_by_key(|route| (route.transfer_bytes, route.recipe.steps.len(), route.origin));
+    routes.sort_by_key(|route| (!route.is_in_hand, route.transfer_bytes, route.recipe.steps.len(), route.origin));
     routes
 }
 

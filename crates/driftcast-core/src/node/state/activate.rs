@@ -9,7 +9,7 @@ use crate::node::timers::{RETRY_US, Timer};
 use crate::node::waypoint::Waypoint;
 use crate::statement::Release;
 use crate::storage::StorageError;
-use crate::{Now, Uptime};
+use crate::{Now, Uptime, memory};
 
 impl State {
     pub(super) fn class_of(&mut self, release: &Release) -> &mut Class {
@@ -18,13 +18,14 @@ impl State {
 
     pub(super) fn assembled(&mut self, now: Uptime, job: Assemble, result: Assembled) {
         let (release, lacks_checkpoint) = (&job.release, !self.payloads.is_whole(job.release.checkpoint.payload.id));
+        let may_park = self.has_memory_for_waypoint(release);
         let class = self.class_of(release);
         class.work.busy = false;
         match result {
             Assembled::Bundle(bundle) => {
                 // It may have been superseded while the job ran, and then the next release goes on from it.
                 let is_target = class.targets().any(|target| target == release);
-                if !is_target || (lacks_checkpoint && release.checkpoint.position == release.tip()) {
+                if may_park && (!is_target || (lacks_checkpoint && release.checkpoint.position == release.tip())) {
                     class.work.waypoint =
                         Some(Waypoint { position: release.tip(), bytes: bundle.bytes().clone(), is_far: false });
                 }
@@ -36,7 +37,7 @@ impl State {
             Assembled::Streaming(stage) => self.go_on(release, Task::Stage(stage)),
             Assembled::Cancelled => self.go_on(release, Task::Discard(release.clone())),
             Assembled::NoScratch(error) => self.refused(now, release, &error),
-            Assembled::Paused(waypoint) => class.work.waypoint = Some(waypoint),
+            Assembled::Paused(waypoint) => class.work.waypoint = may_park.then_some(waypoint),
             Assembled::Unread(spec) => self.give_up(spec.id),
             Assembled::BaseDamaged(base) => self.bundle_read(now, &base, Err(Fault::Damaged)),
             Assembled::BaseUnreadable(error) => {
@@ -50,6 +51,14 @@ impl State {
             Assembled::WrongBytes if job.origin == Origin::Checkpoint => self.note_broken(release),
             Assembled::WrongBytes => (class.work.unpatchable, class.work.waypoint) = (release.version, None),
         }
+    }
+
+    /// Whether a version on the way to `release` may wait in memory, beside those that do.
+    pub(super) fn has_memory_for_waypoint(&self, release: &Release) -> bool {
+        let others = self.catalog.classes.values().filter(|class| class.name != release.class);
+        let waypoint_bytes: usize = others.flat_map(|class| &class.work.waypoint).map(|at| at.bytes.len()).sum();
+        let held_bytes = waypoint_bytes as u64 + self.agenda.jobs.parked_bytes();
+        held_bytes == 0 || held_bytes + release.len <= memory::for_waypoints(self.config.memory_bytes)
     }
 
     /// Queues the next job on a bundle, unless its release has been superseded on the way.
@@ -105,7 +114,7 @@ impl State {
         self.agenda.counters.activations += 1;
         self.files.stored(now.uptime, &mut self.agenda);
         self.report_active(&release);
-        self.replan(now, &[]);
+        self.replan(now);
     }
 
     pub(super) fn report_active(&mut self, release: &Release) {

@@ -53,17 +53,7 @@ impl State {
         match outcome {
             Outcome::Nothing | Outcome::Synced(Ok(false)) => {}
             Outcome::Written(key, result) => self.files.written(uptime, key, result, &mut self.agenda),
-            Outcome::Journaled { id, began, result } => {
-                self.payloads
-                    .partial_mut(id)
-                    .into_iter()
-                    .for_each(|partial| partial.journal.end_write(uptime, began, &result));
-                if result.is_ok() {
-                    // These symbols have waited already.
-                    self.agenda.queue(Task::Sync);
-                }
-                self.files.written(uptime, Key::Journal(id), result.map(drop), &mut self.agenda);
-            }
+            Outcome::Journaled { id, began, result } => self.journaled(uptime, id, began, result),
             Outcome::Synced(Ok(true)) => self.agenda.queue(Task::Sync),
             Outcome::Synced(Err(error)) => self.files.sync_failed(uptime, &error, &mut self.agenda),
             Outcome::Removed(key, result) => {
@@ -95,6 +85,22 @@ impl State {
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
         }
         None
+    }
+
+    fn journaled(&mut self, now: Uptime, id: PayloadId, began: Uptime, result: Result<u64, StorageError>) {
+        if let Some(partial) = self.payloads.partial_mut(id) {
+            let spec = partial.spec;
+            partial.journal.end_write(now, began, &result);
+            self.agenda.plan_is_stale |= partial.journal.outgrown_bytes(&spec) > 0;
+            if matches!(result, Err(StorageError::NoRoom(_))) && self.make_room(now, Blocked::Payload(&spec)) {
+                return;
+            }
+        }
+        if result.is_ok() {
+            // These symbols have waited already.
+            self.agenda.queue(Task::Sync);
+        }
+        self.files.written(now, Key::Journal(id), result.map(drop), &mut self.agenda);
     }
 
     fn solved(&mut self, now: Uptime, id: PayloadId, (block, ticket): (u32, u64), result: Solved) {
@@ -186,7 +192,10 @@ impl State {
             }
             Sealed::Refused(error) => {
                 partial.stage = Stage::Collecting;
-                if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(now, Blocked::Payload(&spec))) {
+                let is_full = matches!(error, StorageError::NoRoom(_));
+                if is_full && partial.shed_journal() {
+                    self.agenda.queue(Task::Remove(Key::Journal(spec.id)));
+                } else if !(is_full && self.make_room(now, Blocked::Payload(&spec))) {
                     self.payloads
                         .partial_mut(spec.id)
                         .into_iter()

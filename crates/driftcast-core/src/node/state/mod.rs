@@ -2,6 +2,7 @@
 
 mod activate;
 mod finish;
+mod in_between;
 mod replan;
 mod upkeep;
 mod work;
@@ -24,7 +25,7 @@ use super::payloads::Payloads;
 use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
 use super::{Config, status};
-use crate::parcel::OpenParcel;
+use crate::parcel::{Candidate, OpenParcel};
 use crate::storage::Recovered;
 use crate::{Now, Uptime};
 
@@ -40,6 +41,8 @@ pub struct State {
     files: Files,
     setbacks: Setbacks,
     upkeep: Upkeep,
+    /// The payloads of imported parcels that have had no room yet. They wait while other work may free some.
+    offered: Vec<Candidate>,
     /// The payloads that the last plan asks for, best first.
     wanted: Vec<Wanted>,
     /// The most that the last plan can have on disk.
@@ -75,7 +78,7 @@ impl State {
         };
         let urgency = Urgent { catalog: &catalog, wanted: &[] };
         let payloads = Payloads::restore(now.uptime, (payloads, journals), find_spec, &urgency, &mut agenda);
-        let (admission, mints, upkeep, wanted, planned_bytes) = Default::default();
+        let (admission, mints, upkeep, offered, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
         let mut state = Self {
             config,
@@ -87,6 +90,7 @@ impl State {
             files,
             setbacks,
             upkeep,
+            offered,
             wanted,
             planned_bytes,
             agenda,
@@ -96,7 +100,9 @@ impl State {
             state.save_notes(now.uptime);
         }
         state.begin_upkeep(now.uptime, &unread);
-        state.replan(now, &[]);
+        // Nothing records which was the in-between release, so it is chosen afresh.
+        state.catalog.classes.values_mut().for_each(Class::set_fallback_aside);
+        state.replan(now);
         state.keep_up();
         state
     }
@@ -124,9 +130,10 @@ impl State {
     }
 
     pub fn import(&mut self, now: Now, parcel: OpenParcel) -> ImportReport {
-        let report = self.admit(|admission, cx| admission.import(cx, now.uptime, parcel.statements));
+        let report = self.admit(|admission, cx| admission.import(cx, now.uptime, &parcel));
+        self.offered.extend(parcel.payloads);
         self.wake(now);
-        self.replan(now, &parcel.payloads);
+        self.replan(now);
         report
     }
 

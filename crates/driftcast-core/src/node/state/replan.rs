@@ -4,15 +4,13 @@ use std::collections::BTreeMap;
 
 use super::State;
 use crate::node::history::History;
-use crate::node::holding::{Holding, PayloadState};
 use crate::node::job::{Assemble, Origin, Recompress, Task};
 use crate::node::library::Library;
-use crate::node::partial::{PartialPayload, Stage};
+use crate::node::partial::Stage;
 use crate::node::plan::routes::Route;
-use crate::node::plan::{self, Inputs, Plan, turns};
+use crate::node::plan::{self, Inputs, Plan};
 use crate::node::timers::Timer;
 use crate::node::waypoint::Waypoint;
-use crate::parcel::Candidate;
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 use crate::{ClassId, Now, Uptime};
@@ -20,28 +18,38 @@ use crate::{ClassId, Now, Uptime};
 impl State {
     pub fn replan_if_stale(&mut self, now: Now) {
         if self.agenda.plan_is_stale {
-            self.replan(now, &[]);
+            self.replan(now);
         }
     }
 
-    /// `offered` are the payloads of a parcel, from which the plan takes what it needs.
-    pub(super) fn replan(&mut self, now: Now, offered: &[Candidate]) {
+    pub(super) fn replan(&mut self, now: Now) {
         self.agenda.plan_is_stale = false;
         self.agenda.jobs.reconsider();
+        self.choose_in_between(now.uptime);
         self.forget_superseded(now.uptime);
-        let plan = self.make_plan(now.uptime, offered);
-        let Plan { mut chosen, short, short_of_memory, admitted, frozen, wanted, planned_bytes, .. } = plan;
+        let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
+        let plan = Inputs { config, catalog, holdings: &payloads.holdings, setbacks, offered, now: now.uptime }.plan();
+        let Plan { mut chosen, short, short_of_memory, admitted, frozen, sounded, wanted, planned_bytes, .. } = plan;
+        self.payloads.watched = plan.watched;
+        self.agenda.timers.set(Timer::Turn, plan.expires_at);
+        self.note_unfit(&chosen);
         (self.wanted, self.planned_bytes) = (wanted, planned_bytes);
         self.report_shortages(&short, &short_of_memory);
-        let evicted = self.payloads.holdings.keys().filter(|id| !admitted.contains_key(id) && !frozen.contains_key(id));
+        let is_empty =
+            |id| self.payloads.partial(id).is_some_and(|it| it.touched == 0 && it.stage == Stage::Collecting);
+        let stays =
+            |id| admitted.contains_key(id) || frozen.contains_key(id) || (sounded.contains_key(id) && is_empty(*id));
+        let evicted = self.payloads.holdings.keys().filter(|id| !stays(id));
         for id in evicted.copied().collect::<Vec<_>>() {
             self.agenda.counters.evictions += 1;
             self.payloads.remove(id, &mut self.agenda);
         }
         self.files.save_releases(now.uptime, &self.catalog, &mut self.agenda);
         let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
-        partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class, offered));
-        self.payloads.partial_tags = partial.iter().map(|(spec, _)| spec.id.tag()).collect();
+        partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class));
+        sounded.values().for_each(|spec| _ = self.payloads.begin(spec));
+        self.payloads.partial_tags =
+            partial.iter().map(|(spec, _)| spec).chain(sounded.values()).map(|spec| spec.id.tag()).collect();
         // The newest goes first, unless an in-between release gave way to one that was then superseded in its turn.
         chosen.sort_by_key(|(id, route)| {
             let class = &self.catalog.classes[id];
@@ -54,6 +62,12 @@ impl State {
         for class in self.catalog.classes.values_mut().filter(|class| class.targets().next().is_none()) {
             class.work.waypoint = None;
         }
+        let is_storing = |(spec, _): &(PayloadSpec, _)| {
+            self.payloads.partial(spec.id).is_some_and(|it| it.stage == Stage::Finishing)
+        };
+        if !partial.iter().any(is_storing) && !self.catalog.classes.values().any(|class| class.work.busy) {
+            self.offered.clear();
+        }
         self.agenda.announce_plan();
     }
 
@@ -61,7 +75,9 @@ impl State {
         let classes = &self.catalog.classes;
         let is_target =
             |id, version| classes.get(&id).is_some_and(|class| class.targets().any(|target| target.version == version));
-        self.setbacks.retain_releases(is_target);
+        let is_candidate =
+            |id, version| classes.get(&id).is_some_and(|class| class.candidates().any(|it| it.version == version));
+        self.setbacks.retain_releases(|id, version| is_target(id, version) || is_candidate(id, version));
         self.agenda.jobs.cancel(|release| !is_target(release.class.id(), release.version));
         for class in self.catalog.classes.values_mut() {
             let (current, end) =
@@ -71,27 +87,6 @@ impl State {
             }
             class.history.review(current, end, &self.payloads.holdings, now);
         }
-    }
-
-    /// If a class has room for only one of its two releases, settles whose turn it is and plans again.
-    fn make_plan(&mut self, now: Uptime, offered: &[Candidate]) -> Plan {
-        self.agenda.timers.set(Timer::Turn, None);
-        let plan = self.plan_inputs(offered).plan(&[]);
-        if plan.contested.is_empty() {
-            return plan;
-        }
-        for (_, class) in self.catalog.classes.iter_mut().filter(|(id, _)| plan.contested.contains(id)) {
-            class.work.turn = turns::current(class, &self.payloads, now);
-            // A busy class is planned again when its job is done.
-            let end = Some(turns::end(class.work.turn, class, &self.payloads)).filter(|end| *end > now);
-            self.agenda.timers.set_by(Timer::Turn, end);
-        }
-        self.plan_inputs(offered).plan(&plan.contested)
-    }
-
-    fn plan_inputs<'a>(&'a self, offered: &'a [Candidate]) -> Inputs<'a> {
-        let Self { config, catalog, payloads, setbacks, .. } = self;
-        Inputs { config, catalog, holdings: &payloads.holdings, setbacks, offered }
     }
 
     fn report_shortages(&mut self, short: &BTreeMap<ClassId, u64>, short_of_memory: &BTreeMap<ClassId, u64>) {
@@ -114,7 +109,7 @@ impl State {
     }
 
     /// Sets about getting an admitted payload, by the cheapest means at hand.
-    fn pursue(&mut self, now: Now, spec: &PayloadSpec, class: ClassId, offered: &[Candidate]) {
+    fn pursue(&mut self, now: Now, spec: &PayloadSpec, class: ClassId) {
         let class = &self.catalog.classes[&class];
         let library = Library::of(class, &self.payloads.holdings);
         let is_named = |release: &&Release| release.checkpoint.payload == *spec;
@@ -125,10 +120,10 @@ impl State {
         };
         let job = class.releases().filter(is_named).find_map(remaking);
         let prefix = library.prefix(spec);
-        let new = || Holding::new(*spec, PayloadState::Partial(PartialPayload::new(spec).into()), 0);
-        let Some(partial) = self.payloads.holdings.entry(spec.id).or_insert_with(new).partial_mut() else { return };
+        let Some(partial) = self.payloads.begin(spec) else { return };
         partial.set_prefix(prefix);
-        partial.offer(offered);
+        // Each is tried once, since it may not be readable.
+        partial.offer(&self.offered.extract_if(.., |offer| spec.matches(&offer.sha256)).collect::<Vec<_>>());
         if let Some(job) = job.filter(|_| partial.stage == Stage::Collecting && partial.candidate.is_none()) {
             (partial.tried_recompressing, partial.stage) = (true, Stage::Finishing);
             self.agenda.queue(Task::Recompress(job));
@@ -155,8 +150,9 @@ impl State {
         }
         // A job that paused would only be run again if the plan cannot resume from its waypoint, or has not done so.
         let is_passed_over = |at: &Waypoint| origin != Origin::Waypoint && release.offset_of(at.position).is_some();
-        let may_pause =
-            class.work.unpatchable != release.version && !class.work.waypoint.as_ref().is_some_and(is_passed_over);
+        let may_pause = class.work.unpatchable != release.version
+            && !class.work.waypoint.as_ref().is_some_and(is_passed_over)
+            && self.has_memory_for_waypoint(&release);
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);
         let lacks_checkpoint = !self.payloads.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
         let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;

@@ -128,11 +128,20 @@ impl State {
         lost.inspect(|release| self.withdraw(release)).is_some()
     }
 
+    /// Removes a bundle ahead of its retirement, when there is no other room to record that. Says whether there was one.
+    pub(super) fn free_retired(&mut self, retirement: &Release) -> bool {
+        self.class_of(retirement).shown().is_some().then(|| self.take_out_of_use(retirement)).is_some()
+    }
+
     fn withdraw(&mut self, release: &Release) {
-        let class = self.class_of(release);
-        (class.active, class.work.unread_since) = (None, None);
         self.agenda.counters.damaged_files += 1;
         self.upkeep.events.push(Event::Withdrawn { class: release.class.clone() });
+        self.take_out_of_use(release);
+    }
+
+    fn take_out_of_use(&mut self, release: &Release) {
+        let class = self.class_of(release);
+        (class.active, class.work.unread_since) = (None, None);
         // At once, so that it comes before any activation that is waiting.
         self.agenda.queue(Task::Tidy(Vec::new()));
         self.agenda.plan_is_stale = true;

@@ -89,7 +89,7 @@ impl State {
             Blocked::Payload(spec) if urgency.of_payload(spec.id) => (true, spec.len, Some(spec.id)),
             Blocked::Payload(spec) if needed.contains(&spec.id) => (false, spec.len, None),
             Blocked::Payload(_) => return false,
-            Blocked::Bundle(release) => (urgency.of_release(release), release.len, None),
+            Blocked::Bundle(release) => (urgency.of_release(release) || release.retires, release.len, None),
             Blocked::Roots => (true, 0, None),
         };
         let takes_room = |id: &PayloadId| self.payloads.partial(*id).is_none_or(|partial| !partial.journal.is_empty());
@@ -108,5 +108,6 @@ impl State {
         }
         self.agenda.timers.set_by(Timer::Soon, now);
         !victims.is_empty()
+            || matches!(blocked, Blocked::Bundle(release) if release.retires && self.free_retired(release))
     }
 }

@@ -1,0 +1,100 @@
+//! Each way to each release that the device would activate is a claim on the room under the storage cap.
+//!
+//! When they do not all fit, the room goes to those that can finish. Any may be withheld, or gone from every neighbour,
+//! so a claim that was refused is still asked for, and takes the room of a stalled one with its first symbol.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use super::Inputs;
+use super::routes::{self, Route};
+use crate::node::catalog::Class;
+use crate::node::library::Library;
+use crate::{ClassId, Uptime, memory};
+
+/// A claim that has had no new symbol for this long has stalled.
+const STALL_US: u64 = 6_000_000;
+
+pub struct Claim<'a> {
+    pub id: ClassId,
+    pub class: &'a Class,
+    pub route: Route,
+    pub scratch_bytes: u64,
+    /// Set while its symbols are coming: when it stalls, unless another comes.
+    pub stalls_at: Option<Uptime>,
+    pub standing: Standing,
+}
+
+/// How likely a claim is to finish, best first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Standing {
+    /// It is in hand, or its symbols are coming.
+    Live,
+    /// With the time of its release's last symbol.
+    Stalled(Reverse<Uptime>),
+    Rejected,
+    Unbegun,
+}
+
+impl Claim<'_> {
+    pub fn is_urgent(&self) -> bool {
+        self.class.lacks_urgent(self.route.release.urgent)
+    }
+
+    pub fn is_for_same_release(&self, other: &Self) -> bool {
+        (self.id, self.route.release.version) == (other.id, other.route.release.version)
+    }
+
+    /// The order among claims of one standing. Every neighbour may have dropped a former release, so one that must be
+    /// fetched gets only what is left.
+    pub fn worth(&self) -> impl Ord + use<> {
+        let Route { release, is_in_hand, transfer_bytes, .. } = &self.route;
+        (self.class.is_repair(release) && !is_in_hand, !self.is_urgent(), !is_in_hand, *transfer_bytes)
+    }
+}
+
+impl<'a> Inputs<'a> {
+    /// The claims that there is the memory for, in the order of their worth, and how much each class's newest release
+    /// lacks if it has none.
+    pub(super) fn claims(
+        &self,
+        libraries: &BTreeMap<ClassId, Library<'_>>,
+    ) -> (Vec<Claim<'a>>, BTreeMap<ClassId, u64>) {
+        let (mut claims, mut short_of_memory) = (Vec::new(), BTreeMap::new());
+        for (&id, class) in &self.catalog.classes {
+            let library = &libraries[&id];
+            for release in class.targets().filter(|release| release.version != class.work.broken) {
+                let mut routes = routes::routes(library, class, release);
+                if let Some(least_bytes @ 1..) = routes.iter().map(|route| self.over_memory(library, route)).min() {
+                    short_of_memory.extend((release.version == class.newest_version()).then_some((id, least_bytes)));
+                }
+                routes.retain(|route| self.over_memory(library, route) == 0);
+                let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
+                claims.extend(routes.into_iter().map(|route| {
+                    let stalls_at = library.progress_at(&route.payloads).map(|at| at + STALL_US);
+                    let stalls_at = stalls_at.filter(|at| *at > self.now);
+                    let standing = match begun_at {
+                        _ if self.setbacks.rejection(release).is_some() => Standing::Rejected,
+                        _ if route.is_in_hand || stalls_at.is_some() => Standing::Live,
+                        Some(at) => Standing::Stalled(Reverse(at)),
+                        None => Standing::Unbegun,
+                    };
+                    let scratch_bytes = self.setbacks.need(&route, self.config.memory_bytes).scratch_bytes;
+                    Claim { id, class, route, scratch_bytes, stalls_at, standing }
+                }));
+            }
+        }
+        claims.sort_by_cached_key(Claim::worth);
+        (claims, short_of_memory)
+    }
+
+    /// By how much the limit on memory is too low for a route.
+    fn over_memory(&self, library: &Library<'_>, route: &Route) -> u64 {
+        let limit_bytes = self.config.memory_bytes;
+        let job_limit_bytes = self.setbacks.job_limit_bytes(&route.release, limit_bytes);
+        let need_bytes = self.setbacks.need(route, limit_bytes).memory_bytes.max(job_limit_bytes);
+        let unfetched = route.payloads.iter().filter(|spec| !library.is_whole(spec));
+        let fetching = unfetched.map(|spec| memory::limit_to_fetch(spec.len).saturating_sub(limit_bytes));
+        fetching.fold(memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes), u64::max)
+    }
+}
