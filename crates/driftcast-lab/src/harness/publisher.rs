@@ -217,6 +217,13 @@ pub(super) fn publish(scenario: &Scenario, issuer: &Issuer, bundle: usize, issue
     let start = issuer.begin(&about.class.parse()?)?;
     // The operator passes `--unheard`, and does not wait for an issuer that has lost its state to hear the fleet.
     let decision = Decision { content: Content::Bundle(bytes), urgent: about.urgent || start.is_blind(), now: issued };
-    let version = issuer.decide(start, &decision, &|_| ())?.release.version.0;
+    let made = match issuer.decide(start, &decision, &|_| ()) {
+        // The operator looks at the conflict, and does as the refusal says.
+        Err(IssuerError::Unreviewed { class, .. }) => {
+            issuer.decide(issuer.begin(&class)?, &Decision { urgent: true, ..decision }, &|_| ())
+        }
+        made => made,
+    };
+    let version = made?.release.version.0;
     Ok(EventKind::Published { bundle, class: about.class.clone(), version, sha256 })
 }
