@@ -10,5 +10,6 @@ Scripts: `export_through_symlink_deletes_active_bundles`, `status_through_symlin
   floor is sought beside that, the given path, and each path that a link leads through.
 - **Tried.** An earlier release's directory that was made through a link has no note until its next `run`, and its real path
   cannot lead to the link. A device then shows `waiting`, and refuses an import.
+  An issuer shows as restored, but `status`, `log` and `export` no longer record that.
 - **Test.** The first three in `driftcast/tests/places.rs`.
 - **Cost.** One more small file.

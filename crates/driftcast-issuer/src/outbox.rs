@@ -50,11 +50,10 @@ impl Cursor {
 }
 
 pub(crate) fn export(machine: &Machine) -> Result<Export> {
-    until_steady(machine, signing::renewed_ledger, |ledger| {
-        match pack(&machine.stores, ledger, &mut Cursor::default(), None, true) {
-            (_, Some(outage @ IssuerError::Unavailable { .. })) => Err(outage),
-            (export, _) => Ok((export.lacking.clone(), export)),
-        }
+    let read = if machine.only_looks { Machine::read } else { signing::renewed_ledger };
+    until_steady(machine, read, |ledger| match pack(&machine.stores, ledger, &mut Cursor::default(), None, true) {
+        (_, Some(outage @ IssuerError::Unavailable { .. })) => Err(outage),
+        (export, _) => Ok((export.lacking.clone(), export)),
     })
 }
 

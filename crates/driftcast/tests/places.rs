@@ -158,3 +158,36 @@ fn any_file_of_another_program_is_spared_but_the_named_ones_may_lie_in_a_new_dev
     fs::write(device.data.join("device.toml"), "trust = 'trust.json'").unwrap();
     succeeds(device.command("init").arg("--config").arg(device.data.join("device.toml")));
 }
+
+#[test]
+fn looking_at_an_issuer_whose_floor_is_out_of_sight_changes_nothing() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"deny 17");
+    fs::rename(fleet.path("issuer.floor"), fleet.path("unmounted")).unwrap();
+    let before = contents(&fleet.path("issuer"));
+    let is_restored = || {
+        let printed = fleet.issuer("status").arg("--json").output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&printed).unwrap()["restored"] == true
+    };
+    assert!(is_restored());
+    succeeds(&mut fleet.issuer("log"));
+    succeeds(fleet.issuer("export").arg(fleet.path("stick")));
+    assert!(contents(&fleet.path("issuer")) == before && !fleet.path("issuer.floor").exists());
+    fs::rename(fleet.path("unmounted"), fleet.path("issuer.floor")).unwrap();
+    assert!(!is_restored());
+}
+
+#[test]
+fn an_import_succeeds_with_a_repeat_of_an_older_decision_than_the_device_has() {
+    let (fleet, link, _) = behind_a_link();
+    let copy = |from: &str, to: &str| succeeds(Command::new("cp").arg("-a").args([from, to].map(|it| fleet.path(it))));
+    copy("issuer", "backup");
+    fleet.publish("list", b"deny 17 and 18");
+    succeeds(&mut carry(&fleet, &link));
+    ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());
+    copy("backup", "issuer");
+    succeeds(&mut fleet.issuer("resume"));
+    succeeds(fleet.issuer("rotate").arg("--unheard"));
+    let said = succeeds(&mut carry(&fleet, &link));
+    assert!(said.contains("only repeats") && link.active("list").unwrap() == b"deny 17 and 18", "{said}");
+}

@@ -76,7 +76,9 @@ pub fn releases(parcel: &OpenParcel) -> Vec<ReleaseBody> {
 /// Whether `active` is `release`, or supersedes it.
 fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
     let is_same = (active.version, active.sha256) == (release.version, release.sha256);
-    active.class == release.class && (is_same || active.version > release.version)
+    // A rotation signs an old decision again, with a higher version than a later decision may have.
+    let is_later = active.version > release.version || active.decision() > release.decision();
+    active.class == release.class && (is_same || is_later)
 }
 
 /// Returns the node's status once it has done all that it can.

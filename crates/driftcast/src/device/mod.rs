@@ -18,7 +18,7 @@ use driftcast_core::ClassName;
 use driftcast_store::{Enrolment, RealDisk, Store};
 
 pub use inspect::report;
-pub use place::{Place, has_marker};
+pub use place::{Place, has_entries, has_marker};
 
 use self::owner::{MakesFloor, as_owner};
 use crate::daemon::settings;

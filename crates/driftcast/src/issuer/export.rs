@@ -34,16 +34,16 @@ pub struct ExportArgs {
 
 impl ExportArgs {
     pub fn run(self) -> Result<()> {
-        self.reach.with_issuer(|issuer| self.export(issuer))
+        self.reach.with_reader(|issuer| self.export(issuer))
     }
 
     fn export(&self, issuer: &Issuer) -> Result<()> {
         let (Export { mut parcel, mut lacking }, status) = (issuer.export_with_gaps()?, issuer.status()?);
         add_delegated(issuer, &status, &mut parcel);
-        match issuer.heartbeat(now()) {
-            // A delegate has no heartbeat key.
-            Err(IssuerError::NoKey { .. } | IssuerError::NothingToConfirm) => {}
-            heartbeat => parcel.statements.push(heartbeat?),
+        match (!super::lacks_floor(issuer)).then(|| issuer.heartbeat(now())) {
+            // A delegate has no heartbeat key, and an issuer without its floor can vouch for nothing.
+            None | Some(Err(IssuerError::NoKey { .. } | IssuerError::NothingToConfirm)) => {}
+            Some(heartbeat) => parcel.statements.push(heartbeat?),
         }
         status::warn(issuer)?;
         let (bytes, path) = (parcel.to_bytes(), self.parcel.display());

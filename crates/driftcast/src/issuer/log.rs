@@ -21,7 +21,7 @@ pub struct LogArgs {
 
 impl LogArgs {
     pub fn run(self) -> Result<()> {
-        self.reach.with_issuer(|issuer| self.print(issuer))
+        self.reach.with_reader(|issuer| self.print(issuer))
     }
 
     fn print(&self, issuer: &Issuer) -> Result<()> {

@@ -133,6 +133,11 @@ struct Reach {
 }
 
 impl Reach {
+    /// For a command that only reads. It must not record as a restore what may be a floor that is out of sight.
+    fn with_reader(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
+        self.with_issuer(|issuer| if lacks_floor(issuer) { command(&issuer.only_looking()) } else { command(issuer) })
+    }
+
     fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
         let issuer = self.place.open()?;
         command(&if self.without_store { issuer.without_store() } else { issuer }).map_err(|error| {
@@ -162,6 +167,11 @@ impl CustodyArgs {
     fn chosen(self) -> Option<Custody> {
         self.token.map(Custody::Token).or(self.passphrase.then_some(Custody::Passphrase))
     }
+}
+
+/// With a shared store, a missing floor raises no doubt.
+fn lacks_floor(issuer: &Issuer) -> bool {
+    issuer.shared_address().is_none() && !crate::device::has_entries(&issuer.paths().floor)
 }
 
 /// Lets commands find the floor by any path of the issuer's directory. A full disk only delays that.

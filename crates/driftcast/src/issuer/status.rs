@@ -28,11 +28,12 @@ pub struct StatusArgs {
 
 impl StatusArgs {
     pub fn run(self) -> Result<()> {
-        self.reach.with_issuer(|issuer| self.print(issuer))
+        self.reach.with_reader(|issuer| self.print(issuer))
     }
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
-        let (status, outage) = match examine(issuer) {
+        let may_write = !super::lacks_floor(issuer);
+        let (status, outage) = match if may_write { examine(issuer) } else { issuer.status() } {
             // The store's trouble is reported below, as a failure.
             Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_))) => {
                 (issuer.without_store().status()?, Some(error))
@@ -42,7 +43,7 @@ impl StatusArgs {
         if let Some(trouble) = relay_trouble(issuer) {
             eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
         }
-        let failure = outage.or_else(|| store_failure(issuer));
+        let failure = outage.or_else(|| may_write.then(|| store_failure(issuer)).flatten());
         let (Status { trust, classes, .. }, mut out) = (&status, stdout().lock());
         for warning in key_warnings(issuer, trust.root()).chain(describe_restore(&status)) {
             eprintln!("warning: {warning}");
