@@ -228,16 +228,12 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> 
     let name = name.within(class).pinned(&state, &log)?;
     let named = || kept().filter(|(release, _)| name.allows(class, &release.sha256));
     let first_version = |release: &Release| Mark::from(&**release).id().version;
-    // Only the last repeat of a decision is kept, and the log has the others.
-    let is_repeat = |record: &&Record| record.class == *class && record.version == version && record.resigned;
-    let found = match named().find(|(release, _)| [release.version, first_version(release)].contains(&version)) {
-        Some(found) => Some(found),
-        None => log.iter().filter(is_repeat).find_map(|record| {
-            named().find(|(kept, _)| {
-                kept.sha256 == record.sha256 && (first_version(kept)..kept.version).contains(&version)
-            })
-        }),
-    };
+    // A release that was signed again, or overruled to, has left its place on the shelf, and only the log has it.
+    let logged = log.iter().find(|it| it.version == version && !it.retires && name.allows(&it.class, &it.sha256));
+    let found = named().find(|(release, _)| {
+        [release.version, first_version(release)].contains(&version)
+            || logged.is_some_and(|record| record.sha256 == release.sha256)
+    });
     let bundle = found.map(|(release, shelf)| (build::bundle_of(release, shelf), shelf));
     bundle.iter().try_for_each(|(_, shelf)| shelf.check())?;
     bundle.and_then(|(bundle, _)| bundle).ok_or_else(|| {

@@ -99,6 +99,15 @@ fn a_rollback_refuses_a_number_that_a_thief_has_used_too_and_takes_an_exact_name
 }
 
 #[test]
+fn a_version_that_was_overruled_to_can_still_be_named() {
+    let (rig, [good, later]) = (Rig::new(1), versions());
+    let first = rig.publish("list", &good);
+    revoke(&rig, true, &[]);
+    rig.publish("list", &later);
+    assert_eq!(rig.issuer.bundle(&class("list"), Some(first.version)).unwrap(), good);
+}
+
+#[test]
 fn a_second_revocation_finishes_what_the_first_left_and_keeps_what_that_did() {
     let [good, evil] = versions();
     let [first, runner] = Rig::new(1).share(&FakeDisk::new(2));
