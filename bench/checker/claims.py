@@ -25,7 +25,9 @@ LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
 # After these a device's disks no longer show what it had.
 FORGET = ("wipe_all", "restore_without_floor")
 # After these a device may not remember how its clock has moved.
-LOSE_CLOCK = (*LOSE_BUDGET, "corrupt", "corrupt_running", "full_disk")
+LOSE_CLOCK = (*FORGET, "restore", "full_disk")
+# An earlier build keeps no spare of its clock, and forgets after these too.
+LOSE_NOTES = ("wipe", "corrupt", "corrupt_running")
 
 Faults = Iterator[tuple[str, Any]]
 
@@ -360,6 +362,10 @@ def honest_version(history: History) -> Faults:
 
 
 def honest_age(history: History) -> Faults:
+    forgetting = LOSE_CLOCK + (
+        LOSE_NOTES if history.of["site"][0]["has_earlier"] else ()
+    )
+
     def is_known(publish: Event, by: float) -> bool:
         """A machine cannot know what the other has published without the bucket, or what the bucket has lost."""
         return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(
@@ -403,10 +409,14 @@ def honest_age(history: History) -> Faults:
             history.releases.get((read["cls"], read["version"], read["sha"])),
             not own and not issuers,
         )
-        if is_exact and (read["age_s"] is None or read["confirmed_age_s"] is None):
+        must_know = is_exact and not any(
+            one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"]
+            for one in history.of["clock-lost"]
+        )
+        if must_know and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
         if not release or (
-            own and history.suffered(read["node"], LOSE_CLOCK, own[0]["t0"], read["t1"])
+            own and history.suffered(read["node"], forgetting, own[0]["t0"], read["t1"])
         ):
             continue
         if read["age_s"] is not None:

@@ -110,7 +110,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
         "since issue",
         [status | {"age_s": status["t0"] - release["issued"] - 0.1}],
     )
-    yield claims.honest_age, "no age", [status | {"age_s": None}]
+    yield claims.honest_age, "no age", [status | {"age_s": None, "node": "new-c"}]
     yield (
         claims.honest_age,
         "superseded",

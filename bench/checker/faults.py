@@ -230,7 +230,12 @@ class Faults:
     def corrupt(self) -> None:
         """A third of the files, and one copy of the floor."""
         with self.machine.switched_off(lose_power=False):
-            files, copies = sorted(self.fragile()), sorted(self.machine.floor.iterdir())
+            files, copies = (
+                sorted(self.fragile()),
+                sorted(
+                    set(self.machine.floor.iterdir()) - {self.machine.floor / "clock"}
+                ),
+            )
             # With one copy left, that would be the loss of the floor, which is a fault of its own.
             spare = (
                 self.rng.sample(copies, 1)
@@ -263,6 +268,8 @@ class DeviceFaults(Faults):
     def come_back(self) -> None:
         """Nobody may be there to repair it: half of the time it starts alone, with only replays to hear."""
         device, is_alone = self.machine, self.rng.random() < 0.5
+        if self.has_lost_its_clock():
+            device.record.add("clock-lost", node=device.name)
         device.read_status()
         if is_alone:
             self.air.cut.add(device.name)
@@ -273,6 +280,14 @@ class DeviceFaults(Faults):
             self.air.flood(device.name, 500, self.rng)
             self.linger(1)
             self.air.cut.discard(device.name)
+
+    def has_lost_its_clock(self) -> bool:
+        """Whether a device that has run has neither sound notes nor their spare. Its wall clock may then only have resumed."""
+        data, floor = self.machine.data, self.machine.floor
+        notes = b"".join(path.read_bytes() for path in data.glob("cache/node.notes"))
+        has_run = any(data.glob("cache/*")) or any(floor.glob("floor-?"))
+        is_sound = hashlib.sha256(notes[8:]).digest()[:8] == notes[:8]
+        return has_run and not is_sound and not (floor / "clock").exists()
 
     def freeze_at_activation(self) -> None:
         """Pauses the daemon the moment that a new bundle is in place, and reads that."""
