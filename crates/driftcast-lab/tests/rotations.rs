@@ -135,3 +135,17 @@ fn a_truck_that_a_liar_keeps_answering_still_gets_to_ask() {
         assert!(sent["offers"].as_u64() > Some(40), "seed {seed}: {sent}");
     }
 }
+
+#[test]
+fn what_the_issuers_relay_gave_up_to_save_a_root_on_a_full_disk_is_handed_to_it_again() {
+    let mut rig = Rig::seeded(1).trucks(1);
+    rig.spec.stamp_bits = Some(6);
+    let list = rig.publish("list", 5_000);
+    rig.wait(30.0);
+    rotate(&mut rig, None);
+    rig.wait(0.02);
+    rig.fault("issuer", Action::DiskFull, 7.0);
+    rig.wait(100.0);
+    rig.meet("issuer t0", 30.0);
+    assert_eq!(rig.run().active_bytes("t0", "list"), Some(list));
+}

@@ -313,8 +313,8 @@ impl Node {
         &self.state.agenda.counters
     }
 
-    /// A number that changes whenever the node gives a payload up as damaged. A driver that has its own copies, as an
-    /// issuer does, imports them again.
+    /// A number that changes whenever the node gives a payload up as damaged or to a full disk. A driver that has its own
+    /// copies, as an issuer does, imports them again.
     pub fn payload_losses(&self) -> u64 {
         self.state.payloads.losses
     }

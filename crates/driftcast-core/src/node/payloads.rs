@@ -22,7 +22,7 @@ pub struct Payloads {
     pub partial_tags: Vec<[u8; 2]>,
     /// See [`super::plan::Plan::watched`].
     pub watched: BTreeMap<PayloadId, u64>,
-    /// How many whole or partial payloads have been given up as damaged or unreadable.
+    /// How many whole or partial payloads have been given up as damaged or unreadable, or to a full disk.
     pub losses: u64,
     /// Tells a solve's result from that of an earlier solve of the same block.
     next_ticket: u64,

@@ -239,7 +239,7 @@ impl<'a> Room<'a> {
                     .is_some_and(|held| is_newest || held.partial().is_some_and(|partial| partial.tried_recompressing));
                 let is_offered = is_newest && library.is_offered(spec);
                 if !(fetches || is_offered || is_started || library.is_whole(spec) || (is_active && is_made()))
-                    || self.setbacks.is_barred(spec.id)
+                    || (self.setbacks.is_barred(spec.id) && !is_offered && !is_started)
                     || self.admit(id, &[*spec], (0, 0)).is_err()
                 {
                     continue;

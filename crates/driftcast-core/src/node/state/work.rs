@@ -103,6 +103,7 @@ impl State {
                 freed_bytes += victim_bytes;
                 self.agenda.counters.evictions += 1;
                 self.payloads.remove(*id, &mut self.agenda);
+                self.payloads.losses += 1;
                 self.setbacks.bar(now, *id);
             }
         }
