@@ -23,7 +23,7 @@ impl Export {
             let older = class.active.iter().filter(|active| active.version < class.newest_version());
             statements.extend(older.chain(&class.newest).map(|release| release.statement().clone()));
         }
-        let kept = catalog.kept().map(|kept| kept.statement().clone());
+        let kept = catalog.kept().chain(catalog.displaced()).map(|kept| kept.statement().clone());
         statements.extend(kept.filter(|kept| !statements.contains(kept)).collect::<Vec<_>>());
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
         let releases = catalog.classes.values().flat_map(|class| class.releases());

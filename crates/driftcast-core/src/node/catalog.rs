@@ -93,6 +93,7 @@ impl Catalog {
             if is_upheld && class.would_take(release.version, release.urgent, now, |_| false) {
                 class.take(release.clone(), now);
             }
+            class.note_displaced(&release);
             class.history.remember(release);
         }
         catalog.refresh();
@@ -161,8 +162,8 @@ impl Catalog {
         let lead = ReleaseLead::peek(&head).filter(|_| head.kind == Kind::Release)?;
         let class = self.classes.get_mut(&ClassId::of(lead.class)).filter(|class| class.may_be_rival(&head, lead))?;
         Some(Release::open(&self.trust, statement).and_then(|release| {
-            let contradicts =
-                class.name == release.class && class.newest.iter().any(|newest| !newest.may_follow(&release));
+            let is_contradicted = |newest: &Release| !newest.may_follow(&release) || newest.overlooks(&release);
+            let contradicts = class.name == release.class && class.newest.iter().any(is_contradicted);
             contradicts.then(|| class.rival.insert(release).clone()).ok_or(NO_RIVAL)
         }))
     }
@@ -217,6 +218,14 @@ impl Catalog {
         self.classes.values().flat_map(move |class| {
             let refuses_newest = |bound: &Release| class.newest.iter().any(|newest| !newest.may_follow(bound));
             class.bounds.iter().filter(move |bound| refuses_newest(bound) || self.disputes(bound))
+        })
+    }
+
+    /// The urgent releases that the device has given up, or is about to, for one whose signer cannot have known of them.
+    pub fn displaced(&self) -> impl Iterator<Item = &Release> {
+        self.classes.values().flat_map(|class| {
+            let is_overlooked = |held: &&Release| class.newest.iter().any(|newest| newest.overlooks(held));
+            class.bounds.iter().chain(&class.displaced).filter(is_overlooked)
         })
     }
 

@@ -36,6 +36,8 @@ pub struct Class {
     pub history: History,
     /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
     pub rival: Option<Release>,
+    /// An urgent release that gave way here to one whose signer cannot have known of it. The issuer must hear of it.
+    pub displaced: Option<Release>,
     /// Whether the driver has imported the newest release, wherever the node first heard it.
     pub is_newest_imported: bool,
     /// The last version that a heartbeat gave for this class while it was active here, and that heartbeat's time.
@@ -91,6 +93,7 @@ impl Class {
             fallback: None,
             history: History::default(),
             rival: None,
+            displaced: None,
             is_newest_imported: false,
             confirmed: None,
             dates: Dates::default(),
@@ -150,11 +153,12 @@ impl Class {
     }
 
     /// Whether a head may be a better rival than the one known. Every node takes a release with an urgent version that
-    /// the newest leaves out, unless it would activate that. A node that only relays the class, as the issuer's does,
+    /// the newest leaves out or overlooks, unless it would activate that. A node that only relays the class, as the issuer's does,
     /// also takes the newest's version on another statement, and an older epoch's that is above what the newest repeats.
     pub fn may_be_rival(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
         let Some(newest) = &self.newest else { return false };
-        let is_left_out = lead.urgent > newest.urgent
+        let is_overlooked = head.version.epoch() == newest.version.epoch() && newest.place().overlooks(lead.urgent);
+        let is_left_out = (lead.urgent > newest.urgent || is_overlooked)
             && head.version < newest.version
             && head.version.epoch() >= if self.takes { newest.version } else { newest.decision() }.epoch()
             && !self.lacks_urgent(lead.urgent)
@@ -163,6 +167,14 @@ impl Class {
         let is_forgotten = head.version > newest.decision() && head.version.epoch() < newest.version.epoch();
         (is_left_out || (!self.takes && (is_forgotten || is_twin())))
             && self.rival.as_ref().is_none_or(|rival| head.version > rival.version)
+    }
+
+    /// Keeps `release` as the [displaced](Self::displaced) one, if it is the highest that the floor's own overlooks.
+    pub fn note_displaced(&mut self, release: &Release) {
+        let overlooks = |bound: &Release| bound.overlooks(release);
+        if self.bounds.iter().any(overlooks) && self.displaced.iter().all(|known| known.version < release.version) {
+            self.displaced = Some(release.clone());
+        }
     }
 
     /// Whether the class counts against the limit of 64.
@@ -174,9 +186,9 @@ impl Class {
         self.newest.iter().chain(self.fallback()).chain(&self.active).chain(self.lost())
     }
 
-    /// [`Self::releases`], and then the former ones whose payloads are kept.
+    /// [`Self::releases`], and then the former ones whose payloads or statements are kept.
     pub fn known_releases(&self) -> impl Iterator<Item = &Release> {
-        self.releases().chain(self.history.releases())
+        self.releases().chain(self.history.releases()).chain(&self.displaced)
     }
 
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
@@ -265,7 +277,8 @@ impl Class {
         if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.version) {
             self.dates.reassign(release.issued, heard_at);
         }
-        self.bounds = vec![release.clone()];
+        let former = std::mem::replace(&mut self.bounds, vec![release.clone()]);
+        former.into_iter().chain(self.displaced.take()).for_each(|former| self.note_displaced(&former));
         self.active = Some(release);
     }
 }

@@ -83,6 +83,14 @@ impl ReleaseBody {
         self.place().may_follow(&floor.place())
     }
 
+    /// Whether `lower` is or includes an urgent decision of which this release's signer cannot have known. An earlier
+    /// epoch's does not count, since a later root may be there to overrule it.
+    pub fn overlooks(&self, lower: &Self) -> bool {
+        lower.version < self.version
+            && lower.version.epoch() == self.version.epoch()
+            && self.place().overlooks(lower.urgent)
+    }
+
     /// Where it stands in its class's history.
     pub fn place(&self) -> Place<'_, 32> {
         let content = (self.sha256, self.retires);

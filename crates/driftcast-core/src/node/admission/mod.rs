@@ -201,12 +201,14 @@ impl Admission {
         // No advert can ask for these, and the issuer cannot settle a dispute that it never hears of.
         let is_heartbeat = (statement.head().kind, statement.head().signer) == (Kind::Heartbeat, 0);
         let class = ReleaseLead::peek(&statement.head()).map(|lead| ClassId::of(lead.class));
-        for kept in cx.catalog.kept().filter(|kept| is_heartbeat || class == Some(kept.class.id())) {
+        let displaced = cx.catalog.displaced().filter(|displaced| class == Some(displaced.class.id()));
+        for kept in cx.catalog.kept().filter(|kept| is_heartbeat || class == Some(kept.class.id())).chain(displaced) {
             self.objections.raise(kept.statement(), now, cx.agenda);
         }
         cx.catalog.twin_root.iter().for_each(|twin| self.objections.raise(twin, now, cx.agenda));
         if is_heartbeat {
             self.objections.show_left_behind(cx.catalog, now, cx.agenda);
+            self.objections.show_displaced(cx.catalog, now, cx.agenda);
         }
         cx.agenda.news.get_or_insert_default().statements.push(statement);
         Ok(())

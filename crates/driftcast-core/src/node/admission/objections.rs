@@ -11,12 +11,16 @@ use crate::statement::{Statement, Trust};
 
 /// The first wait before a node shows something again unasked. It doubles, so there are only a few repeats in an epoch.
 const FIRST_PAUSE_US: u64 = 60_000_000;
+/// Displaced releases are sent after the first, second and fourth heartbeat, and so on, until it is one in this many.
+const LONGEST_PAUSE_HEARTBEATS: u32 = 16;
 
 #[derive(Default)]
 pub struct Objections {
     waiting: Vec<Statement>,
     root: Showings,
     left_behind: Showings,
+    /// How many have come while the device had a displaced release.
+    heartbeats: u32,
 }
 
 #[derive(Default)]
@@ -56,6 +60,14 @@ impl Objections {
     pub fn show_left_behind(&mut self, catalog: &Catalog, now: Uptime, agenda: &mut Agenda) {
         if catalog.left_behind().next().is_some() && self.left_behind.take_turn(now) {
             catalog.left_behind().for_each(|release| self.raise(release.statement(), now, agenda));
+        }
+    }
+
+    /// Counts a heartbeat. A whole fleet may have a displaced release until the next publication, so it is sent sparingly.
+    pub fn show_displaced(&mut self, catalog: &Catalog, now: Uptime, agenda: &mut Agenda) {
+        self.heartbeats = catalog.displaced().next().map_or(0, |_| self.heartbeats + 1);
+        if self.heartbeats.is_power_of_two() || self.heartbeats.is_multiple_of(LONGEST_PAUSE_HEARTBEATS) {
+            catalog.displaced().for_each(|release| self.raise(release.statement(), now, agenda));
         }
     }
 
