@@ -12,6 +12,9 @@ Scripts: `import_drops_urgent_in_between_release`, `import_ignores_urgent_releas
 - **Fix.** Displaced releases stay candidates. Each plan first picks the one nearest to done (`state/in_between.rs`), and keeps
   the next best with its symbols. A release that was replaced is taken again once its rival has brought nothing for 9 s.
 - **Tried.** At first a start remembered a release twice, so that it was its own reserve and the real one was evicted.
+- **Tried next.** The reserve at first refused symbols. In a storm of urgent releases a neighbour then went on sending one that
+  the device had just set aside, and `a_newcomer_finishes_however_often_its_class_is_published` failed. The reserve now takes
+  symbols, and they can promote it.
 - **Test.** In `crates/driftcast-core/tests/core/superseding/room.rs`: the first four tests. The storm test in `memory.rs`
   expected the whole second version to be dropped for the first; it now expects the second.
 - **Cost.** A relay with several withheld releases can keep the place taken for 3 s in every 9.

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use crate::encoding;
 use crate::patch::{self, PatchError};
 
-/// How many earlier checkpoints of a class a device keeps if it has room. A step may start from any version since the
-/// oldest of them.
-pub const FORMER_CHECKPOINTS: usize = 2;
+/// How many earlier checkpoints of a class a device keeps if it has room: enough for any version that the issuer can roll
+/// back to.
+pub const FORMER_CHECKPOINTS: usize = 15;
 
 /// Why steps could not be applied.
 #[derive(Debug, thiserror::Error)]

@@ -18,6 +18,8 @@ use crate::layout;
 /// A device needs an earlier version's files to start from it, and one with little room may not have kept them. So a
 /// change that costs no more than this, even for a device that missed what it undoes, is an ordinary step.
 const CHEAP_BYTES: u64 = 700;
+/// Most devices have had this many former checkpoints, and kept them. An older one is used only to undo a large change.
+const NEAR_CHECKPOINTS: usize = 2;
 /// A step up to this size goes inside the release's statement.
 const TAIL_MAX_BYTES: usize = 128;
 /// A typical device lacks the steps of this long before a release, or else one step of the usual size.
@@ -124,13 +126,19 @@ impl<'a> Site<'a> {
             Some(offset) => previous.log_len() - offset,
             None => previous.whole().map(|spec| spec.len).sum::<u64>().max(CHEAP_BYTES + 1),
         };
-        let earlier = &self.within_reach()[1..];
-        let same = earlier.iter().find(|release| release.sha256 == hash && previous.sha256 != hash);
-        if let Some(start) = same.filter(|same| missed(same) > CHEAP_BYTES).and_then(|same| self.start(same, bundle)) {
+        let is_same = |release: &&Release| release.sha256 == hash && previous.sha256 != hash;
+        let go_back = |same: Option<&'a Release>| self.start(same.filter(|same| missed(same) > CHEAP_BYTES)?, bundle);
+        let earlier = &self.within(NEAR_CHECKPOINTS)[1..];
+        let same = earlier.iter().find(is_same);
+        if let Some(start) = go_back(same) {
             return Some(start);
         }
         let forward = self.start(previous, bundle)?;
         let step_bytes = forward.step.len() as u64;
+        let distant = self.within(FORMER_CHECKPOINTS).iter().find(is_same);
+        if let Some(start) = go_back(distant.filter(|_| step_bytes > CHEAP_BYTES)) {
+            return Some(start);
+        }
         // Comparing takes time, so only one other is tried: one of much the same size, or the last but one.
         let distance = |release: &&Release| release.len.abs_diff(bundle.len() as u64);
         let nearest = earlier.iter().min_by_key(distance).filter(|near| 2 * distance(near) < distance(&previous));
@@ -143,10 +151,10 @@ impl<'a> Site<'a> {
         Some(other.filter(saves).filter(is_patch).unwrap_or(forward))
     }
 
-    /// The recent releases whose checkpoints devices still keep.
-    fn within_reach(&self) -> &'a [Release] {
+    /// The recent releases that have the newest checkpoint, or one of so many before it.
+    fn within(&self, former_checkpoints: usize) -> &'a [Release] {
         let runs = self.recent.chunk_by(|a, b| a.checkpoint == b.checkpoint);
-        &self.recent[..runs.take(1 + FORMER_CHECKPOINTS).map(<[Release]>::len).sum()]
+        &self.recent[..runs.take(1 + former_checkpoints).map(<[Release]>::len).sum()]
     }
 
     fn start(&self, release: &'a Release, bundle: &Bytes) -> Option<Start<'a>> {

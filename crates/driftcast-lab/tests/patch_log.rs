@@ -154,3 +154,23 @@ fn a_newcomer_on_a_beam_keeps_its_progress_while_steps_are_published() {
     listen(&mut rig, "t0", 10.0);
     assert_has(&rig.run(), "t0", &list, "after five bursts");
 }
+
+#[test]
+fn a_return_to_any_of_the_last_16_versions_needs_only_its_statement() {
+    for back in [3, 15] {
+        let mut rig = fleet(1, 3_000_000);
+        let mut lists = Vec::new();
+        for seed in 0..16 {
+            let mut list = vec![0; 50_000];
+            fastrand::Rng::with_seed(seed).fill(&mut list);
+            let list = Bytes::from(list);
+            rig.publish_bytes("list", list.clone(), false);
+            rig.meet("issuer t0", 5.0);
+            lists.insert(0, list);
+        }
+        rig.publish_bytes("list", lists[back].clone(), true);
+        rig.wait(5.0);
+        listen(&mut rig, "t0", 4.0);
+        assert_has(&rig.run(), "t0", &lists[back], &format!("{back} back"));
+    }
+}

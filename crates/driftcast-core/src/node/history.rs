@@ -31,13 +31,14 @@ struct Former {
     release: Release,
     /// Its held payloads that have something which no newer one has.
     kept: Vec<PayloadSpec>,
+    depth: usize,
 }
 
 impl History {
     /// Adds a release that the store had at the start, or that has just been displaced.
     pub fn remember(&mut self, release: Release) {
         if self.releases().all(|known| *known != release) {
-            self.former.push(Former { release, kept: Vec::new() });
+            self.former.push(Former { release, kept: Vec::new(), depth: 0 });
         }
     }
 
@@ -49,9 +50,9 @@ impl History {
         self.releases().filter(|release| self.reserved == Some(release.version))
     }
 
-    /// The payloads to keep if there is room, best first.
-    pub fn kept(&self) -> impl Iterator<Item = &PayloadSpec> {
-        self.former.iter().flat_map(|former| &former.kept)
+    /// The payloads to keep if there is room, each with how many whole checkpoints are worth more than it.
+    pub fn kept(&self) -> impl Iterator<Item = (usize, &PayloadSpec)> {
+        self.former.iter().flat_map(|former| former.kept.iter().map(|spec| (former.depth, spec)))
     }
 
     /// Takes over the releases that the catalog has given up, and forgets those that no longer add anything.
@@ -72,17 +73,17 @@ impl History {
         let leased = leased(&releases, &cover, now);
         let mut checkpoints = 0;
         for release in releases {
-            let mut kept = cover.add(&release);
+            let (mut kept, mut depth) = (cover.add(&release), checkpoints);
             let checkpoint = &release.checkpoint.payload;
             checkpoints += usize::from(kept.contains(checkpoint) && cover.is_whole(checkpoint));
             if self.reserved == Some(release.version) {
-                kept = release.payloads().copied().collect();
+                (kept, depth) = (release.payloads().copied().collect(), 0);
             } else if leased.contains(&release) {
-                kept = release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect();
+                (kept, depth) = (release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect(), 0);
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
                 continue;
             }
-            self.former.extend((!kept.is_empty()).then_some(Former { release, kept }));
+            self.former.extend((!kept.is_empty()).then_some(Former { release, kept, depth }));
         }
     }
 }

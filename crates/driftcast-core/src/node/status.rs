@@ -8,6 +8,7 @@ use super::catalog::{Catalog, Class};
 use super::clock::{Clock, ClockTrust, millis};
 use super::dates::Dates;
 use super::files::Files;
+use super::library::Library;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{Config, LinkId, LinkKind};
@@ -256,7 +257,11 @@ impl Sources<'_> {
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
             progress: target.map(|target| {
-                let payloads = routes::cheapest(class, target, &self.payloads.holdings).payloads;
+                let library = Library::of(class, &self.payloads.holdings);
+                let routes = routes::routes(&library, class, target).into_iter();
+                let usable =
+                    routes.min_by_key(|route| self.setbacks.over_memory(&library, route, self.config.memory_bytes));
+                let payloads = usable.map(|route| route.payloads).unwrap_or_default();
                 Progress {
                     have_bytes: payloads.iter().map(|spec| self.payloads.have_bytes(spec)).sum(),
                     total_bytes: payloads.iter().map(|spec| spec.len).sum(),

@@ -73,6 +73,8 @@ fn a_patch_that_needs_too_much_memory_gives_way_to_the_checkpoint_or_is_reported
     let mut small = device(&signer, 32).holding(&first);
     let second = signer.step_and_checkpoint("maps", &versions[1]);
     let mut holder = Device::new(&signer, 2, radio(1400)).holding(&second);
+    small = small.holding(&Published { payloads: second.payloads[1..].to_vec(), ..second.clone() });
+    assert_eq!(small.status("maps").progress.unwrap().have_bytes, 0, "the patch is of no use to it");
     fetch(&mut holder, &mut small, &second, 0.0, 120.0);
     assert!(small.node.counters().symbols_accepted > 2_000, "it came by the checkpoint");
 

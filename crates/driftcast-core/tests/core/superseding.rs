@@ -109,7 +109,7 @@ fn a_week_of_bundles_stays_under_the_cap_and_leaves_nothing_behind() {
         expected.extend([Key::Release(release.class.clone(), release.version), Key::Payload(id), Key::MerkleCap(id)]);
     }
     assert_eq!(files.objects.keys().cloned().collect::<BTreeSet<_>>(), expected);
-    assert!(expected.len() <= 1 + 3 * 3 * (1 + driftcast_core::log::FORMER_CHECKPOINTS));
+    assert!(expected.len() <= 1 + 3 * 3 * 3);
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::Inputs;
 use super::routes::{self, Route};
 use crate::node::catalog::Class;
 use crate::node::library::Library;
-use crate::{ClassId, Uptime, memory};
+use crate::{ClassId, Uptime};
 
 /// A claim that has had no new symbol for this long has stalled.
 const STALL_US: u64 = 6_000_000;
@@ -65,10 +65,11 @@ impl<'a> Inputs<'a> {
             let library = &libraries[&id];
             for release in class.targets().filter(|release| release.version != class.work.broken) {
                 let mut routes = routes::routes(library, class, release);
-                if let Some(least_bytes @ 1..) = routes.iter().map(|route| self.over_memory(library, route)).min() {
+                let over_bytes = |route: &Route| self.setbacks.over_memory(library, route, self.config.memory_bytes);
+                if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
                     short_of_memory.extend((release.version == class.newest_version()).then_some((id, least_bytes)));
                 }
-                routes.retain(|route| self.over_memory(library, route) == 0);
+                routes.retain(|route| over_bytes(route) == 0);
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
                 claims.extend(routes.into_iter().map(|route| {
                     let stalls_at = library.progress_at(&route.payloads).map(|at| at + STALL_US);
@@ -86,15 +87,5 @@ impl<'a> Inputs<'a> {
         }
         claims.sort_by_cached_key(Claim::worth);
         (claims, short_of_memory)
-    }
-
-    /// By how much the limit on memory is too low for a route.
-    fn over_memory(&self, library: &Library<'_>, route: &Route) -> u64 {
-        let limit_bytes = self.config.memory_bytes;
-        let job_limit_bytes = self.setbacks.job_limit_bytes(&route.release, limit_bytes);
-        let need_bytes = self.setbacks.need(route, limit_bytes).memory_bytes.max(job_limit_bytes);
-        let unfetched = route.payloads.iter().filter(|spec| !library.is_whole(spec));
-        let fetching = unfetched.map(|spec| memory::limit_to_fetch(spec.len).saturating_sub(limit_bytes));
-        fetching.fold(memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes), u64::max)
     }
 }

@@ -170,6 +170,12 @@ impl Inputs<'_> {
                 }
             }
         }
-        classes(true).chain(classes(false)).for_each(|(id, class)| room.admit_history(*id, class));
+        // No class's distant past may crowd out another's recent one.
+        let mut former = Vec::new();
+        for (id, class) in &self.catalog.classes {
+            former.extend(class.history.kept().map(|(depth, spec)| (depth, *id, class, spec)));
+        }
+        former.sort_by_key(|(depth, _, class, _)| (!class.takes, *depth));
+        former.into_iter().for_each(|(_, id, class, spec)| room.admit_former(id, class, spec));
     }
 }

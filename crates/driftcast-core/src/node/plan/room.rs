@@ -259,14 +259,17 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// Gives the room that is left to the payloads of a class's former releases.
-    pub fn admit_history(&mut self, id: ClassId, class: &Class) {
-        let is_reserved =
-            |spec: &PayloadSpec| class.history.reserve().any(|release| release.payloads().any(|it| it == spec));
-        // After a rotation, the release that is signed again names the payloads that were being fetched.
-        let may_count = |spec: &&PayloadSpec| spec.codec == CODEC_LINEAR || class.newest.is_none() || is_reserved(spec);
+    /// Keeps a payload of one of a class's former releases, if room is left.
+    pub fn admit_former(&mut self, id: ClassId, class: &Class, spec: &PayloadSpec) {
         let library = &self.libraries[&id];
-        for spec in class.history.kept().filter(|spec| library.is_whole(spec) || may_count(spec)) {
+        let is_reserved = class.history.reserve().any(|release| release.payloads().any(|it| it == spec));
+        // A neighbour may go on sending what it was asked for, and that may make this the in-between release.
+        let is_coming = is_reserved && library.progress_at([spec]).is_some() && !self.admitted.contains_key(&spec.id);
+        if is_coming && self.admit(id, &[*spec], (0, 0)).is_ok() {
+            self.watched.insert(spec.id, u64::MAX);
+        }
+        // After a rotation, the release that is signed again names the payloads that were being fetched.
+        if library.is_whole(spec) || spec.codec == CODEC_LINEAR || class.newest.is_none() || is_reserved {
             self.keep(id, spec);
         }
     }

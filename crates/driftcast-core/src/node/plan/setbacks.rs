@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use super::routes::Route;
 use crate::node::job::{Need, Origin};
+use crate::node::library::Library;
 use crate::node::timers::RETRY_US;
 use crate::payload::PayloadId;
 use crate::statement::Release;
@@ -101,6 +102,15 @@ impl Setbacks {
         found.unwrap_or_else(|| {
             route.recipe.least_need(route.release.len, self.job_limit_bytes(&route.release, limit_bytes))
         })
+    }
+
+    /// By how much a device's limit on memory is too low for a route.
+    pub fn over_memory(&self, library: &Library<'_>, route: &Route, limit_bytes: u64) -> u64 {
+        let job_limit_bytes = self.job_limit_bytes(&route.release, limit_bytes);
+        let need_bytes = self.need(route, limit_bytes).memory_bytes.max(job_limit_bytes);
+        let unfetched = route.payloads.iter().filter(|spec| !library.is_whole(spec));
+        let fetching = unfetched.map(|spec| memory::limit_to_fetch(spec.len).saturating_sub(limit_bytes));
+        fetching.fold(memory::limit_for(need_bytes) - memory::limit_for(job_limit_bytes), u64::max)
     }
 
     /// Forgets the releases that the device would no longer activate.

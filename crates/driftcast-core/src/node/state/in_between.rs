@@ -50,7 +50,8 @@ impl State {
             (Prospect::Failed, _) => false,
             (_, Some((Prospect::Failed, _))) => true,
             // So a storm of releases cannot keep a device on one that nobody has.
-            (Prospect::Begun(at), Some((Prospect::Heard | Prospect::Begun(_), _))) => stalled_at < Some(at),
+            (Prospect::Begun(at), Some((Prospect::Heard, _))) => class.fallback.iter().all(|(_, since)| *since < at),
+            (Prospect::Begun(at), Some((Prospect::Begun(_), _))) => stalled_at < Some(at),
             _ => false,
         };
         let promoted = others.pop_if(beats);

@@ -261,3 +261,28 @@ fn a_small_device_leaves_few_bundles_in_memory_while_it_waits_to_make_their_chec
     device.work();
     assert!(device.node.counters().unmade_checkpoints >= 4, "{:?}", device.node.counters());
 }
+
+#[test]
+fn whatever_a_cramped_device_has_heard_it_keeps_to_its_cap_and_takes_what_a_holder_gives() {
+    for seed in 0..25 {
+        let (mut signer, mut rng) = (Signer::new(1400, 4), fastrand::Rng::with_seed(seed));
+        let mut publish = |n: u64| {
+            signer.whole(["list", "maps"][n as usize % 2], &noise(n, rng.usize(40_000..50_000)), n < 2 || rng.bool())
+        };
+        let releases: Vec<_> = (0..6).map(&mut publish).collect();
+        // Beside two active bundles, there is room to fetch one more.
+        let mut device = capped(&signer, 360_000);
+        for _ in 0..20 {
+            let (published, first) = (&releases[rng.usize(..6)], rng.u32(..200));
+            hear(&mut device, published, first..first + rng.u32(..30));
+            device.pass(rng.u64(..12) * SECOND);
+            if rng.u8(..6) == 0 {
+                device.restart();
+            }
+        }
+        for newest in &releases[4..] {
+            fetch(&mut holder(&signer, newest), &mut device, newest, 0.0, 20.0);
+        }
+        assert!(device.files().peak_bytes <= 360_000, "seed {seed}");
+    }
+}
