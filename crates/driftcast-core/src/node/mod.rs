@@ -119,14 +119,13 @@ pub struct Node {
     links: Vec<Option<Link>>,
     listeners: BTreeMap<LinkId, Listener>,
     stirred: BTreeSet<LinkId>,
-    seed: u64,
 }
 
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
         let (links, listeners, stirred) = Default::default();
-        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred, seed }
+        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred }
     }
 
     /// The id of a removed link may be given out again.
@@ -137,7 +136,7 @@ impl Node {
         });
         let id = LinkId(place as u32);
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
-        let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), self.seed, now.uptime));
+        let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
         id
     }

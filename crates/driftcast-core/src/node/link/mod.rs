@@ -97,12 +97,11 @@ impl Totals {
 }
 
 impl Link {
-    /// `seed` is this link's own, and `node_seed` is the same for all of a node's links.
-    pub fn new(id: LinkId, config: LinkConfig, seed: u64, node_seed: u64, now: Uptime) -> Self {
+    pub fn new(id: LinkId, config: LinkConfig, seed: u64, now: Uptime) -> Self {
         let (config, path, rng) = (config.within_limits(), Path::default(), Rng::with_seed(seed));
         let driver = match config.kind {
             LinkKind::Shared => Driver::Shared(Shared::new(id, config, rng, now).into()),
-            LinkKind::Wire => Driver::Peer(Peer::new(id, config, node_seed, rng, now).into()),
+            LinkKind::Wire => Driver::Peer(Peer::new(id, config, seed, rng, now).into()),
             LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
             LinkKind::ReceiveOnly => Driver::Listen,
         };
