@@ -227,6 +227,15 @@ def urgent_stands(history: History) -> Faults:
         has_forgotten = history.suffered(read["node"], FORGET, held["t0"], read["t1"])
         return is_overruled or has_forgotten or history.is_earlier_build(read)
 
+    def is_unknown_to_all(urgent: Event, held: Event, read: Event) -> bool:
+        """The device has lost all its records, and a machine that vouches to it may never have heard of the release."""
+        merges = (one for one in history.of["merged"] if one["cls"] == urgent["cls"])
+        return (
+            "--without-store" in urgent["flags"]
+            and history.suffered(read["node"], FORGET, held["t0"], read["t1"])
+            and any(read["t1"] < one["t0"] for one in merges)
+        )
+
     files = (
         read
         for read in history.reads
@@ -245,8 +254,10 @@ def urgent_stands(history: History) -> Faults:
                 and not knowledge.may_replace(publish, held[1])
             ):
                 is_conflict = not knowledge.are_in_order(publish, held[1])
-                if not history.may_take_replay(held[0], read) and not (
-                    is_conflict and is_defenceless(held[0], read)
+                if not (
+                    history.may_take_replay(held[0], read)
+                    or (is_conflict and is_defenceless(held[0], read))
+                    or is_unknown_to_all(held[1], held[0], read)
                 ):
                     yield (
                         "an urgent bundle gave way to one that did not know of it",

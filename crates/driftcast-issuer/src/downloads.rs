@@ -19,6 +19,8 @@ use crate::stores::Stores;
 const AT_ONCE: usize = 8;
 /// A download that ends this soon is handed over by the call that began it.
 const BRIEF_WAIT: Duration = Duration::from_millis(200);
+/// A missing payload is sought again after the first of these, and then ever less often, up to the second.
+const RETRY_PAUSES: [Duration; 2] = [Duration::from_secs(1), Duration::from_secs(60)];
 
 /// `None` if the payload is missing or damaged.
 type Outcome = Result<Option<ParcelPayload>>;
@@ -28,7 +30,7 @@ pub(crate) fn read(stores: &Stores, class: &ClassName, entry: &Entry, spec: &Pay
     let shelf = Shelf::of_newest(stores, class, Some(entry));
     // The cap only spares the receiver some work.
     let merkle_cap = || shelf.read(&shelf::payload_names(spec)[1], |_| true).ok().flatten();
-    Ok(shelf.read_payload(spec)?.map(|bytes| ParcelPayload { bytes, merkle_cap: merkle_cap() }))
+    Ok(shelf.need_payload(spec)?.map(|bytes| ParcelPayload { bytes, merkle_cap: merkle_cap() }))
 }
 
 /// Outcomes are kept in memory until their release is handed over, since the cache may have no room for them.
@@ -36,6 +38,8 @@ pub(crate) fn read(stores: &Stores, class: &ClassName, entry: &Entry, spec: &Pay
 pub(crate) struct Downloads {
     running: BTreeMap<PayloadId, (Instant, JoinHandle<Outcome>)>,
     ended: BTreeMap<PayloadId, Outcome>,
+    /// When each payload was first and last found missing.
+    misses: BTreeMap<PayloadId, [Instant; 2]>,
 }
 
 impl Downloads {
@@ -60,15 +64,26 @@ impl Downloads {
         Poll::Pending
     }
 
-    /// Returns whether a download has ended since the last call. What was missing is sought again if `is_store_changed`.
+    /// Returns whether a download has ended since the last call, or is due again. What was missing is due after a
+    /// pause, and at once if `is_store_changed`.
     pub fn collect(&mut self, is_store_changed: bool) -> bool {
-        self.ended.retain(|_, outcome| !(is_store_changed && matches!(outcome, Ok(None))));
-        let mut has_ended = false;
+        let is_due = |[first, last]: &[Instant; 2]| {
+            is_store_changed || last.elapsed() >= (*last - *first).clamp(RETRY_PAUSES[0], RETRY_PAUSES[1])
+        };
+        let is_retried = |id: &PayloadId, outcome: &mut Outcome| {
+            matches!(outcome, Ok(None)) && self.misses.get(id).is_none_or(is_due)
+        };
+        let mut has_news = self.ended.extract_if(.., is_retried).count() > 0;
         for (id, (_, thread)) in self.running.extract_if(.., |_, (_, thread)| thread.is_finished()) {
-            self.ended.insert(id, thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)));
-            has_ended = true;
+            let (outcome, now) =
+                (thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)), Instant::now());
+            if matches!(outcome, Ok(None)) {
+                self.misses.entry(id).or_insert([now; 2])[1] = now;
+            }
+            self.ended.insert(id, outcome);
+            has_news = true;
         }
-        has_ended
+        has_news
     }
 
     /// Waits for the downloads that have only just begun, and returns whether any has ended.
@@ -83,5 +98,6 @@ impl Downloads {
     pub fn keep_only<'a>(&mut self, wanted: impl Iterator<Item = &'a PayloadSpec>) {
         let wanted: BTreeSet<_> = wanted.map(|spec| spec.id).collect();
         self.ended.retain(|id, _| wanted.contains(id));
+        self.misses.retain(|id, _| wanted.contains(id));
     }
 }

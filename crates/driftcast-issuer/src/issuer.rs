@@ -277,12 +277,12 @@ impl Issuer {
 
     /// What `revocation` would do with the last decision that the log has of each class. Nothing changes.
     pub fn candidates(&self, revocation: &Revocation) -> Result<Vec<Candidate>> {
-        Ok(revocation::judge(&self.0, &revocation::look(&self.0)?, revocation))
+        Ok(revocation::judge(&self.0, &self.0.look()?, revocation))
     }
 
     /// The names that `revocation` trusts and that fit no candidate.
     pub fn stale_names(&self, revocation: &Revocation) -> Result<Vec<DecisionName>> {
-        Ok(revocation::stale_names(&revocation::look(&self.0)?, revocation))
+        Ok(revocation::stale_names(&self.0.look()?, revocation))
     }
 
     /// Whether this machine has an online key whose protection the new keys of `change` can inherit.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::build::Memory;
 use crate::history::Digest;
 use crate::store::Store;
-use crate::stores::Stores;
+use crate::stores::{Stores, WANTED};
 use crate::{Result, files};
 
 /// The state keeps at least this many records, so that the floor has them too.
@@ -151,10 +151,14 @@ impl Log {
     pub fn mend(&self, stores: &Stores) -> Result<usize> {
         let shared = stores.shared().filter(|_| !self.pages.is_empty());
         let (listed, mut lost) = (shared.map(|shared| shared.list(PAGES)).transpose()?.unwrap_or_default(), 0);
+        stores
+            .answer_requests(&listed, |name| copy_in(&stores.floor, name).or_else(|| copy_in(&stores.local, name)))?;
         for name in self.page_names() {
             let copies = [&stores.local, &stores.floor].map(|store| (store, copy_in(store, &name)));
             let Some(page) = copies.iter().find_map(|(_, copy)| copy.clone()) else {
-                lost += usize::from(!listed.contains(&name));
+                let is_asked_for = listed.contains(&format!("{name}{WANTED}"));
+                lost +=
+                    usize::from(!listed.contains(&name) || (is_asked_for && stores.fetch(&name, is_intact)?.is_none()));
                 continue;
             };
             let (shared, file) = (shared.filter(|_| !listed.contains(&name)), [(name, page)]);

@@ -118,6 +118,11 @@ impl Machine {
         Ok(Ledger { unsent: unsent.map(|(class, (_, own))| (class.clone(), own.version)).collect(), ..kept })
     }
 
+    /// The state, with nothing written.
+    pub fn look(&self) -> Result<Ledger> {
+        Self { only_looks: true, ..self.clone() }.read()
+    }
+
     /// The state, and what a shared store has of it. The floor learns of it, and nothing else changes.
     pub fn first_read(&self) -> Result<(State, Option<State>)> {
         let reading = self.gather()?;

@@ -10,6 +10,7 @@ use driftcast_core::{Bytes, ClassName};
 use crate::downloads::{self, Downloads};
 use crate::ledger::Ledger;
 use crate::machine::Machine;
+use crate::state::Entry;
 use crate::store::Head;
 use crate::stores::Stores;
 use crate::{IssuerError, Result, signing, upkeep};
@@ -34,6 +35,8 @@ pub struct Cursor {
     releases: BTreeMap<ClassName, Release>,
     /// The releases that were held back for want of a payload, and whether the relay has since heard of each anyway.
     withheld: BTreeMap<ClassName, (Release, bool)>,
+    /// The releases whose payloads are being downloaded.
+    begun: BTreeMap<ClassName, (Entry, Release)>,
 }
 
 impl Cursor {
@@ -90,6 +93,8 @@ pub(crate) fn news(
     cursor.head = None;
     let (ledger, unfinished) = match signing::renewed_ledger(machine) {
         Ok(ledger) => (ledger, None),
+        // A store that refuses this machine's writes still has the others' releases.
+        Err(error @ IssuerError::Unavailable { .. }) => (machine.look()?, Some(error)),
         Err(error) => (machine.read()?, Some(error)),
     };
     let handed = cursor.releases.clone();
@@ -99,7 +104,8 @@ pub(crate) fn news(
             (export, failure) = pack(&machine.stores, &ledger, cursor, Some(downloads), true);
         }
         let unsent = ledger.offers().filter(|(class, (_, release))| cursor.releases.get(*class) != Some(release));
-        downloads.keep_only(unsent.flat_map(|(_, (_, release))| release.payloads()));
+        let unsent = unsent.map(|(_, (_, release))| release).chain(cursor.begun.values().map(|(_, release)| release));
+        downloads.keep_only(unsent.flat_map(|release| release.payloads()));
     }
     // A machine that only relays has no publication to clear its cache.
     let new = cursor.releases.iter().filter(|(class, release)| handed.get(*class) != Some(release));
@@ -127,6 +133,8 @@ pub(crate) fn cached_news(machine: &Machine, cursor: &mut Cursor) -> Option<Parc
 ///
 /// A release that lacks a payload is left for the next call: devices that heard of a decision which nobody can deliver
 /// would refuse the one before it. A repeat may go alone, if `sends_bare_repeats`, since devices have its payloads.
+///
+/// A release that is being downloaded goes before its routine successor, which may be far larger.
 fn pack(
     stores: &Stores,
     ledger: &Ledger,
@@ -144,7 +152,16 @@ fn pack(
         ledger.offers().filter(|(class, (_, it))| cursor.releases.get(*class) != Some(it)).collect();
     // A retirement frees the slot that a new class may need.
     unsent.sort_by_key(|(_, (entry, release))| (!release.retires, !entry.mark.is_urgent()));
-    for (class, (entry, release)) in unsent {
+    let begun = std::mem::take(&mut cursor.begun);
+    let unsent = unsent.into_iter().flat_map(|(class, (entry, release))| {
+        let earlier = begun.get(class).filter(|(_, it)| it.version < release.version && it.urgent == release.urgent);
+        let earlier = earlier.map(|(entry, release)| (class, entry, release, true));
+        earlier.into_iter().chain([(class, entry, release, false)])
+    });
+    for (class, entry, release, is_superseded) in unsent {
+        if cursor.begun.contains_key(class) {
+            continue;
+        }
         let (mut payloads, mut lacks, mut is_coming) = (Vec::new(), Vec::new(), false);
         // Even those that the relay was handed before: it evicts them if it hears a thief's release.
         for spec in release.payloads() {
@@ -161,6 +178,9 @@ fn pack(
         let (is_lacking, may_come) = (!lacks.is_empty(), lacks.iter().any(Option::is_some));
         failure = failure.or(lacks.into_iter().flatten().next());
         if is_coming {
+            cursor.begun.insert(class.clone(), (entry.clone(), release.clone()));
+        }
+        if is_coming || (is_superseded && is_lacking) {
             continue;
         }
         export.lacking.extend(is_lacking.then(|| class.clone()));

@@ -68,11 +68,6 @@ impl Candidate {
     }
 }
 
-/// The state, with nothing written.
-pub(crate) fn look(machine: &Machine) -> Result<Ledger> {
-    Machine { only_looks: true, ..machine.clone() }.read()
-}
-
 pub(crate) fn stale_names(ledger: &Ledger, revocation: &Revocation) -> Vec<DecisionName> {
     let fits = |name: &DecisionName, class| ledger.own(class).is_some_and(|(entry, _)| name.fits(class, &entry.mark));
     revocation.trusted.iter().filter(|name| !ledger.classes.keys().any(|class| fits(name, class))).cloned().collect()
@@ -81,7 +76,7 @@ pub(crate) fn stale_names(ledger: &Ledger, revocation: &Revocation) -> Vec<Decis
 /// The machine, cut off from a shared store whose state makes no sense, and why. A thief may have written that.
 pub(crate) fn despite_store(machine: &Machine) -> (Machine, Option<IssuerError>) {
     use IssuerError::{Moved, NoState, OtherFleet, Statement, Store, UnknownFormat};
-    match machine.stores.shared().and_then(|_| look(machine).err()) {
+    match machine.stores.shared().and_then(|_| machine.look().err()) {
         Some(error @ (Moved(_) | NoState(_) | OtherFleet(_) | Statement(_) | Store(_) | UnknownFormat { .. })) => {
             (machine.without_store(), Some(error))
         }

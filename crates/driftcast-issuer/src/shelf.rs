@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::history::Mark;
 use crate::state::{Entry, Files, Signed, State};
 use crate::store::Store;
-use crate::stores::Stores;
+use crate::stores::{Stores, WANTED};
 use crate::{IssuerError, Result, build, files};
 
 /// How many versions of a class can be rolled back to, or be the start of a step.
@@ -62,6 +62,10 @@ pub(crate) fn payload_names(spec: &PayloadSpec) -> [String; 2] {
 
 fn bundle_name(sha256: &[u8; 32]) -> String {
     hex::encode(sha256) + BUNDLE
+}
+
+fn list_name(sha256: &[u8; 32]) -> String {
+    hex::encode(&sha256[..8]) + EARLIER
 }
 
 pub(crate) fn names_of(release: &ReleaseBody) -> impl Iterator<Item = String> {
@@ -146,12 +150,21 @@ impl<'a> Shelf<'a> {
         self.read(&payload_names(spec)[0], |bytes| spec.matches(&sha256(bytes)))
     }
 
+    /// As [`Self::read_payload`], for one that devices need. If it is lost, the other machines are asked for it.
+    pub fn need_payload(&self, spec: &PayloadSpec) -> Result<Option<Bytes>> {
+        let found = self.read_payload(spec)?;
+        if let (None, Some(stored)) = (&found, self.locate(&payload_names(spec)[0])) {
+            self.stores.ask_for(&stored);
+        }
+        Ok(found)
+    }
+
     /// Fails if the store did during a build, whose result would then be needlessly large.
     pub fn check(&self) -> Result<()> {
         locked(&self.failure).take().map_or(Ok(()), Err)
     }
 
-    fn or_missing(&self, read: Result<Option<Bytes>>) -> Option<Bytes> {
+    pub fn or_missing(&self, read: Result<Option<Bytes>>) -> Option<Bytes> {
         match read {
             Err(error @ IssuerError::Unavailable { .. }) => {
                 locked(&self.failure).get_or_insert(error);
@@ -178,8 +191,7 @@ impl<'a> Shelf<'a> {
         };
         let payloads = payloads.iter().flat_map(|(spec, bytes)| payload_names(spec).into_iter().zip(bytes.clone()));
         let list = files::encode(&earlier);
-        let list_name = hex::encode(&sha256(&list)[..8]) + EARLIER;
-        let others = [(bundle_name(&body.sha256), bundle.clone()), (list_name, list)];
+        let others = [(bundle_name(&body.sha256), bundle.clone()), (list_name(&sha256(&list)), list)];
         let added = self.save(payloads.chain(others).collect(), body.version.0)?;
         // A list that could not be read is handed on, until later versions have taken the place of all that it lists.
         let unread = self.unread.clone().into_iter().filter(|_| kept.len() < KEPT_VERSIONS - 1);
@@ -209,8 +221,9 @@ impl<'a> Shelf<'a> {
         !self.unread.is_empty() || self.names(stored)
     }
 
-    /// Whether the file `stored` is known to belong to this shelf.
+    /// Whether the file `stored`, or the one that it asks for, is known to belong to this shelf.
     pub fn names(&self, stored: &str) -> bool {
+        let stored = stored.strip_suffix(WANTED).unwrap_or(stored);
         let file = stored.rsplit('/').next().unwrap_or(stored);
         let name = file.split_once('-').map_or(file, |(_number, name)| name);
         self.locate(name).is_some_and(|located| located == stored)
@@ -221,10 +234,20 @@ impl<'a> Shelf<'a> {
         store.list(&dir_of(self.class))
     }
 
-    /// Gives `store` each file of this shelf that the directory has, unless it is `listed` there already.
+    /// Gives `store` each file of this shelf that the directory has, unless it is `listed` there and not asked for.
     pub fn restock(&self, store: &dyn Store, listed: &[String], with_bundles: bool) -> Result<()> {
         let is_wanted = |name: &String| !listed.contains(name) && (with_bundles || !name.ends_with(BUNDLE));
-        self.stores.upload(store, self.stored_names().filter(is_wanted))
+        self.stores.upload(store, self.stored_names().filter(is_wanted))?;
+        self.stores.answer_requests(listed, |stored| self.sound_copy(stored))
+    }
+
+    /// The directory's copy of the file `stored`, if it is intact.
+    fn sound_copy(&self, stored: &str) -> Option<Bytes> {
+        let bytes = self.stores.local.get(stored).ok()??;
+        let hash = sha256(&bytes);
+        let specs = self.releases.iter().flat_map(|release| release.payloads()).filter(|spec| spec.matches(&hash));
+        let mut names = specs.map(|spec| payload_names(spec)[0].clone()).chain([bundle_name(&hash), list_name(&hash)]);
+        names.any(|name| self.locate(&name).as_deref() == Some(stored)).then_some(bytes)
     }
 }
 

@@ -7,6 +7,9 @@ use driftcast_core::Bytes;
 use crate::Result;
 use crate::store::{Directory, Store};
 
+/// An empty file whose name ends so asks for a sound copy of the file that the rest names.
+pub(crate) const WANTED: &str = ".wanted";
+
 #[derive(Clone)]
 pub(crate) struct Stores {
     pub local: Directory,
@@ -41,7 +44,6 @@ impl Stores {
         if let Some(bytes) = local.ok().flatten().filter(&is_intact) {
             return Ok(Some(bytes));
         }
-        // A copy that is damaged at a second reading too is removed, so that a machine which has the file puts it back.
         for _ in 0..2 {
             let Some(bytes) = shared.get(name)? else { return Ok(None) };
             if is_intact(&bytes) {
@@ -49,8 +51,26 @@ impl Stores {
                 return Ok(Some(bytes));
             }
         }
-        let _ = shared.remove(&[name.into()]);
+        self.ask_for(name);
         Ok(None)
+    }
+
+    /// Asks the other machines to put back a file that the shared store does not give intact. The file is left alone,
+    /// since the fault may lie on the way to it.
+    pub fn ask_for(&self, name: &str) {
+        // Whoever misses the file next asks again.
+        let _ = self.shared().map(|shared| shared.put(&[(format!("{name}{WANTED}"), Bytes::new())]));
+    }
+
+    /// Writes again each file that a name in `listed` asks for, if this machine has a `sound_copy` of it.
+    pub fn answer_requests(&self, listed: &[String], sound_copy: impl Fn(&str) -> Option<Bytes>) -> Result<()> {
+        for (request, name) in listed.iter().filter_map(|request| Some((request, request.strip_suffix(WANTED)?))) {
+            if let Some((shared, bytes)) = self.shared().zip(sound_copy(name)) {
+                shared.put(&[(name.into(), bytes)])?;
+                shared.remove(std::slice::from_ref(request))?;
+            }
+        }
+        Ok(())
     }
 
     /// Saves files in the main store, and in the cache if there is room. `unhurried` ones go only to the directory.

@@ -2,6 +2,7 @@
 
 use driftcast_core::ClassName;
 
+use crate::Result;
 use crate::history::Source;
 use crate::ledger::Ledger;
 use crate::machine::Machine;
@@ -9,7 +10,6 @@ use crate::shelf::{self, Shelf};
 use crate::state::State;
 use crate::store::Store;
 use crate::stores::Stores;
-use crate::{Result, build};
 
 /// What a store has lost, and this machine cannot put back.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -112,7 +112,8 @@ pub(crate) fn examine(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
     // What a machine that is cut off has not cached is not lost.
     for (class, (entry, release)) in ledger.offers().filter(|_| !stores.is_cut_off) {
         let shelf = Shelf::of_newest(stores, class, Some(entry));
-        let is_lost = release.payloads().any(|spec| build::Shelf::payload(&shelf, spec).is_none());
+        let is_lost =
+            release.payloads().filter(|spec| shelf.or_missing(shelf.need_payload(spec)).is_none()).count() > 0;
         shelf.check()?;
         if is_lost && !losses.classes.contains(class) {
             losses.classes.push(class.clone());

@@ -108,6 +108,65 @@ fn a_payload_that_is_damaged_in_the_bucket_is_put_back_by_a_machine_that_has_it(
 }
 
 #[test]
+fn a_machine_that_reads_a_file_spoilt_removes_nothing_and_no_damaged_copy_replaces_it() {
+    let (bucket, [v1]) = (FakeDisk::new(2), versions());
+    let [first, second] = Rig::new(1).share(&bucket);
+    first.publish("list", &v1);
+    damage_payloads(&bucket, "/bucket");
+    assert_eq!(second.issuer.examine().unwrap().classes, [class("list")]);
+    // The same flip undoes it, as if the damage had been done on the way.
+    damage_payloads(&bucket, "/bucket");
+    damage_payloads(&first.disk, "/");
+    first.issuer.mend().unwrap();
+    assert_eq!(second.exported("list").unwrap().1, v1);
+}
+
+/// Polls as a daemon does, until the feed has news.
+fn next_news(feed: &Feed) -> Parcel {
+    let poll = || {
+        std::thread::sleep(Duration::from_millis(10));
+        feed.news_at_hand().ok()?
+    };
+    std::iter::repeat_with(poll).take(3_000).flatten().next().unwrap()
+}
+
+#[test]
+fn a_payload_that_was_missing_is_sought_again_though_nothing_is_published() {
+    let (bucket, [deny]) = (FakeDisk::new(2), versions());
+    let [first, second] = Rig::new(1).share(&bucket);
+    let feed = Feed::new(second.issuer.clone());
+    next_news(&feed);
+    first.publish_urgent("list", &deny);
+    damage_payloads(&bucket, "/bucket");
+    while feed.withheld().is_empty() {
+        assert_eq!(feed.news_at_hand().unwrap(), None);
+    }
+    damage_payloads(&bucket, "/bucket");
+    assert_eq!(classes_in(&first, &next_news(&feed)), ["list"]);
+}
+
+#[test]
+fn a_release_that_is_being_downloaded_goes_before_its_successor_unless_that_revokes_it() {
+    for is_revoked in [false, true] {
+        let bucket = FakeDisk::new(2);
+        let [first, second] = Rig::new(1).share(&bucket);
+        let earlier = first.publish_urgent("list", &noise(1, 9_000));
+        let (of_earlier, gate) = (files_of(&bucket, "/bucket", ".payload"), Arc::new(Mutex::new(())));
+        let (line, held) = (gate.clone(), gate.lock().unwrap());
+        let feed = Feed::new(watched(&second, &bucket, move |_, name| {
+            drop(of_earlier.iter().any(|it| it.ends_with(name)).then(|| line.lock()));
+            Ok(())
+        }));
+        next_news(&feed);
+        let bundle = [&noise(1, 9_000)[..], &noise(2, 3_000)].concat().into();
+        let later = if is_revoked { first.publish_urgent("list", &bundle) } else { first.publish("list", &bundle) };
+        feed.news_at_hand().unwrap();
+        drop(held);
+        assert_eq!(next_news(&feed).statements[0], *if is_revoked { later } else { earlier }.statement());
+    }
+}
+
+#[test]
 fn an_export_without_the_store_carries_the_revocation_though_another_class_is_not_cached() {
     let ([first, second], [routes, deny]) = (Rig::new(1).share(&FakeDisk::new(2)), versions());
     first.publish("routes", &routes);
@@ -134,13 +193,8 @@ fn a_payload_that_fails_or_is_slow_to_come_holds_up_no_other_class() {
                 false => Ok(()),
             }
         }));
-        let next_classes = || {
-            let poll = || {
-                std::thread::sleep(Duration::from_millis(10));
-                Some(classes_in(&first, &feed.news_at_hand().ok()??)).filter(|classes| !classes.is_empty())
-            };
-            std::iter::repeat_with(poll).take(3_000).flatten().next().unwrap()
-        };
+        let next_classes =
+            || std::iter::repeat_with(|| classes_in(&first, &next_news(&feed))).find(|it| !it.is_empty()).unwrap();
         assert_eq!(next_classes(), ["revocations"]);
         *held.unwrap_or_else(|| gate.lock().unwrap()) = true;
         assert_eq!(next_classes(), ["maps"]);

@@ -163,6 +163,7 @@ impl MoveArgs {
         let issuer = if self.without_store { issuer.without_store() } else { issuer };
         let moved = issuer.move_to(store::connect(&self.state)?)?;
         writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
+        writeln!(stdout(), "back up this directory again: an earlier backup does not know of the bucket")?;
         super::status::warn(&moved)
     }
 }

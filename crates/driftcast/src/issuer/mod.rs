@@ -169,7 +169,7 @@ impl CustodyArgs {
     }
 }
 
-/// With a shared store, a missing floor raises no doubt.
+/// Whether a lone issuer's floor is missing or out of sight. A shared store is a record of its own.
 fn lacks_floor(issuer: &Issuer) -> bool {
     issuer.shared_address().is_none() && !crate::device::has_entries(&issuer.paths().floor)
 }
