@@ -4,7 +4,7 @@
 //! every other archive that stores its members as they are needs no parser.
 
 use super::Refusal;
-use super::encodings::ENCODINGS;
+use super::encodings::{Decoded, ENCODINGS};
 use super::streams::{Flaw, SIGNATURES, Unpacked, unpack};
 
 pub(super) const MAX_DEPTH: usize = 8;
@@ -60,7 +60,7 @@ impl Search {
                 drop(content);
                 self.in_pieces(stream, depth + 1).map_err(|refusal| inside(refusal, &name))?;
             } else {
-                self.descend(&name, &content, depth)?;
+                self.descend(&name, &content, true, depth)?;
             }
             // Where a file starts, a signature is no chance.
             let magic_at = signature.start().checked_sub(TAR_MAGIC_TO_FILE);
@@ -77,17 +77,21 @@ impl Search {
         }
         let whole = &bytes[..cut_at];
         for (name, decode) in ENCODINGS {
-            let (decoded, unfinished_at) = decode(whole, is_last);
-            self.descend(name, &decoded, depth)?;
-            cut_at = cut_at.min(unfinished_at);
+            let Decoded { readings, open_at } = decode(whole, is_last);
+            for reading in readings {
+                // The next piece overlaps this one, so it needs all of an open run only for a stream inside that.
+                if self.descend(name, &reading, open_at.is_none(), depth)? < reading.len() {
+                    cut_at = cut_at.min(open_at.unwrap_or(cut_at));
+                }
+            }
         }
         Ok(cut_at)
     }
 
-    fn descend(&mut self, name: &str, content: &[u8], depth: usize) -> Result<(), Refusal> {
+    fn descend(&mut self, name: &str, content: &[u8], is_last: bool, depth: usize) -> Result<usize, Refusal> {
         match content {
-            [] => Ok(()),
-            _ => self.layer(content, true, depth + 1).map(drop).map_err(|refusal| inside(refusal, name)),
+            [] => Ok(0),
+            _ => self.layer(content, is_last, depth + 1).map_err(|refusal| inside(refusal, name)),
         }
     }
 

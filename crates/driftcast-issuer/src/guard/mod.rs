@@ -5,6 +5,7 @@
 
 mod containers;
 mod encodings;
+mod lines;
 mod private_keys;
 mod streams;
 #[cfg(test)]

@@ -165,6 +165,79 @@ fn a_key_is_found_wherever_the_pieces_of_a_long_stream_meet() {
     }
 }
 
+/// `content` in base64 lines of `width`, as various formats carry it.
+fn carriers(content: &[u8], width: usize) -> Vec<String> {
+    use base64::Engine;
+    let text = base64::prelude::BASE64_STANDARD.encode(content);
+    let lines: Vec<_> = text.as_bytes().chunks(width).map(|line| str::from_utf8(line).unwrap()).collect();
+    let forms = [
+        ("", "\n", "\n"),
+        ("", " ", ""),
+        ("data: >\n  ", "\r\n  ", "\r\nname: x"),
+        ("data: \"", "\\\n  ", "\""),
+        ("{\"data\": [\n \"", "\",\n \"", "\"\n]}"),
+        ("\"", "\\\\n", "\""),
+        ("# ", "\n# ", "\n"),
+        ("// ", "\n// ", "\n"),
+        ("- ", "\n- ", "\n"),
+        ("\"", "\" +\n    \"", "\";"),
+    ];
+    let mut all: Vec<_> = forms.iter().map(|(head, gap, foot)| format!("{head}{}{foot}", lines.join(gap))).collect();
+    let plain = lines.join("\n");
+    let escaped = |escape: fn(u8) -> String| {
+        "+/=\n".bytes().fold(plain.clone(), |text, special| text.replace(char::from(special), &escape(special)))
+    };
+    all.extend([
+        escaped(|it| format!("%{it:02X}")),
+        escaped(|it| format!("&#{it};")),
+        escaped(|it| format!("\\u{it:04x}")),
+    ]);
+    if lines.len() > 2 {
+        all.extend([format!("<l>{}</l>", lines.join("</l>\n<l>")), format!("REM {}", lines.join("\nREM "))]);
+    }
+    all
+}
+
+/// It is one block, so none of it is seen unless all of it is.
+fn bzip2(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = bzip2::write::BzEncoder::new(Vec::new(), bzip2::Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+#[test]
+fn a_key_in_base64_is_found_after_any_name_and_however_its_lines_are_parted() {
+    for content in [key(), bzip2(&key())] {
+        for text in [16, 20, 57, 64, 76, 9999].into_iter().flat_map(|width| carriers(&content, width)) {
+            for name in ["", "d", "v1", "txt", "key_v1_", "secrets/Production/key"] {
+                let text = format!("{name}{text}");
+                assert!(matches!(search(text.as_bytes()), Err(Refusal::PrivateKey { .. })), "{text}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sound_archive_in_base64_passes_whatever_its_last_line_and_a_cut_one_is_refused() {
+    let mut noise = [0; 120];
+    fastrand::Rng::with_seed(1).fill(&mut noise);
+    for packed in (10..noise.len()).map(|len| bzip2(&noise[..len])) {
+        for text in [20, 64, 76].into_iter().flat_map(|width| carriers(&packed, width)) {
+            assert_eq!(search(text.as_bytes()), Ok(()), "{text}");
+        }
+    }
+    for text in carriers(&bzip2(&noise)[..150], 76) {
+        assert!(matches!(search(text.as_bytes()), Err(Refusal::Unopened(_))), "{text}");
+    }
+}
+
+#[test]
+fn a_list_of_ids_that_passes_for_one_run_of_base64_may_be_longer_than_any_member() {
+    let line = format!("{:<250}\n", "q3Zr8LmW0xYb5TnC7uVd2K");
+    let list = line.repeat(MAX_NESTED_BYTES / line.len() * 5 / 4);
+    assert_eq!(search(&zstd::encode_all(list.as_bytes(), 1).unwrap()), Ok(()));
+}
+
 #[test]
 fn what_cannot_be_opened_is_refused_and_a_signature_by_chance_is_not() {
     let member = |method: u8| [&b"PK\x03\x04\x15\0\0\0"[..], &[method], &[0; 17], b"\x01\0\0\0k", &[7; 99]].concat();
