@@ -183,6 +183,10 @@ fn a_gateway_that_rejects_a_release_still_brings_a_newcomer_to_it() {
     let new = signer.step_and_checkpoint("policy", &noise(1, 25_000));
     let mut gateway = Device::new(&signer, 1, radio(1400)).holding(&old);
     gateway.files().rejected = Some(new.release.version);
+    gateway = gateway.holding(&Published { payloads: new.payloads[1..].to_vec(), ..new.clone() });
+    // A step that comes inside its statement leaves no time to begin on the checkpoint.
+    gateway.files().objects.remove(&Key::Payload(new.payloads[0].0.id));
+    gateway.restart();
     meet(&mut [&mut holder(&signer, &new), &mut gateway], 0.0, 5.0, |_| false);
     assert_eq!(gateway.status("policy").state, ClassState::Rejected);
     fetch(&mut gateway, &mut Device::new(&signer, 3, radio(1400)), &new, 0.0, 5.0);
@@ -222,7 +226,11 @@ fn scattered_symbols_all_outlast_restarts_even_under_a_tight_cap() {
     let published = signer.whole("maps", &noise(1, 100_000), false);
     let (mut device, last) = (capped(&signer, 470_000), symbols(&published));
     for first in (0..last).step_by(50) {
-        hear(&mut device, &published, (first..last.min(first + 50)).map(|n| n * 13));
+        device.hear_statement(published.release.statement());
+        for frame in published.frames((first..last.min(first + 50)).map(|n| n * 13)) {
+            device.hear(&frame);
+            device.pass(2 * SECOND);
+        }
         device.pass(4 * SECOND);
         let progress = device.status("maps").progress;
         device.restart();
