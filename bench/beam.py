@@ -34,76 +34,34 @@ def contact_s(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     plan.meet(0, plan.duration, "sat", "issuer", "beam")
     for truck, start in np.ndenumerate(starts):
         plan.meet(start, BURST_S, "sat", f"t{truck[0]}", "beam")
-    versions = (
-        id_lists(plan.rng, 400 * KB, 20)
-        if args.behind
-        else noise(plan.rng, args.kb * KB)
-    )
+    versions = id_lists(plan.rng, 400 * KB, 20) if args.behind else noise(plan.rng, args.kb * KB)
     for _ in range(args.history + 1 if args.behind else 0):
         plan.bundle("revocations", next(versions))
     for i in range(args.behind or 1):
-        plan.bundle(
-            "revocations", next(versions), at_s=PUBLISHED_S + 2 * i, urgent=True
-        )
+        plan.bundle("revocations", next(versions), at_s=PUBLISHED_S + 2 * i, urgent=True)
     plan.write()
-    command = [
-        args.lab,
-        "sim",
-        folder / "scenario.toml",
-        "--out",
-        folder / "out",
-        "--no-score",
-    ]
+    command = [args.lab, "sim", folder / "scenario.toml", "--out", folder / "out", "--no-score"]
     subprocess.run(command, capture_output=True, check=True)
     events = map(json.loads, (folder / "out/events.jsonl").read_text().splitlines())
-    done = {
-        event["device"]: event["t"] for event in events if event["event"] == "activated"
-    }
-    return [
-        np.clip(done[f"t{i}"] - starts[i], 0, BURST_S).sum()
-        if f"t{i}" in done
-        else np.inf
-        for i in range(TRUCKS)
-    ]
+    done = {event["device"]: event["t"] for event in events if event["event"] == "activated"}
+    return [np.clip(done[f"t{i}"] - starts[i], 0, BURST_S).sum() if f"t{i}" in done else np.inf for i in range(TRUCKS)]
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--lab", default="target/release/driftcast-lab")
     parser.add_argument("--seeds", type=int, nargs="+", default=[4, 5, 6, 7, 8, 9])
     parser.add_argument("--kb", type=int, default=50, help="the bundle's size")
-    parser.add_argument(
-        "--behind",
-        type=int,
-        default=0,
-        help="send this many changes to a list instead, up to 40",
-    )
-    parser.add_argument(
-        "--history", type=int, default=0, help="earlier changes, which the trucks have"
-    )
+    parser.add_argument("--behind", type=int, default=0, help="send this many changes to a list instead, up to 40")
+    parser.add_argument("--history", type=int, default=0, help="earlier changes, which the trucks have")
     parser.add_argument("--mtu", type=int, default=256)
-    parser.add_argument(
-        "--overhead", type=int, default=60, help="bytes of airtime on top of each frame"
-    )
+    parser.add_argument("--overhead", type=int, default=60, help="bytes of airtime on top of each frame")
     parser.add_argument("--loss", type=float, default=0.1)
-    parser.add_argument(
-        "--away",
-        type=float,
-        default=900,
-        help="the most seconds between a truck's bursts",
-    )
-    parser.add_argument(
-        "--late", type=float, default=0, help="seconds before any truck tunes in"
-    )
+    parser.add_argument("--away", type=float, default=900, help="the most seconds between a truck's bursts")
+    parser.add_argument("--late", type=float, default=0, help="seconds before any truck tunes in")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as work:
-        contacts = [
-            contact
-            for seed in args.seeds
-            for contact in contact_s(args, seed, Path(work, str(seed)))
-        ]
+        contacts = [contact for seed in args.seeds for contact in contact_s(args, seed, Path(work, str(seed)))]
     c50, c95, c99 = np.percentile(contacts, [50, 95, 99], method="inverted_cdf")
     print(f"C50 {c50:.1f}  C95 {c95:.1f}  C99 {c99:.1f}")
 

@@ -21,11 +21,7 @@ def h(data: bytes, length: int = 32) -> bytes:
 
 
 def uint(number: int) -> bytes:
-    return (
-        bytes([number])
-        if number < 0x80
-        else bytes([number & 0x7F | 0x80]) + uint(number >> 7)
-    )
+    return bytes([number]) if number < 0x80 else bytes([number & 0x7F | 0x80]) + uint(number >> 7)
 
 
 def require(holds: bool, what: str) -> None:
@@ -104,9 +100,7 @@ class Statement:
         stamp = h(h(self.head[4:]) + self.head[:4])
         require(int.from_bytes(stamp, "big") >> 256 - stamp_bits == 0, "stamp")
         message = b"driftcast statement\0" + fleet + self.signed
-        Ed25519PublicKey.from_public_bytes(keys[self.signer]).verify(
-            self.signature, message
-        )
+        Ed25519PublicKey.from_public_bytes(keys[self.signer]).verify(self.signature, message)
 
 
 class Root:
@@ -123,16 +117,8 @@ class Root:
         endorsements = body.items(lambda: (body.take(32), body.take(64)))
         body.end()
         for key, signature in endorsements:
-            Ed25519PublicKey.from_public_bytes(key).verify(
-                signature, b"driftcast root 1\0" + self.fleet + terms
-            )
-        require(
-            self.epoch == 1
-            and len({key for key, _ in endorsements} & set(root_keys))
-            >= threshold
-            >= 1,
-            "root",
-        )
+            Ed25519PublicKey.from_public_bytes(key).verify(signature, b"driftcast root 1\0" + self.fleet + terms)
+        require(self.epoch == 1 and len({key for key, _ in endorsements} & set(root_keys)) >= threshold >= 1, "root")
         statement.verify(self.fleet, root_keys, self.stamp_bits)
 
 
@@ -145,21 +131,13 @@ class Payload:
     codec: int = 1
 
     def __post_init__(self) -> None:
-        signed = (
-            bytes([self.codec])
-            + uint(self.length)
-            + uint(self.symbol_size)
-            + self.digest
-            + self.root
-        )
+        signed = bytes([self.codec]) + uint(self.length) + uint(self.symbol_size) + self.digest + self.root
         self.id = h(b"driftcast payload id\0" + signed, 12)
         symbols = max(1, -(-self.length // self.symbol_size))
         blocks = -(-symbols // 1024)
         self.source_symbols = -(-symbols // blocks)
         self.block_height = max(8, (16 * self.source_symbols - 1).bit_length())
-        self.block_height = (
-            min(self.block_height, 12) if self.codec == 2 else self.block_height
-        )
+        self.block_height = min(self.block_height, 12) if self.codec == 2 else self.block_height
         self.depth = self.block_height + (blocks - 1).bit_length()
 
     @classmethod
@@ -170,10 +148,7 @@ class Payload:
 
     def linear_leaf(self, data: bytes, leaf: int) -> bytes:
         """A leaf of codec 2."""
-        seed, size = (
-            b"driftcast coefficients\0" + self.digest + leaf.to_bytes(4, "little"),
-            self.symbol_size,
-        )
+        seed, size = b"driftcast coefficients\0" + self.digest + leaf.to_bytes(4, "little"), self.symbol_size
         drawn = b"".join(h(seed + bytes([counter])) for counter in range(32))
         total = bytearray(size)
         for at, byte in enumerate(data.rjust(self.source_symbols * size, b"\0")):
@@ -181,18 +156,10 @@ class Payload:
         return bytes(total)
 
     def is_of(self, data: bytes) -> bool:
-        return self.digest == h(
-            b"driftcast payload\0" + self.symbol_size.to_bytes(2, "little") + h(data),
-            12,
-        )
+        return self.digest == h(b"driftcast payload\0" + self.symbol_size.to_bytes(2, "little") + h(data), 12)
 
     def node(self, height: int, index: int, content: bytes) -> bytes:
-        return h(
-            self.digest
-            + ((1 << self.depth - height) + index).to_bytes(4, "little")
-            + content,
-            12,
-        )
+        return h(self.digest + ((1 << self.depth - height) + index).to_bytes(4, "little") + content, 12)
 
     def climb(self, first: int, symbols: list[bytes], proof: Reader) -> bytes:
         """The root that a span of leaves and its proof lead to."""
@@ -201,38 +168,24 @@ class Payload:
             row = [proof.take(12), *row] if first % 2 else row
             row = [*row, proof.take(12)] if len(row) % 2 else row
             first //= 2
-            row = [
-                self.node(height, first + at, row[2 * at] + row[2 * at + 1])
-                for at in range(len(row) // 2)
-            ]
+            row = [self.node(height, first + at, row[2 * at] + row[2 * at + 1]) for at in range(len(row) // 2)]
         proof.end()
         return row[0]
 
 
 class Release:
-    def __init__(
-        self, statement: Statement, root: Root, bundle: bytes = BUNDLE
-    ) -> None:
-        statement.verify(
-            root.fleet, [key for key, _ in root.release_keys], root.stamp_bits
-        )
+    def __init__(self, statement: Statement, root: Root, bundle: bytes = BUNDLE) -> None:
+        statement.verify(root.fleet, [key for key, _ in root.release_keys], root.stamp_bits)
         body = statement.body
         self.version, back, name = body.uint(), body.option(body.uint), body.blob()
-        issued, length, digest = (
-            self.version % 2**40 - body.signed(),
-            body.uint(),
-            body.take(32),
-        )
+        issued, length, digest = self.version % 2**40 - body.signed(), body.uint(), body.take(32)
         position, self.checkpoint = body.uint(), Payload.read(body)
         log_start, self.segments = body.uint(), body.items(lambda: Payload.read(body))
         self.fields = body.fields()
         self.urgent = None if back is None else self.version - back
         self.class_id = h(b"driftcast class\0" + name, 4)
         allowed = root.release_keys[statement.signer][1]
-        require(
-            self.version >> 40 == root.epoch and (not allowed or name in allowed),
-            "signer",
-        )
+        require(self.version >> 40 == root.epoch and (not allowed or name in allowed), "signer")
         require((name, length, digest) == (b"policy", len(bundle), h(bundle)), "bundle")
         require(issued > root.issued and position == log_start, "release")
         # Form 0 of docs/patch-format.md.
@@ -250,19 +203,9 @@ def times(a: int, b: int) -> int:
 
 def check_stream(release: Release, crown: bytes) -> None:
     (stream,), data = release.segments, bytes(i % 251 for i in range(1000))
-    fields = {
-        16: b"\3" + data[-3:],
-        17: b"",
-        18: uint(300),
-        19: b"\1" + uint(400) + uint(5000),
-    }
-    require(
-        release.fields == fields and stream.codec == 2 and stream.is_of(data),
-        "delivery",
-    )
-    root = stream.climb(
-        0, [stream.linear_leaf(data, leaf) for leaf in range(256)], Reader(b"")
-    )
+    fields = {16: b"\3" + data[-3:], 17: b"", 18: uint(300), 19: b"\1" + uint(400) + uint(5000)}
+    require(release.fields == fields and stream.codec == 2 and stream.is_of(data), "delivery")
+    root = stream.climb(0, [stream.linear_leaf(data, leaf) for leaf in range(256)], Reader(b""))
     require(root == stream.root == crown, "tree of the stream")
 
 
@@ -277,56 +220,29 @@ def check_heartbeat(statement: Statement, root: Root, release: Release) -> None:
 
 
 def check_symbol(frame: Reader, payload: Payload) -> None:
-    require(
-        (frame.u8(), frame.take(2), frame.uint())
-        == (0x40 + payload.depth, payload.id[:2], 5),
-        "symbol header",
-    )
+    require((frame.u8(), frame.take(2), frame.uint()) == (0x40 + payload.depth, payload.id[:2], 5), "symbol header")
     proof, symbol = Reader(frame.take(12 * payload.depth)), frame.rest()
-    require(
-        len(symbol) == payload.symbol_size
-        and payload.climb(5, [symbol], proof) == payload.root,
-        "proof",
-    )
+    require(len(symbol) == payload.symbol_size and payload.climb(5, [symbol], proof) == payload.root, "proof")
 
 
 def check_beacon(frame: Reader, root: Root, release: Release) -> None:
     require(frame.u8() == 0x01, "part")
     advert = Reader(frame.take(frame.uint()))
     _nonce, digest = advert.take(2), advert.take(4)
-    require(
-        (advert.uint(), advert.uint(), advert.u8()) == (root.epoch, 0, 0),
-        "epoch or heartbeat",
-    )
-    require(
-        (advert.u8(), advert.option(lambda: advert.take(4)), advert.u8(), advert.uint())
-        == (1, None, 0, 0),
-        "page",
-    )
+    require((advert.uint(), advert.uint(), advert.u8()) == (root.epoch, 0, 0), "epoch or heartbeat")
+    require((advert.u8(), advert.option(lambda: advert.take(4)), advert.u8(), advert.uint()) == (1, None, 0, 0), "page")
     start = advert.at
     require(advert.versions() == [(release.class_id, release.version)], "inventory")
     require(digest == h(advert.data[start : advert.at], 4), "digest")
-    require(
-        advert.items(lambda: (advert.take(4), advert.uint(), advert.uint()))
-        == [(release.class_id, 0, 0)],
-        "lack",
-    )
+    require(advert.items(lambda: (advert.take(4), advert.uint(), advert.uint())) == [(release.class_id, 0, 0)], "lack")
     advert.end()
     require(frame.u8() == 0x02, "part")
     request, payload = Reader(frame.take(frame.uint())), release.checkpoint
     require((request.take(4), request.uint()) == (payload.id[:4], 2), "tag or priority")
-    require(
-        (request.items(request.u8), request.u8(), request.u8() > 0) == ([], 1, True),
-        "senders",
-    )
+    require((request.items(request.u8), request.u8(), request.u8() > 0) == ([], 1, True), "senders")
     first_block, needs = request.uint(), request.items(request.uint)
-    require(
-        first_block == 0 and len(needs) == 1 and needs[0] >= payload.source_symbols,
-        "needs",
-    )
-    require(
-        (request.take(8), request.uint(), request.uint()) == (bytes(8), 0, 0), "map"
-    )
+    require(first_block == 0 and len(needs) == 1 and needs[0] >= payload.source_symbols, "needs")
+    require((request.take(8), request.uint(), request.uint()) == (bytes(8), 0, 0), "map")
     require(request.uint() == 0, "stretches")
     request.end()
     frame.end()
@@ -335,10 +251,7 @@ def check_beacon(frame: Reader, root: Root, release: Release) -> None:
 def check_counting(name: str, vector: bytes) -> None:
     length, symbol_size = (int(word) for word in name.split() if word.isdigit())
     payload = Payload(length, symbol_size, vector[:12], vector[12:24])
-    require(
-        payload.is_of(bytes(i % 251 for i in range(length))),
-        f"digest of {length} bytes",
-    )
+    require(payload.is_of(bytes(i % 251 for i in range(length))), f"digest of {length} bytes")
     if length == 0:
         # The code is linear, so every symbol of a block of zeros is zeros. The one subtree's root is the crown.
         root = payload.climb(0, [bytes(symbol_size)] * 256, Reader(b""))
@@ -353,25 +266,12 @@ def main(path: str) -> None:
     root = Root(Statement(vectors.pop("root frame"), ROOT))
     require([root.fleet] == vectors.pop("fleet id"), "fleet id")
     release = Release(Statement(vectors.pop("release frame"), RELEASE), root)
-    require(
-        (release.urgent, release.fields, release.segments) == (release.version, {}, []),
-        "urgency or fields",
-    )
+    require((release.urgent, release.fields, release.segments) == (release.version, {}, []), "urgency or fields")
     repeat = Release(Statement(vectors.pop("repeat frame"), RELEASE), root)
-    require(
-        (repeat.urgent, repeat.fields) == (release.version, {1: uint(release.version)}),
-        "repeat",
-    )
+    require((repeat.urgent, repeat.fields) == (release.version, {1: uint(release.version)}), "repeat")
     retirement = Release(Statement(vectors.pop("retirement frame"), RELEASE), root, b"")
-    require(
-        retirement.fields == {3: b""}
-        and retirement.version > repeat.version > release.version,
-        "retirement",
-    )
-    check_stream(
-        Release(Statement(vectors.pop("stream frame"), RELEASE), root),
-        *vectors.pop("stream crown"),
-    )
+    require(retirement.fields == {3: b""} and retirement.version > repeat.version > release.version, "retirement")
+    check_stream(Release(Statement(vectors.pop("stream frame"), RELEASE), root), *vectors.pop("stream crown"))
     check_heartbeat(Statement(vectors.pop("heartbeat frame"), HEARTBEAT), root, release)
     check_symbol(Reader(*vectors.pop("symbol frame, leaf 5")), release.checkpoint)
     check_beacon(Reader(*vectors.pop("advert and request")), root, release)

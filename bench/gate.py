@@ -28,40 +28,19 @@ def run(lab: Path, job: tuple[str, int, dict[str, Any]]) -> bool:
         scenario, out = cases.make(name, Path(work), seed), Path(work, "out")
         # Stopping once every device has every bundle changes no score, but a flood is judged by its totals.
         early = [] if case.signature_checks else ["--stop-early"]
-        done = subprocess.run(
-            [lab, "sim", scenario, "--out", out, *early],
-            capture_output=True,
-            text=True,
-            check=False,
-        )
-        missed, c99 = (
-            cases.shortfalls(case, scenario, out / "events.jsonl")
-            if done.returncode == 0
-            else ([], None)
-        )
+        done = subprocess.run([lab, "sim", scenario, "--out", out, *early], capture_output=True, text=True, check=False)
+        missed, c99 = cases.shortfalls(case, scenario, out / "events.jsonl") if done.returncode == 0 else ([], None)
     if done.returncode or "does not know" in done.stderr:
         missed.append(f"the simulator said: {(done.stderr + done.stdout).strip()}")
-    verdict = (
-        f"FAILED: {'; '.join(missed)}"
-        if missed
-        else f"under the ceilings {ceilings}"
-        if ceilings
-        else "met"
-    )
+    verdict = f"FAILED: {'; '.join(missed)}" if missed else f"under the ceilings {ceilings}" if ceilings else "met"
     print(f"{name}, seed {seed}: C99 {c99} s, {verdict}", flush=True)
     return not missed
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("lab", type=Path, help="the driftcast-lab program")
-    parser.add_argument(
-        "list",
-        type=Path,
-        help="a TOML file with a table for each case that has seeds or ceilings",
-    )
+    parser.add_argument("list", type=Path, help="a TOML file with a table for each case that has seeds or ceilings")
     parser.add_argument("only", nargs="*", help="the cases to run; the default is all")
     args = parser.parse_args()
     listed = tomllib.loads(args.list.read_text())

@@ -31,11 +31,7 @@ VERSIONS = 4
 
 def history(name: str) -> list[bytes]:
     with tarfile.open(ROOT / "testdata/histories" / f"{name}.tar.xz") as archive:
-        files = (
-            archive.extractfile(name)
-            for name in sorted(archive.getnames())
-            if name.endswith(".json")
-        )
+        files = (archive.extractfile(name) for name in sorted(archive.getnames()) if name.endswith(".json"))
         return [file.read() for file in files if file]
 
 
@@ -52,13 +48,9 @@ def crls(rng: random.Random, entries: int, added: int) -> Iterator[bytes]:
     while True:
         while len(revoked) < entries:
             now += datetime.timedelta(seconds=rng.randrange(600))
-            revoked.append(
-                x509.RevokedCertificateBuilder(rng.getrandbits(127), now).build()
-            )
+            revoked.append(x509.RevokedCertificateBuilder(rng.getrandbits(127), now).build())
         ordered = sorted(revoked, key=lambda entry: entry.serial_number)
-        builder = x509.CertificateRevocationListBuilder(
-            issuer, now, now + datetime.timedelta(7), [], ordered
-        )
+        builder = x509.CertificateRevocationListBuilder(issuer, now, now + datetime.timedelta(7), [], ordered)
         yield builder.sign(key, None).public_bytes(serialization.Encoding.DER)
         del revoked[:added]
 
@@ -69,12 +61,8 @@ def logs(rng: random.Random, first: int, added: int) -> Iterator[bytes]:
     for count in itertools.count(first, added):
         while len(lines) < count:
             now += datetime.timedelta(seconds=rng.randrange(90))
-            reason = rng.choice(
-                ["key compromise", "left the company", "card lost", "superseded"]
-            )
-            lines.append(
-                f"{now.isoformat()}Z revoke badge={rng.randrange(10**6):06} depot={rng.randrange(200)} {reason}\n"
-            )
+            reason = rng.choice(["key compromise", "left the company", "card lost", "superseded"])
+            lines.append(f"{now.isoformat()}Z revoke badge={rng.randrange(10**6):06} depot={rng.randrange(200)} {reason}\n")
         yield "".join(lines).encode()
 
 
@@ -86,9 +74,7 @@ def edited(rng: random.Random, text: bytes, edits: int) -> Iterator[bytes]:
         yield b" ".join(words)
         for _ in range(edits):
             at = rng.randrange(len(words))
-            words[at : at + rng.randrange(6)] = rng.choices(
-                vocabulary, k=rng.randrange(6)
-            )
+            words[at : at + rng.randrange(6)] = rng.choices(vocabulary, k=rng.randrange(6))
 
 
 def archives(texts: Iterator[bytes]) -> Iterator[bytes]:
@@ -107,9 +93,7 @@ def archives(texts: Iterator[bytes]) -> Iterator[bytes]:
 def database(rows: list[tuple[str, int]]) -> bytes:
     """A fresh export, in which each row's number is its place in the list."""
     db = sqlite3.connect(":memory:")
-    db.executescript(
-        "create table t (name text, code int); create index a on t (name); create index b on t (code)"
-    )
+    db.executescript("create table t (name text, code int); create index a on t (name); create index b on t (code)")
     db.executemany("insert into t values (?, ?)", rows)
     db.commit()
     return db.serialize()
@@ -117,55 +101,32 @@ def database(rows: list[tuple[str, int]]) -> bytes:
 
 def reshaped(rng: random.Random, text: bytes) -> dict[str, Iterable[bytes]]:
     """Pairs of versions in which every record moves or changes a little, or all records look alike."""
-    table = [
-        (rng.randbytes(rng.randint(3, 7)).hex(), rng.getrandbits(20))
-        for _ in range(80_000)
-    ]
-    alike = [
-        b'{"id":%d,"role":"driver","allow":true},\n' % number
-        for number in range(130_000)
-    ]
+    table = [(rng.randbytes(rng.randint(3, 7)).hex(), rng.getrandbits(20)) for _ in range(80_000)]
+    alike = [b'{"id":%d,"role":"driver","allow":true},\n' % number for number in range(130_000)]
     binary = [rng.randbytes(16) for _ in range(250_000)]
 
     def lines(form: str, rows: list[tuple[str, int]]) -> bytes:
-        return "".join(
-            form.format(number, *row) + "\n" for number, row in enumerate(rows)
-        ).encode()
+        return "".join(form.format(number, *row) + "\n" for number, row in enumerate(rows)).encode()
 
     return {
-        "rows-removed": [
-            b"".join(alike),
-            b"".join(row for row in alike if rng.random() > 2e-4),
-        ],
+        "rows-removed": [b"".join(alike), b"".join(row for row in alike if rng.random() > 2e-4)],
         "rows-renumbered": [lines("{0},{1}", table), lines("{0},{1}", table[7:])],
         "rows-sorted": [lines("{1},{2}", table), lines("{1},{2}", sorted(table))],
-        "column-added": [
-            lines("{1},{2}", table),
-            lines("{1},{2},allow,depot-7", table),
-        ],
+        "column-added": [lines("{1},{2}", table), lines("{1},{2},allow,depot-7", table)],
         "column-removed": [lines("{1},{0},{2}", table), lines("{1},{2}", table)],
         "sqlite-rebuilt": [database(table), database(table[3:500] + table[510:])],
         "records-shuffled": [b"".join(binary), b"".join(sorted(binary))],
         "records-reversed": [b"".join(binary), b"".join(reversed(binary))],
-        "flags-flipped": [
-            b"".join(binary),
-            b"".join(bytes([record[0] ^ 1]) + record[1:] for record in binary),
-        ],
+        "flags-flipped": [b"".join(binary), b"".join(bytes([record[0] ^ 1]) + record[1:] for record in binary)],
         "text-crlf": [text, text.replace(b"\n", b"\r\n")],
-        "text-minified": [
-            text,
-            json.dumps(json.loads(text), separators=(",", ":")).encode(),
-        ],
+        "text-minified": [text, json.dumps(json.loads(text), separators=(",", ":")).encode()],
     }
 
 
 def main() -> None:
     rng, numbers = random.Random(1), np.random.default_rng(1)
     kev = history("cisa-kev")
-    real: dict[str, Iterable[bytes]] = {
-        "uefi-dbx": history("uefi-dbx"),
-        "cisa-kev": kev,
-    }
+    real: dict[str, Iterable[bytes]] = {"uefi-dbx": history("uefi-dbx"), "cisa-kev": kev}
     made: dict[str, Iterable[bytes]] = {
         "hex-400k-20": id_lists(numbers, 400 * KB, 20),
         "hex-8m-20": id_lists(numbers, 8 * MB, 20),
@@ -182,9 +143,7 @@ def main() -> None:
         "noise-8m-new": noise(numbers, 8 * MB),
     }
     made |= reshaped(random.Random(2), kev[0])
-    for name, versions in (
-        real | {name: itertools.islice(v, VERSIONS) for name, v in made.items()}
-    ).items():
+    for name, versions in (real | {name: itertools.islice(v, VERSIONS) for name, v in made.items()}).items():
         folder = Path(sys.argv[1]) / name
         folder.mkdir(parents=True, exist_ok=True)
         for number, data in enumerate(versions, 1):

@@ -21,25 +21,17 @@ def cut_contacts(source: Path, target: Path, start_s: int, length_s: int) -> Non
         for begin, end, *rest in rows:
             begin_s, end_s = float(begin) - start_s, float(end) - start_s
             if begin_s <= length_s and end_s > 0:
-                writer.writerow(
-                    [f"{max(begin_s, 0):.3f}", f"{min(end_s, length_s):.3f}", *rest]
-                )
+                writer.writerow([f"{max(begin_s, 0):.3f}", f"{min(end_s, length_s):.3f}", *rest])
 
 
 def cut_tables(text: str, length_s: int) -> str:
     """Relies on the layout that cases.py writes: one blank line between tables."""
     tables, to_publish = [], dict(PUBLISHED_AT)
-    for table in re.sub(r"duration_s = \S+", f"duration_s = {length_s}", text).split(
-        "\n\n"
-    ):
+    for table in re.sub(r"duration_s = \S+", f"duration_s = {length_s}", text).split("\n\n"):
         if "at_s = " not in table:
             tables.append(table)
-        elif (policy := re.search('class = "(.*)"', table)) and (
-            share := to_publish.pop(policy[1], None)
-        ):
-            tables.append(
-                re.sub(r"at_s = \d+", f"at_s = {round(share * length_s)}", table)
-            )
+        elif (policy := re.search('class = "(.*)"', table)) and (share := to_publish.pop(policy[1], None)):
+            tables.append(re.sub(r"at_s = \d+", f"at_s = {round(share * length_s)}", table))
     return "\n\n".join(tables)
 
 
@@ -51,15 +43,8 @@ def main() -> None:
     parser.add_argument("--length-s", type=int, default=600)
     args = parser.parse_args()
     shutil.copytree(args.day / "bundles", args.out / "bundles", dirs_exist_ok=True)
-    cut_contacts(
-        args.day / "contacts.csv",
-        args.out / "contacts.csv",
-        args.start_s,
-        args.length_s,
-    )
-    (args.out / "scenario.toml").write_text(
-        cut_tables((args.day / "scenario.toml").read_text(), args.length_s)
-    )
+    cut_contacts(args.day / "contacts.csv", args.out / "contacts.csv", args.start_s, args.length_s)
+    (args.out / "scenario.toml").write_text(cut_tables((args.day / "scenario.toml").read_text(), args.length_s))
 
 
 if __name__ == "__main__":

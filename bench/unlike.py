@@ -21,31 +21,16 @@ from typing import Any
 import numpy as np
 from cases import HOUR, KB, LINKS, MB, Plan, id_lists, noise
 
-STEP_BYTES = (
-    380  # the information in 20 new ids of 16 bytes, and the places of 20 removed ones
-)
+STEP_BYTES = 380  # the information in 20 new ids of 16 bytes, and the places of 20 removed ones
 
 
 def airtime(size: float, link: str, **changes: Any) -> float:
     spec = LINKS[link] | changes
-    goodput = (
-        spec["rate_bps"]
-        / 8
-        * spec["mtu"]
-        / (spec["mtu"] + spec["frame_overhead"])
-        * (1 - spec["loss"])
-    )
+    goodput = spec["rate_bps"] / 8 * spec["mtu"] / (spec["mtu"] + spec["frame_overhead"]) * (1 - spec["loss"])
     return float(size / goodput)
 
 
-def depot(
-    plan: Plan,
-    trucks: int,
-    holders: int,
-    duration: float,
-    until: float = 100,
-    **v2v: Any,
-) -> None:
+def depot(plan: Plan, trucks: int, holders: int, duration: float, until: float = 100, **v2v: Any) -> None:
     plan.duration = duration
     plan.devices("truck", "t", trucks)
     plan.devices("roadside", "r", holders)
@@ -69,12 +54,7 @@ def short_passes(plan: Plan) -> float:
     depot(plan, 100, 100, 3400, loss=0.35, loss_burst=4)
     for turn in range(160):
         for truck in range(100):
-            plan.meet(
-                120 + 20 * turn + plan.rng.uniform(0, 11),
-                4,
-                "v2v",
-                f"t{truck} r{(truck + turn) % 100}",
-            )
+            plan.meet(120 + 20 * turn + plan.rng.uniform(0, 11), 4, "v2v", f"t{truck} r{(truck + turn) % 100}")
     versions = id_lists(plan.rng, 400 * KB, 20)
     plan.bundle("revocations", next(versions))
     plan.bundle("revocations", next(versions), at_s=10, urgent=True)
@@ -107,29 +87,17 @@ def satellite_region(plan: Plan) -> float:
     for start in plan.rng.uniform(0, plan.duration, 4000):
         a, b = plan.rng.choice(100, 2, replace=False)
         plan.meet(start, plan.rng.uniform(4, 40), "v2v", f"t{a} t{b}")
-    for policy, size, added in (
-        ("revocations", 400 * KB, 20),
-        ("cargo-rules", 50 * KB, 10),
-        ("tolls", MB, 100),
-    ):
+    for policy, size, added in (("revocations", 400 * KB, 20), ("cargo-rules", 50 * KB, 10), ("tolls", MB, 100)):
         versions = id_lists(plan.rng, size, added)
         plan.bundle(policy, next(versions))
         for at in np.sort(plan.rng.uniform(600, 3 * HOUR, 3)):
-            plan.bundle(
-                policy, next(versions), at_s=round(at), urgent=policy == "revocations"
-            )
+            plan.bundle(policy, next(versions), at_s=round(at), urgent=policy == "revocations")
     return airtime(STEP_BYTES, "sat", mtu=256)
 
 
 def slow_radio(plan: Plan) -> float:
     """Thirty devices on a 50 kbit/s radio with 240-byte frames need 50 KB of noise."""
-    radio = {
-        "rate_bps": 50_000,
-        "mtu": 240,
-        "frame_overhead": 20,
-        "latency_ms": 20,
-        "loss_burst": 2,
-    }
+    radio = {"rate_bps": 50_000, "mtu": 240, "frame_overhead": 20, "latency_ms": 20, "loss_burst": 2}
     depot(plan, 30, 2, 900, **radio)
     plan.meet(110, 790, "v2v", "r0 r1", "yard")
     for truck in range(30):
@@ -156,12 +124,7 @@ def crashes_at_the_peak(plan: Plan) -> float:
     plan.bundle("revocations", next(versions))
     plan.bundle("revocations", next(versions), at_s=10, urgent=True)
     for at, devices in ((127, "t0..t24"), (129, "r0")):
-        plan.tables.append(
-            (
-                "[[faults]]",
-                {"at_s": at, "devices": devices, "action": "power-loss", "for_s": 5},
-            )
-        )
+        plan.tables.append(("[[faults]]", {"at_s": at, "devices": devices, "action": "power-loss", "for_s": 5}))
     return airtime(4 * MB, "v2v")
 
 
@@ -169,9 +132,7 @@ def busy_yard(plan: Plan) -> float:
     """Trucks come into a yard of 60 holders that is busy with maps and has liars in it, and need 200 KB."""
     depot(plan, 40, 60, 900)
     plan.meet(110, 790, "v2v", "r0..r59", "yard")
-    for prefix, behaviour in zip(
-        "hij", ("greedy", "impersonate", "black-hole"), strict=True
-    ):
+    for prefix, behaviour in zip("hij", ("greedy", "impersonate", "black-hole"), strict=True):
         plan.devices("truck", prefix, 1)
         plan.hostile(f"{prefix}0", behaviour, 1)
         plan.meet(110, 790, "v2v", f"{prefix}0", "yard")
@@ -202,48 +163,26 @@ def run(name: str, lab: str, seed: int, folder: Path) -> bool:
     limit = SCENARIOS[name](plan)
     plan.write()
     scenario, out = folder / "scenario.toml", folder / "out"
-    subprocess.run(
-        [lab, "sim", scenario, "--out", out], capture_output=True, check=False
-    )
-    referee = [
-        sys.executable,
-        str(Path(__file__).with_name("referee.py")),
-        str(scenario),
-        str(out / "events.jsonl"),
-    ]
-    report = json.loads(
-        subprocess.run(
-            [*referee, "--json"], capture_output=True, text=True, check=False
-        ).stdout
-    )
+    subprocess.run([lab, "sim", scenario, "--out", out], capture_output=True, check=False)
+    referee = [sys.executable, str(Path(__file__).with_name("referee.py")), str(scenario), str(out / "events.jsonl")]
+    report = json.loads(subprocess.run([*referee, "--json"], capture_output=True, text=True, check=False).stdout)
     trucks = report.get("urgent", {}).get("truck", {})
-    scores = ", ".join(
-        f"{key} {trucks.get(key)}" for key in ("c50", "c99", "t99", "t99_limit")
-    )
-    print(
-        f"{name}: {scores}; least contact {limit:.3f}; {'promises hold' if report['ok'] else report['summary']}"
-    )
+    scores = ", ".join(f"{key} {trucks.get(key)}" for key in ("c50", "c99", "t99", "t99_limit"))
+    print(f"{name}: {scores}; least contact {limit:.3f}; {'promises hold' if report['ok'] else report['summary']}")
     return bool(report["ok"])
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(
-        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
-    )
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("names", nargs="*", metavar="NAME", help=", ".join(SCENARIOS))
     parser.add_argument("--lab", default="target/release/driftcast-lab")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument(
-        "--keep", type=Path, help="leave the scenarios and records here"
-    )
+    parser.add_argument("--keep", type=Path, help="leave the scenarios and records here")
     args = parser.parse_args()
     if unknown := set(args.names) - set(SCENARIOS):
         parser.error(f"no such scenario: {', '.join(sorted(unknown))}")
     with tempfile.TemporaryDirectory() as work:
-        held = [
-            run(name, args.lab, args.seed, Path(args.keep or work, name))
-            for name in args.names or SCENARIOS
-        ]
+        held = [run(name, args.lab, args.seed, Path(args.keep or work, name)) for name in args.names or SCENARIOS]
     return 0 if all(held) else 1
 
 

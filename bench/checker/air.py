@@ -36,9 +36,7 @@ def bound(address: Address) -> socket.socket:
     udp = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     udp.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, address[0] == GROUP)
     udp.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-    udp.setsockopt(
-        socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(LOOPBACK)
-    )
+    udp.setsockopt(socket.IPPROTO_IP, socket.IP_MULTICAST_IF, socket.inet_aton(LOOPBACK))
     udp.bind(address)
     return udp
 
@@ -72,29 +70,17 @@ class Air:
         else:
             self.add_link(a, f"{link_a}&rate={RATE_BPS}", at_a)
             self.add_link(b, f"{link_b}&rate={RATE_BPS}", at_b)
-            self.selector.register(
-                far, selectors.EVENT_READ, Route(b, [(a, near, at_a)], is_wire=True)
-            )
-        self.selector.register(
-            near, selectors.EVENT_READ, Route(a, [(b, far, at_b)], is_wire=not one_way)
-        )
+            self.selector.register(far, selectors.EVENT_READ, Route(b, [(a, near, at_a)], is_wire=True))
+        self.selector.register(near, selectors.EVENT_READ, Route(a, [(b, far, at_b)], is_wire=not one_way))
 
     def radio(self, names: list[str]) -> None:
         addresses = {name: (GROUP, next(self.ports)) for name in names}
         for name, address in addresses.items():
-            self.add_link(
-                name,
-                f"multicast://{GROUP}:{address[1]}?interface=lo&rate={RATE_BPS}",
-                address,
-            )
+            self.add_link(name, f"multicast://{GROUP}:{address[1]}?interface=lo&rate={RATE_BPS}", address)
             ear = bound(address)
             membership = socket.inet_aton(GROUP) + socket.inet_aton(LOOPBACK)
             ear.setsockopt(socket.IPPROTO_IP, socket.IP_ADD_MEMBERSHIP, membership)
-            others = [
-                (other, self.mouth, to)
-                for other, to in addresses.items()
-                if other != name
-            ]
+            others = [(other, self.mouth, to) for other, to in addresses.items() if other != name]
             self.selector.register(ear, selectors.EVENT_READ, Route(name, others))
 
     def metered_link(self) -> str:
@@ -152,11 +138,7 @@ class Air:
         head[8:16] = rng.randbytes(8)
         self.stamped_forgeries += is_stamped
         digest = h(bytes(head[NONCE_BYTES:]))
-        while (
-            is_stamped
-            and int.from_bytes(h(digest + head[:NONCE_BYTES]), "big")
-            >> 256 - STAMP_BITS
-        ):
+        while is_stamped and int.from_bytes(h(digest + head[:NONCE_BYTES]), "big") >> 256 - STAMP_BITS:
             head[:NONCE_BYTES] = rng.randbytes(NONCE_BYTES)
         return bytes([HEAD]) + uint(len(head)) + head
 
@@ -164,7 +146,5 @@ class Air:
 def mutated(genuine: bytes, rng: random.Random) -> bytes:
     frame = bytearray(genuine)
     for _ in range(rng.randint(1, 3)):
-        frame[rng.randrange(min(len(frame), rng.choice([12, 100, 1500])))] = rng.choice(
-            [0, 0xFF, rng.randrange(256)]
-        )
+        frame[rng.randrange(min(len(frame), rng.choice([12, 100, 1500])))] = rng.choice([0, 0xFF, rng.randrange(256)])
     return bytes(frame[: rng.randrange(len(frame))] if rng.random() < 0.2 else frame)

@@ -41,45 +41,21 @@ class Bucket:
         self.record, folder = site.record, site.folder / BUCKET
         self.last = Backup(0, {})
         folder.mkdir()
-        (folder / "s3.json").write_text(
-            '{"identities": [{"name": "anonymous", "actions": ["Admin"]}]}'
-        )
+        (folder / "s3.json").write_text('{"identities": [{"name": "anonymous", "actions": ["Admin"]}]}')
         # The server names sockets in /tmp after its ports, so they must differ from those of any other run.
         self.port = random.SystemRandom().randrange(10_000, 30_000, 8)
-        flags = [
-            "-dir=.",
-            f"-ip={LOOPBACK}",
-            "-s3",
-            "-s3.port.iceberg=0",
-            "-master.telemetry=false",
-            "-volume.max=100",
-        ]
+        flags = ["-dir=.", f"-ip={LOOPBACK}", "-s3", "-s3.port.iceberg=0", "-master.telemetry=false", "-volume.max=100"]
         flags += ["-volume.minFreeSpace=0", "-master.volumeSizeLimitMB=256"]
-        flags += [
-            "-s3.config=s3.json",
-            "-filer.localSocket=filer.sock",
-            "-s3.localSocket=s3.sock",
-        ]
+        flags += ["-s3.config=s3.json", "-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]
         for index, service in enumerate(SERVICES):
-            flags += [
-                f"-{service}.port={self.port + index}",
-                f"-{service}.port.grpc={self.port + 4 + index}",
-            ]
+            flags += [f"-{service}.port={self.port + index}", f"-{service}.port.grpc={self.port + 4 + index}"]
         with (folder / "log").open("wb") as log:
-            self.server = subprocess.Popen(
-                ["weed", "-logtostderr", "server", *flags],
-                cwd=folder,
-                stdout=log,
-                stderr=log,
-            )
+            self.server = subprocess.Popen(["weed", "-logtostderr", "server", *flags], cwd=folder, stdout=log, stderr=log)
         deadline = time.time() + PATIENCE_S
         while time.time() < deadline:
             with suppress(OSError):
                 # After its first write, the server may stall for 20 s while it makes more volumes.
-                if all(
-                    self.call("PUT", f"/fleet/ready-{number}", b"yes")[0] == 200
-                    for number in range(5)
-                ):
+                if all(self.call("PUT", f"/fleet/ready-{number}", b"yes")[0] == 200 for number in range(5)):
                     return
             time.sleep(0.2)
         raise RuntimeError("the S3 server did not start")
@@ -88,17 +64,9 @@ class Bucket:
         self.server.kill()
         self.server.wait()
         for index, service in enumerate(SERVICES):
-            Path(f"/tmp/seaweedfs-{service}-grpc-{self.port + 4 + index}.sock").unlink(
-                missing_ok=True
-            )
+            Path(f"/tmp/seaweedfs-{service}-grpc-{self.port + 4 + index}.sock").unlink(missing_ok=True)
 
-    def call(
-        self,
-        method: str,
-        path: str,
-        body: bytes = b"",
-        headers: dict[str, str] | None = None,
-    ) -> Reply:
+    def call(self, method: str, path: str, body: bytes = b"", headers: dict[str, str] | None = None) -> Reply:
         connection = http.client.HTTPConnection(LOOPBACK, self.port, timeout=PATIENCE_S)
         try:
             connection.request(method, path, body, headers or {})
@@ -112,13 +80,8 @@ class Bucket:
         tags: dict[str, str] = {}
         while True:
             after = f"&start-after={quote(list(tags)[-1])}" if tags else ""
-            page = ElementTree.fromstring(
-                self.call("GET", f"/fleet?list-type=2&prefix=issuer/{after}")[2]
-            )
-            tags |= {
-                one.findtext("{*}Key", ""): one.findtext("{*}ETag", "")
-                for one in page.iterfind("{*}Contents")
-            }
+            page = ElementTree.fromstring(self.call("GET", f"/fleet?list-type=2&prefix=issuer/{after}")[2])
+            tags |= {one.findtext("{*}Key", ""): one.findtext("{*}ETag", "") for one in page.iterfind("{*}Contents")}
             if page.findtext("{*}IsTruncated") != "true":
                 return tags
 
@@ -177,9 +140,7 @@ class Gate(ThreadingHTTPServer):
                 self.is_shut = False
                 self.change.notify_all()
 
-    def carry(
-        self, method: str, path: str, body: bytes, headers: dict[str, str]
-    ) -> Reply | None:
+    def carry(self, method: str, path: str, body: bytes, headers: dict[str, str]) -> Reply | None:
         """A flaky gate delays requests and replies, loses replies, and reports errors that make the client repeat."""
         # The server knows no keys, so signatures are taken off.
         path = path.partition("?X-Amz-")[0]
@@ -200,19 +161,9 @@ class Gate(ThreadingHTTPServer):
                 self.passing -= 1
                 self.change.notify_all()
         time.sleep(self.rng.uniform(0, 1.5) if 0.2 < luck < 0.4 else 0)
-        return (
-            None
-            if 0.4 < luck < 0.45
-            else (500, [("Content-Length", "0")], b"")
-            if 0.45 < luck < 0.5
-            else reply
-        )
+        return None if 0.4 < luck < 0.45 else (500, [("Content-Length", "0")], b"") if 0.45 < luck < 0.5 else reply
 
-    def handle_error(
-        self,
-        request: socket.socket | tuple[bytes, socket.socket],
-        client_address: object,
-    ) -> None:
+    def handle_error(self, request: socket.socket | tuple[bytes, socket.socket], client_address: object) -> None:
         """Clients are killed in the middle of requests."""
 
 
@@ -222,19 +173,10 @@ class Passage(BaseHTTPRequestHandler):
 
     def carry(self) -> None:
         length = int(self.headers.get("Content-Length", 0))
-        body, headers = (
-            self.rfile.read(length),
-            {name.lower(): value for name, value in self.headers.items()},
-        )
-        if len(body) == length and (
-            reply := self.server.carry(self.command, self.path, body, headers)
-        ):
+        body, headers = self.rfile.read(length), {name.lower(): value for name, value in self.headers.items()}
+        if len(body) == length and (reply := self.server.carry(self.command, self.path, body, headers)):
             self.send_response_only(reply[0])
-            for name, value in (
-                header
-                for header in reply[1]
-                if header[0].lower() != "transfer-encoding"
-            ):
+            for name, value in (header for header in reply[1] if header[0].lower() != "transfer-encoding"):
                 self.send_header(name, value)
             self.end_headers()
             self.wfile.write(reply[2])

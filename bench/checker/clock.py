@@ -20,13 +20,6 @@ class Clock:
         draft.rename(self.file)
 
     def environment(self) -> dict[str, str]:
-        moved = {
-            "FAKETIME_TIMESTAMP_FILE": str(self.file),
-            "FAKETIME_CACHE_DURATION": "1",
-        }
+        moved = {"FAKETIME_TIMESTAMP_FILE": str(self.file), "FAKETIME_CACHE_DURATION": "1"}
         # The caller's own AWS_* variables must never reach an issuer.
-        return (
-            {"PATH": os.environ["PATH"]}
-            | moved
-            | {"LD_PRELOAD": str(LIBRARY), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-        )
+        return {"PATH": os.environ["PATH"]} | moved | {"LD_PRELOAD": str(LIBRARY), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}

@@ -24,15 +24,7 @@ echo "$began $(date +%s.%N) $LIFE $DRIFTCAST_CLASS $DRIFTCAST_VERSION $DRIFTCAST
 
 
 class Device(Machine):
-    def __init__(
-        self,
-        site: Site,
-        name: str,
-        classes: list[str],
-        cap_mb: int,
-        api_port: int,
-        links: list[str],
-    ) -> None:
+    def __init__(self, site: Site, name: str, classes: list[str], cap_mb: int, api_port: int, links: list[str]) -> None:
         super().__init__(site, name)
         self.classes, self.api_port = classes, api_port
         # How many times less often it is watched. The watchers share one interpreter with the air.
@@ -40,35 +32,16 @@ class Device(Machine):
         hook = site.folder / "hook.sh"
         if not hook.exists():
             hook.write_text(HOOK)
-        keep: list[str | Path] = [
-            self.data,
-            "--trust",
-            site.folder / "trust.json",
-            "--floor",
-            self.floor,
-        ]
+        keep: list[str | Path] = [self.data, "--trust", site.folder / "trust.json", "--floor", self.floor]
         keep += ["--class", ",".join(classes), "--storage-cap-mb", str(cap_mb)]
         self.enrolment = ["device", "init", *keep]
-        self.arguments = [
-            "device",
-            "run",
-            *keep,
-            "--api",
-            str(api_port),
-            *(f"--link={link}" for link in links),
-        ]
+        self.arguments = ["device", "run", *keep, "--api", str(api_port), *(f"--link={link}" for link in links)]
         self.arguments += [f"--hook={cls}=sh '{hook}'" for cls in classes]
-        self.record.add(
-            "device", node=name, classes=classes, cap_bytes=cap_mb * 1_000_000
-        )
+        self.record.add("device", node=name, classes=classes, cap_bytes=cap_mb * 1_000_000)
         self.must(*self.enrolment)
 
-    def saw(
-        self, via: str, cls: str, began: float, sha: str | None, **fields: Any
-    ) -> None:
-        self.record.add(
-            "read", began, node=self.name, via=via, cls=cls, sha=sha, **fields
-        )
+    def saw(self, via: str, cls: str, began: float, sha: str | None, **fields: Any) -> None:
+        self.record.add("read", began, node=self.name, via=via, cls=cls, sha=sha, **fields)
 
     def read_active(self, cls: str) -> str | None:
         began, sha = time.time(), None
@@ -99,49 +72,24 @@ class Device(Machine):
         if done.returncode:
             # With both directories lost, there is no device to report on until the daemon has made them again.
             if was_booted:
-                self.record.add(
-                    "trouble",
-                    began,
-                    node=self.name,
-                    what=f"status failed: {done.stderr}",
-                )
+                self.record.add("trouble", began, node=self.name, what=f"status failed: {done.stderr}")
             return {}
         return self.note_status("status", began, json.loads(done.stdout))
 
-    def note_status(
-        self, via: str, began: float, status: dict[str, Any]
-    ) -> dict[str, Any]:
+    def note_status(self, via: str, began: float, status: dict[str, Any]) -> dict[str, Any]:
         for cls, shown in status["classes"].items():
             if cls in self.classes or shown["version"]:
-                fields = {
-                    name: shown[name]
-                    for name in ("state", "version", "age_s", "confirmed_age_s")
-                }
-                self.saw(
-                    via,
-                    cls,
-                    began,
-                    shown["sha256"],
-                    newest=shown["newest_version"],
-                    **fields,
-                )
+                fields = {name: shown[name] for name in ("state", "version", "age_s", "confirmed_age_s")}
+                self.saw(via, cls, began, shown["sha256"], newest=shown["newest_version"], **fields)
         checks = status["counters"]["signature_checks"]
         self.record.add("counters", began, node=self.name, signature_checks=checks)
         for link in status["transports"]:
             if link["budget_left_bytes"] is not None:
-                self.record.add(
-                    "budget",
-                    began,
-                    node=self.name,
-                    left_bytes=link["budget_left_bytes"],
-                )
+                self.record.add("budget", began, node=self.name, left_bytes=link["budget_left_bytes"])
         return status
 
     def read_api(self, path: str) -> None:
-        began, connection = (
-            time.time(),
-            http.client.HTTPConnection("127.0.0.1", self.api_port, timeout=10),
-        )
+        began, connection = time.time(), http.client.HTTPConnection("127.0.0.1", self.api_port, timeout=10)
         try:
             connection.request("GET", path)
             reply = connection.getresponse()
@@ -161,13 +109,7 @@ class Device(Machine):
             # Judged as it came, and so found to be unsigned.
             pass
         etag = reply.headers["ETag"].strip('"')
-        self.saw(
-            "api-bundle",
-            path.removeprefix("/bundles/"),
-            began,
-            hashlib.sha256(body).hexdigest(),
-            etag=etag,
-        )
+        self.saw("api-bundle", path.removeprefix("/bundles/"), began, hashlib.sha256(body).hexdigest(), etag=etag)
 
     def watch_files(self, stop: threading.Event) -> None:
         """Reads a bundle whenever its file has changed, and measures the disk."""
@@ -177,11 +119,7 @@ class Device(Machine):
             with self.in_use():
                 is_due = time.time() > measured + 0.25 * self.slack
                 # The quiet classes are looked at less often, to leave the processor to the air.
-                for cls in (
-                    self.classes[: None if is_due else len(STREAMS)]
-                    if self.booted
-                    else []
-                ):
+                for cls in self.classes[: None if is_due else len(STREAMS)] if self.booted else []:
                     identity = (self.life, *self.identity(cls))
                     if seen.get(cls) != identity:
                         seen[cls] = identity
@@ -199,23 +137,13 @@ class Device(Machine):
         while not stop.wait(0.2 * self.slack):
             self.read_api("/status")
             # Classes are listed smallest first, and the large ones are costly to compress.
-            self.read_api(
-                "/bundles/" + self.classes[int(rng.random() ** 5 * len(self.classes))]
-            )
+            self.read_api("/bundles/" + self.classes[int(rng.random() ** 5 * len(self.classes))])
 
     def hook_runs(self) -> list[list[str]]:
         log = self.folder / "hooks.log"
-        return (
-            [line.split() for line in log.read_text().splitlines()]
-            if log.exists()
-            else []
-        )
+        return [line.split() for line in log.read_text().splitlines()] if log.exists() else []
 
     def note_hooks(self) -> None:
         for began, ended, life, cls, version, sha, file in self.hook_runs():
-            fields = {
-                "life": int(life),
-                "version": int(version),
-                "file": None if file == "-" else file,
-            }
+            fields = {"life": int(life), "version": int(version), "file": None if file == "-" else file}
             self.saw("hook", cls, float(began), sha, t1=float(ended), **fields)

@@ -20,11 +20,7 @@ class Disk:
         root.mkdir(parents=True)
         with self.image.open("wb") as image:
             image.truncate(size_mb << 20)
-        subprocess.run(
-            ["mkfs.ext4", "-q", "-m0", "-b4096", self.image],
-            check=True,
-            stderr=subprocess.DEVNULL,
-        )
+        subprocess.run(["mkfs.ext4", "-q", "-m0", "-b4096", self.image], check=True, stderr=subprocess.DEVNULL)
         self.mount()
 
     def mount(self) -> None:
@@ -34,10 +30,7 @@ class Disk:
     def cut_power(self) -> None:
         """Drops the uncommitted journal and every dirty page. All access fails until `reboot`."""
         # The call stops whichever file system the handle is on, so it must be this one.
-        if (
-            not self.root.is_mount()
-            or os.major(os.fstat(self.handle).st_dev) != LOOP_MAJOR
-        ):
+        if not self.root.is_mount() or os.major(os.fstat(self.handle).st_dev) != LOOP_MAJOR:
             raise RuntimeError(f"{self.root} is not a loop mount")
         fcntl.ioctl(self.handle, EXT4_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
 
@@ -45,9 +38,7 @@ class Disk:
         os.close(self.handle)
         deadline = time.monotonic() + 60
         # A hook may outlive its daemon for a moment, with a file open.
-        while subprocess.run(
-            ["umount", self.root], check=False, stderr=subprocess.DEVNULL
-        ).returncode:
+        while subprocess.run(["umount", self.root], check=False, stderr=subprocess.DEVNULL).returncode:
             if time.monotonic() > deadline:
                 raise RuntimeError(f"{self.root} stays busy")
             time.sleep(0.05)

@@ -31,18 +31,14 @@ class OfficeFaults(Faults):
 
     machine: Office
 
-    def __init__(
-        self, offices: list[Office], air: Air, stop: threading.Event, rng: random.Random
-    ) -> None:
+    def __init__(self, offices: list[Office], air: Air, stop: threading.Event, rng: random.Random) -> None:
         super().__init__(offices[0], air, stop, rng)
         self.offices = offices
         self.standby: Standby | None = None
         self.witness: Device | None = None
 
     def rare_faults(self) -> list[Fault]:
-        return [self.rebuild, self.restore_with_floor, self.overlap] + [
-            self.copy
-        ] * bool(self.standby)
+        return [self.rebuild, self.restore_with_floor, self.overlap] + [self.copy] * bool(self.standby)
 
     def drills(self) -> list[Callable[[str], None]]:
         return [self.earlier_job, self.forgotten_revocation, self.forgotten_revocation]
@@ -71,9 +67,7 @@ class OfficeFaults(Faults):
         """Machines that share a bucket are upgraded together."""
         with ExitStack() as stack:
             for office in self.offices:
-                stack.enter_context(
-                    office.switched_off(lose_power=self.rng.random() < 0.5)
-                )
+                stack.enter_context(office.switched_off(lose_power=self.rng.random() < 0.5))
                 office.upgrade()
         for office in self.offices:
             office.start()
@@ -102,11 +96,7 @@ class OfficeFaults(Faults):
         self.come_back()
 
     def restore_with_floor(self) -> None:
-        self.replace(
-            [self.machine.data, self.machine.floor],
-            self.rng.choice(self.machine.backups),
-            with_floor=True,
-        )
+        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.machine.backups), with_floor=True)
 
     def kill_publishers(self) -> None:
         for _ in range(3):
@@ -121,11 +111,7 @@ class OfficeFaults(Faults):
     def fragile(self) -> list[Path]:
         """All but what docs/keys.md says to back up."""
         vital = ("keys", "settings.json", "trust.json")
-        return [
-            path
-            for path in super().fragile()
-            if path.relative_to(self.machine.data).parts[0] not in vital
-        ]
+        return [path for path in super().fragile() if path.relative_to(self.machine.data).parts[0] not in vital]
 
     def new_keys(self, verb: str) -> None:
         self.machine.new_keys(verb)
@@ -169,9 +155,7 @@ class OfficeFaults(Faults):
         began = time.time()
         play(cls)
         deadline = time.time() + MERGE_S
-        while time.time() < deadline and not self.has_merged(
-            cls, began, play == self.forgotten_revocation
-        ):
+        while time.time() < deadline and not self.has_merged(cls, began, play == self.forgotten_revocation):
             time.sleep(0.5)
         for office in self.offices:
             office.note_status("merged", [cls])
@@ -180,30 +164,16 @@ class OfficeFaults(Faults):
     def has_merged(self, cls: str, since: float, is_forgotten: bool) -> bool:
         """Whether all show one version, and have logged every publication or else complain of one that all had forgotten."""
         shown = [office.standing(office.status(), cls) for office in self.offices]
-        acked = {
-            one["sha"]
-            for office in self.offices
-            for one in office.acked
-            if one["cls"] == cls and one["t0"] > since
-        }
-        is_logged = all(
-            acked <= {sha for _, _, sha in office.log_entries()}
-            for office in self.offices
-        )
-        return all(one == shown[0] for one in shown) and (
-            is_logged or (is_forgotten and shown[0]["is_doubted"])
-        )
+        acked = {one["sha"] for office in self.offices for one in office.acked if one["cls"] == cls and one["t0"] > since}
+        is_logged = all(acked <= {sha for _, _, sha in office.log_entries()} for office in self.offices)
+        return all(one == shown[0] for one in shown) and (is_logged or (is_forgotten and shown[0]["is_doubted"]))
 
     def deliver(self, office: Office, cls: str, urgent: bool = True) -> None:
         """Publishes, and gives that the time to reach the witness."""
         assert self.witness
         before, deadline = self.witness.identity(cls), time.time() + SPREAD_S
         office.publish(cls, self.rng, urgent)
-        while (
-            office.name not in self.air.cut
-            and self.witness.identity(cls) == before
-            and time.time() < deadline
-        ):
+        while office.name not in self.air.cut and self.witness.identity(cls) == before and time.time() < deadline:
             time.sleep(0.1)
         self.linger(1)
 
@@ -228,33 +198,21 @@ class OfficeFaults(Faults):
     @contextmanager
     def rolled_back(self) -> Iterator[None]:
         """Afterwards, each machine is as it was before, with its floor."""
-        dealers = [
-            OfficeFaults([office], self.air, self.stop, self.rng)
-            for office in self.offices
-        ]
+        dealers = [OfficeFaults([office], self.air, self.stop, self.rng) for office in self.offices]
         for dealer in dealers:
             dealer.back_up()
         taken = time.time()
         yield
         for dealer in dealers:
             office = dealer.machine
-            dealer.replace(
-                [office.data, office.floor], office.backups[-1], with_floor=True
-            )
+            dealer.replace([office.data, office.floor], office.backups[-1], with_floor=True)
             office.record.add("forgot", node=office.name, since=taken)
 
 
 class BucketFaults(OfficeFaults):
     """For two machines that share a bucket."""
 
-    def __init__(
-        self,
-        offices: list[Office],
-        bucket: Bucket,
-        air: Air,
-        stop: threading.Event,
-        rng: random.Random,
-    ) -> None:
+    def __init__(self, offices: list[Office], bucket: Bucket, air: Air, stop: threading.Event, rng: random.Random) -> None:
         super().__init__(offices, air, stop, rng)
         self.bucket, self.bucket_backup = bucket, bucket.back_up()
 
@@ -268,21 +226,10 @@ class BucketFaults(OfficeFaults):
         return office.gate
 
     def rare_faults(self) -> list[Fault]:
-        return [
-            *super().rare_faults(),
-            self.flaky_bucket,
-            self.outage,
-            self.restore_bucket,
-        ]
+        return [*super().rare_faults(), self.flaky_bucket, self.outage, self.restore_bucket]
 
     def drills(self) -> list[Callable[[str], None]]:
-        own = [
-            self.slow_first_request,
-            self.earlier_job_in_outage,
-            self.split,
-            self.split,
-            self.split_with_rotation,
-        ]
+        own = [self.slow_first_request, self.earlier_job_in_outage, self.split, self.split, self.split_with_rotation]
         return [*own, self.forgotten_revocation, self.forgotten_by_bucket]
 
     def deck(self) -> list[Fault]:
@@ -290,10 +237,7 @@ class BucketFaults(OfficeFaults):
 
     @contextmanager
     def all_shut(self, is_silent: bool = False) -> Iterator[None]:
-        with (
-            self.gate(self.machine).shut(is_silent),
-            self.gate(self.other).shut(is_silent),
-        ):
+        with self.gate(self.machine).shut(is_silent), self.gate(self.other).shut(is_silent):
             yield
 
     def flaky_bucket(self) -> None:
@@ -304,9 +248,7 @@ class BucketFaults(OfficeFaults):
             self.gate(office).is_flaky = False
 
     def outage(self) -> None:
-        with self.rng.choice([self.all_shut, self.gate(self.machine).shut])(
-            self.rng.random() < 0.3
-        ):
+        with self.rng.choice([self.all_shut, self.gate(self.machine).shut])(self.rng.random() < 0.3):
             self.linger(14)
 
     def put_back(self, backup: Backup) -> None:
@@ -330,14 +272,7 @@ class BucketFaults(OfficeFaults):
         gate, file = self.gate(self.machine), self.machine.folder / "slow"
         file.write_bytes(bundle := self.machine.next_bundle(cls, self.rng))
         with ThreadPoolExecutor() as pool:
-            job = pool.submit(
-                self.machine.submit,
-                cls,
-                bundle,
-                file,
-                [],
-                {"AWS_ACCESS_KEY_ID": HELD_KEY},
-            )
+            job = pool.submit(self.machine.submit, cls, bundle, file, [], {"AWS_ACCESS_KEY_ID": HELD_KEY})
             while not gate.has_held.wait(0.1) and not job.done():
                 pass
             begun_by = time.time()

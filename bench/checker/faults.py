@@ -24,9 +24,7 @@ Fault = Callable[[], None]
 class Faults:
     """Those that any machine can suffer."""
 
-    def __init__(
-        self, machine: Machine, air: Air, stop: threading.Event, rng: random.Random
-    ) -> None:
+    def __init__(self, machine: Machine, air: Air, stop: threading.Event, rng: random.Random) -> None:
         self.machine, self.air, self.stop, self.rng = machine, air, stop, rng
         # Faults that come once, each with its time.
         self.planned: list[tuple[float, Fault]] = []
@@ -34,27 +32,12 @@ class Faults:
         self.clock_fails_at = math.inf
 
     def deck(self) -> list[Fault]:
-        common = [
-            self.kill,
-            self.restart,
-            self.pause,
-            self.cut_off,
-            self.flood,
-            self.full_disk,
-        ]
+        common = [self.kill, self.restart, self.pause, self.cut_off, self.flood, self.full_disk]
         common += [self.set_clock] * (3 if time.time() > self.clock_fails_at else 0)
-        return [
-            *common,
-            self.restore,
-            self.lose_floor,
-            self.corrupt,
-            *[self.power_cut] * 4,
-        ]
+        return [*common, self.restore, self.lose_floor, self.corrupt, *[self.power_cut] * 4]
 
     def plan(self, after_s: float, fault: Fault) -> None:
-        self.planned = sorted(
-            [*self.planned, (time.time() + after_s, fault)], key=lambda one: one[0]
-        )
+        self.planned = sorted([*self.planned, (time.time() + after_s, fault)], key=lambda one: one[0])
 
     def next_fault(self, hand: list[Fault]) -> Fault:
         if self.planned and (time.time() > self.planned[0][0] or self.stop.is_set()):
@@ -75,22 +58,16 @@ class Faults:
                 self.back_up()
             began, fault = time.time(), self.next_fault(hand)
             fault()
-            self.machine.record.add(
-                "fault", began, node=self.machine.name, name=fault.__name__
-            )
+            self.machine.record.add("fault", began, node=self.machine.name, name=fault.__name__)
         for machine in self.machines():
             machine.set_clock(0)
 
     def linger(self, most_s: float) -> None:
         self.stop.wait(self.rng.uniform(0, most_s))
 
-    def damaged(
-        self, began: float, cls: str | None = None, sha: str | None = None
-    ) -> None:
+    def damaged(self, began: float, cls: str | None = None, sha: str | None = None) -> None:
         """Notes that the checker took away a bundle, or with no class all of them. `sha` is what it left instead."""
-        self.machine.record.add(
-            "damage", began, node=self.machine.name, cls=cls, sha=sha
-        )
+        self.machine.record.add("damage", began, node=self.machine.name, cls=cls, sha=sha)
 
     def aim(self) -> None:
         """Waits for the middle of a commit, where a random moment would rarely fall."""
@@ -151,9 +128,7 @@ class Faults:
         for disk in disks:
             disk.empty()
         if machine.disks[0] in disks:
-            machine.record.add(
-                "data-full", began, node=machine.name, has_budget=has_file
-            )
+            machine.record.add("data-full", began, node=machine.name, has_budget=has_file)
 
     def power_cut(self) -> None:
         self.aim()
@@ -175,16 +150,12 @@ class Faults:
         """From under the running daemon, so the copy need not be of one moment."""
         backup = self.machine.folder / f"backup-{time.time_ns()}"
         with suppress(shutil.Error):
-            shutil.copytree(
-                self.machine.data, backup, ignore=shutil.ignore_patterns("*.sock")
-            )
+            shutil.copytree(self.machine.data, backup, ignore=shutil.ignore_patterns("*.sock"))
         self.machine.backups.append(backup)
         if len(self.machine.backups) > 3:
             shutil.rmtree(self.machine.backups.pop(1))
 
-    def replace(
-        self, lost: list[Path], backup: Path | None = None, with_floor: bool = False
-    ) -> None:
+    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
         began = time.time()
         with self.machine.switched_off(lose_power=False):
             for folder in lost:
@@ -210,11 +181,7 @@ class Faults:
                 return
             is_budget = path.parent.name == "budgets"
             # A budget's file is mostly padding.
-            text = (
-                [at for at, byte in enumerate(content) if byte != ord(" ")]
-                if is_budget
-                else []
-            )
+            text = [at for at, byte in enumerate(content) if byte != ord(" ")] if is_budget else []
             at = self.rng.choice(text or range(len(content)))
             content[at] ^= self.rng.randrange(1, 256)
             os.pwrite(file.fileno(), content[at : at + 1], at)
@@ -230,18 +197,9 @@ class Faults:
     def corrupt(self) -> None:
         """A third of the files, and one copy of the floor."""
         with self.machine.switched_off(lose_power=False):
-            files, copies = (
-                sorted(self.fragile()),
-                sorted(
-                    set(self.machine.floor.iterdir()) - {self.machine.floor / "clock"}
-                ),
-            )
+            files, copies = (sorted(self.fragile()), sorted(set(self.machine.floor.iterdir()) - {self.machine.floor / "clock"}))
             # With one copy left, that would be the loss of the floor, which is a fault of its own.
-            spare = (
-                self.rng.sample(copies, 1)
-                if len([c for c in copies if c.suffix != ".tmp"]) == 2
-                else []
-            )
+            spare = self.rng.sample(copies, 1) if len([c for c in copies if c.suffix != ".tmp"]) == 2 else []
             for path in self.rng.sample(files, len(files) // 3) + spare:
                 self.flip(path)
         self.come_back()
@@ -251,19 +209,8 @@ class DeviceFaults(Faults):
     machine: Device
 
     def deck(self) -> list[Fault]:
-        own = [
-            self.wipe,
-            self.wipe_all,
-            self.restore_without_floor,
-            self.corrupt_running,
-            self.old_parcel,
-        ]
-        return [
-            *super().deck(),
-            *own,
-            *[self.power_cut_once_read] * 3,
-            *[self.pause_once_read] * 2,
-        ]
+        own = [self.wipe, self.wipe_all, self.restore_without_floor, self.corrupt_running, self.old_parcel]
+        return [*super().deck(), *own, *[self.power_cut_once_read] * 3, *[self.pause_once_read] * 2]
 
     def come_back(self) -> None:
         """Nobody may be there to repair it: half of the time it starts alone, with only replays to hear."""
@@ -319,21 +266,12 @@ class DeviceFaults(Faults):
         self.replace([self.machine.data, self.machine.floor])
 
     def restore_without_floor(self) -> None:
-        self.replace(
-            [self.machine.data, self.machine.floor],
-            self.rng.choice(self.machine.backups),
-        )
+        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.machine.backups))
 
     def corrupt_running(self) -> None:
         device = self.machine
-        cls, cached = (
-            self.rng.choice(device.classes),
-            sorted(device.data.glob("cache/*")),
-        )
-        for path in [
-            *self.rng.sample(cached, len(cached) // 3),
-            device.data / "active" / cls,
-        ]:
+        cls, cached = self.rng.choice(device.classes), sorted(device.data.glob("cache/*"))
+        for path in [*self.rng.sample(cached, len(cached) // 3), device.data / "active" / cls]:
             self.flip(path)
         device.read_api(f"/bundles/{cls}")
         device.read_status()
@@ -341,23 +279,13 @@ class DeviceFaults(Faults):
 
     def back_up(self) -> None:
         super().back_up()
-        self.machine.run(
-            "device",
-            "export",
-            self.machine.data,
-            self.machine.backups[-1].with_suffix(".parcel"),
-        )
+        self.machine.run("device", "export", self.machine.data, self.machine.backups[-1].with_suffix(".parcel"))
 
     def old_parcel(self) -> None:
         """Genuine but superseded bundles, by USB stick, to a daemon that may be stopped."""
         is_stopped = self.rng.random() < 0.5
         if is_stopped:
             self.machine.stop()
-        self.machine.run(
-            "device",
-            "import",
-            self.machine.data,
-            self.rng.choice(self.machine.backups).with_suffix(".parcel"),
-        )
+        self.machine.run("device", "import", self.machine.data, self.rng.choice(self.machine.backups).with_suffix(".parcel"))
         if is_stopped:
             self.come_back()

@@ -29,53 +29,29 @@ class Knowledge:
         self.has_bucket = any(site["has_bucket"] for site in of["site"])
         self.cuts, self.restores, self.clocks = of["cut"], of["forgot"], of["clock"]
         # A publication through the bucket goes on when its own disk is full.
-        full = [
-            fault
-            for fault in of["fault"]
-            if fault["name"] == "full_disk" and self.has_bucket
-        ]
+        full = [fault for fault in of["fault"] if fault["name"] == "full_disk" and self.has_bucket]
         self.damage = group(of["damage"] + full, "node")
         self.publishes = group(of["publish"], "cls")
 
     def clock_errors(self, nodes: tuple[str, ...]) -> Iterator[Event]:
         """Each setting of these machines' clocks, from when it was made until it was no longer in use."""
         for node in nodes:
-            settings = [
-                {"t0": 0, "error_s": 0},
-                *(one for one in self.clocks if one["node"] == node),
-            ]
+            settings = [{"t0": 0, "error_s": 0}, *(one for one in self.clocks if one["node"] == node)]
             for setting, following in pairwise([*settings, {"t0": math.inf}]):
                 yield setting | {"t1": following["t0"] + FOLLOW_S}
 
     def errors_during(self, node: str, t0: float, t1: float) -> list[int]:
-        return [
-            one["error_s"]
-            for one in self.clock_errors((node,))
-            if one["t0"] < t1 and t0 < one["t1"]
-        ]
+        return [one["error_s"] for one in self.clock_errors((node,)) if one["t0"] < t1 and t0 < one["t1"]]
 
     def links(self, at: float, may_overhear: bool) -> list[set[str]]:
         ends = [AIR] * may_overhear + [BUCKET] * self.has_bucket
-        cut = [
-            (one["node"], one["of"]) for one in self.cuts if one["t0"] <= at < one["t1"]
-        ]
-        return [
-            {machine, end}
-            for machine in (ISSUER, STANDBY)
-            for end in ends
-            if (machine, end) not in cut
-        ]
+        cut = [(one["node"], one["of"]) for one in self.cuts if one["t0"] <= at < one["t1"]]
+        return [{machine, end} for machine in (ISSUER, STANDBY) for end in ends if (machine, end) not in cut]
 
     def may_know(self, later: Event, first: Event, may_overhear: bool = True) -> bool:
         since, by = first["t0"], begun_by(later)
-        restores = [
-            one
-            for one in self.restores
-            if one["since"] < since and first["t1"] < one["t1"]
-        ]
-        times = sorted(
-            at for one in self.cuts + restores if since < (at := one["t1"]) < by
-        )
+        restores = [one for one in self.restores if one["since"] < since and first["t1"] < one["t1"]]
+        times = sorted(at for one in self.cuts + restores if since < (at := one["t1"]) < by)
         holders = {first["node"]}
         for at in [since, *times]:
             holders -= {one["node"] for one in restores if one["t1"] == at}
@@ -93,80 +69,42 @@ class Knowledge:
         """The places that surely still have an acknowledged publication."""
 
         def is_intact(place: str) -> bool:
-            return not any(
-                publish["t0"] < one["t1"] and one["t0"] < by
-                for one in self.damage[place]
-            )
+            return not any(publish["t0"] < one["t1"] and one["t0"] < by for one in self.damage[place])
 
         return set(filter(is_intact, self.places(publish)))
 
     def are_in_order(self, one: Event, other: Event) -> bool:
         """Whether the one that committed second surely knew of the first."""
         first, second = sorted([one, other], key=lambda publish: float(publish["t0"]))
-        return bool(
-            self.keepers(first, max(one["t1"], other["t1"])) & self.places(second)
-        )
+        return bool(self.keepers(first, max(one["t1"], other["t1"])) & self.places(second))
 
     def are_concurrent(self, one: Event, other: Event) -> bool:
-        return not (
-            self.are_in_order(one, other)
-            or self.may_know(one, other)
-            or self.may_know(other, one)
-        )
+        return not (self.are_in_order(one, other) or self.may_know(one, other) or self.may_know(other, one))
 
     def rivals(self, urgent: Event) -> Iterator[Event]:
         """The urgent publications that may be concurrent with `urgent`, and may beat it by a later date or version."""
 
         def errors(publish: Event) -> list[int]:
-            return [
-                0,
-                *self.errors_during(publish["node"], publish["t0"], publish["t1"]),
-            ]
+            return [0, *self.errors_during(publish["node"], publish["t0"], publish["t1"])]
 
         earliest = urgent["t0"] + min(errors(urgent))
         for other in self.publishes[urgent["cls"]]:
-            is_later = (
-                other["t1"] + max(errors(other)) > earliest
-                or (other["version"] or 0) >= urgent["version"]
-            )
-            if (
-                is_later
-                and is_urgent(other)
-                and other is not urgent
-                and not self.are_in_order(other, urgent)
-            ):
+            is_later = other["t1"] + max(errors(other)) > earliest or (other["version"] or 0) >= urgent["version"]
+            if is_later and is_urgent(other) and other is not urgent and not self.are_in_order(other, urgent):
                 yield other
 
     def may_override(self, publish: Event, urgent: Event) -> bool:
         """A routine job may not replace what was only overheard, unless a restored issuer takes that for its own."""
         if not self.may_know(publish, urgent):
             return False
-        was_restored = any(
-            one["t0"] < publish["t1"]
-            for place in (ISSUER, STANDBY, BUCKET)
-            for one in self.damage[place]
-        )
-        if (
-            is_urgent(publish)
-            or was_restored
-            or self.may_know(publish, urgent, may_overhear=False)
-        ):
+        was_restored = any(one["t0"] < publish["t1"] for place in (ISSUER, STANDBY, BUCKET) for one in self.damage[place])
+        if is_urgent(publish) or was_restored or self.may_know(publish, urgent, may_overhear=False):
             return True
-        reviews = (
-            one
-            for one in self.publishes[urgent["cls"]]
-            if is_urgent(one) and self.may_know(one, urgent)
-        )
-        return any(
-            review is not urgent and self.may_know(publish, review, may_overhear=False)
-            for review in reviews
-        )
+        reviews = (one for one in self.publishes[urgent["cls"]] if is_urgent(one) and self.may_know(one, urgent))
+        return any(review is not urgent and self.may_know(publish, review, may_overhear=False) for review in reviews)
 
     def may_replace(self, publish: Event, urgent: Event) -> bool:
         """Whether `publish` may know of `urgent`, or may be or include a concurrent urgent publication."""
         if publish is urgent or self.may_override(publish, urgent):
             return True
-        return any(
-            rival is publish or self.may_override(publish, rival)
-            for rival in self.rivals(urgent)
-        )
+        return any(rival is publish or self.may_override(publish, rival) for rival in self.rivals(urgent))

@@ -32,14 +32,8 @@ class Machine:
         self.site, self.name, self.record = site, name, site.record
         self.program = site.earlier or site.program
         self.folder = site.folder / name
-        self.disks = [
-            Disk(self.folder / "disk", 256 if name in (ISSUER, STANDBY) else 96),
-            Disk(self.folder / "chip", 16),
-        ]
-        self.data, self.floor = (
-            self.disks[0].root / "data",
-            self.disks[1].root / "floor",
-        )
+        self.disks = [Disk(self.folder / "disk", 256 if name in (ISSUER, STANDBY) else 96), Disk(self.folder / "chip", 16)]
+        self.data, self.floor = self.disks[0].root / "data", self.disks[1].root / "floor"
         self.log = self.folder / "daemon.log"
         self.clock = Clock(self.folder / "clock")
         self.arguments: list[str | Path] = []
@@ -65,24 +59,14 @@ class Machine:
     def start(self) -> None:
         self.life += 1
         began = time.time()
-        environment = self.environment() | {
-            "LIFE": str(self.life),
-            "HOOK_LOG": str(self.folder / "hooks.log"),
-        }
+        environment = self.environment() | {"LIFE": str(self.life), "HOOK_LOG": str(self.folder / "hooks.log")}
         with self.log.open("ab") as log, self.log.open("rb") as tail:
             tail.seek(0, os.SEEK_END)
-            daemon = subprocess.Popen(
-                [self.program, *self.arguments], stdout=log, stderr=log, env=environment
-            )
+            daemon = subprocess.Popen([self.program, *self.arguments], stdout=log, stderr=log, env=environment)
             self.daemon, said = daemon, b""
             while b" is ready" not in (said := said + tail.read()):
                 if daemon.poll() is not None or time.time() > began + PATIENCE_S:
-                    self.record.add(
-                        "trouble",
-                        began,
-                        node=self.name,
-                        what=f"no start: {said[-300:]!r}",
-                    )
+                    self.record.add("trouble", began, node=self.name, what=f"no start: {said[-300:]!r}")
                     return
                 time.sleep(0.005)
         self.record.add("ready", began, node=self.name, life=self.life)
@@ -107,24 +91,14 @@ class Machine:
             self.daemon.kill()
             code = self.daemon.wait()
         if was_dead or code != expected:
-            self.record.add(
-                "trouble", node=self.name, what=f"the daemon ended with {code}"
-            )
+            self.record.add("trouble", node=self.name, what=f"the daemon ended with {code}")
         self.record.add("stopped", began, node=self.name, life=self.life)
         self.daemon = None
 
-    def run(
-        self, *arguments: str | Path, variables: dict[str, str] | None = None
-    ) -> subprocess.CompletedProcess[str]:
+    def run(self, *arguments: str | Path, variables: dict[str, str] | None = None) -> subprocess.CompletedProcess[str]:
         """Runs a command. One that the checker killed ends with -9; a crash or a hang is recorded."""
         pipe, environment = subprocess.PIPE, self.environment() | (variables or {})
-        with subprocess.Popen(
-            [self.program, *arguments],
-            stdout=pipe,
-            stderr=pipe,
-            text=True,
-            env=environment,
-        ) as command:
+        with subprocess.Popen([self.program, *arguments], stdout=pipe, stderr=pipe, text=True, env=environment) as command:
             self.commands.add(command)
             try:
                 out, error = command.communicate(timeout=PATIENCE_S)
@@ -133,19 +107,13 @@ class Machine:
                 out, error = command.communicate()
             self.commands.discard(command)
         if command.returncode not in (0, 1, -signal.SIGKILL) or "panicked" in error:
-            self.record.add(
-                "trouble",
-                node=self.name,
-                what=f"{arguments} ended with {command.returncode}: {error}",
-            )
+            self.record.add("trouble", node=self.name, what=f"{arguments} ended with {command.returncode}: {error}")
         return subprocess.CompletedProcess(arguments, command.returncode, out, error)
 
     def must(self, *arguments: str | Path) -> str:
         done = self.run(*arguments)
         if done.returncode:
-            self.record.add(
-                "trouble", node=self.name, what=f"{arguments} failed: {done.stderr}"
-            )
+            self.record.add("trouble", node=self.name, what=f"{arguments} failed: {done.stderr}")
         return done.stdout
 
     def kill_commands(self) -> None:
@@ -169,10 +137,7 @@ class Machine:
     def switched_off(self, lose_power: bool) -> Iterator[None]:
         """Kills all that runs on the machine. Inside, the disks are mounted and nobody else uses them."""
         self.is_off, self.booted = True, False
-        began, was_dead = (
-            time.time(),
-            self.daemon is not None and self.daemon.poll() is not None,
-        )
+        began, was_dead = time.time(), self.daemon is not None and self.daemon.poll() is not None
         self.send(signal.SIGKILL)
         self.kill_commands()
         for disk in self.disks if lose_power else []:
@@ -196,9 +161,7 @@ class Machine:
     def files(self) -> dict[str, int]:
         """The length of every file in the data directory and the floor."""
         lengths = {}
-        for folder, _, names in (
-            found for top in (self.data, self.floor) for found in os.walk(top)
-        ):
+        for folder, _, names in (found for top in (self.data, self.floor) for found in os.walk(top)):
             for path in (Path(folder, name) for name in names):
                 try:
                     lengths[str(path.relative_to(self.folder))] = path.stat().st_size

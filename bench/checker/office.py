@@ -18,12 +18,7 @@ from .machine import Machine, Site
 from .record import STANDBY, Event
 
 # From the refusals that a sound issuer may give.
-IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = (
-    "--unheard",
-    "began later",
-    "is unavailable",
-    "no intact key",
-)
+IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = "--unheard", "began later", "is unavailable", "no intact key"
 UNREVIEWED = "could undo the urgent version"
 
 
@@ -54,40 +49,18 @@ def fresh(size_bytes: int, rng: random.Random) -> bytes:
 
 
 class Office(Machine):
-    def __init__(
-        self,
-        site: Site,
-        name: str,
-        links: list[str],
-        gate: Gate | None,
-        first: "Office | None" = None,
-    ) -> None:
+    def __init__(self, site: Site, name: str, links: list[str], gate: Gate | None, first: "Office | None" = None) -> None:
         """With `first`, it joins that machine's fleet."""
         super().__init__(site, name)
-        self.gate, self.place = (
-            gate,
-            ["--floor", str(self.floor), *(["--state", STATE] if gate else [])],
-        )
-        self.arguments = [
-            "issuer",
-            "run",
-            self.data,
-            *(f"--link={link}" for link in links),
-        ]
+        self.gate, self.place = gate, ["--floor", str(self.floor), *(["--state", STATE] if gate else [])]
+        self.arguments = ["issuer", "run", self.data, *(f"--link={link}" for link in links)]
         self.sources: dict[str, bytes] = first.sources if first else {}
         self.acked: list[Event] = []
         self.root_key = site.folder / "root.key"
         if first:
             self.join(first.data)
         else:
-            self.must(
-                "issuer",
-                "init",
-                self.data,
-                *self.place,
-                "--stamp-bits",
-                str(STAMP_BITS),
-            )
+            self.must("issuer", "init", self.data, *self.place, "--stamp-bits", str(STAMP_BITS))
             shutil.copy(self.data / "trust.json", site.folder)
             shutil.move(next(self.data.glob("keys/root-*.key")), self.root_key)
 
@@ -99,19 +72,14 @@ class Office(Machine):
         stream, old = STREAMS.get(cls, DRILL), self.sources.get(cls)
         if old is None or rng.random() < stream.rewrite_share:
             old = fresh(stream.size_bytes, rng)
-        at, removed = (
-            rng.randrange(len(old) - stream.edit_bytes),
-            rng.randrange(stream.edit_bytes * 3 // 2),
-        )
+        at, removed = rng.randrange(len(old) - stream.edit_bytes), rng.randrange(stream.edit_bytes * 3 // 2)
         new = old[:at] + fresh(stream.edit_bytes, rng) + old[at + removed :]
         self.sources[cls] = new
         return new
 
     def publish(self, cls: str, rng: random.Random, urgent: bool | None = None) -> None:
         """Does as the manual says: an urgent publication goes on without a bucket that is out."""
-        flags = ["--urgent"] * (
-            rng.random() < STREAMS[cls].urgent_share if urgent is None else urgent
-        )
+        flags = ["--urgent"] * (rng.random() < STREAMS[cls].urgent_share if urgent is None else urgent)
         if NO_STORE in self.try_publishing(cls, rng, flags)["error"] and flags:
             self.try_publishing(cls, rng, [*flags, "--without-store"])
 
@@ -134,41 +102,14 @@ class Office(Machine):
         self.note(publish)
         return publish
 
-    def submit(
-        self,
-        cls: str,
-        bundle: bytes,
-        file: Path,
-        flags: list[str],
-        variables: dict[str, str] | None = None,
-    ) -> Event:
+    def submit(self, cls: str, bundle: bytes, file: Path, flags: list[str], variables: dict[str, str] | None = None) -> Event:
         with self.in_use():
             began = time.time()
-            done = self.run(
-                "issuer",
-                "publish",
-                self.data,
-                cls,
-                file,
-                "--json",
-                "--allow-shrink",
-                *flags,
-                variables=variables,
-            )
+            done = self.run("issuer", "publish", self.data, cls, file, "--json", "--allow-shrink", *flags, variables=variables)
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
-        sent = {
-            "t0": began,
-            "t1": time.time(),
-            "cls": cls,
-            "sha": hashlib.sha256(bundle).hexdigest(),
-            "flags": flags,
-        }
+        sent = {"t0": began, "t1": time.time(), "cls": cls, "sha": hashlib.sha256(bundle).hexdigest(), "flags": flags}
         error = done.stderr[-1000:] if done.returncode else ""
-        answer = {
-            "version": reply.get("version"),
-            "replied_sha": reply.get("sha256"),
-            "error": error,
-        }
+        answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": error}
         return sent | answer | {"code": done.returncode, "node": self.name}
 
     def note(self, publish: Event) -> None:
@@ -178,11 +119,7 @@ class Office(Machine):
     def join(self, original: Path) -> None:
         trust = original / "trust.json"
         root = json.loads(trust.read_text())["roots"][-1]
-        keys = [
-            f"--key={key}"
-            for key in original.glob("keys/*.key")
-            if key.stem.split("-")[1] in root
-        ]
+        keys = [f"--key={key}" for key in original.glob("keys/*.key") if key.stem.split("-")[1] in root]
         self.must("issuer", "join", self.data, *self.place, "--trust", trust, *keys)
 
     def rebuild(self) -> None:
@@ -197,32 +134,13 @@ class Office(Machine):
     def new_keys(self, verb: str) -> None:
         """No backup from before the last root is ever restored on all machines, so the fleet has no later root."""
         before = self.status()["epoch"]
-        command: list[str | Path] = [
-            "issuer",
-            verb,
-            self.data,
-            "--key",
-            self.root_key,
-            "--unheard",
-        ]
+        command: list[str | Path] = ["issuer", verb, self.data, "--key", self.root_key, "--unheard"]
         # No thief has written to the log, so the operator trusts what the other machine published too.
-        listed = (
-            self.run(*command, "--dry-run").stdout
-            if verb == "revoke" and self.can_list()
-            else ""
-        )
-        done = self.run(
-            *command,
-            *(
-                f"--trust={version}"
-                for version in re.findall(r"version (\d+).*not trusted", listed)
-            ),
-        )
+        listed = self.run(*command, "--dry-run").stdout if verb == "revoke" and self.can_list() else ""
+        done = self.run(*command, *(f"--trust={version}" for version in re.findall(r"version (\d+).*not trusted", listed)))
         # The command also fails if it has changed the keys, and a class needs the operator.
         if self.status()["epoch"] != before + 1:
-            self.record.add(
-                "trouble", node=self.name, what=f"{verb} made no root: {done.stderr}"
-            )
+            self.record.add("trouble", node=self.name, what=f"{verb} made no root: {done.stderr}")
 
     def can_list(self) -> bool:
         """An earlier build's `revoke` has no dry run."""
@@ -231,30 +149,19 @@ class Office(Machine):
     def take_keys(self, other: "Office") -> None:
         for key in other.data.glob("keys/*.key"):
             if not (self.data / "keys" / key.name).exists():
-                Path(shutil.copy(key, self.data / "new-key")).rename(
-                    self.data / "keys" / key.name
-                )
+                Path(shutil.copy(key, self.data / "new-key")).rename(self.data / "keys" / key.name)
         self.disks[0].sync()
         # That brings the trust file up to the new root.
         self.status()
 
     def log_entries(self) -> list[tuple[str, int, str]]:
         lines = self.must("issuer", "log", self.data, "--json").splitlines()
-        return [
-            (entry["class"], entry["version"], entry["sha256"])
-            for entry in map(json.loads, lines)
-        ]
+        return [(entry["class"], entry["version"], entry["sha256"]) for entry in map(json.loads, lines)]
 
     def note_log(self, merged: list[str] | None = None) -> None:
         """`merged` has the classes for which every machine has had the time to hear the others."""
         began = time.time()
-        self.record.add(
-            "log",
-            began,
-            node=self.name,
-            entries=self.log_entries(),
-            merged=merged or [],
-        )
+        self.record.add("log", began, node=self.name, entries=self.log_entries(), merged=merged or [])
 
     def status(self) -> dict[str, Any]:
         done = self.run("issuer", "status", self.data, "--json")
@@ -266,45 +173,20 @@ class Office(Machine):
     @staticmethod
     def standing(status: dict[str, Any], cls: str) -> Event:
         """A class's version, and whether docs/keys.md tells the operator to publish it again."""
-        shown = next(
-            (shown for shown in status["classes"] if shown["class"] == cls), None
-        )
-        is_sound = (
-            shown
-            and shown["standing"] == "current"
-            and shown["version"] >> 40 == status["epoch"]
-        )
-        is_doubted = (
-            not shown
-            or not is_sound
-            or bool(shown.get("conflict") or shown.get("lapsed"))
-        )
+        shown = next((shown for shown in status["classes"] if shown["class"] == cls), None)
+        is_sound = shown and shown["standing"] == "current" and shown["version"] >> 40 == status["epoch"]
+        is_doubted = not shown or not is_sound or bool(shown.get("conflict") or shown.get("lapsed"))
         return {"version": shown and shown["version"], "is_doubted": is_doubted}
 
     def note_status(self, kind: str, classes: list[str]) -> None:
         began, status = time.time(), self.status()
         for cls in classes:
-            self.record.add(
-                kind,
-                began,
-                node=self.name,
-                cls=cls,
-                code=status["code"],
-                said=status["said"],
-                **self.standing(status, cls),
-            )
+            self.record.add(kind, began, node=self.name, cls=cls, code=status["code"], said=status["said"], **self.standing(status, cls))
 
     def classes_in_doubt(self, classes: list[str]) -> Iterator[str]:
         status = self.status()
-        is_whole = (
-            self.run("issuer", "export", self.data, self.folder / "export").returncode
-            == 0
-        )
-        return (
-            cls
-            for cls in classes
-            if self.standing(status, cls)["is_doubted"] or not is_whole
-        )
+        is_whole = self.run("issuer", "export", self.data, self.folder / "export").returncode == 0
+        return (cls for cls in classes if self.standing(status, cls)["is_doubted"] or not is_whole)
 
 
 class Standby(Machine):
@@ -312,25 +194,15 @@ class Standby(Machine):
 
     def __init__(self, site: Site, links: list[str]) -> None:
         super().__init__(site, STANDBY)
-        self.arguments = [
-            "issuer",
-            "run",
-            self.data,
-            *(f"--link={link}" for link in links),
-        ]
+        self.arguments = ["issuer", "run", self.data, *(f"--link={link}" for link in links)]
 
     def copy(self, office: Office) -> None:
         """The office must be switched off."""
         with self.switched_off(lose_power=False):
             self.program = office.program
-            for original, copy in (
-                (office.data, self.data),
-                (office.floor, self.floor),
-            ):
+            for original, copy in ((office.data, self.data), (office.floor, self.floor)):
                 shutil.rmtree(copy, ignore_errors=True)
                 shutil.copytree(original, copy, ignore=shutil.ignore_patterns("*.sock"))
             settings = self.data / "settings.json"
-            settings.write_text(
-                settings.read_text().replace(str(office.floor), str(self.floor))
-            )
+            settings.write_text(settings.read_text().replace(str(office.floor), str(self.floor)))
         self.start()

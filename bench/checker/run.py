@@ -59,15 +59,7 @@ class Run:
         self.bucket = Bucket(site) if has_bucket else None
         self.offices = [Office(site, ISSUER, air.links[ISSUER], self.gate(ISSUER))]
         if has_bucket:
-            self.offices.append(
-                Office(
-                    site,
-                    STANDBY,
-                    air.links[STANDBY],
-                    self.gate(STANDBY),
-                    self.offices[0],
-                )
-            )
+            self.offices.append(Office(site, STANDBY, air.links[STANDBY], self.gate(STANDBY), self.offices[0]))
         self.standby = None if has_bucket else Standby(site, air.links[STANDBY])
         self.devices: list[Device] = []
         self.threads: list[threading.Thread] = []
@@ -80,9 +72,7 @@ class Run:
             try:
                 work()
             except Exception:  # noqa: BLE001 - a thread that died in silence would leave a record that looks clean
-                self.record.add(
-                    "trouble", node="the checker", what=traceback.format_exc()
-                )
+                self.record.add("trouble", node="the checker", what=traceback.format_exc())
 
         thread = threading.Thread(target=guarded, daemon=True)
         thread.start()
@@ -92,18 +82,9 @@ class Run:
     def own_rng(self) -> random.Random:
         return random.Random(self.rng.random())
 
-    def add_device(
-        self, name: str, classes: list[str], cap_mb: int, links: list[str]
-    ) -> Device:
+    def add_device(self, name: str, classes: list[str], cap_mb: int, links: list[str]) -> Device:
         classes = [cls for cls in classes if cls in self.classes]
-        device = Device(
-            self.site,
-            name,
-            classes,
-            cap_mb,
-            8000 + len(self.devices),
-            [*links, self.air.metered_link()],
-        )
+        device = Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), [*links, self.air.metered_link()])
         if name not in NEVER_UPGRADED and (name not in MESH or name == WITNESS):
             device.upgrade()
         self.devices.append(device)
@@ -116,14 +97,10 @@ class Run:
     def drizzle(self, stop: threading.Event, rng: random.Random) -> None:
         while not stop.wait(0.05):
             # Replays would bring news to an issuer that is meant to hear none.
-            if (
-                name := rng.choice([ISSUER, *MESH])
-            ) != ISSUER or name not in self.air.cut:
+            if (name := rng.choice([ISSUER, *MESH])) != ISSUER or name not in self.air.cut:
                 self.air.flood(name, 25, rng)
 
-    def keep_publishing(
-        self, cls: str, stop: threading.Event, rng: random.Random
-    ) -> None:
+    def keep_publishing(self, cls: str, stop: threading.Event, rng: random.Random) -> None:
         while not stop.wait(rng.expovariate(1 / STREAMS[cls].gap_s)):
             rng.choice(self.offices).publish(cls, rng)
 
@@ -131,14 +108,9 @@ class Run:
         calm = threading.Event()
         work: list[Callable[[], None]] = [partial(self.drizzle, calm, self.own_rng())]
         for cls, stream in self.streams.items():
-            work += [
-                partial(self.keep_publishing, cls, calm, self.own_rng())
-                for _ in range(stream.publishers)
-            ]
+            work += [partial(self.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
         hurt = [device for device in self.devices if device.name not in UNHURT]
-        dealers: list[Faults] = [
-            DeviceFaults(device, self.air, calm, self.own_rng()) for device in hurt
-        ]
+        dealers: list[Faults] = [DeviceFaults(device, self.air, calm, self.own_rng()) for device in hurt]
         for dealer in dealers:
             if dealer.machine.name in WRONG_CLOCKS:
                 dealer.clock_fails_at = 0
@@ -147,23 +119,13 @@ class Run:
             work.append(partial(dealer.deal, 1.5))
         due = threading.Event()
         tools = self.air, due, self.own_rng()
-        issuer = (
-            BucketFaults(self.offices, self.bucket, *tools)
-            if self.bucket
-            else OfficeFaults(self.offices, *tools)
-        )
-        issuer.standby, issuer.witness = (
-            self.standby,
-            next(one for one in self.devices if one.name == WITNESS),
-        )
+        issuer = BucketFaults(self.offices, self.bucket, *tools) if self.bucket else OfficeFaults(self.offices, *tools)
+        issuer.standby, issuer.witness = self.standby, next(one for one in self.devices if one.name == WITNESS)
         if self.site.earlier:
             # The faults of the earlier issuer are known, so it suffers none.
             issuer.plan(0, issuer.upgrade)
         issuer.plan_run(duration_s)
-        threads, dealing = (
-            [self.spawn(one) for one in work],
-            self.spawn(partial(issuer.deal, 2.5)),
-        )
+        threads, dealing = [self.spawn(one) for one in work], self.spawn(partial(issuer.deal, 2.5))
         time.sleep(duration_s)
         # The load goes on until the issuer has had all that was planned for it.
         due.set()
@@ -179,24 +141,15 @@ class Run:
             for cls in office.classes_in_doubt(self.classes):
                 self.record.add("republished", node=office.name, cls=cls)
                 office.publish_again(cls, self.rng)
-        return {
-            shown["class"]: shown["version"]
-            for shown in self.offices[0].status()["classes"]
-        }
+        return {shown["class"]: shown["version"] for shown in self.offices[0].status()["classes"]}
 
-    def settle(
-        self, stage: str, devices: list[Device], ask: Callable[[], dict[str, int]]
-    ) -> dict[str, int]:
+    def settle(self, stage: str, devices: list[Device], ask: Callable[[], dict[str, int]]) -> dict[str, int]:
         """Waits for the versions that `ask` gives, and their hooks. The record decides whether they came."""
 
         def is_settled(device: Device, newest: dict[str, int]) -> bool:
             shown = device.read_status().get("classes", {})
             hooked = {(run[3], int(run[4])) for run in device.hook_runs()}
-            return all(
-                shown.get(c, {}).get("version") == newest[c]
-                and (c, newest[c]) in hooked
-                for c in device.classes
-            )
+            return all(shown.get(c, {}).get("version") == newest[c] and (c, newest[c]) in hooked for c in device.classes)
 
         began, newest = time.time(), ask()
         while time.time() < began + CONTACT_S:
@@ -205,9 +158,7 @@ class Run:
             if newest == (newest := ask()) and not waiting:
                 break
             time.sleep(1)
-        self.record.add(
-            "settled", began, stage=stage, late=[device.name for device in waiting]
-        )
+        self.record.add("settled", began, stage=stage, late=[device.name for device in waiting])
         return newest
 
     def await_quiet_issuer(self) -> None:
@@ -221,38 +172,20 @@ class Run:
         """Without those that are being written, as the floor is at each heartbeat."""
         while not (files := self.offices[0].steady_files()):
             time.sleep(0.1)
-        return {
-            name: length for name, length in files.items() if not name.endswith(".tmp")
-        }
+        return {name: length for name, length in files.items() if not name.endswith(".tmp")}
 
     def grow(self, newest: dict[str, int]) -> None:
         """Three new devices on the radio, and then one that talks to the issuer itself."""
         for device in self.devices:
             device.slack = 5
         self.await_quiet_issuer()
-        began, files, sent = (
-            time.time(),
-            self.issuer_files(),
-            self.air.issuer_wire_bytes,
-        )
-        self.settle(
-            "newcomers",
-            [
-                self.add_device(name, ALL, 40, self.air.links[name])
-                for name in NEWCOMERS
-            ],
-            newest.copy,
-        )
+        began, files, sent = time.time(), self.issuer_files(), self.air.issuer_wire_bytes
+        self.settle("newcomers", [self.add_device(name, ALL, 40, self.air.links[name]) for name in NEWCOMERS], newest.copy)
         sent = self.air.issuer_wire_bytes - sent
         link = f"udp://{LOOPBACK}:0?peer={LOOPBACK}:{self.air.ears[ISSUER][0][1]}"
         self.settle("guest", [self.add_device("guest", SMALL, 4, [link])], newest.copy)
         fetched = sum(len(bundle) for bundle in self.offices[0].sources.values()) // 2
-        fields = {
-            "before": files,
-            "after": self.issuer_files(),
-            "sent_bytes": sent,
-            "fetched_bytes": fetched,
-        }
+        fields = {"before": files, "after": self.issuer_files(), "sent_bytes": sent, "fetched_bytes": fetched}
         self.record.add("growth", began, **fields)
 
     def finish(self) -> None:
@@ -279,9 +212,7 @@ class Run:
         if self.bucket:
             self.bucket.stop()
         self.air.tap.write(self.record)
-        self.record.add(
-            "junk", frames=self.air.junk_frames, stamped=self.air.stamped_forgeries
-        )
+        self.record.add("junk", frames=self.air.junk_frames, stamped=self.air.stamped_forgeries)
 
     def play(self, duration_s: float) -> None:
         self.spawn(partial(self.air.carry, self.over))
@@ -291,9 +222,7 @@ class Run:
             self.add_device(name, classes, cap_mb, self.air.links[name])
         # Twice, so that even the shortest run has a superseded version of each busy class.
         for cls in [*self.streams, *self.classes]:
-            self.offices[0].publish(
-                cls, self.rng, urgent=None if cls in STREAMS else False
-            )
+            self.offices[0].publish(cls, self.rng, urgent=None if cls in STREAMS else False)
         self.hurt(duration_s)
         self.grow(self.settle("after the faults", self.devices, self.newest))
         self.finish()

@@ -32,10 +32,7 @@ class Tap:
     def body(self, head: bytes) -> bytes | None:
         """`None` if the issuer was stopped before it had sent every piece."""
         reader = Reader(head[SIGNED_AT:])
-        link, body = (
-            reader.take(16 if head[NONCE_BYTES] & HAS_LINK else 0),
-            reader.rest(),
-        )
+        link, body = reader.take(16 if head[NONCE_BYTES] & HAS_LINK else 0), reader.rest()
         while link:
             if link not in self.pieces:
                 return None
@@ -50,18 +47,8 @@ class Tap:
             if head[NONCE_BYTES] & 7 != RELEASE or not (body := self.body(head)):
                 continue
             reader = Reader(body)
-            version, _, name, early = (
-                reader.uint(),
-                reader.option(reader.uint),
-                reader.blob(),
-                reader.signed(),
-            )
+            version, _, name, early = reader.uint(), reader.option(reader.uint), reader.blob(), reader.signed()
             _, sha256 = reader.uint(), reader.take(32)
             issued = (version % (1 << 40) - early) / 100
-            fields = {
-                "cls": name.decode(),
-                "version": version,
-                "sha": sha256.hex(),
-                "issued": issued,
-            }
+            fields = {"cls": name.decode(), "version": version, "sha": sha256.hex(), "issued": issued}
             record.add("signed", heard, t1=heard, body=h(body).hex(), **fields)
