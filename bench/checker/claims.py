@@ -167,7 +167,7 @@ def urgent_stands(history: History) -> Faults:
                     or (is_conflict and is_defenceless(held[0], read))
                     or is_unknown_to_all(held[1], held[0], read)
                 ):
-                    yield ("an urgent bundle gave way to one that did not know of it", (held[1], publish, read))
+                    yield "an urgent bundle gave way to one that did not know of it", (held[1], publish, read)
             elif publish["code"] == 0 and is_urgent(publish):
                 held = read, publish
 
@@ -253,12 +253,12 @@ def honest_age(history: History) -> Faults:
                 latest = 2 * publish["t1"] - publish["t0"] + CLOCK_STEP_S
                 spans = [(min(first, publish["t0"]), min(last, latest)) for first, last in spans]
             if not any(first - TICK_S <= signed["issued"] <= last for first, last in spans):
-                yield ("the signed issue time is not when it was published", (publish, signed))
+                yield "the signed issue time is not when it was published", (publish, signed)
     for read in history.statuses:
         own, issuers = (history.wrong_clocks(nodes, read["t1"]) for nodes in ((read["node"],), ISSUERS))
         # An issuer whose clock is slow tells devices nothing that theirs do not.
         issuers = [one for one in issuers if one["error_s"] > 0]
-        release, is_exact = (history.releases.get((read["cls"], read["version"], read["sha"])), not own and not issuers)
+        release, is_exact = history.releases.get((read["cls"], read["version"], read["sha"])), not own and not issuers
         must_know = is_exact and not any(
             one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"] for one in history.of["clock-lost"]
         )
@@ -276,7 +276,7 @@ def honest_age(history: History) -> Faults:
             confirmed = read["t0"] - read["confirmed_age_s"] - lead_s
             for later in acked[read["cls"]]:
                 if later["version"] > read["version"] and later["t1"] < confirmed and is_known(later, read["t1"]):
-                    yield ("confirmed as the newest after it was superseded", (later, read))
+                    yield "confirmed as the newest after it was superseded", (later, read)
 
 
 def converges(history: History) -> Faults:
