@@ -16,7 +16,7 @@ from pathlib import Path
 
 from checker import doctor
 from checker.claims import CLAIMS, History
-from checker.clock import LIBRARY
+from checker.clock import LIBRARY, keep_clocks_apart
 from checker.machine import Site
 from checker.record import Event, Recorder, load
 from checker.run import Run
@@ -55,6 +55,7 @@ def play(program: Path, earlier: Path | None, folder: Path, seed: int, duration_
     # Out of the caller's job control, which may hang up on a daemon that it finds paused.
     os.setsid()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    keep_clocks_apart()
     # Otherwise a busy thread keeps the air waiting for 5 ms at each frame.
     sys.setswitchinterval(0.0005)
     Run(Site(program, folder, Recorder(folder / "record.jsonl"), earlier), seed, has_bucket).play(duration_s)

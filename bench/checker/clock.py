@@ -2,10 +2,20 @@
 
 import os
 import platform
+import subprocess
 from pathlib import Path
 
 LIBRARY = Path(f"/usr/lib/{platform.machine()}-linux-gnu/faketime/libfaketimeMT.so.1")
 ERRORS_S = [0, 0, 5, -5, 90, -90, 2 * 86_400, -2 * 86_400]
+
+
+def keep_clocks_apart() -> None:
+    """Call it in a mount namespace of one's own.
+
+    If it can, libfaketime has a process share a semaphore with its children. One that is killed while it holds that
+    leaves the others waiting for ever, with their files open. An offset needs no sharing.
+    """
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "ro", "none", "/dev/shm"], check=True)
 
 
 class Clock:
