@@ -122,6 +122,12 @@ pub enum IssuerError {
     NoStamp,
     #[error("{0}; the change may have been saved all the same, and `driftcast issuer log` will show whether")]
     Unfinished(Box<IssuerError>),
+    #[error(
+        "{cause}; {} may be an issuer all the same, so its keys were kept. Once the fault is mended, run \
+         `driftcast issuer status` on it, and `driftcast issuer accept` with its next-root if that finds no root",
+        dir.display()
+    )]
+    InitUnfinished { cause: Box<IssuerError>, dir: PathBuf },
     #[error(transparent)]
     Statement(#[from] StatementError),
     #[error(transparent)]

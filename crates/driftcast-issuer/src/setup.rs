@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody, TrustFile};
 use driftcast_core::{MIN_MTU, Timestamp};
+use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, Lock};
 use serde::{Deserialize, Serialize};
 
@@ -107,19 +108,31 @@ pub(crate) fn init(
     keys.save(&paths.keys())?;
     proposal.write(&*machine.disk, &paths.proposal())?;
     floor::write(&*machine.disk, paths, &state, machine.shared_address())?;
-    // A write that fails may still have made the directory an issuer's, which needs its keys.
-    let written = write_settings(&machine);
-    if files::exists(&*machine.disk, &paths.settings()).unwrap_or(true) {
-        keys.keep();
-    } else {
-        drop(keys);
-    }
-    written?;
+    let mut made = write_settings(&machine);
     drop(lock);
-    if proposal.is_sealed() {
-        rotate::accept(&machine, &proposal, false)?;
+    if made.is_ok() && proposal.is_sealed() {
+        made = rotate::accept(&machine, &proposal, false).map(drop);
     }
-    Ok(machine)
+    let outcome = match made {
+        Ok(()) => Ok(()),
+        Err(error) if undo_init(&machine, &error).unwrap_or(false) => return Err(error.into_cause()),
+        Err(error) => Err(IssuerError::InitUnfinished { cause: error.into_cause().into(), dir: paths.dir.clone() }),
+    };
+    keys.keep();
+    outcome.map(|()| machine)
+}
+
+/// Makes the directory no issuer's again, unless its root may be in force. Returns whether it did.
+fn undo_init(machine @ Machine { disk, paths, .. }: &Machine, error: &IssuerError) -> Result<bool> {
+    let _lock = machine.lock()?;
+    // A write to a shared store may yet arrive.
+    let may_be_shared = machine.stores.remote.is_some() && matches!(error, IssuerError::Unfinished(_));
+    if may_be_shared || files::exists(&**disk, &paths.catalog())? {
+        return Ok(false);
+    }
+    if_present(disk.remove(&paths.settings())).and_then(|_| disk.sync_dir(&paths.dir)).at(paths.settings())?;
+    let _ = disk.remove(&paths.proposal());
+    Ok(true)
 }
 
 pub(crate) fn join(

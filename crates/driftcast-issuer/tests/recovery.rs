@@ -108,6 +108,29 @@ fn an_init_that_was_cut_short_can_be_finished() {
 }
 
 #[test]
+fn an_init_that_fails_keeps_its_keys_only_if_it_says_that_it_made_an_issuer() {
+    at_every_operation(|seed, operations| {
+        let (disk, paths, rig) = (FakeDisk::new(seed), Paths::beside("/issuer"), Rig::new(seed));
+        let init = || Issuer::init(Arc::new(disk.clone()), &paths, &quick(), START, &mut || rig.secret());
+        let keys = || disk.files().iter().filter(|(path, _)| path.extension() == Some("key".as_ref())).count();
+        disk.fail_after(operations, 1);
+        let (result, was_whole) = (init(), disk.operations() <= operations);
+        disk.heal();
+        let issuer = match result {
+            Ok(issuer) => issuer,
+            Err(IssuerError::InitUnfinished { .. }) => Issuer::open(Arc::new(disk.clone()), &paths.dir).unwrap(),
+            Err(error) => {
+                assert_eq!(keys(), 0, "{error}");
+                init().unwrap()
+            }
+        };
+        issuer.publish(&class("a"), Bytes::new(), false, START).unwrap();
+        assert_eq!(keys(), 3);
+        was_whole
+    });
+}
+
+#[test]
 fn a_full_disk_refuses_a_publication_and_still_serves_the_last() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     let old = rig.publish("list", &v1);
