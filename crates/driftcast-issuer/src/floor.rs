@@ -12,8 +12,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::At;
 use crate::files::{self, Found};
+use crate::machine::Machine;
 use crate::state::State;
 use crate::{Paths, Result, format2};
+
+/// Writing the second copy takes room for one, after the first has grown and the arrivals have been noted.
+const SLACK_BYTES: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
 struct File<S> {
@@ -73,6 +77,18 @@ pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State, address: Opti
         placed.inspect_err(|_| drop(disk.remove(&temp))).at(path)?;
     }
     disk.sync_dir(&paths.floor).at(&paths.floor)
+}
+
+/// Fails if the floor has no room for `state`. A directory's head is swapped first, so a change that found this out
+/// afterwards could be neither refused nor acknowledged.
+pub(crate) fn check_room(machine @ Machine { disk, paths, .. }: &Machine, state: &State) -> Result<()> {
+    if machine.stores.remote.is_some() {
+        return Ok(());
+    }
+    let (_lock, probe) = (machine.lock()?, temp_path(&paths.floor_copies()[0]));
+    disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
+    let written = disk.write(&probe, vec![1; files::encode(state).len() + SLACK_BYTES].into(), Access::Public);
+    written.and(if_present(disk.remove(&probe))).map(drop).at(&paths.floor)
 }
 
 fn stage(disk: &dyn Disk, temp: &Path, state: &State, address: Option<String>) -> io::Result<()> {

@@ -16,7 +16,7 @@ use crate::shelf::Shelf;
 use crate::stage::Stage;
 use crate::state::{Entry, Files};
 use crate::status::{self, Conflict};
-use crate::{IssuerError, Result, authorship, signing, upkeep};
+use crate::{IssuerError, Result, authorship, floor, signing, upkeep};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
 const MAX_NAMES: usize = 256;
@@ -173,6 +173,7 @@ pub(crate) fn decide(
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
         state.restores.note_publication(class);
         state.log.add(publication.record.clone());
+        floor::check_room(machine, state)?;
         Ok(publication.clone())
     });
     if let Err(IssuerError::Superseded { .. }) = publication {

@@ -13,7 +13,7 @@ use crate::proposal::Proposal;
 use crate::revocation::{self, Candidate, Fate, Revocation};
 use crate::signing::Repeater;
 use crate::state::signed_roots;
-use crate::{Entropy, IssuerError, Result, authorship, suspicion};
+use crate::{Entropy, IssuerError, Result, authorship, floor, suspicion};
 
 const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.classes.is_empty())?.key);
 const HEARTBEAT: Role = |root| Some(root.heartbeat_key);
@@ -170,6 +170,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
             None => (Vec::new(), repeater.renew(state)?),
             Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
+        floor::check_room(machine, state)?;
         Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned)).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {

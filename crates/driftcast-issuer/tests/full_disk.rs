@@ -120,6 +120,19 @@ fn an_issuer_that_has_no_room_to_repair_its_floor_or_its_trust_file_starts_and_s
 }
 
 #[test]
+fn a_change_that_a_full_floor_refuses_is_not_made_once_there_is_room() {
+    for change in [publish_second, rotate] {
+        let (rig, [v1]) = (Rig::new(1), versions());
+        let release = rig.publish("list", &v1);
+        rig.disk.set_full_under(Some(&rig.paths.floor));
+        assert!(matches!(change(&rig), Err(IssuerError::Io { .. })));
+        rig.disk.set_full_under(None);
+        assert_eq!((rig.exported("list"), rig.trust().epoch()), (Some((release, v1)), 1));
+        change(&rig).unwrap();
+    }
+}
+
+#[test]
 fn heartbeats_go_on_while_only_the_directory_cannot_be_written() {
     let (rig, [v1]) = (Rig::new(1), versions());
     let release = rig.publish("list", &v1);

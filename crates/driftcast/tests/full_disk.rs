@@ -53,7 +53,15 @@ fn an_issuer_with_a_full_floor_and_a_publication_half_done_serves_the_rest_and_s
     fleet.publish("maps", &maps);
     fs::write(fleet.path("list"), &list).unwrap();
     chip.fill();
-    fails(fleet.issuer("publish").arg("list").arg(fleet.path("list")), "may have been saved");
+    fails(fleet.issuer("publish").arg("list").arg(fleet.path("list")), "No space left");
+    assert_eq!(succeeds(fleet.issuer("log").arg("--json")).lines().count(), 1);
+    chip.empty();
+    // The old floor and trust file are put back, as if the disk had filled just after the commit.
+    let later = [chip.0.join("floor/issuer-a"), chip.0.join("floor/issuer-b"), fleet.path("issuer/trust.json")];
+    later.iter().for_each(|path| fs::hard_link(path, path.with_extension("old")).unwrap());
+    fleet.publish("list", &list);
+    later.iter().for_each(|path| fs::rename(path.with_extension("old"), path).unwrap());
+    chip.fill();
 
     let (truck, issuer_at) = (fleet.device("truck"), address());
     let mut issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
