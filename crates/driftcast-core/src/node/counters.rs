@@ -83,7 +83,7 @@ counters! {
         nodes_evicted: "Verified tree nodes that no symbol followed",
         unjournaled_symbols: "Symbols kept in memory only, because their proofs were gone",
         known_bad_evicted: "Failed statements forgotten to make room for others",
-        stream_evicted: "Requests given up to make room for others",
+        stream_evicted: "Answered requests forgotten to make room for others",
         too_large_for_link: "Symbols or statements that did not fit a link's frames",
     }
 }

@@ -24,6 +24,10 @@ pub struct Advert {
     pub inventory: Option<Inventory>,
     /// Classes in which the sender would take an older release than its newest.
     pub lacking: Vec<Lacking>,
+    /// How many neighbours the sender hears, which need not hear each other. It follows the other fields, or is left
+    /// out if it is 0, as earlier releases always leave it out.
+    #[serde(skip)]
+    pub crowd: u8,
 }
 
 /// The newest release that the sender knows of each class, in the order of their ids.

@@ -72,7 +72,8 @@ impl<'a> Part<'a> {
                 // Whatever follows the fields that this format knows is skipped too.
                 let mut body: &[u8] = encoding::take(frame)?;
                 match kind {
-                    ADVERT => encoding::take(&mut body).map(Self::Advert),
+                    ADVERT => encoding::take(&mut body)
+                        .map(|advert| Self::Advert(Advert { crowd: encoding::take(&mut body).unwrap_or(0), ..advert })),
                     REQUEST => encoding::take(&mut body).map(Self::Request),
                     PEER_STATE => encoding::take(&mut body)
                         .map(|state| Self::PeerState(PeerState { standing: encoding::take(&mut body), ..state })),
@@ -114,7 +115,10 @@ pub fn parts(mut frame: &[u8]) -> impl Iterator<Item = Part<'_>> {
 impl Advert {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_part(out, ADVERT, self);
+        match self.crowd {
+            0 => write_part(out, ADVERT, self),
+            crowd => write_part(out, ADVERT, &(self, crowd)),
+        }
     }
 }
 
@@ -205,10 +209,10 @@ mod tests {
 
     #[test]
     fn parts_and_fields_of_a_later_format_are_skipped() {
-        let (advert, mut frame) = (Advert { epoch: 7, ..Advert::default() }, Vec::new());
+        let (advert, mut frame) = (Advert { epoch: 7, crowd: 3, ..Advert::default() }, Vec::new());
         write_part(&mut frame, 0x1f, &"a part of a later format");
         write_part(&mut frame, 0xc0, &"and another");
-        write_part(&mut frame, ADVERT, &(&advert, "a field of a later format"));
+        write_part(&mut frame, ADVERT, &(&advert, advert.crowd, "a field of a later format"));
         frame.extend([PADDING; 9]);
         let found: Vec<_> = parts(&frame).collect();
         assert!(

@@ -1,5 +1,6 @@
 //! Requests are unsigned. False ones may delay a neighbour, but only by so much.
 
+use driftcast_core::node::LinkConfig;
 use driftcast_core::wire::{Priority, Request};
 
 use crate::rig::*;
@@ -91,6 +92,22 @@ fn one_repeated_symbol_cannot_keep_a_holder_from_an_asker_who_calls_seldom() {
         });
         assert!(is_answered, "seed {seed}");
     }
+}
+
+#[test]
+fn a_small_payload_that_is_always_asked_for_does_not_go_first_for_ever_on_a_jammed_radio() {
+    let (mut signer, link) = (Signer::new(1400, 4), LinkConfig { rate_bps: 4000, ..radio(1400) });
+    let [small, policy] = [200, 12_000].map(|len| signer.whole(&format!("class-{len}"), &noise(1, len), false));
+    let mut holder = Device::new(&signer, 1, link).holding(&small).holding(&policy);
+    let mut device = Device::new(&signer, 2, link);
+    device.hear_statement(policy.release.statement());
+    // For ten minutes, the holder gets the air once in 20 s.
+    for _ in 0..30 {
+        [&small, &policy].into_iter().for_each(|published| holder.hear(&frame(want_all(published))));
+        holder.pass(20 * SECOND);
+        holder.speak().into_iter().for_each(|frame| device.hear(&frame));
+    }
+    assert!(device.has(&policy));
 }
 
 /// The first frame of symbols that another holder sends.

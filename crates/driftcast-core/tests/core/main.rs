@@ -11,6 +11,7 @@ mod history;
 mod jobs;
 mod liars;
 mod memory;
+mod radios;
 mod relaying;
 mod rig;
 mod stalls;

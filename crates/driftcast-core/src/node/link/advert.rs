@@ -30,7 +30,7 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     }
     let is_current = catalog.classes.values().all(|class| class.targets().next().is_none());
     let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
-    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking }
+    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking, crowd: 0 }
 }
 
 /// What the device knows of roots and urgent versions.

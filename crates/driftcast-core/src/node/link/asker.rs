@@ -3,6 +3,7 @@
 
 use fastrand::Rng;
 
+use super::governor::Talk;
 use super::requests::{Arrival, Occasion, Requests, needy_on_air, priority, traffic};
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
@@ -10,11 +11,11 @@ use super::tuning::{LEISURE, MAX_REQUESTS, Timing, WINDOW_SLOTS};
 use super::{Allowance, Context, Traffic};
 use crate::Uptime;
 use crate::payload::PayloadId;
-use crate::wire::{Priority, Request};
+use crate::wire::{Advert, Priority, Request};
 
 pub struct Asker {
     requests: Requests,
-    /// The first payloads that were needed at the last look, and the priority of the best.
+    /// The payloads that were needed at the last look, and the priority of the best.
     needed: Vec<PayloadId>,
     priority: Priority,
     /// Runs while the best of them is not coming.
@@ -23,6 +24,8 @@ pub struct Asker {
     /// Since when the best payload has been needed in this company.
     needed_since: Option<Uptime>,
     inflow: Option<Inflow>,
+    /// Until then, neighbours are taken to be asking for the same.
+    rivalled_until: Uptime,
 }
 
 /// The best payload that is coming.
@@ -45,6 +48,7 @@ impl Asker {
             fruitless: 0,
             needed_since: None,
             inflow: None,
+            rivalled_until: now,
         }
     }
 
@@ -69,7 +73,7 @@ impl Asker {
     pub fn on_change(&mut self, cx: &Context<'_>, timers: &mut Timers) {
         self.requests.forget_finished(cx.view);
         let needy = needy_on_air(cx.view, &timers.timing);
-        let needed: Vec<_> = needy.iter().take(MAX_REQUESTS).map(|(wanted, _)| wanted.id).collect();
+        let needed: Vec<_> = needy.iter().map(|(wanted, _)| wanted.id).collect();
         self.priority = needy.first().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
         self.inflow.take_if(|inflow| cx.view.partial(inflow.id).is_none());
         if needed.first() != self.needed.first() || needed.iter().any(|id| !self.needed.contains(id)) {
@@ -85,8 +89,12 @@ impl Asker {
     fn prompt(&mut self, now: Uptime, timers: &mut Timers) {
         if self.needed.first().is_some_and(|best| self.inflow.as_ref().is_none_or(|inflow| inflow.id != *best)) {
             let patience = if self.priority == Priority::Carried { LEISURE } else { 1 };
-            self.retry.prompt(now, |rounds| patience * timers.backoff_us(rounds));
+            self.retry.prompt(now, |rounds| patience * timers.request_backoff_us(now, rounds));
         }
+    }
+
+    pub fn hear_advert(&mut self, cx: &Context<'_>, heard: &Advert) {
+        self.requests.hear_advert(cx.view, heard);
     }
 
     /// A neighbour has come that says it can give what is needed.
@@ -109,7 +117,7 @@ impl Asker {
         };
         (inflow.stalls_at, self.fruitless) = (stalls_at, 0);
         if has_changed || inflow.renew_from <= now {
-            inflow.renew_at.get_or_insert_with(|| now + timers.backoff_us(0));
+            inflow.renew_at.get_or_insert_with(|| now + timers.request_backoff_us(now, 0));
         }
         if self.needed.first() == Some(&id) {
             self.retry.reset(now);
@@ -124,8 +132,9 @@ impl Asker {
     /// Takes a neighbour's request for this device's own, if it asks for as much of the same senders.
     /// Returns whether this device needs that payload.
     pub fn overhear(&mut self, cx: &Context<'_>, request: &Request, timers: &mut Timers) -> bool {
-        let is_needed = self.needed.iter().any(|id| id.tag() == request.tag);
+        let is_needed = self.needed.iter().take(MAX_REQUESTS).any(|id| id.tag() == request.tag);
         if is_needed {
+            self.rivalled_until = cx.now + timers.timing.patience_us();
             self.consider(cx, request, timers);
         }
         is_needed
@@ -211,6 +220,12 @@ impl Asker {
                 .for_each(|request| inflow.renewed(now, &timing, request));
         }
         if self.retry.due_at().is_some() {
+            if in_company
+                && self.fruitless > 0
+                && (now < self.rivalled_until || timers.backoff.is_in_hidden_crowd(now, &timing))
+            {
+                timers.backoff.repeated(now, Talk::Question, &timing);
+            }
             self.retry.fire(now, self.limits(cx, timers));
             self.fruitless = self.fruitless.saturating_add(1);
             self.on_change(cx, timers);

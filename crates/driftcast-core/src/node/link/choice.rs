@@ -19,6 +19,8 @@ pub struct Choice {
     has_stalled: bool,
     verdict: Verdict,
     best: Option<u8>,
+    /// The most senders to choose, once more than that have drowned each other out.
+    most_chosen: Option<usize>,
     /// The share of frames that arrive, averaged over the last few dozen.
     delivery: Option<f64>,
 }
@@ -51,7 +53,8 @@ impl Choice {
         let place = self.senders.partition_point(|sender| sender.label < label);
         let is_new = self.senders.get(place).is_none_or(|sender| sender.label != label);
         if is_new {
-            let (is_chosen, next_leaf) = (self.verdict == Verdict::WantsMore, leaves.start);
+            let has_place = self.most_chosen.is_none_or(|most| self.chosen().count() < most);
+            let (is_chosen, next_leaf) = (self.verdict == Verdict::WantsMore && has_place, leaves.start);
             self.senders
                 .insert(place, Sender { label, is_chosen, heard_at: now, next_leaf, useful_bytes: 0, lost_bytes: 0 });
             // Before any verdict the lowest label wins, so that all who hear the same volunteers choose alike.
@@ -94,6 +97,11 @@ impl Choice {
             places -= usize::from(is_full && sender.is_chosen);
             (sender.useful_bytes, sender.lost_bytes) = (0, 0);
         }
+        if let Some(most) = &mut self.most_chosen {
+            *most += usize::from(!is_full && useful >= FULL_SHARE / 2.0 * capacity_bytes / *most as f64);
+            let others = self.senders.iter_mut().filter(|sender| sender.is_chosen && Some(sender.label) != self.best);
+            others.skip(*most - usize::from(self.best.is_some())).for_each(|sender| sender.is_chosen = false);
+        }
         // A liar can pass off a trickle as a full link with heavy loss, so others are given a chance to do better.
         let is_poor = self.senders.len() == 1 && useful < FULL_SHARE / 2.0 * capacity_bytes;
         self.verdict = if !is_full || is_poor { Verdict::WantsMore } else { Verdict::Enough };
@@ -104,6 +112,13 @@ impl Choice {
     pub fn stalled(&mut self) {
         self.senders.iter_mut().for_each(|sender| (sender.useful_bytes, sender.lost_bytes) = (0, 0));
         (self.round_began, self.has_stalled) = (None, true);
+    }
+
+    /// Nothing has come for several tries. If many were chosen they may not listen before they send, so half will do.
+    pub fn give_up(&mut self) {
+        if let chosen @ 2.. = self.senders.iter().filter(|sender| sender.is_chosen).count() {
+            *self = Self { most_chosen: Some(chosen / 2), delivery: self.delivery, ..Self::default() };
+        }
     }
 
     /// The sender that gave most in the last round.

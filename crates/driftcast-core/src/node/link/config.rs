@@ -42,7 +42,7 @@ pub struct LinkConfig {
 /// What a driver has measured of a link. The rate and the round trip set timers only: the driver does the pacing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Path {
-    /// The rate at which frames arrive, in bits a second.
+    /// The rate at which frames arrive, in bits a second. On a shared link it may be above [`LinkConfig::rate_bps`].
     pub rate_bps: Option<u64>,
     /// From sending a frame to hearing an answer.
     pub round_trip_us: Option<u64>,

@@ -3,7 +3,7 @@
 //! Such a sender cannot make up for a loss with a fresh symbol. It sends each of its own once, as it arrives, and again
 //! when an asker's map shows that it was lost: selective repeat.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use super::leaves::LeafSet;
@@ -39,7 +39,7 @@ pub struct Forwarder {
 
 impl Forwarder {
     /// Takes an asker's map, which shows nothing that was sent after `as_of`. Every partial holder in a yard hears
-    /// each request, forged ones too, so only one that is chosen goes through all of its symbols.
+    /// each request, forged ones too, so it lines up no more leaves than it owes.
     pub fn hear(&mut self, partial: &PartialPayload, map: &LeafMap, as_of: Uptime, is_chosen: bool) {
         if !is_chosen && self.lacked.len() >= VOLUNTEER_LEAVES && self.next(partial).is_some() {
             return;
@@ -51,9 +51,14 @@ impl Forwarder {
         // The request may be for more blocks.
         self.is_searched = false;
         while self.in_flight.pop_front_if(|(at, _)| *at < as_of).is_some() {}
-        let skipped: BTreeSet<u32> = map.useless().chain(self.in_flight.iter().map(|(_, leaf)| *leaf)).collect();
-        let end = map.range().end.min(partial.geometry.leaves());
-        let lacked = partial.kept(map.start.min(end)..end).filter(|leaf| !skipped.contains(leaf));
+        let mut skipped = LeafSet::default();
+        skipped.extend(map.useless().chain(self.in_flight.iter().map(|(_, leaf)| *leaf)));
+        let lacked = self.owed.iter().flat_map(|(block, owed)| {
+            let (leaves, mapped) = (partial.geometry.leaves_of(*block), map.range());
+            let end = leaves.end.min(mapped.end);
+            let kept = partial.kept(leaves.start.max(mapped.start).min(end)..end);
+            kept.filter(|leaf| !skipped.contains(*leaf)).take(*owed as usize)
+        });
         self.lacked.extend(lacked.take(if is_chosen { usize::MAX } else { VOLUNTEER_LEAVES }));
     }
 

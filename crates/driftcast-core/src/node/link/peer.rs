@@ -197,6 +197,7 @@ impl Peer {
         }
         self.pages.hear(catalog, heard, self.timers.timing.config.mtu, !self.thrift.is_on());
         self.answer(cx, heard);
+        self.requests.hear_advert(cx.view, heard);
         for stream in &mut self.outbox.streams.all {
             stream.cancel();
             stream.lapses_at = stream.lapses_at.min(now + self.timers.timing.patience_us());

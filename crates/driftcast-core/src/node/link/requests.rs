@@ -1,5 +1,6 @@
 //! The receiving side of transfers: what has come of each payload on this link, and the requests for the rest.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::choice::Choice;
@@ -7,20 +8,27 @@ use super::tuning::{
     MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
     WINDOW_SLOTS,
 };
-use super::{Allowance, Context, Traffic, View};
+use super::{Allowance, Context, Traffic, View, advert};
 use crate::Uptime;
 use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::Wanted;
 use crate::payload::{Branch, PayloadId};
-use crate::wire::{LeafMap, Priority, Request};
+use crate::wire::{Advert, LeafMap, Priority, Request};
 
 /// A lease is for at most this many times the airtime of what is needed, taken to lie between these numbers of slots.
 const LEASE_MARGIN: f64 = 1.5;
 const LEASE_SLOTS: [u64; 2] = [24, 64];
 /// A request without its needs and map, at most.
 const FIXED_BYTES: usize = 32;
+/// Even the smallest frame has this many requests.
+const LEAST_REQUESTS: usize = 2;
 /// A device that lacks something that it takes tries this often before it asks a group for what it would only carry.
 const RETRIES_BEFORE_OTHERS: u8 = 16;
+/// A payload that has been asked for in vain this often takes turns with the others, and its dearer route is asked for too.
+const PATIENT_TRIES: u8 = 3;
+/// An urgent payload's turn comes this many times as often as another's, and an offered one's the second number of times.
+const URGENT_TURNS: u64 = 4;
+const OFFERED_TURNS: u64 = 16;
 /// The way to the newest release goes first if it is at most this many short answers.
 const SHORT_WAYS: u64 = 4;
 /// The share of symbols that is taken to be lost until it has been measured.
@@ -51,6 +59,8 @@ impl Arrival {
 #[derive(Default)]
 pub struct Requests {
     transfers: BTreeMap<PayloadId, Transfer>,
+    /// How many frames of requests have been composed.
+    frames: u64,
 }
 
 /// How one payload is coming along.
@@ -58,8 +68,13 @@ pub struct Requests {
 pub struct Transfer {
     pub choice: Choice,
     useful_at: Option<Uptime>,
-    /// On a shared link: how often it has been asked for since it stopped coming.
+    /// How often it has been asked for in vain since it stopped coming, and when that last rose.
     unanswered: u8,
+    tried_at: Option<Uptime>,
+    /// The number of the last frame that asked for it.
+    asked_in: Option<u64>,
+    /// Whether a neighbour has said since then that it can give it.
+    is_offered: bool,
     /// The mean time between frames of useful symbols.
     gap_us: u64,
     /// The airtime of useful frames, less a share of the time that they took to come.
@@ -95,8 +110,10 @@ pub fn traffic(priority: Priority) -> Traffic {
     Traffic::of(priority == Priority::Urgent)
 }
 
+type Needy<'a> = (&'a Wanted, &'a PartialPayload);
+
 /// The payloads that still need symbols, best first.
-pub fn needy(view: View<'_>) -> impl Iterator<Item = (&Wanted, &PartialPayload)> {
+pub fn needy(view: View<'_>) -> impl Iterator<Item = Needy<'_>> {
     view.wanted.iter().filter_map(move |wanted| {
         let partial = view.partial(wanted.id).filter(|partial| partial.stage == Stage::Collecting)?;
         (0..partial.geometry.blocks).any(|block| partial.need(block) > 0).then_some((wanted, partial))
@@ -105,13 +122,26 @@ pub fn needy(view: View<'_>) -> impl Iterator<Item = (&Wanted, &PartialPayload)>
 
 /// The same for a shared link. A short way to the newest release goes before the way to a superseded one, so that a crowd
 /// which knows of different releases asks for the same symbols.
-pub fn needy_on_air<'a>(view: View<'a>, timing: &Timing) -> Vec<(&'a Wanted, &'a PartialPayload)> {
+pub fn needy_on_air<'a>(view: View<'a>, timing: &Timing) -> Vec<Needy<'a>> {
     let mut payloads: Vec<_> = needy(view).collect();
     let urgent = payloads.iter().take_while(|(wanted, _)| wanted.urgent && wanted.instead_of.is_none()).count();
     let is_short_way = |(wanted, partial): &(&Wanted, &PartialPayload)| {
         view.rank(wanted.id) < usize::MAX && partial.needed_bytes() <= SHORT_WAYS * timing.short_bytes()
     };
     payloads[..urgent].sort_by_cached_key(|payload| !is_short_way(payload));
+    with_urgent_detours_raised(payloads)
+}
+
+/// Moves each dearer route to an urgent version ahead of all but the cheaper route and what is urgent and shorter.
+fn with_urgent_detours_raised(mut payloads: Vec<Needy<'_>>) -> Vec<Needy<'_>> {
+    for place in 0..payloads.len() {
+        let (wanted, partial) = payloads[place];
+        let Some(cheaper) = wanted.instead_of.filter(|_| wanted.urgent) else { continue };
+        let Some(after) = payloads[..place].iter().position(|(other, _)| other.id == cheaper) else { continue };
+        let is_ahead = |(other, theirs): &&Needy<'_>| other.urgent && theirs.needed_bytes() <= partial.needed_bytes();
+        let first = after + 1 + payloads[after + 1..place].iter().take_while(is_ahead).count();
+        payloads[first..=place].rotate_right(1);
+    }
     payloads
 }
 
@@ -123,6 +153,15 @@ impl Transfer {
 
     fn is_flowing(&self, now: Uptime, timing: &Timing) -> bool {
         self.stalls_at(timing).is_some_and(|at| now < at)
+    }
+
+    /// Counts a request that nothing has come for. A wire's reports may follow each other faster than an answer could.
+    fn count_try(&mut self, Occasion { now, timing, others, .. }: &Occasion<'_>) {
+        let is_try =
+            others.map_or(self.tried_at.is_none_or(|at| now.since(at) >= timing.answer_us()), |others| others > 0);
+        if is_try {
+            (self.unanswered, self.tried_at) = (self.unanswered.saturating_add(1), Some(*now));
+        }
     }
 
     /// The window grows while most of what is sent arrives and shrinks when little does, as TCP's does. So senders that
@@ -139,6 +178,20 @@ impl Requests {
 
     pub fn forget_finished(&mut self, view: View<'_>) {
         self.transfers.retain(|id, _| view.partial(*id).is_some());
+    }
+
+    /// Notes the payloads that an advert's sender says it can give.
+    pub fn hear_advert(&mut self, view: View<'_>, heard: &Advert) {
+        // While all fit into each frame, none need take turns.
+        if view.wanted.len() <= LEAST_REQUESTS {
+            return;
+        }
+        for (class, version) in advert::given_and_wanted(view, heard) {
+            let releases = view.catalog.classes[&class].releases().filter(|release| release.version <= version);
+            for spec in releases.flat_map(|release| release.payloads()) {
+                self.transfers.entry(spec.id).and_modify(|transfer| transfer.is_offered = true);
+            }
+        }
     }
 
     /// A gap of over `longest_gap_us` is a pause, and not the pace. Returns whether the choice of senders changed.
@@ -169,18 +222,21 @@ impl Requests {
 
     /// The requests to send, in at most `room` bytes.
     pub fn compose(&mut self, view: View<'_>, occasion: &Occasion<'_>, mut room: usize) -> Vec<Request> {
-        let Occasion { now, timing, allowance, fruitless, draw, others } = *occasion;
+        let Occasion { now, timing, allowance, fruitless, others, .. } = *occasion;
         let is_flowing = |id| self.get(id).is_some_and(|transfer| transfer.is_flowing(now, timing));
         // A dearer route is worth asking for once the cheaper one has had its chance.
         let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
-                && wanted
-                    .instead_of
-                    .is_none_or(|better| !is_flowing(better) && (fruitless >= 3 || is_flowing(wanted.id)))
+                && wanted.instead_of.is_none_or(|better| {
+                    !is_flowing(better) && (fruitless.max(self.unanswered(better)) >= PATIENT_TRIES || is_flowing(wanted.id))
+                })
         };
-        let mut payloads = if others.is_some() { needy_on_air(view, timing) } else { needy(view).collect() };
+        let mut payloads = match others {
+            Some(_) => needy_on_air(view, timing),
+            None => with_urgent_detours_raised(needy(view).collect()),
+        };
         payloads.retain(is_worth_asking);
         if others > Some(1)
             && payloads.first().is_some_and(|(wanted, _)| wanted.taken)
@@ -189,21 +245,26 @@ impl Requests {
             payloads.retain(|(wanted, _)| wanted.taken);
         }
         let flowing = payloads.iter().position(|(wanted, _)| is_flowing(wanted.id));
-        // On a shared link a lesser payload would only take the air from the one that is coming.
+        // On a shared link a lesser payload would only take the air from the one that is coming, if that uses it.
         if let Some(place) = flowing.filter(|_| others.is_some()) {
-            payloads.truncate(place + 1);
+            let has_room = self.transfers[&payloads[place].0.id].choice.wants_more();
+            let lesser = payloads.split_off(place + 1);
+            payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room));
         }
-        // The best are in every frame, and the others take turns in the last place.
-        let count = (room / (2 * FIXED_BYTES)).clamp(2, MAX_REQUESTS).min(payloads.len());
-        if let Some(rest) = payloads.get_mut(count.saturating_sub(1)..).filter(|rest| !rest.is_empty()) {
-            let by_turn = (draw >> 8) as usize % rest.len();
-            rest.rotate_left(flowing.and_then(|place| place.checked_sub(count - 1)).unwrap_or(by_turn));
-        }
+        let places = self.choose(&payloads, flowing, (room / (2 * FIXED_BYTES)).clamp(LEAST_REQUESTS, MAX_REQUESTS));
         let (mut requests, mut left) = (Vec::new(), allowance);
-        for (place, (wanted, partial)) in payloads.into_iter().take(count).enumerate() {
+        self.frames += 1;
+        for (number, &place) in places.iter().enumerate() {
+            let (wanted, partial) = payloads[place];
             let transfer = self.transfers.entry(wanted.id).or_default();
             let budget_bytes = left.bytes(traffic(priority(wanted)));
-            let request = transfer.request(wanted, partial, occasion, room / (count - place).min(2), budget_bytes);
+            let own_room = room / (places.len() - number).min(2);
+            let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
+            (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);
+            // One that waits behind a better payload has not been refused.
+            if flowing.is_none_or(|flowing| place < flowing) {
+                transfer.count_try(occasion);
+            }
             let asked_bytes = request.needs.iter().map(|need| u64::from(*need)).sum::<u64>() * timing.config.mtu as u64;
             if asked_bytes > 0 && request.size() <= room {
                 room -= request.size();
@@ -212,6 +273,34 @@ impl Requests {
             }
         }
         requests
+    }
+
+    fn unanswered(&self, id: PayloadId) -> u8 {
+        self.get(id).map_or(0, |transfer| transfer.unanswered)
+    }
+
+    fn claim_to_turn(&self, wanted: &Wanted) -> u64 {
+        let Some(Transfer { asked_in: Some(asked_in), is_offered, .. }) = self.get(wanted.id) else { return u64::MAX };
+        let turns = if wanted.urgent { URGENT_TURNS } else { 1 } * if *is_offered { OFFERED_TURNS } else { 1 };
+        (self.frames + 1 - asked_in) * turns
+    }
+
+    /// The places of the `count` payloads that a frame asks for, in order. The one that is flowing is in every frame. The
+    /// best keep their places while they may yet be answered, and the rest take turns, of which each frame has one.
+    fn choose(&self, payloads: &[Needy<'_>], flowing: Option<usize>, count: usize) -> Vec<usize> {
+        let mut chosen = Vec::from_iter(flowing);
+        let is_pressing = |place: &usize| payloads[*place].0.urgent || flowing.is_none_or(|flowing| *place < flowing);
+        let (pressing, others): (Vec<_>, Vec<_>) =
+            (0..payloads.len()).filter(|place| Some(*place) != flowing).partition(is_pressing);
+        for mut places in [pressing, others] {
+            let is_kept = |place: &&usize| **place == 0 || self.unanswered(payloads[**place].0.id) < PATIENT_TRIES;
+            chosen.extend(places.iter().filter(is_kept).take(count.saturating_sub(chosen.len() + 1)));
+            places.retain(|place| !chosen.contains(place));
+            places.sort_by_cached_key(|place| Reverse(self.claim_to_turn(payloads[*place].0)));
+            chosen.extend(places.iter().take(count - chosen.len()));
+        }
+        chosen.sort_unstable();
+        chosen
     }
 }
 
@@ -227,8 +316,7 @@ impl Transfer {
         let Occasion { now, timing, fruitless, draw, others, .. } = *occasion;
         let (geometry, is_flowing) = (partial.geometry, self.is_flowing(now, timing));
         // Symbols of another payload are no sign that this one's senders are still there.
-        let fruitless = fruitless.max(self.unanswered);
-        self.unanswered = self.unanswered.saturating_add(u8::from(others > Some(0) && !is_flowing));
+        let fruitless = if others.is_some() { fruitless.max(self.unanswered) } else { fruitless };
         let unfinished: Vec<u32> = (0..geometry.blocks).filter(|block| partial.need(*block) > 0).collect();
         let most_blocks = (room.saturating_sub(FIXED_BYTES) / 4).max(1) as u32;
         let span_bytes = if others.is_some() { SHARED_REQUEST_BYTES } else { REQUEST_BYTES };
@@ -293,6 +381,8 @@ impl Transfer {
             if is_flowing || fruitless < 3 {
                 request.senders = self.choice.chosen().take(room.saturating_sub(request.size() + 8)).collect();
                 request.senders.sort_by_key(|label| Some(*label) != self.choice.best());
+            } else {
+                self.choice.give_up();
             }
             request.is_open = request.senders.is_empty()
                 || (!is_flowing && fruitless > 0)

@@ -24,6 +24,9 @@ use crate::wire::{self, Priority, Request};
 const MINT_BURST: u64 = 48;
 /// How much later than it says a fast wire's request may have been made. A slow wire sends little in this time.
 const DOUBT_US: u64 = 25_000;
+/// A stream has had its turn to go first once it has sent its payload this many times over, and has run for this long.
+const TURN_PASSES: u64 = 2;
+const TURN_US: u64 = 30_000_000;
 
 pub struct Stream {
     pub spec: PayloadSpec,
@@ -39,6 +42,7 @@ pub struct Stream {
     rank: usize,
     sent_bytes: u64,
     sent_frames: u64,
+    began_at: Uptime,
     /// On a shared link: whether the link has carried the payload many times over, whoever sent it.
     pub is_worn_on_air: bool,
     /// On a shared link: until when it would rather leave the air to something else.
@@ -131,9 +135,12 @@ impl Streams {
         let now = cx.now;
         self.all.retain(|stream| stream.lapses_at > now);
         let place = self.all.iter().position(|stream| stream.spec.id == holding.spec.id).unwrap_or_else(|| {
-            if self.all.len() == MAX_STREAMS {
-                self.all.sort_by_key(|stream| std::cmp::Reverse((stream.priority, stream.lapses_at)));
-                cx.effects.counters.refused.stream_evicted += u64::from(self.all.pop().is_some());
+            // One that still owes symbols stays, or requests in turn could evict each before it had sent any.
+            let answered = self.all.iter().enumerate().filter(|(_, stream)| !stream.is_owing());
+            let least = answered.min_by_key(|(_, stream)| (stream.priority, stream.lapses_at));
+            if let Some((place, _)) = least.filter(|_| self.all.len() >= MAX_STREAMS) {
+                self.all.remove(place);
+                cx.effects.counters.refused.stream_evicted += 1;
             }
             self.all.push(Stream {
                 spec: holding.spec,
@@ -146,6 +153,7 @@ impl Streams {
                 rank: cx.view.rank(holding.spec.id),
                 sent_bytes: 0,
                 sent_frames: 0,
+                began_at: now,
                 is_worn_on_air: false,
                 deferred_until: Uptime(0),
                 newcomer: None,
@@ -229,19 +237,19 @@ impl Streams {
     }
 
     /// Each stream that `takes_part`, with its weight. Streams finish soonest one at a time, so of those that are not worn
-    /// the most pressing goes first, and of those the one that is least work. That is judged by what was signed, since an
-    /// asker can claim to be nearly done.
+    /// the most pressing goes first, and of those that have not had their turn the one that is least work. That is judged by
+    /// what was signed, since an asker can claim to be nearly done.
     pub fn weighted(
         &self,
         timing: &Timing,
         takes_part: impl Fn(&Stream) -> bool,
     ) -> impl Iterator<Item = (usize, f64)> {
-        let chosen = self.all.iter().enumerate().filter(|(_, stream)| takes_part(stream));
-        let members = chosen.fold(0u32, |members, (place, _)| members | 1 << place);
-        let all = self.all.iter().enumerate().filter(move |(place, _)| members >> place & 1 == 1);
-        let order = |(_, stream): &(_, &Stream)| (std::cmp::Reverse(stream.priority), stream.rank, stream.spec.len);
-        let first = all.clone().filter(|(_, stream)| !stream.is_worn(timing)).min_by_key(order).map(|first| first.0);
-        all.map(move |(place, stream)| {
+        let all = Vec::from_iter(self.all.iter().enumerate().filter(|(_, stream)| takes_part(stream)));
+        let order = |(_, stream): &&(_, &Stream)| {
+            (std::cmp::Reverse(stream.priority), stream.has_had_turn(), stream.rank, stream.spec.len)
+        };
+        let first = all.iter().filter(|(_, stream)| !stream.is_worn(timing)).min_by_key(order).map(|first| first.0);
+        all.into_iter().map(move |(place, stream)| {
             let weight = match stream.priority {
                 Priority::Urgent => weight::URGENT,
                 Priority::Taken => weight::TAKEN,
@@ -282,6 +290,11 @@ impl Stream {
     /// Whether this device alone has sent the payload so often that it may be feeding a liar.
     fn is_spent(&self, timing: &Timing) -> bool {
         self.sent_bytes > WORN_REPEATS * self.spec.len.max(timing.short_bytes())
+    }
+
+    /// Wear is counted in airtime, so where a device gets little of the air it would take too long to end a turn.
+    fn has_had_turn(&self) -> bool {
+        self.sent_bytes > TURN_PASSES * self.spec.len && self.sent_at.since(self.began_at) > TURN_US
     }
 
     pub fn is_worn(&self, timing: &Timing) -> bool {

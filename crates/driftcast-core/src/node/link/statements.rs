@@ -1,15 +1,21 @@
 //! The statements that a link owes its neighbours, each on a timer of its own.
 
-use super::advert::is_pressing;
+use std::cmp::Reverse;
+
+use super::advert::{is_pressing, is_pressing_for, lead_of};
+use super::governor::Talk;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{LEISURE, MAX_STATEMENTS, REPEATS};
+use super::tuning::{LEISURE, LONGEST_SILENCE_US, MAX_STATEMENTS, REPEATS, Timing};
 use crate::node::Counters;
 use crate::statement::{Kind, Statement};
+use crate::wire::Advert;
 use crate::{Uptime, wire};
 
 /// Somebody counts as still asking for this many of the longest pauses between rounds, since most asks may be lost.
 const LULL_PAUSES: u64 = 8;
+/// Whoever still lacks a statement has asked for it again within this long.
+const ABANDONED_US: u64 = 5 * LONGEST_SILENCE_US;
 
 #[derive(Default)]
 pub struct Statements {
@@ -18,6 +24,8 @@ pub struct Statements {
     sending: [Option<(Statement, usize)>; 2],
     /// The earliest timer of the pressing statements, and of the others.
     due_at: [Option<Uptime>; 2],
+    /// Whether [`Self::next`] goes by who asked, and not by what is newest.
+    is_askers_turn: bool,
 }
 
 struct Owed {
@@ -31,6 +39,9 @@ struct Owed {
     /// When this device last sent it.
     aired_at: Option<Uptime>,
     asked_at: Uptime,
+    /// Since when it has been waiting to be sent, and the fewest statements that an asker for it has lacked since.
+    waits_from: Uptime,
+    asked_among: usize,
     /// How many of its pieces a neighbour has just sent, in order.
     overheard: usize,
 }
@@ -47,6 +58,40 @@ impl Owed {
             },
             ..timers.limits(self.is_pressing)
         }
+    }
+
+    fn ask(&mut self, now: Uptime, as_of: Uptime, timers: &mut Timers) {
+        // Only this device's own answer is sure to be on its way.
+        if self.aired_at >= Some(as_of) {
+            return;
+        }
+        // A heartbeat can wait until what is more pressing has been said.
+        let patience = if self.statement.head().kind == Kind::Heartbeat { LEISURE } else { 1 };
+        self.is_asked = true;
+        // Losses come in runs, so an urgent answer is repeated where that takes next to no time.
+        if self.is_pressing && timers.is_quiet {
+            let len = self.statement.pieces().iter().map(|piece| piece.len()).sum();
+            let repeats = timers.timing.slot_us / 2 / timers.timing.config.airtime_us(len);
+            self.pushes = self.pushes.max(repeats.min(REPEATS.into()) as u8);
+        }
+        self.timer.prompt(now, |rounds| {
+            patience
+                * if self.aired_at.is_some() {
+                    timers.reply_backoff_us(now, rounds)
+                } else {
+                    timers.answer_backoff_us(rounds)
+                }
+        });
+    }
+
+    /// Roots in order, then releases from the newest urgent version down, and then the heartbeat.
+    fn precedence(&self) -> impl Ord + use<> {
+        let head = self.statement.head();
+        (
+            head.kind,
+            (head.kind == Kind::Root).then_some(head.version),
+            Reverse((lead_of(&head).map(|it| it.1), head.version)),
+        )
     }
 
     /// Ends a round, and begins the next if it is to be sent unasked again.
@@ -79,19 +124,30 @@ impl Statements {
         timers: &mut Timers,
         counters: &mut Counters,
     ) {
-        let owed = self.entry(now, statement, timers, counters);
-        // Only this device's own answer is sure to be on its way.
-        if owed.aired_at.is_none_or(|at| at < as_of) {
-            // A heartbeat can wait until what is more pressing has been said.
-            let patience = if statement.head().kind == Kind::Heartbeat { LEISURE } else { 1 };
-            owed.is_asked = true;
-            // Losses come in runs, so an urgent answer is repeated where that takes next to no time.
-            if owed.is_pressing && timers.is_quiet {
-                let airtime_us =
-                    timers.timing.config.airtime_us(statement.pieces().iter().map(|piece| piece.len()).sum());
-                owed.pushes = owed.pushes.max((timers.timing.slot_us / 2 / airtime_us).min(REPEATS.into()) as u8);
+        self.entry(now, statement, timers, counters).ask(now, as_of, timers);
+        self.refresh();
+    }
+
+    /// [`Self::owe`] for all that an advert on a shared link lacks. A release is pressing only for one who lacks its
+    /// urgent version.
+    pub fn owe_all(
+        &mut self,
+        now: Uptime,
+        as_of: Uptime,
+        (advert, lacked): (&Advert, &[&Statement]),
+        timers: &mut Timers,
+        counters: &mut Counters,
+    ) {
+        for statement in lacked {
+            let owed = self.entry(now, statement, timers, counters);
+            if owed.timer.due_at().is_none() {
+                (owed.is_pressing, owed.asked_among) = (false, usize::MAX);
             }
-            owed.timer.prompt(now, |rounds| patience * timers.answer_backoff_us(rounds));
+            owed.is_pressing |= is_pressing_for(advert, &statement.head());
+            owed.asked_among = owed.asked_among.min(lacked.len());
+            owed.ask(now, as_of, timers);
+        }
+        if !lacked.is_empty() {
             self.refresh();
         }
     }
@@ -145,9 +201,12 @@ impl Statements {
         let lull_us = 2 * timers.limits(false).max_us;
         self.owed.retain(|owed| owed.timer.due_at().is_some() || now.since(owed.asked_at) < lull_us);
         let place = self.owed.iter().position(|owed| owed.statement == *statement).unwrap_or_else(|| {
-            if self.owed.len() == MAX_STATEMENTS {
-                self.owed.sort_by_key(|owed| (!owed.is_pressing, owed.timer.due_at().is_none()));
-                counters.refused.answer_evicted += u64::from(self.owed.pop().is_some());
+            // What is waiting stays, or a neighbour that asks for more could keep it from ever being sent.
+            let is_spare = |owed: &Owed| owed.timer.due_at().is_none() || now.since(owed.asked_at) > ABANDONED_US;
+            if self.owed.len() >= MAX_STATEMENTS
+                && let Some(place) = self.owed.iter().position(is_spare)
+            {
+                counters.refused.answer_evicted += u64::from(self.owed.remove(place).timer.due_at().is_some());
             }
             self.owed.push(Owed {
                 statement: statement.clone(),
@@ -157,6 +216,8 @@ impl Statements {
                 is_asked: false,
                 aired_at: None,
                 asked_at: now,
+                waits_from: now,
+                asked_among: 1,
                 overheard: 0,
             });
             self.owed.len() - 1
@@ -167,6 +228,9 @@ impl Statements {
             && now.since(owed.asked_at) > LULL_PAUSES * timers.limits(owed.is_pressing).max_us
         {
             owed.timer.reset(now);
+        }
+        if owed.timer.due_at().is_none() {
+            owed.waits_from = now;
         }
         owed.asked_at = now;
         owed
@@ -202,7 +266,20 @@ impl Statements {
         }
     }
 
-    /// Fills the frame with statements that are due: roots in order, then releases as they fell due, then the heartbeat.
+    /// The place of the statement to send next. Each gains by waiting, so none starves. Every other turn favours the
+    /// newest revocation, and the rest favour an asker that lacks little over one that seems to lack everything.
+    fn next(&self, now: Uptime, pressing: bool, timing: &Timing) -> Option<usize> {
+        let is_due = |(_, owed): &(_, &Owed)| owed.is_pressing == pressing && owed.timer.is_due(now);
+        let mut due = Vec::from_iter(self.owed.iter().enumerate().filter(is_due));
+        due.sort_by_cached_key(|(_, owed)| owed.precedence());
+        let claim = |(rank, (_, owed)): &(usize, (_, &Owed))| {
+            let waited_us = now.since(owed.waits_from) + if owed.aired_at.is_none() { timing.patience_us() } else { 0 };
+            waited_us / if self.is_askers_turn { owed.asked_among } else { (rank + 1).pow(2) } as u64
+        };
+        due.into_iter().enumerate().min_by_key(|it| Reverse(claim(it))).map(|(_, (place, _))| place)
+    }
+
+    /// Fills the frame with statements that are due.
     pub fn write(
         &mut self,
         now: Uptime,
@@ -211,19 +288,12 @@ impl Statements {
         counters: &mut Counters,
         out: &mut Vec<u8>,
     ) {
-        let sending = &mut self.sending[usize::from(!pressing)];
+        let lane = usize::from(!pressing);
         loop {
             let before = out.len();
-            if sending.is_none() {
-                let order = |owed: &&mut Owed| {
-                    let head = owed.statement.head();
-                    (
-                        head.kind,
-                        if head.kind == Kind::Root { Some(head.version.0) } else { owed.timer.due_at().map(|at| at.0) },
-                    )
-                };
-                let due = self.owed.iter_mut().filter(|owed| owed.is_pressing == pressing && owed.timer.is_due(now));
-                let Some(owed) = due.min_by_key(order) else { break };
+            if self.sending[lane].is_none() {
+                let Some(place) = self.next(now, pressing, &timers.timing) else { break };
+                let owed = &mut self.owed[place];
                 // One that is left for the next frame stays owed, so that a pressing one can pass it.
                 wire::write_piece(out, true, &owed.statement.pieces()[0]);
                 let must_wait = before > 0 && out.len() > timers.timing.config.mtu;
@@ -232,10 +302,15 @@ impl Statements {
                     break;
                 }
                 owed.timer.fire(now, owed.limits(timers));
-                owed.aired_at = Some(now);
+                if owed.is_asked && owed.aired_at.is_some() {
+                    timers.backoff.repeated(now, Talk::Answer, &timers.timing);
+                }
+                (owed.aired_at, owed.waits_from) = (Some(now), now);
                 owed.go_on(now, timers);
-                *sending = Some((owed.statement.clone(), 0));
+                self.sending[lane] = Some((owed.statement.clone(), 0));
+                self.is_askers_turn ^= true;
             }
+            let sending = &mut self.sending[lane];
             let Some((statement, next)) = sending else { break };
             wire::write_piece(out, *next == 0, &statement.pieces()[*next]);
             if out.len() > timers.timing.config.mtu {

@@ -7,9 +7,12 @@
 //! stops for lower labels. An asker may be out of their reach, though. So a covered holder still volunteers when it is
 //! *overdue*, and goes on if an asker *prefers* it, by naming it first.
 
+use std::ops::Range;
+
+use super::governor::Talk;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{PARTIAL_LABEL, PROBE_FRAMES, WINDOW_SLOTS};
+use super::tuning::{PARTIAL_LABEL, PROBE_FRAMES, WINDOW_GAIN, WINDOW_SLOTS};
 use crate::Uptime;
 use crate::wire::{LABELS, Priority, Request};
 
@@ -42,6 +45,10 @@ pub struct Tenure {
     /// The probes since it was last chosen or covered, and since it was last preferred.
     unheeded: u8,
     unpreferred: u8,
+    /// Whether nothing has come of its last probe. Unlike the count, it outlasts a lull in the requests.
+    is_unheeded: bool,
+    /// The bytes that were asked for when it was last chosen, and those that it has sent since.
+    chosen: (u64, u64),
     offer: Offer,
     yields_until: Uptime,
 }
@@ -85,6 +92,10 @@ fn limits(timers: &Timers) -> Limits {
     Limits { min_us: timers.timing.slot_us, max_floor_us: timers.pressing.floor_us, ..timers.pressing }
 }
 
+fn labels(is_forwarding: bool) -> Range<u8> {
+    if is_forwarding { PARTIAL_LABEL..LABELS } else { 0..PARTIAL_LABEL }
+}
+
 impl Calls {
     fn new(now: Uptime, timers: &mut Timers) -> Self {
         let patience_us = timers.timing.patience_us().min(LONGEST_COVER_US / 4);
@@ -117,6 +128,8 @@ impl Tenure {
             calls: Calls::new(now, timers),
             unheeded: 0,
             unpreferred: 0,
+            is_unheeded: false,
+            chosen: (0, 0),
             offer: Offer::None,
             yields_until: now,
         }
@@ -145,6 +158,10 @@ impl Tenure {
     /// Whether its askers seem to hear other senders as well as they hear this one.
     pub fn is_passed_over(&self) -> bool {
         self.unpreferred >= FORWARDER_PROBES
+    }
+
+    pub fn is_unheeded(&self) -> bool {
+        self.is_unheeded
     }
 
     pub fn is_chosen_by(&self, request: &Request) -> bool {
@@ -182,6 +199,10 @@ impl Tenure {
         let fade_us = if timers.others() <= 1 { window_us(WINDOW_SLOTS).min(LONGEST_FADE_US) } else { 0 };
         let until = now + window_us(request.window_slots).max(fade_us).max((2 * call.gap_us).min(timing.patience_us()));
         let is_chosen = self.is_chosen_by(request);
+        if is_chosen {
+            self.is_unheeded = false;
+            timers.backoff.relieve(window_us(request.window_slots) / 2);
+        }
         if is_chosen && request.senders.first() == self.label.as_ref() {
             (self.preferred_until, self.unpreferred) = (self.preferred_until.max(until), 0);
         } else if is_chosen && !self.is_preferred(now) {
@@ -193,6 +214,7 @@ impl Tenure {
             // A radio with a duty cycle may get no turn within a short lease.
             self.credit_bytes = self.credit_bytes.max(PROBE_FRAMES * timing.config.mtu as u64);
             self.start_afresh(now, timers);
+            self.part_from_twin(now, call.bytes, timers);
         } else if !self.has_credit() {
             let is_short = call.bytes <= 2 * timing.short_bytes();
             self.calls.short_bytes = self.calls.short_bytes.max(if is_short { call.bytes } else { 0 });
@@ -201,10 +223,33 @@ impl Tenure {
             let is_yielding = now < self.yields_until
                 && !is_short
                 && now.since(self.calls.first_at) < MOST_YIELDED_ROUNDS * timing.round_us();
-            if is_overdue || !(is_covered || is_yielding) {
+            // The asker has found a sender, which the probes of those that it did not hear would jam.
+            let is_unheard =
+                self.label.is_some() && timers.backoff.holds_answers(now, &timing) && !request.senders.is_empty();
+            if is_overdue || !(is_covered || is_yielding || is_unheard) {
                 self.offer = if is_overdue { Offer::Overdue } else { Offer::First };
-                self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+                self.prompt(now, timers);
+            } else if is_unheard {
+                self.timer.skip(now, limits(timers));
             }
+        }
+    }
+
+    fn prompt(&mut self, now: Uptime, timers: &mut Timers) {
+        self.timer.prompt(now, |rounds| {
+            let Timers { backoff, timing, rng, .. } = timers;
+            let turn_us = if self.is_unheeded { backoff.hidden_turn_us(now, timing, rng) } else { 0 };
+            turn_us.max(timers.reply_backoff_us(now, rounds))
+        });
+    }
+
+    /// Senders that cannot hear each other may have drawn the same label, and would collide for as long as it is chosen.
+    /// So in a hidden crowd, one that is chosen again when little of what it sent has arrived may draw another.
+    fn part_from_twin(&mut self, now: Uptime, asked_bytes: u64, timers: &mut Timers) {
+        let (asked_before, sent_bytes) = std::mem::replace(&mut self.chosen, (asked_bytes, 0));
+        let is_drowned = asked_before.saturating_sub(asked_bytes) < sent_bytes / WINDOW_GAIN;
+        if is_drowned && timers.backoff.is_in_hidden_crowd(now, &timers.timing) && timers.rng.bool() {
+            self.label = self.label.map(|label| timers.draw_label(labels(label >= PARTIAL_LABEL)));
         }
     }
 
@@ -245,7 +290,7 @@ impl Tenure {
         }
         if met_us > Some(0) && is_covered {
             self.timer.reset(now);
-            self.unheeded = 0;
+            (self.unheeded, self.is_unheeded) = (0, false);
         } else if now < self.calls.first_at + timing.round_us() {
             // A new sender has a round in which to be chosen. Its proofs may end at a node that is yet to be heard.
             self.timer.skip(now, limits(timers));
@@ -261,16 +306,25 @@ impl Tenure {
         // Whatever held this device back may have held many, which must not all begin at once.
         if std::mem::replace(&mut self.is_early, !is_ready) || due_at < held_until {
             self.timer.reset(now);
-            self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
+            self.prompt(now, timers);
         }
         if is_ready && self.timer.is_due(now) {
             self.timer.fire(now, limits(timers));
-            self.label = Some(timers.draw_label(if is_forwarding { PARTIAL_LABEL..LABELS } else { 0..PARTIAL_LABEL }));
+            self.chosen = (u64::MAX, 0);
+            self.label = Some(timers.draw_label(labels(is_forwarding)));
             // A payload that nobody chooses must still get its floor. The length is random, so that of two hidden
             // senders one is heard alone at the end.
             let doublings = self.unheeded.saturating_add(if timers.others() <= 1 { PAIR_DOUBLINGS } else { 0 });
             let frames = timers.rng.u64(PROBE_FRAMES..=PROBE_FRAMES << doublings.min(MOST_DOUBLINGS));
             self.credit_bytes = (frames * timers.timing.config.mtu as u64).max(self.calls.short_bytes * 3 / 2);
+            if std::mem::replace(&mut self.is_unheeded, true) {
+                timers.backoff.repeated(now, Talk::Answer, &timers.timing);
+            }
+            // Among many senders that collide, a long probe only jams the rest.
+            let Timers { backoff, timing, .. } = timers;
+            if backoff.holds_answers(now, timing) || backoff.is_in_hidden_crowd(now, timing) {
+                self.credit_bytes = PROBE_FRAMES * timers.timing.config.mtu as u64;
+            }
             (self.unheeded, self.unpreferred) = (self.unheeded.saturating_add(1), self.unpreferred.saturating_add(1));
             self.calls = Calls { last_at: self.calls.last_at, ..Calls::new(now, timers) };
         }
@@ -281,6 +335,7 @@ impl Tenure {
     pub fn sent(&mut self, bytes: usize, is_done: bool) {
         self.credit_bytes = if is_done { 0 } else { self.credit_bytes.saturating_sub(bytes as u64) };
         self.leased_until.take_if(|_| is_done);
+        self.chosen.1 += bytes as u64;
         if self.offer == Offer::First || !self.has_credit() {
             self.offer = Offer::None;
         }

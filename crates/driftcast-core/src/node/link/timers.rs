@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
+use super::governor::{Backoff, Talk};
 use super::group::{Group, backoff_us};
 use super::trickle::Limits;
 use super::tuning::Timing;
@@ -29,6 +30,7 @@ pub struct Timers {
     pub routine: Limits,
     /// One bit for each label that has been heard since this device last drew one.
     pub labels_heard: u64,
+    pub backoff: Backoff,
 }
 
 impl Timers {
@@ -43,12 +45,14 @@ impl Timers {
             pressing: timing.pressing(0),
             routine: timing.routine(0),
             labels_heard: 0,
+            backoff: Backoff::default(),
         }
     }
 
     pub fn set_timing(&mut self, timing: Timing) {
         (self.timing, self.pressing, self.routine) =
             (timing, timing.pressing(self.others()), timing.routine(self.others()));
+        self.backoff.others = self.others();
     }
 
     pub fn limits(&self, is_pressing: bool) -> Limits {
@@ -92,6 +96,16 @@ impl Timers {
     /// It still allows for a few that have not been heard yet.
     pub fn answer_backoff_us(&mut self, rounds: u8) -> u64 {
         self.backoff_among(self.answerers(), rounds)
+    }
+
+    /// [`Self::answer_backoff_us`] for an answer that may have been given in vain before.
+    pub fn reply_backoff_us(&mut self, now: Uptime, rounds: u8) -> u64 {
+        self.answer_backoff_us(rounds) + self.backoff.delay_us(now, Talk::Answer, &self.timing, &mut self.rng)
+    }
+
+    /// [`Self::backoff_us`] for a request.
+    pub fn request_backoff_us(&mut self, now: Uptime, rounds: u8) -> u64 {
+        self.backoff_us(rounds) + self.backoff.delay_us(now, Talk::Question, &self.timing, &mut self.rng)
     }
 
     /// Whether this device has answers that few of its neighbours have.

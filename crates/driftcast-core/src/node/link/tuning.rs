@@ -95,9 +95,9 @@ pub const SHARED_REQUEST_BYTES: usize = 9_000_000;
 pub const REQUEST_ROUND_TRIPS: u64 = 3;
 /// The most requests in a frame.
 pub const MAX_REQUESTS: usize = 4;
-/// The most payloads that one link serves at once. The least pressing gives way.
+/// A link that serves this many payloads forgets one that it has answered for each new one.
 pub const MAX_STREAMS: usize = 16;
-/// The most statements that one link owes or remembers having sent. The least pressing gives way.
+/// A link that owes or remembers this many statements forgets one that it has sent, or that nobody asks for any more.
 pub const MAX_STATEMENTS: usize = 96;
 /// A stream that has sent its payload this many times over without a pause may be feeding a liar.
 pub const WORN_REPEATS: u64 = 3;
@@ -122,6 +122,8 @@ pub mod weight {
 #[derive(Clone, Copy, Debug)]
 pub struct Timing {
     pub config: LinkConfig,
+    /// The most that this device may send, which on a shared link can be less than the medium's rate.
+    pub ceiling_bps: u64,
     /// Zero if it has not been measured.
     pub round_trip_us: u64,
     pub slot_us: u64,
@@ -135,7 +137,7 @@ impl Timing {
         let round_trip_us = path.round_trip_us.unwrap_or(0);
         let slot_us = config.airtime_us(config.mtu) + LATENCY_US.max(round_trip_us / 2);
         let beacon_us = (BEACON_AIRTIMES * config.airtime_us(REPORT_BYTES)).max(2 * ANSWER_SLOTS * slot_us);
-        Self { config, round_trip_us, slot_us, beacon_us: beacon_us.max(BEACON_US) }
+        Self { config, ceiling_bps: rate_bps, round_trip_us, slot_us, beacon_us: beacon_us.max(BEACON_US) }
     }
 
     /// How long an answer may take before it counts as lost.
@@ -145,7 +147,7 @@ impl Timing {
 
     /// The gap after an advert of `len` bytes that nobody seems to hear.
     pub fn lone_gap_us(&self, len: usize) -> u64 {
-        self.beacon_us.max(LONE_AIRTIMES * self.config.airtime_us(len))
+        self.beacon_us.max(LONE_AIRTIMES * LinkConfig { rate_bps: self.ceiling_bps, ..self.config }.airtime_us(len))
     }
 
     /// For how long the help of other senders can stand in for this device's own. A worn payload comes in bursts, taking

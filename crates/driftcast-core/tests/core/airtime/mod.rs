@@ -27,6 +27,8 @@ const CHATTER_CEILING: f64 = 0.25;
 const FRESH_PASSES: u64 = 3;
 /// The longest that a holder leaves an asker to a sender whom that asker does not hear.
 const LONGEST_COVER_US: u64 = 240 * SECOND;
+/// No visit may take longer, whatever the floor allows.
+const PROMISED_US: u64 = 600 * SECOND;
 
 /// The ceiling is watched for the airtime of this many full frames, which is several bursts.
 const RUN_FRAMES: u64 = 15_000;
@@ -130,7 +132,7 @@ impl Yard {
         channel.run(RUN_FRAMES * frame_us, |_| false);
 
         let longest_us = held.iter().map(|place| WORLD.payloads[*place].airtime_us(link)).max().unwrap();
-        let burst_us = (2 * longest_us).max(10 * SECOND);
+        let burst_us = (2 * longest_us).clamp(10 * SECOND, 60 * SECOND);
         let excess_us = most_excess_us(channel.sent.iter().filter(|sent| sent.is_symbols), share);
         prop_assert!(excess_us <= burst_us / 2, "symbols took {excess_us} us more than their share");
         let excess_us = most_excess_us(channel.sent.iter().filter(|sent| !sent.is_symbols), CHATTER_CEILING);
@@ -191,7 +193,7 @@ impl Visit {
         asker.hear_statement(wanted.release.statement());
         channel.devices.push(asker);
         channel.liar_reach = if hears_liar { 2 } else { 1 };
-        channel.run(most_us, |devices| devices[1].has(wanted));
+        channel.run(most_us.min(PROMISED_US), |devices| devices[1].has(wanted));
         channel.devices[1].has(wanted)
     }
 }

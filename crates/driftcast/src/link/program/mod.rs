@@ -26,6 +26,8 @@ use self::credit::Credit;
 pub use self::message::{Description, Message};
 use super::{Inbox, Transport, Wiring, at_start, outcome_of};
 
+/// A radio that may send less than one part in this many of its medium's rate cannot measure it, and is told it.
+const THROTTLED_PARTS: u64 = 4;
 const MAX_CONNECTIONS: usize = 1_024;
 /// Connections leave this many open files to the store, the other links and the daemon's clients.
 const SPARE_FILES: u64 = 256;
@@ -150,7 +152,9 @@ impl Programs {
                 let Description { kind, mtu, rate_bps, overhead_bytes, round_trip } = description;
                 let link = wiring.open(LinkConfig { kind, mtu, rate_bps, frame_overhead: overhead_bytes });
                 let round_trip_us = round_trip.map(|time| time.as_micros() as u64);
-                wiring.measure(link, node::Path { round_trip_us, ..Default::default() });
+                let is_throttled = kind == LinkKind::Shared && rate_bps / THROTTLED_PARTS > wiring.spec().rate_bps;
+                wiring
+                    .measure(link, node::Path { round_trip_us, rate_bps: is_throttled.then_some(rate_bps), mtu: None });
                 (from.medium, from.reason) = (Some((link, description)), None);
                 from.credit.wait_from(wiring.now.uptime);
                 self.by_link.insert(link, key);

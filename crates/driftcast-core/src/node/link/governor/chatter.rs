@@ -34,6 +34,8 @@ const LEAST_SHARE: f64 = 1.0 / 600.0;
 const SOURCE_SHARE: f64 = 0.1;
 /// No other takes more than an equal part among its neighbours, of whom it believes in this many.
 const MOST_PARTS: u32 = 32;
+/// Of devices whose adverts collide, this many keep their usual turns to show what they have.
+const SHOWN_TOGETHER: u32 = 4;
 /// The share falls by the factor e for each rise of the chatter by one part in this many of the air.
 const STEEPNESS: f64 = 18.0;
 /// The load is a moving average of periods of this many slots, in which each has one of these weights. It falls slowly,
@@ -197,16 +199,24 @@ impl Chatter {
         drawn_at.max(if is_urgent { urgent_at } else { self.level_at[talk as usize].clamp(urgent_at, ordinary_at) })
     }
 
+    /// Whether more chatter is heard than frames that collide could leave to be heard.
+    pub fn is_busy(&self) -> bool {
+        self.load > BUSY_SHARE
+    }
+
     /// From then on there is room for what may not be needed. It is drawn, so that a crowd does not all think so at once.
     pub fn quiet_at(&self) -> Uptime {
         self.drained_at[1].earlier_by(self.ignored_us).max(self.collided_until)
     }
 
-    /// Whether it is this device's turn to show what it has, on a link that is carrying symbols.
-    pub fn takes_turn_to_show(&mut self, now: Uptime, timing: &Timing, rng: &mut Rng) -> bool {
+    /// Whether it is this device's turn to show what it has, on a link that is carrying symbols. The turns are
+    /// spread out for `unheard` others, whose adverts may collide and so not be counted.
+    pub fn takes_turn_to_show(&mut self, now: Uptime, unheard: u32, timing: &Timing, rng: &mut Rng) -> bool {
         let late_us = now.since(self.show_at);
         if late_us > 0 {
-            self.show_at = now + rng.u64(timing.beacon_us / 2..=2 * timing.beacon_us);
+            self.show_at = now
+                + rng.u64(timing.beacon_us / 2..=2 * timing.beacon_us)
+                    * u64::from(unheard.min(MOST_PARTS) / SHOWN_TOGETHER).max(1);
         }
         // After a lull every device's timer has run out, so it only starts again.
         (1..2 * timing.round_us()).contains(&late_us)

@@ -7,12 +7,14 @@
 //! - The *floor* lets a payload through, whatever else would hold it back, until somebody has given it its share.
 //! - *Chatter*, which is every frame that no asker has chosen, has a share of its own: see [`chatter`].
 
+mod backoff;
 mod chatter;
 #[cfg(test)]
 mod tests;
 
 use fastrand::Rng;
 
+pub use self::backoff::Backoff;
 pub use self::chatter::{Chatter, Talk};
 use super::tuning::{Timing, WORN_REPEATS};
 use crate::Uptime;
@@ -25,10 +27,13 @@ const CEILING: f64 = 0.55;
 const HOLE_SLOTS: u64 = 8;
 /// Each is longer or shorter by up to this share.
 const HOLE_JITTER: f64 = 0.4;
-/// A burst lasts this long, or for twice the airtime of its payload.
+/// A burst lasts for twice the airtime of its payload, within these bounds.
 const BURST_US: u64 = 10_000_000;
+const LONGEST_BURST_US: u64 = 60_000_000;
 /// Even in a burst, symbols that are not urgent take only this share, so that urgent news can be heard.
 const ORDINARY_SHARE: f64 = 7.0 / 8.0;
+/// Urgent ones take this share, once half of the shortest burst is over.
+const URGENT_SHARE: f64 = 15.0 / 16.0;
 /// The share of the air that is kept for the payloads that are asked for, while they are fresh and once they are worn.
 const FRESH_FLOOR: f64 = 2.0 / 3.0;
 const WORN_FLOOR: f64 = 0.45;
@@ -62,7 +67,8 @@ pub struct Governor {
     hole_until: Uptime,
     /// When the airtime that has gone beyond the ceiling will have been made up for.
     burst_paid_at: Uptime,
-    ordinary: Bucket,
+    /// Leaves the holes in a burst of this device's ordinary symbols, and of its urgent ones.
+    bursts: [Bucket; 2],
     accounts: Vec<Account>,
     pub chatter: Chatter,
 }
@@ -81,6 +87,8 @@ struct Account {
     worn_us: u64,
     /// From then on it counts as resting.
     rests_from: Uptime,
+    /// Whether its burst has run out, and has not yet been half made up for.
+    is_burst_over: bool,
 }
 
 /// A leaky bucket that, once full, stays shut until it is empty. So traffic comes in bursts, with holes between them.
@@ -121,11 +129,16 @@ impl Account {
     fn is_worn(&self) -> bool {
         self.wear_us > self.worn_us
     }
+
+    /// From then on it may ignore the windows. Were a burst to go on as fast as it is made up for, it would leave no holes.
+    fn bursts_at(&self, paid_at: Uptime) -> Uptime {
+        paid_at.earlier_by(burst_debt_us(self.airtime_us) / if self.is_burst_over { 2 } else { 1 })
+    }
 }
 
 /// How much airtime beyond the ceiling a burst of a payload may take.
 fn burst_debt_us(payload_airtime_us: u64) -> u64 {
-    ((2 * payload_airtime_us).max(BURST_US) as f64 * (1.0 / CEILING - 1.0)) as u64
+    ((2 * payload_airtime_us).clamp(BURST_US, LONGEST_BURST_US) as f64 * (1.0 / CEILING - 1.0)) as u64
 }
 
 fn hole_us(timing: &Timing) -> u64 {
@@ -156,6 +169,11 @@ impl Governor {
         account.is_worn()
     }
 
+    /// Whether the payload has been asked for before.
+    pub fn knows(&self, id: PayloadId) -> bool {
+        self.account(id).is_some()
+    }
+
     pub fn is_worn(&self, id: PayloadId) -> bool {
         self.account(id).is_some_and(Account::is_worn)
     }
@@ -182,6 +200,9 @@ impl Governor {
         let longest_us = self.accounts.iter().map(|account| account.airtime_us).max().unwrap_or(0);
         let paid_at = self.burst_paid_at.max(now) + (airtime_us as f64 / CEILING) as u64;
         self.burst_paid_at = paid_at.min(now + burst_debt_us(longest_us) + 2 * hole_us);
+        for account in &mut self.accounts {
+            account.is_burst_over = account.bursts_at(self.burst_paid_at) > now + airtime_us;
+        }
     }
 
     /// Returns for how long the symbols meet the payload's floor.
@@ -215,9 +236,13 @@ impl Governor {
         }
     }
 
-    /// Counts this device's own frame of symbols that are not urgent.
-    pub fn sent_ordinary(&mut self, now: Uptime, airtime_us: u64, timing: &Timing) {
-        self.ordinary.pour(now, (airtime_us as f64 / ORDINARY_SHARE) as u64, timing.answer_us(), timing.round_us());
+    /// Counts this device's own frame of symbols.
+    pub fn sent(&mut self, now: Uptime, priority: Priority, airtime_us: u64, timing: &Timing) {
+        let is_urgent = priority == Priority::Urgent;
+        if !is_urgent || self.burst_paid_at > now + burst_debt_us(0) / 2 {
+            let cost_us = (airtime_us as f64 / if is_urgent { URGENT_SHARE } else { ORDINARY_SHARE }) as u64;
+            self.bursts[usize::from(is_urgent)].pour(now, cost_us, timing.answer_us(), timing.round_us());
+        }
     }
 
     /// When the next window opens. `from` is the present, or later.
@@ -233,11 +258,10 @@ impl Governor {
             // It must not use up the burst of the next payload that somebody waits for.
             ceiling_at = ceiling_at.max(self.burst_paid_at.earlier_by(burst_debt_us(0) / 2));
         } else if !account.is_worn() {
-            let burst_at = self.burst_paid_at.earlier_by(burst_debt_us(account.airtime_us));
-            ceiling_at = ceiling_at.min(burst_at);
+            ceiling_at = ceiling_at.min(account.bursts_at(self.burst_paid_at));
         }
 
-        let hole_ends_at = if priority == Priority::Urgent { Uptime(0) } else { self.ordinary.opens_at() };
+        let hole_ends_at = self.bursts[usize::from(priority == Priority::Urgent)].opens_at();
         ceiling_at.max(deferred_until).min(account.floor.opens_at()).max(hole_ends_at)
     }
 }

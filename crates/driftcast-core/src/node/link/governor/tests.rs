@@ -52,9 +52,7 @@ impl Sender {
                 self.governor.carried(now, airtime_us, true, &timing, &mut self.rng);
                 let service = Service { priority, part: self.part, airtime_us, turn_us: airtime_us, is_rivals: false };
                 self.governor.served(now, ID, &service, &timing);
-                if priority < Priority::Urgent {
-                    self.governor.sent_ordinary(now, airtime_us, &timing);
-                }
+                self.governor.sent(now, priority, airtime_us, &timing);
                 (self.now, sent_us) = (now + airtime_us, sent_us + airtime_us);
             } else if let Some(&(len, is_symbols)) = noise.next() {
                 self.now = now + timing.config.airtime_us(len);
@@ -75,10 +73,19 @@ fn assert_near(share: f64, expected: f64) {
 #[test]
 fn a_burst_has_the_air_for_twice_its_payload_and_then_symbols_keep_to_the_windows() {
     let mut sender = Sender::new(LARGE_BYTES, Priority::Urgent);
-    assert!(sender.share(16, 0, &[]) > 0.99);
-    assert_near(sender.share(8, 0, &[]), FRESH_FLOOR);
+    assert!(sender.share(5, 0, &[]) > 0.99);
+    assert!((0.92..0.95).contains(&sender.share(11, 0, &[])));
+    sender.share(2, 0, &[]);
+    assert_near(sender.share(6, 0, &[]), FRESH_FLOOR);
     sender.share(10, 0, &[]);
     assert_near(sender.share(60, 0, &[]), CEILING);
+}
+
+#[test]
+fn the_burst_of_a_long_payload_ends_after_about_a_minute() {
+    let mut sender = Sender::new(100 * LARGE_BYTES, Priority::Urgent);
+    sender.share(75, 0, &[]);
+    assert_near(sender.share(60, 0, &[]), FRESH_FLOOR);
 }
 
 #[test]

@@ -6,6 +6,7 @@ use super::super::timers::Timers;
 use super::super::trickle::{Limits, Trickle};
 use super::super::tuning::{LINE_NEIGHBOURS, NONCE_US, REPEATS};
 use super::super::{View, advert};
+use super::turns::PageTurns;
 use crate::Uptime;
 use crate::wire::Advert;
 
@@ -22,7 +23,7 @@ pub struct Adverts {
     /// Whether the next advert is due although nobody has prompted it.
     is_shown: bool,
     inconsistent_at: Uptime,
-    page: u64,
+    pages: PageTurns,
 }
 
 /// A device that has just come into company, or brings news, speaks soon whatever it hears. Its deadline then doubles
@@ -48,7 +49,7 @@ impl Adverts {
             repeats: 0,
             is_shown: false,
             inconsistent_at: now,
-            page: 0,
+            pages: PageTurns::new(rng.clone().u32(..)),
         }
     }
 
@@ -73,6 +74,12 @@ impl Adverts {
 
     pub fn hear(&mut self, now: Uptime, view: View<'_>, heard: &Advert, timers: &mut Timers) {
         if !advert::is_consistent(view.catalog, heard) {
+            if let Some(mut page) = heard.inventory.clone() {
+                // Another fleet's classes would always seem to be news.
+                page.newest.retain(|(id, _)| view.catalog.classes.contains_key(id));
+                advert::pages_behind(view.catalog, &page, timers.timing.config.mtu)
+                    .for_each(|it| self.pages.note_behind(it));
+            }
             // One that is only behind gets its answers, and in a crowd it will soon hear whether it has had them all.
             if timers.others() <= LINE_NEIGHBOURS || !advert::is_only_behind(view.catalog, heard) {
                 self.prompt(now, timers);
@@ -82,15 +89,22 @@ impl Adverts {
         if heard.is_current {
             timers.hear_equal(now, heard.nonce);
         }
-        let stands_in = || advert::stands_in(view, heard, timers.timing.config.mtu, self.page);
-        if self.timer.due_at().is_some() && stands_in() && self.timer.suppress(now, limits(timers)) {
-            self.page += 1;
+        let stands_in = || advert::stands_in(view, heard, timers.timing.config.mtu, self.pages.next());
+        if self.timer.due_at().is_none() || !stands_in() {
+            return;
+        }
+        // The deadline is for the whole inventory.
+        let (pages, whole) = (advert::pages(view.catalog, timers.timing.config.mtu), limits(timers));
+        let limits = Limits { floor_us: whole.floor_us / pages, max_floor_us: whole.max_floor_us / pages, ..whole };
+        if self.timer.suppress(now, limits) {
+            self.pages.pass();
             self.repeat(now, timers);
         }
     }
 
     /// The device has news. It is the source if the news came by another link.
     pub fn announce(&mut self, now: Uptime, is_pressing: bool, timers: &mut Timers) {
+        self.pages.forget_behind();
         if timers.is_source {
             self.timer.reset(now);
         } else if is_pressing {
@@ -139,12 +153,15 @@ impl Adverts {
             self.nonce_until = now + NONCE_US.max(2 * timing.longest_floor_us());
         }
         let mut advert = advert::compose(view.catalog, self.nonce, draw);
+        if self.beacon_at.is_none() && timers.others() > 1 {
+            advert.crowd = timers.others().try_into().unwrap_or(u8::MAX);
+        }
         if is_due {
             // In a group that has long agreed, the digest is enough.
             let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
             if !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some() {
-                advert.inventory = Some(advert::page(view, timing.config.mtu, self.page));
-                self.page += 1;
+                let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
+                advert.inventory = Some(advert::page(view, timing.config.mtu, number));
             }
             self.is_shown = false;
             self.timer.fire(now, limits(timers));

@@ -4,6 +4,7 @@
 
 mod adverts;
 mod serving;
+mod turns;
 
 use fastrand::Rng;
 
@@ -82,8 +83,11 @@ impl Shared {
 
     pub fn measure(&mut self, config: LinkConfig, path: Path) {
         (self.config, self.path) = (config, path);
-        self.radio.configure(config, path.rate_bps);
-        self.timers.set_timing(Timing::new(config, Path { rate_bps: Some(self.radio.rate_bps()), ..path }));
+        // Neighbours keep to the pace of the medium, however little this device may send.
+        let medium = LinkConfig { rate_bps: config.rate_bps.max(path.rate_bps.unwrap_or(0)), ..config };
+        self.radio.configure(medium, path.rate_bps);
+        let timing = Timing::new(medium, Path { rate_bps: Some(self.radio.rate_bps()), ..path });
+        self.timers.set_timing(Timing { ceiling_bps: timing.ceiling_bps.min(config.rate_bps), ..timing });
     }
 
     pub fn neighbours(&self, now: Uptime) -> u32 {
@@ -112,10 +116,12 @@ impl Shared {
 
     /// While symbols fill the air, a holder may be heard by a passer-by that it cannot hear. So it shows what it has.
     fn count_carried(&mut self, now: Uptime, airtime_us: u64, is_symbols: bool) {
+        let is_unheard = self.timers.backoff.holds_answers(now, &self.timers.timing);
+        let unheard = if is_unheard { self.timers.others() } else { 0 };
         let Timers { timing, rng, .. } = &mut self.timers;
         self.governor.carried(now, airtime_us, is_symbols, timing, rng);
         let lacks_urgent = self.asker.waits().is_some_and(|(priority, _)| priority == Priority::Urgent);
-        if is_symbols && !lacks_urgent && self.governor.chatter.takes_turn_to_show(now, timing, rng) {
+        if is_symbols && !lacks_urgent && self.governor.chatter.takes_turn_to_show(now, unheard, timing, rng) {
             self.adverts.show();
         }
     }
@@ -128,6 +134,10 @@ impl Shared {
             self.listened_at = cx.now + LISTENED_ROUNDS * self.timers.timing.round_us();
         }
         self.timers.is_quiet = self.governor.chatter.quiet_at() <= cx.now;
+        // The draw is then holding the crowd back, and backing off too would only help a liar.
+        if self.governor.chatter.is_busy() {
+            self.timers.backoff.reset();
+        }
         self.frame = Frame { len, ..Frame::default() };
     }
 
@@ -147,6 +157,7 @@ impl Shared {
         self.make_room_for_symbols(cx.now, &arrival, len);
         self.adverts.relax();
         self.timers.is_source = false;
+        self.timers.backoff.relieve(self.timers.timing.config.airtime_us(len));
         let bytes = (len + self.config.frame_overhead) as u64;
         self.asker.hear_symbols(cx, Arrival { label: self.frame.label, bytes, ..arrival }, &mut self.timers);
     }
@@ -160,14 +171,19 @@ impl Shared {
         if is_new {
             cx.effects.met(cx.view, heard);
         }
+        self.timers.backoff.hear_crowd(now, heard.crowd.into(), &timing);
+        if is_new && heard.is_arrival() {
+            self.timers.backoff.meet(heard.nonce);
+        }
         // In a pair, a holder that keeps advertising and does not answer has lost the requests in a fade.
         if (is_new || self.timers.others() <= 1) && advert::gives_wanted(cx.view, heard) {
             self.asker.hurry(now, &mut self.timers);
         }
+        self.asker.hear_advert(cx, heard);
         let as_of = now.earlier_by(2 * timing.slot_us);
-        advert::lacked(cx.view.catalog, heard, |statement| {
-            self.outbox.statements.owe(now, as_of, statement, &mut self.timers, cx.effects.counters);
-        });
+        let mut lacked = Vec::new();
+        advert::lacked(cx.view.catalog, heard, |statement| lacked.push(statement));
+        self.outbox.statements.owe_all(now, as_of, (heard, &lacked), &mut self.timers, cx.effects.counters);
         if self.timers.is_quiet
             && let Some(request) = advert::implied_request(cx.view, heard, timing.config.mtu)
         {
@@ -204,6 +220,7 @@ impl Shared {
         let is_source = news.link != Some(self.outbox.streams.link());
         self.timers.is_source = is_source;
         self.timers.forget_equals();
+        self.timers.backoff.reset();
         let is_pressing = |statement: &Statement| advert::is_pressing(&statement.head());
         self.adverts.announce(now, news.statements.iter().any(is_pressing), &mut self.timers);
         let times = if is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
@@ -229,7 +246,9 @@ impl Shared {
             let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_floor_us()) } else { at };
             at.max(chatter.opens_at(Talk::Question, is_coming || priority == Some(Priority::Urgent), false))
         });
-        [advert_at.map(|at| at.max(chatter.opens_at(Talk::Question, false, false))), asks_at]
+        let advert_at = advert_at.map(|at| at.max(chatter.opens_at(Talk::Question, false, false)));
+        let backoff = &self.timers.backoff;
+        [advert_at.map(|at| at.max(backoff.advert_at())), asks_at.map(|at| at.max(backoff.opens_at(Talk::Question)))]
     }
 
     #[inline]
@@ -253,13 +272,14 @@ impl Shared {
         }
         let (others, is_source, chatter) =
             (self.timers.others(), self.timers.is_lone_source(), &mut self.governor.chatter);
-        let Timers { timing, rng, .. } = &mut self.timers;
+        let Timers { timing, rng, backoff, .. } = &mut self.timers;
         chatter.waited(now, unheard, timing);
         match charge {
             Charge::Chatter(talk) => {
                 let gap_us = chatter.gap_us(now, airtime_us, others, is_source && matches!(talk, Talk::Answer), timing);
                 chatter.spend(now, talk, gap_us, timing);
                 chatter.carried(now, airtime_us, timing, rng);
+                backoff.spend(now, talk, timing, rng);
             }
             Charge::Symbols => chatter.spend_on_symbols(now, airtime_us, others, timing),
         }
@@ -298,9 +318,7 @@ impl Shared {
         let airtime_us = timing.config.airtime_us(len);
         self.count_service(now, place, len, airtime_us, true);
         let stream = &mut self.outbox.streams.all[place];
-        if stream.priority < Priority::Urgent {
-            self.governor.sent_ordinary(now, airtime_us, &timing);
-        }
+        self.governor.sent(now, stream.priority, airtime_us, &timing);
         // A hidden queue may drop most frames, so until an asker confirms them, each is of use by itself.
         if self.radio.is_blind() && !stream.is_preferred(now) {
             stream.prove_in_full();

@@ -38,6 +38,10 @@ impl Shared {
         if !is_asked && (request.is_open || (known.is_none() && partial.is_some())) {
             return false;
         }
+        // An asker that is drowned out may not get a word in before its stream lapses.
+        if is_asked && known.is_none() && self.governor.knows(spec.id) {
+            self.timers.backoff.repeated(now, Talk::Answer, &timing);
+        }
         let held_bytes = spec.len.saturating_sub(partial.map_or(0, |partial| partial.needed_bytes()));
         self.outbox.streams.reseed(self.timers.rng.u64(..));
         let stream = self.outbox.streams.entry(cx, &timing, holding, request);
@@ -176,12 +180,15 @@ impl Shared {
 pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> impl Gate + use<'a> {
     let (is_source, round_us) = (timers.is_lone_source(), timers.timing.round_us());
     let answer_at = move |is_urgent| governor.chatter.opens_at(Talk::Answer, is_urgent, is_source);
+    let repeat_at = timers.backoff.opens_at(Talk::Answer);
     move |load: Load<'_>| match load {
-        Load::Statements { pressing } => answer_at(pressing),
-        // An overdue offer goes with the urgent ones, which would otherwise take every turn.
-        Load::Offer(stream) => answer_at(
-            stream.priority == Priority::Urgent || stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue),
-        ),
+        Load::Statements { pressing } => answer_at(pressing).max(repeat_at),
+        Load::Offer(stream) => {
+            // An overdue offer goes with the urgent ones, which would otherwise take every turn.
+            let is_overdue = stream.tenure.iter().any(|tenure| tenure.offer() == Offer::Overdue);
+            let at = answer_at(stream.priority == Priority::Urgent || is_overdue);
+            if stream.tenure.iter().any(Tenure::is_unheeded) { at.max(repeat_at) } else { at }
+        }
         Load::Symbols(stream) => {
             let at = governor.symbols_at(now, stream.spec.id, stream.priority, stream.deferred_until);
             match &stream.tenure {
