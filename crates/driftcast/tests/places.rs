@@ -191,3 +191,20 @@ fn an_import_succeeds_with_a_repeat_of_an_older_decision_than_the_device_has() {
     let said = succeeds(&mut carry(&fleet, &link));
     assert!(said.contains("only repeats") && link.active("list").unwrap() == b"deny 17 and 18", "{said}");
 }
+
+#[test]
+fn an_import_succeeds_with_a_release_from_before_a_rotation_if_the_file_also_has_its_successor() {
+    let fleet = Fleet::new();
+    let (exporter, truck) = (fleet.unenrolled("exporter"), fleet.unenrolled("truck"));
+    succeeds(exporter.command("init").arg("--trust").arg(&exporter.trust).arg("--check=maps=grep -q old"));
+    succeeds(truck.command("init").arg("--trust").arg(&truck.trust).arg("--class=list"));
+    fleet.publish("list", b"deny 17");
+    fleet.publish("maps", b"old roads");
+    succeeds(&mut carry(&fleet, &exporter));
+    fleet.publish("maps", b"new roads");
+    succeeds(fleet.issuer("rotate").arg("--unheard"));
+    fails(&mut carry(&fleet, &exporter), "maps: version");
+    succeeds(exporter.command("export").arg(fleet.path("out")));
+    succeeds(truck.command("import").arg(fleet.path("out")));
+    assert!(is_current(&truck));
+}

@@ -268,9 +268,13 @@ impl Admission {
     pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, parcel: &OpenParcel) -> ImportReport {
         let mut report = ImportReport::default();
         let mut left: VecDeque<_> = parcel.statements.iter().map(|statement| (statement, true)).collect();
+        let mut no_news = Vec::new();
         while let Some((statement, is_first_try)) = left.pop_front() {
             cx.make_way_for_carried(statement, &parcel.payloads);
-            match self.import_statement(cx, now, statement.clone()) {
+            let screened = self.screen(cx, now, &statement.head());
+            let is_no_news = matches!(screened, Err(Dropped::NotNewer));
+            match screened.and_then(|_| self.import_screened(cx, now, statement.clone())) {
+                _ if is_no_news => no_news.push(statement),
                 // A retirement later in the parcel may free a slot.
                 Err(Dropped::Refused(StatementError::TooManyClasses)) if is_first_try => {
                     left.push_back((statement, false))
@@ -281,18 +285,18 @@ impl Admission {
             }
             cx.catalog.note_imported(statement);
         }
+        // Judged last, since a release later in the parcel may supersede them.
+        for statement in no_news {
+            match cx.why_lost(statement) {
+                Some(error) => report.refused.push(error.to_string()),
+                None => report.not_newer += 1,
+            }
+        }
         report
     }
 
-    fn import_statement(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), Dropped> {
-        let head = statement.head();
-        match self.screen(cx, now, &head) {
-            Err(Dropped::NotNewer) => {
-                return Err(cx.why_lost(&statement).map_or(Dropped::NotNewer, Dropped::Refused));
-            }
-            screened => screened?,
-        };
-        cx.check_signature(&head)?;
+    fn import_screened(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), Dropped> {
+        cx.check_signature(&statement.head())?;
         self.accept(cx, now, statement)
             .map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
     }
