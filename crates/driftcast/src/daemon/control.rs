@@ -228,6 +228,12 @@ pub fn is_listening(data: &Path) -> bool {
     matches!(connect(data, PUBLIC_SOCKET, Duration::from_millis(100)), Ok(Some(_)))
 }
 
+/// The store's lock alone cannot tell an earlier release's daemon from any reader who has locked the directory.
+pub fn refuse_daemon(data: &Path) -> Result<()> {
+    ensure!(!is_listening(data), "{} is in use by another driftcast daemon; stop that one first", data.display());
+    Ok(())
+}
+
 /// Asks the daemon on `data`, and gives up if it is silent for `patience`. `None` if none runs.
 pub fn call(data: &Path, request: Request, patience: Duration) -> Result<Option<Vec<u8>>> {
     let Some(mut answer) = open(data, request, None, patience)? else { return Ok(None) };

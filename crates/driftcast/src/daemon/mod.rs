@@ -18,7 +18,7 @@ mod wait;
 use std::sync::mpsc::channel;
 use std::sync::{Arc, OnceLock};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use driftcast_core::node::Config;
 use driftcast_core::statement::{Release, Trust, TrustFile};
 use driftcast_core::storage::Recovered;
@@ -73,12 +73,8 @@ impl Daemon {
     /// As [`Self::open`]. A device without its floor takes nothing older than `newest`, the releases of its trust file.
     pub fn open_from(setup: Setup, newest: Vec<Release>) -> Result<Self> {
         let Setup { paths, trust, config, links } = setup;
-        // The store's lock decides, but a second daemon would first trip over the first one's port.
-        ensure!(
-            !control::is_listening(&paths.data),
-            "{} is in use by another driftcast daemon; stop that one first",
-            paths.data.display()
-        );
+        // Before the links, or a second daemon would trip over the first one's port.
+        control::refuse_daemon(&paths.data)?;
         settings::read(&paths.data)?;
         let is_tight = memory::is_tight(config.memory_bytes);
         if is_tight {

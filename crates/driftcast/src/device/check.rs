@@ -18,14 +18,14 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use super::RunArgs;
-use super::owner::{MakesFloor, as_owner};
+use super::owner::{MakesFloor, as_owner, is_roots_daemon};
 use crate::daemon::Setup;
 use crate::link::{self, Line, LinkSpec, Medium};
 use crate::services::hooks;
 
 pub fn check(args: &RunArgs) -> Result<()> {
     let (setup, _) = super::run::setup(args)?;
-    as_owner(&setup.paths, MakesFloor(false), |_| {
+    let check = || {
         for file in args.place.config.iter().chain([&args.trust]).filter(|file| file.is_file() || !file.exists()) {
             File::open(file).with_context(|| format!("the device's owner cannot read {}", file.display()))?;
         }
@@ -35,7 +35,8 @@ pub fn check(args: &RunArgs) -> Result<()> {
         args.hooks.find_programs()?;
         hooks::check_formats(&setup.paths.data)?;
         link::check_formats(&setup.links, &setup.paths.data)
-    })?;
+    };
+    if is_roots_daemon(&setup.paths) { check() } else { as_owner(&setup.paths, MakesFloor(false), |_| check()) }?;
     println!("the settings are valid: fleet {}, {} link(s)", setup.trust.fleet(), setup.links.len());
     Ok(())
 }

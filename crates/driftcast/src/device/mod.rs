@@ -21,7 +21,7 @@ pub use inspect::report;
 pub use place::{Place, has_entries, has_marker};
 
 use self::owner::{MakesFloor, as_owner};
-use crate::daemon::settings;
+use crate::daemon::{control, settings};
 use crate::files;
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, checks::CheckArgs, hooks::HookArgs};
@@ -131,6 +131,7 @@ fn init(args: &InitArgs) -> Result<()> {
     args.checks.validate(&args.keep.class)?;
     let paths = args.place.paths_to_claim(&args.trust)?;
     let enrolment = as_owner(&paths, MakesFloor(args.place.has_chosen(&paths)), |reached| {
+        control::refuse_daemon(&reached.data)?;
         let enrolment = Store::enrol_from(&RealDisk, reached, &file)?;
         settings::remember(&reached.data, &paths, &args.keep.config(), args.place.floor.is_some())?;
         args.checks.remember(&reached.data)?;

@@ -25,6 +25,17 @@ pub fn other_owner(data: &Path) -> Option<Metadata> {
     [data.metadata()].into_iter().chain(links).flatten().find(|found| found.uid() != 0 && geteuid().is_root())
 }
 
+/// Whether root's daemon made the device, though in another's directory, as in a container's volume. Nobody else could
+/// run it, so it stays root's. Other commands may not rely on this: they run the checks that they find in the directory.
+pub fn is_roots_daemon(paths: &Paths) -> bool {
+    let is_roots = |path: &Path| path.symlink_metadata().map(|found| found.uid() == 0).ok();
+    let active = paths.active_dir().symlink_metadata();
+    geteuid().is_root()
+        && active.is_ok_and(|active| active.is_dir() && active.uid() == 0)
+        && is_roots(&paths.marker()) == Some(true)
+        && is_roots(&paths.floor) != Some(false)
+}
+
 /// Runs `action` so that the files it makes are as the device's daemon would have made them: its owner's, and as open
 /// as its `active/`, whatever the caller's umask is. `action` is given paths that the owner can use in this process.
 pub fn as_owner<T: Send>(

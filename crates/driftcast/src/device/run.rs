@@ -8,7 +8,7 @@ use driftcast_core::statement::{Release, TrustFile};
 use tracing::{info, warn};
 
 use super::RunArgs;
-use super::owner::{MakesFloor, as_owner, other_owner};
+use super::owner::{MakesFloor, as_owner, is_roots_daemon, other_owner};
 use crate::daemon::{Setup, enforced_limit_bytes, memory_limit_bytes, retry};
 use crate::files;
 use crate::services::Served;
@@ -16,7 +16,8 @@ use crate::services::checks::Checker;
 
 pub fn run(args: RunArgs) -> Result<()> {
     let (setup, newest) = setup(&args)?;
-    let Some(owner) = other_owner(&setup.paths.data) else { return serve(setup, newest, args) };
+    let owner = other_owner(&setup.paths.data).filter(|_| !is_roots_daemon(&setup.paths));
+    let Some(owner) = owner else { return serve(setup, newest, args) };
     warn!(
         "{} belongs to user {}, so the daemon, its checks and its hooks run as that user",
         args.place.data.display(),
