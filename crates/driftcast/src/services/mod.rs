@@ -4,6 +4,7 @@
 mod api;
 pub mod checks;
 mod device;
+mod executable;
 pub mod hooks;
 pub mod keeper;
 mod program;

@@ -1,15 +1,12 @@
 //! An operator's command for a class, as hooks and checks have it: no shell, a time limit, and a [`keeper`].
 
-use std::fs::File;
-use std::io::Read;
 use std::os::fd::OwnedFd;
-use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::str::FromStr;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::{ClassName, Version};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,15 +15,12 @@ use tokio::net::unix::pipe;
 use tokio::process::{Child, Command};
 use tokio::time::timeout;
 
-use super::{keeper, systemd};
+use super::{executable, keeper, systemd};
 
 /// A killed process ends within a moment, unless it is another user's or waits for a disk.
 pub const END_LIMIT: Duration = Duration::from_secs(1);
 /// How long a run's last output and its keeper are waited for. Both stay while something that it started lives.
 pub const LAST_OUTPUT: Duration = Duration::from_millis(100);
-/// How much of a script the kernel reads for its `#!` line, and how many scripts it lets be interpreters.
-const FIRST_LINE_BYTES: u64 = 256;
-const MAX_INTERPRETERS: u32 = 4;
 
 /// One `CLASS=COMMAND`. A config file puts its directory and a NUL first, which no command line can.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -68,7 +62,7 @@ impl Program {
     /// Fails if the kernel could not start it.
     pub fn find(&self, role: &str) -> Result<()> {
         let dir = self.dir.clone().map_or_else(std::env::current_dir, Ok)?;
-        find(self.words[0].as_ref(), &dir, MAX_INTERPRETERS)
+        executable::check(self.words[0].as_ref(), &dir)
             .with_context(|| format!("the {role} of {} cannot run", self.class))
     }
 
@@ -92,34 +86,6 @@ impl Program {
         command.stdin(OwnedFd::from(keepers_end)).stdout(input).stderr(writer);
         let keeper = command.spawn().with_context(|| format!("cannot start {name}"))?;
         Ok((Running { keeper, line: UnixStream::from_std(line)?, name }, pipe::Receiver::from_owned_fd(output.into())?))
-    }
-}
-
-fn find(name: &Path, dir: &Path, interpreters_left: u32) -> Result<()> {
-    let shown = name.to_string_lossy().escape_debug().to_string();
-    let path = which::which_in(name, std::env::var_os("PATH"), dir);
-    let path = path.map_err(|_| anyhow!("{shown} is missing or not executable"))?;
-    let mut start = Vec::new();
-    // A program may be executable and not readable.
-    if File::open(path).and_then(|file| file.take(FIRST_LINE_BYTES).read_to_end(&mut start)).is_err() {
-        return Ok(());
-    }
-    let Some(script) = start.strip_prefix(b"#!") else {
-        // Machine code of any format has a NUL early on.
-        ensure!(start.contains(&0), "{shown} does not start with a #! line");
-        return Ok(());
-    };
-    let line = script.split(|byte| *byte == b'\n').next().unwrap_or_default();
-    ensure!(!line.ends_with(b"\r"), "{shown} has Windows line ends");
-    ensure!(interpreters_left > 0, "{shown} is one script too many as an interpreter");
-    let words = line.split(|byte| b" \t".contains(byte)).filter(|word| !word.is_empty());
-    let words: Vec<_> = words.map(|word| Path::new(std::ffi::OsStr::from_bytes(word))).collect();
-    let check = |name: &Path| find(name, dir, interpreters_left - 1).with_context(|| format!("the #! line of {shown}"));
-    let is_program = |word: &Path| !word.to_string_lossy().starts_with('-') && !word.to_string_lossy().contains('=');
-    match words[..] {
-        [] => bail!("the #! line of {shown} is empty"),
-        [env, name] if env.ends_with("env") && is_program(name) => check(&dir.join(env)).and_then(|()| check(name)),
-        [interpreter, ..] => check(&dir.join(interpreter)),
     }
 }
 

@@ -149,13 +149,21 @@ fn device_check_fails_on_scripts_places_and_links_that_cannot_work() {
         command.arg("--trust").arg(&device.trust).args(flags).current_dir(fleet.path(""));
         command
     };
-    for (text, cause) in [
+    let scripts = [
+        ("#!/usr/bin/env sh -e\n", "sh -e is missing"),
+        ("#!/usr/bin/env -S no-such-python -u\n", "no-such-python is missing"),
+        ("#\0!\0/\0b\0", "does not start with a #! line"),
         ("#!/bin/sh\r\ntrue\r\n", "Windows line ends"),
         ("#!/no/such/shell\n", "/no/such/shell is missing"),
         ("#!/usr/bin/env no-such-python\n", "no-such-python is missing"),
         ("\u{feff}#!/bin/sh\n", "does not start with a #! line"),
         ("#!./script\n", "too many"),
-    ] {
+    ];
+    let program = fs::read("/bin/sh").unwrap();
+    let changed = |at: usize, bytes: &[u8]| [&program[..at], bytes, &program[at + bytes.len()..]].concat();
+    let loader = program.windows(4).position(|bytes| bytes == b"/ld-").unwrap();
+    let programs = [(changed(18, b"\x2b\0"), "another processor"), (changed(loader, b"/no-"), "its loader")];
+    for (text, cause) in scripts.map(|(text, cause)| (text.into(), cause)).into_iter().chain(programs) {
         fs::write(fleet.path("script"), text).unwrap();
         fs::set_permissions(fleet.path("script"), fs::Permissions::from_mode(0o755)).unwrap();
         fails(&mut check(&["--check=policy=./script"]), cause);

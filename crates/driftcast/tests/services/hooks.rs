@@ -196,6 +196,29 @@ fn a_run_that_outlives_its_daemon_is_ended_before_the_next_but_a_service_that_a_
 }
 
 #[test]
+fn an_orphans_child_is_ended_though_it_has_left_its_group_and_closed_its_files() {
+    let rig = Rig::new();
+    let hook = script(
+        &rig,
+        r#"[ -e child ] && exit
+        echo $PPID >keeper
+        setsid bash -c 'for n in {3..99}; do exec {n}<&-; done; echo $$ >child; exec sleep 120' </dev/null &
+        wait"#,
+    );
+    let daemon = rig.start(&[hook, "--hook-timeout=1h"]);
+    rig.deliver("crl", b"slow");
+    wait_until("the slow run has begun", || read(&rig, "child").ends_with('\n'));
+    daemon.signal(Signal::STOP);
+    succeeds(std::process::Command::new("kill").arg("-9").arg(read(&rig, "keeper").trim()));
+    daemon.kill();
+    assert!(is_running(&read(&rig, "child")));
+
+    let _daemon = rig.start(&[hook]);
+    hook_when(&rig, rig.deliver("crl", b"last"), "succeeded");
+    wait_until_gone(&read(&rig, "child"));
+}
+
+#[test]
 fn a_running_hook_delays_neither_an_activation_nor_a_stop() {
     let rig = Rig::new();
     let daemon = rig.start(&[script(&rig, "sleep 300 & echo $! >pid; wait"), "--hook-timeout=1h"]);

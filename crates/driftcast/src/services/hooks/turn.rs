@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustix::fs::OFlags;
-use rustix::process::{Pid, Signal, getpgid, getpgrp, kill_process_group};
+use rustix::process::{Pid, Signal, getpid, kill_process};
 use tokio::time::Instant;
 
 use crate::services::keeper;
@@ -42,19 +42,45 @@ pub async fn take(path: &Path) -> Result<Stdio> {
     }
 }
 
-/// Kills the process group of everyone who has inherited the lock, keepers aside. The kernel is asked, since an id
-/// that was saved might be another process's by now.
+/// Kills everyone who has inherited the lock, keepers aside, with their groups and their descendants. The kernel is
+/// asked, since an id that was saved might be another process's by now.
 fn kill_orphans(lock: &Metadata) {
-    for pid in keeper::processes().filter(|_| is_own_namespace()) {
+    let is_holder = |pid| {
         let held = descriptors_holding(pid, lock);
-        if !held.is_empty()
-            && !held.iter().any(|descriptor| descriptor.ends_with("1"))
-            && let Ok(group) = getpgid(Some(pid))
-            && group != getpgrp()
-        {
-            let _ = kill_process_group(group, Signal::KILL);
+        !held.is_empty() && !held.iter().any(|descriptor| descriptor.ends_with("1"))
+    };
+    let own_group = parent_and_group(getpid()).map(|(_, group)| group);
+    let (mut orphans, mut groups) = (Vec::new(), Vec::new());
+    // Each is stopped until all are found, so that it neither starts another nor leaves its children to a new parent.
+    loop {
+        let found = orphans.len();
+        for pid in keeper::processes().filter(|_| is_own_namespace()) {
+            if !orphans.contains(&pid)
+                && let Some((parent, group)) = parent_and_group(pid)
+                && Some(group) != own_group
+                && (groups.contains(&group) || parent.is_some_and(|it| orphans.contains(&it)) || is_holder(pid))
+                // Another user's cannot be stopped, and might go on starting processes.
+                && kill_process(pid, Signal::STOP).is_ok()
+            {
+                orphans.push(pid);
+                groups.push(group);
+            }
+        }
+        if orphans.len() == found {
+            break;
         }
     }
+    for pid in orphans.into_iter().rev() {
+        let _ = kill_process(pid, Signal::KILL);
+    }
+}
+
+fn parent_and_group(pid: Pid) -> Option<(Option<Pid>, Pid)> {
+    let stat = fs::read(format!("/proc/{}/stat", pid.as_raw_nonzero())).ok()?;
+    // The program's name comes first, and may hold any byte.
+    let stat = String::from_utf8_lossy(&stat);
+    let mut ids = stat.rsplit_once(')')?.1.split_whitespace().skip(1).map(|id| Pid::from_raw(id.parse().ok()?));
+    Some((ids.next()?, ids.next()??))
 }
 
 fn descriptors_holding(pid: Pid, lock: &Metadata) -> Vec<PathBuf> {
