@@ -288,3 +288,23 @@ fn a_long_poll_that_has_closed_its_sending_half_is_answered_and_those_that_have_
     drop(abandoned);
     wait_until("the API answers again", || client().get(format!("http://{}/health", rig.api)).call().is_ok());
 }
+
+#[test]
+fn the_readers_of_one_bundle_leave_a_place_for_another() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&["--memory-mb=32"]);
+    rig.deliver("maps", &noise(4_000_000, 1));
+    assert_eq!(served(&rig, "maps").status(), 200);
+    let readers: Vec<_> = (0..40).map(|_| ask(&rig, "GET /bundles/maps HTTP/1.1\r\nHost: truck\r\n\r\n")).collect();
+    readers.iter().for_each(|reader| reader.set_nonblocking(true).unwrap());
+    let revocation = noise(50_000, 2);
+    rig.deliver("policy", &revocation);
+    thread::scope(|scope| {
+        let asking = scope.spawn(|| served(&rig, "policy"));
+        while !asking.is_finished() {
+            readers.iter().for_each(|mut reader| drop(reader.read(&mut [0; 3_000])));
+            thread::sleep(Duration::from_millis(100));
+        }
+        assert_eq!(unzipped(&asking.join().unwrap()), revocation);
+    });
+}

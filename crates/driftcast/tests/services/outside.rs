@@ -130,6 +130,32 @@ fn opa_drops_the_data_of_a_bundle_without_roots_that_was_retired_while_the_daemo
 }
 
 #[test]
+#[ignore = "needs opa"]
+fn a_retirement_spares_what_opa_was_given_by_its_own_api() {
+    let (rig, opa_at) = (Rig::new(), address());
+    let _daemon = rig.start(&[]);
+    fs::create_dir(rig.fleet.path("source")).unwrap();
+    fs::write(rig.fleet.path("source/data.json"), r#"{"permits": ["b17"]}"#).unwrap();
+    fs::write(rig.fleet.path("source/.manifest"), r#"{"roots": ["permits"]}"#).unwrap();
+    succeeds(&mut command(&rig, "opa build --bundle source --output built.tar.gz"));
+    rig.deliver("policy", &fs::read(rig.fleet.path("built.tar.gz")).unwrap());
+    let polling = json!({"long_polling_timeout_seconds": 60, "min_delay_seconds": 1, "max_delay_seconds": 2});
+    let config = json!({
+        "services": {"local": {"url": format!("http://{}", rig.api)}},
+        "bundles": {"policy": {"service": "local", "resource": "bundles/policy", "polling": polling}},
+    });
+    let opa = Opa::start(&rig, opa_at, &config);
+    opa.comes_to_hold(&json!({"permits": ["b17"]}));
+    client().put(format!("http://{opa_at}/v1/data/own")).send("1").unwrap();
+    succeeds(rig.fleet.issuer("retire").arg("policy"));
+    wait_until("OPA has the last empty bundle", || {
+        let reply = client().get(format!("http://{opa_at}/v1/data/system/bundles/policy/etag")).call();
+        reply.unwrap().into_body().read_to_string().unwrap().contains("retired")
+    });
+    opa.comes_to_hold(&json!({"own": 1}));
+}
+
+#[test]
 #[ignore = "needs openssl"]
 fn openssl_refuses_a_certificate_that_was_revoked_through_the_mesh() {
     let rig = Rig::new();

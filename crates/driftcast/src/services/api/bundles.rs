@@ -6,17 +6,17 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use driftcast_core::ClassName;
 use flate2::{Compression, bufread::GzEncoder};
 use headers::{ETag, HeaderMapExt, IfNoneMatch};
 use hyper::{HeaderMap, StatusCode};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::body::{PIECE_BYTES, Source};
 use super::checked::Checked;
-use super::retirement::{Claims, empty_bundle};
+use super::places::Places;
+use super::retirement::{Claims, RETIRED, Step, empty_bundle};
 use super::workers::Workers;
 use super::{Body, Client, Reply, text};
 use crate::files::GZIP_START;
@@ -30,26 +30,18 @@ const SETTLE: Duration = Duration::from_secs(2);
 pub const WORKERS: usize = 2;
 /// Long enough to hash the largest bundle on slow flash.
 const DISK_LIMIT: Duration = Duration::from_secs(60);
-/// A download holds a compressor, pieces and a socket's buffer: an eighth of this.
-const MEMORY_PER_DOWNLOAD_BYTES: u64 = 4_000_000;
-/// Longer than a stalled client keeps its place.
-const PLACE_LIMIT: Duration = Duration::from_secs(15);
-/// The ETags of a retirement's two empty bundles.
-const CLEARED: &str = "cleared";
-const RETIRED: &str = "retired";
 
 pub struct Bundles {
     device: Device,
     workers: Workers,
-    downloads: Arc<Semaphore>,
+    places: Places,
     claims: Arc<Claims>,
 }
 
 impl Bundles {
     pub fn new(device: Device, memory_bytes: u64) -> Self {
-        let places = (memory_bytes / MEMORY_PER_DOWNLOAD_BYTES).clamp(1, super::MAX_CONNECTIONS as u64);
-        let (workers, downloads) = (Workers::new(WORKERS, DISK_LIMIT), Arc::new(Semaphore::new(places as usize)));
-        Self { claims: Claims::new(&device.data), device, workers, downloads }
+        let (workers, places) = (Workers::new(WORKERS, DISK_LIMIT), Places::new(memory_bytes));
+        Self { claims: Claims::new(&device.data), device, workers, places }
     }
 
     pub async fn reply(&self, class: &str, headers: &HeaderMap, client: &Client) -> Result<Reply> {
@@ -67,7 +59,7 @@ impl Bundles {
         let mut changes = self.device.active.clone();
         let current = changes.borrow().get(&class).cloned();
         if let Some(held) = current.filter(|active| is_opa && !is_news(active)) {
-            let _ = self.note_claim(&class, &held).await;
+            let _ = self.note_claim(&class, &held, false).await;
         }
         loop {
             // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
@@ -84,11 +76,11 @@ impl Bundles {
             }
             if active.sha256.is_none() {
                 let (claims, class) = (self.claims.clone(), class.clone());
-                let clears = !holds(CLEARED) && self.workers.run(move || Ok(claims.is_everything(&class))).await?;
-                let tag = if clears { CLEARED } else { RETIRED };
-                return Ok(tagged(StatusCode::OK, tag, Body::whole(empty_bundle(clears)?)));
+                let at = Step::of(held.is_some(), holds);
+                let tag = self.workers.run(move || Ok(claims.next_tag(&class, at))).await?;
+                return Ok(tagged(StatusCode::OK, tag, Body::whole(empty_bundle(tag)?)));
             }
-            let noted = if is_opa { self.note_claim(&class, &active).await } else { Ok(()) };
+            let noted = if is_opa { self.note_claim(&class, &active, held.is_some()).await } else { Ok(()) };
             let error = match noted.and(self.open(&active).await) {
                 Ok(body) => return Ok(tagged(StatusCode::OK, tag(&active), body)),
                 Err(error) => error,
@@ -100,12 +92,12 @@ impl Bundles {
         }
     }
 
-    async fn note_claim(&self, class: &ClassName, active: &Active) -> Result<()> {
+    async fn note_claim(&self, class: &ClassName, active: &Active, holds_another: bool) -> Result<()> {
         let Some(sha256) = active.sha256.clone().filter(|sha256| !self.claims.has_seen(class, sha256)) else {
             return Ok(());
         };
         let (claims, class, path) = (self.claims.clone(), class.clone(), active.path.clone());
-        self.workers.run(move || claims.note(class, sha256, &path)).await
+        self.workers.run(move || claims.note(class, sha256, &path, holds_another)).await
     }
 
     async fn open(&self, active: &Active) -> Result<Body> {
@@ -120,8 +112,7 @@ impl Bundles {
             };
             return self.workers.run(read).await;
         }
-        let place = timeout(PLACE_LIMIT, self.downloads.clone().acquire_owned()).await.ok();
-        let _place = place.context("other downloads take all the memory that there is for them")??;
+        let _place = self.places.take(tag(active)).await?;
         let (reader, len) = self.workers.run(open).await?;
         Ok(Body::new(Source { reader, workers: self.workers.clone(), _place }, len))
     }

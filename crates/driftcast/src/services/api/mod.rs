@@ -4,6 +4,7 @@ mod body;
 mod bundles;
 mod checked;
 mod metrics;
+mod places;
 mod retirement;
 mod workers;
 
