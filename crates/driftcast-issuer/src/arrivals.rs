@@ -22,6 +22,9 @@ use crate::{IssuerError, Result};
 
 /// How closely a reader can find the tick of a store's clock. A writer waits this much longer.
 const MARGIN_US: u64 = 100_000;
+/// The same for a reader whose round trip is a satellite's. Only a revocation is worth that wait, which spares the next
+/// one a refusal.
+const URGENT_MARGIN_US: u64 = 1_000_000;
 const TICK_POLL: Duration = Duration::from_millis(20);
 /// A reader sees three ticks in this time. A writer would need longer only after answers that took seconds.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
@@ -112,12 +115,17 @@ pub(crate) fn conclude(machine: &Machine, classes: &[ClassName], meanwhile: impl
         let mut arrivals = std::mem::take(&mut state.arrivals);
         date(&mut arrivals, state, now_us);
         state.arrivals = arrivals;
-        Ok(classes.iter().filter_map(|class| all_by_us(state, class)).fold(0, u64::max))
+        let margin_us = |class| match state.history(class).heads().iter().any(|mark| mark.is_urgent()) {
+            true => URGENT_MARGIN_US,
+            false => MARGIN_US,
+        };
+        let past_at = |class| Some(all_by_us(state, class)?.saturating_add(margin_us(class)));
+        Ok(classes.iter().filter_map(past_at).fold(0, u64::max))
     });
     let (by_us, outcome) = (dated.map_err(IssuerError::into_cause)?, meanwhile());
     if let Some((address, clock)) = machine.shared_address().zip(store_clock(machine)) {
         let _ = machine.lock().map(|_lock| update(machine, |file| file.store = Some((address, clock))));
-        let left_us = (by_us + MARGIN_US).saturating_sub(clock.at(Moment::now()).earliest_us);
+        let left_us = by_us.saturating_sub(clock.at(Moment::now()).earliest_us);
         sleep(Duration::from_micros(left_us).min(LONGEST_WAIT));
     }
     outcome

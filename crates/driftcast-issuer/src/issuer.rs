@@ -151,8 +151,13 @@ impl Issuer {
 
     /// As [`Self::mend`], and also finds damage: it hashes every payload, and downloads those that are not cached.
     pub fn examine(&self) -> Result<Losses> {
+        let mut stores = self.0.stores.clone();
+        if self.0.only_looks {
+            // The floor may be only out of sight, and its place must then stay empty.
+            stores.floor = stores.local.clone();
+        }
         outbox::until_steady(&self.0, Machine::read, |ledger| {
-            upkeep::examine(&self.0.stores, ledger).map(|losses| (losses.classes.clone(), losses))
+            upkeep::examine(&stores, ledger).map(|losses| (losses.classes.clone(), losses))
         })
     }
 

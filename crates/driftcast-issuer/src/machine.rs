@@ -202,10 +202,11 @@ impl Machine {
             (stored, kept) => stored.or(kept).unwrap_or_default(),
         };
         state.drop_forgeries();
-        // Only a floor can show that a shared store was set back, and one that is lost may have done so.
+        // Only a floor can show that a shared store was set back, and one that is lost may have done so. A machine that
+        // confirms nothing, such as a runner, need not keep its floor.
         let is_restored = match &stores.remote {
             Some(_) => {
-                is_floor_lost
+                (is_floor_lost && self.may_sign_heartbeats(&state)?)
                     || kept.as_ref().zip(stored.as_ref()).is_some_and(|(kept, stored)| kept.is_ahead_of(stored))
             }
             None => !is_floor_sound && !is_migrated,
@@ -219,6 +220,11 @@ impl Machine {
         }
         let is_floor_whole = floor.is_whole && (stores.remote.is_none() || floor.address.is_some());
         Ok(Reading { state, head, stored, kept, is_floor_sound, is_floor_whole })
+    }
+
+    /// Without a root there is no telling which key is the heartbeat's.
+    fn may_sign_heartbeats(&self, state: &State) -> Result<bool> {
+        Ok(state.roots.is_empty() || self.keyring()?.get(self.trust_of(state)?.root().heartbeat_key).is_some())
     }
 
     /// Swaps in `state`, unless it is there already. Returns whether it is certainly there.

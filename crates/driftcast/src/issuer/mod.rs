@@ -169,9 +169,9 @@ impl CustodyArgs {
     }
 }
 
-/// Whether a lone issuer's floor is missing or out of sight. A shared store is a record of its own.
+/// Whether the floor is missing or out of sight.
 fn lacks_floor(issuer: &Issuer) -> bool {
-    issuer.shared_address().is_none() && !crate::device::has_entries(&issuer.paths().floor)
+    !crate::device::has_entries(&issuer.paths().floor)
 }
 
 /// Lets commands find the floor by any path of the issuer's directory. A full disk only delays that.

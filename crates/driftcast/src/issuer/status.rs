@@ -33,7 +33,7 @@ impl StatusArgs {
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
         let may_write = !super::lacks_floor(issuer);
-        let (status, outage) = match if may_write { examine(issuer) } else { issuer.status() } {
+        let (status, outage) = match examine(issuer, may_write) {
             // The store's trouble is reported below, as a failure.
             Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_))) => {
                 (issuer.without_store().status()?, Some(error))
@@ -43,7 +43,7 @@ impl StatusArgs {
         if let Some(trouble) = relay_trouble(issuer) {
             eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
         }
-        let failure = outage.or_else(|| may_write.then(|| store_failure(issuer)).flatten());
+        let failure = outage.or_else(|| if may_write { store_failure(issuer) } else { issuer.check_store().err() });
         let (Status { trust, classes, .. }, mut out) = (&status, stdout().lock());
         for warning in key_warnings(issuer, trust.root()).chain(describe_restore(&status)) {
             eprintln!("warning: {warning}");
@@ -77,9 +77,9 @@ impl StatusArgs {
 }
 
 /// The status, once the stores have been mended and every payload has been read.
-fn examine(issuer: &Issuer) -> Result<Status, IssuerError> {
+fn examine(issuer: &Issuer, may_write: bool) -> Result<Status, IssuerError> {
     // It may sign a winner again, so it comes first.
-    match issuer.finish() {
+    match if may_write { issuer.finish() } else { Ok(()) } {
         Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_) | IssuerError::Locked(_))) => {
             return Err(error);
         }
