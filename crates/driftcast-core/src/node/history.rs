@@ -25,6 +25,8 @@ pub struct History {
     former: Vec<Former>,
     /// The one that would be the next in-between release, which is kept with all that is held of it.
     pub reserved: Option<Version>,
+    /// Whether it is asked for too, as nothing has come of it or of the in-between release.
+    pub is_reserve_wanted: bool,
 }
 
 struct Former {

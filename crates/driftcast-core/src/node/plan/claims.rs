@@ -2,6 +2,7 @@
 //!
 //! When they do not all fit, the room goes to those that can finish. Any may be withheld, or gone from every neighbour,
 //! so a claim that was refused is still asked for, and takes the room of a stalled one with its first symbol.
+//! But every gap between contacts is a stall, so a routine claim must fit beside what an urgent one has fetched.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -14,6 +15,8 @@ use crate::{ClassId, Uptime};
 
 /// A claim that has had no new symbol for this long has stalled.
 const STALL_US: u64 = 6_000_000;
+/// An urgent claim that has had none for this long may be withheld for good, and must not hold up routine ones for ever.
+const GUARDED_US: u64 = 24 * 3_600_000_000;
 
 pub struct Claim<'a> {
     pub id: ClassId,
@@ -22,6 +25,8 @@ pub struct Claim<'a> {
     pub scratch_bytes: u64,
     /// Set while its symbols are coming: when it stalls, unless another comes.
     pub stalls_at: Option<Uptime>,
+    /// Set while no routine claim may take the room of its symbols: when that ends, unless another comes.
+    pub guarded_until: Option<Uptime>,
     pub standing: Standing,
 }
 
@@ -72,16 +77,19 @@ impl<'a> Inputs<'a> {
                 routes.retain(|route| over_bytes(route) == 0);
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
                 claims.extend(routes.into_iter().map(|route| {
-                    let stalls_at = library.progress_at(&route.payloads).map(|at| at + STALL_US);
-                    let stalls_at = stalls_at.filter(|at| *at > self.now);
+                    let progress_at = library.progress_at(&route.payloads);
+                    let after = |quiet_us| progress_at.map(|at| at + quiet_us).filter(|at| *at > self.now);
+                    let stalls_at = after(STALL_US);
                     let standing = match begun_at {
                         _ if self.setbacks.rejection(release).is_some() => Standing::Rejected,
                         _ if route.is_in_hand || stalls_at.is_some() => Standing::Live,
                         Some(at) => Standing::Stalled(Reverse(at)),
                         None => Standing::Unbegun,
                     };
+                    let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
+                    let guarded_until = after(GUARDED_US).filter(|_| is_guarded && standing != Standing::Rejected);
                     let scratch_bytes = self.setbacks.need(&route, self.config.memory_bytes).scratch_bytes;
-                    Claim { id, class, route, scratch_bytes, stalls_at, standing }
+                    Claim { id, class, route, scratch_bytes, stalls_at, guarded_until, standing }
                 }));
             }
         }

@@ -71,11 +71,11 @@ struct Shares<'a, 'c> {
 }
 
 impl<'a, 'c> Shares<'a, 'c> {
-    fn of(room: Room<'a>, claims: &[&'c Claim<'a>], is_contested: bool) -> Self {
+    fn of(room: Room<'a>, claims: &[&'c Claim<'a>], guarded: &[&Claim<'_>], is_contested: bool) -> Self {
         let mut shares = Self { room, chosen: Vec::new(), refused: Vec::new() };
         for claim in claims {
             if shares.chosen_for(claim).is_none() {
-                match shares.room.admit_claim(claim) {
+                match shares.room.admit_beside(claim, guarded) {
                     Ok(()) => shares.chosen.push(claim),
                     Err(short_bytes) => shares.refused.push((claim, short_bytes)),
                 }
@@ -99,12 +99,12 @@ impl<'a, 'c> Shares<'a, 'c> {
     }
 
     /// Whether a refused claim would get room if its symbols began to come.
-    fn would_win(&self, claim: &Claim<'_>, mut empty: Room<'_>) -> bool {
+    fn would_win(&self, claim: &Claim<'_>, guarded: &[&Claim<'_>], mut empty: Room<'_>) -> bool {
         let is_ahead = |other: &&&Claim<'_>| other.standing == Standing::Live && other.worth() <= claim.worth();
         let gives_way = |other: &&Claim<'_>| !other.is_for_same_release(claim) && empty.admit_claim(other).is_ok();
         !matches!(claim.standing, Standing::Live | Standing::Rejected)
             && self.chosen.iter().filter(is_ahead).all(gives_way)
-            && empty.admit_claim(claim).is_ok()
+            && empty.admit_beside(claim, guarded).is_ok()
     }
 }
 
@@ -123,16 +123,19 @@ impl Inputs<'_> {
 
         let (claims, short_of_memory) = self.claims(&libraries);
         let mut order: Vec<_> = claims.iter().collect();
-        let mut shares = Shares::of(empty.clone(), &order, false);
+        let mut shares = Shares::of(empty.clone(), &order, &[], false);
         let mut plan = Plan { short_of_memory, ..Plan::default() };
-        let is_contested = shares.refused.iter().any(|(claim, _)| empty.clone().admit_claim(claim).is_ok());
+        let fits_alone = |claim: &Claim<'_>| empty.clone().admit_claim(claim).is_ok();
+        let is_contested = shares.refused.iter().any(|(claim, _)| fits_alone(claim));
+        let mut guarded = Vec::new();
         if is_contested {
             order.sort_by_key(|claim| claim.standing);
-            shares = Shares::of(empty.clone(), &order, true);
-            plan.expires_at = claims.iter().filter_map(|claim| claim.stalls_at).min();
+            guarded.extend(order.iter().filter(|claim| claim.guarded_until.is_some() && fits_alone(claim)));
+            shares = Shares::of(empty.clone(), &order, &guarded, true);
+            plan.expires_at = claims.iter().filter_map(|claim| claim.stalls_at.or(claim.guarded_until)).min();
         }
         let (sounded, short): (Vec<_>, Vec<_>) =
-            shares.refused.iter().copied().partition(|(claim, _)| shares.would_win(claim, empty.clone()));
+            shares.refused.iter().copied().partition(|(claim, _)| shares.would_win(claim, &guarded, empty.clone()));
         for (claim, short_bytes) in short {
             let has_way = sounded.iter().any(|(other, _)| other.is_for_same_release(claim));
             let is_newest = claim.route.release.version == claim.class.newest_version();
@@ -145,7 +148,9 @@ impl Inputs<'_> {
             shares.room.sound(shares.chosen_for(claim), claim);
         }
         let Shares { mut room, chosen, .. } = shares;
-        if is_contested {
+        let reserves: Vec<_> = classes.iter().filter(|(_, class)| class.history.is_reserve_wanted).collect();
+        reserves.iter().for_each(|(id, class)| room.sound_reserve(**id, class, &empty));
+        if is_contested || !reserves.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
         self.admit_the_rest(&mut room, &plan.short_of_memory);

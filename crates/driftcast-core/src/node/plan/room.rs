@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::claims::Claim;
-use super::routes;
+use super::routes::{self, Route};
 use super::setbacks::Setbacks;
 use crate::node::Config;
 use crate::node::catalog::Class;
@@ -183,20 +183,52 @@ impl<'a> Room<'a> {
     pub fn sound(&mut self, chosen: Option<&Claim<'_>>, claim: &Claim<'_>) {
         let cheaper = chosen.filter(|chosen| chosen.worth() <= claim.worth());
         let instead_of = cheaper.and_then(|cheaper| self.avoided(cheaper, claim));
-        for spec in claim.route.payloads.iter().filter(|spec| !self.libraries[&claim.id].is_in_hand(spec)) {
-            self.sounded.insert(spec.id, *spec);
-            self.watched.insert(spec.id, u64::MAX);
-            if self.wanted.iter().all(|other| other.id != spec.id) {
-                self.wanted.push(Wanted { id: spec.id, urgent: claim.is_urgent(), taken: true, instead_of });
+        self.sound_route(claim.id, &claim.route, claim.is_urgent(), instead_of);
+    }
+
+    /// Asks for a class's next in-between release, if it would fit the `empty` room. It gets room once a symbol comes.
+    pub fn sound_reserve(&mut self, id: ClassId, class: &Class, empty: &Self) {
+        let library = &self.libraries[&id];
+        for release in class.history.reserve() {
+            let lens = (class.active.as_ref().map_or(0, |active| active.len), release.len);
+            let fits = |route: &Route| {
+                self.setbacks.over_memory(library, route, self.memory_bytes) == 0
+                    && empty.clone().admit(id, &route.payloads, lens).is_ok()
+            };
+            if let Some(route) = routes::routes(library, class, release).into_iter().find(fits) {
+                self.sound_route(id, &route, true, None);
             }
         }
     }
 
-    /// Keeps what has been fetched for a claim, if need be in room that others have but will not fill for a while.
-    pub fn keep_progress(&mut self, claim: &Claim<'_>) {
+    fn sound_route(&mut self, id: ClassId, route: &Route, urgent: bool, instead_of: Option<PayloadId>) {
+        for spec in route.payloads.iter().filter(|spec| !self.libraries[&id].is_in_hand(spec)) {
+            self.sounded.insert(spec.id, *spec);
+            self.watched.insert(spec.id, u64::MAX);
+            if self.wanted.iter().all(|other| other.id != spec.id) {
+                self.wanted.push(Wanted { id: spec.id, urgent, taken: true, instead_of });
+            }
+        }
+    }
+
+    /// The payloads of a claim of which something has been fetched.
+    fn begun<'c>(&self, claim: &'c Claim<'_>) -> Vec<&'c PayloadSpec> {
         let library = &self.libraries[&claim.id];
         let is_begun = |spec: &&PayloadSpec| library.is_whole(spec) || library.progress_at([*spec]).is_some();
-        for spec in claim.route.payloads.iter().filter(is_begun) {
+        claim.route.payloads.iter().filter(is_begun).collect()
+    }
+
+    /// Admits a claim. A routine one has to fit beside what has been fetched for the `guarded` ones.
+    pub fn admit_beside(&mut self, claim: &Claim<'_>, guarded: &[&Claim<'_>]) -> Result<(), u64> {
+        for other in guarded.iter().filter(|_| !claim.is_urgent()) {
+            self.begun(other).into_iter().for_each(|spec| _ = self.keep(other.id, spec));
+        }
+        self.admit_claim(claim)
+    }
+
+    /// Keeps what has been fetched for a claim, if need be in room that others have but will not fill for a while.
+    pub fn keep_progress(&mut self, claim: &Claim<'_>) {
+        for spec in self.begun(claim) {
             if !self.keep(claim.id, spec) {
                 let mut lending = self.lending();
                 if lending.keep(claim.id, spec) {

@@ -20,19 +20,29 @@ enum Prospect {
     Building,
 }
 
+#[derive(Default)]
+struct Choice {
+    /// The release that should replace the in-between one.
+    promoted: Option<Release>,
+    /// The next best.
+    reserved: Option<(Prospect, Version)>,
+    is_in_hand: bool,
+}
+
 impl State {
     pub(super) fn choose_in_between(&mut self, now: Uptime) {
         let choices: Vec<_> = self.catalog.classes.values().map(|class| self.choice(class, now)).collect();
-        for (class, (promoted, reserved, is_in_hand)) in self.catalog.classes.values_mut().zip(choices) {
-            (class.history.reserved, class.work.is_fallback_in_hand) = (reserved, is_in_hand);
+        for (class, Choice { promoted, reserved, is_in_hand }) in self.catalog.classes.values_mut().zip(choices) {
+            class.history.reserved = reserved.map(|(_, version)| version);
+            class.history.is_reserve_wanted = reserved.is_some_and(|(prospect, _)| prospect == Prospect::Heard);
+            class.work.is_fallback_in_hand = is_in_hand;
             promoted.into_iter().for_each(|release| class.promote(release, now));
         }
     }
 
-    /// The release that should replace the in-between one, if any; the next best; and whether the chosen is in hand.
-    fn choice(&self, class: &Class, now: Uptime) -> (Option<Release>, Option<Version>, bool) {
+    fn choice(&self, class: &Class, now: Uptime) -> Choice {
         if class.fallback.is_none() && class.candidates().next().is_none() {
-            return (None, None, false);
+            return Choice::default();
         }
         let library = Library::of(class, &self.payloads.holdings).offering(&self.offered);
         let last_at = |(held, since): &(Release, Uptime)| self.payloads.last_progress(held.payloads(), *since);
@@ -57,8 +67,11 @@ impl State {
         let promoted = others.pop_if(beats);
         others.extend(promoted.and_then(|promoted| held.replace(promoted)));
         let reserved = others.iter().filter(|(prospect, _)| *prospect != Prospect::Heard).map(order).max();
+        // Of two that were only heard of, either may be the one that is withheld. The first symbol decides.
+        let is_open = held.is_some_and(|(prospect, _)| prospect == Prospect::Heard);
+        let reserved = reserved.or_else(|| others.iter().map(order).max().filter(|_| is_open));
         let is_in_hand = held.is_some_and(|(prospect, _)| prospect >= Prospect::InHand);
-        (promoted.map(|(_, release)| release.clone()), reserved.map(|(_, version)| version), is_in_hand)
+        Choice { promoted: promoted.map(|(_, release)| release.clone()), reserved, is_in_hand }
     }
 
     /// A rejected release counts again if its next check is due by `recheck_by`.

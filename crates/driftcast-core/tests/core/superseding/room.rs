@@ -104,6 +104,20 @@ fn an_in_between_release_that_stalled_is_soon_taken_again_if_its_rival_brings_no
 }
 
 #[test]
+fn a_withheld_in_between_release_does_not_delay_the_one_that_it_replaced() {
+    for given in [0, 1] {
+        let mut signer = Signer::new(1400, 4);
+        let releases = three(&mut signer);
+        let (urgent, withheld) = (&releases[given], &releases[1 - given]);
+        let mut device = Device::new(&signer, 1, radio(1400));
+        [urgent, &releases[2]].iter().for_each(|published| hear(&mut device, published, 0..0));
+        device.pass(4 * SECOND);
+        hear(&mut device, withheld, 0..0);
+        fetch(&mut holder(&signer, urgent), &mut device, urgent, 0.0, 2.0);
+    }
+}
+
+#[test]
 fn one_import_fills_the_slot_and_the_room_that_it_frees() {
     let mut signer = Signer::new(1400, 4);
     let old: Vec<_> = (0..64).map(|n| signer.whole(&format!("class-{n}"), &noise(n, 50_000), false)).collect();
@@ -126,6 +140,38 @@ fn a_release_that_is_rejected_withheld_or_stalled_keeps_no_other_class_out() {
         hear(&mut device, &maps, 0..heard_symbols);
         fetch(&mut holder(&signer, &bans), &mut device, &bans, 0.0, 10.0);
         assert!(device.files().peak_bytes <= 520_000);
+    }
+}
+
+#[test]
+fn routine_releases_between_contacts_cost_an_urgent_one_none_of_its_progress() {
+    let mut signer = Signer::new(1400, 4);
+    let mut device = capped(&signer, 640_000).holding(&signer.whole("maps", &noise(0, 140_000), false));
+    let bans = signer.whole("bans", &noise(1, 100_000), true);
+    for first in [0, 30] {
+        hear(&mut device, &bans, first..first + 30);
+        device.pass(3600 * SECOND);
+        let routine = signer.whole("maps", &noise(2 + u64::from(first), 140_000), false);
+        hear(&mut device, &routine, 0..symbols(&routine));
+        device.pass(60 * SECOND);
+        device.restart();
+    }
+    hear(&mut device, &bans, 60..symbols(&bans));
+    assert!(device.has(&bans) && device.files().peak_bytes <= 640_000);
+}
+
+#[test]
+fn a_stalled_urgent_release_holds_up_a_routine_one_only_by_its_symbols_and_for_a_day() {
+    for (heard_symbols, waited_s) in [(3, 7), (60, 24 * 3600 + 1)] {
+        let mut signer = Signer::new(1400, 4);
+        let mut device = capped(&signer, 640_000).holding(&signer.whole("maps", &noise(0, 140_000), false));
+        let (bans, maps) =
+            (signer.whole("bans", &noise(1, 100_000), true), signer.whole("maps", &noise(2, 140_000), false));
+        hear(&mut device, &bans, 0..heard_symbols);
+        device.hear_statement(maps.release.statement());
+        device.pass(waited_s * SECOND);
+        hear(&mut device, &maps, 0..symbols(&maps));
+        assert!(device.has(&maps) && device.files().peak_bytes <= 640_000, "{heard_symbols}");
     }
 }
 
@@ -288,7 +334,10 @@ fn whatever_a_cramped_device_has_heard_it_keeps_to_its_cap_and_takes_what_a_hold
                 device.restart();
             }
         }
-        for newest in &releases[4..] {
+        // A routine release may have to wait for an urgent one that is half here.
+        let mut newest: Vec<_> = releases[4..].iter().collect();
+        newest.sort_by_cached_key(|it| device.status(it.release.class.as_str()).version >= Some(it.release.urgent));
+        for newest in newest {
             fetch(&mut holder(&signer, newest), &mut device, newest, 0.0, 20.0);
         }
         assert!(device.files().peak_bytes <= 360_000, "seed {seed}");
