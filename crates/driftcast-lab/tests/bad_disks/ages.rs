@@ -79,3 +79,20 @@ fn a_step_back_that_a_boot_undoes_leaves_ages_right_and_one_that_lasts_never_mak
         }
     }
 }
+
+#[test]
+fn notes_from_a_backup_do_not_hide_that_the_clock_is_slow() {
+    for reboots in [false, true] {
+        let mut truck = Truck::holding(b"allow 17");
+        truck.boot.has_hardware_clock = true;
+        let backup = truck.disk.snapshot(&paths().data);
+        truck.hear_heartbeats(-DAYS_S);
+        truck.disk.restore(&backup);
+        if reboots {
+            truck.reboot(10, 0)
+        } else {
+            truck.restart()
+        }
+        assert_eq!(truck.status().age_s, None, "{reboots}");
+    }
+}

@@ -70,6 +70,16 @@ pub struct SavedClock {
 }
 
 impl SavedClock {
+    /// The record that was made last, or else `other`. Either may have come back from a backup. Across boots it is the
+    /// one that knows the later time, so that a wrong choice makes no age too low.
+    pub fn later(self, other: Self) -> Self {
+        let is_same_boot = self.boot.is_some() && self.boot == other.boot;
+        let reached_ms = |saved: &Self| saved.signed.map_or(saved.kept_ms, |signed| signed.0.max(saved.kept_ms));
+        let is_later =
+            if is_same_boot { self.uptime_ms > other.uptime_ms } else { reached_ms(&self) > reached_ms(&other) };
+        if is_later { self } else { other }
+    }
+
     /// Whether sums with these numbers are safe from overflow.
     pub fn is_sane(&self) -> bool {
         let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.signed.unwrap_or_default().0];

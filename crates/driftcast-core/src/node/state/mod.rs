@@ -14,7 +14,7 @@ use self::work::Urgent;
 use super::admission::{self, Admission, ImportReport};
 use super::agenda::Agenda;
 use super::catalog::{Catalog, Class};
-use super::clock::Clock;
+use super::clock::{Clock, SavedClock};
 use super::files::Files;
 use super::holding::{Holding, PayloadState};
 use super::job::Task;
@@ -62,7 +62,7 @@ impl State {
             spare.clock.filter(|saved| saved.boot == boot.id).map(|saved| Clock::new(Some(saved), boot, now));
         let files = Files::restore(&releases, trust.epoch(), spare_of_this_boot);
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
-        let clock = match notes.clock.or(spare.clock) {
+        let clock = match spare.clock.into_iter().chain(notes.clock).reduce(SavedClock::later) {
             None if has_run => Clock::forgotten(boot, now),
             saved => Clock::new(saved, boot, now),
         };
