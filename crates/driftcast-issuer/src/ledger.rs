@@ -144,6 +144,12 @@ impl Ledger {
         newest.rank.version.epoch() < self.trust.epoch() && (is_void || !is_another_keys)
     }
 
+    /// What this issuer last decided in each delegated class. The delegate may not have heard of it.
+    pub fn own_in_delegated_classes(&self) -> impl Iterator<Item = &Release> {
+        let delegated = self.classes.keys().filter(|class| is_delegated(self.trust.root(), class));
+        delegated.filter_map(|class| self.own(class)).map(|(_, own)| own).filter(|own| self.trust.upholds(own))
+    }
+
     /// The release that a heartbeat may call the class's newest.
     pub fn vouched(&self, class: &ClassName) -> Option<&Release> {
         let is_sure = self.standing(class) == Standing::Current

@@ -123,10 +123,11 @@ fn draft_heartbeat(
     let no_key = || IssuerError::NoKey { dir: machine.paths.keys(), what: "heartbeats".into(), epoch };
     let key = machine.keyring()?.get(ledger.trust.root().heartbeat_key).ok_or_else(no_key)?.clone();
     let vouched = ledger.classes.keys().filter_map(|class| ledger.vouched(class));
-    let newest: Vec<_> = vouched.map(|release| Listing::of(release)).take(MAX_CLASSES).collect();
+    let mut newest: Vec<_> = vouched.map(|release| Listing::of(release)).take(MAX_CLASSES).collect();
     if machine.stores.is_cut_off || (newest.is_empty() && state.restores.may_lack_anything()) {
         return Err(IssuerError::NothingToConfirm);
     }
+    newest.extend(ledger.own_in_delegated_classes().map(|own| Listing::at_least(own)).take(MAX_CLASSES - newest.len()));
     let used = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
     let is_committed = |last: &HeartbeatBody| (last.counter, last.counter.epoch()) == (state.heartbeat, epoch);
     let counter = match last.filter(|last| is_committed(last) && last.newest == newest) {

@@ -92,6 +92,8 @@ impl Catalog {
             }
             if is_upheld && class.would_take(release.version, release.urgent, now, |_| false) {
                 class.take(release.clone(), now);
+            } else if !is_upheld && release.version > class.newest_version() {
+                class.rumoured = Some(release.version);
             }
             class.note_displaced(&release);
             class.history.remember(release);
@@ -318,12 +320,14 @@ impl Catalog {
         self.fresh_heartbeat.take_if(|heartbeat| !clock.is_after_start(heartbeat.time));
         for (id, class) in &mut self.classes {
             let fresh = class.targets().filter(|release| class.dates.is_fresh(release.issued, clock));
-            // The issuer's heartbeat leaves out the classes that have ended, but also all that a delegate publishes.
-            let has_ended = |release: &&Release| release.retires && !is_delegates(&self.trust, release);
-            let retirement = class.targets().next().filter(has_ended).map(|release| release.version);
-            let delegated = self.delegates.version_of(&class.name, &self.trust, clock, self.fresh_heartbeat.is_some());
-            let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id).or(retirement));
-            class.vouched = fresh.map(|release| release.version).chain(listed).chain(delegated).min();
+            // The issuer's heartbeat leaves out the classes that have ended, and all that a delegate publishes. Another
+            // word counts only beside it, since the issuer may have published the class too.
+            let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
+            let unlisted = self.delegates.version_of(&class.name, &self.trust, clock).or(retirement);
+            let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| {
+                heartbeat.version_of(*id).or_else(|| Some(unlisted?.max(heartbeat.least_of(&class.name))))
+            });
+            class.vouched = fresh.map(|release| release.version).chain(listed).min();
         }
     }
 

@@ -1,5 +1,5 @@
 //! The heartbeats of delegates. They serve only a device that has lost its floor: the issuer may have missed a
-//! delegate's revocation, so its own heartbeat never lists a delegated class.
+//! delegate's revocation, so its own heartbeat never gives a delegated class's newest version.
 
 use std::collections::BTreeMap;
 
@@ -24,15 +24,15 @@ impl Delegates {
         self.0.values().map(|(heartbeat, _)| heartbeat.statement())
     }
 
-    /// The highest version that a fresh heartbeat gives a class which its signer may publish. `is_borne_out` says
-    /// whether a fresh heartbeat of the issuer's has shown the time, which then counts in place of the device's clock.
-    pub fn version_of(&self, class: &ClassName, trust: &Trust, clock: &Clock, is_borne_out: bool) -> Option<Version> {
-        let counts = |(heartbeat, heard_at): &&(Heartbeat, Uptime)| {
-            let (time, heard_ms) = (heartbeat.time, millis(*heard_at));
-            let is_fresh = clock.is_fresh(time, heard_ms) || is_borne_out && clock.is_recent(time, heard_ms);
-            is_fresh
-                && Heartbeat::delegate(trust.root(), &heartbeat.statement().head()).is_some_and(|key| key.allows(class))
-        };
-        self.0.values().filter(counts).filter_map(|(heartbeat, _)| heartbeat.version_of(class.id())).max()
+    /// The highest version that a class's delegates give it, if each has signed a fresh heartbeat: one may not have
+    /// heard another's revocation. It counts only once a fresh heartbeat of the issuer's has shown the time.
+    pub fn version_of(&self, class: &ClassName, trust: &Trust, clock: &Clock) -> Option<Version> {
+        let signers = (1..=u8::MAX).zip(&trust.root().release_keys).filter(|(_, key)| key.classes.contains(class));
+        let mut highest = None;
+        for (signer, _) in signers {
+            let (heartbeat, _) = self.0.get(&signer).filter(|(it, at)| clock.is_recent(it.time, millis(*at)))?;
+            highest = highest.max(heartbeat.version_of(class.id()));
+        }
+        highest
     }
 }

@@ -7,7 +7,7 @@ use super::fields::Fields;
 use super::{
     Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped, require,
 };
-use crate::{ClassId, MAX_CLASSES, Timestamp, Version, encoding};
+use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 
 /// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -47,6 +47,12 @@ impl Listing {
         Self { class, version, content: Some(NO_CONTENT) }
     }
 
+    /// Says that a delegated class has reached this release, and may be further on. It has an id that is no class's, so
+    /// that no program takes it for the newest version.
+    pub fn at_least(release: &ReleaseBody) -> Self {
+        Self::announcing(bound_id(&release.class), release.version)
+    }
+
     /// Whether it names this release's version and its bundle.
     pub fn names(&self, release: &ReleaseBody) -> bool {
         self.version == release.version && self.content.is_none_or(|start| release.sha256.starts_with(&start))
@@ -58,7 +64,16 @@ impl Listing {
     }
 }
 
+fn bound_id(class: &ClassName) -> ClassId {
+    ClassId::of(&format!("@{class}"))
+}
+
 impl HeartbeatBody {
+    /// The version that [`Listing::at_least`] gives a class, or [`Version::NONE`].
+    pub fn least_of(&self, class: &ClassName) -> Version {
+        self.version_of(bound_id(class)).unwrap_or_default()
+    }
+
     /// What it says of a class, if anything.
     pub fn listing(&self, class: ClassId) -> Option<&Listing> {
         self.newest.iter().find(|listing| listing.class == class)

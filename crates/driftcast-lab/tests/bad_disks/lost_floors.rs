@@ -73,7 +73,7 @@ fn only_its_delegates_fresh_heartbeat_brings_a_delegated_class_back() {
 }
 
 #[test]
-fn a_delegates_retirement_counts_only_by_its_own_heartbeat() {
+fn a_delegates_retirement_counts_unless_its_heartbeat_lists_a_later_release() {
     for is_revived in [true, false] {
         let mut fleet = Fleet::delegating("list");
         fleet.decide(Content::Bundle("allow 17".into()));
@@ -83,10 +83,52 @@ fn a_delegates_retirement_counts_only_by_its_own_heartbeat() {
         }
         fleet.wipe(0);
         fleet.truck.import(retirement);
+        // An office that has retired its class may be off for good.
+        if is_revived {
+            let fresh = fleet.heartbeat();
+            fleet.truck.hear(fresh);
+        }
         fleet.truck.hear_heartbeats(0);
-        let fresh = fleet.heartbeat();
-        fleet.truck.hear(fresh);
         assert_eq!(fleet.truck.status().state, if is_revived { ClassState::Waiting } else { ClassState::Retired });
+    }
+}
+
+#[test]
+fn a_delegate_that_missed_the_issuers_revocation_does_not_undo_it() {
+    let mut fleet = Fleet::delegating("list");
+    let allowing = fleet.decide(Content::Bundle("allow 17".into()));
+    fleet.truck.pass(10);
+    let denying = fleet.truck.publish(b"DENY 17");
+    fleet.wipe(0);
+    fleet.truck.import(allowing);
+    let fresh = fleet.heartbeat();
+    fleet.truck.hear(fresh);
+    assert_eq!(fleet.truck.shown(), None);
+    fleet.truck.hear_heartbeats(0);
+    assert_eq!(fleet.truck.shown(), None);
+    fleet.truck.import(denying);
+    assert_eq!(fleet.truck.shown(), Some(b"DENY 17".to_vec()));
+}
+
+#[test]
+fn a_class_with_two_delegates_waits_for_both() {
+    let mut fleet = Fleet::delegating("list");
+    let allowing = fleet.decide(Content::Bundle("allow 17".into()));
+    let delegate = vec![ReleaseKey { key: SigningKey::from_bytes(&[8; 32]).public(), classes: vec![class()] }];
+    fleet.truck.rotate(&Change { delegate, ..Change::default() });
+    let trust = fleet.truck.issuer.trust().unwrap();
+    let newest = vec![Listing::of(&trust.verify_release(allowing.statements.last().unwrap()).unwrap())];
+    fleet.wipe(0);
+    fleet.truck.import(allowing);
+    fleet.truck.hear_heartbeats(0);
+    for (seed, is_shown) in [(9, false), (8, true)] {
+        let (counter, time) = (Version::new(trust.epoch(), 1), Timestamp::from_unix_ms(fleet.truck.true_ms));
+        let (body, key) =
+            (HeartbeatBody { counter, time, newest: newest.clone() }, SigningKey::from_bytes(&[seed; 32]));
+        let signed = Unstamped::delegates_heartbeat(&body, &trust, &key, 200).unwrap();
+        let nonce = signed.search(trust.root().stamp_bits, 0..).unwrap();
+        fleet.truck.hear(vec![signed.stamp(nonce)]);
+        assert_eq!(fleet.truck.shown().is_some(), is_shown);
     }
 }
 
@@ -116,6 +158,17 @@ fn a_new_root_does_not_make_a_device_that_was_behind_look_current() {
     truck.hear(truck.publish(&noise(1, 3000)).statements);
     truck.rotate(&Change::default());
     truck.hear(truck.issuer.trust().unwrap().roots().to_vec());
+    assert_eq!(truck.status().state, ClassState::Fetching);
+    truck.import(truck.issuer.export().unwrap());
+    assert_eq!(truck.status().state, ClassState::Current);
+}
+
+#[test]
+fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_current() {
+    let mut truck = Truck::holding(b"allow 17");
+    truck.hear(truck.publish(&noise(1, 3000)).statements);
+    truck.rotate(&Change::default());
+    truck.restart();
     assert_eq!(truck.status().state, ClassState::Fetching);
     truck.import(truck.issuer.export().unwrap());
     assert_eq!(truck.status().state, ClassState::Current);

@@ -122,13 +122,13 @@ impl Carousel {
             if std::mem::take(&mut self.is_new) {
                 self.start_at_random(view, effects.counters, now);
             }
-            self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| self.heartbeat_at.unwrap_or(now));
+            self.heartbeat_at = view.catalog.heartbeats().next().map(|_| self.heartbeat_at.unwrap_or(now));
         }
         if self.queued(allowed).is_none()
             && allowed == Traffic::Ordinary
             && self.heartbeat_at.is_some_and(|at| at <= now)
         {
-            self.heartbeat_at = view.catalog.heartbeat.as_ref().map(|_| {
+            self.heartbeat_at = view.catalog.heartbeats().next().map(|_| {
                 let frames = |heartbeat| frames_of(effects.counters, heartbeat, self.config.mtu);
                 self.ordinary_frames = view.catalog.heartbeats().flat_map(frames).collect();
                 now + HEARTBEAT_US.max(HEARTBEAT_AIRTIMES * airtime_us(&self.config, &self.ordinary_frames))
