@@ -134,6 +134,11 @@ pub trait Storage: Send + Sync {
         Ok(false)
     }
 
+    /// The floor, once after each time that it has risen other than by an activation.
+    fn take_risen_floor(&self) -> Option<RisenFloor> {
+        None
+    }
+
     /// Keeps a spare of what is known about the clock, where it outlives the loss of [`Key::Notes`].
     fn save_clock(&self, _bytes: Bytes) -> Result<(), StorageError> {
         Ok(())
@@ -195,6 +200,17 @@ pub struct Floor {
     /// Releases that the device may not go below, although they are not known to be the highest that it had: those of
     /// its trust file, and those that its data showed when the floor was lost.
     pub minimums: Vec<Release>,
+}
+
+/// A running store's floor after it has taken in another, as on storage that was mounted late.
+#[derive(Clone, Debug)]
+pub struct RisenFloor {
+    /// Its roots.
+    pub trust: Trust,
+    /// How high it is now.
+    pub floor: Floor,
+    /// The release of each of [`Floor::versions`].
+    pub releases: Vec<Release>,
 }
 
 /// What a store holds once it has recovered.

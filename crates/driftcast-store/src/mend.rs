@@ -22,8 +22,12 @@ impl Store {
         self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
         self.resolve_doubt(&mut state)?;
         let is_current = found.copies.iter().all(|copy| copy.as_ref() == Some(&state.floor));
+        // A copy on a bare mount point would be hidden, grow old, and be believed at a start before the mount.
+        let depth = self.disk.mount_depth(&self.paths.floor);
+        state.floor_depth = state.floor_depth.max(depth);
+        let is_unmounted = depth < state.floor_depth && !found.any_file;
         // A lost floor that has learnt nothing is not worth a file.
-        if !is_current && (state.floor.enrolled || state.floor.has_bounds()) {
+        if !is_current && !is_unmounted && (state.floor.enrolled || state.floor.has_bounds()) {
             self.save_floor(&mut state)?;
         }
         state.floor.trust().iter().for_each(|trust| copy_roots(&self.disk, &self.paths, trust));
@@ -47,7 +51,7 @@ impl Store {
     }
 
     /// Reads the copies, and takes in any floor that this process has not seen, as on storage that was mounted late.
-    /// Call it before a lost floor is written, which could otherwise lower that one.
+    /// Call it before the floor is written, which could otherwise lower that one.
     pub(crate) fn read_floor(&self, state: &mut State) -> io::Result<Found> {
         let found = match Found::read(&self.disk, &self.paths) {
             // The copies that cannot be read now are taken for those that were.
@@ -63,6 +67,7 @@ impl Store {
                 return Err(io::Error::other(format!("the floor that has appeared in {dir} has other roots")));
             }
             state.seen_floors.push(copy.clone());
+            state.has_risen = true;
         }
         Ok(found)
     }

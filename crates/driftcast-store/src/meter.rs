@@ -226,6 +226,10 @@ impl Disk for Meter {
         self.disk.list(dir)
     }
 
+    fn mount_depth(&self, path: &Path) -> usize {
+        self.disk.mount_depth(path)
+    }
+
     fn lock(&self, path: &Path, wait: Wait) -> io::Result<Lock> {
         self.disk.lock(path, wait)
     }

@@ -103,6 +103,9 @@ impl Store {
                 seen_floors: claim.found.copies.iter().flatten().cloned().collect(),
                 is_laid_out: laid_out,
                 has_lost_cache: false,
+                has_risen: false,
+                floor_depth: disk.mount_depth(&paths.floor),
+                has_owned: data_lock.is_some(),
                 data_lock,
                 floor_lock,
             }),
@@ -234,17 +237,22 @@ pub(crate) fn copy_roots(disk: &dyn Disk, paths: &Paths, trust: &Trust) {
     }
 }
 
-/// Makes and locks a directory that had no room when the store was opened, or has been removed. If one of the store's
-/// own `files` is in it, another process got there first, and what this one remembers of the floor may be too low.
-pub(crate) fn lock_late(disk: &dyn Disk, dir: &Path, files: &[PathBuf], held: &mut Option<Lock>) -> io::Result<()> {
+/// Makes and locks a directory that had no room when the store was opened, or has been away. If the file `foreign` is
+/// there, another process got there first, and this one knows nothing of what it left.
+pub(crate) fn lock_late(
+    disk: &dyn Disk,
+    dir: &Path,
+    foreign: Option<&Path>,
+    held: &mut Option<Lock>,
+) -> io::Result<()> {
     if held.is_some() {
         return Ok(());
     }
     let lock = lock_dir(disk, dir)?;
-    for path in files {
-        if if_present(disk.read_range(path, 0..0))?.is_some() {
-            return Err(io::Error::other(format!("another process has set up {}; restart this one", dir.display())));
-        }
+    if let Some(path) = foreign
+        && if_present(disk.read_range(path, 0..0))?.is_some()
+    {
+        return Err(io::Error::other(format!("another process has set up {}; restart this one", dir.display())));
     }
     *held = Some(lock);
     Ok(())

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use bytes::Bytes;
 use driftcast_core::payload::PayloadId;
 use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
+use driftcast_core::storage::{Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_core::{Blob, ClassName};
 
 use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
@@ -58,7 +58,13 @@ pub(crate) struct State {
     pub is_laid_out: bool,
     /// Whether files have vanished from the cache, and the node has not been told.
     pub has_lost_cache: bool,
-    /// Each is `None` until a full disk has room for its directory.
+    /// Whether the floor has risen to one that appeared, and the node has not been told.
+    pub has_risen: bool,
+    /// The [`Disk::mount_depth`] of the floor, at its greatest.
+    pub floor_depth: usize,
+    /// Whether this process has ever held the data's lock.
+    pub has_owned: bool,
+    /// Each is `None` while its directory is missing, or a full disk has no room for it.
     pub data_lock: Option<Lock>,
     pub floor_lock: Option<Lock>,
 }
@@ -91,14 +97,17 @@ impl Store {
 
     fn begin_removal(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = locked(&self.state);
-        lock_late(&self.disk, &self.paths.data, &[self.paths.marker()], &mut state.data_lock)?;
+        // A store that was this process's may come back with its disk.
+        let foreign = (!state.has_owned).then(|| self.paths.marker());
+        lock_late(&self.disk, &self.paths.data, foreign.as_deref(), &mut state.data_lock)?;
+        state.has_owned = true;
         Ok(state)
     }
 
     /// Begins a change that needs space, first finishing what a bad disk left undone.
     pub(crate) fn begin(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.begin_removal()?;
-        lock_late(&self.disk, &self.paths.floor, &self.paths.floor_copies(), &mut state.floor_lock)?;
+        lock_late(&self.disk, &self.paths.floor, None, &mut state.floor_lock)?;
         if !state.is_laid_out {
             lay_out(&self.disk, &self.paths, &self.first_root)?;
             state.is_laid_out = true;
@@ -305,9 +314,7 @@ impl Storage for Store {
         let release = bundle.release();
         let path = self.paths.active(&release.class);
         let mut state = self.begin().map_err(changing(&path))?;
-        if !state.floor.enrolled {
-            self.read_floor(&mut state).map_err(changing(&self.paths.floor))?;
-        }
+        self.read_floor(&mut state).map_err(changing(&self.paths.floor))?;
         if let Some(mark) = state.floor.bound(&release.class).filter(|bound| !bound.admits(release)) {
             return Err(StorageError::Refused(format!(
                 "version {} of {} does not follow version {}, which is the floor here",
@@ -335,6 +342,13 @@ impl Storage for Store {
 
     fn mend(&self) -> Result<bool, StorageError> {
         self.mend_files().map_err(changing(&self.paths.data))
+    }
+
+    fn take_risen_floor(&self) -> Option<RisenFloor> {
+        let mut state = locked(&self.state);
+        let trust = std::mem::take(&mut state.has_risen).then(|| state.floor.trust())??;
+        let (floor, releases) = (state.floor.to_floor(&trust), state.floor.releases(&trust).collect());
+        Some(RisenFloor { trust, floor, releases })
     }
 
     fn withdraw(&self, class: &ClassName) -> Result<(), StorageError> {

@@ -314,3 +314,38 @@ fn a_full_disk_under_the_floor_alone_evicts_nothing() {
     truck.pass(3);
     assert!(truck.shown() == Some(new));
 }
+
+#[test]
+fn a_floor_that_is_mounted_over_an_older_one_has_the_revoked_bundle_withdrawn() {
+    let [old, new] = [1, 2].map(|seed| noise(seed, 3000));
+    let mut truck = Truck::holding(&old);
+    let backups = [paths().data, paths().floor].map(|dir| truck.disk.snapshot(&dir));
+    truck.rotate(&driftcast_issuer::Change::default());
+    truck.deliver(&new);
+    let card = truck.disk.snapshot(&paths().floor);
+    backups.iter().for_each(|backup| truck.disk.restore(backup));
+    truck.restart();
+    assert!(truck.shown() == Some(old));
+    truck.disk.restore(&card);
+    truck.scrub();
+    assert_eq!((truck.status().state, truck.shown().is_some()), (ClassState::Recovering, false));
+    truck.import(truck.issuer.export().unwrap());
+    assert!(truck.shown() == Some(new));
+}
+
+#[test]
+fn a_directory_that_drops_out_and_comes_back_takes_updates_again() {
+    for dir in [paths().floor, paths().data] {
+        let [old, new] = versions();
+        let mut truck = Truck::holding(&old);
+        let card = truck.disk.snapshot(&dir);
+        truck.disk.remove_tree(&dir);
+        truck.disk.set_full(true);
+        truck.scrub();
+        truck.disk.set_full(false);
+        truck.disk.restore(&card);
+        truck.pass(3);
+        truck.deliver(&new);
+        assert!(truck.shown() == Some(new), "{dir:?}");
+    }
+}

@@ -84,6 +84,11 @@ pub trait Disk: Send + Sync {
         None
     }
 
+    /// How many mount points lead to `path`, which need not exist. It falls when the storage under it is unmounted.
+    fn mount_depth(&self, _path: &Path) -> usize {
+        0
+    }
+
     /// Gives a passing fault time to pass. A simulated disk takes none.
     fn pause(&self, _time: Duration) {}
 

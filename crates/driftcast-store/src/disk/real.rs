@@ -42,6 +42,16 @@ impl Disk for RealDisk {
         super::overlay::is_in_ram(dir).then(|| self.boot_id())?
     }
 
+    fn mount_depth(&self, path: &Path) -> usize {
+        use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
+        let is_mount_point = |dir: &&Path| {
+            statx(CWD, *dir, AtFlags::empty(), StatxFlags::empty())
+                .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
+        };
+        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path));
+        path.map_or(0, |path| path.ancestors().filter(is_mount_point).count())
+    }
+
     fn pause(&self, time: std::time::Duration) {
         std::thread::sleep(time);
     }

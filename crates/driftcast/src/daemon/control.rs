@@ -96,6 +96,11 @@ impl Drop for Served {
     }
 }
 
+/// The files that [`serve`] makes.
+pub(super) fn files(data: &Path) -> Vec<PathBuf> {
+    vec![data.join(OWNERS_SOCKET), data.join(PUBLIC_SOCKET)]
+}
+
 pub(super) fn serve(data: &Path, handle: &Handle) -> Result<[Served; 2]> {
     // Under the lock, a socket that is already there is a dead daemon's.
     handle.lock_data()?;

@@ -15,8 +15,8 @@ pub(crate) mod settings;
 pub(crate) mod sys;
 mod wait;
 
+use std::sync::Arc;
 use std::sync::mpsc::channel;
-use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use driftcast_core::node::Config;
@@ -59,8 +59,7 @@ pub struct Daemon {
     relay: relay::Relay,
     handle: Handle,
     paths: Paths,
-    /// Until it is set, saving the settings is tried again.
-    _remembered: Arc<OnceLock<()>>,
+    _remembered: retry::Kept,
 }
 
 impl Daemon {
@@ -103,7 +102,8 @@ impl Daemon {
         let relay = relay::Relay::new(node, links, lanes, waiter, clock, inbox);
         let (own, locker) = (paths.clone(), handle.clone());
         let remember = move || locker.lock_data().and_then(|()| settings::remember(&own.data, &own, &config, false));
-        let _remembered = retry::until_done("for now, other commands do not know this daemon's settings", remember)?;
+        let meanwhile = "for now, other commands do not know this daemon's settings";
+        let _remembered = retry::keep_made(meanwhile, vec![settings::path(&paths.data)], remember)?;
         Ok(Self { relay, handle, paths, _remembered })
     }
 
@@ -123,8 +123,9 @@ impl Daemon {
         // On a full disk there may be no room for the socket, and relaying matters more.
         let (data, handle) = (self.paths.data.clone(), self.handle());
         let serve = move || control::serve(&data, &handle);
-        let sockets = retry::until_done("for now, `device import` and `export` cannot reach this daemon", serve)?;
-        let _stopgap = sockets.get().is_none().then(|| control::serve_diskless(&self.paths.data, &self.handle));
+        let meanwhile = "for now, `device import` and `export` cannot reach this daemon";
+        let sockets = retry::keep_made(meanwhile, control::files(&self.paths.data), serve)?;
+        let _stopgap = (!sockets.was_made).then(|| control::serve_diskless(&self.paths.data, &self.handle));
         sentry::start(self.paths.active_dir(), self.handle())?;
         self.relay.run()
     }

@@ -1,4 +1,4 @@
-//! Notices within seconds when something other than the daemon touches an active bundle, adds one, or removes the floor.
+//! Notices within seconds when something other than the daemon touches an active bundle, adds one, or removes or mounts the floor.
 //!
 //! It looks only at the files' metadata, and leaves the verdict to the node's own hashing.
 
@@ -32,7 +32,7 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
     let events = handle.subscribe();
     let floor = handle.store().paths().floor.clone();
     // Whatever came between the store's opening and now counts as new.
-    let (mut known, mut known_names) = (marks(&active), Vec::new());
+    let (mut known, mut known_names) = (marks(&active), Default::default());
     let watch = move || {
         loop {
             let event = events.recv_timeout(LOOK_EVERY);
@@ -41,7 +41,9 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
             }
             let seen = marks(&active);
             let names: Vec<_> = seen.keys().chain(marks(&floor).keys()).cloned().collect();
-            let has_other_names = std::mem::replace(&mut known_names, names) != known_names;
+            // A floor that is mounted over another has the same names.
+            let place = std::fs::metadata(&floor).map(|dir| (dir.dev(), dir.ino())).ok();
+            let has_other_names = std::mem::replace(&mut known_names, (names, place)) != known_names;
             if is_suspect(&mut known, seen, event.as_deref().ok()) {
                 handle.scrub();
             } else if has_other_names || matches!(event.as_deref(), Ok(Event::Withdrawn { .. } | Event::Retired { .. }))

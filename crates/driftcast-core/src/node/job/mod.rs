@@ -26,7 +26,7 @@ use crate::payload::{
     CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
 };
 use crate::statement::{Release, Trust};
-use crate::storage::{Draft, Key, Storage, StorageError, VerifiedBundle};
+use crate::storage::{Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use crate::{ClassName, Uptime, Version, cancel, memo};
 
 /// How many bytes of a RaptorQ payload take as long to index, and to mint a subtree from, as one byte of a linear one.
@@ -180,7 +180,7 @@ pub enum Outcome {
     Postponed(Recompress),
     Installed(Release, Installed),
     /// Whether cached files have vanished.
-    Tidied(Result<bool, StorageError>),
+    Tidied(Result<bool, StorageError>, Option<Box<RisenFloor>>),
     ActiveChecked(Release, Result<(), Fault>),
     PayloadFailed(PayloadId, Fault),
 }
@@ -195,7 +195,7 @@ impl Outcome {
                 | Self::Journaled { .. }
                 | Self::Synced(_)
                 | Self::Removed(..)
-                | Self::Tidied(_)
+                | Self::Tidied(..)
                 | Self::ActiveChecked(..)
                 | Self::Solved { .. }
                 | Self::Indexed { .. }
@@ -399,7 +399,7 @@ impl Task {
                 storage.discard(&Draft::Bundle(release.class.clone()));
                 Outcome::Installed(release, Installed::Discarded)
             }
-            Self::Tidy(shown) => Outcome::Tidied(tidy(&shown, storage)),
+            Self::Tidy(shown) => Outcome::Tidied(tidy(&shown, storage), storage.take_risen_floor().map(Box::new)),
             Self::CheckActive(release) => Outcome::ActiveChecked(release.clone(), examine_active(&release, storage)),
             Self::CheckPayload(spec) => payload::examine(&spec, storage)
                 .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),

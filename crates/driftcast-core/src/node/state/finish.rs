@@ -80,7 +80,10 @@ impl State {
             Outcome::Recompressed(id, made) => self.recompressed(id, made),
             Outcome::Postponed(job) => self.postponed(job),
             Outcome::Installed(release, result) => self.installed(now, release, result),
-            Outcome::Tidied(result) => self.tidied(uptime, result),
+            Outcome::Tidied(result, risen) => {
+                self.tidied(uptime, result);
+                risen.into_iter().for_each(|risen| self.rise_to(uptime, *risen));
+            }
             Outcome::ActiveChecked(release, result) => self.bundle_read(uptime, &release, result),
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
         }

@@ -8,8 +8,9 @@ use super::State;
 use crate::node::Event;
 use crate::node::job::{Fault, Task};
 use crate::node::plan::UNREADABLE_LIMIT_US;
+use crate::parcel::Parcel;
 use crate::statement::Release;
-use crate::storage::StorageError;
+use crate::storage::{RisenFloor, StorageError};
 use crate::{ClassId, ClassName, Uptime};
 
 #[derive(Default)]
@@ -87,6 +88,29 @@ impl State {
             // Each retry begins by tidying.
             Err(error) => self.files.failed(now, &error, &mut self.agenda),
         }
+    }
+
+    /// Learns what the store's floor now says, and withdraws the bundles that are below it.
+    pub(super) fn rise_to(&mut self, now: Uptime, RisenFloor { trust, floor, releases }: RisenFloor) {
+        let bounds: Vec<_> = releases.into_iter().chain(floor.minimums).collect();
+        let statements = trust.roots().iter().chain(bounds.iter().map(Release::statement)).cloned().collect();
+        let parcel = Parcel { statements, payloads: Vec::new() }.into();
+        self.admit(|admission, cx| admission.import(cx, now, &parcel));
+        self.catalog.enrolled |= floor.enrolled;
+        for bound in bounds {
+            let class = self.catalog.entry(&bound.class, &self.config);
+            let passed = class.shown().or(class.active.as_ref()).filter(|held| !held.may_follow(&bound)).cloned();
+            class.floor = class.floor.max(floor.versions.get(&bound.class).copied());
+            if !class.bounds.contains(&bound) {
+                class.bounds.push(bound);
+            }
+            if let Some(passed) = passed {
+                self.upkeep.events.push(Event::Withdrawn { class: passed.class.clone() });
+                self.take_out_of_use(&passed);
+            }
+        }
+        self.catalog.refresh();
+        self.agenda.plan_is_stale = true;
     }
 
     /// Takes what a job found when it read the bundle of `release`.
