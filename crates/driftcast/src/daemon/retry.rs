@@ -26,11 +26,7 @@ impl Drop for Kept {
 }
 
 /// Does `step` now or, after one warning that begins with `meanwhile`, as soon as it works.
-pub fn until_done(meanwhile: &str, step: impl Fn() -> Result<()> + Send + 'static) -> Result<Kept> {
-    keep_made(meanwhile, Vec::new(), step)
-}
-
-/// As [`until_done`], and again whenever one of `files` that it made has gone.
+/// It is done again whenever one of `files` that it made has gone.
 pub fn keep_made<T: Send + 'static>(
     meanwhile: &str,
     files: Vec<PathBuf>,

@@ -11,8 +11,8 @@ use super::RunArgs;
 use super::owner::{MakesFloor, as_owner, is_roots_daemon, other_owner};
 use crate::daemon::{Setup, enforced_limit_bytes, memory_limit_bytes, retry};
 use crate::files;
-use crate::services::Served;
 use crate::services::checks::Checker;
+use crate::services::{Served, checks, hooks};
 
 pub fn run(args: RunArgs) -> Result<()> {
     let (setup, newest) = setup(&args)?;
@@ -32,12 +32,14 @@ fn serve(setup: Setup, newest: Vec<Release>, args: RunArgs) -> Result<()> {
     let checker = Checker::new(args.checks.clone(), &args.place.data);
     daemon.check_with(checker.clone());
     let (data, handle) = (args.place.data.clone(), daemon.handle());
+    let saved = vec![checks::settings_path(&data), hooks::list_path(&data)];
     let remember = move || {
         handle.lock_data()?;
         args.checks.remember(&data)?;
         args.hooks.remember(&data)
     };
-    let _saved = retry::until_done("for now, other commands do not know this daemon's checks and hooks", remember)?;
+    let _saved =
+        retry::keep_made("for now, other commands do not know this daemon's checks and hooks", saved, remember)?;
     info!("{} is ready", args.place.data.display());
     let outcome = daemon.run();
     checker.stop();

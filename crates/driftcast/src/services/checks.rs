@@ -60,7 +60,7 @@ impl CheckArgs {
 
     /// The checks that the device was last given.
     pub fn recall(data: &Path) -> Result<Self> {
-        let path = folder(data).join(SETTINGS_NAME);
+        let path = settings_path(data);
         let Some(json) = if_present(fs::read(&path))? else { return Ok(Self::default()) };
         let saved = Summed::parse(&json, &path)?.and_then(Summed::intact);
         saved.with_context(|| format!("{} is damaged; start the daemon once, to have it written again", path.display()))
@@ -75,8 +75,12 @@ impl CheckArgs {
             fs::remove_file(folder(data).join(class.as_str()))?;
         }
         fs::create_dir_all(folder(data))?;
-        files::write(&folder(data).join(SETTINGS_NAME), serde_json::to_vec_pretty(&Summed::new(self))?)
+        files::write(&settings_path(data), serde_json::to_vec_pretty(&Summed::new(self))?)
     }
+}
+
+pub fn settings_path(data: &Path) -> PathBuf {
+    folder(data).join(SETTINGS_NAME)
 }
 
 fn folder(data: &Path) -> PathBuf {

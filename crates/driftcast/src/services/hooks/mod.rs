@@ -6,6 +6,7 @@
 mod record;
 mod turn;
 
+pub(crate) use self::record::list_path;
 use std::io;
 use std::path::Path;
 use std::thread::{self, JoinHandle};

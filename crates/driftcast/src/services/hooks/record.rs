@@ -106,8 +106,12 @@ fn read_list(data: &Path) -> Option<List> {
     Summed::parse(&fs::read(&path).ok()?, &path).ok()??.intact()
 }
 
+pub fn list_path(data: &Path) -> PathBuf {
+    data.join(LIST_NAME)
+}
+
 pub(super) fn write_list(data: &Path, hooks: &[Program]) -> Result<()> {
-    let (path, list) = (data.join(LIST_NAME), List { hooks: hooks.to_vec() });
+    let (path, list) = (list_path(data), List { hooks: hooks.to_vec() });
     if read_list(data).as_ref() == Some(&list) || (hooks.is_empty() && !path.exists()) {
         return Ok(());
     }
