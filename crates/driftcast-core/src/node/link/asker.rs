@@ -31,10 +31,13 @@ pub struct Asker {
 /// The best payload that is coming.
 struct Inflow {
     id: PayloadId,
+    priority: Priority,
     stalls_at: Uptime,
     /// When its senders should be chosen again, and when this device will do so unless a neighbour does.
     renew_from: Uptime,
     renew_at: Option<Uptime>,
+    /// Since when closed requests have stood for this device's own, which would have been open.
+    closed_since: Option<Uptime>,
 }
 
 impl Asker {
@@ -109,7 +112,14 @@ impl Asker {
         let has_changed = self.requests.note(cx, &timers.timing, timers.timing.beacon_us, &arrival);
         let place = |id| self.needed.iter().position(|needed| *needed == id).unwrap_or(usize::MAX);
         self.inflow.take_if(|inflow| inflow.id != id && (inflow.stalls_at <= now || place(id) < place(inflow.id)));
-        let inflow = self.inflow.get_or_insert(Inflow { id, stalls_at: now, renew_from: now, renew_at: None });
+        let inflow = self.inflow.get_or_insert(Inflow {
+            id,
+            priority: arrival.priority,
+            stalls_at: now,
+            renew_from: now,
+            renew_at: None,
+            closed_since: None,
+        });
         let Some(stalls_at) =
             self.requests.get(id).and_then(|transfer| transfer.stalls_at(&timers.timing)).filter(|_| inflow.id == id)
         else {
@@ -161,7 +171,11 @@ impl Asker {
         if let (Some(inflow), Some(transfer)) =
             (self.inflow.as_mut().filter(|inflow| inflow.id == id), self.requests.get(id))
         {
-            if transfer.choice.is_renewed_by(&request.senders) {
+            // A closed request draws no volunteers, so a sender that drips could keep its askers to itself for ever.
+            let is_narrower = !request.is_open && transfer.choice.invites_others(inflow.priority);
+            inflow.closed_since = is_narrower.then(|| inflow.closed_since.unwrap_or(now));
+            let is_overdue = inflow.closed_since.is_some_and(|since| now.since(since) > timing.patience_us());
+            if !is_overdue && transfer.choice.is_renewed_by(&request.senders) {
                 inflow.renewed(now, &timing, request);
             }
         } else if (request.is_open || self.fruitless == 0) && request.priority >= self.priority {
@@ -237,6 +251,7 @@ impl Asker {
 impl Inflow {
     /// Two more requests can be lost before the window ends.
     fn renewed(&mut self, now: Uptime, timing: &Timing, request: &Request) {
+        self.closed_since.take_if(|_| request.is_open);
         let window_us = u64::from(request.window_slots.min(WINDOW_SLOTS)) * timing.slot_us;
         (self.renew_from, self.renew_at) = ((now + (window_us / 3).max(2 * timing.slot_us)).max(self.renew_from), None);
     }

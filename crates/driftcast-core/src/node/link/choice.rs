@@ -6,6 +6,7 @@ use std::ops::Range;
 use super::tuning::{CLEAN_SHARE, FULL_SHARE, Timing};
 use crate::Uptime;
 use crate::payload::SUBTREE_LEAVES;
+use crate::wire::Priority;
 
 /// A longer gap in a sender's leaves counts as this many lost frames.
 const LONGEST_LOSS_FRAMES: u32 = 16;
@@ -141,6 +142,11 @@ impl Choice {
 
     pub fn wants_more(&self) -> bool {
         self.verdict == Verdict::WantsMore
+    }
+
+    /// Whether a request should be open although symbols are coming.
+    pub fn invites_others(&self, priority: Priority) -> bool {
+        self.wants_more() && priority > Priority::Carried
     }
 
     pub fn delivery(&self) -> Option<f64> {

@@ -386,7 +386,7 @@ impl Transfer {
             }
             request.is_open = request.senders.is_empty()
                 || (!is_flowing && fruitless > 0)
-                || (self.choice.wants_more() && request.priority > Priority::Carried);
+                || self.choice.invites_others(request.priority);
             // A lease that outlasts the need would go on jamming those who hear another sender.
             let needed_us = LEASE_MARGIN * factor * timing.config.airtime_us(partial.needed_bytes() as usize) as f64;
             let needed_slots = (needed_us as u64 / timing.slot_us).clamp(LEASE_SLOTS[0], LEASE_SLOTS[1]);

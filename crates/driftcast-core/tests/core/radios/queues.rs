@@ -178,3 +178,36 @@ fn false_requests_for_many_payloads_do_not_evict_an_honest_one() {
         });
     }
 }
+
+#[test]
+fn a_liar_that_drips_symbols_and_chooses_itself_does_not_keep_a_truck_from_asking_others() {
+    let (mut signer, link) = (Signer::new(1400, 4), radio(1400));
+    let revocation = signer.whole("revocations", &noise(1, 1_000_000), true);
+    let chosen =
+        Request { senders: vec![0], is_open: false, ..insistent_request(&revocation.payloads[0].0, 900, true) };
+    let drip = |symbol| [frame(|out| chosen.write(out)), [frame(|out| wire::write_label(out, 0)), symbol].concat()];
+    let drips = Vec::from_iter(revocation.frames(0..900).into_iter().map(drip));
+    on_each_seed(|seed| {
+        let (mut air, mut drips) = (Air::new(link, seed), drips.clone().into_iter());
+        let (mut rng, mut copied) = (fastrand::Rng::with_seed(seed), None);
+        let liar = move |_, heard: Option<(usize, &[u8])>| {
+            if let Some((_, heard)) = heard {
+                copied = copied.take().or(advert_in(heard));
+                return Vec::new();
+            }
+            // A false crowd makes the truck's adverts rare, which would carry its request.
+            let mut pose = |copied: &Advert| Advert { nonce: rng.u16(..).to_le_bytes(), ..copied.clone() };
+            let crowd = copied.iter().cycle().take(8).map(|copied| frame(|out| pose(copied).write(out)));
+            crowd.chain(drips.next().into_iter().flatten()).collect()
+        };
+        let (truck, liar) = (air.join(Device::new(&signer, seed, link)), air.join_liar(40_000, Box::new(liar)));
+        air.device(truck).hear_statement(revocation.release.statement());
+        air.meet(&[truck, liar]);
+        air.wait(5);
+        let holder = air.join(holding(&signer, seed + 1, link, [&revocation]));
+        air.meet(&[truck, liar, holder]);
+        // The liar alone would take over half a minute.
+        air.deliver(&[truck], &revocation, 10);
+        assert!(air.share(liar) < 0.25);
+    });
+}
