@@ -8,5 +8,5 @@ Scripts: `routine_release_undoes_outage_revocation`, `routine_job_ends_conflict_
 - **Fix.** `History::unreviewed` finds such a decision, and a routine publication or its dry run is then refused.
 - **Test.** `tests/conflicts.rs`, and a promise of the exhaustive check.
 - **What failed.** The lab's simulated operator met the refusal and tried for ever. It now passes `--urgent`, as the checker's does.
-- **Cost.** Scheduled jobs fail until someone publishes urgently or settles. A restored issuer takes an overheard release for one
-  that it has forgotten, and that does not stop a routine job.
+- **Cost.** Scheduled jobs fail until someone publishes urgently or settles. The first fix stopped only at a release that looked like a thief's:
+  see [the second](overheard-revocation-counts-as-reviewed.md).

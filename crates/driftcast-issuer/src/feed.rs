@@ -19,7 +19,7 @@ use driftcast_store::locked;
 use crate::downloads::Downloads;
 use crate::issuer::Issuer;
 use crate::outbox::{self, Cursor};
-use crate::{IssuerError, Result};
+use crate::{IssuerError, Result, arrivals};
 
 /// How often a running issuer signs a heartbeat.
 pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
@@ -188,7 +188,7 @@ impl Feed {
         }
     }
 
-    /// Passes on to [`Issuer::adopt`] what the node knows.
+    /// Passes on to [`Issuer::adopt`] what the node knows. With a shared store, news makes it wait up to two seconds.
     pub fn hear(&self, heard: &Heard) -> Result<()> {
         if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
@@ -212,7 +212,9 @@ impl Feed {
         // The floor learns first, since a publication during an outage goes by it, and a store takes long to fail.
         let alone = self.issuer.without_store();
         let _ = adopt(&alone);
-        adopt(&self.issuer).inspect_err(|_| drop(alone.finish()))
+        adopt(&self.issuer).inspect_err(|_| drop(alone.finish()))?;
+        // Until a decision is dated, a publication that begins long after it cannot tell that, and is refused.
+        arrivals::conclude(&self.issuer.0, &arrivals::undated(&self.issuer.0.cached()?), || Ok(()))
     }
 
     fn retry_soon(&self, now: Now, error: &IssuerError) {

@@ -267,7 +267,7 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, 
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
     if !is_urgent && let Some(version) = history.unreviewed(&ledger.trusts(class)) {
         let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
-        let is_logged = ledger.classes[class].newest.1 != Source::Stranger;
+        let is_logged = ledger.classes[class].newest.1 == Source::Log;
         let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
         return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
     }

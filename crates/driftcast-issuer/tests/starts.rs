@@ -130,6 +130,26 @@ fn a_job_without_the_bucket_fails_for_what_came_to_its_machine_since_it_began() 
 }
 
 #[test]
+fn a_job_fails_for_a_revocation_that_was_only_overheard_when_it_began_and_has_reached_the_log_since() {
+    for reads_late in [false, true] {
+        let (dir, [deny, routine]) = (tempfile::tempdir().unwrap(), versions());
+        let ([runner, cut_off], _) = pair(dir.path());
+        assert!(publish(&cut_off, Moment::now(), &routine, false));
+        let revocation = cut_off.without_store().publish(&class("list"), deny, true, START).unwrap().release;
+        runner.adopt(&runner.trust().unwrap(), &[revocation], None).unwrap();
+        runner.finish().unwrap();
+        let began = Moment::now();
+        let early = (!reads_late).then(|| runner.begin_at(&class("list"), began).unwrap());
+        cut_off.finish().unwrap();
+        runner.finish().unwrap();
+        let start = early.unwrap_or_else(|| runner.begin_at(&class("list"), began).unwrap());
+        let decision = Decision { content: Content::Bundle(routine.clone()), urgent: false, now: START };
+        assert!(matches!(runner.decide(start, &decision, &|_| ()), Err(IssuerError::Superseded { .. })));
+        assert!(publish(&runner, Moment::now(), &routine, false), "it works when it is run again");
+    }
+}
+
+#[test]
 fn a_revocation_that_begins_after_another_has_ended_works_however_slow_its_first_answer() {
     let (dir, [deny, more]) = (tempfile::tempdir().unwrap(), versions());
     let ([first, second], _) = pair(dir.path());

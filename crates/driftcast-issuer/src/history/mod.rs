@@ -116,7 +116,7 @@ impl History {
 
     /// Drops the oldest marks, so that a replica stays small.
     pub fn compact(&mut self) {
-        let logged = self.marks.values().filter(|source| **source == Source::Log).count();
+        let logged = self.logged().count();
         let mut excess = [(self.marks.len() - logged).saturating_sub(KEPT_HEARD), logged.saturating_sub(KEPT_LOGGED)];
         if excess == [0, 0] {
             return;
@@ -242,8 +242,11 @@ impl History {
         let winner = outcome.winner.as_ref();
         let won = winner.map(|(mark, _)| urgent_in(mark)).unwrap_or_default();
         let contested = outcome.rivals().into_iter().flat_map(|rival| &urgent_in(rival) ^ &won).max();
-        let overheard = winner.filter(|(_, source)| *source == Source::Stranger).and_then(|_| {
-            let reviewed = self.marks.iter().filter(|(_, source)| **source != Source::Stranger);
+        // An issuer that has no log of the class is taking it over, from a delegate or from its own lost disk.
+        let takes_over = self.logged().next().is_none();
+        let is_reviewed = |source| source == Source::Log || (takes_over && source != Source::Stranger);
+        let overheard = winner.filter(|(_, source)| !is_reviewed(*source)).and_then(|_| {
+            let reviewed = self.marks.iter().filter(|(_, source)| is_reviewed(**source));
             let reviewed: BTreeSet<_> = reviewed.map(|(mark, _)| mark.urgent()).collect();
             let latest = graph.urgent_decisions(&winner?.0, |_| true).into_iter().map(|(_, id)| id).max()?;
             (!reviewed.contains(&latest.version)).then_some(latest)
@@ -255,6 +258,10 @@ impl History {
     pub fn succession(&self) -> (Lineage, Version) {
         let urgent = self.marks.keys().map(|mark| mark.rank.urgent).max().unwrap_or(Version::NONE);
         (Lineage { replaces: Some(self.graph().unnamed()), restates: None }, urgent)
+    }
+
+    fn logged(&self) -> impl Iterator<Item = &Mark> {
+        self.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark)
     }
 
     fn ids(&self, picks: impl Fn(&Mark, Source) -> bool) -> BTreeSet<DecisionId> {

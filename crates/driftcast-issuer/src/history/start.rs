@@ -4,7 +4,7 @@ use driftcast_core::Version;
 use driftcast_core::statement::DecisionId;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Mark, Source};
+use super::{History, Mark};
 
 /// Only a command that is held up for more decisions than this must take every one for new.
 const KEPT_ARRIVALS: usize = 8;
@@ -22,8 +22,12 @@ pub struct Arrivals {
 }
 
 impl Arrivals {
-    /// Announces the decisions of `next` that `held` lacks.
+    /// Announces the decisions of `next` that `held` lacks, and again each revocation that it had only overheard.
     pub fn announce(&mut self, held: &History, next: &History) {
+        for id in next.logged().filter(|mark| held.has_only_overheard(mark)).map(Mark::id) {
+            self.recent.retain(|(listed, _)| *listed != id);
+            self.recent.push((id, None));
+        }
         for id in next.marks.keys().map(Mark::id).filter(|id| !held.has(*id)) {
             if self.recent.iter().all(|(listed, _)| *listed != id) {
                 self.recent.push((id, None));
@@ -49,8 +53,7 @@ impl Arrivals {
 
     /// Whether the replica once took a decision that it now lacks. `kept` is a copy of what it held then.
     pub fn shows_loss(&self, kept: &History, held: &History) -> bool {
-        let mut logged = kept.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark);
-        logged
+        kept.logged()
             .any(|mark| self.recent.iter().any(|(id, _)| *id == mark.id()) && !held.has(mark.id()) && !held.knows(mark))
     }
 
@@ -69,14 +72,23 @@ impl History {
         self.marks.keys().any(|mark| mark.id() == id)
     }
 
+    /// Whether it has the decision, and its log lacks the urgent one that this is or includes.
+    fn has_only_overheard(&self, mark: &Mark) -> bool {
+        mark.urgent() != Version::NONE
+            && self.has(mark.id())
+            && self.logged().all(|logged| logged.urgent() != mark.urgent())
+    }
+
     /// A decision that a publication must not replace, because its operator had only `seen` the others. An urgent
-    /// publication gives way only to another urgent one.
+    /// publication gives way only to another urgent one. A routine one also gives way to a revocation that has
+    /// reached the log since, which its operator could not have read there.
     pub fn unseen<'a>(&'a self, seen: &Self, is_urgent: bool) -> Option<&'a Mark> {
         let is_seen = |mark: &Mark| seen.has(mark.id()) || seen.knows(mark);
         let brings_urgent = |mark: &Mark| {
             mark.is_urgent()
                 || (mark.urgent() != Version::NONE && seen.marks.keys().all(|it| it.urgent() != mark.urgent()))
         };
-        self.marks.keys().rev().find(|mark| !is_seen(mark) && (!is_urgent || brings_urgent(mark)))
+        let unseen = self.marks.keys().rev().find(|mark| !is_seen(mark) && (!is_urgent || brings_urgent(mark)));
+        unseen.or_else(|| self.logged().find(|mark| !is_urgent && seen.has_only_overheard(mark)))
     }
 }

@@ -72,6 +72,25 @@ fn a_flood_of_heard_releases_pushes_out_nothing_that_was_logged() {
 }
 
 #[test]
+fn a_revocation_that_the_log_lacks_is_unreviewed_whoever_is_thought_to_have_signed_it() {
+    for source in [Source::Colleague, Source::Forgotten, Source::Stranger] {
+        let mut history = History::default();
+        decide(&mut history, 1, true, 100);
+        let mut elsewhere = history.clone();
+        history.add(decide(&mut elsewhere, 2, false, 200), source);
+        assert_eq!(history.unreviewed(&|_| true), None, "the log has the revocation that this includes");
+
+        let revocation = decide(&mut elsewhere, 3, true, 300);
+        for heard in [revocation.clone(), decide(&mut elsewhere, 4, false, 400)] {
+            history.add(heard, source);
+            assert_eq!(history.unreviewed(&|_| true), Some(revocation.rank.version), "{source:?}");
+        }
+        decide(&mut history, 5, true, 500);
+        assert_eq!(history.unreviewed(&|_| true), None);
+    }
+}
+
+#[test]
 fn a_writer_of_the_store_cannot_have_an_old_release_signed_above_a_later_one() {
     let mut history = History::default();
     let [_, old, _, last] =
