@@ -91,19 +91,15 @@ impl Keeper {
         let (stderr, clock, reporter) = (process.child.stderr.take(), self.clock, self.reporter.clone());
         thread::spawn(move || stderr.map(|stderr| copy_log(stderr, log, clock, &reporter)));
 
-        let began = Instant::now();
-        let mut connect = |link| loop {
-            match Modem::connect(&socket, link, clock, self.reporter.clone()) {
-                Ok(modem) => return Ok(modem),
-                Err(error) if began.elapsed() > START_PATIENCE => bail!("cannot reach the daemon's link: {error}"),
-                Err(_) => process.check()?,
-            }
-            thread::sleep(LOOK_EVERY);
+        let mut connect = |link| {
+            let modem = process.await_success(|| Ok(Modem::connect(&socket, link, clock, self.reporter.clone())?));
+            modem.context("cannot reach the daemon's link")
         };
         let modems =
             self.links.iter().map(|link| link.as_ref().map(&mut connect).transpose()).collect::<Result<_>>()?;
-        // It gets its first frame only after this, so the record shows what it had when it started.
-        self.observer.record_start()?;
+        // It gets its first frame only after this, so the record shows what it had when it started. A new or wiped
+        // device opens its links before it has a status.
+        process.await_success(|| self.observer.record_start())?;
         self.process = Some(process);
         self.reporter.report(Report::Attached(modems));
         Ok(())
@@ -144,6 +140,18 @@ impl Keeper {
 impl Process {
     fn signal(&self, signal: Signal) -> Result<()> {
         Ok(kill_process(Pid::from_child(&self.child), signal)?)
+    }
+
+    /// Repeats `attempt` for as long as the daemon may be starting.
+    fn await_success<T>(&mut self, mut attempt: impl FnMut() -> Result<T>) -> Result<T> {
+        let began = Instant::now();
+        loop {
+            match attempt() {
+                Err(_) if began.elapsed() < START_PATIENCE => self.check()?,
+                outcome => return outcome,
+            }
+            thread::sleep(LOOK_EVERY);
+        }
     }
 
     fn check(&mut self) -> Result<()> {
