@@ -23,7 +23,9 @@ pub(crate) fn learn_from_fleet(
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
         let (history, mark) = (state.history(&release.class), Mark::from(&**release));
         // Only a restore explains a class that the issuer never knew, and a revoked key must not make up new ones.
-        if history.marks.is_empty() && !trust.upholds(release) && !state.restores.may_lack_anything() {
+        let is_new_class = history.marks.is_empty();
+        let is_revoked = state.revocations.iter().any(|epoch| *epoch > release.version.epoch());
+        if is_new_class && !trust.upholds(release) && (is_revoked || !state.restores.may_lack_anything()) {
             continue;
         }
         let known = history.marks.get(&mark).copied();
@@ -40,6 +42,9 @@ pub(crate) fn learn_from_fleet(
                 Source::Stranger
             }
         };
+        if is_new_class && source == Source::Forgotten && trust.upholds(release) && is_late(state, release) {
+            state.suspicions.late_classes.insert(release.class.clone());
+        }
         if is_news {
             add(state, release, source);
         }
@@ -48,6 +53,12 @@ pub(crate) fn learn_from_fleet(
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
     }
     Ok(())
+}
+
+/// Whether the operator has already gone back to publishing since the restore that could explain a release.
+fn is_late(state: &State, release: &Release) -> bool {
+    let restores = &state.restores;
+    restores.may_lack_release(&release.class) && restores.published.keys().any(|it| !restores.may_lack_release(it))
 }
 
 /// Whether this issuer may have signed a release that its log lacks.

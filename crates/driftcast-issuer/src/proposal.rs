@@ -43,6 +43,8 @@ struct Terms {
     twins: Vec<Statement>,
     /// The issuer's restores that were known when it was found safe to sign this epoch.
     restores: BTreeSet<u64>,
+    /// Whether accepting it gives up the devices that hold a twin root.
+    abandons_twins: bool,
 }
 
 impl Proposal {
@@ -108,6 +110,14 @@ impl Proposal {
 
     pub(crate) fn allows_for(&self, restores: &BTreeSet<u64>) -> bool {
         self.terms.restores.is_superset(restores)
+    }
+
+    pub(crate) fn abandon_twins(&mut self) {
+        self.terms.abandons_twins = true;
+    }
+
+    pub(crate) fn abandons_twins(&self) -> bool {
+        self.terms.abandons_twins
     }
 
     /// Makes it a root that the devices of `branch` take too, if one root can be that.

@@ -90,19 +90,16 @@ pub(crate) fn propose(
         let ambiguous = revocation.trusted.iter().filter(|name| name.meanings(&ledger.state, &[]).len() > 1).cloned();
         proposal.revoke(Revocation { trusted: named.map(|it| it.name()).chain(ambiguous).collect(), ..*revocation });
     }
-    let stranded = if change.abandon_twins { Vec::new() } else { ledger.state.twin_roots.stranded(&ledger.trust) };
-    stranded.iter().try_for_each(|branch| proposal.heal(branch))?;
+    if change.abandon_twins {
+        proposal.abandon_twins();
+    } else {
+        ledger.state.twin_roots.stranded(&ledger.trust).iter().try_for_each(|branch| proposal.heal(branch))?;
+    }
     let mut signers = root_keys.to_vec();
     for (_, key) in keyring.0 {
         signers.extend(proposal.wants(&key)?.then_some(key));
     }
     proposal.sign(&signers)?;
-    if change.abandon_twins {
-        machine.transact(|state| {
-            state.twin_roots.abandon(ledger.trust.epoch());
-            Ok(())
-        })?;
-    }
     let _lock = machine.lock()?;
     keys.save(&paths.keys())?;
     keys.keep();
@@ -165,6 +162,9 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         state.roots.clone_from(&roots);
         state.rotations.insert(trust.epoch());
         state.restores.note_rotation();
+        if waiting.as_ref().unwrap_or(proposal).abandons_twins() {
+            state.twin_roots.abandon(trust.epoch() - 1);
+        }
         suspicion::review(state, &trust, &machine.stores);
         let (candidates, resigned) = match &revocation {
             None => (Vec::new(), repeater.renew(state)?),
@@ -232,7 +232,7 @@ fn discard_retired(machine: &Machine, trust: &Trust) -> Result<()> {
     machine.disk.remove(&machine.paths.proposal()).at(machine.paths.proposal())
 }
 
-fn is_online(root: &RootBody, key: PublicKey) -> bool {
+pub(crate) fn is_online(root: &RootBody, key: PublicKey) -> bool {
     root.heartbeat_key == key || root.release_keys.iter().any(|listed| listed.key == key)
 }
 

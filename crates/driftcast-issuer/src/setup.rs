@@ -157,12 +157,16 @@ pub(crate) fn join(
     let trust = machine.trust_of(&state)?;
     let root = trust.root();
     let release_key = |key: &Key| root.release_keys.iter().find(|listed| listed.key == key.public());
+    let was_listed = |key: PublicKey| {
+        let mut roots = (1..trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok());
+        roots.any(|root| root.root_keys.contains(&key) || rotate::is_online(root, key))
+    };
     let role = |key: &Key| match key.public() {
         public if root.root_keys.contains(&public) => Ok("root"),
         _ if release_key(key).is_some() => Ok("release"),
         public if root.heartbeat_key == public => Ok("heartbeat"),
         // A trust file may be older than the keys, and only a shared store is sure to have the newest root.
-        _ if machine.stores.remote.is_none() => Ok("unlisted"),
+        public if machine.stores.remote.is_none() && !was_listed(public) => Ok("unlisted"),
         public => Err(IssuerError::UnlistedKey(hex::encode(public.0))),
     };
     let roles = keys.iter().map(role).collect::<Result<Vec<_>>>()?;

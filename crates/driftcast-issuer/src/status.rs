@@ -4,7 +4,7 @@ use driftcast_core::statement::Trust;
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
-use crate::history::Mark;
+use crate::history::{Mark, Source};
 use crate::ledger::{Ledger, Standing};
 use crate::machine::Machine;
 use crate::shelf::{self, Shelf};
@@ -57,7 +57,7 @@ pub struct ClassReport {
 pub struct Conflict {
     /// The one that the class holds. `None` if a revocation has left no decision trusted.
     pub winner: Option<Contender>,
-    /// The others.
+    /// The others. There are none if the winner is of a class that the log lacks altogether.
     pub losers: Vec<Contender>,
     /// Whether every device takes the winner. Otherwise only a publication settles the conflict.
     pub is_in_force: bool,
@@ -92,6 +92,15 @@ pub(crate) fn conflict(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
     (!losers.is_empty()).then_some(Conflict { winner, losers, is_in_force })
 }
 
+/// The conflict between a class that turned up late and a log that knows nothing of it.
+fn unlogged(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
+    let (state, (winner, source)) = (&ledger.state, ledger.classes.get(class)?.outcome.winner.as_ref()?);
+    let is_open = *source == Source::Forgotten
+        && state.suspicions.late_classes.contains(class)
+        && state.history(class).last_logged().is_none();
+    is_open.then(|| Conflict { winner: Some(winner.into()), losers: Vec::new(), is_in_force: false })
+}
+
 pub(crate) fn status(machine: &Machine) -> Result<Status> {
     let (ledger, mut classes) = (machine.read()?, Vec::new());
     let mut versions: std::collections::BTreeMap<_, _> =
@@ -113,7 +122,7 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
             vouched: ledger.vouched(class).is_some(),
             lapsed: ledger.is_lapsed(class),
             suspected_theft: suspected.get(class).copied(),
-            conflict: conflict(&ledger, class),
+            conflict: conflict(&ledger, class).or_else(|| unlogged(&ledger, class)),
         });
     }
     let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));

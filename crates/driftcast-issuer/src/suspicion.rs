@@ -21,6 +21,10 @@ pub(crate) struct Suspicions {
     suspects: BTreeSet<Suspect>,
     /// When the directory was made. A delegate cannot know what its key signed before that.
     pub joined: Option<Timestamp>,
+    /// Classes that first turned up after a restored issuer had published again. Each is forgotten or a thief's, which
+    /// only the operator can tell, so it is a conflict until the log has a decision of it.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub late_classes: BTreeSet<ClassName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +57,7 @@ impl Suspicions {
     pub fn merge(&mut self, other: Self) -> bool {
         let differ = self.suspects != other.suspects;
         self.suspects.extend(other.suspects);
+        self.late_classes.extend(other.late_classes);
         self.joined = self.joined.max(other.joined);
         differ
     }

@@ -280,3 +280,26 @@ fn whatever_a_thief_does_in_the_bucket_or_on_the_air_the_manuals_steps_end_with_
         assert!(!is_alarmed(&first) && !disputed.contains(&class("maps")), "seed {seed}");
     }
 }
+
+#[test]
+fn a_class_that_turns_up_after_a_restored_issuer_has_published_again_is_a_conflict_until_it_is_published() {
+    let (rig, [good, evil]) = (Rig::new(1), versions());
+    let (thief, conflicts) =
+        (rig.stolen(), || rig.issuer.status().unwrap().classes.iter().filter(|it| it.conflict.is_some()).count());
+    rig.wipe();
+    rig.publish_urgent("list", &good);
+    rig.hear(&thief.publish_urgent("permits", &evil));
+    assert_eq!(conflicts(), 1);
+    rig.publish_urgent("permits", &good);
+    assert_eq!(conflicts(), 0);
+}
+
+#[test]
+fn a_revoked_key_makes_up_no_class_on_a_restored_issuer() {
+    let (rig, [evil]) = (Rig::new(1), versions());
+    let thief = rig.stolen();
+    rig.wipe();
+    rig.rotate(&Change { unheard: true, ..support::revocation() });
+    rig.hear(&thief.publish_urgent("permits", &evil));
+    assert_eq!(rig.issuer.status().unwrap().classes, []);
+}

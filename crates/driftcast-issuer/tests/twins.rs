@@ -53,6 +53,8 @@ fn the_next_root_has_the_stamp_and_the_signatures_that_a_twin_asks_for() {
     let add_root_keys = vec![added[0].public()];
     let mut twin =
         fork(&rig, &Change { add_root_keys, threshold: Some(2), stamp_bits: Some(12), ..Change::default() }, &added);
+    // A proposal that is never accepted gives up nobody.
+    propose(&rig, &Change { abandon_twins: true, ..Change::default() }, &[]).unwrap();
     assert!(is_split(&rig));
     assert!(matches!(propose(&rig, &Change::default(), &[]).unwrap().trust(), Err(IssuerError::TwinUnsigned(_))));
     let healing =

@@ -50,11 +50,27 @@ enum Command {
     },
 }
 
+/// An error may quote any argument, and a PKCS#11 URI may have been given where none belongs.
+pub fn without_pins(message: &str) -> String {
+    let hide = |word: &str| match word.to_ascii_lowercase().find("pin-value=") {
+        Some(at) => format!("{}pin-value=...{}", &word[..at], &word[word.trim_end().len()..]),
+        None => word.into(),
+    };
+    message.split_inclusive(char::is_whitespace).map(hide).collect()
+}
+
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
     LazyLock::force(&BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
-    let matches = config::apply(Cli::command(), &args)?.get_matches_from(args);
+    let matches = config::apply(Cli::command(), &args)?.try_get_matches_from(args).unwrap_or_else(|error| {
+        let shown = without_pins(&error.to_string());
+        if shown == error.to_string() {
+            error.exit()
+        }
+        eprint!("{shown}");
+        std::process::exit(error.exit_code())
+    });
     let cli = Cli::from_arg_matches(&matches)?;
     let is_daemon = matches.subcommand().and_then(|(_, group)| group.subcommand_name()) == Some("run");
     if is_daemon && std::process::id() == 1 {

@@ -69,7 +69,9 @@ fn a_rotation_keeps_the_passphrase_of_any_earlier_online_key_or_says_that_there_
         lacks '"secret"' issuer/keys; delivers 'deny 17'
 
         rm issuer/keys/*; DRIFTCAST_PASSPHRASE=safe dc issuer rotate issuer --key root.key 2>said; grep "plain files" said
-        refused "No such file" dc issuer rotate issuer --key 'etc/pkcs11:object=a?pin-value=246810'; lacks 246810 said"#,
+        refused "No such file" dc issuer rotate issuer --key 'etc/pkcs11:object=a?pin-value=246810'; lacks 246810 said
+        refused pin-value dc issuer rotate issuer --remove 'pkcs11:object=a?pin-value=246810'; lacks 246810 said
+        refused "No such file" dc issuer sign 'pkcs11:object=a?pin-value=246810'; lacks 246810 said"#,
     );
 }
 

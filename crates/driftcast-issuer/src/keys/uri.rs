@@ -38,7 +38,10 @@ impl Uri {
     /// Also refuses what is well-formed but unsafe or ambiguous.
     pub fn parse(text: &str) -> Result<Self, KeyError> {
         let uri = Self::parse_stored(text)?;
-        let flaw = if uri.text("module-path").is_some_and(|path| !path.starts_with('/')) {
+        // Inside another attribute, a PIN would be shown and stored with it.
+        let flaw = if uri.to_string().to_ascii_lowercase().contains("pin-value") {
+            "pin-value must be an attribute of its own, after the only `?` or an `&` that follows it"
+        } else if uri.text("module-path").is_some_and(|path| !path.starts_with('/')) {
             "module-path must be absolute"
         } else if uri.text("pin-value").is_some() && uri.text("pin-source").is_some() {
             "it has both pin-value and pin-source"
@@ -175,6 +178,14 @@ mod tests {
         std::fs::write(dir.path().join("libvendor.so"), "").unwrap();
         let uri = Uri::parse(&format!("pkcs11:?module-path={}", dir.path().display()));
         assert_eq!(uri.unwrap().module(), dir.path().join("libvendor.so"));
+    }
+
+    #[test]
+    fn a_pin_after_a_wrong_separator_is_refused_and_not_shown() {
+        for start in ["?module-path=/a.so;", "?module-path=/a.so?", "token=a&", "token=a,"] {
+            let error = Uri::parse(&format!("pkcs11:{start}pin-value=987654")).err().unwrap();
+            assert!(!error.to_string().contains("987654"), "{error}");
+        }
     }
 
     #[test]

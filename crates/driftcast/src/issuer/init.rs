@@ -130,8 +130,18 @@ impl JoinArgs {
             issuer.report_joined(now())?;
         }
         super::note_home(&issuer);
-        let (status, keys) = (issuer.status()?, held_keys(&issuer));
+        let (status, given, keys) = (issuer.status()?, keys, held_keys(&issuer));
         writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
+        let root = status.trust.root();
+        let listed = || root.release_keys.iter().map(|it| &it.key).chain(&root.root_keys).chain([&root.heartbeat_key]);
+        for (path, _) in self.key.iter().zip(&given).filter(|(_, key)| listed().all(|it| *it != key.public())) {
+            eprintln!(
+                "warning: the trust file does not list {}. It is kept as unlisted-*.key in {}, in case a later root \
+                 does. If it is another fleet's key, delete that copy",
+                driftcast_issuer::keys::shown(path),
+                paths.keys().display()
+            );
+        }
         if status.is_restored {
             eprintln!("note: no class is confirmed until it has been published again");
         }

@@ -191,6 +191,9 @@ fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {
 pub(super) fn contenders(Conflict { winner, losers, .. }: &Conflict) -> String {
     let losers = losers.iter().map(describe_decision).collect::<Vec<_>>().join(" and ");
     match winner {
+        Some(winner) if losers.is_empty() => {
+            format!("the log lacks {}, so a restore has lost it or a thief has the key", describe_decision(winner))
+        }
         Some(winner) => format!("{} wins over {losers}, without having replaced it", describe_decision(winner)),
         None => format!("a revoked key signed {losers}, and no decision is trusted"),
     }
