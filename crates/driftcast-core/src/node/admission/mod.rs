@@ -172,7 +172,10 @@ impl Admission {
             cx.catalog.take_twin_root(&statement)?;
             cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
             self.objections.raise(&statement, now, cx.agenda);
-            // It may be this node's own root that the issuer lacks.
+            // It may be this node's own root that the issuer lacks, and it cannot check the newest without that.
+            if let Some(own) = cx.catalog.trust.roots().get(head.version.epoch() as usize - 1) {
+                self.objections.raise(own, now, cx.agenda);
+            }
             self.objections.show_root(&cx.catalog.trust, now, cx.agenda);
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
