@@ -1,4 +1,4 @@
-"""Right (C17): a key of the config file means what its flag means. `--key` takes a PKCS#11 URI (docs/keys.md), so `key = "pkcs11:..."` must sign a
+"""Right: a key of the config file means what its flag means. `--key` takes a PKCS#11 URI (docs/keys.md), so `key = "pkcs11:..."` must sign a
 rotation with a root key in a token. Nor may the URI's PIN be printed. The control gives the same URI on the command line. It needs SoftHSM.
 Usage: config_breaks_token_uri.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,4 +1,4 @@
-"""Right (C10, C12): a bundle whose check exits with 0 becomes active, and a hook that exits with 0 has succeeded. The daemon is started by a
+"""Right: a bundle whose check exits with 0 becomes active, and a hook that exits with 0 has succeeded. The daemon is started by a
 launcher that ignores SIGCHLD so as to leave no zombies, which a child inherits. In the control the launcher leaves the signal alone.
 Usage: ignored_sigchld_rejects_every_bundle.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,4 +1,4 @@
-"""Right (D20, B4): one process at a time has the store. The device has once been opened by this release, and now runs the daemon of c62db97, as
+"""Right: one process at a time has the store. The device has once been opened by this release, and now runs the daemon of c62db97, as
 after a rollback. `device init` of this release must be refused. In the control only c62db97 has opened the device.
 Usage: init_ignores_lock_of_earlier_daemon.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

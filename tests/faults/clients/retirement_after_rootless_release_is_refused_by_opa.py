@@ -1,4 +1,4 @@
-"""Right (C7): a retired class is unloaded from OPA. OPA has two classes, each with roots. A release of `door` is built without its manifest, so
+"""Right: a retired class is unloaded from OPA. OPA has two classes, each with roots. A release of `door` is built without its manifest, so
 OPA refuses it and keeps the last. The operator then retires `door`, urgently. The control leaves out the faulty release.
 Usage: retirement_after_rootless_release_is_refused_by_opa.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

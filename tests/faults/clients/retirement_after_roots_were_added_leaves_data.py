@@ -1,4 +1,4 @@
-"""Right (C7): a retirement takes the data out of OPA too. The first bundle has no roots, as in the manual. The next names the root `door` and
+"""Right: a retirement takes the data out of OPA too. The first bundle has no roots, as in the manual. The next names the root `door` and
 keeps its permits under that. The class is then retired. The control leaves out the second release.
 Usage: retirement_after_roots_were_added_leaves_data.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

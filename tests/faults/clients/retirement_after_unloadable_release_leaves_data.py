@@ -1,4 +1,4 @@
-"""Right (C7): a retirement takes the data out of OPA too. The bundle in force has no roots, as in the manual. The next names its roots, but OPA
+"""Right: a retirement takes the data out of OPA too. The bundle in force has no roots, as in the manual. The next names its roots, but OPA
 cannot compile it and keeps the last. The operator then retires the class. The control leaves out the faulty release.
 Usage: retirement_after_unloadable_release_leaves_data.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,4 +1,4 @@
-"""Right (C7): a retirement takes the data out of OPA too. OPA got its bundle, which has no roots, from c62db97. That daemon is stopped for the
+"""Right: a retirement takes the data out of OPA too. OPA got its bundle, which has no roots, from c62db97. That daemon is stopped for the
 upgrade, the class is retired, and the new daemon starts and hears of that before OPA asks again. In the control both daemons are new.
 Usage: retirement_at_upgrade_leaves_data_in_opa.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

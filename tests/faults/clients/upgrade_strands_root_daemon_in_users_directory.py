@@ -1,4 +1,4 @@
-"""Right (B5, upgrade): a device that ran at c62db97 runs after the upgrade. Its daemon runs as root, as in a container, in a directory that
+"""Right (upgrade): a device that ran at c62db97 runs after the upgrade. Its daemon runs as root, as in a container, in a directory that
 user 1000 made for it. In the control root made the directory.
 Usage: upgrade_strands_root_daemon_in_users_directory.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

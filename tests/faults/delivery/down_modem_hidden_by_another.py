@@ -1,4 +1,4 @@
-"""Right (L9): `down` shows in status, with its reason. Two programs share one `unix://` socket, as the manual allows: a satellite modem and a
+"""Right: `down` shows in status, with its reason. Two programs share one `unix://` socket, as the manual allows: a satellite modem and a
 radio. The modem says `down`. In the control the radio is not connected.
 Usage: down_modem_hidden_by_another.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

@@ -1,4 +1,4 @@
-"""Right (L5, L2, D22, B5): frames shrink while a path is narrow, and a release crosses once it is wide again. The fleet has `--mtu 1400`. For 10 s
+"""Right: frames shrink while a path is narrow, and a release crosses once it is wide again. The fleet has `--mtu 1400`. For 10 s
 a router's link carries only 576 bytes, as a backup link may, and the router says so by ICMP. The path is then restored, and the
 kernel forgets the narrow one (after 5 s here, not ten minutes). A release of 6 MB must then arrive. In the control the path stays wide.
 Usage: narrow_path_is_remembered_for_ever.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

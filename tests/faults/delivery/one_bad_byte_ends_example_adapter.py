@@ -1,4 +1,4 @@
-"""Right (L10): examples/command_modem.py is a whole adapter, on a medium where frames may be lost. The serial line drops one byte of a
+"""Right: examples/command_modem.py is a whole adapter, on a medium where frames may be lost. The serial line drops one byte of a
 `+RECV:` line. That may cost the frame, but the link must stay up. The control drops nothing. Run it from the project's root.
 Usage: one_bad_byte_ends_example_adapter.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

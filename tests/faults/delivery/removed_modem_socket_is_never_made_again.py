@@ -1,4 +1,4 @@
-"""Right (L3, L9, B5): a `unix://` link waits for its socket's directory, and a modem that appears is picked up. The directory belongs to the
+"""Right: a `unix://` link waits for its socket's directory, and a modem that appears is picked up. The directory belongs to the
 modem's adapter, and is removed and made again when that restarts, as systemd does with a RuntimeDirectory. The adapter must be able to
 connect again. In the control the adapter restarts and the directory stays.
 Usage: removed_modem_socket_is_never_made_again.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

@@ -1,4 +1,4 @@
-"""Right (L3, B5, D22): an interface that goes away is picked up when it appears again. A truck listens to a beam on an IPv4 group with
+"""Right: an interface that goes away is picked up when it appears again. A truck listens to a beam on an IPv4 group with
 `direction=receive`, and leaves the choice of interface to the routing table. Its receiver is unplugged for 3 s and comes back with the same
 name, address and route. A revocation must then arrive. The control never unplugs it. A second truck, started afterwards, shows that the beam works.
 Usage: replugged_multicast_listener_stays_deaf.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

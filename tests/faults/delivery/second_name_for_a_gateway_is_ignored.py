@@ -1,4 +1,4 @@
-"""Right (L3, L4, B5): each configured peer is tried, at each of its addresses. A truck names one gateway by its address, in case DNS is out, and
+"""Right: each configured peer is tried, at each of its addresses. A truck names one gateway by its address, in case DNS is out, and
 both gateways by a name that has two addresses. The first gateway goes off, and a revocation must come from the second. In the control the
 truck has the name alone. With CASE=moved it has two names that start at one address, and the second name then moves to the second gateway.
 Usage: second_name_for_a_gateway_is_ignored.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

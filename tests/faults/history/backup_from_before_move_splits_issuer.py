@@ -1,4 +1,4 @@
-"""Right (O7, I14, I6, K6): a backup of keys, settings.json and trust.json, made after the last rotation as keys.md says, is enough for an
+"""Right: a backup of keys, settings.json and trust.json, made after the last rotation as keys.md says, is enough for an
 issuer. What it then publishes is in every machine's log, and is not called a theft.
 The backup is from before `issuer move`, as it is for anyone who follows deployment.md in order. A's disk is lost, with its floor. The
 operator restores the backup, waits for "doubt":"none" and publishes again. With --control the backup is from after the move.

@@ -1,4 +1,4 @@
-"""Right (C9, I9): when the issuer's store fails, `driftcast_issuer_store_ok` is 0, so that IssuerNeedsAttention fires, and `issuer status` fails.
+"""Right: when the issuer's store fails, `driftcast_issuer_store_ok` is 0, so that IssuerNeedsAttention fires, and `issuer status` fails.
 The bucket answers reads and refuses every write, as when its quota is spent or its policy has changed. Nothing can be published, and no
 heartbeat is signed. With --control it refuses reads too.
 Usage: bucket_refusing_writes_looks_healthy.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

@@ -1,4 +1,4 @@
-"""Right (I9, I18): if the bucket no longer has the files of an urgent release, `issuer status` on a machine that has them puts them back.
+"""Right: if the bucket no longer has the files of an urgent release, `issuer status` on a machine that has them puts them back.
 Where that cannot be done, it fails.
 B, a machine with no daemon, publishes a revocation. One bit of its payload changes in the bucket before A's daemon has read it.
 The operator runs `issuer status` on B, which has a sound copy, and on A. With --control the object is deleted instead.

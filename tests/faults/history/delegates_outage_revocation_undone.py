@@ -1,4 +1,4 @@
-"""Right (I20, I6, K10): an urgent --without-store release has won over any routine release made meanwhile, or the routine job is refused.
+"""Right: an urgent --without-store release has won over any routine release made meanwhile, or the routine job is refused.
 A delegate's machine D and its CI runner have joined the issuer's bucket with the delegate's key. D loses the bucket and revokes. The
 issuer's daemon overhears that at the gateway. The runner's routine job, whose `issuer log` lacks the revocation, must not undo it in
 silence. With --control D and the runner hold the issuer's own release key."""

@@ -1,4 +1,4 @@
-"""Right (I2, I5): no publication is refused without cause; an urgent one fails only if an urgent one changed the class since it began.
+"""Right: no publication is refused without cause; an urgent one fails only if an urgent one changed the class since it began.
 A revokes and exits. Only then does a runner revoke, whose round trip to the bucket is a steady 600 ms, as over a satellite. There is no
 fault. Four times. With --control the round trip is 20 ms."""
 

@@ -1,4 +1,4 @@
-"""Right (I20, I6, I14): an urgent --without-store release has won over any routine release made meanwhile, and status fails with a conflict.
+"""Right: an urgent --without-store release has won over any routine release made meanwhile, and status fails with a conflict.
 B loses the bucket and revokes. A runner that keeps nothing joins with B's current trust.json, and publishes a routine bundle while its
 `issuer log` lacks the revocation. That must not undo the revocation in silence. With --control its trust.json is from before the outage."""
 

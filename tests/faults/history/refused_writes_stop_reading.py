@@ -1,4 +1,4 @@
-"""Right (I1, I14): the issuers' daemons send what a runner publishes.
+"""Right: the issuers' daemons send what a runner publishes.
 The bucket refuses only A's writes, as after a slip in its policy. A's operator publishes one urgent release with --without-store, as the error
 advises. A runner, whose writes work, then commits a revocation of another class, which A can read. --control leaves out A's release.
 Usage: refused_writes_stop_reading.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""

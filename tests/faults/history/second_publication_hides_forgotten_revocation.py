@@ -1,4 +1,4 @@
-"""Right (I6, I8, D8): as forgotten_revocation_undone_in_silence, but one routine job follows the `--unheard` publication before the wire
+"""Right: as forgotten_revocation_undone_in_silence, but one routine job follows the `--unheard` publication before the wire
 is back. The gateway must keep the revocation, or `issuer status` must fail once it is a neighbour. --control runs no such job."""
 
 import shutil

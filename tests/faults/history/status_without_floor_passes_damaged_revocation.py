@@ -1,4 +1,4 @@
-"""Right (I9): `issuer status` fails on an urgent release whose files are damaged. The issuer has been moved without its floor, and one bit
+"""Right: `issuer status` fails on an urgent release whose files are damaged. The issuer has been moved without its floor, and one bit
 of each of the revocation's files is wrong, so `export` fails. With --control it keeps its floor."""
 
 import glob

@@ -1,4 +1,4 @@
-"""Right (I1, I11, C1; as status_through_symlink_stops_heartbeats): a command that only reads does not mark the issuer as restored.
+"""Right (as status_through_symlink_stops_heartbeats): a command that only reads does not mark the issuer as restored.
 One `issuer status` runs on a machine of a bucket while its floor's storage is not mounted. The floor is then back, intact. Heartbeats
 of another machine must still confirm the class. With --control the floor stays in sight."""
 

@@ -1,4 +1,4 @@
-"""Right (O9, I1, I14): an upgrade raises no false alarm. A publisher joined the bucket with c62db97 in a directory whose parent it cannot
+"""Right: an upgrade raises no false alarm. A publisher joined the bucket with c62db97 in a directory whose parent it cannot
 write, as a container's volume is, so it never had a floor and all its commands worked. After the upgrade the bucket has lost nothing, so
 `issuer resume` at least must end any doubt for good. With --control the parent is writable."""
 

@@ -1,6 +1,6 @@
 """A truck's clock is an hour fast at its first start, as a hardware clock in local time is, and is then put right by hand.
 Later the truck loses its floor. Its clock is right, and it has ten minutes with the issuer, which publishes a revocation.
-Right (D7, D22, B5): it recovers, and has the revocation.  In the control the clock was never wrong.
+Right: it recovers, and has the revocation.  In the control the clock was never wrong.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import json

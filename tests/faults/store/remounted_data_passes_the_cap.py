@@ -1,6 +1,6 @@
 """A truck with a cap of 5 MB keeps its data on a card. Three times the card drops out for 6 s and comes back unchanged, and a new
 release of 1 MB follows.
-Right (D13): the files on the card and the floor never exceed the cap.
+Right: the files on the card and the floor never exceed the cap.
 In the control the card stays.  Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import glob

@@ -1,5 +1,5 @@
 """The data folder of a running truck, whose floor is on other storage, is removed. The daemon makes it again and activates its bundle.
-Right (D6, D12, rule 1 of issue 29): within 30 s `device status` reports that bundle and a running daemon, and `device import` works.
+Right: within 30 s `device status` reports that bundle and a running daemon, and `device import` works.
 In the control only its cache is removed.  Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import shutil

@@ -1,4 +1,4 @@
-"""Right (K4, C1; issue 28, rule 7): a rotation without --abandon-twin heals twins, or waits for their signatures, or leaves the alarm on.
+"""Right: a rotation without --abandon-twin heals twins, or waits for their signatures, or leaves the alarm on.
 
 A gateway has a twin root that asks for two signatures. The operator runs `rotate --abandon-twin` without the root key, which fails with
 "the keys have not changed". Then the second holder turns up, and the operator rotates without the flag. With --control the failed

@@ -1,4 +1,4 @@
-"""Right (K12; issue 28, rule 8): no message prints a PIN.
+"""Right: no message prints a PIN.
 
 A PKCS#11 URI separates its path with `;` and its query with `&`. The operator uses `;` in both. With --control the separator is right.
 The module does not exist, so that both runs print an error.

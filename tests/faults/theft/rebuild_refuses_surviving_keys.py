@@ -1,4 +1,4 @@
-"""Right (I12, O2): a lost issuer is rebuilt from any trust.json of the fleet. "If the release and heartbeat keys survived, give each to `join`
+"""Right: a lost issuer is rebuilt from any trust.json of the fleet. "If the release and heartbeat keys survived, give each to `join`
 with --key, and skip the rotation." The trust.json is a gateway's, from before the last rotation, and the gateway is within reach.
 With --control it is the newest. Usage: rebuild_refuses_surviving_keys.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 

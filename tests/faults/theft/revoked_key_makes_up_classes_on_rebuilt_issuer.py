@@ -1,4 +1,4 @@
-"""Right (K3, K7): once a key is revoked, what it signs no longer counts. It must not fail `issuer status`, or use up the issuer's classes.
+"""Right: once a key is revoked, what it signs no longer counts. It must not fail `issuer status`, or use up the issuer's classes.
 
 The operator follows docs/keys.md for a thief on the issuer's machine: rebuild, revoke, publish again. Status passes. Afterwards the thief
 signs new classes with the revoked key, and sends them to the issuer's link. No device has them. With --control the issuer is not rebuilt.

@@ -1,4 +1,4 @@
-"""Right (K2, I9, I12): `rotate` lists each class that must be published again, and `issuer status` fails on a class that a rotation left behind.
+"""Right: `rotate` lists each class that must be published again, and `issuer status` fails on a class that a rotation left behind.
 A revocation of `badges` has reached the gateway, and not yet the truck. A routine version follows while the issuer's daemon is down, and then
 the issuer's disk is lost. Its floor, on other storage as the manual advises, survives. The operator follows "The issuer's disk is lost", and
 publishes what `rotate` lists. With --control the floor is lost too.

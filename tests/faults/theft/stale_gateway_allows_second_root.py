@@ -1,4 +1,4 @@
-"""Right (K4): no epoch gets two roots unless the operator passes --unheard.
+"""Right: no epoch gets two roots unless the operator passes --unheard.
 
 The first rotation used the root key while it was still in ISSUER/keys, so it has no note. The issuer is rebuilt from the first trust file,
 and hears only a gateway that missed that rotation. With --control the key was offline for the first rotation.

@@ -1,4 +1,4 @@
-"""Right (K4; issue 28, rule 7): twin roots are reported once a two-way path reaches the issuer.
+"""Right: twin roots are reported once a two-way path reaches the issuer.
 
 The fleet replaces its root key (epoch 2) and rotates once more (epoch 3). The issuer is restored from a backup of epoch 1, with the first
 root key in it, and the operator wrongly rotates with --unheard. The gateway, on a wire to the issuer, refuses all that it signs from then on.
