@@ -45,6 +45,11 @@ pub fn standing(catalog: &Catalog) -> Standing {
     }
 }
 
+/// Whether the device knows of a later root than the first, or of any urgent version.
+pub fn knows_pressing(catalog: &Catalog) -> bool {
+    catalog.trust.epoch() > 1 || urgent_above(catalog, Version::NONE).next().is_some()
+}
+
 fn page_size(mtu: usize) -> usize {
     (mtu / 2 / ENTRY_BYTES).min(u64::BITS as usize)
 }

@@ -47,7 +47,7 @@ use self::ration::Ration;
 pub use self::requests::Arrival;
 use self::shared::Shared;
 pub use self::silence::Silence;
-use self::tuning::{LONGEST_NOTICE_US, Timing};
+use self::tuning::{LONGEST_NOTICE_US, SPENT_BEACON_US, Timing};
 use self::view::Context;
 pub use self::view::{Effects, View};
 use super::LinkStatus;
@@ -66,9 +66,13 @@ pub struct Link {
     path: Path,
     allowance: Allowance,
     /// On a shared link with a spent budget: whether a neighbour has been heard that may know more, since the last
-    /// advert. Upkeep pays for no others, or a lone device's beacons would leave nothing for its next contact.
+    /// advert. Upkeep pays for few others, or a lone device's beacons would leave nothing for its next contact.
     owes_advert: bool,
     adverts: Ration,
+    /// Those few are short beacons, without which two spent radios would each wait for the other.
+    beacons: Ration,
+    /// The digest of the urgent versions that they last started afresh for.
+    beaconed: [u8; 4],
     pacer: Pacer,
     driver: Driver,
     heard_at: Option<Uptime>,
@@ -107,7 +111,22 @@ impl Link {
         };
         let (owes_advert, pacer, heard_at, sent, received) = Default::default();
         let (allowance, adverts) = (Allowance::UNLIMITED, Ration::new(0, LONGEST_NOTICE_US));
-        Self { id, config, path, allowance, owes_advert, adverts, pacer, driver, heard_at, sent, received }
+        let (beacons, beaconed) = (Ration::new(0, SPENT_BEACON_US), [0; 4]);
+        Self {
+            id,
+            config,
+            path,
+            allowance,
+            owes_advert,
+            adverts,
+            beacons,
+            beaconed,
+            pacer,
+            driver,
+            heard_at,
+            sent,
+            received,
+        }
     }
 
     pub fn id(&self) -> LinkId {
@@ -213,12 +232,20 @@ impl Link {
         self.send_at_within(self.allowance.urgent_only()).is_some_and(|at| at <= now)
     }
 
+    /// From when upkeep may pay for an advert on a shared link. `None` unless the budget holds back.
+    #[inline]
+    fn upkeep_at(&self) -> Option<Uptime> {
+        self.allowance.upkeep_bytes?;
+        let beacon_at = self.beacons.free_at();
+        Some(if self.owes_advert { beacon_at.min(self.adverts.free_at()) } else { beacon_at })
+    }
+
     #[inline]
     fn send_at_within(&self, allowance: Allowance) -> Option<Uptime> {
         let due_at = match &self.driver {
             Driver::Shared(shared) => {
-                let advert_at = self.owes_advert.then(|| Some(shared.send_at(allowance)?.max(self.adverts.free_at())));
-                shared.send_at(allowance.without_upkeep()).into_iter().chain(advert_at.flatten()).min()
+                let advert_at = self.upkeep_at().and_then(|at| Some(shared.send_at(allowance)?.max(at)));
+                shared.send_at(allowance.without_upkeep()).into_iter().chain(advert_at).min()
             }
             Driver::Peer(peer) => peer.send_at(allowance),
             Driver::Carousel(carousel) => {
@@ -235,14 +262,24 @@ impl Link {
         }
         self.send_at_within(self.allowance).filter(|at| *at <= now)?;
         let cx = &mut self.context(access, now);
+        let mut has_upkeep = self.upkeep_at().is_some_and(|at| at <= now);
         let (traffic, ceiling) = match &mut self.driver {
             Driver::Shared(shared) => {
-                if !self.owes_advert || self.adverts.free_at() > now {
+                let timing = || Timing::new(self.config, self.path);
+                if has_upkeep && !self.owes_advert && !advert::knows_pressing(cx.view.catalog) {
+                    self.beacons.spend(now, &timing());
+                    has_upkeep = false;
+                }
+                if !has_upkeep {
                     cx.allowance = cx.allowance.without_upkeep();
                 }
-                let traffic = shared.poll(cx, out);
-                if traffic == Traffic::Ordinary && !out.is_empty() && std::mem::take(&mut self.owes_advert) {
-                    self.adverts.spend(now, &Timing::new(self.config, self.path));
+                let traffic = shared.poll(cx, has_upkeep && !self.owes_advert, out);
+                if traffic == Traffic::Ordinary && !out.is_empty() {
+                    if std::mem::take(&mut self.owes_advert) && self.adverts.free_at() <= now {
+                        self.adverts.spend(now, &timing());
+                    } else if has_upkeep {
+                        self.beacons.spend(now, &timing());
+                    }
                 }
                 (traffic, self.config)
             }
@@ -265,7 +302,15 @@ impl Link {
     pub fn on_change(&mut self, access: Access<'_>, now: Uptime, news: &News) {
         let cx = &mut self.context(access, now);
         match &mut self.driver {
-            Driver::Shared(shared) => shared.on_change(cx, news),
+            Driver::Shared(shared) => {
+                if cx.allowance.upkeep_bytes.is_some() && news.changes_inventory() {
+                    let digest = advert::standing(cx.view.catalog).urgent_digest;
+                    if std::mem::replace(&mut self.beaconed, digest) != digest {
+                        self.beacons.reset();
+                    }
+                }
+                shared.on_change(cx, news);
+            }
             Driver::Peer(peer) => peer.on_change(cx, news),
             Driver::Carousel(carousel) => carousel.stir(),
             Driver::Listen => {}

@@ -1,8 +1,10 @@
 //! Which page of its inventory a wire sends next. No contact may start in the same way as the last.
 
 use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 
 use fastrand::Rng;
+use rustc_hash::FxBuildHasher;
 
 use super::{View, advert};
 use crate::node::catalog::Catalog;
@@ -19,6 +21,9 @@ pub struct Pages {
     /// How many are still to go without a pause.
     unswept: u64,
     has_met: bool,
+    /// A hash of the peer's releases, while they differ from this end's, and the one that the last sweep was for.
+    differing: Option<u64>,
+    swept_for: Option<u64>,
 }
 
 /// What [`advert::page`] may take half of.
@@ -28,13 +33,21 @@ fn room(mtu: usize) -> usize {
 
 impl Pages {
     pub fn new(rng: &mut Rng) -> Self {
-        Self { last: rng.u32(..).into(), behind: BTreeSet::new(), unswept: 0, has_met: false }
+        Self {
+            last: rng.u32(..).into(),
+            behind: BTreeSet::new(),
+            unswept: 0,
+            has_met: false,
+            differing: None,
+            swept_for: None,
+        }
     }
 
     /// A contact may last only a few round trips, so ends that meet and disagree send all their pages, if they may.
     pub fn hear(&mut self, catalog: &Catalog, heard: &Advert, mtu: usize, may_sweep: bool) {
         let is_first = !std::mem::replace(&mut self.has_met, true);
-        if heard.digest == catalog.digest {
+        self.differing = (heard.digest != catalog.digest).then(|| FxBuildHasher.hash_one(heard.digest));
+        if self.differing.is_none() {
             self.behind.clear();
             return self.stop();
         }
@@ -47,7 +60,7 @@ impl Pages {
 
     /// Has every page sent without a pause.
     pub fn sweep(&mut self, catalog: &Catalog, mtu: usize) {
-        self.unswept = advert::pages(catalog, room(mtu));
+        (self.unswept, self.swept_for) = (advert::pages(catalog, room(mtu)), self.differing);
     }
 
     pub fn stop(&mut self) {
@@ -58,8 +71,9 @@ impl Pages {
         self.unswept > 0
     }
 
-    pub fn is_behind(&self) -> bool {
-        !self.behind.is_empty()
+    /// Whether the peer has shown newer releases, or differs in a way that no sweep has looked into.
+    pub fn may_be_behind(&self) -> bool {
+        !self.behind.is_empty() || (self.differing.is_some() && self.differing != self.swept_for)
     }
 
     pub fn take(&mut self, view: View<'_>, mtu: usize) -> Inventory {

@@ -332,6 +332,11 @@ impl Peer {
         !self.is_consistent || self.need.is_some() || !self.has_echoed(self.changed_at.max(self.resumed_at))
     }
 
+    /// An earlier release cannot say whether what it knows is urgent, so it has to be shown the whole inventory.
+    fn is_earlier_release(&self) -> bool {
+        self.theirs.is_some() && self.thrift.theirs.is_none()
+    }
+
     fn has_echoed(&self, at: Uptime) -> bool {
         self.echoed_to + 2 * self.timers.timing.slot_us >= at
     }
@@ -361,6 +366,10 @@ impl Peer {
         let ordinary_at = match self.thrift.is_on() {
             _ if !self.timers.timing.permits_report(allowance) => None,
             _ if self.thrift.has_resumed() => Some(Uptime(0)),
+            // It answers only the last page that it has heard.
+            true if self.is_earlier_release() && self.pages.is_sweeping() => {
+                Some(self.reported_at + self.timers.timing.answer_us())
+            }
             true => self.thrift.notice_at(self.theirs.is_some(), self.reported_at),
             false if self.pages.is_sweeping() => Some(Uptime(0)),
             false => self.report.due_at().into_iter().chain(self.reply_at).min(),
@@ -418,10 +427,18 @@ impl Peer {
         let (now, timing) = (cx.now, self.timers.timing);
         let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= now);
         if !is_due(self.urgent_report_at(cx.allowance)) {
-            self.thrift.count_notice(now, &timing);
-            // An earlier release cannot say whether what it knows is urgent.
-            let has_page = self.thrift.theirs.is_none() && self.pages.is_behind();
+            if !(self.is_earlier_release() && self.pages.is_sweeping()) {
+                self.thrift.count_notice(now, &timing);
+                if self.is_earlier_release() && self.pages.may_be_behind() {
+                    self.pages.sweep(cx.view.catalog, timing.config.mtu);
+                }
+            }
+            let has_page = self.is_earlier_release() && self.pages.is_sweeping();
             return Plan { wants_reply: self.theirs.is_none(), has_page, traffic: Traffic::Ordinary };
+        }
+        if self.is_earlier_release() {
+            self.thrift.count_urgent_report(now, &timing);
+            return Plan { wants_reply: false, has_page: false, traffic: Traffic::Urgent };
         }
         if !self.thrift.may_lack() {
             self.pages.stop();

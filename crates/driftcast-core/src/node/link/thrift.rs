@@ -83,6 +83,10 @@ impl Thrift {
         if is_news {
             self.questions = 0;
             self.note_progress();
+            // Only notices ask an earlier release for more.
+            if self.theirs.is_none() && self.own.holds_back {
+                self.notices.reset();
+            }
         }
         is_news
     }

@@ -51,6 +51,8 @@ pub const LEISURE: u64 = 8;
 pub const FIRST_RATIONED_US: u64 = 1_000_000;
 /// The longest pause between the notices that a neighbour draws from a spent budget. The smallest can pay for that.
 pub const LONGEST_NOTICE_US: u64 = 3_600_000_000;
+/// The longest pause between a spent radio's beacons. Two fit in ten minutes, and 100 kB a day can pay for them.
+pub const SPENT_BEACON_US: u64 = 2 * LONGEST_SILENCE_US;
 /// A wire reports this often to a peer that holds back, in case it has only been said to.
 pub const HELD_REPORT_US: u64 = 4 * LONGEST_SILENCE_US;
 /// So many reports may draw statements from a spent budget without a pause: every page of an inventory, and a few more.

@@ -120,6 +120,38 @@ fn a_spent_radio_keeps_its_upkeep_for_a_neighbour_that_knows_more() {
 }
 
 #[test]
+fn two_spent_radios_find_each_other_however_long_they_were_apart() {
+    for apart_s in [15, 1_000, 86_400] {
+        let mut signer = Signer::new(256, 0);
+        let published = signer.whole("list", b"deny 17", true);
+        let mut holder = Device::new(&signer, 1, radio(1400)).holding(&published);
+        let (mut truck, mut alone_bytes) = (Device::new(&signer, 2, radio(1400)), 0);
+        for device in [&mut holder, &mut truck] {
+            device.node.allow(device.link, Allowance { upkeep_bytes: Some(1_460), ..RESERVE_ONLY });
+            for _ in 0..apart_s {
+                device.pass(SECOND);
+                alone_bytes += device.speak().map_or(0, |frame| frame.len());
+            }
+        }
+        assert!(alone_bytes < 10_000, "{alone_bytes} bytes in {apart_s} s");
+        fetch(&mut holder, &mut truck, &published, 0.0, 300.0);
+    }
+}
+
+#[test]
+fn a_spent_truck_shows_an_earlier_release_its_whole_inventory() {
+    for (seed, every) in (0..6).zip([6, 60].into_iter().cycle()) {
+        let (mut line, mut signer) = line_of(60, 200, seed);
+        line.drops_standing = true;
+        let all = (0..60).map(|class| publish(&mut line, &mut signer, class, 4, class % every == 0));
+        let urgent: Vec<_> = all.collect::<Vec<_>>().into_iter().step_by(every).collect();
+        line.spend(TRUCK, 2_000_000);
+        line.meet();
+        assert!(line.deliver(&urgent, 2 * MINUTE), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_truck_sends_nothing_back_to_a_gateway_that_was_still_fetching() {
     let mut signer = Signer::new(256, 0);
     let published = signer.whole("list", &noise(1, 50_000), true);

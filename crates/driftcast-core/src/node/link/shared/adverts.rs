@@ -146,7 +146,15 @@ impl Adverts {
     }
 
     /// Writes the advert that begins a report. Unless `is_due`, it only introduces the requests that follow.
-    pub fn write(&mut self, now: Uptime, view: View<'_>, is_due: bool, timers: &mut Timers, out: &mut Vec<u8>) {
+    pub fn write(
+        &mut self,
+        now: Uptime,
+        view: View<'_>,
+        is_due: bool,
+        is_brief: bool,
+        timers: &mut Timers,
+        out: &mut Vec<u8>,
+    ) {
         let (timing, draw) = (timers.timing, timers.rng.u64(..));
         if self.nonce_until <= now {
             self.nonce = Advert::nonce_of(timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
@@ -159,7 +167,8 @@ impl Adverts {
         if is_due {
             // In a group that has long agreed, the digest is enough.
             let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
-            if !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some() {
+            if !is_brief && (!is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some())
+            {
                 let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
                 advert.inventory = Some(advert::page(view, timing.config.mtu, number));
             }

@@ -285,7 +285,8 @@ impl Shared {
         }
     }
 
-    pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
+    /// If `is_brief`, an advert goes without its inventory.
+    pub fn poll(&mut self, cx: &mut Context<'_>, is_brief: bool, out: &mut Vec<u8>) -> Traffic {
         let now = cx.now;
         if self.adverts.is_in_company(now) {
             self.asker.poll(cx, &mut self.timers);
@@ -301,7 +302,7 @@ impl Shared {
         let (traffic, charge) = match next {
             Next::Nothing => return Traffic::Ordinary,
             Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
-            Next::Report => (self.write_report(cx, is_advert, out), Charge::Chatter(Talk::Question)),
+            Next::Report => (self.write_report(cx, is_advert, is_brief, out), Charge::Chatter(Talk::Question)),
             Next::Symbols { traffic, place, offer } => (traffic, self.count_own_symbols(now, place, offer, out.len())),
         };
         if !out.is_empty() && !self.adverts.is_beaconing() {
@@ -329,9 +330,9 @@ impl Shared {
         }
     }
 
-    fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, out: &mut Vec<u8>) -> Traffic {
+    fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, is_brief: bool, out: &mut Vec<u8>) -> Traffic {
         let (now, timing) = (cx.now, self.timers.timing);
-        self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), &mut self.timers, out);
+        self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), is_brief, &mut self.timers, out);
         let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
         self.outbox.charge_report(cx, &timing, out.len());
         traffic
