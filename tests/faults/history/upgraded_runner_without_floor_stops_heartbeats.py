@@ -27,7 +27,8 @@ for path in ["volume/runner", "release.key"] + ["volume"] * CONTROL:
 
 def runner(line):
     words = line.split()
-    r = subprocess.run([bucket.BIN, *words], env=env(words), user=NOBODY, group=NOBODY, capture_output=True, text=True)
+    # The program itself may be in a folder that only root can enter.
+    r = subprocess.run([shutil.copy(bucket.BIN, "./program"), *words], env=env(words), user=NOBODY, group=NOBODY, capture_output=True, text=True)
     need(r.returncode == 0, f"{line}: {last(r)}")
 
 
