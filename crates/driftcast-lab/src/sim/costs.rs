@@ -46,9 +46,9 @@ impl Costs {
         (stated_ns as f64 * self.slowdown / 1e3) as u64
     }
 
-    /// How many disk operations fit into a time. About every second one is a sync, and the others take no time.
+    /// How many disk operations fit into a time. About every third one is a sync, and the others take no time.
     pub fn disk_operations_in(self, time_us: u64) -> u64 {
-        time_us / (self.sync_us / 2).max(1)
+        time_us / (self.sync_us / 3).max(1)
     }
 }
 
