@@ -1,4 +1,4 @@
-# A twin went unreported when the fleet was an epoch further on
+# A twin went unreported when the fleet was an epoch further on (open)
 
 Script: `twin_two_epochs_ahead_goes_unreported`.
 
@@ -8,4 +8,6 @@ Script: `twin_two_epochs_ahead_goes_unreported`.
 - **Fix.** A node that takes a twin also sends its own root of that epoch.
 - **Test.** The script.
 - **Cost.** One more root on the air for each twin.
-- **Limit.** That root is sent once, so a link that loses it leaves the split unreported.
+- **Still open.** The fix is not enough. The script failed once in three runs of the whole suite, on loopback, and 3 of 24 further runs
+  had no report after 15 s, where the others took one. That root is sent only once, which is the likely cause and was not confirmed.
+  `show_root` should repeat it.
