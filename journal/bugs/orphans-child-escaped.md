@@ -6,6 +6,6 @@ Script: `orphan_of_killed_keeper_installs_old_policy`.
 - **How it showed.** The daemon and the keeper were both killed. A loader under `timeout`, started by Python, outlived the next run.
 - **Cause.** Only the groups of those who held the run's lock were killed.
 - **Fix.** Their descendants are too. Each is stopped until all have been found.
-- **Tried.** One that has closed its files still escapes if neither its parent nor any of its group is found. The manual says so.
+- **Tried.** That missed [one with no tie to the run](daemonised-orphan-escaped.md).
 - **Test.** `an_orphans_child_...` in `driftcast/tests/services/`.
 - **Cost.** None.

@@ -10,7 +10,7 @@
 //! | 1 | The run's input. A lock on it lasts until the run has succeeded, or all of it has ended. |
 //! | 2 | A pipe, which gets as much of the output as it has room for. |
 //!
-//! Its arguments are the run's directory, which may be empty, and its words.
+//! Its arguments are the run's directory, which may be empty, and its words. A hook's run also gets a [`mark`].
 
 use std::env::ArgsOs;
 use std::fs::{self, File};
@@ -30,6 +30,8 @@ use rustix::process::{
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM};
 use signal_hook::iterator::Signals;
 
+use super::mark;
+
 /// The name that the program is started by, to be a keeper.
 pub const NAME: &str = "hook-keeper";
 /// The verdict on a run that has succeeded. Any other is a reason.
@@ -47,7 +49,13 @@ fn keep(args: ArgsOs) -> Result<()> {
     let (output, writer) = io::pipe()?;
     rustix::io::ioctl_fionbio(io::stderr(), true)?;
     let forwarder = thread::Builder::new().spawn(|| forward(output))?;
+    let mark = std::env::var(mark::VARIABLE).ok().and_then(|mark| mark.parse().ok());
+    // The mark is only for the case that this process is killed, so the run goes ahead without it.
+    let is_marked = mark.is_some_and(|mark| mark::wear(mark).is_ok());
     let verdict = run(args, &daemon, &input, writer);
+    if verdict.is_ok() && is_marked {
+        let _ = mark::retire(&input);
+    }
     match verdict {
         // Closing would not do: a service that the run has started may keep the file open.
         Ok(()) => drop(input.unlock()),
@@ -77,6 +85,7 @@ fn run(mut args: ArgsOs, daemon: &UnixStream, input: &File, output: PipeWriter) 
     let _inherited = rustix::io::dup(input)?;
     let (mut command, name) = (Command::new(&program), program.display());
     command.args(args).stdin(input.try_clone()?).stdout(output.try_clone()?).stderr(output).process_group(0);
+    command.env_remove(mark::VARIABLE);
     let leader = Pid::from_child(&command.spawn().with_context(|| format!("cannot start {name}"))?);
     for _ in signals.forever().take_while(|signal| *signal == SIGCHLD) {
         while let Some((pid, status)) = wait(WaitOptions::NOHANG)? {

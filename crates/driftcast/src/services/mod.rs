@@ -1,12 +1,13 @@
 //! What the daemon offers to the rest of its machine: the local API, hooks, and messages to systemd.
 //! They run apart from the node's thread, and a daemon that uses none of them starts no thread for them.
 
-mod api;
+pub(crate) mod api;
 pub mod checks;
 mod device;
 mod executable;
 pub mod hooks;
 pub mod keeper;
+mod mark;
 mod program;
 mod systemd;
 
@@ -31,7 +32,7 @@ pub struct ApiArgs {
     /// Serve status, health, metrics and OPA bundles over HTTP; on loopback unless an address is given
     #[arg(long, value_name = "[ADDRESS:]PORT", num_args = 0..=1, default_missing_value = "7401")]
     #[arg(value_parser = api_address)]
-    api: Option<SocketAddr>,
+    pub(crate) api: Option<SocketAddr>,
 }
 
 fn api_address(text: &str) -> Result<SocketAddr> {

@@ -21,7 +21,7 @@ use tokio::time::timeout;
 
 pub use self::record::{check_formats, read_all};
 use super::program::{self, Program};
-use super::{Active, Device};
+use super::{Active, Device, mark};
 use crate::daemon::{Handle, HookRecord, HookState};
 
 /// A longer line of a hook's output is logged in parts.
@@ -108,9 +108,10 @@ async fn attempt(hook: &Program, active: &Active, time_limit: Duration, device: 
     tell(record);
     record::write(data, class, record);
     let run = async {
-        let input = turn::take(&record::lock_path(data, class)).await?;
+        let (input, mark) = turn::take(&record::lock_path(data, class)).await?;
         let mut command = hook.command(&active.path, active.version, active.sha256.as_deref().unwrap_or_default());
         command.env("DRIFTCAST_RETIRED", if active.sha256.is_none() { "1" } else { "" });
+        command.envs(mark.map(|mark| (mark::VARIABLE, mark.to_string())));
         let (running, output) = hook.spawn(command, input)?;
         tokio::spawn(log(class.clone(), output));
         running.succeeds_within(time_limit).await
