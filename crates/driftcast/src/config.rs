@@ -133,8 +133,8 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
         (ValueHint::AnyPath | ValueHint::FilePath | ValueHint::DirPath, ..) => folder.join(text).into(),
         // Any of a command's words may be a path, so it runs in that folder.
         (_, Some("CLASS=COMMAND"), _) => format!("{}\0{text}", whole()?).into(),
-        (_, Some("LINK"), Some((scheme @ ("unix" | "serial"), rest))) if !rest.starts_with('/') => {
-            format!("{scheme}://{}/{rest}", whole()?.trim_end_matches('/')).into()
+        (_, Some("LINK"), Some(("unix" | "serial", rest))) if !rest.starts_with('/') => {
+            format!("{}\0{text}", whole()?).into()
         }
         _ => text.into(),
     })

@@ -19,18 +19,23 @@ use rustix::process::geteuid;
 
 use super::RunArgs;
 use super::owner::{MakesFloor, as_owner, is_roots_daemon};
+use super::ports::{Ports, Protocol, check_privilege, clash, reaches};
 use crate::daemon::Setup;
 use crate::link::{self, Line, LinkSpec, Medium};
 use crate::services::hooks;
 
 pub fn check(args: &RunArgs) -> Result<()> {
     let (setup, _) = super::run::setup(args)?;
+    let ports = Ports::new(&setup.paths.data);
     let check = || {
         for file in args.place.config.iter().chain([&args.trust]).filter(|file| file.is_file() || !file.exists()) {
             File::open(file).with_context(|| format!("the device's owner cannot read {}", file.display()))?;
         }
         check_store(&setup)?;
-        check_links(&setup.links)?;
+        check_links(&setup.links, &ports)?;
+        if let Some(api) = args.api.api {
+            ports.check(Protocol::Tcp, api).with_context(|| format!("the API cannot listen on {api}"))?;
+        }
         args.checks.find_programs()?;
         args.hooks.find_programs()?;
         hooks::check_formats(&setup.paths.data)?;
@@ -79,24 +84,20 @@ fn check_directory(dir: &Path) -> Result<()> {
 }
 
 /// What can be told without opening them. A medium that is not there yet is opened when it comes.
-fn check_links(links: &[LinkSpec]) -> Result<()> {
+fn check_links(links: &[LinkSpec], ports: &Ports) -> Result<()> {
     let mut bound: Vec<SocketAddr> = Vec::new();
     let mut check = |link: &LinkSpec| {
         match &link.medium {
             Medium::Udp { bind, peers } => {
                 let Ok(local) = bind.parse::<SocketAddr>() else { return Ok(()) };
-                let reaches = |from: &SocketAddr, to: &SocketAddr| {
-                    from.is_ipv4() == to.ip().to_canonical().is_ipv4() || (from.is_ipv6() && from.ip().is_unspecified())
-                };
-                let covers = |one: &SocketAddr, other: &SocketAddr| {
-                    one.port() == other.port() && (one == other || one.ip().is_unspecified() && reaches(one, other))
-                };
-                let is_taken = bound.iter().any(|other| covers(other, &local) || covers(&local, other));
-                ensure!(!is_taken, "another link has its port");
-                bound.extend((local.port() != 0).then_some(local));
+                ensure!(!bound.iter().any(|other| clash(other, &local)), "another link has its port");
+                bound.push(local);
+                ports.check(Protocol::Udp, local)?;
                 let mut peers = peers.iter().filter_map(|peer| peer.parse().ok());
                 ensure!(peers.all(|peer| reaches(&local, &peer)), "it and a peer are of different IP versions");
             }
+            // Its port is shared.
+            Medium::Multicast { group, .. } => check_privilege(group.port())?,
             Medium::Kiss { line: Line::Serial { port, .. }, .. } => {
                 ensure!(port.metadata().map_or(true, |it| it.file_type().is_char_device()), "it is not a serial port");
             }

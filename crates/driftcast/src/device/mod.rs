@@ -7,6 +7,7 @@ mod foreign;
 mod inspect;
 mod owner;
 mod place;
+mod ports;
 mod run;
 
 use std::path::PathBuf;

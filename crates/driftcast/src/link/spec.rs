@@ -117,10 +117,15 @@ impl FromStr for LinkSpec {
     }
 }
 
+/// A config file puts its directory and a NUL before a link with a relative path, which no command line can.
 fn parse(text: &str) -> Result<LinkSpec> {
+    let (dir, text) = text.split_once('\0').map_or((None, text), |(dir, text)| (Some(dir), text));
     let (name, query) = text.split_once('?').unwrap_or((text, ""));
     ensure!(!name.contains('&') && !query.contains('?'), "`?` goes before the first option, and `&` between options");
-    let mut name = name.to_owned();
+    let mut name = match (dir, name.split_once("://")) {
+        (Some(dir), Some((scheme, path))) => format!("{scheme}://{}/{path}", dir.trim_end_matches('/')),
+        _ => name.to_owned(),
+    };
     let mut options = Options::parse(query.as_bytes());
     let direction = match options.one("direction")?.as_deref() {
         None | Some("both") => Direction::Both,

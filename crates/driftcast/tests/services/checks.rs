@@ -201,3 +201,61 @@ fn a_check_ends_with_the_import_that_began_it() {
     import.kill();
     wait_until("the check is gone", || !fs::exists(format!("/proc/{}", pid().trim())).unwrap());
 }
+
+#[test]
+fn device_check_fails_on_a_port_that_any_but_its_own_daemon_has() {
+    let rig = Rig::new();
+    let check = |flags: &[String]| {
+        let mut command = rig.device.command("check");
+        command.arg("--trust").arg(&rig.device.trust).args(flags);
+        command
+    };
+    let (own, other) = (address(), address());
+    let _taken = (std::net::UdpSocket::bind(other).unwrap(), std::net::TcpListener::bind(other).unwrap());
+    let own = [format!("--link=udp://{own}"), format!("--api={}", rig.api)];
+    let port = other.port();
+    let clashes = [format!("--link=udp://{other}"), format!("--link=udp://[::]:{port}"), format!("--api={other}")];
+    let only_its_own_pass = || {
+        succeeds(&mut check(&own));
+        clashes.chunks(1).for_each(|flag| fails(&mut check(flag), "another program has"));
+    };
+    only_its_own_pass();
+    let _daemon = rig.start(&[&own[0]]);
+    only_its_own_pass();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn device_check_fails_on_a_port_that_the_owner_may_not_bind() {
+    let fleet = Fleet::new();
+    let device = fleet.device("truck");
+    let check = |flag: &str| {
+        let mut command = std::process::Command::new("unshare");
+        let inner = device.command("check");
+        command.arg("--net").arg(inner.get_program()).args(inner.get_args());
+        command.arg("--trust").arg(&device.trust).arg(flag);
+        command
+    };
+    let flags = ["--link=udp://127.0.0.1:740", "--link=multicast://239.255.74.1:740", "--api=740"];
+    flags.iter().for_each(|flag| drop(succeeds(&mut check(flag))));
+    succeeds(std::process::Command::new("chown").args(["-R", "65534:65534"]).arg(fleet.path("")));
+    flags.iter().for_each(|flag| fails(&mut check(flag), "CAP_NET_BIND_SERVICE"));
+    succeeds(&mut check("--api=7401"));
+}
+
+#[test]
+fn a_genuine_parcel_from_before_a_rotation_is_not_called_damaged() {
+    let fleet = Fleet::new();
+    let device = fleet.device("truck");
+    fleet.publish("policy", b"one");
+    succeeds(fleet.issuer("export").arg(fleet.path("old")));
+    succeeds(&mut fleet.issuer("rotate"));
+    fleet.publish("policy", b"two");
+    succeeds(fleet.issuer("export").arg(fleet.path("new")));
+    succeeds(device.command("import").arg(fleet.path("new")));
+    let output = device.command("import").arg(fleet.path("old")).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    println!("{said}");
+    assert!(!said.contains("damage"), "{said}");
+    assert_eq!(device.active("policy").unwrap(), b"two");
+}

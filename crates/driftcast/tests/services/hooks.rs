@@ -361,3 +361,51 @@ fn a_config_files_commands_and_sockets_start_at_its_directory() {
     let _daemon = device.start_as(device.run_command(&[""; 0]).arg("--config").arg(fleet.path(config)));
     wait_until("the hook has run", || fleet.path("etc/ran").exists() && fleet.path("etc/modem.sock").exists());
 }
+
+#[test]
+fn a_process_with_no_tie_to_its_run_is_ended_after_its_keeper_is_killed() {
+    for is_daemon_killed in [false, true] {
+        let rig = Rig::new();
+        let hook = script(
+            &rig,
+            r#"[ -e child ] && { cat /proc/$(cat child)/stat >seen; exit 0; }
+            [ -e service ] || { sleep 120 & echo $! >service; exit; }
+            echo $PPID >keeper
+            setsid --fork env -i bash -c 'for n in {3..99}; do exec {n}<&-; done; echo $$ >child; exec sleep 120' \
+                </dev/null >/dev/null 2>&1
+            sleep 120"#,
+        );
+        let mut daemon = rig.start(&[hook, "--hook-timeout=1h"]);
+        hook_when(&rig, rig.deliver("crl", b"first"), "succeeded");
+        let version = rig.deliver("crl", b"slow");
+        wait_until("the slow run has begun", || read(&rig, "child").ends_with('\n'));
+        daemon.signal(Signal::STOP);
+        succeeds(std::process::Command::new("kill").arg("-9").arg(read(&rig, "keeper").trim()));
+        if is_daemon_killed {
+            daemon.kill();
+            daemon = rig.start(&[hook]);
+        }
+        daemon.signal(Signal::CONT);
+        hook_when(&rig, version, "succeeded");
+        let seen = read(&rig, "seen");
+        assert!(seen.is_empty() || seen.contains(") Z ") || seen.contains(") X "), "the next run saw {seen}");
+        assert!(is_running(&read(&rig, "service")));
+        succeeds(std::process::Command::new("kill").arg(read(&rig, "service").trim()));
+    }
+}
+
+#[test]
+fn a_config_files_links_start_at_its_directory_whatever_that_is_called() {
+    let fleet = Fleet::new();
+    let (device, folder) = (fleet.device("device"), fleet.path("a?b&c"));
+    fs::create_dir(&folder).unwrap();
+    let with_config = |mut command: std::process::Command, text: &str| {
+        fs::write(folder.join("device.toml"), text).unwrap();
+        command.arg("--config").arg(folder.join("device.toml"));
+        command
+    };
+    let mut check = with_config(device.command("check"), "link = ['serial://device.toml?baud=9600']");
+    crate::support::fails(check.arg("--trust").arg(&device.trust), "not a serial port");
+    let _daemon = device.start_as(&mut with_config(device.run_command(&[""; 0]), "link = ['unix://m.sock?mtu=300']"));
+    wait_until("the socket is there", || folder.join("m.sock").exists());
+}

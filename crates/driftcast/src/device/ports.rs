@@ -1,0 +1,97 @@
+//! Whether a port could be bound, told from `/proc`: to try it could take the port from a daemon that is starting.
+
+use std::fs;
+use std::net::{IpAddr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Result, ensure};
+use rustix::process::Pid;
+use rustix::thread::{CapabilitySet, capabilities};
+
+use crate::daemon::control;
+use crate::services::keeper;
+
+/// The state of a TCP socket that listens.
+const LISTENING: &str = "0A";
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Protocol {
+    Udp,
+    Tcp,
+}
+
+pub struct Ports {
+    /// The open files of the device's daemon, whose ports a restart frees. `None` if one runs, but hides them.
+    daemons_files: Option<Vec<PathBuf>>,
+}
+
+impl Ports {
+    pub fn new(data: &Path) -> Self {
+        if !control::is_listening(data) {
+            return Self { daemons_files: Some(Vec::new()) };
+        }
+        let files_of = |pid: Pid| {
+            let entries = fs::read_dir(format!("/proc/{}/fd", pid.as_raw_nonzero())).into_iter().flatten().flatten();
+            entries.filter_map(|entry| entry.path().read_link().ok()).collect::<Vec<_>>()
+        };
+        // A daemon keeps its directory open.
+        let data = data.canonicalize().unwrap_or_default();
+        let files: Vec<_> = keeper::processes().map(files_of).filter(|files| files.contains(&data)).flatten().collect();
+        Self { daemons_files: Some(files).filter(|files| !files.is_empty()) }
+    }
+
+    pub fn check(&self, protocol: Protocol, address: SocketAddr) -> Result<()> {
+        let holders = sockets(protocol).filter(|(bound, _)| clash(bound, &address));
+        let is_daemons = |file: &PathBuf| self.daemons_files.as_ref().is_none_or(|own| own.contains(file));
+        let (own, others): (Vec<_>, Vec<_>) = holders.partition(|(_, file)| is_daemons(file));
+        ensure!(others.is_empty(), "another program has port {}", address.port());
+        // Whatever starts the daemon may lend it a right that this command lacks.
+        if own.is_empty() { check_privilege(address.port()) } else { Ok(()) }
+    }
+}
+
+pub fn check_privilege(port: u16) -> Result<()> {
+    let first_free = fs::read_to_string("/proc/sys/net/ipv4/ip_unprivileged_port_start");
+    let first_free = first_free.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(1_024);
+    let is_privileged = capabilities(None)?.effective.contains(CapabilitySet::NET_BIND_SERVICE);
+    ensure!(
+        port == 0 || port >= first_free || is_privileged,
+        "a port below {first_free} needs CAP_NET_BIND_SERVICE, which this user lacks"
+    );
+    Ok(())
+}
+
+/// Whether a socket that is bound to `from` can speak to `to`.
+pub fn reaches(from: &SocketAddr, to: &SocketAddr) -> bool {
+    from.is_ipv4() == to.ip().to_canonical().is_ipv4() || (from.is_ipv6() && from.ip().is_unspecified())
+}
+
+/// Whether two sockets cannot be bound to these.
+pub fn clash(one: &SocketAddr, other: &SocketAddr) -> bool {
+    let covers = |one: &SocketAddr, other: &SocketAddr| {
+        one.ip().to_canonical() == other.ip().to_canonical() || (one.ip().is_unspecified() && reaches(one, other))
+    };
+    one.port() != 0 && one.port() == other.port() && (covers(one, other) || covers(other, one))
+}
+
+/// The address of each socket that holds a port, and what a process's link to it reads.
+fn sockets(protocol: Protocol) -> impl Iterator<Item = (SocketAddr, PathBuf)> {
+    let tables = if protocol == Protocol::Udp { ["udp", "udp6"] } else { ["tcp", "tcp6"] };
+    let socket = move |line: &str| {
+        let fields: Vec<_> = line.split_whitespace().collect();
+        let socket = (address(fields.get(1)?)?, format!("socket:[{}]", fields.get(9)?).into());
+        (protocol == Protocol::Udp || fields[3] == LISTENING).then_some(socket)
+    };
+    let read = |table| fs::read_to_string(format!("/proc/self/net/{table}")).unwrap_or_default();
+    tables.map(read).into_iter().flat_map(move |table| table.lines().filter_map(socket).collect::<Vec<_>>())
+}
+
+/// The kernel prints an address as words in the machine's own byte order.
+fn address(text: &str) -> Option<SocketAddr> {
+    let (ip, port) = text.split_once(':')?;
+    let words = hex::decode(ip).ok()?;
+    let bytes: Vec<_> = words.as_chunks().0.iter().flat_map(|word| u32::from_be_bytes(*word).to_ne_bytes()).collect();
+    let ip =
+        <[u8; 4]>::try_from(&*bytes).map(IpAddr::from).or_else(|_| <[u8; 16]>::try_from(&*bytes).map(IpAddr::from));
+    Some((ip.ok()?, u16::from_str_radix(port, 16).ok()?).into())
+}
