@@ -83,3 +83,14 @@ fn a_hook_cannot_speak_for_the_daemon() {
         variables.contains("DRIFTCAST_SHA256=") && !variables.contains("NOTIFY_") && !variables.contains("WATCHDOG_")
     );
 }
+
+#[test]
+#[ignore = "needs systemd"]
+fn systemd_lets_the_daemon_go_on_when_a_check_or_hook_runs_out_of_memory() {
+    let unit = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/driftcast.service");
+    // At this level it prints the settings as it has understood them. It fails unless the program is installed.
+    let mut verify = Command::new("systemd-analyze");
+    let output = verify.args(["verify", "--man=no", unit]).env("SYSTEMD_LOG_LEVEL", "debug").output().unwrap();
+    let settings = String::from_utf8_lossy(&output.stdout);
+    assert!(settings.contains("OOMPolicy: continue"), "{settings}");
+}
