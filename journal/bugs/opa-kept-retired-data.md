@@ -7,7 +7,7 @@ Script: `retirement_leaves_data_in_opa`.
 - **Cause.** OPA clears the root `""` only for a bundle that claims it, and the empty bundle claimed nothing.
 - **Fix.** The API notes whether the bundle that it gave OPA claims everything. If so, the retirement is an empty bundle that does
   too, and then the plain one.
-- **Tried.** OPA that verifies signatures refuses any empty bundle from a device, which has no key to sign with. No fix is
-  possible on the device, and this was not run. A class that an earlier release already retired has no note.
+- **Tried.** An OPA that verifies signatures [refuses any empty bundle](opa-refuses-unsigned-retirement.md).
+  A class that an earlier release already retired has no note.
 - **Test.** `opa_drops_the_data_...` in `driftcast/tests/services/`, with the real OPA.
 - **Cost.** Each new bundle is unpacked once before OPA gets it.

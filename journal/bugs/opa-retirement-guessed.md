@@ -10,7 +10,6 @@ Scripts: `retirement_after_rootless_release_is_refused_by_opa`, `retirement_afte
 - **Fix.** The plain one always comes first, and OPA's ETag says which step is next. The one that claims everything is offered three
   times, unless every bundle of the class is known to have named roots.
 - **Tried.** With no note at all it would be simpler, but every retirement would then wipe what OPA was given by its own API.
-  Data that a bundle without roots left behind still stays if OPA has since loaded another class, or if an earlier release served
-  both that bundle and its successor or retirement. Restarting OPA removes it.
+  It left [data beside another class](opa-kept-data-beside-another-class.md).
 - **Test.** The scripts, and `a_retirement_spares_...` in `driftcast/tests/services/`.
 - **Cost.** Where the claim is offered, OPA loses the data of its own API, or logs three refusals.

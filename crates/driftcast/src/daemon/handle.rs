@@ -1,6 +1,6 @@
 //! How other threads reach the node.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -27,11 +27,12 @@ pub struct Handle {
     storage: Arc<Store>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
     hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
+    retired_in_opa: Arc<Mutex<Option<BTreeSet<ClassName>>>>,
 }
 
 impl Handle {
     pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
-        Self { requests, waker, storage, issuer: Arc::default(), hooks: Arc::default() }
+        Self { requests, waker, storage, issuer: Arc::default(), hooks: Arc::default(), retired_in_opa: Arc::default() }
     }
 
     /// Runs `action` on the node's thread, between two frames. Fails if the daemon has stopped or
@@ -44,12 +45,18 @@ impl Handle {
     pub fn report(&self) -> Result<Report> {
         let report = self.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
         let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
-        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, ..report })
+        let retired_in_opa = locked(&self.retired_in_opa).clone();
+        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, retired_in_opa, ..report })
     }
 
     /// Sets what reports say of these hooks from now on.
     pub(crate) fn tell_of_hooks(&self, records: impl IntoIterator<Item = (ClassName, HookRecord)>) {
         locked(&self.hooks).get_or_insert_default().extend(records);
+    }
+
+    /// Sets which retired classes reports say that OPA has not unloaded.
+    pub(crate) fn tell_of_opa(&self, classes: BTreeSet<ClassName>) {
+        *locked(&self.retired_in_opa) = Some(classes);
     }
 
     /// Sets what reports say of the issuer from now on.

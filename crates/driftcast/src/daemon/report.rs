@@ -1,6 +1,6 @@
 //! Everything that a device says about itself: `device status --json`, and the API's status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_core::node::{Counters, Node, Status};
 use driftcast_core::{ClassName, Now, Version};
@@ -28,6 +28,9 @@ pub struct Report {
     /// Only a daemon that could have hooks says anything of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hooks: Option<BTreeMap<ClassName, HookRecord>>,
+    /// The retired classes that OPA has not unloaded, once a daemon knows better than the disk.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retired_in_opa: Option<BTreeSet<ClassName>>,
 }
 
 /// What a class's hook last did.
@@ -96,6 +99,7 @@ impl Report {
             counters: node.counters().clone(),
             issuer: None,
             hooks: None,
+            retired_in_opa: None,
         }
     }
 }

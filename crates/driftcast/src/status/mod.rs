@@ -2,7 +2,7 @@
 
 mod text;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
@@ -16,6 +16,7 @@ use serde::Serialize;
 
 use crate::daemon::{HookRecord, HookState, Report};
 use crate::device::{self, Place};
+use crate::services::api::holdouts;
 use crate::services::{checks, hooks};
 
 /// What Nagios and its kin call critical. Other errors exit with 1.
@@ -41,6 +42,8 @@ pub struct Overview {
     #[serde(flatten)]
     pub report: Report,
     pub hooks: BTreeMap<ClassName, HookRecord>,
+    /// The classes that are retired or no longer taken, and whose last bundle OPA still has.
+    pub retired_in_opa: BTreeSet<ClassName>,
 }
 
 pub fn run(args: &StatusArgs) -> Result<ExitCode> {
@@ -63,7 +66,9 @@ impl Overview {
                 (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
             }
         }
-        Self { hooks: report.hooks.take().unwrap_or_else(|| hooks::read_all(data)), report }
+        let mut retired_in_opa = report.retired_in_opa.take().unwrap_or_else(|| holdouts::saved(data));
+        retired_in_opa.retain(|name| report.status.classes.get(name).is_none_or(|class| class.version.is_none()));
+        Self { hooks: report.hooks.take().unwrap_or_else(|| hooks::read_all(data)), retired_in_opa, report }
     }
 
     /// Why the hook of `name` is not known to have succeeded for the active version, or for its retirement.
@@ -89,6 +94,12 @@ impl Overview {
             .filter(|(_, class)| !matches!(class.state, ClassState::Relaying | ClassState::Retired))
     }
 
+    fn opa_faults(&self) -> impl Iterator<Item = String> {
+        self.retired_in_opa.iter().map(|name| {
+            format!("{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it")
+        })
+    }
+
     pub fn neighbours(&self) -> u32 {
         self.report.status.links.iter().map(|link| link.neighbours).sum()
     }
@@ -112,6 +123,7 @@ impl Overview {
             })
         };
         let hook_fault = |name| Some(format!("{name}: {}", self.hook_doubt(name)?));
-        self.taken_classes().filter_map(fault).chain(self.hooks.keys().filter_map(hook_fault)).collect()
+        let hook_faults = self.hooks.keys().filter_map(hook_fault);
+        self.taken_classes().filter_map(fault).chain(hook_faults).chain(self.opa_faults()).collect()
     }
 }

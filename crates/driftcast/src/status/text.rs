@@ -70,6 +70,7 @@ impl Overview {
             let due = due.filter(is_unfinished).filter(|_| self.hook_doubt(name).is_some());
             problems.extend(due.map(|due| format!("{name}: the hook has yet to finish for {due}")));
         }
+        problems.extend(self.opa_faults());
         for link in &self.report.transports {
             problems.extend(link.problem.iter().map(|problem| format!("{}: {problem}", link.name)));
         }

@@ -210,6 +210,16 @@ fn status_and_metrics_report_the_active_bundle() {
 }
 
 #[test]
+fn what_is_missing_of_a_class_that_was_never_heard_of_is_not_called_zero() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&["--class=policy", "--class=maps"]);
+    rig.deliver("policy", b"one");
+    wait_until("nothing is missing", || rig.metric("driftcast_bundle_missing_bytes{class=\"policy\"}") == Some(0.0));
+    assert_eq!(rig.metric("driftcast_bundle_active{class=\"maps\"}"), Some(0.0));
+    assert_eq!(rig.metric("driftcast_bundle_missing_bytes{class=\"maps\"}"), None);
+}
+
+#[test]
 fn a_roadside_unit_counts_the_passers_by_that_were_up_to_date() {
     let (rig, air) = (Rig::new(), Air::new(4, 0.0));
     let _unit = rig.start(&["--link", &air.link(0, 3_000_000)]);
@@ -291,16 +301,29 @@ fn a_long_poll_that_has_closed_its_sending_half_is_answered_and_those_that_have_
 
 #[test]
 fn the_readers_of_one_bundle_leave_a_place_for_another() {
+    is_served_beside_slow_readers(1, 40);
+}
+
+#[test]
+fn the_readers_of_many_bundles_give_up_a_place_for_another() {
+    is_served_beside_slow_readers(14, 14);
+}
+
+fn is_served_beside_slow_readers(bundles: u64, readers: u64) {
     let rig = Rig::new();
     let _daemon = rig.start(&["--memory-mb=32"]);
-    rig.deliver("maps", &noise(4_000_000, 1));
-    assert_eq!(served(&rig, "maps").status(), 200);
-    let readers: Vec<_> = (0..40).map(|_| ask(&rig, "GET /bundles/maps HTTP/1.1\r\nHost: truck\r\n\r\n")).collect();
-    readers.iter().for_each(|reader| reader.set_nonblocking(true).unwrap());
+    for map in 0..bundles {
+        rig.deliver(&format!("map{map}"), &noise(4_000_000, map + 3));
+        assert_eq!(served(&rig, &format!("map{map}")).status(), 200);
+    }
     let revocation = noise(50_000, 2);
     rig.deliver("policy", &revocation);
+    let request = |reader| format!("GET /bundles/map{} HTTP/1.1\r\nHost: truck\r\n\r\n", reader % bundles);
+    let readers: Vec<_> = (0..readers).map(|reader| ask(&rig, &request(reader))).collect();
+    readers[0].peek(&mut [0]).unwrap();
+    readers.iter().for_each(|reader| reader.set_nonblocking(true).unwrap());
     thread::scope(|scope| {
-        let asking = scope.spawn(|| served(&rig, "policy"));
+        let asking = scope.spawn(|| rig.get("/bundles/policy", &[]));
         while !asking.is_finished() {
             readers.iter().for_each(|mut reader| drop(reader.read(&mut [0; 3_000])));
             thread::sleep(Duration::from_millis(100));

@@ -155,6 +155,87 @@ fn a_retirement_spares_what_opa_was_given_by_its_own_api() {
     opa.comes_to_hold(&json!({"own": 1}));
 }
 
+/// Builds a bundle of `files`, and has the device activate it.
+fn deliver_built(rig: &Rig, class: &str, files: &[(&str, Value)], flags: &str) {
+    let source = tempfile::tempdir_in(rig.fleet.path("")).unwrap();
+    files.iter().for_each(|(name, json)| fs::write(source.path().join(name), json.to_string()).unwrap());
+    let built = rig.fleet.path("built.tar.gz");
+    succeeds(command(rig, &format!("opa build --bundle .{flags} --output")).arg(&built).current_dir(&source));
+    rig.deliver(class, &fs::read(built).unwrap());
+}
+
+fn config_for(rig: &Rig, classes: &[&str]) -> Value {
+    let polling = json!({"long_polling_timeout_seconds": 60, "min_delay_seconds": 1, "max_delay_seconds": 2});
+    let mut config = json!({"services": {"local": {"url": format!("http://{}", rig.api)}}});
+    for class in classes {
+        config["bundles"][class] =
+            json!({"service": "local", "resource": format!("bundles/{class}"), "polling": polling});
+    }
+    config
+}
+
+#[test]
+#[ignore = "needs opa"]
+fn a_device_is_not_healthy_while_opa_refuses_a_retirement_for_want_of_a_signature() {
+    let (rig, opa_at) = (Rig::new(), address());
+    let daemon = rig.start(&[]);
+    let permits = json!({"permits": ["b17"]});
+    rig.deliver("maps", b"one");
+    deliver_built(&rig, "policy", &[("data.json", permits.clone())], " --signing-alg HS256 --signing-key secret");
+    let mut config = config_for(&rig, &["policy"]);
+    config["keys"] = json!({"fleet": {"algorithm": "HS256", "key": "secret"}});
+    config["bundles"]["policy"]["signing"] = json!({"keyid": "fleet"});
+    let opa = Opa::start(&rig, opa_at, &config);
+    opa.comes_to_hold(&permits);
+    let verdict = || {
+        let mut status = rig.device.command("status");
+        status.arg("--max-age=1h");
+        status
+    };
+    succeeds(&mut verdict());
+
+    succeeds(rig.fleet.issuer("retire").arg("policy"));
+    wait_until("OPA has refused", || {
+        fs::read_to_string(rig.fleet.path("opa.log")).unwrap().contains(".signatures.json")
+    });
+    opa.comes_to_hold(&permits);
+    let is_in_doubt = || crate::support::fails(&mut verdict(), "policy: OPA has not unloaded");
+    is_in_doubt();
+    assert_eq!(rig.metric("driftcast_retired_in_opa{class=\"policy\"}"), Some(1.0));
+    wait_until("that is saved", || rig.device.data.join("opa/policy@loaded").exists());
+    daemon.stop();
+    is_in_doubt();
+    let _daemon = rig.start(&[]);
+    is_in_doubt();
+
+    drop(opa);
+    let _opa = Opa::start(&rig, opa_at, &config);
+    wait_until("all is well", || verdict().output().unwrap().status.success());
+    wait_until("that is saved", || !rig.device.data.join("opa/policy@loaded").exists());
+}
+
+#[test]
+#[ignore = "needs opa"]
+fn opa_drops_what_a_bundle_without_roots_left_though_it_has_since_loaded_another_class() {
+    let (rig, opa_at) = (Rig::new(), address());
+    let daemon = rig.start(&[]);
+    let first = json!({"permits": ["b17"], "a/b 5%": 1, "acme": {"badges": {"b17": true}, "gate": {"old": 1}}});
+    deliver_built(&rig, "door", &[("data.json", first.clone())], "");
+    let opa = Opa::start(&rig, opa_at, &config_for(&rig, &["door", "gate"]));
+    opa.comes_to_hold(&first);
+    deliver_built(&rig, "door", &[("data.json", json!({"door": 1})), (".manifest", json!({"roots": ["door"]}))], "");
+    let gate = json!({"acme": {"gate": {"open": true}}});
+    deliver_built(&rig, "gate", &[("data.json", gate.clone()), (".manifest", json!({"roots": ["acme/gate"]}))], "");
+    let mut all = first;
+    (all["door"], all["acme"]["gate"]) = (json!(1), json!({"open": true}));
+    opa.comes_to_hold(&all);
+    daemon.stop();
+    succeeds(rig.fleet.issuer("retire").arg("door"));
+    let _daemon = rig.start(&[]);
+    opa.comes_to_hold(&gate);
+    wait_until("all is well", || rig.device.command("status").arg("--max-age=1h").output().unwrap().status.success());
+}
+
 #[test]
 #[ignore = "needs openssl"]
 fn openssl_refuses_a_certificate_that_was_revoked_through_the_mesh() {

@@ -25,18 +25,22 @@ pub struct Source {
     pub reader: Box<dyn Read + Send>,
     pub workers: Workers,
     /// The share of the memory that the reader takes.
-    pub _place: Place,
+    pub place: Place,
 }
 
 impl Source {
-    fn next(mut self) -> Next {
+    fn next(self) -> Next {
         let workers = self.workers.clone();
-        let read = move || {
+        self.place.waits_for_client(true);
+        let read = move |mut source: Self| {
             let mut piece = Vec::with_capacity(PIECE_BYTES as usize);
-            let len = self.reader.by_ref().take(PIECE_BYTES).read_to_end(&mut piece)?;
-            Ok((piece.into(), (len > 0).then_some(self)))
+            let len = source.reader.by_ref().take(PIECE_BYTES).read_to_end(&mut piece)?;
+            Ok((piece.into(), (len > 0).then_some(source)))
         };
-        Box::pin(async move { workers.run(read).await })
+        Box::pin(async move {
+            self.place.waits_for_client(false);
+            workers.run(move || read(self)).await
+        })
     }
 }
 

@@ -15,6 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::body::{PIECE_BYTES, Source};
 use super::checked::Checked;
+use super::holdouts::Holdouts;
 use super::places::Places;
 use super::retirement::{Claims, RETIRED, Step, empty_bundle};
 use super::workers::Workers;
@@ -36,12 +37,14 @@ pub struct Bundles {
     workers: Workers,
     places: Places,
     claims: Arc<Claims>,
+    holdouts: Arc<Holdouts>,
 }
 
 impl Bundles {
     pub fn new(device: Device, memory_bytes: u64) -> Self {
         let (workers, places) = (Workers::new(WORKERS, DISK_LIMIT), Places::new(memory_bytes));
-        Self { claims: Claims::new(&device.data), device, workers, places }
+        let holdouts = Holdouts::start(device.clone(), workers.clone());
+        Self { claims: Claims::new(&device.data), device, workers, places, holdouts }
     }
 
     pub async fn reply(&self, class: &str, headers: &HeaderMap, client: &Client) -> Result<Reply> {
@@ -58,6 +61,10 @@ impl Bundles {
         let deadline = Instant::now() + preferred_wait(headers);
         let mut changes = self.device.active.clone();
         let current = changes.borrow().get(&class).cloned();
+        let at = Step::of(held.is_some(), holds);
+        if is_opa && (at != Step::Loaded || current.as_ref().is_some_and(|active| !is_news(active))) {
+            self.holdouts.hear(&class, false);
+        }
         if let Some(held) = current.filter(|active| is_opa && !is_news(active)) {
             let _ = self.note_claim(&class, &held, false).await;
         }
@@ -75,13 +82,10 @@ impl Bundles {
                 return Ok(tagged(StatusCode::NOT_MODIFIED, tag(&active), Body::default()));
             }
             if active.sha256.is_none() {
-                let (claims, class) = (self.claims.clone(), class.clone());
-                let at = Step::of(held.is_some(), holds);
-                let tag = self.workers.run(move || Ok(claims.next_tag(&class, at))).await?;
-                return Ok(tagged(StatusCode::OK, tag, Body::whole(empty_bundle(tag)?)));
+                return self.retire(class, at).await;
             }
             let noted = if is_opa { self.note_claim(&class, &active, held.is_some()).await } else { Ok(()) };
-            let error = match noted.and(self.open(&active).await) {
+            let error = match noted.and(self.open(&active, client).await) {
                 Ok(body) => return Ok(tagged(StatusCode::OK, tag(&active), body)),
                 Err(error) => error,
             };
@@ -92,6 +96,17 @@ impl Bundles {
         }
     }
 
+    async fn retire(&self, class: ClassName, at: Step) -> Result<Reply> {
+        if at == Step::Loaded {
+            self.holdouts.hear(&class, true);
+        }
+        let (claims, all) = (self.claims.clone(), self.device.active.borrow().clone());
+        let others = all.into_iter().filter_map(|(class, active)| active.sha256.map(|_| (class, active.path)));
+        let others: Vec<_> = others.collect();
+        let (tag, roots) = self.workers.run(move || Ok(claims.next(&class, at, &others))).await?;
+        Ok(tagged(StatusCode::OK, tag, Body::whole(empty_bundle(&roots)?)))
+    }
+
     async fn note_claim(&self, class: &ClassName, active: &Active, holds_another: bool) -> Result<()> {
         let Some(sha256) = active.sha256.clone().filter(|sha256| !self.claims.has_seen(class, sha256)) else {
             return Ok(());
@@ -100,7 +115,7 @@ impl Bundles {
         self.workers.run(move || claims.note(class, sha256, &path, holds_another)).await
     }
 
-    async fn open(&self, active: &Active) -> Result<Body> {
+    async fn open(&self, active: &Active, client: &Client) -> Result<Body> {
         let (path, sha256) = (active.path.clone(), tag(active).to_owned());
         let open = move || open_checked(&path, &sha256);
         // A bundle of one piece takes no place, and so waits for no other client.
@@ -112,9 +127,9 @@ impl Bundles {
             };
             return self.workers.run(read).await;
         }
-        let _place = self.places.take(tag(active)).await?;
+        let place = self.places.take(tag(active), client.cut_off.clone()).await?;
         let (reader, len) = self.workers.run(open).await?;
-        Ok(Body::new(Source { reader, workers: self.workers.clone(), _place }, len))
+        Ok(Body::new(Source { reader, workers: self.workers.clone(), place }, len))
     }
 }
 

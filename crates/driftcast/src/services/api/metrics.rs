@@ -87,6 +87,8 @@ pub fn render(overview: &Overview) -> Result<String> {
     }
     let hooks = overview.hooks.keys().map(|class| ([class.as_str()], overview.hook_doubt(class).is_some().into()));
     page.add("hook_failing", "1 unless the hook is known to have succeeded for the active version", ["class"], hooks)?;
+    let retired = overview.retired_in_opa.iter().map(|class| ([class.as_str()], 1.0));
+    page.add("retired_in_opa", "1 while OPA has not unloaded a bundle that was removed", ["class"], retired)?;
     for (name, help, count) in report.counters.iter() {
         page.add(&format!("{name}_total"), help, [], [([], count as f64)])?;
     }

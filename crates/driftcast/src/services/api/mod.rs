@@ -3,6 +3,8 @@
 mod body;
 mod bundles;
 mod checked;
+mod contents;
+pub mod holdouts;
 mod metrics;
 mod places;
 mod retirement;
@@ -19,7 +21,7 @@ use hyper::{Method, Request, Response, StatusCode, http::request::Parts};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio_io_timeout::TimeoutStream;
 
 use self::body::Body;
@@ -59,6 +61,8 @@ struct Api {
 struct Client {
     socket: OwnedFd,
     connections: watch::Receiver<usize>,
+    /// Ends the connection.
+    cut_off: Arc<Notify>,
 }
 
 impl Client {
@@ -108,7 +112,11 @@ pub async fn serve(listener: TcpListener, device: Device, memory_bytes: u64) {
 async fn converse(stream: TcpStream, api: Arc<Api>) -> anyhow::Result<()> {
     rustix::net::sockopt::set_socket_send_buffer_size(&stream, SEND_BUFFER_BYTES)?;
     stream.set_nodelay(true)?;
-    let client = Client { socket: stream.as_fd().try_clone_to_owned()?, connections: api.connections.subscribe() };
+    let client = Client {
+        socket: stream.as_fd().try_clone_to_owned()?,
+        connections: api.connections.subscribe(),
+        cut_off: Arc::default(),
+    };
     let answer =
         |request: Request<_>| async { Ok::<_, Infallible>(route(request.into_parts().0, &api, &client).await) };
     let mut stream = TimeoutStream::new(stream);
@@ -119,7 +127,10 @@ async fn converse(stream: TcpStream, api: Arc<Api>) -> anyhow::Result<()> {
         .max_buf_size(MAX_HEADER_BYTES)
         .half_close(true)
         .serve_connection(TokioIo::new(Box::pin(stream)), hyper::service::service_fn(answer));
-    Ok(served.await?)
+    tokio::select! {
+        served = served => Ok(served?),
+        () = client.cut_off.notified() => anyhow::bail!("it was slow, and another bundle needed its place"),
+    }
 }
 
 async fn route(request: Parts, api: &Api, client: &Client) -> Reply {

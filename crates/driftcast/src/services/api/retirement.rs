@@ -2,33 +2,33 @@
 //!
 //! An empty bundle that claims no roots is accepted beside any other, and has OPA drop the rules and all that lay under
 //! the last bundle's roots. So it always comes first. The data of a bundle that claimed everything, as one without a
-//! manifest does, goes only for another that claims everything. That is offered next, and followed by the plain one.
-//! OPA's `If-None-Match` says how far it has come, and OPA itself refuses the claim if it has other bundles.
+//! manifest does, goes only for another that claims it. So the next claims the keys that such bundles had, around the
+//! roots of other classes. Then one claims everything, for keys that are not known, and the plain one is last. OPA's
+//! `If-None-Match` says how far it has come, and OPA itself refuses a claim on what another bundle has.
 //!
-//! The claim would also remove what OPA was given by its own API, so it is left out for a class that is known never to
-//! have made it.
+//! The claims would also remove what OPA was given by its own API, so they are left out for a class that is known always
+//! to have named roots.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, BufRead, BufReader, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
 use driftcast_core::ClassName;
 use driftcast_store::locked;
-use flate2::{Compression, bufread::MultiGzDecoder, write::GzEncoder};
-use serde::Deserialize;
+use flate2::{Compression, write::GzEncoder};
 
-use crate::files::{self, GZIP_START};
-
-const MAX_MANIFEST_BYTES: u64 = 1_000_000;
+use super::contents::{self, Keys};
+use crate::files;
 
 /// The ETags of the empty bundles, in their order.
 const UNLOADED: &str = "unloaded";
+const SWEPT: &str = "swept";
 const CLEARED: &str = "cleared";
 pub const RETIRED: &str = "retired";
-/// How often the claim is offered for each OPA. One that goes on showing the ETag before it has refused it.
+/// How often each claim is offered for each OPA. One that goes on showing the ETag before it has refused it.
 const OFFERS: u32 = 3;
 
 /// What the bundles of a class that OPA may have loaded have claimed. It only ever rises.
@@ -41,13 +41,18 @@ enum Claimed {
 
 /// What `DATA/opa/CLASS` holds for [`Claimed::Roots`]. It is empty for everything, which needs no room on the disk.
 const ROOTS: &[u8] = b"roots\n";
+/// Ends the name of the file with the [`Keys`] of a class's bundles that claimed everything.
+const KEYS: &str = "@keys";
 
 #[derive(Clone)]
 struct Class {
     claimed: Claimed,
     /// The hash of the bundle that was last noted.
     seen: Option<String>,
-    offers_left: u32,
+    /// Of the claim on its keys, and of that on everything.
+    offers_left: [u32; 2],
+    /// Its keys, until the disk has taken them.
+    unsaved: Option<Keys>,
 }
 
 pub struct Claims {
@@ -67,9 +72,10 @@ impl Claims {
 
     /// Reads the bundle in `path`. While OPA `holds_another`, this one's roots say nothing of what it has loaded.
     pub fn note(self: Arc<Self>, class: ClassName, sha256: String, path: &Path, holds_another: bool) -> Result<()> {
-        let claimed = match claims_everything(File::open(path)?) {
-            Ok(true) => Claimed::Everything,
-            Ok(false) if !holds_another => Claimed::Roots,
+        let bundle = File::open(path)?;
+        let claimed = match contents::roots(&bundle) {
+            Ok(None) => Claimed::Everything,
+            Ok(Some(_)) if !holds_another => Claimed::Roots,
             _ => Claimed::Unknown,
         };
         let has_risen = self.with(&class, |known| {
@@ -80,10 +86,11 @@ impl Claims {
             known.seen = (known.claimed != Claimed::Unknown).then_some(sha256);
             has_risen
         });
-        if has_risen {
-            // No reply waits for a write.
+        let rootless = (claimed == Claimed::Everything).then_some(bundle);
+        if has_risen || rootless.is_some() {
+            // No reply waits for the keys, or for a write.
             std::thread::Builder::new().name("claims".into()).spawn(move || {
-                if let Err(error) = self.save(&class) {
+                if let Err(error) = self.save(&class, rootless) {
                     tracing::warn!("cannot note what the bundles of {class} claim in OPA: {error:#}");
                 }
             })?;
@@ -91,80 +98,100 @@ impl Claims {
         Ok(())
     }
 
-    /// The ETag of the next empty bundle, for an OPA that is `at` that step. It may read the disk.
-    pub fn next_tag(&self, class: &ClassName, at: Step) -> &'static str {
-        self.with(class, |known| match at {
-            Step::Loaded if known.claimed != Claimed::Roots => {
-                known.offers_left = known.offers_left.saturating_add(OFFERS);
-                UNLOADED
+    /// The ETag and the roots of the next empty bundle, for an OPA that is `at` that step. It may read the disk.
+    /// `others` are the other classes' active bundles.
+    pub fn next(&self, class: &ClassName, at: Step, others: &[(ClassName, PathBuf)]) -> (&'static str, Vec<String>) {
+        let offer = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_some();
+        if at == Step::Loaded && self.with(class, |known| known.claimed != Claimed::Roots) {
+            self.with(class, |known| known.offers_left = known.offers_left.map(|left| left.saturating_add(OFFERS)));
+            return (UNLOADED, Vec::new());
+        }
+        if at == Step::Unloaded && self.with(class, |known| offer(&mut known.offers_left[0])) {
+            let roots = self.leftovers(class, others);
+            if !roots.is_empty() {
+                return (SWEPT, roots);
             }
-            Step::Unloaded if known.offers_left > 0 => {
-                known.offers_left -= 1;
-                CLEARED
-            }
-            _ => RETIRED,
-        })
+        }
+        if matches!(at, Step::Unloaded | Step::Swept) && self.with(class, |known| offer(&mut known.offers_left[1])) {
+            return (CLEARED, vec![String::new()]);
+        }
+        (RETIRED, Vec::new())
+    }
+
+    /// Roots that cover what the class's bundles may have left, and that OPA accepts beside the `others`.
+    fn leftovers(&self, class: &ClassName, others: &[(ClassName, PathBuf)]) -> Vec<String> {
+        let keys = self.keys(class);
+        let is_opas = |class: &ClassName| locked(&self.known).contains_key(class) || self.path(class, "").exists();
+        let others = others.iter().filter(|(class, _)| !keys.is_empty() && is_opas(class));
+        let taken = others.filter_map(|(_, path)| contents::roots(&File::open(path).ok()?).ok()?).flatten();
+        keys.roots_beside(taken.collect())
+    }
+
+    fn keys(&self, class: &ClassName) -> Keys {
+        let saved = || serde_json::from_slice(&fs::read(self.path(class, KEYS)).ok()?).ok();
+        self.with(class, |known| known.unsaved.clone()).or_else(saved).unwrap_or_default()
+    }
+
+    fn path(&self, class: &ClassName, ending: &str) -> PathBuf {
+        self.folder.join(format!("{class}{ending}"))
     }
 
     fn with<T>(&self, class: &ClassName, change: impl FnOnce(&mut Class) -> T) -> T {
         let known = locked(&self.known).get(class).cloned();
         let first = known.unwrap_or_else(|| {
-            let saved = fs::read(self.folder.join(class.as_str()));
+            let saved = fs::read(self.path(class, ""));
             let claimed =
                 saved.map_or(Claimed::Unknown, |it| if it == ROOTS { Claimed::Roots } else { Claimed::Everything });
             // An OPA may have been half way when the daemon stopped.
-            Class { claimed, seen: None, offers_left: OFFERS }
+            Class { claimed, seen: None, offers_left: [OFFERS; 2], unsaved: None }
         });
         change(locked(&self.known).entry(class.clone()).or_insert(first))
     }
 
-    fn save(&self, class: &ClassName) -> Result<()> {
+    /// Adds the keys of a `rootless` bundle to those of the class.
+    fn save(&self, class: &ClassName, rootless: Option<File>) -> Result<()> {
         let _saving = locked(&self.saving);
+        let earlier = self.keys(class);
+        let keys = rootless.map(|bundle| Keys::of(&bundle).after(&earlier)).filter(|keys| *keys != earlier);
+        self.with(class, |known| known.unsaved = keys.or(known.unsaved.take()));
         let text = if self.with(class, |known| known.claimed == Claimed::Roots) { ROOTS } else { &[] };
-        fs::create_dir_all(&self.folder)?;
-        files::write(&self.folder.join(class.as_str()), text.to_vec())
+        if fs::read(self.path(class, "")).ok().as_deref() != Some(text) {
+            fs::create_dir_all(&self.folder)?;
+            files::write(&self.path(class, ""), text.to_vec())?;
+        }
+        if let Some(keys) = self.with(class, |known| known.unsaved.clone()) {
+            files::write(&self.path(class, KEYS), serde_json::to_vec(&keys)?)?;
+            self.with(class, |known| known.unsaved = None);
+        }
+        Ok(())
     }
 }
 
 /// How far an OPA has come with a retirement.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Step {
     Loaded,
     Unloaded,
+    Swept,
     /// Also one that has loaded nothing yet.
     Clear,
 }
 
 impl Step {
     pub fn of(holds_any: bool, holds: impl Fn(&str) -> bool) -> Self {
-        match (holds_any && !holds(CLEARED), holds(UNLOADED)) {
-            (false, _) => Self::Clear,
-            (true, true) => Self::Unloaded,
-            (true, false) => Self::Loaded,
+        if !holds_any || holds(CLEARED) || holds(RETIRED) {
+            Self::Clear
+        } else if holds(SWEPT) {
+            Self::Swept
+        } else if holds(UNLOADED) {
+            Self::Unloaded
+        } else {
+            Self::Loaded
         }
     }
 }
 
-fn claims_everything(bundle: impl Read) -> Result<bool> {
-    #[derive(Deserialize)]
-    struct Manifest {
-        roots: Option<Vec<String>>,
-    }
-    let mut bundle = BufReader::new(bundle);
-    let is_gzip = bundle.fill_buf()?.starts_with(&GZIP_START);
-    let tar: Box<dyn Read> = if is_gzip { Box::new(MultiGzDecoder::new(bundle)) } else { Box::new(bundle) };
-    for entry in tar::Archive::new(tar).entries()? {
-        let entry = entry?;
-        if entry.path()?.ends_with(".manifest") {
-            let Manifest { roots } = serde_json::from_reader(BufReader::new(entry.take(MAX_MANIFEST_BYTES)))?;
-            return Ok(roots.is_none_or(|roots| roots.iter().any(|root| root.trim_matches('/').is_empty())));
-        }
-    }
-    Ok(true)
-}
-
-pub fn empty_bundle(tag: &str) -> io::Result<Vec<u8>> {
-    let roots: &[&str] = if tag == CLEARED { &[""] } else { &[] };
+pub fn empty_bundle(roots: &[String]) -> io::Result<Vec<u8>> {
     let (manifest, mut header) =
         (serde_json::json!({"revision": "retired", "roots": roots}).to_string(), tar::Header::new_ustar());
     header.set_size(manifest.len() as u64);

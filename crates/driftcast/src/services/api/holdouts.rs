@@ -1,0 +1,99 @@
+//! The retired classes whose last bundle an OPA still has, as one that verifies signatures does: it refuses the empty
+//! bundle, which a device has no key to sign. Its `If-None-Match` shows that.
+//!
+//! Each is noted in an empty file, `DATA/opa/CLASS@loaded`, for the next start and for `device status`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, File};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use driftcast_core::ClassName;
+use driftcast_store::disk::if_present;
+use driftcast_store::locked;
+use tokio::time::{Instant, sleep};
+
+use super::workers::Workers;
+use crate::services::Device;
+
+const ENDING: &str = "@loaded";
+/// An OPA that has not asked for this long has stopped, or no longer names the class. By default it asks every two
+/// minutes at the least.
+const SILENCE: Duration = Duration::from_secs(900);
+/// After a refusal it takes this many other requests in a row to end the doubt, since they may be another OPA's.
+const MAX_DOUBT: u8 = 2;
+
+pub struct Holdouts {
+    device: Device,
+    workers: Workers,
+    /// How much doubt there is, and when the old bundle was last shown.
+    doubts: Mutex<BTreeMap<ClassName, (u8, Instant)>>,
+    saving: Mutex<()>,
+}
+
+impl Holdouts {
+    pub(super) fn start(device: Device, workers: Workers) -> Arc<Self> {
+        let doubts = saved(&device.data).into_iter().map(|class| (class, (MAX_DOUBT, Instant::now()))).collect();
+        let holdouts = Arc::new(Self { device, workers, doubts: Mutex::new(doubts), saving: Mutex::default() });
+        let watched = holdouts.clone();
+        tokio::spawn(async move {
+            loop {
+                sleep(SILENCE / 10).await;
+                watched.change(|doubts| doubts.retain(|_, (_, shown)| shown.elapsed() < SILENCE));
+            }
+        });
+        holdouts
+    }
+
+    /// Takes in a request of OPA's, and whether that showed a bundle which has been retired.
+    pub(super) fn hear(self: &Arc<Self>, class: &ClassName, has_retired: bool) {
+        self.change(|doubts| {
+            let (doubt, shown) = doubts.entry(class.clone()).or_insert((0, Instant::now()));
+            if has_retired {
+                (*doubt, *shown) = (MAX_DOUBT.min(*doubt + 1), Instant::now());
+            } else {
+                *doubt = doubt.saturating_sub(1);
+            }
+            doubts.retain(|_, (doubt, _)| *doubt > 0);
+        });
+    }
+
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut BTreeMap<ClassName, (u8, Instant)>)) {
+        let before = self.classes();
+        change(&mut locked(&self.doubts));
+        if self.classes() != before {
+            self.device.handle.tell_of_opa(self.classes());
+            let (holdouts, workers) = (self.clone(), self.workers.clone());
+            tokio::spawn(async move {
+                if let Err(error) = workers.run(move || Ok(holdouts.save()?)).await {
+                    tracing::warn!("cannot note which retired classes OPA still has: {error:#}");
+                }
+            });
+        }
+    }
+
+    fn classes(&self) -> BTreeSet<ClassName> {
+        locked(&self.doubts).keys().cloned().collect()
+    }
+
+    fn save(&self) -> io::Result<()> {
+        let _saving = locked(&self.saving);
+        let (folder, classes, saved) = (folder(&self.device.data), self.classes(), saved(&self.device.data));
+        let path = |class| folder.join(format!("{class}{ENDING}"));
+        fs::create_dir_all(&folder)?;
+        saved.difference(&classes).try_for_each(|class| if_present(fs::remove_file(path(class))).map(drop))?;
+        classes.difference(&saved).try_for_each(|class| File::create_new(path(class)).map(drop))
+    }
+}
+
+fn folder(data: &Path) -> PathBuf {
+    data.join("opa")
+}
+
+/// What the disk says.
+pub fn saved(data: &Path) -> BTreeSet<ClassName> {
+    let entries = fs::read_dir(folder(data)).into_iter().flatten().flatten();
+    entries.filter_map(|entry| entry.file_name().to_str()?.strip_suffix(ENDING)?.parse().ok()).collect()
+}
