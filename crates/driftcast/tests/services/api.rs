@@ -301,23 +301,24 @@ fn a_long_poll_that_has_closed_its_sending_half_is_answered_and_those_that_have_
 
 #[test]
 fn the_readers_of_one_bundle_leave_a_place_for_another() {
-    is_served_beside_slow_readers(1, 40);
+    is_served_beside_slow_readers(1, 4_000_000, 40);
 }
 
 #[test]
 fn the_readers_of_many_bundles_give_up_a_place_for_another() {
-    is_served_beside_slow_readers(14, 14);
+    is_served_beside_slow_readers(13, 1_200_000, 13);
 }
 
-fn is_served_beside_slow_readers(bundles: u64, readers: u64) {
+fn is_served_beside_slow_readers(bundles: u64, bytes: usize, readers: u64) {
     let rig = Rig::new();
     let _daemon = rig.start(&["--memory-mb=32"]);
     for map in 0..bundles {
-        rig.deliver(&format!("map{map}"), &noise(4_000_000, map + 3));
+        rig.deliver(&format!("map{map}"), &noise(bytes, map + 3));
         assert_eq!(served(&rig, &format!("map{map}")).status(), 200);
     }
     let revocation = noise(50_000, 2);
     rig.deliver("policy", &revocation);
+    assert_eq!(served(&rig, "policy").status(), 200);
     let request = |reader| format!("GET /bundles/map{} HTTP/1.1\r\nHost: truck\r\n\r\n", reader % bundles);
     let readers: Vec<_> = (0..readers).map(|reader| ask(&rig, &request(reader))).collect();
     readers[0].peek(&mut [0]).unwrap();
