@@ -19,7 +19,7 @@ use driftcast_store::locked;
 use crate::downloads::Downloads;
 use crate::issuer::Issuer;
 use crate::outbox::{self, Cursor};
-use crate::{IssuerError, Result, arrivals};
+use crate::{IssuerError, Result, arrivals, turn};
 
 /// How often a running issuer signs a heartbeat.
 pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
@@ -172,6 +172,10 @@ impl Feed {
     /// A heartbeat, the issuer's or a delegate's, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
     pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
         if !self.take_turn(now) {
+            return Ok(None);
+        }
+        if self.issuer.0.stores.shared().is_some_and(turn::is_asked) {
+            *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
             return Ok(None);
         }
         let time = Timestamp::from_unix_ms(now.wall_ms);

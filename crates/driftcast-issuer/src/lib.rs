@@ -86,6 +86,7 @@ pub mod store;
 mod stores;
 mod suspicion;
 mod trust_file;
+mod turn;
 mod twins;
 mod upkeep;
 

@@ -22,6 +22,7 @@ use crate::shelf::Shelf;
 use crate::state::{State, statements};
 use crate::store::{Head, Store};
 use crate::stores::Stores;
+use crate::turn::Turn;
 use crate::{IssuerError, Paths, Result, arrivals, floor, format1, format2, hearing, lock, trust_file, upkeep};
 
 /// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
@@ -62,7 +63,7 @@ impl Machine {
     /// Applies `change` to the state and commits it. `change` runs again after every write that was not certainly
     /// made, so it must change nothing once it finds its own work.
     pub fn transact<T>(&self, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
-        let (mut failed_writes, mut has_written) = (0, false);
+        let (mut failed_writes, mut has_written, mut turn) = (0, false, None);
         for _ in 0..MAX_LOST_RACES {
             let unfinished =
                 |error, has_written| if has_written { IssuerError::Unfinished(Box::new(error)) } else { error };
@@ -71,7 +72,7 @@ impl Machine {
             let outcome = change(&mut state)?;
             has_written |= state != reading.state;
             let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);
-            match self.write(&reading, &mut state) {
+            match self.write(&reading, &mut state, &mut turn) {
                 Ok(true) => {}
                 Ok(false) => continue,
                 // A directory that has no room for what its floor already holds loses nothing.
@@ -227,8 +228,8 @@ impl Machine {
         Ok(state.roots.is_empty() || self.keyring()?.get(self.trust_of(state)?.root().heartbeat_key).is_some())
     }
 
-    /// Swaps in `state`, unless it is there already. Returns whether it is certainly there.
-    fn write(&self, reading: &Reading, state: &mut State) -> Result<bool> {
+    /// Swaps in `state`, unless it is there already. Returns whether it is certainly there. `turn` lasts over the retries.
+    fn write(&self, reading: &Reading, state: &mut State, turn: &mut Option<Turn>) -> Result<bool> {
         if self.stores.is_cut_off {
             let _lock = self.lock()?;
             let is_unchanged = floor::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
@@ -245,6 +246,9 @@ impl Machine {
         if let (Some(shared), Some(stored)) = (self.stores.shared(), &reading.stored) {
             self.supply(shared, &reading.state, stored)?;
             arrivals::announce_in_store(self, stored, &mut next);
+            if turn.is_none() && *state != (State { heartbeat: state.heartbeat, ..stored.clone() }) {
+                *turn = self.stores.remote.clone().and_then(Turn::ask);
+            }
         } else {
             let _lock = self.lock()?;
             arrivals::announce_here(self, &reading.state, &next);

@@ -5,13 +5,15 @@
 mod support;
 
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
-use driftcast_core::{Bytes, Timestamp};
+use driftcast_core::{Bytes, Now, Timestamp, Uptime};
 use driftcast_issuer::store::{ClockReading, Directory, Head, Store};
-use driftcast_issuer::{Content, Decision, Issuer, IssuerError, Joining, Moment, Paths, Setup, keys};
+use driftcast_issuer::{
+    Content, Decision, Feed, HEARTBEAT_PERIOD_US, Issuer, IssuerError, Joining, Moment, Paths, Setup, keys,
+};
 use driftcast_store::RealDisk;
 use support::{Rig, START, class, exported, quick, versions};
 
@@ -23,6 +25,8 @@ struct Ticking {
     born: Moment,
     /// After this many more writes, it refuses them.
     writes_left: AtomicU32,
+    /// Runs before each swap that it does not make itself.
+    meanwhile: Mutex<Box<dyn FnMut() + Send>>,
 }
 
 impl Store for Ticking {
@@ -43,6 +47,7 @@ impl Store for Ticking {
     fn swap(&self, old: Option<&Head>, new: Bytes) -> Result<bool> {
         let left = self.writes_left.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1));
         left.map_err(|_| IssuerError::Unavailable { address: self.address(), cause: "no answer".into() })?;
+        let _ = self.meanwhile.try_lock().map(|mut meanwhile| meanwhile());
         self.files.swap(old, new)
     }
 
@@ -70,7 +75,12 @@ fn init(dir: &Path, setup: &Setup) -> Issuer {
 
 fn pair(dir: &Path) -> ([Issuer; 2], Arc<Ticking>) {
     let files = Directory::new(Arc::new(RealDisk), dir.join("catalog"));
-    let bucket = Arc::new(Ticking { files, born: Moment::now(), writes_left: u32::MAX.into() });
+    let bucket = Arc::new(Ticking {
+        files,
+        born: Moment::now(),
+        writes_left: u32::MAX.into(),
+        meanwhile: Mutex::new(Box::new(|| ())),
+    });
     let first = init(dir, &Setup { store: Some(bucket.clone()), ..quick() });
     let held = std::fs::read_dir(first.paths().keys()).unwrap();
     let held: Vec<_> = held.map(|file| keys::read(&RealDisk, &file.unwrap().path()).unwrap()).collect();
@@ -183,4 +193,25 @@ fn a_bucket_that_lacks_a_decision_which_it_once_had_was_set_back_whatever_has_be
     std::fs::write(dir.path().join("catalog"), backup).unwrap();
     (0..5).for_each(|_| drop(runner.heartbeat(START).unwrap()));
     assert!(!runner.status().unwrap().is_restored && first.status().unwrap().is_restored);
+}
+
+#[test]
+fn a_writer_that_is_slower_than_the_heartbeats_gets_its_turn_and_gives_it_back() {
+    let (dir, [deny, _]) = (tempfile::tempdir().unwrap(), versions());
+    let ([daemon, runner], bucket) = pair(dir.path());
+    let (feed, mut uptime) = (Feed::new(daemon), Uptime::default());
+    *bucket.meanwhile.lock().unwrap() = Box::new({
+        let feed = Feed::new(feed.issuer().clone());
+        move || {
+            std::thread::sleep(Duration::from_millis(250));
+            uptime = uptime + HEARTBEAT_PERIOD_US;
+            feed.heartbeat(Now { uptime, wall_ms: 0, wall_trusted: true }).unwrap();
+        }
+    });
+    assert!(publish(&runner, Moment::now(), &deny, true));
+    *bucket.meanwhile.lock().unwrap() = Box::new(|| ());
+    let ended = Moment::now();
+    while feed.heartbeat(Now { uptime: feed.due_at(), wall_ms: 0, wall_trusted: true }).unwrap().is_none() {
+        assert!(ended.elapsed() < Duration::from_secs(30), "the turn was left to expire");
+    }
 }

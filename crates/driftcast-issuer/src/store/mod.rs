@@ -56,7 +56,7 @@ pub trait Store: Send + Sync {
     /// A whole file, or `None` if there is none.
     fn get(&self, name: &str) -> Result<Option<Bytes>>;
 
-    /// Saves files durably. A name is never given two contents.
+    /// Saves files durably. One that exists is replaced whole.
     fn put(&self, files: &[(String, Bytes)]) -> Result<()>;
 
     /// The names of the files in `dir`, each starting with `dir`.

@@ -91,6 +91,20 @@ fn an_upload_may_be_slow_while_the_store_answers_but_is_given_up_when_it_stops()
 
 #[test]
 #[ignore = "needs weed"]
+fn an_upload_is_given_up_when_the_store_answers_everything_but_uploads() {
+    let (fleet, server) = (Fleet::new(), Server::start());
+    let first = Machine::first(&fleet, &server);
+    first.proxy.set(|request| {
+        if request.starts_with("PUT ") {
+            thread::sleep(2 * DEADLINE);
+        }
+        Fate::Pass
+    });
+    fails(&mut first.publishing("list", &noise(2_000_000, 1)), "no answer");
+}
+
+#[test]
+#[ignore = "needs weed"]
 fn no_request_goes_where_a_redirect_or_the_systems_proxy_leads() {
     let (fleet, server, visits) = (Fleet::new(), Server::start(), Arc::new(AtomicU32::new(0)));
     let (first, elsewhere, counted) = (Machine::first(&fleet, &server), Proxy::to(&server), visits.clone());

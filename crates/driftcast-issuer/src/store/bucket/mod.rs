@@ -28,6 +28,8 @@ const HEAD: &str = "catalog";
 /// An object that exists only to test the server's conditional writes.
 const PROBE: &str = "probe";
 const PROBE_TEXT: Bytes = Bytes::from_static(b"Driftcast tests conditional writes on this.");
+/// An empty object that a long upload writes on the side.
+const PULSE: &str = "pulse";
 /// How long a transfer may show no sign of life. On a slow link its next bytes queue behind others.
 const SILENCE_LIMIT: Duration = Duration::from_secs(15);
 /// How often a long transfer asks whether the store is still there.
@@ -41,6 +43,13 @@ const LISTED_BYTES: usize = 600;
 /// More objects than a class keeps.
 const MOST_LISTED: usize = 250;
 const REQUESTS_AT_ONCE: usize = 8;
+
+/// A server may take one kind of request and hang on the other.
+#[derive(Clone, Copy)]
+enum Kind {
+    Upload,
+    Other,
+}
 
 /// A [`Store`] under a prefix of an S3 bucket.
 pub struct Bucket {
@@ -118,9 +127,13 @@ impl Bucket {
 
     /// Waits for `work`, which moves `bytes`, for as long as its share of a slow link may need. Returns `None` after that.
     ///
-    /// Socket buffers hide the progress of an upload, so a small request on the side tells a slow link from an outage.
-    async fn transfer<T>(&self, bytes: usize, work: impl Future<Output = T>) -> Result<Option<T>> {
-        let (client, probe, transfers) = (self.client()?, self.path(PROBE), self.transfers.clone());
+    /// Socket buffers hide the progress of an upload, so a small request of its kind tells a slow link from an outage.
+    async fn transfer<T>(&self, kind: Kind, bytes: usize, work: impl Future<Output = T>) -> Result<Option<T>> {
+        let (client, transfers) = (self.client()?, self.transfers.clone());
+        let pulse = async || match kind {
+            Kind::Upload => drop(client.s3.put(&self.path(PULSE), Bytes::new().into()).await),
+            Kind::Other => drop(client.s3.head(&self.path(PROBE)).await),
+        };
         let limit = async {
             let mut left_s = bytes as f64 / SLOWEST_BYTES_PER_S as f64;
             while left_s >= 1.0 {
@@ -131,7 +144,7 @@ impl Bucket {
         };
         let silence = async {
             sleep(PROBE_PERIOD / 2).await;
-            while timeout(SILENCE_LIMIT, client.s3.head(&probe)).await.is_ok() {
+            while timeout(SILENCE_LIMIT, pulse()).await.is_ok() {
                 sleep(PROBE_PERIOD).await;
             }
         };
@@ -149,11 +162,12 @@ impl Bucket {
     /// As [`Self::transfer`], for work that fails as the S3 library does.
     async fn complete<T>(
         &self,
+        kind: Kind,
         bytes: usize,
         permission: &str,
         work: impl Future<Output = object_store::Result<T>>,
     ) -> Result<T> {
-        self.transfer(bytes, work)
+        self.transfer(kind, bytes, work)
             .await?
             .ok_or_else(|| self.no_answer())?
             .map_err(|error| self.failed(error, permission))
@@ -184,7 +198,7 @@ impl Bucket {
             }
             Ok(Ok(Some(Head { bytes: bytes.into(), tag })))
         };
-        self.transfer(len, download).await?.ok_or_else(|| self.no_answer())?
+        self.transfer(Kind::Other, len, download).await?.ok_or_else(|| self.no_answer())?
     }
 
     /// Writes an object if it has the tag `old`, or with `None` if it does not exist.
@@ -192,7 +206,7 @@ impl Bucket {
         let update = |tag: &str| PutMode::Update(UpdateVersion { e_tag: Some(tag.into()), version: None });
         let (path, mode) = (self.path(name), old.map_or(PutMode::Create, update));
         let put = self.client()?.s3.put_opts(&path, bytes.clone().into(), mode.into());
-        match self.transfer(bytes.len(), put).await?.ok_or_else(|| self.no_answer())? {
+        match self.transfer(Kind::Upload, bytes.len(), put).await?.ok_or_else(|| self.no_answer())? {
             Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
             put => put.map(|_| true).map_err(|error| self.failed(error, "s3:PutObject")),
         }
@@ -319,10 +333,10 @@ impl Store for Bucket {
         };
         let put_all = || stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
         self.runtime.block_on(async {
-            match self.transfer(total_bytes, put_all()).await? {
+            match self.transfer(Kind::Upload, total_bytes, put_all()).await? {
                 Some(done) => done.map_err(|error| self.failed(error, "s3:PutObject")),
                 // A connection may die without a word, so silence gets a second try.
-                None => self.complete(total_bytes, "s3:PutObject", put_all()).await,
+                None => self.complete(Kind::Upload, total_bytes, "s3:PutObject", put_all()).await,
             }
         })
     }
@@ -330,7 +344,8 @@ impl Store for Bucket {
     fn list(&self, dir: &str) -> Result<Vec<String>> {
         let path = self.path(dir);
         let list = self.client()?.s3.list_with_delimiter(Some(&path));
-        let found = self.runtime.block_on(self.complete(MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list))?;
+        let found =
+            self.runtime.block_on(self.complete(Kind::Other, MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list))?;
         Ok(found.objects.iter().filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
     }
 
@@ -338,7 +353,7 @@ impl Store for Bucket {
         let client = self.client()?;
         let delete = async |name: &String| client.delete(&self.path(name)).await;
         let delete_all = stream::iter(names).map(delete).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
-        self.runtime.block_on(self.complete(names.len() * LISTED_BYTES, "s3:DeleteObject", delete_all))
+        self.runtime.block_on(self.complete(Kind::Other, names.len() * LISTED_BYTES, "s3:DeleteObject", delete_all))
     }
 }
 

@@ -1,0 +1,54 @@
+//! Letting a writer on a slow line win its race for a shared store's head.
+//!
+//! Every heartbeat swaps the head, so a writer that needs longer than their period would always lose. Such a writer keeps
+//! a file in the store that asks heartbeats to wait. The file says when it expires, so one that dies or is paused holds
+//! them up only briefly. It is no lock: the swap alone decides what is committed.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::thread;
+use std::time::Duration;
+
+use crate::clock::Moment;
+use crate::store::Store;
+
+const FILE: &str = "turn";
+/// A writer asks once it has tried for this long, and then again at this period.
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The next request may have to queue behind the writer's own upload.
+const LIFETIME_US: u64 = 45_000_000;
+
+/// Asks for the turn on a thread of its own, until it is dropped.
+pub(crate) struct Turn {
+    _until_dropped: Sender<()>,
+}
+
+impl Turn {
+    /// `None` if the store has no clock by which a request could expire.
+    pub fn ask(store: Arc<dyn Store>) -> Option<Self> {
+        store.clock()?;
+        let (_until_dropped, dropped) = mpsc::channel();
+        thread::spawn(move || {
+            let mut has_asked = false;
+            while dropped.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
+                let Some(clock) = store.clock() else { break };
+                let expiry_us = clock.at(Moment::now()).earliest_us + LIFETIME_US;
+                let _ = store.put(&[(FILE.into(), expiry_us.to_string().into())]);
+                has_asked = true;
+            }
+            if has_asked {
+                let _ = store.remove(&[FILE.into()]);
+            }
+        });
+        Some(Self { _until_dropped })
+    }
+}
+
+/// Whether a writer is asking for the turn. A store that cannot say holds nothing up.
+pub(crate) fn is_asked(store: &dyn Store) -> bool {
+    let left_us = || {
+        let expiry_us: u64 = str::from_utf8(&store.get(FILE).ok()??).ok()?.parse().ok()?;
+        expiry_us.checked_sub(store.clock()?.at(Moment::now()).latest_us)
+    };
+    left_us().is_some_and(|left_us| left_us <= LIFETIME_US)
+}
