@@ -129,13 +129,13 @@ class Gate(ThreadingHTTPServer):
     def shut(self, is_silent: bool = False) -> Iterator[None]:
         """Inside, no request reaches the bucket. It is refused, or if `is_silent` gets no answer."""
         with self.change:
-            self.is_shut, self.is_silent = True, is_silent
+            self.is_shut, self.is_silent, refusing = True, is_silent, time.time()
             self.change.wait_for(lambda: not self.passing)
         began = time.time()
         try:
             yield
         finally:
-            self.bucket.record.add("cut", began, node=self.name, of=BUCKET)
+            self.bucket.record.add("cut", began, node=self.name, of=BUCKET, refusing=refusing)
             with self.change:
                 self.is_shut = False
                 self.change.notify_all()

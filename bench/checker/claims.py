@@ -620,9 +620,12 @@ def no_version_signed_twice(history: History) -> Faults:
 
 def publications_stand(history: History) -> Faults:
     faults = [fault for fault in history.of["fault"] if fault["node"] in ISSUERS]
-    outages = [cut for cut in history.of["cut"] if cut["of"] == BUCKET] + [
-        f for f in faults if f["name"] == "flaky_bucket"
-    ]
+    # A gate refuses new requests while the last ones pass, and only then is its machine cut off.
+    outages = [
+        cut | {"t0": cut["refusing"]}
+        for cut in history.of["cut"]
+        if cut["of"] == BUCKET
+    ] + [f for f in faults if f["name"] == "flaky_bucket"]
 
     def is_undated(one: Event, publish: Event) -> bool:
         """Whether a fault may have kept `one` from dating its commit, or `publish` from reading the bucket's clock."""

@@ -49,7 +49,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.merges_keep_urgent, "did not know", [*early, merged]
     yield claims.merges_keep_urgent, "had replaced", [early[-1], at(0, routine), urgent, merged]
     apart = [
-        {"kind": "cut", "node": node, "of": end, "t0": last, "t1": last + 3}
+        {"kind": "cut", "node": node, "of": end, "refusing": last, "t0": last, "t1": last + 3}
         for node in (ISSUER, STANDBY)
         for end in (AIR, BUCKET)
     ]
