@@ -6,12 +6,13 @@ use driftcast_core::statement::Trust;
 use driftcast_core::storage::Recovered;
 
 use crate::disk::Disk;
-use crate::error::StoreError;
+use crate::error::{StoreError, cannot};
 use crate::floor::Found;
 use crate::open::{all_files, read_marker};
 use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::recover::{add_release, holds, read_cache};
+use crate::stand_in;
 
 /// A daemon needs one sync to get from the floor to the rename; three seconds allow for a slow one.
 const PAUSES: u32 = 150;
@@ -34,7 +35,13 @@ pub fn inspect(disk: &dyn Disk, paths: &Paths) -> Result<Inspection, StoreError>
 /// As [`inspect`], with the caller's own way to let a little time pass.
 pub fn inspect_with(disk: &dyn Disk, paths: &Paths, pause: &mut dyn FnMut()) -> Result<Inspection, StoreError> {
     let marker = read_marker(disk, paths)?;
-    let read_floor = || Found::read(disk, paths).map(|found| found.merged().unwrap_or_default());
+    let read_floor = || {
+        let mut floor = Found::read(disk, paths)?.merged().unwrap_or_default();
+        if stand_in::is_stale(disk, paths).map_err(cannot("examine", &paths.floor))? {
+            floor.distrust();
+        }
+        Ok::<_, StoreError>(floor)
+    };
     let mut pauses_left = PAUSES;
     loop {
         let floor = read_floor()?;

@@ -52,6 +52,7 @@ mod patience;
 mod recover;
 pub mod sealed;
 mod settle;
+mod stand_in;
 mod store;
 mod summed;
 

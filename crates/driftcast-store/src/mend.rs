@@ -5,9 +5,9 @@ use std::io;
 use crate::disk::{Access, Disk, if_present, temp_path};
 use crate::error::StoreError;
 use crate::floor::{FloorRecord, Found};
-use crate::locked;
 use crate::open::{all_files, copy_roots, read_marker};
 use crate::store::{State, Store, is_out_of_room};
+use crate::{locked, stand_in};
 
 /// More than both copies of a floor take, with a file system's rounding.
 const PROBE_BYTES: usize = 64_000;
@@ -22,16 +22,22 @@ impl Store {
         self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
         self.resolve_doubt(&mut state)?;
         let is_current = found.copies.iter().all(|copy| copy.as_ref() == Some(&state.floor));
-        // A copy on a bare mount point would be hidden, grow old, and be believed at a start before the mount.
-        let depth = self.disk.mount_depth(&self.paths.floor);
-        state.floor_depth = state.floor_depth.max(depth);
-        let is_unmounted = depth < state.floor_depth && !found.any_file;
-        // A lost floor that has learnt nothing is not worth a file.
-        if !is_current && !is_unmounted && (state.floor.enrolled || state.floor.has_bounds()) {
+        // A bare mount point gets no floor until there is something new to record.
+        let is_bare = self.is_floor_unmounted(&mut state) && !found.any_file;
+        if is_current {
+            stand_in::adopt(&self.disk, &self.paths)?;
+        } else if !is_bare && (state.floor.enrolled || state.floor.has_bounds()) {
+            // A lost floor that has learnt nothing is not worth a file.
             self.save_floor(&mut state)?;
         }
         state.floor.trust().iter().for_each(|trust| copy_roots(&self.disk, &self.paths, trust));
         Ok(std::mem::take(&mut state.has_lost_cache))
+    }
+
+    fn is_floor_unmounted(&self, state: &mut State) -> bool {
+        let depth = self.disk.mount_depth(&self.paths.floor);
+        state.floor_depth = state.floor_depth.max(depth);
+        depth < state.floor_depth
     }
 
     /// Leaves it to [`Self::begin`] to make and lock what is missing.
@@ -87,7 +93,10 @@ impl Store {
         if !state.seen_floors.contains(floor) {
             state.seen_floors.push(floor.clone());
         }
-        match save(floor) {
+        let (disk, paths) = (&self.disk, &self.paths);
+        let may_be_bare = self.is_floor_unmounted(state) || !floor.enrolled;
+        let begun = if may_be_bare { stand_in::begin(disk, paths) } else { Ok(()) };
+        match begun.and_then(|()| save(floor)).and_then(|()| stand_in::adopt(disk, paths)) {
             Ok(()) => {
                 state.seen_floors.retain(|seen| seen == floor);
                 Ok(())

@@ -226,6 +226,10 @@ impl Disk for Meter {
         self.disk.list(dir)
     }
 
+    fn identity(&self, path: &Path) -> io::Result<Option<String>> {
+        self.disk.identity(path)
+    }
+
     fn mount_depth(&self, path: &Path) -> usize {
         self.disk.mount_depth(path)
     }

@@ -15,6 +15,7 @@ use crate::meter::Meter;
 use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::sealed::{self, Sealed};
+use crate::stand_in;
 use crate::store::{State, Store, is_out_of_room};
 
 /// What [`Store::enrol`] found.
@@ -58,6 +59,7 @@ impl Store {
         floor.enrolled |= enrolment == Enrolment::Fresh;
         // The floor goes first: data without a floor would look like a floor that was lost.
         disk.create_dir_all(&paths.floor, Access::Public)
+            .and_then(|()| if floor.enrolled { Ok(()) } else { stand_in::begin(disk, paths) })
             .and_then(|()| floor.save(disk, paths))
             .map_err(cannot("write the floor in", &paths.floor))?;
         lay_out(disk, paths, &trust.roots()[0]).map_err(cannot("set up", &paths.data))?;
@@ -113,6 +115,13 @@ impl Store {
             check: Default::default(),
         };
         let recovered = store.recover(claim.trust, &claim.found, &files, &Patience::with(disk))?;
+        if claim.is_stale_stand_in {
+            store.repairs.push(format!(
+                "the floor in {} was begun while an earlier one was gone, and is not the one that this data last used, \
+                 so this device activates only what a fresh statement vouches for; mount the floor's storage if it is out",
+                paths.floor.display()
+            ));
+        }
         if let Some(boot) = claim.unmarked_boot {
             store.repairs.push(format!(
                 "{} is on an overlay in RAM, where each boot brings back an older floor, so this device activates \
@@ -138,6 +147,7 @@ struct Claim {
     trust: Trust,
     /// This boot's name, if the floor reverts at each boot and has not been opened in this one.
     unmarked_boot: Option<Bytes>,
+    is_stale_stand_in: bool,
 }
 
 impl Claim {
@@ -157,12 +167,14 @@ impl Claim {
         floor.learn(given);
         let is_unmarked = |boot: &Bytes| disk.read(&paths.floor_boot()).ok().as_ref() != Some(boot);
         let unmarked_boot = disk.reverts_at_boot(&paths.floor).filter(is_unmarked);
-        if unmarked_boot.is_some() {
+        let is_stale_stand_in =
+            found.any_file && stand_in::is_stale(disk, paths).map_err(cannot("examine", &paths.floor))?;
+        if unmarked_boot.is_some() || is_stale_stand_in {
             floor.distrust();
         }
         let saved = if floor.is_within(given) { None } else { floor.trust() };
         let trust = saved.unwrap_or_else(|| given.clone());
-        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot })
+        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot, is_stale_stand_in })
     }
 
     fn require(&mut self, file: &TrustFile) {

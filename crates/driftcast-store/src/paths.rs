@@ -143,6 +143,11 @@ impl Paths {
         self.floor.join("boot")
     }
 
+    /// An empty file, while the floor in use is a [stand-in](crate::stand_in).
+    pub(crate) fn stand_in(&self) -> PathBuf {
+        self.data.join("stand-in")
+    }
+
     /// The two files of the floor.
     pub fn floor_copies(&self) -> [PathBuf; 2] {
         ["floor-a", "floor-b"].map(|name| self.floor.join(name))

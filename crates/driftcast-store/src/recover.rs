@@ -18,6 +18,7 @@ use crate::open::copy_roots;
 use crate::paths::{Paths, key_of};
 use crate::patience::Patience;
 use crate::sealed::patiently;
+use crate::stand_in;
 use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
 
 impl Store {
@@ -131,7 +132,7 @@ impl Store {
             ));
             if is_writable && floor.has_bounds() {
                 // The bundles that show them are about to be withdrawn.
-                let _ = floor.save(disk, paths);
+                let _ = stand_in::begin(disk, paths).and_then(|()| floor.save(disk, paths));
             }
             return Ok(());
         }

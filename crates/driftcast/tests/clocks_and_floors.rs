@@ -137,17 +137,21 @@ fn after_a_boot_with_no_hardware_clock_only_a_synchronised_device_has_ages() {
 /// whether the device has its floor.
 const BOOTS: &str = r#"
     set -e
-    mkdir ram root
+    mkdir ram root ramdisk
     boot() {
         mount -t tmpfs none ram
+        truncate --size 32M ram/image
+        mkfs.ext4 -q ram/image
+        mount -o loop ram/image ramdisk
         mkdir -p "$1/upper" "$1/work"
         mount -t overlay none -o "lowerdir=image,upperdir=$1/upper,workdir=$1/work" root
-        umount --lazy ram
+        umount --lazy ramdisk
+        [ $1 = ramdisk ] || umount --lazy ram
         "$DRIFTCAST" device import root/truck "$2" >/dev/null && code=0 || code=$?
         echo "$code:$(cat root/truck/active/list 2>/dev/null)/$("$DRIFTCAST" device status root/truck --json | grep -c 'has_floor": true')"
         umount root
     }
-    boot ram new; boot ram old; boot disk new; boot disk old
+    boot ram new; boot ram old; boot ramdisk new; boot ramdisk old; boot disk new; boot disk old
     mount -t tmpfs none ram
     "$DRIFTCAST" device init ram/truck --trust issuer/trust.json >/dev/null
     "$DRIFTCAST" device import ram/truck new >/dev/null
@@ -163,7 +167,7 @@ fn a_floor_on_an_overlay_in_ram_counts_as_lost_and_one_on_a_disk_or_plain_tmpfs_
     export(&fleet, "old");
     fleet.publish("list", b"deny 17");
     export(&fleet, "new");
-    assert_eq!(run_with_own_mounts(&fleet, BOOTS), "1:/0\n1:/0\n0:deny 17/1\n0:deny 17/1\ndeny 17");
+    assert_eq!(run_with_own_mounts(&fleet, BOOTS), "1:/0\n1:/0\n1:/0\n1:/0\n0:deny 17/1\n0:deny 17/1\ndeny 17");
 }
 
 #[test]

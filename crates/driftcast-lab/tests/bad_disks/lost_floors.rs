@@ -173,3 +173,34 @@ fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_c
     truck.import(truck.issuer.export().unwrap());
     assert_eq!(truck.status().state, ClassState::Current);
 }
+
+#[test]
+fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_is_back() {
+    for restarts in [false, true] {
+        let mut truck = Truck::holding(b"allow 16");
+        let card = truck.disk.snapshot(&paths().floor);
+        truck.disk.remove_tree(&paths().floor);
+        truck.restart();
+        truck.pass(2);
+        truck.deliver(b"allow 17");
+        truck.restart();
+        assert_eq!(truck.shown(), Some(b"allow 17".to_vec()));
+        let bare = truck.disk.snapshot(&paths().floor);
+        truck.disk.restore(&card);
+        if restarts {
+            truck.restart()
+        } else {
+            truck.scrub()
+        }
+        truck.scrub();
+        let backup = truck.disk.snapshot(&paths().data);
+        truck.deliver(b"DENY 17");
+        [backup, bare].iter().for_each(|old| truck.disk.restore(old));
+        truck.restart();
+        assert_eq!((truck.status().state, truck.shown()), (ClassState::Waiting, None), "{restarts}");
+        truck.import(truck.issuer.export().unwrap());
+        truck.hear_heartbeats(0);
+        truck.restart();
+        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()));
+    }
+}

@@ -13,7 +13,7 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 14] = [
+const OTHER_NAMES: [&str; 15] = [
     "active",
     "cache",
     "checks",
@@ -28,6 +28,7 @@ const OTHER_NAMES: [&str; 14] = [
     "roots",
     "settings.json",
     "staged",
+    "stand-in",
 ];
 
 /// `named` are the files that the command was given, which may lie in the directory.

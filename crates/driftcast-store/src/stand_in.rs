@@ -1,0 +1,63 @@
+//! A floor that is begun where an earlier one has gone may lie on a bare mount point. Once the storage is back it is
+//! hidden and grows old, and a start before the mount finds it again.
+//!
+//! So such a *stand-in* counts only beside the data that last used it. An empty file in the floor is named after the
+//! identity of one in the data, which no backup has, and which goes when another floor is written.
+
+use std::io;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+
+use crate::disk::{Access, Disk, if_present};
+use crate::paths::Paths;
+
+const PREFIX: &str = "stand-in@";
+
+/// Whether the floor is a stand-in that another may have passed.
+pub(crate) fn is_stale(disk: &dyn Disk, paths: &Paths) -> io::Result<bool> {
+    let Some(label) = label(disk, paths)? else { return Ok(false) };
+    Ok(Some(label) != label_for_data(disk, paths)?)
+}
+
+/// Makes a stand-in of the floor that is about to be written, if there is none yet.
+pub(crate) fn begin(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
+    let (entries, copies) = (disk.list(&paths.floor)?, paths.floor_copies());
+    if entries.iter().any(|entry| entry.name.starts_with(PREFIX) || copies.contains(&paths.floor.join(&entry.name))) {
+        return Ok(());
+    }
+    disk.write(&paths.floor.join(PREFIX), Bytes::new(), Access::Public)?;
+    disk.sync_dir(&paths.floor)
+}
+
+/// Call it once the floor holds all that the store knows. No other stand-in counts from then on.
+pub(crate) fn adopt(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
+    let (label, counted) = (label(disk, paths)?, label_for_data(disk, paths)?);
+    if label == counted {
+        return Ok(());
+    }
+    let Some(label) = label else {
+        disk.remove(&paths.stand_in())?;
+        return disk.sync_dir(&paths.data);
+    };
+    // The new file is made while the old one exists, so it has another identity.
+    disk.replace(&paths.stand_in(), Bytes::new(), Access::Public)?;
+    disk.rename(&label, &label_for_data(disk, paths)?.ok_or(io::ErrorKind::NotFound)?)?;
+    disk.sync_dir(&paths.floor)
+}
+
+/// The file that marks the floor as a stand-in.
+fn label(disk: &dyn Disk, paths: &Paths) -> io::Result<Option<PathBuf>> {
+    let mut entries = if_present(disk.list(&paths.floor))?.into_iter().flatten();
+    Ok(entries.find(|entry| entry.name.starts_with(PREFIX)).map(|entry| paths.floor.join(entry.name)))
+}
+
+/// The label of the stand-in that the data last used, unless it has since used another floor.
+fn label_for_data(disk: &dyn Disk, paths: &Paths) -> io::Result<Option<PathBuf>> {
+    let token = paths.stand_in();
+    if !if_present(disk.list(&paths.data))?.iter().flatten().any(|entry| token.ends_with(&entry.name)) {
+        return Ok(None);
+    }
+    let identity = disk.identity(&token)?.unwrap_or_else(|| "any".into());
+    Ok(Some(paths.floor.join(format!("{PREFIX}{identity}"))))
+}
