@@ -45,4 +45,4 @@ evidence is a minimum and no more, since the data may be a backup.
 To find an overlay in RAM I meant to look up `upperdir` in the mount table. The kernel shows the path as it was given, which
 may be relative, or inside an initramfs that is gone. FIEMAP would tell tmpfs from ext4, but would also condemn OpenWrt's
 overlay on UBIFS. The store asks the upper file system through the overlay: no reserved blocks, page-sized blocks, holes can
-be punched and ranges cannot be zeroed. It misses an upper layer of ext4 on zram.
+be punched and ranges cannot be zeroed. A RAM disk is found [another way](bugs/overlay-on-a-ram-disk.md).

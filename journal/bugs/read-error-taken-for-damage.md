@@ -16,5 +16,4 @@
   `a_bad_sector_in_the_active_bundle_holds_up_a_patch_for_only_half_a_minute`. The journal's script stays, since only a real disk
   reads lazily.
 - **What failed:** Nothing failed.
-- **Cost:** A bad sector in the cache puts a start off by 10 s. Errors that outlast those 10 s still cost the payloads of a
-  release that is not the floor's.
+- **Cost:** A bad sector in the cache puts a start off by 10 s.

@@ -134,6 +134,12 @@ pub trait Storage: Send + Sync {
         Ok(false)
     }
 
+    /// Objects that neither [`Recovered`] nor an earlier call has given, if there are any: those that could not be read
+    /// then, and those that [`Self::mend`] has found.
+    fn take_unclaimed(&self) -> Option<Cached> {
+        None
+    }
+
     /// The floor, once after each time that it has risen other than by an activation.
     fn take_risen_floor(&self) -> Option<RisenFloor> {
         None
@@ -213,6 +219,16 @@ pub struct RisenFloor {
     pub releases: Vec<Release>,
 }
 
+/// Objects that a running store has found. Each field is as in [`Recovered`].
+#[derive(Clone, Debug, Default)]
+#[expect(missing_docs, reason = "they are described there")]
+pub struct Cached {
+    pub releases: Vec<Release>,
+    pub payloads: Vec<PayloadId>,
+    pub journals: Vec<(PayloadId, Blob)>,
+    pub has_more: bool,
+}
+
 /// What a store holds once it has recovered.
 #[derive(Clone, Debug)]
 pub struct Recovered {
@@ -230,6 +246,8 @@ pub struct Recovered {
     pub payloads: Vec<PayloadId>,
     /// Every [`Key::Journal`], unchecked.
     pub journals: Vec<(PayloadId, Blob)>,
+    /// Whether read errors have kept objects out of these lists. [`Storage::take_unclaimed`] may give them later.
+    pub has_more: bool,
     /// The contents of [`Key::Notes`], unchecked.
     pub notes: Option<Bytes>,
     /// What [`Storage::save_clock`] was last given, unchecked.
@@ -244,7 +262,8 @@ impl Recovered {
     /// The state of a device that has just been enrolled.
     pub fn enrolled(trust: Trust) -> Self {
         let floor = Floor { enrolled: true, ..Floor::default() };
-        let (active, unread, releases, payloads, journals, notes, spare_clock, boot, fatal) = Default::default();
-        Self { trust, floor, active, unread, releases, payloads, journals, notes, spare_clock, boot, fatal }
+        let (active, unread, releases, payloads, journals, has_more, notes, spare_clock, boot, fatal) =
+            Default::default();
+        Self { trust, floor, active, unread, releases, payloads, journals, has_more, notes, spare_clock, boot, fatal }
     }
 }

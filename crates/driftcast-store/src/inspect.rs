@@ -5,13 +5,14 @@ use std::time::Duration;
 use driftcast_core::statement::Trust;
 use driftcast_core::storage::Recovered;
 
+use crate::cache::read_cache;
 use crate::disk::Disk;
 use crate::error::{StoreError, cannot};
 use crate::floor::Found;
 use crate::open::{all_files, read_marker};
 use crate::paths::Paths;
 use crate::patience::Patience;
-use crate::recover::{add_release, holds, read_cache};
+use crate::recover::{add_release, holds};
 use crate::stand_in;
 
 /// A daemon needs one sync to get from the floor to the rename; three seconds allow for a slow one.

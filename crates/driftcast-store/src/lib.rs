@@ -40,6 +40,7 @@
 
 #![deny(missing_docs)]
 
+mod cache;
 pub mod disk;
 mod error;
 mod floor;

@@ -16,7 +16,9 @@ impl Store {
     /// Makes the directories, the marker and the copies of the floor and the roots again where need be. Returns whether
     /// files have vanished from the cache.
     pub(crate) fn mend_files(&self) -> io::Result<bool> {
-        self.notice_losses(&mut locked(&self.state))?;
+        self.drop_lost_locks(&mut locked(&self.state))?;
+        // Under the lock, since files that appear could otherwise be another process's.
+        self.notice_changes(&mut *self.begin_removal()?)?;
         let mut state = self.begin()?;
         let found = self.read_floor(&mut state)?;
         self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
@@ -40,17 +42,24 @@ impl Store {
         depth < state.floor_depth
     }
 
-    /// Leaves it to [`Self::begin`] to make and lock what is missing.
-    fn notice_losses(&self, state: &mut State) -> io::Result<()> {
-        let (disk, paths) = (&self.disk, &self.paths);
-        let files = all_files(disk, paths)?;
-        let vanished = disk.forget_all_but(&files);
-        state.has_lost_cache |= vanished.iter().any(|path| path.starts_with(paths.cache_dir()));
-        for (dir, lock) in [(&paths.data, &mut state.data_lock), (&paths.floor, &mut state.floor_lock)] {
-            if if_present(disk.list(dir))?.is_none() {
+    fn drop_lost_locks(&self, state: &mut State) -> io::Result<()> {
+        for (dir, lock) in [(&self.paths.data, &mut state.data_lock), (&self.paths.floor, &mut state.floor_lock)] {
+            if if_present(self.disk.list(dir))?.is_none() {
                 *lock = None;
             }
         }
+        Ok(())
+    }
+
+    /// Leaves it to [`Self::begin`] to make what is missing.
+    fn notice_changes(&self, state: &mut State) -> io::Result<()> {
+        let (disk, paths) = (&self.disk, &self.paths);
+        let files = all_files(disk, paths)?;
+        let (vanished, appeared) = disk.recount(&files);
+        self.remove_leftovers(&appeared, &[]);
+        let appeared = appeared.into_iter().map(|(path, _)| path);
+        disk.set_aside(appeared.filter(|path| path.starts_with(paths.cache_dir())));
+        state.has_lost_cache |= vanished.iter().any(|path| path.starts_with(paths.cache_dir()));
         let has_dir = |dir| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
         state.is_laid_out &= paths.subdirs().iter().all(has_dir) && read_marker(disk, paths)?.is_some();
         Ok(())

@@ -12,6 +12,7 @@ use serde::Serialize;
 
 use crate::disk::{Access, Disk, Entry, Lock, Wait, parent};
 use crate::locked;
+use crate::store::is_out_of_room;
 
 /// File lengths under the data directory and the floor, temporary files included.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -39,6 +40,8 @@ struct Books {
     unsynced: BTreeMap<PathBuf, u64>,
     /// Files whose bytes [`Meter::sync_one`] has yet to make durable.
     deferred: BTreeSet<PathBuf>,
+    /// See [`Meter::set_aside`].
+    unclaimed: BTreeSet<PathBuf>,
     usage: Usage,
     is_cap_lifted: bool,
 }
@@ -46,9 +49,7 @@ struct Books {
 impl Meter {
     pub fn new(disk: Arc<dyn Disk>, cap_bytes: u64, files: &[(PathBuf, Entry)]) -> Self {
         let mut books = Books::default();
-        for (path, entry) in files.iter().filter(|(_, entry)| !entry.is_dir) {
-            books.set(path, Some(entry.len_bytes));
-        }
+        books.count(files);
         Self { disk, cap_bytes, books: Mutex::new(books) }
     }
 
@@ -68,16 +69,34 @@ impl Meter {
         locked(&self.books).lens.get(&*path.to_string_lossy()).copied()
     }
 
-    /// Stops counting the files that are not among `files`, and returns them.
-    pub fn forget_all_but(&self, files: &[(PathBuf, Entry)]) -> Vec<PathBuf> {
+    /// Counts `files` and no others. Returns those that have vanished, and those that have appeared.
+    pub fn recount(&self, files: &[(PathBuf, Entry)]) -> (Vec<PathBuf>, Vec<(PathBuf, Entry)>) {
         let listed: BTreeSet<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
+        let is_new = |(path, entry): &&(PathBuf, Entry)| !entry.is_dir && self.len_bytes(path).is_none();
+        let appeared = files.iter().filter(is_new).cloned().collect();
         let mut books = locked(&self.books);
         let names = books.lens.keys().filter(|name| !listed.contains(&***name));
         let vanished: Vec<_> = names.map(|name| PathBuf::from(&**name)).collect();
         for path in &vanished {
             books.set(path, None);
         }
-        vanished
+        books.count(files);
+        (vanished, appeared)
+    }
+
+    /// Marks files for which the node has planned no room. Each stays so until it is changed or taken, and gives way to
+    /// any write that needs its room.
+    pub fn set_aside(&self, files: impl IntoIterator<Item = PathBuf>) {
+        locked(&self.books).unclaimed.extend(files);
+    }
+
+    /// The files that are set aside, in order.
+    pub fn take_unclaimed(&self) -> Vec<PathBuf> {
+        std::mem::take(&mut locked(&self.books).unclaimed).into_iter().collect()
+    }
+
+    fn remove_unclaimed(&self) {
+        self.take_unclaimed().iter().for_each(|path| drop(self.remove(path)));
     }
 
     pub fn sync_dir_if_changed(&self, dir: &Path) -> io::Result<()> {
@@ -109,6 +128,9 @@ impl Meter {
 
     /// Removals are synced only here, when their room is needed, and then for the cap's sake.
     fn make_room(&self, more_bytes: u64) -> io::Result<()> {
+        if self.usage().used_bytes.saturating_add(more_bytes) > self.cap_bytes {
+            self.remove_unclaimed();
+        }
         let books = locked(&self.books);
         let needed_bytes = books.usage.used_bytes.saturating_add(more_bytes);
         if needed_bytes > self.cap_bytes && !books.is_cap_lifted {
@@ -126,7 +148,12 @@ impl Meter {
     }
 
     /// Books a write that makes the file `len_bytes` long. One that failed may have left any part.
-    fn book_write(&self, path: &Path, len_bytes: u64, added_bytes: u64, failed: bool) {
+    fn book_write(&self, path: &Path, len_bytes: u64, added_bytes: u64, outcome: &io::Result<()>) {
+        let failed = outcome.is_err();
+        locked(&self.books).unclaimed.remove(path);
+        if outcome.as_ref().is_err_and(is_out_of_room) {
+            self.remove_unclaimed();
+        }
         let len_bytes = match failed.then(|| self.disk.list(parent(path))) {
             Some(Ok(entries)) => {
                 (entries.iter()).find(|entry| path.ends_with(&entry.name)).map(|entry| entry.len_bytes)
@@ -140,6 +167,12 @@ impl Meter {
 }
 
 impl Books {
+    fn count(&mut self, files: &[(PathBuf, Entry)]) {
+        for (path, entry) in files.iter().filter(|(_, entry)| !entry.is_dir) {
+            self.set(path, Some(entry.len_bytes));
+        }
+    }
+
     /// Returns the length that `path` had.
     fn set(&mut self, path: &Path, len_bytes: Option<u64>) -> u64 {
         let name = path.to_string_lossy();
@@ -155,6 +188,7 @@ impl Books {
     fn replace(&mut self, path: &Path, len_bytes: Option<u64>) {
         let freed_bytes = self.set(path, len_bytes);
         self.deferred.remove(path);
+        self.unclaimed.remove(path);
         *self.unsynced.entry(parent(path).into()).or_default() += freed_bytes;
     }
 }
@@ -175,7 +209,7 @@ impl Disk for Meter {
         let len_bytes = bytes.len() as u64;
         self.make_room(len_bytes)?;
         let outcome = self.disk.write(path, bytes, access);
-        self.book_write(path, len_bytes, len_bytes, outcome.is_err());
+        self.book_write(path, len_bytes, len_bytes, &outcome);
         outcome
     }
 
@@ -184,7 +218,7 @@ impl Disk for Meter {
         self.make_room(added_bytes)?;
         let outcome = self.disk.append(path, bytes);
         let len_bytes = self.len_bytes(path).unwrap_or(0) + added_bytes;
-        self.book_write(path, len_bytes, added_bytes, outcome.is_err());
+        self.book_write(path, len_bytes, added_bytes, &outcome);
         outcome
     }
 

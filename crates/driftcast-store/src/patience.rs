@@ -1,4 +1,4 @@
-//! Reads at a start that wait for a passing fault, since the node forgets whatever it is not handed then.
+//! Reads at a start that wait for a passing fault, so that the node begins with all that the store has.
 
 use std::io;
 use std::ops::Range;

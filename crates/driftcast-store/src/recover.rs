@@ -5,17 +5,16 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use bytes::Bytes;
 use driftcast_core::ClassName;
-use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::statement::{Release, Trust};
 use driftcast_core::storage::{Key, Recovered, Storage};
 
+use crate::cache::read_cache;
 use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Found, Mark};
 use crate::locked;
 use crate::open::copy_roots;
-use crate::paths::{Paths, key_of};
 use crate::patience::Patience;
 use crate::sealed::patiently;
 use crate::stand_in;
@@ -30,14 +29,15 @@ impl Store {
         patience: &Patience,
     ) -> Result<Recovered, StoreError> {
         let mut floor = locked(&self.state).floor.clone();
-        let (mut recovered, unsound) = read_cache(&self.disk, &self.paths, trust, &floor, files, patience);
+        let (mut recovered, rest) = read_cache(&self.disk, &self.paths, trust, &floor, files, patience);
         self.learn_from_data(&mut floor, &recovered, files);
         recovered.floor = floor.to_floor(&recovered.trust);
         let mut state = locked(&self.state);
         state.floor = floor.clone();
         state.seen_floors.push(floor.clone());
         drop(state);
-        self.remove_leftovers(files, &unsound);
+        self.remove_leftovers(files, &rest.unsound);
+        self.disk.set_aside(rest.unread);
         // If this fails, the first write tries again and reports why.
         let is_writable = self.begin().is_ok();
         self.heal_floor(found, &floor, is_writable)?;
@@ -108,7 +108,7 @@ impl Store {
     }
 
     /// Frees the space of temporary files, and of the `unsound` ones.
-    fn remove_leftovers(&self, files: &[(PathBuf, Entry)], unsound: &[PathBuf]) {
+    pub(crate) fn remove_leftovers(&self, files: &[(PathBuf, Entry)], unsound: &[PathBuf]) {
         let [floor_a, floor_b] = self.paths.floor_copies();
         let temps = [floor_a, floor_b, self.paths.marker(), self.paths.roots(), self.paths.floor.join(SPARE_CLOCK)]
             .map(|path| temp_path(&path));
@@ -209,46 +209,4 @@ pub(crate) fn holds(disk: &dyn Disk, path: &Path, release: &Release) -> bool {
 pub(crate) fn add_release(recovered: &mut Recovered, release: Release) {
     recovered.releases.retain(|other| (&other.class, other.version) != (&release.class, release.version));
     recovered.releases.push(release);
-}
-
-/// Everything but the active bundles, and the files of releases that are of no more use.
-pub(crate) fn read_cache(
-    disk: &dyn Disk,
-    paths: &Paths,
-    trust: Trust,
-    floor: &FloorRecord,
-    files: &[(PathBuf, Entry)],
-    patience: &Patience,
-) -> (Recovered, Vec<PathBuf>) {
-    let mut found = Recovered { floor: floor.to_floor(&trust), ..Recovered::enrolled(trust) };
-    let (cache_dir, mut unsound) = (paths.cache_dir(), Vec::new());
-    for (path, entry) in files.iter().filter(|(path, _)| parent(path) == cache_dir) {
-        let read = || patience.read(|| disk.read_if_present(path));
-        match key_of(&entry.name) {
-            Some(Key::Release(class, version)) => {
-                let verify = |bytes: Bytes| found.trust.verify_release(&Statement::from_bytes(&bytes).ok()?).ok();
-                match read().map(|bytes| bytes.and_then(verify)) {
-                    Ok(Some(release)) if (&release.class, release.version) == (&class, version) => {
-                        found.releases.push(release)
-                    }
-                    // A later start may be able to read it.
-                    Err(_) if floor.mark(&class).is_none_or(|mark| mark.version < version) => {}
-                    _ => unsound.push(path.clone()),
-                }
-            }
-            // A payload's files sort next to each other.
-            Some(Key::Payload(id) | Key::MerkleCap(id)) if found.payloads.last() != Some(&id) => {
-                found.payloads.push(id);
-            }
-            // One that cannot be read is still listed, so that the node can free its space.
-            Some(Key::Journal(id)) => {
-                let file = patience.read(|| if_present(disk.open(path))).ok().flatten();
-                found.journals.push((id, patience.blob(file.unwrap_or_default())));
-            }
-            Some(Key::Notes) => found.notes = read().ok().flatten(),
-            _ => {}
-        }
-    }
-    found.spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
-    (found, unsound)
 }

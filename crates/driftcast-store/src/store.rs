@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use bytes::Bytes;
 use driftcast_core::payload::PayloadId;
 use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
+use driftcast_core::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_core::{Blob, ClassName};
 
 use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
@@ -95,7 +95,7 @@ impl Store {
         self.begin_removal().map(drop)
     }
 
-    fn begin_removal(&self) -> io::Result<MutexGuard<'_, State>> {
+    pub(crate) fn begin_removal(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = locked(&self.state);
         // A store that was this process's may come back with its disk.
         let foreign = (!state.has_owned).then(|| self.paths.marker());
@@ -342,6 +342,10 @@ impl Storage for Store {
 
     fn mend(&self) -> Result<bool, StorageError> {
         self.mend_files().map_err(changing(&self.paths.data))
+    }
+
+    fn take_unclaimed(&self) -> Option<Cached> {
+        self.read_unclaimed()
     }
 
     fn take_risen_floor(&self) -> Option<RisenFloor> {

@@ -70,6 +70,19 @@ impl Files {
         self.releases.extract_if(.., |key| !kept.contains_key(key)).for_each(|key| agenda.queue(Task::Remove(key)));
     }
 
+    /// Notes that the store has these releases.
+    pub fn note_stored(&mut self, releases: &[Release]) {
+        self.releases.extend(releases.iter().map(key_of));
+    }
+
+    /// Has the next plan write these releases again, or remove them.
+    pub fn forget_damaged(&mut self, keys: &[Key], agenda: &mut Agenda) {
+        for key in keys.iter().filter(|key| self.releases.remove(key)) {
+            agenda.counters.damaged_files += 1;
+            agenda.queue(Task::Remove(key.clone()));
+        }
+    }
+
     /// Has the next plan write every release again.
     pub fn forget_releases(&mut self) {
         self.are_releases_lost = true;
@@ -138,7 +151,7 @@ impl Files {
     }
 }
 
-fn key_of(release: &Release) -> Key {
+pub fn key_of(release: &Release) -> Key {
     Key::Release(release.class.clone(), release.version)
 }
 

@@ -31,31 +31,42 @@ pub struct Payloads {
 impl Payloads {
     /// Takes what the store has. Files whose payload `find_spec` does not know are removed.
     pub fn restore(
+        &mut self,
         now: Uptime,
         (whole, journals): (Vec<PayloadId>, Vec<(PayloadId, Blob)>),
         find_spec: impl Fn(PayloadId) -> Option<PayloadSpec>,
         urgency: &impl Urgency,
         agenda: &mut Agenda,
-    ) -> Self {
-        let mut payloads = Self::default();
+    ) {
         for id in whole {
+            let is_collecting = self.partial(id).is_some_and(|partial| partial.stage == Stage::Collecting);
+            if is_collecting {
+                agenda.queue(Task::Remove(Key::Journal(id)));
+            } else if self.holdings.contains_key(&id) {
+                continue;
+            }
             match find_spec(id) {
-                Some(spec) => payloads.hold(spec, Tree::new(&spec), None, 0, agenda),
-                None => payloads.remove(id, agenda),
+                Some(spec) => self.hold(spec, Tree::new(&spec), None, 0, agenda),
+                None => self.remove(id, agenda),
             }
         }
         for (id, bytes) in journals {
-            let Some(spec) = find_spec(id).filter(|_| !payloads.is_whole(id)) else {
+            let has_gone_on = |it: &PartialPayload| {
+                it.stage != Stage::Collecting || !it.journal.is_empty() || it.journal.has_backlog()
+            };
+            if self.partial(id).is_some_and(has_gone_on) {
+                continue;
+            }
+            let Some(spec) = find_spec(id).filter(|_| !self.is_whole(id)) else {
                 agenda.queue(Task::Remove(Key::Journal(id)));
                 continue;
             };
             let mut partial = PartialPayload::new(&spec);
             partial.last_useful_at = now;
             agenda.counters.damaged_files += u64::from(!partial.replay_journal(bytes));
-            payloads.holdings.insert(id, Holding::new(spec, PayloadState::Partial(partial.into()), 0));
-            spill::review(&mut payloads.holdings, agenda.jobs.pressure_bytes(), urgency);
+            self.holdings.insert(id, Holding::new(spec, PayloadState::Partial(partial.into()), 0));
+            spill::review(&mut self.holdings, agenda.jobs.pressure_bytes(), urgency);
         }
-        payloads
     }
 
     pub fn partial(&self, id: PayloadId) -> Option<&PartialPayload> {

@@ -17,6 +17,8 @@ pub enum Timer {
     Sync,
     /// Work that the store refused is tried again.
     Retry,
+    /// The store may now be able to read what it has kept back.
+    Reread,
     /// A release that has room under the storage cap may have stalled.
     Turn,
     /// A barred payload may be fetched again, or a rejected bundle checked again.

@@ -349,3 +349,65 @@ fn a_directory_that_drops_out_and_comes_back_takes_updates_again() {
         assert!(truck.shown() == Some(new), "{dir:?}");
     }
 }
+
+/// A truck that has all of a newer release in its cache, and whose check rejects that until the next start.
+fn truck_with_release_in_hand(new: &[u8]) -> Truck {
+    let mut truck = Truck::holding(&noise(1, 30_000));
+    truck.pass(1);
+    let parcel = truck.publish(new);
+    truck.rejected = Some(version_in(&parcel));
+    truck.restart();
+    truck.import(parcel);
+    truck.pass(3);
+    truck.rejected = None;
+    truck
+}
+
+#[test]
+fn read_errors_that_outlast_a_start_cost_no_file_and_no_release() {
+    let new = noise(2, 30_000);
+    let mut truck = truck_with_release_in_hand(&new);
+    let (payloads, release) = (truck.files_ending(".payload"), truck.files_ending(".release").pop().unwrap());
+    truck.disk.fail_reads(&release, u64::MAX);
+    truck.restart();
+    truck.pass(600);
+    assert_eq!(truck.files_ending(".payload"), payloads);
+    truck.disk.fail_reads(&release, 0);
+    truck.pass(60);
+    assert!(truck.shown() == Some(new));
+}
+
+#[test]
+fn the_files_of_a_release_that_can_never_be_read_give_way_when_their_room_is_needed() {
+    let mut truck = truck_with_release_in_hand(&noise(2, 1_000_000));
+    truck.disk.fail_reads(&truck.files_ending(".release").pop().unwrap(), u64::MAX);
+    truck.config.storage_cap_bytes = 2_600_000;
+    truck.restart();
+    let next = noise(3, 900_000);
+    truck.deliver(&next);
+    assert!(truck.shown() == Some(next));
+}
+
+#[test]
+fn files_that_come_back_with_their_disk_are_counted_and_used() {
+    let old = noise(1, 30_000);
+    let mut truck = Truck::holding(&old);
+    let card = truck.disk.snapshot(&paths().data);
+    truck.disk.remove_tree(&paths().data);
+    truck.scrub();
+    truck.pass(6);
+    truck.disk.restore(&card);
+    truck.scrub();
+    assert!(truck.shown() == Some(old));
+    assert_eq!(truck.parts().1.usage().used_bytes, truck.disk.used_bytes());
+}
+
+#[test]
+fn a_damaged_release_is_written_again_before_a_restart_can_forget_it() {
+    let new = noise(2, 30_000);
+    let mut truck = truck_with_release_in_hand(&new);
+    truck.disk.corrupt_file(&truck.files_ending(".release").pop().unwrap()).unwrap();
+    truck.pass(1800);
+    truck.restart();
+    assert!(truck.shown() == Some(new));
+}

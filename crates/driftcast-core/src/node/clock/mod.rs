@@ -299,6 +299,10 @@ impl Clock {
         heard_ms - (self.kept_ms - self.doubted_ms)
     }
 
+    pub fn started(&self) -> Uptime {
+        self.started
+    }
+
     pub fn boot_id(&self) -> Option<u64> {
         self.boot.id
     }

@@ -21,12 +21,13 @@ pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::recipe::{Need, Recipe, Start};
 pub use self::seal::{Seal, Sealed, Stretch};
+use super::files::key_of;
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
     CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
 };
 use crate::statement::{Release, Trust};
-use crate::storage::{Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
+use crate::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use crate::{ClassName, Uptime, Version, cancel, memo};
 
 /// How many bytes of a RaptorQ payload take as long to index, and to mint a subtree from, as one byte of a linear one.
@@ -126,6 +127,7 @@ pub enum Task {
     Tidy(Vec<ClassName>),
     CheckActive(Release),
     CheckPayload(PayloadSpec),
+    CheckReleases(Vec<Release>),
     /// Finds out whether a payload that gave wrong bytes is damaged.
     Diagnose(PayloadSpec),
 }
@@ -180,7 +182,8 @@ pub enum Outcome {
     Postponed(Recompress),
     Installed(Release, Installed),
     /// Whether cached files have vanished.
-    Tidied(Result<bool, StorageError>, Option<Box<RisenFloor>>),
+    Tidied(Result<bool, StorageError>, Option<Box<RisenFloor>>, Option<Box<Cached>>),
+    ReleasesDamaged(Vec<Key>),
     ActiveChecked(Release, Result<(), Fault>),
     PayloadFailed(PayloadId, Fault),
 }
@@ -309,6 +312,7 @@ impl Task {
             Self::Activate(bundle) => (JobKind::Activate, bundle.bytes().len() as u64),
             Self::Vet(bundle) => (JobKind::Check, bundle.release().len),
             Self::CheckActive(release) => (JobKind::Check, release.len),
+            Self::CheckReleases(releases) => (JobKind::Check, 1024 * releases.len() as u64),
             Self::CheckPayload(spec) | Self::Diagnose(spec) => (JobKind::Check, spec.len),
         }
     }
@@ -399,7 +403,12 @@ impl Task {
                 storage.discard(&Draft::Bundle(release.class.clone()));
                 Outcome::Installed(release, Installed::Discarded)
             }
-            Self::Tidy(shown) => Outcome::Tidied(tidy(&shown, storage), storage.take_risen_floor().map(Box::new)),
+            Self::Tidy(shown) => Outcome::Tidied(
+                tidy(&shown, storage),
+                storage.take_risen_floor().map(Box::new),
+                storage.take_unclaimed().map(Box::new),
+            ),
+            Self::CheckReleases(releases) => examine_releases(&releases, storage),
             Self::CheckActive(release) => Outcome::ActiveChecked(release.clone(), examine_active(&release, storage)),
             Self::CheckPayload(spec) => payload::examine(&spec, storage)
                 .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),
@@ -446,6 +455,14 @@ fn tidy(shown: &[ClassName], storage: &dyn Storage) -> Result<bool, StorageError
         results.into_iter().collect::<Result<(), _>>()
     });
     withdrawn.and(storage.mend())
+}
+
+/// One that is missing is left to [`tidy`], since it may only be waiting for its write.
+fn examine_releases(releases: &[Release], storage: &dyn Storage) -> Outcome {
+    let is_damaged =
+        |release: &&Release| storage.read(&key_of(release), None).is_ok_and(|it| it != release.statement().to_bytes());
+    let damaged: Vec<_> = releases.iter().filter(is_damaged).map(key_of).collect();
+    if damaged.is_empty() { Outcome::Nothing } else { Outcome::ReleasesDamaged(damaged) }
 }
 
 fn examine_active(release: &Release, storage: &dyn Storage) -> Result<(), Fault> {

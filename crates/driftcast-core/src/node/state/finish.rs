@@ -80,10 +80,12 @@ impl State {
             Outcome::Recompressed(id, made) => self.recompressed(id, made),
             Outcome::Postponed(job) => self.postponed(job),
             Outcome::Installed(release, result) => self.installed(now, release, result),
-            Outcome::Tidied(result, risen) => {
+            Outcome::Tidied(result, risen, cached) => {
                 self.tidied(uptime, result);
                 risen.into_iter().for_each(|risen| self.rise_to(uptime, *risen));
+                cached.into_iter().for_each(|cached| self.take_back(uptime, *cached));
             }
+            Outcome::ReleasesDamaged(keys) => self.files.forget_damaged(&keys, &mut self.agenda),
             Outcome::ActiveChecked(release, result) => self.bundle_read(uptime, &release, result),
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
         }

@@ -4,13 +4,13 @@ mod activate;
 mod finish;
 mod in_between;
 mod replan;
+mod take_back;
 mod upkeep;
 mod work;
 
 use fastrand::Rng;
 
 use self::upkeep::Upkeep;
-use self::work::Urgent;
 use super::admission::{self, Admission, ImportReport};
 use super::agenda::Agenda;
 use super::catalog::{Catalog, Class};
@@ -26,7 +26,7 @@ use super::plan::{Setbacks, Wanted};
 use super::timers::Timer;
 use super::{Config, status};
 use crate::parcel::{Candidate, OpenParcel};
-use crate::storage::Recovered;
+use crate::storage::{Cached, Recovered};
 use crate::{Now, Uptime};
 
 const SCRUB_US: u64 = 1800 * 1_000_000;
@@ -53,8 +53,20 @@ pub struct State {
 
 impl State {
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let Recovered { trust, floor, active, unread, releases, payloads, journals, notes, spare_clock, boot, fatal } =
-            recovered;
+        let Recovered {
+            trust,
+            floor,
+            active,
+            unread,
+            releases,
+            payloads,
+            journals,
+            has_more,
+            notes,
+            spare_clock,
+            boot,
+            fatal,
+        } = recovered;
         let has_run = notes.is_some() || !releases.is_empty() || !floor.versions.is_empty();
         let [notes, spare] =
             [notes, spare_clock].map(|it| it.and_then(|bytes| Notes::from_bytes(&bytes)).unwrap_or_default());
@@ -72,13 +84,8 @@ impl State {
         notes.remind(&mut catalog, &clock, now.uptime);
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
-        let find_spec = |id| {
-            let releases = catalog.classes.values().flat_map(Class::known_releases);
-            releases.flat_map(|release| release.payloads()).find(|spec| spec.id == id).copied()
-        };
-        let urgency = Urgent { catalog: &catalog, wanted: &[] };
-        let payloads = Payloads::restore(now.uptime, (payloads, journals), find_spec, &urgency, &mut agenda);
-        let (admission, mints, upkeep, offered, wanted, planned_bytes) = Default::default();
+        let cached = Cached { payloads, journals, has_more, ..Cached::default() };
+        let (admission, payloads, mints, upkeep, offered, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
         let mut state = Self {
             config,
@@ -96,6 +103,7 @@ impl State {
             agenda,
             rng,
         };
+        state.take_payloads(now.uptime, cached);
         if is_first_run {
             state.save_notes(now.uptime);
         }
@@ -179,6 +187,8 @@ impl State {
         self.check_bundles(false);
         self.keep_up();
         self.check_payloads();
+        let releases = self.catalog.classes.values().flat_map(Class::known_releases);
+        self.agenda.queue(Task::CheckReleases(releases.cloned().collect()));
         self.agenda.timers.set(Timer::Scrub, now + SCRUB_US);
     }
 
@@ -197,6 +207,9 @@ impl State {
         self.tend_store(now, false);
         if self.agenda.timers.take_due(Timer::Retry, now) {
             self.retry(now);
+        }
+        if self.agenda.timers.take_due(Timer::Reread, now) {
+            self.agenda.queue(Task::Tidy(Vec::new()));
         }
         self.agenda.plan_is_stale |= self.agenda.timers.take_due(Timer::Turn, now);
     }

@@ -1,0 +1,54 @@
+//! Takes what the store has found in its cache: at the start, and later what it could not read then or had lost.
+
+use super::State;
+use super::work::Urgent;
+use crate::Uptime;
+use crate::node::class::Class;
+use crate::node::timers::{RETRY_US, Timer};
+use crate::storage::Cached;
+
+/// A file that cannot be read is tried again after this share of the time that the node has run, to spare a bad disk.
+const REREAD_SHARE: u64 = 16;
+
+impl State {
+    pub(super) fn take_back(&mut self, now: Uptime, mut cached: Cached) {
+        let releases = std::mem::take(&mut cached.releases);
+        self.agenda.plan_is_stale |= !(releases.is_empty() && cached.payloads.is_empty() && cached.journals.is_empty());
+        if !releases.is_empty() {
+            self.files.note_stored(&releases);
+            let undisputed = releases.into_iter().filter(|release| !self.catalog.disputes(release)).collect();
+            self.catalog.recall(&self.config, undisputed, self.clock.started());
+            self.catalog.vouch(&self.clock);
+        }
+        self.take_payloads(now, cached);
+    }
+
+    /// Call it once the catalog has their releases.
+    pub(super) fn take_payloads(&mut self, now: Uptime, Cached { payloads, journals, has_more, .. }: Cached) {
+        let find_spec = |id| {
+            let releases = self.catalog.classes.values().flat_map(Class::known_releases);
+            releases.flat_map(|release| release.payloads()).find(|spec| spec.id == id).copied()
+        };
+        let urgency = Urgent { catalog: &self.catalog, wanted: &self.wanted };
+        self.payloads.restore(now, (payloads, journals), find_spec, &urgency, &mut self.agenda);
+        let pause_us = RETRY_US.max(now.since(self.clock.started()) / REREAD_SHARE);
+        self.agenda.timers.set(Timer::Reread, has_more.then_some(now + pause_us));
+    }
+}
+
+impl crate::node::catalog::Catalog {
+    /// Takes releases that the store has kept, as if they had been heard at `now`.
+    pub fn recall(&mut self, config: &crate::node::Config, mut releases: Vec<crate::statement::Release>, now: Uptime) {
+        releases.sort_by_key(|release| (release.version, release.class.clone()));
+        for release in releases {
+            let is_upheld = self.trust.upholds(&release);
+            let class = self.entry(&release.class, config);
+            if is_upheld && class.would_take(release.version, release.urgent, now, |_| false) {
+                class.take(release.clone(), now);
+            }
+            class.note_displaced(&release);
+            class.history.remember(release);
+        }
+        self.refresh();
+    }
+}

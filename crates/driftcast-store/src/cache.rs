@@ -1,0 +1,114 @@
+//! Reads the cache for the node: at a start, and later whatever could not be read then or has come back with its disk.
+//!
+//! The node removes the files that none of its releases name. So it is not given those of a release that cannot be read.
+
+use std::io;
+use std::path::PathBuf;
+
+use bytes::Bytes;
+use driftcast_core::payload::PayloadId;
+use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::storage::{Cached, Key, Recovered};
+
+use crate::disk::{Disk, Entry, if_present, parent};
+use crate::floor::FloorRecord;
+use crate::locked;
+use crate::paths::{Paths, key_of};
+use crate::patience::Patience;
+use crate::sealed::patiently;
+use crate::store::{SPARE_CLOCK, Store};
+
+/// The files of the cache that the node is not given.
+#[derive(Default)]
+pub(crate) struct Rest {
+    /// Releases that are of no more use.
+    pub unsound: Vec<PathBuf>,
+    /// What cannot be read now, and what may belong to it.
+    pub unread: Vec<PathBuf>,
+}
+
+impl Store {
+    /// What the node has not been given and can have now.
+    pub(crate) fn read_unclaimed(&self) -> Option<Cached> {
+        let state = locked(&self.state);
+        let files = Some(self.disk.take_unclaimed()).filter(|files| !files.is_empty())?;
+        let trust = state.floor.trust()?;
+        let (cached, rest) = read_objects(&self.disk, &trust, &state.floor, files, &Patience::default());
+        rest.unsound.iter().for_each(|path| drop(self.disk.remove(path)));
+        self.disk.set_aside(rest.unread);
+        Some(cached)
+    }
+}
+
+/// Everything but the active bundles.
+pub(crate) fn read_cache(
+    disk: &dyn Disk,
+    paths: &Paths,
+    trust: Trust,
+    floor: &FloorRecord,
+    files: &[(PathBuf, Entry)],
+    patience: &Patience,
+) -> (Recovered, Rest) {
+    let cache_dir = paths.cache_dir();
+    let files = files.iter().map(|(path, _)| path.clone()).filter(|path| parent(path) == cache_dir).collect();
+    let (Cached { releases, payloads, journals, has_more }, rest) = read_objects(disk, &trust, floor, files, patience);
+    let notes = patience.read(|| disk.read_if_present(&paths.cached(&Key::Notes))).ok().flatten();
+    let spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
+    let floor = floor.to_floor(&trust);
+    (
+        Recovered { floor, releases, payloads, journals, has_more, notes, spare_clock, ..Recovered::enrolled(trust) },
+        rest,
+    )
+}
+
+/// `files` must be sorted.
+fn read_objects(
+    disk: &dyn Disk,
+    trust: &Trust,
+    floor: &FloorRecord,
+    files: Vec<PathBuf>,
+    patience: &Patience,
+) -> (Cached, Rest) {
+    let (mut cached, mut rest) = (Cached::default(), Rest::default());
+    let files: Vec<_> =
+        files.into_iter().filter_map(|path| Some((key_of(path.file_name()?.to_str()?)?, path))).collect();
+    for (key, path) in &files {
+        let Key::Release(class, version) = key else { continue };
+        let verify = |bytes: Bytes| trust.verify_release(&Statement::from_bytes(&bytes).ok()?).ok();
+        match patience.read(|| disk.read_if_present(path)).map(|bytes| bytes.and_then(verify)) {
+            Ok(Some(release)) if (&release.class, release.version) == (class, *version) => {
+                cached.releases.push(release)
+            }
+            // The floor has its own release.
+            Err(_) if floor.mark(class).is_none_or(|mark| mark.version != *version) => rest.unread.push(path.clone()),
+            _ => rest.unsound.push(path.clone()),
+        }
+    }
+    let named =
+        (!rest.unread.is_empty()).then(|| payloads_of(cached.releases.iter().cloned().chain(floor.releases(trust))));
+    let may_be_unreads = |id| named.as_ref().is_some_and(|named| !named.contains(&id));
+    for (key, path) in files {
+        match key {
+            Key::Payload(id) | Key::MerkleCap(id) | Key::Journal(id) if may_be_unreads(id) => rest.unread.push(path),
+            // A payload's files sort next to each other.
+            Key::Payload(id) | Key::MerkleCap(id) if cached.payloads.last() != Some(&id) => cached.payloads.push(id),
+            Key::Journal(id) => {
+                let open = || -> io::Result<_> {
+                    let file = if_present(disk.open(&path))?.unwrap_or_default();
+                    file.slice(0..1).to_bytes().map(|_| file)
+                };
+                match patience.read(open) {
+                    Ok(file) => cached.journals.push((id, patience.blob(file))),
+                    Err(_) => rest.unread.push(path),
+                }
+            }
+            _ => {}
+        }
+    }
+    cached.has_more = !rest.unread.is_empty();
+    (cached, rest)
+}
+
+fn payloads_of(releases: impl Iterator<Item = Release>) -> Vec<PayloadId> {
+    releases.flat_map(|release| release.payloads().map(|spec| spec.id).collect::<Vec<_>>()).collect()
+}
