@@ -9,4 +9,6 @@
 - **Fix:** None. A time service ends the wait, and so does running for as long as the clock was fast.
 - **What failed:** Nothing was built. The truck sees exactly what a truck sees whose right clock was stepped back an hour, beside a relay
   that replays heartbeats an hour late. That truck must not take them for fresh, which the exhaustive test of the clock requires.
+  A second look sought a narrower rule: believe the step if heartbeats were as late before it. That test's own story of a late heartbeat,
+  a step back by as much and two more late ones defeats it, and file times and the trust file are alike in both cases too.
   Telling the two apart takes an answer that the issuer signs for one device.

@@ -7,5 +7,5 @@
 - **Fix:** Mending leaves a bare mount point alone. The node learns of a risen floor and withdraws what is below it, and the daemon notices
   a mount over a floor with the same file names.
 - **Test:** `a_floor_that_is_mounted_over_an_older_one_has_the_revoked_bundle_withdrawn`. The script stays, for real mounts.
-- **Cost:** An activation or a new root still writes a floor on the bare mount point, since a revocation must not wait for the card. A start
-  believes that one until the card is mounted. Linux before 5.8 does not report mount points, so mending writes there too.
+- **Cost:** An activation or a new root still writes [a floor on the bare mount point](floor-on-a-bare-mount-point.md), since a revocation
+  must not wait for the card. Linux before 5.8 does not report mount points, so mending writes there too.
