@@ -1,14 +1,20 @@
 //! Finds the lines of base64 in any text, and joins those that may belong together.
 //!
 //! Every format has its own way to part lines: quotes, commas, tags, comment marks, escapes. None is listed here.
-//! A line is known by its looks, and a short last one by having the same bytes before it as the line above.
+//! A line is known by its looks, and a short last one by having the same bytes before it as the line above. Lines that
+//! are all short look like any words, so they are known by having one length and the same bytes between them.
 
+use std::collections::VecDeque;
 use std::iter::successors;
 
-/// A shorter word starts no run, and ends the one that it is part of.
+/// A shorter word starts no run of long lines, and ends the one that it is part of.
 const MIN_LINE_CHARS: usize = 16;
 /// How far a line may start from the end of the one before.
 const MAX_GAP_BYTES: usize = 256;
+/// How many words, such as tags, may lie between short lines.
+const MAX_GAP_WORDS: usize = 3;
+/// The shortest key, Ed25519 in PKCS#8, takes this many characters.
+pub(super) const MIN_BASE64_CHARS: usize = 64;
 
 /// The standard digit for each byte that is a digit of either alphabet, and zero for the others.
 const DIGITS: [u8; 256] = {
@@ -89,7 +95,7 @@ impl<'a> Text<'a> {
         let (mut line, mut gap) = (self.first_line()?, &[][..]);
         let start = line.start;
         loop {
-            self.read(line.start, |plain| digits.extend(plain.iter().map(|byte| DIGITS[usize::from(*byte)])));
+            self.append(line, digits);
             self.at = line.end;
             if !self.is_last && line.end + 2 * MAX_GAP_BYTES > self.bytes.len() {
                 self.at = self.bytes.len();
@@ -98,6 +104,41 @@ impl<'a> Text<'a> {
             let Some(next) = self.line_after(line, gap) else { return Some(Run { start, is_open: false }) };
             (gap, line) = (&self.bytes[line.end..next.start], next);
         }
+    }
+
+    /// [`Self::next_run`], for short lines.
+    pub fn next_narrow_run(&mut self, digits: &mut Vec<u8>) -> Option<Run> {
+        let mut words = successors(self.word_from(self.at, usize::MAX), |word| self.word_from(word.end, usize::MAX));
+        let mut ahead: VecDeque<_> = words.by_ref().take(MAX_GAP_WORDS + 1).collect();
+        let (first, second) = loop {
+            ahead.extend(words.next());
+            let first = ahead.pop_front()?;
+            let is_run = |second: &&Word| {
+                let lines = MIN_BASE64_CHARS.div_ceil(second.digits);
+                second.digits < MIN_LINE_CHARS && self.narrow_lines(first, **second).nth(lines - 2).is_some()
+            };
+            if let Some(second) = ahead.iter().find(is_run) {
+                break (first, *second);
+            }
+        };
+        self.append(first, digits);
+        let last = self.narrow_lines(first, second).inspect(|line| self.append(*line, digits)).last()?;
+        // A last line of another length may be the first of the next run.
+        self.at = last.start;
+        Some(Run { start: first.start, is_open: !self.is_last && last.end + 2 * MAX_GAP_BYTES > self.bytes.len() })
+    }
+
+    /// `second` and the lines after it, which are parted as it is from `first`. Only the last may have another length.
+    fn narrow_lines(&self, first: Word, second: Word) -> impl Iterator<Item = Word> {
+        let gap = &self.bytes[first.end..second.start];
+        successors(Some(second), move |line| {
+            let goes_on = line.digits == second.digits && self.bytes[line.end..].starts_with(gap);
+            goes_on.then_some(line.end + gap.len()).and_then(|at| self.word_from(at, at))
+        })
+    }
+
+    fn append(&self, line: Word, digits: &mut Vec<u8>) {
+        self.read(line.start, |plain| digits.extend(plain.iter().map(|byte| DIGITS[usize::from(*byte)])));
     }
 
     fn first_line(&mut self) -> Option<Word> {

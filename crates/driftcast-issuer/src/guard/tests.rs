@@ -68,9 +68,11 @@ fn a_private_key_is_refused_in_every_form_and_container() {
             openssl pkcs8 -topk8 -provider default -provider legacy -v1 $scheme -passout pass:x -in ed -outform der -out out/$scheme
         done
         python3 -c 'import zipfile as z; a = z.ZipFile("out/lzma.zip", "w", z.ZIP_LZMA); a.write("list"); a.write("ed"); a.close()'
+        for file in rsa ec ed out/ed.p8 out/pair.p12 out/account.json out/keys.tar.xz; do base64 -w8 $file >out/narrow.${file#*/}; done
+        for file in out/ed.p8 out/rsa.der out/account.json out/secret.yaml out/utf16; do python3 -m quopri $file >$file.qp; done
         lz4 -lc keys.tar >out/legacy.lz4; split -b 100 --filter 'gzip -c' out/keys.tar.bzip2 >out/parallel.gz"#,
     );
-    assert_eq!(files.len(), 64);
+    assert_eq!(files.len(), 76);
     for (path, bytes) in files {
         assert!(matches!(search(&bytes), Err(Refusal::PrivateKey { .. })), "{path}");
         assert_eq!(verdict("access", &bytes, None, Allow { private_key: true, ..Allow::default() }), Ok(()));
@@ -97,9 +99,10 @@ fn certificates_revocation_lists_and_public_keys_pass() {
         zip -q out/plain.zip cert out/list.xz; zip -qP secret out/locked.zip rsa; 7zr a out/plain.7z cert out/list.gzip
         python3 -c 'import zipfile as z; a = z.ZipFile("out/lzma.zip", "w", z.ZIP_LZMA); a.write("cert"); a.close()'
         7zr a -psecret out/locked.7z rsa; 7zr a -psecret -mhe out/hidden.7z rsa
+        base64 -w8 out/plain.zip >out/narrow; python3 -m quopri cert >out/cert.qp; base64 out/list.xz | python3 -m quopri >out/xz.qp
         cp /etc/ssl/certs/ca-certificates.crt out; tar czf all.tgz out; mv all.tgz out"#,
     );
-    assert_eq!(files.len(), 33);
+    assert_eq!(files.len(), 36);
     for (path, bytes) in files {
         assert_eq!(search(&bytes), Ok(()), "{path}");
     }
@@ -208,7 +211,9 @@ fn bzip2(bytes: &[u8]) -> Vec<u8> {
 #[test]
 fn a_key_in_base64_is_found_after_any_name_and_however_its_lines_are_parted() {
     for content in [key(), bzip2(&key())] {
-        for text in [16, 20, 57, 64, 76, 9999].into_iter().flat_map(|width| carriers(&content, width)) {
+        for text in
+            [1, 2, 3, 4, 7, 8, 15, 16, 20, 57, 64, 76, 9999].into_iter().flat_map(|width| carriers(&content, width))
+        {
             for name in ["", "d", "v1", "txt", "key_v1_", "secrets/Production/key"] {
                 let text = format!("{name}{text}");
                 assert!(matches!(search(text.as_bytes()), Err(Refusal::PrivateKey { .. })), "{text}");
@@ -222,13 +227,37 @@ fn a_sound_archive_in_base64_passes_whatever_its_last_line_and_a_cut_one_is_refu
     let mut noise = [0; 120];
     fastrand::Rng::with_seed(1).fill(&mut noise);
     for packed in (10..noise.len()).map(|len| bzip2(&noise[..len])) {
-        for text in [20, 64, 76].into_iter().flat_map(|width| carriers(&packed, width)) {
+        for text in [1, 4, 15, 20, 64, 76].into_iter().flat_map(|width| carriers(&packed, width)) {
             assert_eq!(search(text.as_bytes()), Ok(()), "{text}");
         }
     }
     for text in carriers(&bzip2(&noise)[..150], 76) {
         assert!(matches!(search(text.as_bytes()), Err(Refusal::Unopened(_))), "{text}");
     }
+}
+
+fn quoted_printable(content: &[u8], soft_break: &str) -> Vec<u8> {
+    let quote = |byte: &u8| match byte {
+        b'!'..=b'<' | b'>'..=b'~' => char::from(*byte).into(),
+        _ => format!("={byte:02X}"),
+    };
+    let lines: Vec<String> = content.chunks(25).map(|line| line.iter().map(quote).collect()).collect();
+    format!("Content-Type: text/plain; charset=utf-8\n\n{}\n", lines.join(soft_break)).into()
+}
+
+#[test]
+fn a_key_in_quoted_printable_is_found_and_what_only_looks_like_that_passes() {
+    let forms = |content: &[u8]| [content.into(), bzip2(content), carriers(content, 64).remove(0).into()];
+    for soft_break in ["=\n", "=\r\n", "= \r\n", "=\\r\\n"] {
+        for text in forms(&key()).map(|it| quoted_printable(&it, soft_break)) {
+            assert!(matches!(search(&text), Err(Refusal::PrivateKey { .. })), "{}", text.escape_ascii());
+        }
+        for text in forms(&[7; 999]).map(|it| quoted_printable(&it, soft_break)) {
+            assert_eq!(search(&text), Ok(()), "{}", text.escape_ascii());
+        }
+    }
+    let settings: String = (0..9999).map(|n| format!("limit{n}={n:04X}\nempty=\n")).collect();
+    assert_eq!(search(settings.as_bytes()), Ok(()));
 }
 
 #[test]
