@@ -15,6 +15,8 @@ pub struct Agenda {
     pub counters: Counters,
     /// What the links have not been told yet.
     pub news: Option<News>,
+    /// The links on which a neighbour may have another chain of roots.
+    pub show_roots_on: Vec<LinkId>,
     /// Something that the plan is made from has changed.
     pub plan_is_stale: bool,
     /// The clock has not been told the newest heartbeat's time yet.
@@ -24,6 +26,8 @@ pub struct Agenda {
 #[derive(Default)]
 pub struct News {
     pub statements: Vec<Statement>,
+    /// Whether some of them are objections, which no advert shows to be lacking.
+    pub has_objections: bool,
     /// Whether the wanted or the held payloads changed.
     pub has_new_plan: bool,
     /// The link that brought the statements, if one did.
@@ -38,9 +42,9 @@ impl News {
 
 impl Agenda {
     pub fn new(memory_bytes: u64) -> Self {
-        let (timers, events, counters, news) = Default::default();
+        let (timers, events, counters, news, show_roots_on) = Default::default();
         let jobs = Queue::new(memory_bytes);
-        Self { jobs, timers, events, counters, news, plan_is_stale: true, has_new_heartbeat: false }
+        Self { jobs, timers, events, counters, news, show_roots_on, plan_is_stale: true, has_new_heartbeat: false }
     }
 
     pub fn queue(&mut self, task: Task) {

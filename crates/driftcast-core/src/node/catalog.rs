@@ -199,6 +199,18 @@ impl Catalog {
         self.trust.stranded_by(statement)?.map(|_| self.twin_root = Some(statement.clone())).ok_or(NO_RIVAL)
     }
 
+    /// The twin, and this chain's root of its epoch. The issuer may lack either.
+    pub fn twin_pair(&self) -> impl Iterator<Item = &Statement> {
+        self.twin_root.iter().flat_map(|twin| [twin, &self.trust.roots()[twin.head().version.epoch() as usize - 1]])
+    }
+
+    /// The versions above the active ones that only replaced keys have named.
+    pub fn rumours(&self) -> impl Iterator<Item = (ClassId, Version)> {
+        self.classes
+            .iter()
+            .filter_map(|(id, class)| Some((*id, class.rumoured.filter(|it| *it > class.active_version())?)))
+    }
+
     /// Notes that the driver has handed over this statement.
     pub fn note_imported(&mut self, statement: &Statement) {
         for class in self.classes.values_mut() {

@@ -360,6 +360,14 @@ impl Node {
                 self.stirred.insert(link.id());
             }
         }
+        while let Some(id) = self.state.agenda.show_roots_on.pop() {
+            let statements: Vec<_> = self.trust().telling_roots().cloned().collect();
+            if let Some(Some(link)) = self.links.get_mut(id.0 as usize).filter(|_| !statements.is_empty()) {
+                let news = News { statements, has_objections: true, ..News::default() };
+                link.on_change(self.state.for_links(), now.uptime, &news);
+                self.stirred.insert(id);
+            }
+        }
         self.state.queue_mints();
     }
 }

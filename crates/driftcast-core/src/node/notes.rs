@@ -9,6 +9,8 @@ use crate::statement::Statement;
 use crate::{ClassId, Timestamp, Uptime, Version, encoding, sha256};
 
 const FORMAT: u8 = 2;
+/// Format 2 with the rumours before it. It is written only while there are some.
+const FORMAT_WITH_RUMOURS: u8 = 3;
 const CHECKSUM_BYTES: usize = 8;
 
 type Confirmed = Vec<(ClassId, (Version, Timestamp))>;
@@ -23,6 +25,9 @@ pub struct Notes {
     /// The device may restart before it is next in reach of the issuer. In the file this comes last, if there is one.
     #[serde(skip)]
     twin_root: Option<Statement>,
+    /// A new root drops the statements that named these versions.
+    #[serde(skip)]
+    rumours: Vec<(ClassId, Version)>,
 }
 
 impl Notes {
@@ -35,6 +40,7 @@ impl Notes {
             heard: heard.filter(|(_, dates)| !dates.is_empty()).collect(),
             heartbeats_heard: catalog.heartbeat_dates.saved(clock),
             twin_root: catalog.twin_root.clone(),
+            rumours: catalog.rumours().collect(),
         }
     }
 
@@ -53,6 +59,12 @@ impl Notes {
             catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
         }
         let heartbeat = self.heartbeat.and_then(|statement| catalog.trust.verify_heartbeat(&statement).ok());
+        // The root may have reached the disk, and the notes that went with it not.
+        let voided = heartbeat.as_ref().filter(|heartbeat| heartbeat.counter.epoch() < epoch);
+        for (id, class) in &mut catalog.classes {
+            let saved = self.rumours.iter().find(|(of, _)| of == id).map(|(_, version)| *version);
+            class.rumoured = class.rumoured.max(saved).max(voided.and_then(|heartbeat| heartbeat.version_of(*id)));
+        }
         catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == epoch);
         let _ = self.twin_root.map(|twin| catalog.take_twin_root(&twin));
         catalog.refresh();
@@ -61,7 +73,10 @@ impl Notes {
     }
 
     pub fn to_bytes(&self) -> Bytes {
-        let mut body = encoding::encode(&(FORMAT, self));
+        let mut body = match &self.rumours[..] {
+            [] => encoding::encode(&(FORMAT, self)),
+            rumours => encoding::encode(&(FORMAT_WITH_RUMOURS, rumours, self)),
+        };
         let lone_step = self.clock.map_or(LoneStep::None, |clock| clock.lone_step);
         if lone_step != LoneStep::None || self.twin_root.is_some() {
             encoding::append(&mut body, &lone_step);
@@ -75,6 +90,9 @@ impl Notes {
         let notes = match body.split_first().filter(|_| sha256(body).starts_with(sum))? {
             (1, rest) => Self::from_format_1(rest)?,
             (&FORMAT, rest) => Self::from_format_2(rest)?,
+            (&FORMAT_WITH_RUMOURS, mut rest) => {
+                Self { rumours: encoding::take(&mut rest)?, ..Self::from_format_2(rest)? }
+            }
             _ => return None,
         };
         notes.clock.is_none_or(|clock| clock.is_sane()).then_some(notes)

@@ -23,7 +23,7 @@ pub fn take_in(state: &mut State, link: &mut Link, clocks: Now, mut frame: &[u8]
                 let Ok(head) = Head::parse(bytes) else { break };
                 state.admit(|admission, cx| admission.hear_head(cx, now, link.id(), &head));
             }
-            Part::Piece(piece) => state.admit(|admission, cx| admission.hear_piece(cx, now, piece)),
+            Part::Piece(piece) => state.admit(|admission, cx| admission.hear_piece(cx, now, link.id(), piece)),
             _ => {}
         }
         link.hear(state.for_links(), now, &part);

@@ -75,6 +75,20 @@ impl Trust {
         &self.statements
     }
 
+    /// The newest root, and each that changes what the next must have. Where two chains have parted, one of them
+    /// can check one of these of the other's.
+    pub(crate) fn telling_roots(&self) -> impl Iterator<Item = &Statement> {
+        let tells = |[old, new]: &[RootBody; 2]| {
+            new.epoch == self.epoch()
+                || (&old.root_keys, old.threshold, old.stamp_bits) != (&new.root_keys, new.threshold, new.stamp_bits)
+        };
+        self.bodies
+            .array_windows()
+            .zip(&self.statements[1..])
+            .filter(move |(pair, _)| tells(pair))
+            .map(|(_, root)| root)
+    }
+
     /// The root of an epoch that the chain has reached.
     pub fn root_at(&self, epoch: u32) -> Result<&RootBody, StatementError> {
         self.bodies.get((epoch as usize).wrapping_sub(1)).ok_or(StatementError::UnknownEpoch(epoch))

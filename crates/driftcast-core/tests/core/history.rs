@@ -337,6 +337,98 @@ fn a_twin_that_was_met_elsewhere_reaches_the_issuer_after_a_restart_and_after_a_
     }
 }
 
+/// An issuer's node and a gateway whose chains part at epoch 2, where the fleet replaced its root key.
+fn parted(kind: LinkKind, seed: u64, (issuers_epoch, fleets_epoch): (u32, u32)) -> (Device, Device) {
+    let (mut fleet, mut restored) = (Signer::new(1400, 4), Signer::new(1400, 4));
+    fleet.rotate(&[]);
+    (2..fleets_epoch).for_each(|_| drop(rotate_with(&mut fleet, |_| ())));
+    (1..issuers_epoch).for_each(|_| drop(rotate_with(&mut restored, |_| ())));
+    let link = LinkConfig { kind, ..radio(1400) };
+    let gateway = Device::new(&fleet, 2 * seed, link).holding(&fleet.whole("list", b"deny 1", false));
+    restored.time.0 += 1;
+    (Device::new(&restored, 2 * seed + 1, link).holding(&restored.whole("list", b"deny 17", true)), gateway)
+}
+
+#[test]
+fn a_twin_reaches_the_issuer_in_short_and_lossy_contacts_however_far_either_side_has_gone_on() {
+    let mut unreported = Vec::new();
+    for kind in [LinkKind::Wire, radio(1400).kind] {
+        for epochs in [(2, 2), (2, 3), (2, 5), (3, 2), (3, 3), (4, 3)] {
+            for seed in 0..12 {
+                let (mut issuer, mut gateway) = parted(kind, seed, epochs);
+                let (loss, contacts) = if seed < 4 { (0.0, 1) } else { (0.4, 8) };
+                for _ in 0..contacts {
+                    meet(&mut [&mut issuer, &mut gateway], loss, 15.0, |it| it[0].node.twin_root().is_some());
+                    for device in [&mut issuer, &mut gateway] {
+                        for _ in 0..600 + seed {
+                            device.pass(SECOND);
+                            device.speak();
+                        }
+                    }
+                }
+                unreported.extend(issuer.node.twin_root().is_none().then_some((kind, epochs, seed)));
+            }
+        }
+    }
+    assert_eq!(unreported, []);
+}
+
+#[test]
+fn a_root_that_is_shown_on_a_wire_is_sent_although_the_peers_report_comes_first() {
+    let (mut issuer, mut gateway) = parted(LinkKind::Wire, 1, (2, 3));
+    let is_report = |frame: &Vec<u8>| !matches!(wire::Part::take(&mut &frame[..]), Some(wire::Part::Head(_)));
+    let mut frames = (0..1000).filter_map(|_| {
+        issuer.pass(1000);
+        issuer.speak()
+    });
+    let report = frames.find(is_report).unwrap();
+    gateway.hear_statement(&issuer.node.trust().roots()[1]);
+    gateway.hear(&report);
+    for _ in 0..1000 {
+        gateway.pass(1000);
+        gateway.speak().inspect(|frame| issuer.hear(frame));
+    }
+    assert_eq!(issuer.node.twin_root(), Some(&gateway.node.trust().roots()[1]));
+}
+
+#[test]
+fn a_forger_draws_roots_only_on_its_own_link() {
+    let mut signer = Signer::new(1400, 4);
+    signer.rotate(&[]);
+    let mut truck = Device::new(&signer, 1, radio(1400));
+    let wire = truck.node.add_link(truck.now, LinkConfig { kind: LinkKind::Wire, ..radio(1400) });
+    let genuine = signer.whole("list", b"deny 17", true);
+    for forgery in forgeries(&signer, &genuine, 5, 4) {
+        truck.hear(&forgery);
+        for _ in 0..600 {
+            truck.pass(SECOND);
+            truck.node.poll_frame(truck.now, wire, &mut Vec::new());
+        }
+    }
+    assert_eq!(truck.node.counters().sent_statement_bytes, 0);
+}
+
+#[test]
+fn a_device_that_takes_a_root_and_restarts_still_knows_that_it_is_behind() {
+    for is_only_listed in [false, true] {
+        let mut signer = Signer::new(1400, 4);
+        let mut truck = Device::new(&signer, 1, radio(1400)).holding(&signer.whole("list", b"allow 17", false));
+        let newer = signer.whole("list", &noise(1, 9000), true);
+        let heartbeat = signer.heartbeat(truck.now.wall_ms);
+        truck.hear_statement(if is_only_listed { &heartbeat } else { newer.release.statement() });
+        truck.hear_statement(&signer.rotate(&[]));
+        for _ in 0..3 {
+            assert_eq!(state(&truck, "list"), ClassState::Fetching);
+            truck.restart();
+            truck.node.flush(truck.now);
+            truck.work();
+        }
+        let mut truck = truck.holding(&signer.whole("list", b"deny 17", true));
+        truck.restart();
+        assert_eq!(state(&truck, "list"), ClassState::Current);
+    }
+}
+
 #[test]
 fn a_new_root_voids_what_the_old_heartbeat_key_confirmed_across_a_restart_too() {
     let mut signer = Signer::new(1400, 4);

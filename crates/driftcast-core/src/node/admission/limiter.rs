@@ -97,12 +97,12 @@ impl VerifyLimiter {
         (!self.waiting.is_empty()).then(|| self.opens_at())
     }
 
-    /// The next head to check, if its turn has come.
-    pub fn next_turn(&mut self, now: Uptime) -> Option<Vec<u8>> {
+    /// The next head to check and its link, if its turn has come.
+    pub fn next_turn(&mut self, now: Uptime) -> Option<(LinkId, Vec<u8>)> {
         self.next_turn_at().filter(|at| *at <= now)?;
         let mut links = self.waiting.keys().filter(|link| **link > self.last_turn).chain(self.waiting.keys());
         self.last_turn = *links.next()?;
-        self.waiting.remove(&self.last_turn).map(|draw| draw.head)
+        self.waiting.remove(&self.last_turn).map(|draw| (self.last_turn, draw.head))
     }
 
     fn opens_at(&self) -> Uptime {

@@ -73,6 +73,7 @@ impl From<StatementError> for Dropped {
 
 impl Admission {
     pub fn hear_head(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, head: &Head<'_>) {
+        self.objections.source = Some(link);
         let Some(mark) = self.screen_head(cx, now, head) else { return };
         if self.limiter.is_open(now) {
             self.check(cx, now, head, mark);
@@ -85,7 +86,8 @@ impl Admission {
 
     pub fn check_waiting_heads(&mut self, cx: &mut Context<'_>, now: Uptime) {
         self.objections.send(cx.agenda);
-        while let Some(bytes) = self.limiter.next_turn(now) {
+        while let Some((link, bytes)) = self.limiter.next_turn(now) {
+            self.objections.source = Some(link);
             if let Ok(head) = Head::parse(&bytes)
                 && let Some(mark) = self.screen_head(cx, now, &head)
             {
@@ -95,7 +97,8 @@ impl Admission {
         cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
     }
 
-    pub fn hear_piece(&mut self, cx: &mut Context<'_>, now: Uptime, piece: &[u8]) {
+    pub fn hear_piece(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, piece: &[u8]) {
+        self.objections.source = Some(link);
         match self.assemblies.offer(piece) {
             Placed::Last(whole) => self.finish_assembly(cx, now, whole),
             Placed::Kept => {}
@@ -116,12 +119,13 @@ impl Admission {
         let (trust, stamp) = (&cx.catalog.trust, crate::memo::work(head));
         if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
             cx.agenda.counters.refused.bad_stamp += 1;
-            self.objections.show_root(trust, now, cx.agenda);
+            self.objections.show_roots(now, cx.agenda);
             return Err(StatementError::BadStamp.into());
         }
         let mark: Mark = std::array::from_fn(|i| stamp[24 + i]);
         if self.limiter.is_known_bad(&mark) {
             cx.agenda.counters.refused.known_bad += 1;
+            self.objections.show_roots(now, cx.agenda);
             return Err(StatementError::BadSignature.into());
         }
         Ok(mark)
@@ -134,7 +138,7 @@ impl Admission {
             Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
             Err(_) => {
                 self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused);
-                self.objections.show_root(&cx.catalog.trust, now, cx.agenda);
+                self.objections.show_roots(now, cx.agenda);
             }
         }
     }
@@ -171,12 +175,8 @@ impl Admission {
             self.limiter.charge(now, 2 * endorsement_checks(&statement));
             cx.catalog.take_twin_root(&statement)?;
             cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
-            self.objections.raise(&statement, now, cx.agenda);
-            // It may be this node's own root that the issuer lacks, and it cannot check the newest without that.
-            if let Some(own) = cx.catalog.trust.roots().get(head.version.epoch() as usize - 1) {
-                self.objections.raise(own, now, cx.agenda);
-            }
-            self.objections.show_root(&cx.catalog.trust, now, cx.agenda);
+            cx.catalog.twin_pair().for_each(|root| self.objections.raise(root, now, cx.agenda));
+            self.objections.show_roots(now, cx.agenda);
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
         }
@@ -222,8 +222,11 @@ impl Admission {
         self.limiter.charge(now, checks);
         cx.agenda.counters.signature_checks += checks;
         let extended = cx.catalog.trust.extend(statement);
-        extended.inspect_err(|_| self.objections.show_root(&cx.catalog.trust, now, cx.agenda))?;
+        extended.inspect_err(|_| self.objections.show_roots(now, cx.agenda))?;
         cx.catalog.rotated();
+        if cx.catalog.rumours().next().is_some() {
+            cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
+        }
         self.objections = Objections::default();
         self.limiter.forget_bad();
         cx.agenda.queue(Task::SaveTrust(cx.catalog.trust.clone()));
@@ -269,6 +272,7 @@ impl Admission {
 
     /// Checks a parcel's statements. They are not rationed, as an operator brought them.
     pub fn import(&mut self, cx: &mut Context<'_>, now: Uptime, parcel: &OpenParcel) -> ImportReport {
+        self.objections.source = None;
         let mut report = ImportReport::default();
         let mut left: VecDeque<_> = parcel.statements.iter().map(|statement| (statement, true)).collect();
         let mut no_news = Vec::new();

@@ -129,6 +129,10 @@ pub fn stands_in(view: View<'_>, advert: &Advert, mtu: usize, page_number: u64) 
 
 /// Calls `answer` with each statement that the advert's sender lacks.
 pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(&'a Statement)) {
+    // An advert does not show which twin its sender has, so any difference may come from that.
+    if !is_consistent(catalog, advert) || advert.heartbeat != catalog.heartbeat_counter() {
+        catalog.twin_pair().filter(|root| root.head().version.epoch() <= advert.epoch).for_each(&mut answer);
+    }
     if advert.epoch != catalog.trust.epoch() {
         return catalog.trust.roots().iter().skip(advert.epoch.max(1) as usize).take(MAX_ROOTS).for_each(answer);
     }
@@ -171,11 +175,11 @@ pub fn shows(advert: &Advert, class: ClassId, version: Version) -> bool {
     advert.inventory.as_ref().is_some_and(|page| page.covers(class) && page.version_of(class) >= version)
 }
 
-/// Whether a statement that the advert's sender lacks is a root, or leads to an urgent version that it lacks.
+/// Whether a statement that the advert's sender lacks is a later root, or leads to an urgent version that it lacks.
 pub fn is_pressing_for(advert: &Advert, head: &Head<'_>) -> bool {
     let is_lacked =
         |(class, urgent)| !shows(advert, class, urgent) || advert.lacking.iter().any(|it| it.class == class);
-    is_pressing(head) && lead_of(head).is_none_or(is_lacked)
+    is_pressing(head) && lead_of(head).map_or(head.version.epoch() > advert.epoch, is_lacked)
 }
 
 /// The request that the advert's sender would make, if it knew of an urgent release that it lacks.

@@ -310,6 +310,9 @@ impl Peer {
             if !self.thrift.is_on() || (is_pressing && !is_routine) || is_awaited(self.thrift.theirs, statement) {
                 let times = if is_pressing { u8::MAX } else { 1 };
                 self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
+                if news.has_objections {
+                    self.outbox.statements.pin(statement);
+                }
             }
         }
         let had_need = self.need.is_some();

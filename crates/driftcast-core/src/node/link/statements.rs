@@ -34,6 +34,8 @@ struct Owed {
     timer: Trickle,
     /// How often it is yet to be sent unasked.
     pushes: u8,
+    /// Whether it must be sent once more, whatever the peer reports.
+    is_pinned: bool,
     /// Whether a neighbour has asked for it in this round.
     is_asked: bool,
     /// When this device last sent it.
@@ -96,7 +98,7 @@ impl Owed {
 
     /// Ends a round, and begins the next if it is to be sent unasked again.
     fn go_on(&mut self, now: Uptime, timers: &mut Timers) {
-        (self.pushes, self.is_asked) = (self.pushes.saturating_sub(1), false);
+        (self.pushes, self.is_asked, self.is_pinned) = (self.pushes.saturating_sub(1), false, false);
         if self.pushes > 0 {
             self.asked_at = now;
             self.timer.prompt(now, |rounds| timers.answer_backoff_us(rounds));
@@ -167,6 +169,11 @@ impl Statements {
         self.refresh();
     }
 
+    /// Keeps a pushed statement until it has been sent. A report cannot show that the peer has an objection.
+    pub fn pin(&mut self, statement: &Statement) {
+        self.owed.iter_mut().filter(|owed| owed.statement == *statement).for_each(|owed| owed.is_pinned = true);
+    }
+
     /// Only what is still on its way need be remembered once the neighbours have left.
     pub fn forget_all_but_those_sent_since(&mut self, since: Uptime) {
         self.take_report(since, |_| false);
@@ -174,7 +181,8 @@ impl Statements {
 
     /// A peer has reported what it had at `as_of`. Keeps what is on its way, and what it `may_lack` of the unsent.
     pub fn take_report(&mut self, as_of: Uptime, may_lack: impl Fn(&Statement) -> bool) {
-        self.owed.retain(|owed| owed.aired_at.map_or_else(|| may_lack(&owed.statement), |at| at > as_of));
+        self.owed
+            .retain(|owed| owed.is_pinned || owed.aired_at.map_or_else(|| may_lack(&owed.statement), |at| at > as_of));
         self.refresh();
     }
 
@@ -213,6 +221,7 @@ impl Statements {
                 is_pressing: is_pressing(&statement.head()),
                 timer: Trickle::new(now, &mut timers.rng),
                 pushes: 0,
+                is_pinned: false,
                 is_asked: false,
                 aired_at: None,
                 asked_at: now,
