@@ -23,6 +23,8 @@ in company. Devices that stay, as in a yard, are now counted once too.
 
 ## What is left
 
+Later builds [measure under 5 points](bugs/coverage-too-high.md). This is how it stood at 11.
+
 The estimate is still high wherever it is off. Up to 4 points come from busy trucks, which pass more often and are more often
 current. The rest I did not trace; a stale truck whose first advert is lost may be updated before it is counted, and hostile
 trucks are counted but left out of the truth. Letting each truck thin its own arrivals by how often it meets others would remove
