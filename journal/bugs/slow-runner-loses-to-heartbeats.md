@@ -10,6 +10,6 @@ Script: `slow_link_publish_loses_to_heartbeats`.
 - **Wrong guess.** The first plan was to take the heartbeat's counter out of the catalog. But each heartbeat raises the catalog's
   generation, by which a daemon that was cut off notices a bucket that was restored meanwhile. It would then have confirmed old policy.
   Compressing the catalog would only have moved the limit. Neither was built.
-- **Test.** `a_writer_that_is_slower_than_the_heartbeats_gets_its_turn_and_gives_it_back`, and the script.
+- **Test.** `a_writer_that_is_slower_than_the_heartbeats_gets_its_turn_and_gives_it_back`. The script takes 195 s of its 300, in three runs of three.
 - **Cost.** One more GET for each heartbeat. Nothing is confirmed while a slow writer swaps the catalog, which at 36 kbit/s takes a
   minute or two.
