@@ -25,7 +25,9 @@ impl Store {
         self.resolve_doubt(&mut state)?;
         let is_current = found.copies.iter().all(|copy| copy.as_ref() == Some(&state.floor));
         // A bare mount point gets no floor until there is something new to record.
-        let is_bare = self.is_floor_unmounted(&mut state) && !found.any_file;
+        let depth = self.disk.mount_depth(&self.paths.floor);
+        state.floor_depth = state.floor_depth.max(depth);
+        let is_bare = depth < state.floor_depth && !found.any_file;
         if is_current {
             stand_in::adopt(&self.disk, &self.paths)?;
         } else if !is_bare && (state.floor.enrolled || state.floor.has_bounds()) {
@@ -34,12 +36,6 @@ impl Store {
         }
         state.floor.trust().iter().for_each(|trust| copy_roots(&self.disk, &self.paths, trust));
         Ok(std::mem::take(&mut state.has_lost_cache))
-    }
-
-    fn is_floor_unmounted(&self, state: &mut State) -> bool {
-        let depth = self.disk.mount_depth(&self.paths.floor);
-        state.floor_depth = state.floor_depth.max(depth);
-        depth < state.floor_depth
     }
 
     fn drop_lost_locks(&self, state: &mut State) -> io::Result<()> {
@@ -103,9 +99,7 @@ impl Store {
             state.seen_floors.push(floor.clone());
         }
         let (disk, paths) = (&self.disk, &self.paths);
-        let may_be_bare = self.is_floor_unmounted(state) || !floor.enrolled;
-        let begun = if may_be_bare { stand_in::begin(disk, paths) } else { Ok(()) };
-        match begun.and_then(|()| save(floor)).and_then(|()| stand_in::adopt(disk, paths)) {
+        match stand_in::begin(disk, paths).and_then(|()| save(floor)).and_then(|()| stand_in::adopt(disk, paths)) {
             Ok(()) => {
                 state.seen_floors.retain(|seen| seen == floor);
                 Ok(())

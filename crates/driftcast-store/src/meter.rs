@@ -264,6 +264,10 @@ impl Disk for Meter {
         self.disk.identity(path)
     }
 
+    fn storage_of(&self, dir: &Path) -> Option<String> {
+        self.disk.storage_of(dir)
+    }
+
     fn mount_depth(&self, path: &Path) -> usize {
         self.disk.mount_depth(path)
     }

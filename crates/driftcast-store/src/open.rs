@@ -59,10 +59,11 @@ impl Store {
         floor.enrolled |= enrolment == Enrolment::Fresh;
         // The floor goes first: data without a floor would look like a floor that was lost.
         disk.create_dir_all(&paths.floor, Access::Public)
-            .and_then(|()| if floor.enrolled { Ok(()) } else { stand_in::begin(disk, paths) })
+            .and_then(|()| stand_in::begin(disk, paths))
             .and_then(|()| floor.save(disk, paths))
             .map_err(cannot("write the floor in", &paths.floor))?;
         lay_out(disk, paths, &trust.roots()[0]).map_err(cannot("set up", &paths.data))?;
+        stand_in::note_storage(disk, paths);
         Ok(enrolment)
     }
 

@@ -143,6 +143,11 @@ impl Paths {
         self.floor.join("boot")
     }
 
+    /// It names the storage that the floor was last on.
+    pub(crate) fn floor_storage(&self) -> PathBuf {
+        self.data.join("floor-storage")
+    }
+
     /// An empty file, while the floor in use is a [stand-in](crate::stand_in).
     pub(crate) fn stand_in(&self) -> PathBuf {
         self.data.join("stand-in")

@@ -43,6 +43,9 @@ impl Store {
         self.heal_floor(found, &floor, is_writable)?;
         if is_writable {
             copy_roots(&self.disk, &self.paths, &recovered.trust);
+            if found.any_file {
+                stand_in::note_storage(&self.disk, &self.paths);
+            }
         }
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();

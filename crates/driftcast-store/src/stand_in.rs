@@ -1,5 +1,5 @@
-//! A floor that is begun where an earlier one has gone may lie on a bare mount point. Once the storage is back it is
-//! hidden and grows old, and a start before the mount finds it again.
+//! A floor that is begun on other storage than the last one may lie on a bare mount point. Once that storage is back it
+//! is hidden and grows old, and a start before the mount finds it again.
 //!
 //! So such a *stand-in* counts only beside the data that last used it. An empty file in the floor is named after the
 //! identity of one in the data, which no backup has, and which goes when another floor is written.
@@ -20,18 +20,31 @@ pub(crate) fn is_stale(disk: &dyn Disk, paths: &Paths) -> io::Result<bool> {
     Ok(Some(label) != label_for_data(disk, paths)?)
 }
 
-/// Makes a stand-in of the floor that is about to be written, if there is none yet.
+/// Makes a stand-in of the floor that is about to be written, if there is none yet and the last was on other storage.
 pub(crate) fn begin(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
+    let Some(storage) = disk.storage_of(&paths.floor) else { return Ok(()) };
     let (entries, copies) = (disk.list(&paths.floor)?, paths.floor_copies());
-    if entries.iter().any(|entry| entry.name.starts_with(PREFIX) || copies.contains(&paths.floor.join(&entry.name))) {
+    if entries.iter().any(|entry| entry.name.starts_with(PREFIX) || copies.contains(&paths.floor.join(&entry.name)))
+        || if_present(disk.read(&paths.floor_storage())).is_ok_and(|noted| noted.is_none_or(|noted| noted == storage))
+    {
         return Ok(());
     }
     disk.write(&paths.floor.join(PREFIX), Bytes::new(), Access::Public)?;
     disk.sync_dir(&paths.floor)
 }
 
+/// Records where the floor is, once it exists. A failure is made good by the next call.
+pub(crate) fn note_storage(disk: &dyn Disk, paths: &Paths) {
+    if let Some(storage) = disk.storage_of(&paths.floor)
+        && !disk.read(&paths.floor_storage()).is_ok_and(|noted| noted == storage)
+    {
+        let _ = disk.replace(&paths.floor_storage(), storage.into(), Access::Public);
+    }
+}
+
 /// Call it once the floor holds all that the store knows. No other stand-in counts from then on.
 pub(crate) fn adopt(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
+    note_storage(disk, paths);
     let (label, counted) = (label(disk, paths)?, label_for_data(disk, paths)?);
     if label == counted {
         return Ok(());

@@ -178,7 +178,10 @@ fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_c
 fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_is_back() {
     for restarts in [false, true] {
         let mut truck = Truck::holding(b"allow 16");
+        truck.disk.set_storage("card");
+        truck.restart();
         let card = truck.disk.snapshot(&paths().floor);
+        truck.disk.set_storage("root");
         truck.disk.remove_tree(&paths().floor);
         truck.restart();
         truck.pass(2);
@@ -186,6 +189,7 @@ fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_i
         truck.restart();
         assert_eq!(truck.shown(), Some(b"allow 17".to_vec()));
         let bare = truck.disk.snapshot(&paths().floor);
+        truck.disk.set_storage("card");
         truck.disk.restore(&card);
         if restarts {
             truck.restart()
@@ -195,6 +199,7 @@ fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_i
         truck.scrub();
         let backup = truck.disk.snapshot(&paths().data);
         truck.deliver(b"DENY 17");
+        truck.disk.set_storage("root");
         [backup, bare].iter().for_each(|old| truck.disk.restore(old));
         truck.restart();
         assert_eq!((truck.status().state, truck.shown()), (ClassState::Waiting, None), "{restarts}");

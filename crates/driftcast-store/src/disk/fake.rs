@@ -54,6 +54,7 @@ struct State {
     unplugged: bool,
     splitter: Option<Arc<dyn Splitter>>,
     identity: Option<u64>,
+    storage: Option<&'static str>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +82,7 @@ impl FakeDisk {
             unplugged: false,
             splitter: None,
             identity: None,
+            storage: None,
         })))
     }
 
@@ -155,6 +157,11 @@ impl FakeDisk {
     pub fn wipe(&self) {
         let mut state = locked(&self.0);
         (state.names, state.unsynced, state.locks, state.used_bytes) = Default::default();
+    }
+
+    /// Sets what [`Disk::storage_of`] says of every directory.
+    pub fn set_storage(&self, name: &'static str) {
+        locked(&self.0).storage = Some(name);
     }
 
     /// Copies `dir` and everything under it, as a backup would.
@@ -243,6 +250,10 @@ impl FakeDisk {
 }
 
 impl Disk for FakeDisk {
+    fn storage_of(&self, _: &Path) -> Option<String> {
+        locked(&self.0).storage.map(String::from)
+    }
+
     fn identity(&self, _: &Path) -> io::Result<Option<String>> {
         Ok(locked(&self.0).identity.map(|identity| identity.to_string()))
     }

@@ -89,6 +89,11 @@ pub trait Disk: Send + Sync {
         0
     }
 
+    /// What tells the storage that holds `dir` from what would be there if it were not mounted, if the disk can say.
+    fn storage_of(&self, _dir: &Path) -> Option<String> {
+        None
+    }
+
     /// Gives a passing fault time to pass. A simulated disk takes none.
     fn pause(&self, _time: Duration) {}
 

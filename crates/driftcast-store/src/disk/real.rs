@@ -52,6 +52,11 @@ impl Disk for RealDisk {
         path.map_or(0, |path| path.ancestors().filter(is_mount_point).count())
     }
 
+    /// A container has a mount point there either way, and a bind mount may be of the same file system.
+    fn storage_of(&self, dir: &Path) -> Option<String> {
+        Some(format!("{:x}-{}", rustix::fs::statvfs(dir).ok()?.f_fsid, self.mount_depth(dir)))
+    }
+
     fn pause(&self, time: std::time::Duration) {
         std::thread::sleep(time);
     }

@@ -13,11 +13,12 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 15] = [
+const OTHER_NAMES: [&str; 16] = [
     "active",
     "cache",
     "checks",
     "control.sock",
+    "floor-storage",
     "format",
     "home",
     "hooks",
