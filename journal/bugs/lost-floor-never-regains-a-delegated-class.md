@@ -9,7 +9,7 @@
 - **Fix:** A delegate's `issuer run` signs a heartbeat for its own classes, retirements included. It only vouches, and the issuer's
   silence no longer vouches for a delegate's retirement.
 - **Test:** `crates/driftcast-lab/tests/bad_disks/lost_floors.rs`, with replays and a delegate that lists another's class, and
-  `a_relay_passes_a_delegates_heartbeat_on_with_the_issuers_on_every_kind_of_link`. The script stays, for the real programs.
+  `a_relay_passes_a_delegates_heartbeat_on_with_or_after_the_issuers_on_every_kind_of_link`. The script stays, for the real programs.
 - **What failed:** Nothing was built for the other designs. A bound in the issuer's heartbeat can miss a revocation, and signing each
   release again would write every device's floor.
 - **Cost:** One more small statement a minute for each delegate, and the delegate's daemon now unlocks its key. Earlier programs ignore

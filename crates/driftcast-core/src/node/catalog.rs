@@ -9,6 +9,7 @@ use super::dates::Dates;
 use super::delegates::Delegates;
 use crate::statement::{Head, Heartbeat, Kind, Release, ReleaseLead, Statement, StatementError, Trust};
 use crate::storage::Floor;
+use crate::wire::Awaited;
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Uptime, Version, encoding, hash};
 
 /// Live and retired classes together. A retirement must go on being relayed, so only a new root frees its place.
@@ -25,6 +26,8 @@ pub struct Catalog {
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
     pub heartbeat_dates: Dates,
     pub delegates: Delegates,
+    /// What the device asks its neighbours for, of the delegates' heartbeats.
+    pub awaited: Option<Awaited>,
     pub classes: BTreeMap<ClassId, Class>,
     /// False if the floor was lost.
     pub enrolled: bool,
@@ -54,6 +57,7 @@ impl Catalog {
             fresh_heartbeat: None,
             heartbeat_dates: Dates::default(),
             delegates: Delegates::default(),
+            awaited: None,
             classes: BTreeMap::new(),
             enrolled: floor.enrolled,
             unreadable: None,
@@ -81,12 +85,18 @@ impl Catalog {
             class.bounds.push(release.clone());
             class.active = Some(release);
         }
+        catalog.recall(config, releases, now);
+        catalog
+    }
+
+    /// Takes releases that the store has kept, as if they had been heard at `now`.
+    pub fn recall(&mut self, config: &Config, mut releases: Vec<Release>, now: Uptime) {
         releases.sort_by_key(|release| (release.version, release.class.clone()));
         releases.dedup();
         for release in releases {
-            let is_upheld = catalog.trust.upholds(&release);
-            let class = catalog.entry(&release.class, config);
-            if class.active.is_none() && class.floor == Some(release.version) {
+            let is_upheld = self.trust.upholds(&release);
+            let class = self.entry(&release.class, config);
+            if class.active.is_none() && class.floor == Some(release.version) && !class.bounds.contains(&release) {
                 class.bounds.push(release.clone());
                 class.dates.hear(release.issued, now);
             }
@@ -98,8 +108,7 @@ impl Catalog {
             class.note_displaced(&release);
             class.history.remember(release);
         }
-        catalog.refresh();
-        catalog
+        self.refresh();
     }
 
     pub fn entry(&mut self, name: &ClassName, config: &Config) -> &mut Class {
@@ -118,7 +127,7 @@ impl Catalog {
 
     /// Gives up the heartbeat, and every release that the new root does not uphold and that is not active.
     pub fn rotated(&mut self) {
-        self.delegates = Delegates::default();
+        (self.delegates, self.awaited) = Default::default();
         for (id, class) in &mut self.classes {
             let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
             let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
@@ -341,6 +350,13 @@ impl Catalog {
             });
             class.vouched = fresh.map(|release| release.version).chain(listed).min();
         }
+        self.note_awaited(clock);
+    }
+
+    pub fn note_awaited(&mut self, clock: &Clock) {
+        let is_waiting = |class: &&Class| class.targets().next().is_some_and(|best| !self.vouches_for(class, best));
+        let waiting = self.classes.values().filter(is_waiting).map(|class| &class.name);
+        self.awaited = self.delegates.awaited(waiting, &self.trust, clock);
     }
 
     /// Whether a class may be waiting for a fresh heartbeat before its first activation.

@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 
 use super::clock::{Clock, millis};
 use crate::statement::{Head, Heartbeat, Statement, Trust};
-use crate::{ClassName, Uptime, Version};
+use crate::wire::Awaited;
+use crate::{ClassName, Timestamp, Uptime, Version};
 
 /// Each delegate's newest heartbeat in this epoch, and when it was heard. None is saved, as none would be fresh.
 #[derive(Default)]
@@ -27,12 +28,44 @@ impl Delegates {
     /// The highest version that a class's delegates give it, if each has signed a fresh heartbeat: one may not have
     /// heard another's revocation. It counts only once a fresh heartbeat of the issuer's has shown the time.
     pub fn version_of(&self, class: &ClassName, trust: &Trust, clock: &Clock) -> Option<Version> {
-        let signers = (1..=u8::MAX).zip(&trust.root().release_keys).filter(|(_, key)| key.classes.contains(class));
         let mut highest = None;
-        for (signer, _) in signers {
-            let (heartbeat, _) = self.0.get(&signer).filter(|(it, at)| clock.is_recent(it.time, millis(*at)))?;
-            highest = highest.max(heartbeat.version_of(class.id()));
+        for signer in signers(class, trust) {
+            highest = highest.max(self.fresh(signer, clock)?.version_of(class.id()));
         }
         highest
     }
+
+    /// The heartbeats that [`Self::version_of`] lacks for these classes.
+    pub fn awaited<'a>(
+        &self,
+        classes: impl Iterator<Item = &'a ClassName>,
+        trust: &Trust,
+        clock: &Clock,
+    ) -> Option<Awaited> {
+        let lacked = classes.flat_map(|class| signers(class, trust)).filter(|it| self.fresh(*it, clock).is_none());
+        let keys = lacked.fold(0, |keys, signer| keys | bit(signer));
+        (keys != 0).then(|| Awaited { keys, after: Timestamp::from_unix_ms(clock.start_ms()) })
+    }
+
+    /// Those that a neighbour is waiting for.
+    pub fn answers(&self, awaited: Awaited) -> impl Iterator<Item = &Statement> {
+        let asked =
+            self.0.iter().filter(move |(signer, (it, _))| awaited.keys & bit(**signer) != 0 && it.time > awaited.after);
+        asked.map(|(_, (heartbeat, _))| heartbeat.statement())
+    }
+
+    fn fresh(&self, signer: u8, clock: &Clock) -> Option<&Heartbeat> {
+        self.0.get(&signer).filter(|(it, at)| clock.is_recent(it.time, millis(*at))).map(|(heartbeat, _)| heartbeat)
+    }
+}
+
+/// The numbers under which a class's delegates sign heartbeats.
+fn signers(class: &ClassName, trust: &Trust) -> impl Iterator<Item = u8> {
+    let keys = (1..=u8::MAX).zip(&trust.root().release_keys);
+    keys.filter(move |(_, key)| key.classes.contains(class)).map(|(signer, _)| signer)
+}
+
+/// A root has at most 16 release keys.
+fn bit(signer: u8) -> u16 {
+    1 << (signer - 1)
 }

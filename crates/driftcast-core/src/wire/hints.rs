@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClassId, Version};
+use crate::{ClassId, Timestamp, Version};
 
 /// What the sender knows, and what it can give.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +28,18 @@ pub struct Advert {
     /// out if it is 0, as earlier releases always leave it out.
     #[serde(skip)]
     pub crowd: u8,
+    /// Only a device without its floor has this. It follows `crowd`, which is then never left out.
+    #[serde(skip)]
+    pub awaited: Option<Awaited>,
+}
+
+/// The delegates' heartbeats without which the sender cannot activate some class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Awaited {
+    /// Bit `i` is set for the root's release key `i`.
+    pub keys: u16,
+    /// One that is not dated after this is of no use.
+    pub after: Timestamp,
 }
 
 /// The newest release that the sender knows of each class, in the order of their ids.

@@ -4,7 +4,7 @@ mod hints;
 
 use serde::Serialize;
 
-pub use self::hints::{Advert, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Standing};
+pub use self::hints::{Advert, Awaited, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Standing};
 use crate::encoding;
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
 use crate::statement::Statement;
@@ -72,8 +72,10 @@ impl<'a> Part<'a> {
                 // Whatever follows the fields that this format knows is skipped too.
                 let mut body: &[u8] = encoding::take(frame)?;
                 match kind {
-                    ADVERT => encoding::take(&mut body)
-                        .map(|advert| Self::Advert(Advert { crowd: encoding::take(&mut body).unwrap_or(0), ..advert })),
+                    ADVERT => encoding::take(&mut body).map(|advert| {
+                        let crowd = encoding::take(&mut body).unwrap_or(0);
+                        Self::Advert(Advert { crowd, awaited: encoding::take(&mut body).flatten(), ..advert })
+                    }),
                     REQUEST => encoding::take(&mut body).map(Self::Request),
                     PEER_STATE => encoding::take(&mut body)
                         .map(|state| Self::PeerState(PeerState { standing: encoding::take(&mut body), ..state })),
@@ -115,9 +117,10 @@ pub fn parts(mut frame: &[u8]) -> impl Iterator<Item = Part<'_>> {
 impl Advert {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        match self.crowd {
-            0 => write_part(out, ADVERT, self),
-            crowd => write_part(out, ADVERT, &(self, crowd)),
+        match (self.crowd, self.awaited) {
+            (0, None) => write_part(out, ADVERT, self),
+            (crowd, None) => write_part(out, ADVERT, &(self, crowd)),
+            (crowd, awaited) => write_part(out, ADVERT, &(self, crowd, awaited)),
         }
     }
 }
@@ -212,7 +215,7 @@ mod tests {
         let (advert, mut frame) = (Advert { epoch: 7, crowd: 3, ..Advert::default() }, Vec::new());
         write_part(&mut frame, 0x1f, &"a part of a later format");
         write_part(&mut frame, 0xc0, &"and another");
-        write_part(&mut frame, ADVERT, &(&advert, advert.crowd, "a field of a later format"));
+        write_part(&mut frame, ADVERT, &(&advert, advert.crowd, advert.awaited, "a field of a later format"));
         frame.extend([PADDING; 9]);
         let found: Vec<_> = parts(&frame).collect();
         assert!(

@@ -191,9 +191,10 @@ fn a_clock_set_back_while_the_device_was_off_does_not_make_policy_look_fresh() {
 }
 
 #[test]
-fn a_relay_passes_a_delegates_heartbeat_on_with_the_issuers_on_every_kind_of_link() {
+fn a_relay_passes_a_delegates_heartbeat_on_with_or_after_the_issuers_on_every_kind_of_link() {
     use LinkKind::*;
-    for kinds in [[Shared, Shared], [Wire, Wire], [SendOnly, ReceiveOnly]] {
+    let links = [[Shared, Shared], [Wire, Wire], [SendOnly, ReceiveOnly]];
+    for (kinds, has_issuers) in links.into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
         let (mut signer, mut key) = (Signer::new(1400, 4), SigningKey::from_bytes(&[9; 32]));
         signer.rotate(&[ReleaseKey { key: key.public(), classes: vec![name("maps")] }]);
         let issuers = signer.heartbeat(START_MS + 500);
@@ -206,7 +207,7 @@ fn a_relay_passes_a_delegates_heartbeat_on_with_the_issuers_on_every_kind_of_lin
 
         let [mut relay, mut device] =
             [0, 1].map(|n| Device::new(&signer, n as u64, LinkConfig { kind: kinds[n], ..radio(1400) }));
-        let statements = vec![issuers, delegates];
+        let statements = vec![issuers.clone(), delegates];
         relay.node.import(relay.now, driftcast_core::parcel::Parcel { statements, payloads: Vec::new() });
         relay = relay.holding(&maps);
         device.is_enrolled = false;
@@ -214,6 +215,11 @@ fn a_relay_passes_a_delegates_heartbeat_on_with_the_issuers_on_every_kind_of_lin
         // What the relay said before they met is lost.
         meet(&mut [&mut relay], 0.0, 5.0, |_| false);
         device.pass(5 * SECOND);
+        if has_issuers {
+            device
+                .node
+                .import(device.now, driftcast_core::parcel::Parcel { statements: vec![issuers], payloads: Vec::new() });
+        }
         fetch(&mut relay, &mut device, &maps, 0.0, 120.0);
     }
 }

@@ -262,7 +262,12 @@ impl Clock {
 
     /// Whether a date lies after the start of the node, as far as the clock can tell.
     pub fn is_after_start(&self, time: Timestamp) -> bool {
-        time.unix_ms() > self.latest_ms() + millis(self.started)
+        time.unix_ms() > self.start_ms()
+    }
+
+    /// The time at which the node started, as far as the clock can tell.
+    pub fn start_ms(&self) -> i64 {
+        self.latest_ms() + millis(self.started)
     }
 
     /// Whether the wall clock stops when the power is off.

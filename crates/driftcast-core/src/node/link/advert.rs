@@ -23,14 +23,16 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
         class.lacks_urgent(class.newest.as_ref()?.urgent).then_some(lacking)
     };
     let mut lacking: Vec<_> = catalog.classes.iter().filter_map(lacks).collect();
-    if lacking.len() > MAX_LACKING {
+    // What is awaited takes the room of one.
+    let (awaited, most) = (catalog.awaited, MAX_LACKING - usize::from(catalog.awaited.is_some()));
+    if lacking.len() > most {
         let first = draw as usize % lacking.len();
         lacking.rotate_left(first);
-        lacking.truncate(MAX_LACKING);
+        lacking.truncate(most);
     }
     let is_current = catalog.classes.values().all(|class| class.targets().next().is_none());
     let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
-    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking, crowd: 0 }
+    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking, crowd: 0, awaited }
 }
 
 /// What the device knows of roots and urgent versions.
@@ -124,7 +126,7 @@ pub fn stands_in(view: View<'_>, advert: &Advert, mtu: usize, page_number: u64) 
         let own = page(view, mtu, page_number);
         (own.after, own.more, &own.newest) == (theirs.after, theirs.more, &theirs.newest)
     };
-    advert.inventory.as_ref().is_some_and(is_own)
+    advert.inventory.as_ref().is_some_and(is_own) && view.catalog.awaited.is_none_or(|own| advert.awaited == Some(own))
 }
 
 /// Calls `answer` with each statement that the advert's sender lacks.
@@ -155,6 +157,8 @@ pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(
     }
     if catalog.heartbeat_counter() > advert.heartbeat {
         catalog.heartbeats().for_each(answer);
+    } else if let Some(awaited) = advert.awaited {
+        catalog.delegates.answers(awaited).for_each(answer);
     }
 }
 

@@ -82,6 +82,7 @@ impl State {
             [notes.clock, spare.clock].iter().any(|saved| saved.is_none_or(|saved| saved.boot != boot.id))
                 && clock.is_lost_at_boot();
         notes.remind(&mut catalog, &clock, now.uptime);
+        catalog.note_awaited(&clock);
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
         let cached = Cached { payloads, journals, has_more, ..Cached::default() };

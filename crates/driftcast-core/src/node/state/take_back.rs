@@ -35,20 +35,3 @@ impl State {
         self.agenda.timers.set(Timer::Reread, has_more.then_some(now + pause_us));
     }
 }
-
-impl crate::node::catalog::Catalog {
-    /// Takes releases that the store has kept, as if they had been heard at `now`.
-    pub fn recall(&mut self, config: &crate::node::Config, mut releases: Vec<crate::statement::Release>, now: Uptime) {
-        releases.sort_by_key(|release| (release.version, release.class.clone()));
-        for release in releases {
-            let is_upheld = self.trust.upholds(&release);
-            let class = self.entry(&release.class, config);
-            if is_upheld && class.would_take(release.version, release.urgent, now, |_| false) {
-                class.take(release.clone(), now);
-            }
-            class.note_displaced(&release);
-            class.history.remember(release);
-        }
-        self.refresh();
-    }
-}
