@@ -12,7 +12,7 @@ use crate::{IssuerError, Result};
 
 const JSON_FORMAT: u32 = 1;
 /// The format of the state, the floor and the files that they name.
-const STATE_FORMAT: u32 = 4;
+pub const STATE_FORMAT: u32 = 4;
 
 /// The places of an issuer's files on one machine.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -95,7 +95,7 @@ pub use clock::Moment;
 pub use epoch_note::EpochNote;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
-pub use files::Paths;
+pub use files::{Paths, STATE_FORMAT};
 pub use issuer::Issuer;
 pub use ledger::Standing;
 pub use log::Record;

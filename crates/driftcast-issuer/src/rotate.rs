@@ -1,5 +1,7 @@
 //! Moving to a new root: new online keys, and each class's newest release signed again with them.
 
+use std::collections::BTreeSet;
+
 use driftcast_core::statement::{PublicKey, Release, ReleaseKey, RootBody, Trust};
 use driftcast_core::{ClassName, Timestamp};
 
@@ -54,6 +56,9 @@ pub struct Rotation {
     pub resigned: Vec<Record>,
     /// Classes of which devices may have a thief's release. They keep it until the operator decides.
     pub disputed: Vec<ClassName>,
+    /// The other classes that were to be overruled, and were not, since they were delegated. The stolen key could sign
+    /// them too, and a device keeps its release until the class is published under the new root.
+    pub not_overruled: Vec<ClassName>,
     /// The other classes whose newest release may not be the one held here, or has lost its files. They must be published anew.
     pub left_behind: Vec<ClassName>,
 }
@@ -116,7 +121,7 @@ fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Re
     // A root that still waits in the directory was never put into force, so the operator may start again.
     let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
     let waiting = waiting.filter(|waiting| !may_lack_root && waiting.body().epoch == epoch + 1);
-    let mut vouching = std::collections::BTreeSet::new();
+    let mut vouching = BTreeSet::new();
     for note in &change.notes {
         match note.last_epoch(&fleet) {
             Some(last) if last > epoch => {
@@ -171,7 +176,8 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
             Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
         floor::check_room(machine, state)?;
-        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned)).clone())
+        let overrules = revocation.as_ref().is_some_and(|it| it.overrule);
+        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, overrules)).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {
         machine.hand_out(&ledger)?;
@@ -194,7 +200,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
     Ok(rotation)
 }
 
-fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>) -> Rotation {
+fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>, overrules: bool) -> Rotation {
     let (mut disputed, mut left_behind) = (Vec::new(), Vec::new());
     let is_revocation = ledger.state.revocations.contains(&ledger.trust.epoch());
     for (class, verdict) in &ledger.classes {
@@ -206,7 +212,10 @@ fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>) -
             _ => left_behind.push(class.clone()),
         }
     }
-    Rotation { trust: ledger.trust, candidates, resigned, disputed, left_behind }
+    let old_root = ledger.trust.root_at(ledger.trust.epoch() - 1).ok().filter(|_| overrules);
+    let delegated: BTreeSet<_> = old_root.iter().flat_map(|it| &it.release_keys).flat_map(|it| &it.classes).collect();
+    let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).cloned().collect();
+    Rotation { trust: ledger.trust, candidates, resigned, disputed, not_overruled, left_behind }
 }
 
 /// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.

@@ -303,3 +303,11 @@ fn a_revoked_key_makes_up_no_class_on_a_restored_issuer() {
     rig.hear(&thief.publish_urgent("permits", &evil));
     assert_eq!(rig.issuer.status().unwrap().classes, []);
 }
+
+#[test]
+fn an_overruling_names_the_delegated_classes_that_it_cannot_put_back() {
+    let rig = Rig::new(1);
+    delegate_maps(&rig);
+    assert_eq!(revoke(&rig, false, &[]).not_overruled, []);
+    assert_eq!(revoke(&rig, true, &[]).not_overruled, [class("maps")]);
+}

@@ -74,6 +74,9 @@ pub struct IssuerReport {
     pub conflicts: usize,
     /// How many classes wait for the operator.
     pub classes_in_doubt: usize,
+    /// The newest format of the issuer's state that the daemon can read. Earlier programs do not say.
+    #[serde(default)]
+    pub state_format: u32,
 }
 
 /// Where a report came from.

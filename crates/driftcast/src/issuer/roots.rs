@@ -6,11 +6,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::statement::{PublicKey, ReleaseKey};
-use driftcast_issuer::{Candidate, Change, DecisionName, EpochNote, Fate, Issuer, Proposal, Revocation, keys};
+use driftcast_issuer::{
+    Candidate, Change, DecisionName, EpochNote, Fate, Issuer, IssuerError, Proposal, Revocation, Rotation, keys,
+};
 use driftcast_store::RealDisk;
 
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, Place, entropy, list, now, public_key, read_keys};
+use super::{CustodyArgs, Place, Reach, entropy, list, now, public_key, read_keys};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -55,10 +57,11 @@ pub struct RotateArgs {
 
 impl RotateArgs {
     pub fn run(self) -> Result<()> {
-        self.rotate(&self.place.open()?, None, "the keys have not changed")
+        let issuer = self.place.open()?;
+        self.conclude(&issuer, &self.propose(&issuer, None)?, "the keys have not changed")
     }
 
-    fn rotate(&self, issuer: &Issuer, revocation: Option<Revocation>, otherwise: &str) -> Result<()> {
+    fn propose(&self, issuer: &Issuer, revocation: Option<&Revocation>) -> Result<Proposal> {
         let (keys, trust) = (read_keys(&self.key)?, issuer.trust()?);
         let roots: Vec<_> = issuer.stranded()?.into_iter().chain([trust.clone()]).collect();
         for (path, key) in self.key.iter().zip(keys.iter().map(PublicKey::from)) {
@@ -68,7 +71,7 @@ impl RotateArgs {
         }
         let mut notes = read_notes(&self.key, Some(&issuer.paths().dir))?;
         let change = Change {
-            revocation,
+            revocation: revocation.cloned(),
             notes: notes.clone(),
             unheard: self.unheard,
             abandon_twins: self.abandon_twin,
@@ -92,15 +95,25 @@ impl RotateArgs {
             eprintln!("warning: this issuer was restored. If a device has epoch {epoch} already, rotate once more");
         }
         write_notes(&mut notes, &proposal);
+        Ok(proposal)
+    }
+
+    fn conclude(&self, issuer: &Issuer, proposal: &Proposal, otherwise: &str) -> Result<()> {
         if proposal.is_sealed() {
-            return accept(issuer, &proposal, self.unheard);
+            return accept(issuer, proposal, self.unheard);
         }
-        change.revocation.iter().try_for_each(|revocation| show(&issuer.candidates(revocation)?))?;
-        ask_for_signatures(&proposal, &issuer.paths().proposal())?;
-        if keys.is_empty() && trust.root().threshold == 1 {
+        ask_for_signatures(proposal, &issuer.paths().proposal())?;
+        if self.key.is_empty() && proposal.old()?.is_some_and(|old| old.root().threshold == 1) {
             eprintln!("note: if the root key is at hand, run this again with --key FILE instead");
         }
         bail!("signatures are missing, so {otherwise}")
+    }
+
+    /// The sealed revocation that a killed command has left, if the keys' notes show it to be the last root they signed.
+    fn unfinished_revocation(&self, issuer: &Issuer) -> Option<Proposal> {
+        let waiting = Proposal::read(&RealDisk, &issuer.paths().proposal()).ok()?;
+        let is_last = read_notes(&self.key, None).ok()?.iter().all(|note| note.check(&waiting).is_ok());
+        (is_last && waiting.revokes() && waiting.is_sealed()).then_some(waiting)
     }
 }
 
@@ -120,19 +133,32 @@ pub struct RevokeArgs {
     /// List what would be signed again, and change nothing
     #[arg(long)]
     dry_run: bool,
+
+    /// Go on although the shared store does not answer; no other machine may have rotated since this one last saw it
+    #[arg(long)]
+    without_store: bool,
 }
 
 impl RevokeArgs {
     pub fn run(self) -> Result<()> {
-        let issuer = despite_store(&self.rotation.place.open()?);
-        let revocation = Revocation { overrule: self.overrule, trusted: self.trust };
+        let reach =
+            Reach { place: Place { issuer: self.rotation.place.issuer.clone() }, without_store: self.without_store };
+        reach.with_issuer(|issuer| self.revoke(despite_store(issuer)))
+    }
+
+    fn revoke(&self, mut issuer: Issuer) -> Result<()> {
+        let revocation = Revocation { overrule: self.overrule, trusted: self.trust.clone() };
         for name in issuer.stale_names(&revocation)? {
             eprintln!("warning: --trust {name} is not the last decision of any class, so it trusts nothing");
         }
         if self.dry_run {
             return show(&issuer.candidates(&revocation)?);
         }
-        self.rotation.rotate(&issuer, Some(revocation), "nothing is revoked, and the stolen key still works")?;
+        let proposal = despite_refusal(&mut issuer, |issuer| self.propose(issuer, &revocation))?;
+        if !proposal.is_sealed() {
+            show(&issuer.candidates(&revocation)?)?;
+        }
+        self.rotation.conclude(&issuer, &proposal, "nothing is revoked, and the stolen key still works")?;
         if !self.overrule {
             eprintln!(
                 "note: the old keys are revoked, but a device that has a later release from them keeps it. If the \
@@ -141,6 +167,43 @@ impl RevokeArgs {
         }
         Ok(())
     }
+
+    /// A restored issuer cannot know that a root which it has signed never went out, so it builds on that root.
+    fn propose(&self, issuer: &Issuer, revocation: &Revocation) -> Result<Proposal> {
+        let propose = || self.rotation.propose(issuer, Some(revocation));
+        propose().or_else(|error| {
+            let is_taken = matches!(error.downcast_ref(), Some(IssuerError::EpochTaken { .. }));
+            let Some(waiting) = self.rotation.unfinished_revocation(issuer).filter(|_| is_taken) else {
+                return Err(error);
+            };
+            put_in_force(issuer, &waiting, self.rotation.unheard)?;
+            eprintln!(
+                "note: an earlier revocation was cut short, and is now in force as epoch {}",
+                waiting.body().epoch
+            );
+            propose()
+        })
+    }
+}
+
+/// Does a step of a revocation again on this machine alone, if the store refuses it and shows no root that is unknown here.
+fn despite_refusal<T>(issuer: &mut Issuer, step: impl Fn(&Issuer) -> Result<T>) -> Result<T> {
+    let known = issuer.without_store().trust().ok();
+    step(issuer).or_else(|error| {
+        let cause = match error.downcast_ref() {
+            Some(IssuerError::Unfinished(cause)) => Some(&**cause),
+            cause => cause,
+        };
+        let Some(refusal @ IssuerError::Unavailable { .. }) = cause else { return Err(error) };
+        if !issuer.only_looking().trust().is_ok_and(|stored| Some(stored) == known) {
+            return Err(error);
+        }
+        eprintln!(
+            "warning: {refusal}\nSo this goes on without it. Pass --without-store to later commands, until it works again"
+        );
+        *issuer = issuer.without_store();
+        step(issuer)
+    })
 }
 
 fn despite_store(issuer: &Issuer) -> Issuer {
@@ -216,7 +279,7 @@ impl SignArgs {
 #[derive(Debug, Args)]
 pub struct AcceptArgs {
     #[command(flatten)]
-    place: Place,
+    reach: Reach,
 
     /// The proposed root, as the last holder signed it
     proposal: PathBuf,
@@ -228,13 +291,21 @@ pub struct AcceptArgs {
 
 impl AcceptArgs {
     pub fn run(self) -> Result<()> {
-        let (issuer, proposal) = (self.place.open()?, Proposal::read(&RealDisk, &self.proposal)?);
-        accept(&if proposal.revokes() { despite_store(&issuer) } else { issuer }, &proposal, self.unheard)
+        self.reach.with_issuer(|issuer| {
+            let proposal = Proposal::read(&RealDisk, &self.proposal)?;
+            ensure!(proposal.revokes() || !self.reach.without_store, "only a revocation can do without the store");
+            accept(&if proposal.revokes() { despite_store(issuer) } else { issuer.clone() }, &proposal, self.unheard)
+        })
     }
 }
 
+fn put_in_force(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
+    Ok(if unheard { issuer.accept_unheard(proposal) } else { issuer.accept(proposal) }?)
+}
+
 fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
-    let rotation = if unheard { issuer.accept_unheard(proposal) } else { issuer.accept(proposal) }?;
+    let (mut issuer, step) = (issuer.clone(), |issuer: &Issuer| put_in_force(issuer, proposal, unheard));
+    let rotation = if proposal.revokes() { despite_refusal(&mut issuer, step) } else { step(&issuer) }?;
     show(&rotation.candidates)?;
     for branch in issuer.stranded().unwrap_or_default() {
         eprintln!("warning: {}", describe_stranded(branch.epoch()));
@@ -256,13 +327,24 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
             issuer.paths().keys().display()
         )?;
     }
-    ensure!(
-        rotation.disputed.is_empty(),
-        "the keys have changed, but these classes are disputed: {}. Devices may hold releases of them that were \
-         not made on this machine, and it cannot tell a thief's from one of your own. Say what each should hold, \
-         with `driftcast issuer publish --urgent`, `rollback --urgent` or `retire`",
-        list(&rotation.disputed)
-    );
+    let disputed = (!rotation.disputed.is_empty()).then(|| {
+        format!(
+            "these classes are disputed: {}. Devices may hold releases of them that were not made on this machine, and \
+             it cannot tell a thief's from one of your own. Say what each should hold, with `driftcast issuer publish \
+             --urgent`, `rollback --urgent` or `retire`",
+            list(&rotation.disputed)
+        )
+    });
+    let delegated = (!rotation.not_overruled.is_empty()).then(|| {
+        format!(
+            "these delegated classes are not overruled: {}. The old key could sign them too. Have each published again \
+             with --urgent, once the delegate's `driftcast issuer status` shows epoch {}",
+            list(&rotation.not_overruled),
+            rotation.trust.epoch()
+        )
+    });
+    let left: Vec<_> = disputed.into_iter().chain(delegated).collect();
+    ensure!(left.is_empty(), "the keys have changed, but {}", left.join(".\nAlso, "));
     Ok(())
 }
 

@@ -9,12 +9,14 @@ use anyhow::Result;
 use clap::Args;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
-use driftcast_issuer::{Feed, Heard, IssuerError, relay_config};
+use driftcast_issuer::{Feed, Heard, Issuer, IssuerError, STATE_FORMAT, relay_config};
 use driftcast_store::{RealDisk, Store};
+use serde::Deserialize;
 use tracing::{info, warn};
 
 use super::Place;
 use super::status::{describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
+use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, Served, hooks::HookArgs};
@@ -71,6 +73,16 @@ impl RunArgs {
         info!("{} is ready", self.place.issuer.display());
         daemon.run()
     }
+}
+
+/// Why the daemon sends nothing, if it is of an earlier program. `None` also if none answers within `patience`.
+pub(super) fn outdated(issuer: &Issuer, patience: Duration) -> Option<String> {
+    let answer = control::call(&issuer.paths().relay().data, Request::Status, patience).ok()??;
+    // The rest of an earlier program's report may have another form.
+    let report = serde_json::from_slice::<serde_json::Value>(&answer).ok()?;
+    let text =
+        "`driftcast issuer run` is still an earlier program, which cannot send what this one publishes. Restart it";
+    (IssuerReport::deserialize(&report["issuer"]).ok()?.state_format < STATE_FORMAT).then(|| text.into())
 }
 
 /// Hands the relay whatever `next` yields, and logs each spell of trouble once.
@@ -133,7 +145,8 @@ fn mend(feed: Arc<Feed>) -> Result<()> {
 
 /// Tells the issuer what its relay learns, the operator each new doubt about a class, and the metrics how things stand.
 fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
-    let (events, mut told, mut report) = (relay.subscribe(), Vec::new(), IssuerReport::default());
+    let (events, mut told) = (relay.subscribe(), Vec::new());
+    let mut report = IssuerReport { state_format: STATE_FORMAT, ..IssuerReport::default() };
     // Returns whether the issuer is waiting for a neighbour.
     let mut had_neighbour = false;
     let mut hear = move |feed: &Feed| -> Result<bool> {
@@ -154,6 +167,7 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
             conflicts: classes.clone().filter(|report| report.conflict.is_some()).count()
                 + usize::from(status.has_twin_roots),
             classes_in_doubt: classes.filter(|report| is_in_doubt(report)).count(),
+            ..report
         };
         relay.tell_of_issuer(report);
         let doubts = doubts(&status);
