@@ -1,0 +1,12 @@
+# An overruling left the thief in a delegated class
+
+Script: `overrule_leaves_thief_in_delegated_class`.
+
+- **Found by** a model that tested the operator's tools.
+- **How it showed.** The issuer's key was stolen, and a truck that was away got the thief's bundle of a delegated class. `revoke --overrule`
+  exited 0 and named nothing. The truck took the new root and kept that bundle, until the delegate happened to publish.
+- **Cause.** A class that the issuer never published has no candidate, and a delegate's standing passed for a settled one.
+- **Fix.** `revoke --overrule` names every class that the old root delegated, and fails. The delegate's next release under the new root
+  replaces the thief's. The issuer cannot sign the delegate's last release above it, since it may have missed a later one.
+- **Test.** `an_overruling_names_the_delegated_classes_...` in the issuer's `tests/thefts.rs`, and the script.
+- **Cost.** With a delegate, `revoke --overrule` always exits 1.
