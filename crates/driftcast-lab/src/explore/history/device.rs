@@ -9,9 +9,9 @@ use driftcast_core::statement::{Release, Trust};
 use driftcast_issuer::ClassReport;
 use driftcast_store::{Paths, Store};
 
-use super::Parts;
 use super::machine::{Backup, Machine};
 use super::oracle::{Held, Oracle, Publication, require};
+use super::{DELEGATED_CLASS, Parts};
 
 pub(super) struct Device {
     pub machine: Machine<Held>,
@@ -90,7 +90,7 @@ impl Device {
         })
     }
 
-    /// After the calm, it has each last publication, freshly confirmed and with its exact age.
+    /// After the calm, it has each last publication, with its exact age, and freshly confirmed unless it is a delegate's.
     pub fn check_settled(&self, true_ms: i64, last: &[Publication]) -> Result<()> {
         let classes = self.machine.node().status(self.machine.now(true_ms)).classes;
         last.iter().try_for_each(|Publication { release, bundle, at_ms, .. }| {
@@ -98,7 +98,7 @@ impl Device {
             let is_settled = status.is_some_and(|status| {
                 status.state == ClassState::Current
                     && status.age_s == Some((true_ms - at_ms) as f64 / 1e3)
-                    && status.confirmed_age_s < Some(90.0)
+                    && (status.confirmed_age_s < Some(90.0) || release.class.as_str() == DELEGATED_CLASS)
             });
             let detail = || format!("{} ends with {status:?}, not {} {}", self.name, release.class, release.version);
             require(is_settled && self.shown(release).as_ref() == Some(bundle), "convergence", detail)

@@ -1,4 +1,5 @@
-//! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer, outages and overlapping publications.
+//! Histories of a small fleet: clock faults, restores, rebuilds, copies of the issuer, outages, overlapping publications,
+//! a delegate and a thief.
 //!
 //! This is model-based testing. Each step is drawn without regard to the others, so no combination is left out. The real
 //! issuer, store and node carry it out, and an `oracle` that knows the true time and order judges them. Machines meet by
@@ -26,6 +27,11 @@ const CLASSES: [&str; 2] = ["list", "maps"];
 const DEVICES: usize = 3;
 /// The issuer, and a copy of it or a machine that shares its bucket.
 const SITES: usize = 2;
+/// The site of a delegate, which alone publishes one more class.
+pub const DELEGATE: usize = SITES;
+const DELEGATED_CLASS: &str = "badges";
+/// The site of a thief, who has the online keys and writes to the bucket.
+pub const THIEF: usize = SITES + 1;
 const SECOND_MS: i64 = 1000;
 const DAY_MS: i64 = 86_400 * SECOND_MS;
 
@@ -56,6 +62,14 @@ pub enum Step {
     },
     Rotate {
         site: usize,
+    },
+    /// Delegates a class, and sets up the [`DELEGATE`]. It is a history's first step, or does nothing.
+    Delegate,
+    /// Has the [`THIEF`] join the bucket with the first site's keys.
+    Steal,
+    Revoke {
+        site: usize,
+        overrule: bool,
     },
     /// Loses the note beside the root key, so that a restored issuer can sign a second root for an epoch.
     LoseNote,
@@ -135,7 +149,42 @@ pub fn draw(seed: u64) -> Vec<Step> {
     if is_shared {
         steps.insert(rng.usize(..8), Step::Share);
     }
+    if is_shared && rng.bool() {
+        scatter(&mut steps, theft, &mut rng);
+    }
+    if rng.bool() {
+        scatter(&mut steps, delegated, &mut rng);
+        steps.insert(0, Step::Delegate);
+    }
     steps
+}
+
+/// Adds a step of this kind for every three that there are.
+fn scatter(steps: &mut Vec<Step>, kind: fn(&mut Rng) -> Step, rng: &mut Rng) {
+    for _ in 0..steps.len() / 3 {
+        steps.insert(rng.usize(..=steps.len()), kind(rng));
+    }
+}
+
+fn theft(rng: &mut Rng) -> Step {
+    let class = rng.usize(..CLASSES.len());
+    match rng.u8(..12) {
+        0..3 => Step::Steal,
+        3..7 => Step::Publish { site: THIEF, class, urgent: rng.bool(), again: false },
+        7 => Step::Retire { site: THIEF, class },
+        8..10 => Step::Meet(Who::Site(THIEF), who(rng)),
+        _ => Step::Revoke { site: site(rng), overrule: rng.bool() },
+    }
+}
+
+fn delegated(rng: &mut Rng) -> Step {
+    let (site, class) = (DELEGATE, CLASSES.len());
+    match rng.u8(..12) {
+        0..4 => Step::Publish { site, class, urgent: rng.bool(), again: rng.u8(..6) == 0 },
+        4 => Step::Retire { site, class },
+        5 => Step::PowerCut(Who::Site(site)),
+        _ => Step::Meet(Who::Site(site), who(rng)),
+    }
 }
 
 fn who(rng: &mut Rng) -> Who {

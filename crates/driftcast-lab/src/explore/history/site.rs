@@ -4,11 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
-use driftcast_core::statement::TrustFile;
+use driftcast_core::statement::{Release, TrustFile};
 use driftcast_core::{Bytes, ClassName, MIN_MTU, Timestamp};
 use driftcast_issuer::keys::{self, Key};
 use driftcast_issuer::{
-    Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Setup, Start, relay_config,
+    Content, Decision, Entropy, Feed, Heard, Issuer, IssuerError, Joining, Paths, Record, Setup, Start, relay_config,
 };
 use driftcast_store::{Disk, Store};
 
@@ -126,10 +126,25 @@ impl Site {
         self.issuer().move_to(self.port.clone())?;
         *locked(&self.port.bucket.known) = self.known();
         let first = self.restart(true_ms)?;
-        let (machine, port, file) = (new_machine(), Port::to(&first.port.bucket), first.trust_file()?);
-        let sharing = Joining::Sharing(port.clone());
-        Issuer::join(Arc::new(machine.disk.clone()), &paths(), sharing, &file, &first.listed_keys(&file)?)?;
-        Ok([first, Self::start(machine, port, true_ms)?])
+        let second = first.partner(true_ms)?;
+        Ok([first, second])
+    }
+
+    /// A new machine that has this one's keys, and has joined its bucket.
+    pub fn partner(&self, true_ms: i64) -> Result<Self> {
+        let (port, file) = (Port::to(&self.port.bucket), self.trust_file()?);
+        Self::join(Joining::Sharing(port.clone()), port, &file, &self.listed_keys(&file)?, true_ms)
+    }
+
+    /// A new machine with a key that this one has delegated.
+    pub fn delegate(&self, key: Key, true_ms: i64) -> Result<Self> {
+        Self::join(Joining::Alone { mtu: MIN_MTU }, Port::to(&self.port.bucket), &self.trust_file()?, &[key], true_ms)
+    }
+
+    fn join(joining: Joining, port: Arc<Port>, file: &TrustFile, keys: &[Key], true_ms: i64) -> Result<Self> {
+        let machine = new_machine();
+        Issuer::join(Arc::new(machine.disk.clone()), &paths(), joining, file, keys)?;
+        Self::start(machine, port, true_ms)
     }
 
     pub fn trust_file(&self) -> Result<TrustFile> {
@@ -247,6 +262,19 @@ impl Site {
             records.unsure.remove(class.as_str());
         });
         Ok(true)
+    }
+
+    /// A revocation that overrules makes each decision anew, with its bundle and its date.
+    pub fn note_overruling(&mut self, resigned: &[Record], oracle: &mut Oracle) -> Result<()> {
+        for release in self.trust_file()?.newest {
+            let is_resigned = resigned.iter().any(|it| (&it.class, it.version) == (&release.class, release.version));
+            let key = |it: &Release| (it.class.clone(), it.sha256, it.issued);
+            let first = oracle.publications.iter().find(|it| is_resigned && key(&it.release) == key(&release));
+            let Some((bundle, at_ms)) = first.map(|first| (first.bundle.clone(), first.at_ms)) else { continue };
+            let place = oracle.publish(release, bundle, at_ms, &self.known())?;
+            self.update(|records| records.known.extend([place]));
+        }
+        Ok(())
     }
 
     /// Does what the daemon does between the issuer and its node, until neither has news.

@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::TrustFile;
+use driftcast_core::statement::{ReleaseKey, TrustFile};
 use driftcast_core::{Bytes, ClassName};
-use driftcast_issuer::{Change, EpochNote, Standing};
+use driftcast_issuer::{Change, EpochNote, Revocation, Standing, keys};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
 
 use super::bucket::Bucket;
 use super::device::Device;
-use super::oracle::{Oracle, require};
+use super::oracle::{Known, Oracle, require};
 use super::site::{Site, unless_refused};
-use super::{CLASSES, DEVICES, Level, Reach, SECOND_MS, SITES, Step, Who};
+use super::{CLASSES, DELEGATE, DELEGATED_CLASS, DEVICES, Level, Reach, SECOND_MS, SITES, Step, THIEF, Who};
 use crate::locked;
 
 const START_MS: i64 = 1_800_000_000_000;
@@ -23,7 +23,7 @@ const STEP_MS: i64 = 2 * SECOND_MS;
 
 pub(super) struct World {
     true_ms: i64,
-    sites: [Option<Site>; SITES],
+    sites: [Option<Site>; THIEF + 1],
     devices: Vec<Device>,
     oracle: Oracle,
     first_trust: TrustFile,
@@ -35,13 +35,19 @@ pub(super) struct World {
     noted_epoch: u32,
     /// Whether every issuer's clock and memory have been sound, so that a fresh statement names the newest version.
     is_issuer_sound: bool,
+    /// The thief's publications.
+    forged: Known,
     passed_on: Vec<Parcel>,
     bundles: usize,
     rng: Rng,
 }
 
 fn class(number: usize) -> Result<ClassName> {
-    Ok(CLASSES[number].parse()?)
+    Ok(CLASSES.get(number).unwrap_or(&DELEGATED_CLASS).parse()?)
+}
+
+fn revoking(overrule: bool) -> Change {
+    Change { revocation: Some(Revocation { overrule, trusted: Vec::new() }), ..Change::default() }
 }
 
 impl World {
@@ -53,7 +59,7 @@ impl World {
         let devices = (0..DEVICES).map(|number| Device::enrol(number, first_trust.trust.clone(), START_MS));
         Ok(Self {
             true_ms: START_MS,
-            sites: [Some(site), None],
+            sites: [Some(site), None, None, None],
             devices: devices.collect::<Result<_>>()?,
             oracle: Oracle::default(),
             first_trust,
@@ -62,6 +68,7 @@ impl World {
             offline: FakeDisk::new(0),
             noted_epoch: 1,
             is_issuer_sound: true,
+            forged: Known::new(),
             passed_on: Vec::new(),
             bundles: 0,
             rng,
@@ -89,10 +96,17 @@ impl World {
             Step::LoseNote => (self.offline, self.noted_epoch) = (FakeDisk::new(0), 1),
             Step::Share if !std::mem::replace(&mut self.has_shared, true) => {
                 if let Some(site) = self.sites[0].take() {
-                    self.sites = site.share(self.true_ms)?.map(Some);
+                    [self.sites[0], self.sites[1]] = site.share(self.true_ms)?.map(Some);
                 }
             }
-            Step::Share => {}
+            Step::Delegate if self.true_ms == START_MS + STEP_MS => self.delegate()?,
+            Step::Share | Step::Delegate => {}
+            Step::Steal => {
+                if let Some(site) = self.sites[0].as_ref().filter(|site| site.is_shared() && !site.port.is_out()) {
+                    self.sites[THIEF] = Some(site.partner(self.true_ms)?);
+                    self.is_issuer_sound = false;
+                }
+            }
             Step::Connect { site, reach } => {
                 self.sites[site].iter().for_each(|site| *locked(&site.port.reach) = reach);
                 self.is_issuer_sound &= reach != Reach::Out;
@@ -117,14 +131,28 @@ impl World {
             | Step::Retire { site: number, .. }
             | Step::Begin { site: number, .. }
             | Step::Finish { site: number }
+            | Step::Revoke { site: number, .. }
             | Step::Rotate { site: number } => {
+                let earlier = self.oracle.publications.len();
                 self.sites[number] = self.sites[number].take().map(|site| self.befall_site(site, step)).transpose()?;
+                self.forged.extend((earlier..self.oracle.publications.len()).filter(|_| number == THIEF));
             }
         }
         for site in self.sites.iter_mut().flatten() {
             site.confer(self.true_ms, &mut self.oracle)?;
         }
         (0..DEVICES).try_for_each(|number| self.audit(number))
+    }
+
+    /// The delegating root stands for the first, so that every branch of the fleet lists the delegate.
+    fn delegate(&mut self) -> Result<()> {
+        let Some(mut site) = self.sites[0].take() else { return Ok(()) };
+        let key = keys::generate(&mut || std::array::from_fn(|_| self.rng.u8(..)));
+        let delegate = vec![ReleaseKey { key: key.public(), classes: vec![DELEGATED_CLASS.parse()?] }];
+        self.rotate(&mut site, Change { delegate, ..Change::default() })?;
+        (self.first_trust, self.sites[DELEGATE]) = (site.trust_file()?, Some(site.delegate(key, self.true_ms)?));
+        self.sites[0] = Some(site);
+        Ok(())
     }
 
     fn audit(&mut self, number: usize) -> Result<()> {
@@ -177,8 +205,14 @@ impl World {
             }
             Step::Publish { class: number, urgent, again, .. } => {
                 let class = class(number)?;
-                let mut earlier = self.oracle.publications.iter().rev().filter(|it| it.release.class == class);
-                let bundle = earlier.nth(1).filter(|_| again).map(|it| it.bundle.clone());
+                let mut earlier = self
+                    .oracle
+                    .publications
+                    .iter()
+                    .enumerate()
+                    .rev()
+                    .filter(|(place, it)| it.release.class == class && !self.forged.contains(place));
+                let bundle = earlier.nth(1).filter(|_| again).map(|(_, it)| it.bundle.clone());
                 let bundle = bundle.unwrap_or_else(|| self.new_bundle());
                 site.publish(&class, (bundle, urgent), true_ms, &mut self.oracle)?;
             }
@@ -187,7 +221,8 @@ impl World {
             }
             Step::Begin { class: number, .. } => site.begin(&class(number)?, &self.oracle)?,
             Step::Finish { .. } => site.finish(self.new_bundle(), true_ms, &mut self.oracle)?,
-            Step::Rotate { .. } => self.rotate(&site, false)?,
+            Step::Rotate { .. } => self.rotate(&mut site, Change::default())?,
+            Step::Revoke { overrule, .. } => self.rotate(&mut site, revoking(overrule))?,
             _ => return site.restart(true_ms),
         }
         Ok(site)
@@ -199,21 +234,29 @@ impl World {
     }
 
     /// A rotation has no `--without-store`.
-    fn rotate(&mut self, site: &Site, unheard: bool) -> Result<()> {
+    fn rotate(&mut self, site: &mut Site, change: Change) -> Result<()> {
         if site.is_shared() && site.port.is_out() {
             return Ok(());
         }
         let (issuer, mut note) = (site.issuer(), EpochNote::beside(&self.offline, "/root.key".as_ref())?);
-        let (change, now) =
-            (Change { unheard, notes: vec![note.clone()], ..Change::default() }, site.date(self.true_ms));
+        let (change, now) = (Change { notes: vec![note.clone()], ..change }, site.date(self.true_ms));
         let proposal = issuer.propose(&change, &[], now, &mut || std::array::from_fn(|_| self.rng.u8(..)));
         let Some(proposal) = unless_refused(proposal)? else { return Ok(()) };
         note.record(&self.offline, &proposal)?;
-        let epoch = issuer.accept(&proposal)?.trust.epoch();
+        let rotation = issuer.accept(&proposal)?;
+        let forged = || self.forged.iter().map(|place| &self.oracle.publications[*place].release);
+        for candidate in rotation.candidates.iter().filter(|candidate| candidate.is_signed_again()) {
+            let is_forged = forged().any(|it| !it.retires && it.sha256.starts_with(&candidate.decision.sha256_start));
+            require(!is_forged, "laundered", || format!("a revocation signs the thief's {candidate:?}"))?;
+        }
+        if proposal.overrules() {
+            site.note_overruling(&rotation.resigned, &mut self.oracle)?;
+        }
+        let epoch = rotation.trust.epoch();
         require(epoch > std::mem::replace(&mut self.noted_epoch, epoch), "forked", || {
             format!("a second root was signed for epoch {epoch}, against the root key's note")
         })?;
-        let mut partners = self.sites.iter().flatten().filter(|other| site.is_shared() && other.is_shared());
+        let mut partners = self.sites[..SITES].iter().flatten().filter(|other| site.is_shared() && other.is_shared());
         partners.try_for_each(|other| site.give_keys(other))
     }
 
@@ -241,15 +284,16 @@ impl World {
         }
     }
 
-    /// The bucket works, a copy is stopped, every clock is set, and the operator does as the issuer says until each class
+    /// The bucket works, a copy and the thief are stopped, every clock is set, and the operator does as the issuer says until each class
     /// is published.
     pub fn calm(&mut self) -> Result<()> {
-        let everyone = || (0..DEVICES).map(Who::Device).chain((0..SITES).map(Who::Site));
+        let everyone = || (0..DEVICES).map(Who::Device).chain((0..=DELEGATE).map(Who::Site));
+        let was_robbed = self.sites[THIEF].take().is_some();
         let meet_all = || everyone().chain(everyone()).map(|other| Step::Meet(Who::Site(0), other));
         (0..SITES).try_for_each(|site| self.take(Step::Connect { site, reach: Reach::Up }))?;
         everyone().try_for_each(|who| self.take(Step::Synchronise(who)))?;
         self.take(Step::Meet(Who::Site(0), Who::Site(1)))?;
-        if !self.sites.iter().flatten().all(Site::is_shared) {
+        if !self.sites[..SITES].iter().flatten().all(Site::is_shared) {
             self.sites[1] = None;
         }
         meet_all().try_for_each(|step| self.take(step))?;
@@ -266,10 +310,13 @@ impl World {
         {
             self.devices.iter().try_for_each(|device| device.check_agrees(report))?;
         }
-        if status.has_twin_roots || site.lacks_keys(&class(0)?, self.true_ms) {
+        if was_robbed || status.has_twin_roots || site.lacks_keys(&class(0)?, self.true_ms) {
             // Every device has been heard, so a later root that the note knows of never reached one.
             (self.offline, self.noted_epoch) = (FakeDisk::new(0), 1);
-            self.rotate(&site, true)?;
+            self.rotate(
+                &mut site,
+                Change { unheard: true, ..if was_robbed { revoking(true) } else { Change::default() } },
+            )?;
         }
         let first = self.oracle.publications.len();
         for number in 0..CLASSES.len() {
@@ -279,8 +326,24 @@ impl World {
         require(self.oracle.publications.len() == first + CLASSES.len(), "convergence", || {
             "the issuer is stuck".into()
         })?;
+        if self.sites[DELEGATE].is_some() {
+            self.take(Step::Meet(Who::Site(0), Who::Site(DELEGATE)))?;
+            self.take(Step::Publish { site: DELEGATE, class: CLASSES.len(), urgent: true, again: false })?;
+            require(self.oracle.publications.len() > first + CLASSES.len(), "convergence", || {
+                "the delegate is stuck".into()
+            })?;
+            // The issuer's node carries no bundle of the delegate's.
+            (0..DEVICES).try_for_each(|device| self.take(Step::Meet(Who::Site(DELEGATE), Who::Device(device))))?;
+        }
         for _ in 0..2 {
             [Step::Pass { ms: 60 * SECOND_MS }].into_iter().chain(meet_all()).try_for_each(|step| self.take(step))?;
+        }
+        // A delegate may be the only one to have heard a release that the issuer forgot, and cannot publish that class.
+        if let Some(delegate) = self.sites[DELEGATE].as_ref().map(Site::issuer) {
+            for report in delegate.status()?.classes.iter().filter(|it| it.standing == Standing::Delegated) {
+                let mut winners = report.conflict.iter().flat_map(|conflict| &conflict.winner);
+                winners.try_for_each(|winner| delegate.settle(&report.class, winner.version))?;
+            }
         }
         for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
             let status = status?;
