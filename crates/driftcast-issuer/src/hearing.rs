@@ -1,6 +1,6 @@
 //! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
 
-use driftcast_core::statement::{Release, ReleaseKey, Trust, TrustFile};
+use driftcast_core::statement::{Release, ReleaseBody, ReleaseKey, Trust, TrustFile};
 
 use crate::history::{Mark, Source};
 use crate::keys::Keyring;
@@ -32,7 +32,8 @@ pub(crate) fn learn_from_fleet(
         if matches!(known, Some(Source::Log | Source::Forgotten)) {
             continue;
         }
-        let is_news = !history.knows(&mark);
+        let is_stray = history.hides(&mark) && is_overlooked(state, release);
+        let is_news = is_stray || !history.knows(&mark);
         let source = match own_key(state, trust, release, &machine.keyring()?) {
             None => Source::Colleague,
             Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
@@ -45,6 +46,9 @@ pub(crate) fn learn_from_fleet(
         if is_new_class && source == Source::Forgotten && trust.upholds(release) && is_late(state, release) {
             state.suspicions.late_classes.insert(release.class.clone());
         }
+        if is_stray {
+            state.classes.entry(release.class.clone()).or_default().history.strays.insert(mark.id());
+        }
         if is_news {
             add(state, release, source);
         }
@@ -53,6 +57,12 @@ pub(crate) fn learn_from_fleet(
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
     }
     Ok(())
+}
+
+/// Whether the log's last release shows that it was made without knowing of `release`, however long ago that was signed.
+fn is_overlooked(state: &State, release: &Release) -> bool {
+    let last = state.classes.get(&release.class).and_then(|class| class.entry(&class.history.last_logged()?));
+    last.is_some_and(|last| ReleaseBody::unverified(&last.release.0).is_ok_and(|last| last.overlooks(release)))
 }
 
 /// Whether the operator has already gone back to publishing since the restore that could explain a release.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::statement::{Release, RootBody, Trust};
+use driftcast_core::statement::{BlindSpot, Release, RootBody, Trust};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
@@ -76,6 +76,12 @@ impl Ledger {
     pub fn trusts(&self, class: &ClassName) -> impl Fn(&Mark) -> bool {
         let verified = self.classes.get(class).map(|verdict| &verdict.verified);
         move |mark| verified.is_some_and(|verified| is_trusted(&self.state, &self.trust, verified, mark))
+    }
+
+    /// The blind spots of the class's trusted releases, which the next one takes on.
+    pub fn blind_spots(&self, class: &ClassName) -> impl Iterator<Item = BlindSpot> {
+        let (trusts, verified) = (self.trusts(class), self.classes.get(class).into_iter().flat_map(|it| &it.verified));
+        verified.filter(move |(mark, _)| trusts(mark)).flat_map(|(_, release)| release.lineage.blind_spots.clone())
     }
 
     /// The release that the next one is built on.

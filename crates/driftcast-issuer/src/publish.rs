@@ -6,7 +6,7 @@ use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp,
 use crate::arrivals::{self, Evidence};
 use crate::build::{self, Built, Site};
 use crate::clock::Moment;
-use crate::history::{Mark, Source};
+use crate::history::{Mark, Sight, Source};
 use crate::keys::Key;
 use crate::ledger::{self, Ledger};
 use crate::log::Record;
@@ -287,7 +287,13 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, 
     let is_certain = is_new || own.is_some_and(is_last);
     // A delegate that takes a class over knows nothing of the urgent version that devices may be keeping.
     let takes_over = newest.is_none() && ledger::is_delegated(ledger.trust.root(), class);
-    let (lineage, included) = history.succession();
+    let (mut lineage, included) = history.succession();
+    let sight = match (restores.may_lack_release(class), restores.is_unheard()) {
+        (true, _) => Sight::Blind,
+        (false, true) => Sight::Unheard,
+        (false, false) => Sight::Clear,
+    };
+    lineage.blind_spots = history.blind_spots(ledger.blind_spots(class), version, is_urgent, sight);
     Ok(Plan {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),

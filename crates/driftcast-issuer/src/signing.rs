@@ -1,6 +1,8 @@
 //! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
 
-use driftcast_core::statement::{HeartbeatBody, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped};
+use driftcast_core::statement::{
+    HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
+};
 use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
 
 use crate::history::{History, Mark, Source};
@@ -62,7 +64,8 @@ impl<'a> Repeater<'a> {
             if !unproven.all(|rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival)) {
                 continue;
             }
-            let (rank, lineage) = (renewal.mark.rank, renewal.mark.lineage);
+            let Mark { rank, lineage, .. } = renewal.mark;
+            let lineage = Lineage { blind_spots: own.lineage.blind_spots.clone(), ..lineage };
             let Some(version) = self.machine.lane().from(rank.version) else { continue };
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };

@@ -7,7 +7,6 @@ use driftcast_core::statement::{Kind, ReleaseBody, ReleaseKey, Signer, Statement
 use driftcast_core::{Bytes, Timestamp, Version};
 use driftcast_issuer::keys::Key;
 use driftcast_issuer::{Change, Standing};
-use driftcast_store::{Access, Disk};
 use support::station::{BEAM, Contact, RADIO, Station};
 use support::{Rig, START, class, noise, revocation, versions};
 
@@ -324,25 +323,4 @@ fn the_issuer_beams_a_release_that_it_got_back_from_the_fleet_only_if_its_log_ha
         relay.meet(&mut outpost, BEAM);
         assert_eq!(outpost.active("list") == Some(v2), is_logged);
     }
-}
-
-#[test]
-fn a_wiped_issuer_hears_of_the_revocation_that_it_displaced_from_a_truck_that_has_restarted_since() {
-    let (rig, [old, deny]) = (Rig::new(1), versions());
-    rig.publish("list", &old);
-    let (file, mut truck) = (rig.disk.peek(&rig.paths.trust()).unwrap(), Station::device(&rig.trust()));
-    let forgotten = rig.publish_urgent("list", &deny);
-    truck.import(rig.issuer.export().unwrap());
-    rig.wipe();
-    rig.disk.replace(&rig.paths.trust(), file, Access::Public).unwrap();
-    rig.publish_urgent("list", &old);
-    truck.import(rig.issuer.export().unwrap());
-    assert_eq!(truck.active("list"), Some(old));
-    truck.pass(5_000_000);
-    truck.run_jobs();
-    let (mut truck, (mut relay, feed)) = (truck.restart(), Station::relay(&rig));
-    truck.meet(&mut relay, Contact { loss: 0.0, ..RADIO });
-    relay.tend(&feed);
-    let conflict = rig.issuer.classes().unwrap().remove(0).conflict.unwrap();
-    assert_eq!(conflict.losers[0].version, forgotten.version);
 }

@@ -6,9 +6,10 @@ use super::StatementError;
 use super::fields::Fields;
 use crate::{Timestamp, Version};
 
-/// The ids of these fields. Both are optional, since a device that skips them still never goes back in version.
+/// The ids of these fields. All are optional, since a device that skips them still never goes back in version.
 const REPLACES: u32 = 2;
 const RESTATES: u32 = 4;
+const BLIND_SPOTS: u32 = 6;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -89,8 +90,17 @@ impl<const N: usize> Place<'_, N> {
 
     /// Whether the signer cannot have known of a lower release that is or includes the `urgent` version.
     pub fn overlooks(&self, urgent: Version) -> bool {
-        self.lineage.is_below(urgent) && ![self.urgent(), self.rank.urgent].contains(&urgent)
+        self.lineage.leaves_out(urgent) && ![self.urgent(), self.rank.urgent].contains(&urgent)
     }
+}
+
+/// The versions between two, among which a restored issuer knew of no urgent one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct BlindSpot {
+    /// The decision that it made without knowing them.
+    pub before: Version,
+    /// The highest urgent version below that one which it knows, or [`Version::NONE`].
+    pub after: Version,
 }
 
 /// What a release says of the issuer's history.
@@ -100,12 +110,18 @@ pub struct Lineage {
     pub replaces: Option<Vec<DecisionId>>,
     /// Set if the release was signed again to outrank a rival: the version and the urgent version that it first had.
     pub restates: Option<(Version, Version)>,
+    /// What this decision, or one that it includes, may have left out. Only the statement keeps them.
+    #[serde(skip)]
+    pub blind_spots: Vec<BlindSpot>,
 }
 
 impl Lineage {
-    /// Whether the signer cannot have known of the `urgent` version, which is above every decision that it names.
-    fn is_below(&self, urgent: Version) -> bool {
-        urgent != Version::NONE && self.replaces.as_ref().is_some_and(|ids| ids.iter().all(|id| id.version < urgent))
+    /// Whether the signer cannot have known of the `urgent` version: it is above every decision that the release names,
+    /// or in a blind spot.
+    fn leaves_out(&self, urgent: Version) -> bool {
+        let is_above = self.replaces.as_ref().is_some_and(|ids| ids.iter().all(|id| id.version < urgent));
+        (urgent != Version::NONE && is_above)
+            || self.blind_spots.iter().any(|spot| spot.after < urgent && urgent < spot.before)
     }
 
     /// Versions are written as their distance below the release's `decision`, which takes half of the bytes.
@@ -113,11 +129,19 @@ impl Lineage {
         let back = |id: &DecisionId| (decision.0.wrapping_sub(id.version.0), id.content);
         fields.put(REPLACES, self.replaces.as_ref().map(|ids| ids.iter().map(back).collect::<Vec<_>>()));
         fields.put(RESTATES, self.restates);
+        let span = |it: &BlindSpot| (decision.0.wrapping_sub(it.before.0), it.before.0.wrapping_sub(it.after.0));
+        let spans: Vec<_> = self.blind_spots.iter().map(span).collect();
+        fields.put(BLIND_SPOTS, Some(spans).filter(|spans| !spans.is_empty()));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
         let id = |(back, content)| DecisionId { version: Version(decision.0.wrapping_sub(back)), content };
         let replaces = fields.take::<Vec<_>>(REPLACES)?.map(|ids| ids.into_iter().map(id).collect());
-        Ok(Self { replaces, restates: fields.take(RESTATES)? })
+        let spot = |(back, width)| {
+            let before = Version(decision.0.wrapping_sub(back));
+            BlindSpot { before, after: Version(before.0.wrapping_sub(width)) }
+        };
+        let blind_spots = fields.take::<Vec<_>>(BLIND_SPOTS)?.into_iter().flatten().map(spot).collect();
+        Ok(Self { replaces, restates: fields.take(RESTATES)?, blind_spots })
     }
 }

@@ -4,6 +4,7 @@
 //! is a multi-value register: it holds the decisions that no other replaces. If there are several, they are in
 //! conflict, and [`History::outcome`] says which wins.
 
+mod blind_spots;
 mod graph;
 mod mark;
 #[cfg(test)]
@@ -19,6 +20,7 @@ use driftcast_core::Version;
 use driftcast_core::statement::{DecisionId, Lineage, Rank};
 use serde::{Deserialize, Serialize};
 
+pub use self::blind_spots::Sight;
 use self::graph::Graph;
 pub use self::mark::{Digest, Fingerprint, Mark, Source};
 pub use self::start::Arrivals;
@@ -37,7 +39,7 @@ pub struct History {
     pub marks: BTreeMap<Mark, Source>,
     /// The decisions whose defeat the operator has accepted.
     pub accepted: BTreeSet<DecisionId>,
-    /// The decisions that the logs show to have been made apart from the rest. No gap hides them.
+    /// The decisions that a log or a blind spot shows to have been made apart from the rest. No gap hides them.
     pub strays: BTreeSet<DecisionId>,
 }
 
@@ -126,7 +128,10 @@ impl History {
             let is_logged = *source == Source::Log;
             let excess = &mut excess[usize::from(is_logged)];
             let is_recent = std::mem::replace(excess, excess.saturating_sub(1)) == 0;
-            is_recent || (is_logged && live.contains(mark)) || winner.as_ref() == Some(mark)
+            let is_kept = is_recent || (is_logged && live.contains(mark)) || winner.as_ref() == Some(mark);
+            // A stray that was only heard may outlast the decision that replaced it. The gap must then hide it.
+            self.strays.retain(|id| is_kept || !mark.lineage.replaces.iter().flatten().any(|named| named == id));
+            is_kept
         });
         let ids: BTreeSet<_> = self.marks.keys().map(Mark::id).collect();
         self.accepted.retain(|id| ids.contains(id));
@@ -144,6 +149,11 @@ impl History {
     /// Whether the release is in the set, or is of a decision that one in the set has replaced.
     pub fn knows(&self, mark: &Mark) -> bool {
         self.marks.contains_key(mark) || (self.is_outranked(mark) && self.graph().walk(|_| true).1.has(mark))
+    }
+
+    /// Whether the decision is not in the set, and is taken for an ancestor of one that is.
+    pub fn hides(&self, mark: &Mark) -> bool {
+        !self.has(mark.id()) && self.knows(mark)
     }
 
     fn is_outranked(&self, mark: &Mark) -> bool {
@@ -257,7 +267,7 @@ impl History {
     /// What a new decision says of this history: the decisions that it replaces, and the urgent version that it includes.
     pub fn succession(&self) -> (Lineage, Version) {
         let urgent = self.marks.keys().map(|mark| mark.rank.urgent).max().unwrap_or(Version::NONE);
-        (Lineage { replaces: Some(self.graph().unnamed()), restates: None }, urgent)
+        (Lineage { replaces: Some(self.graph().unnamed()), ..Lineage::default() }, urgent)
     }
 
     fn logged(&self) -> impl Iterator<Item = &Mark> {

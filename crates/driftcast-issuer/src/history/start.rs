@@ -68,7 +68,7 @@ impl Arrivals {
 }
 
 impl History {
-    fn has(&self, id: DecisionId) -> bool {
+    pub(super) fn has(&self, id: DecisionId) -> bool {
         self.marks.keys().any(|mark| mark.id() == id)
     }
 

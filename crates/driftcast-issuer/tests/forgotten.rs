@@ -1,0 +1,108 @@
+//! A revocation that a restored issuer has forgotten, and that only a truck still has.
+
+mod support;
+
+use driftcast_core::statement::Release;
+use driftcast_core::{Bytes, Timestamp, Version};
+use driftcast_issuer::Change;
+use driftcast_store::{Access, Disk};
+use support::station::{Contact, RADIO, Station};
+use support::{Rig, noise};
+
+struct Scene {
+    rig: Rig,
+    truck: Station,
+    forgotten: Release,
+    trust_file: Bytes,
+}
+
+impl Scene {
+    /// The revocation is signed by a clock that is `fast_cs` ahead.
+    fn new(fast_cs: u64) -> Self {
+        let rig = Rig::new(1);
+        rig.publish("list", &noise(0, 100));
+        let (trust_file, mut truck) = (rig.disk.peek(&rig.paths.trust()).unwrap(), Station::device(&rig.trust()));
+        let now = rig.tick();
+        rig.clock.set(Timestamp(now.0 + fast_cs));
+        let forgotten = rig.publish_urgent("list", &noise(1, 100));
+        rig.clock.set(Timestamp(now.0 + 100));
+        truck.import(rig.issuer.export().unwrap());
+        let scene = Self { rig, truck, forgotten, trust_file };
+        scene.restore();
+        scene
+    }
+
+    fn restore(&self) {
+        self.rig.wipe();
+        self.rig.disk.replace(&self.rig.paths.trust(), self.trust_file.clone(), Access::Public).unwrap();
+    }
+
+    /// One publication for each letter: `U` is urgent. After a `.` the truck has the newest.
+    fn play(&mut self, steps: &str) {
+        for step in steps.chars() {
+            let bundle = noise(self.rig.clock.get().0, 100);
+            match step {
+                'U' => drop(self.rig.publish_urgent("list", &bundle)),
+                'r' => drop(self.rig.publish("list", &bundle)),
+                'X' => self.restore(),
+                _ => {
+                    self.truck.import(self.rig.issuer.export().unwrap());
+                    assert_eq!(self.truck.active("list"), Some(self.rig.exported("list").unwrap().1));
+                }
+            }
+        }
+    }
+
+    /// The losers of the conflict that the issuer reports, once the truck has restarted and met its relay.
+    fn meet(mut self) -> (Self, Vec<Version>) {
+        self.truck.pass(5_000_000);
+        self.truck.run_jobs();
+        let (mut truck, (mut relay, feed)) = (self.truck.restart(), Station::relay(&self.rig));
+        truck.meet(&mut relay, Contact { loss: 0.0, ..RADIO });
+        relay.tend(&feed);
+        let conflict = self.rig.issuer.classes().unwrap().remove(0).conflict;
+        let losers = conflict.into_iter().flat_map(|conflict| conflict.losers).map(|loser| loser.version).collect();
+        (Self { truck, ..self }, losers)
+    }
+}
+
+#[test]
+fn the_issuer_hears_of_it_whatever_was_published_since_and_whichever_of_that_the_truck_got() {
+    for steps in ["U.", "Ur.", "U.r.", "Ur", "UU.", "U.U.r.", "rrUr.", "UrXUr.", "UUUUUUUUUUr."] {
+        let mut scene = Scene::new(0);
+        scene.play(steps);
+        let (scene, losers) = scene.meet();
+        assert!(losers.contains(&scene.forgotten.version), "{steps}");
+    }
+}
+
+#[test]
+fn the_issuer_hears_of_it_although_its_first_publications_were_below_it() {
+    let mut scene = Scene::new(250);
+    scene.play("UrrrUr.");
+    let (scene, losers) = scene.meet();
+    assert_eq!(losers, [scene.forgotten.version]);
+}
+
+#[test]
+fn it_is_reported_after_more_decisions_than_a_history_keeps_and_only_until_one_has_replaced_it() {
+    let (mut scene, long) = (Scene::new(0), "r".repeat(70));
+    scene.play(&format!("U{long}."));
+    let (mut scene, losers) = scene.meet();
+    assert_eq!(losers, [scene.forgotten.version]);
+
+    scene.play(&format!("U{long}."));
+    let (scene, losers) = scene.meet();
+    assert!(losers.is_empty() && !scene.rig.exported("list").unwrap().0.overlooks(&scene.forgotten));
+}
+
+#[test]
+fn only_a_restore_gives_releases_blind_spots_and_a_rotation_ends_them() {
+    let Scene { rig, forgotten, .. } = Scene::new(0);
+    assert_eq!(forgotten.lineage.blind_spots, []);
+    let blind = rig.publish_urgent("list", &noise(2, 100));
+    let next = rig.publish("list", &noise(3, 100));
+    assert!(next.overlooks(&forgotten) && !next.overlooks(&blind));
+    rig.rotate(&Change { unheard: true, ..Change::default() });
+    assert_eq!(rig.publish_urgent("list", &noise(4, 100)).lineage.blind_spots, []);
+}
