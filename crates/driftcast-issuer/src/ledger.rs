@@ -84,6 +84,12 @@ impl Ledger {
         verified.filter(move |(mark, _)| trusts(mark)).flat_map(|(_, release)| release.lineage.blind_spots.clone())
     }
 
+    /// The winner's statement, wherever it was signed.
+    pub fn winner(&self, class: &ClassName) -> Option<&Release> {
+        let verdict = self.classes.get(class)?;
+        verdict.verified.get(&verdict.outcome.winner.as_ref()?.0)
+    }
+
     /// The release that the next one is built on.
     pub fn own(&self, class: &ClassName) -> Option<&(Entry, Release)> {
         self.classes.get(class)?.own.as_ref()

@@ -8,7 +8,7 @@ use crate::build::{self, Built, Site};
 use crate::clock::Moment;
 use crate::history::{Mark, Sight, Source};
 use crate::keys::Key;
-use crate::ledger::{self, Ledger};
+use crate::ledger::{self, Ledger, Standing};
 use crate::log::Record;
 use crate::machine::Machine;
 use crate::naming::DecisionName;
@@ -164,7 +164,7 @@ pub(crate) fn decide(
             return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
         }
         let ledger = machine.verify(state.clone())?;
-        let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision.urgent, now)?);
+        let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, now)?);
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
             Some(same) => draft.insert(same),
             None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
@@ -197,7 +197,7 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let ledger = machine.read()?;
-    let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision.urgent, decision.now)?);
+    let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, decision.now)?);
     let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
     let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
     Ok(record(machine, &body, &built, &key))
@@ -263,9 +263,27 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
     Ok(key)
 }
 
-fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, now: Timestamp) -> Result<Plan> {
+/// Whether a routine publication undoes no revocation by starting the log of a class, after a rebuild or a handover:
+/// it has the very bundle that the class holds, or nobody asked for that to be urgent.
+fn is_safe_start(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
+    let is_kept = |winner: &Release| match content {
+        Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
+        Content::Nothing => winner.retires,
+        Content::Earlier(_) | Content::Named(_) => false,
+    };
+    ledger.state.history(class).last_logged().is_none()
+        && ledger.standing(class) != Standing::Overtaken
+        && status::conflict(ledger, class).is_none()
+        && ledger.winner(class).is_some_and(|winner| winner.lineage.is_precaution || is_kept(winner))
+}
+
+fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decision, now: Timestamp) -> Result<Plan> {
+    let is_urgent = decision.urgent;
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
-    if !is_urgent && let Some(version) = history.unreviewed(&ledger.trusts(class)) {
+    if !is_urgent
+        && let Some(version) = history.unreviewed(&ledger.trusts(class))
+        && !is_safe_start(ledger, class, &decision.content)
+    {
         let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
         let is_logged = ledger.classes[class].newest.1 == Source::Log;
         let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
@@ -294,6 +312,8 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, is_urgent: bool, 
         (false, false) => Sight::Clear,
     };
     lineage.blind_spots = history.blind_spots(ledger.blind_spots(class), version, is_urgent, sight);
+    let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
+    lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),

@@ -1,13 +1,13 @@
-//! A revocation that a restored issuer has forgotten, and that only a truck still has.
+//! A revocation that a restored issuer has forgotten, and that only a truck or a trust file still has.
 
 mod support;
 
-use driftcast_core::statement::Release;
+use driftcast_core::statement::{Release, ReleaseKey};
 use driftcast_core::{Bytes, Timestamp, Version};
-use driftcast_issuer::Change;
+use driftcast_issuer::{Change, IssuerError};
 use driftcast_store::{Access, Disk};
 use support::station::{Contact, RADIO, Station};
-use support::{Rig, noise};
+use support::{Rig, class, noise, versions};
 
 struct Scene {
     rig: Rig,
@@ -105,4 +105,47 @@ fn only_a_restore_gives_releases_blind_spots_and_a_rotation_ends_them() {
     assert!(next.overlooks(&forgotten) && !next.overlooks(&blind));
     rig.rotate(&Change { unheard: true, ..Change::default() });
     assert_eq!(rig.publish_urgent("list", &noise(4, 100)).lineage.blind_spots, []);
+}
+
+/// Whether a routine publication of `bundle` goes through.
+fn job_passes(rig: &Rig, name: &str, bundle: &Bytes) -> bool {
+    match rig.issuer.publish(&class(name), bundle.clone(), false, rig.tick()) {
+        Err(IssuerError::Unreviewed { .. }) => false,
+        outcome => outcome.map(|_| true).unwrap(),
+    }
+}
+
+#[test]
+fn a_routine_job_on_a_rebuilt_issuer_may_only_repeat_a_revocation_that_it_has_heard_of() {
+    for is_in_trust_file in [false, true] {
+        let (rig, [allow, deny]) = (Rig::new(1), versions());
+        let empty = rig.disk.peek(&rig.paths.trust()).unwrap();
+        rig.publish("list", &allow);
+        let revocation = rig.publish_urgent("list", &deny);
+        rig.wipe();
+        if !is_in_trust_file {
+            rig.disk.replace(&rig.paths.trust(), empty, Access::Public).unwrap();
+            rig.hear(&revocation);
+        }
+        assert!(!job_passes(&rig, "list", &allow) && job_passes(&rig, "list", &deny));
+    }
+}
+
+#[test]
+fn a_routine_job_that_takes_a_delegated_class_over_stops_only_at_what_somebody_made_urgent() {
+    for urgent in [[false, false], [true, false], [false, true]] {
+        let (rig, [first, second, stale]) = (Rig::new(1), versions());
+        let key = rig.key();
+        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+        let delegate = rig.delegate(&key);
+        delegate.issuer.publish(&class("maps"), first, urgent[0], rig.tick()).unwrap();
+        let last = delegate.issuer.publish(&class("maps"), second, urgent[1], rig.tick()).unwrap().release;
+        let rebuilt = rig.delegate(&key);
+        rebuilt.issuer.report_joined(rig.tick()).unwrap();
+        for heir in [&rebuilt, &rig] {
+            heir.hear(&last);
+            assert_eq!(job_passes(heir, "maps", &stale), urgent == [false; 2]);
+        }
+    }
 }

@@ -10,6 +10,7 @@ use crate::{Timestamp, Version};
 const REPLACES: u32 = 2;
 const RESTATES: u32 = 4;
 const BLIND_SPOTS: u32 = 6;
+const PRECAUTION: u32 = 8;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -113,6 +114,10 @@ pub struct Lineage {
     /// What this decision, or one that it includes, may have left out. Only the statement keeps them.
     #[serde(skip)]
     pub blind_spots: Vec<BlindSpot>,
+    /// Whether nobody asked for its urgent version: a delegate that knew nothing of the class made its first release
+    /// urgent, so that every device would take it. Only the statement keeps this.
+    #[serde(skip)]
+    pub is_precaution: bool,
 }
 
 impl Lineage {
@@ -132,6 +137,7 @@ impl Lineage {
         let span = |it: &BlindSpot| (decision.0.wrapping_sub(it.before.0), it.before.0.wrapping_sub(it.after.0));
         let spans: Vec<_> = self.blind_spots.iter().map(span).collect();
         fields.put(BLIND_SPOTS, Some(spans).filter(|spans| !spans.is_empty()));
+        fields.put(PRECAUTION, self.is_precaution.then_some(()));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -142,6 +148,7 @@ impl Lineage {
             BlindSpot { before, after: Version(before.0.wrapping_sub(width)) }
         };
         let blind_spots = fields.take::<Vec<_>>(BLIND_SPOTS)?.into_iter().flatten().map(spot).collect();
-        Ok(Self { replaces, restates: fields.take(RESTATES)?, blind_spots })
+        let is_precaution = fields.take::<()>(PRECAUTION)?.is_some();
+        Ok(Self { replaces, restates: fields.take(RESTATES)?, blind_spots, is_precaution })
     }
 }

@@ -17,7 +17,7 @@ pub struct Mark {
     pub issued: Timestamp,
     /// Where its patch log ends.
     pub position: u64,
-    /// Without its blind spots, which a replica does not keep.
+    /// Without what only the statement keeps.
     pub lineage: Lineage,
 }
 
@@ -25,7 +25,7 @@ impl From<&ReleaseBody> for Mark {
     fn from(body: &ReleaseBody) -> Self {
         let content = (std::array::from_fn(|place| body.sha256[place]), body.retires);
         let rank = Rank { version: body.version, decision: body.decision(), urgent: body.urgent, content };
-        let lineage = Lineage { blind_spots: Vec::new(), ..body.lineage.clone() };
+        let lineage = Lineage { blind_spots: Vec::new(), is_precaution: false, ..body.lineage.clone() };
         Self { rank, issued: body.issued, position: body.position(), lineage }
     }
 }

@@ -252,12 +252,8 @@ impl History {
         let winner = outcome.winner.as_ref();
         let won = winner.map(|(mark, _)| urgent_in(mark)).unwrap_or_default();
         let contested = outcome.rivals().into_iter().flat_map(|rival| &urgent_in(rival) ^ &won).max();
-        // An issuer that has no log of the class is taking it over, from a delegate or from its own lost disk.
-        let takes_over = self.logged().next().is_none();
-        let is_reviewed = |source| source == Source::Log || (takes_over && source != Source::Stranger);
-        let overheard = winner.filter(|(_, source)| !is_reviewed(*source)).and_then(|_| {
-            let reviewed = self.marks.iter().filter(|(_, source)| is_reviewed(**source));
-            let reviewed: BTreeSet<_> = reviewed.map(|(mark, _)| mark.urgent()).collect();
+        let overheard = winner.filter(|(_, source)| *source != Source::Log).and_then(|_| {
+            let reviewed: BTreeSet<_> = self.logged().map(Mark::urgent).collect();
             let latest = graph.urgent_decisions(&winner?.0, |_| true).into_iter().map(|(_, id)| id).max()?;
             (!reviewed.contains(&latest.version)).then_some(latest)
         });

@@ -77,6 +77,9 @@ fn a_revocation_that_the_log_lacks_is_unreviewed_whoever_is_thought_to_have_sign
         let mut history = History::default();
         decide(&mut history, 1, true, 100);
         let mut elsewhere = history.clone();
+        let mut rebuilt = History::default();
+        rebuilt.add(winner(&history), source);
+        assert_eq!(rebuilt.unreviewed(&|_| true), Some(winner(&history).rank.version), "{source:?}");
         history.add(decide(&mut elsewhere, 2, false, 200), source);
         assert_eq!(history.unreviewed(&|_| true), None, "the log has the revocation that this includes");
 
