@@ -5,7 +5,7 @@ use driftcast_core::statement::{Release, ReleaseBody, ReleaseKey, Trust, TrustFi
 use crate::history::{Mark, Source};
 use crate::keys::Keyring;
 use crate::machine::Machine;
-use crate::state::{Entry, Files, State, signed_roots};
+use crate::state::{Class, Entry, Files, State, signed_roots};
 use crate::{IssuerError, Paths, Result, suspicion};
 
 /// Loads the machine's keys, which few reads of the state need.
@@ -21,6 +21,7 @@ pub(crate) fn learn_from_fleet(
     state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(machine.paths.relay().data))?;
     let mut has_raised = false;
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
+        state.classes.get_mut(&release.class).into_iter().for_each(|class| note_stray(class, release));
         let (history, mark) = (state.history(&release.class), Mark::from(&**release));
         // Only a restore explains a class that the issuer never knew, and a revoked key must not make up new ones.
         let is_new_class = history.marks.is_empty();
@@ -32,8 +33,7 @@ pub(crate) fn learn_from_fleet(
         if matches!(known, Some(Source::Log | Source::Forgotten)) {
             continue;
         }
-        let is_stray = history.hides(&mark) && is_overlooked(state, release);
-        let is_news = is_stray || !history.knows(&mark);
+        let is_news = !history.knows(&mark);
         let source = match own_key(state, trust, release, &machine.keyring()?) {
             None => Source::Colleague,
             Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
@@ -46,9 +46,6 @@ pub(crate) fn learn_from_fleet(
         if is_new_class && source == Source::Forgotten && trust.upholds(release) && is_late(state, release) {
             state.suspicions.late_classes.insert(release.class.clone());
         }
-        if is_stray {
-            state.classes.entry(release.class.clone()).or_default().history.strays.insert(mark.id());
-        }
         if is_news {
             add(state, release, source);
         }
@@ -59,10 +56,13 @@ pub(crate) fn learn_from_fleet(
     Ok(())
 }
 
-/// Whether the log's last release shows that it was made without knowing of `release`, however long ago that was signed.
-fn is_overlooked(state: &State, release: &Release) -> bool {
-    let last = state.classes.get(&release.class).and_then(|class| class.entry(&class.history.last_logged()?));
-    last.is_some_and(|last| ReleaseBody::unverified(&last.release.0).is_ok_and(|last| last.overlooks(release)))
+/// Keeps a gap in the history from hiding a release that the latest statements show to have been forgotten.
+fn note_stray(class: &mut Class, release: &Release) {
+    let mark = Mark::from(&**release);
+    let signed = |head: &Mark| ReleaseBody::unverified(&class.entry(head)?.release.0).ok();
+    if class.history.hides_stray(&mark, |head| signed(head).is_some_and(|head| head.overlooks(release))) {
+        class.history.strays.insert(mark.id());
+    }
 }
 
 /// Whether the operator has already gone back to publishing since the restore that could explain a release.

@@ -78,10 +78,10 @@ impl Ledger {
         move |mark| verified.is_some_and(|verified| is_trusted(&self.state, &self.trust, verified, mark))
     }
 
-    /// The blind spots of the class's trusted releases, which the next one takes on.
-    pub fn blind_spots(&self, class: &ClassName) -> impl Iterator<Item = BlindSpot> {
-        let (trusts, verified) = (self.trusts(class), self.classes.get(class).into_iter().flat_map(|it| &it.verified));
-        verified.filter(move |(mark, _)| trusts(mark)).flat_map(|(_, release)| release.lineage.blind_spots.clone())
+    /// The blind spots that a release's statement gives.
+    pub fn blind_spots(&self, class: &ClassName, mark: &Mark) -> &[BlindSpot] {
+        let release = self.classes.get(class).and_then(|verdict| verdict.verified.get(mark));
+        release.map_or(&[], |release| &release.lineage.blind_spots)
     }
 
     /// The winner's statement, wherever it was signed.

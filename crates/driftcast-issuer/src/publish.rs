@@ -311,7 +311,7 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decisi
         (false, true) => Sight::Unheard,
         (false, false) => Sight::Clear,
     };
-    lineage.blind_spots = history.blind_spots(ledger.blind_spots(class), version, is_urgent, sight);
+    lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
     let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
     lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {

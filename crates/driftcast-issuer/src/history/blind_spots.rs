@@ -1,10 +1,12 @@
 //! Where a restored issuer may have forgotten a revocation. Each release hands these spans on to the next, so that a
 //! device can tell that it holds such a revocation however many releases it has missed.
 
+use std::collections::BTreeSet;
+
 use driftcast_core::Version;
 use driftcast_core::statement::BlindSpot;
 
-use super::History;
+use super::{History, Mark};
 
 /// Each takes about ten bytes of every release of the class, until the next rotation.
 const MAX_BLIND_SPOTS: usize = 8;
@@ -22,32 +24,40 @@ pub enum Sight {
 }
 
 impl History {
-    /// The blind spots of a new decision: those of the releases before it, less what has been heard of since, and its own.
-    pub fn blind_spots(
+    /// The blind spots of a new decision: what none of the latest decisions knew, given `spots_of` each, and its own.
+    pub fn blind_spots<'a>(
         &self,
-        inherited: impl IntoIterator<Item = BlindSpot>,
+        spots_of: impl Fn(&Mark) -> &'a [BlindSpot],
         version: Version,
         is_urgent: bool,
         sight: Sight,
     ) -> Vec<BlindSpot> {
-        let narrowed = |BlindSpot { before, after }| {
-            let known = self.marks.keys().flat_map(|mark| [mark.urgent(), mark.rank.urgent]);
-            BlindSpot { before, after: known.filter(|urgent| *urgent < before).fold(after, Ord::max) }
-        };
-        let is_in_force = |spot: &BlindSpot| spot.before < version && spot.before.epoch() == version.epoch();
-        let mut spots: Vec<_> = inherited.into_iter().filter(is_in_force).map(narrowed).collect();
-        spots.sort_unstable();
-        spots.dedup();
-        let own = narrowed(BlindSpot { before: version, after: Version::NONE });
-        match sight {
-            Sight::Blind => {
-                spots.truncate(MAX_BLIND_SPOTS - 1);
-                spots.push(own);
-            }
-            Sight::Unheard if is_urgent => spots.push(own),
-            Sight::Unheard | Sight::Clear => {}
+        // `own` has the versions above every urgent one that the heads so far include.
+        let (mut spots, mut own) = (Vec::new(), BlindSpot { before: version, after: Version::NONE });
+        for head in self.heads() {
+            let above = BlindSpot { after: head.urgent(), ..own };
+            let stated = || spots_of(head).iter().take(MAX_BLIND_SPOTS);
+            let pairs = spots.iter().flat_map(|spot| stated().chain([&above]).map(move |other| (spot, other)));
+            spots = widest(pairs.chain(stated().map(|spot| (spot, &own))).map(|(one, other)| common(one, other)));
+            own = common(&own, &above);
         }
-        spots.truncate(MAX_BLIND_SPOTS);
-        spots
+        spots.retain(|spot| spot.before.epoch() == version.epoch());
+        match sight {
+            Sight::Blind => spots.truncate(MAX_BLIND_SPOTS - 1),
+            Sight::Unheard if is_urgent => {}
+            Sight::Unheard | Sight::Clear => return spots,
+        }
+        widest(spots.into_iter().chain([own]))
     }
+}
+
+fn common(one: &BlindSpot, other: &BlindSpot) -> BlindSpot {
+    BlindSpot { before: one.before.min(other.before), after: one.after.max(other.after) }
+}
+
+/// The oldest of those that are not empty, and lie within no other.
+fn widest(spots: impl Iterator<Item = BlindSpot>) -> Vec<BlindSpot> {
+    let all: BTreeSet<_> = spots.filter(|spot| spot.after < spot.before).collect();
+    let is_within_another = |spot: &BlindSpot| all.iter().any(|other| other != spot && common(spot, other) == *spot);
+    all.iter().filter(|spot| !is_within_another(spot)).take(MAX_BLIND_SPOTS).copied().collect()
 }

@@ -28,11 +28,13 @@ impl Ancestry<'_> {
         self.gaps.iter().any(|(gap, included)| version < *gap && urgent <= *included)
     }
 
-    pub fn has(&self, mark: &Mark) -> bool {
+    pub fn names(&self, mark: &Mark) -> bool {
         let id = mark.id();
-        self.named.contains(&id)
-            || (mark.is_hashless() && self.named.iter().any(|named| named.version == id.version))
-            || (!self.strays.contains(&id) && self.hides(id.version, mark.urgent()))
+        self.named.contains(&id) || (mark.is_hashless() && self.named.iter().any(|named| named.version == id.version))
+    }
+
+    pub fn has(&self, mark: &Mark) -> bool {
+        self.names(mark) || (!self.strays.contains(&mark.id()) && self.hides(mark.id().version, mark.urgent()))
     }
 }
 

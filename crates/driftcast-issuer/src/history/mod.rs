@@ -151,9 +151,10 @@ impl History {
         self.marks.contains_key(mark) || (self.is_outranked(mark) && self.graph().walk(|_| true).1.has(mark))
     }
 
-    /// Whether the decision is not in the set, and is taken for an ancestor of one that is.
-    pub fn hides(&self, mark: &Mark) -> bool {
-        !self.has(mark.id()) && self.knows(mark)
+    /// Whether a release is taken for an ancestor, although each of the latest decisions `overlooks` it.
+    pub fn hides_stray(&self, mark: &Mark, overlooks: impl Fn(&Mark) -> bool) -> bool {
+        let (heads, ancestry) = self.graph().walk(|_| true);
+        ancestry.has(mark) && !ancestry.names(mark) && heads.into_iter().all(overlooks)
     }
 
     fn is_outranked(&self, mark: &Mark) -> bool {

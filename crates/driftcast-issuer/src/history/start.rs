@@ -68,7 +68,7 @@ impl Arrivals {
 }
 
 impl History {
-    pub(super) fn has(&self, id: DecisionId) -> bool {
+    fn has(&self, id: DecisionId) -> bool {
         self.marks.keys().any(|mark| mark.id() == id)
     }
 

@@ -44,9 +44,14 @@ fn broken_promise(world: &World) -> Option<&'static str> {
 
     let includes = &calm.truths[bundle_of(&winner)].includes;
     let known: Vec<_> = merged.history.marks.keys().map(bundle_of).collect();
-    // A decision that is lost from every replica and device may have replaced any lower one.
+    // A decision that is lost from every replica and device may have replaced any lower one. That hides a revocation
+    // only behind a winner that is taken for another signer's, which `issuer status` shows.
+    let is_anothers = matches!(source, Source::Stranger | Source::Colleague);
     let lost = || includes.iter().filter(|place| !known.contains(place)).map(|place| &calm.truths[*place]);
-    let is_hidden = |place: &usize| lost().any(|lost| lost.version > calm.truths[*place].version);
+    let is_hidden = |place: &usize| {
+        let hidden = &calm.truths[*place];
+        (!hidden.is_urgent || is_anothers) && lost().any(|lost| lost.version > hidden.version)
+    };
     let is_loud = has_alarm || known.iter().all(|place| includes.contains(place) || is_hidden(place));
     let is_known = |lost| known.iter().any(|place| calm.truths[*place].includes.contains(lost));
     let is_reported = calm.given_up.iter().all(|(lost, by)| *by != bundle_of(&winner) || is_known(lost));
@@ -64,6 +69,7 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     let (last, _, still_has_alarm) = settled.verdict(&settled.bucket);
     let promises = [
         ("a publication replaces only what its operator could have seen", !world.has_replaced_unseen),
+        ("an urgent publication that was refused works when it is run again", !world.has_refused_twice),
         ("a routine publication replaces no revocation that nobody has looked at", !world.has_replaced_unreviewed),
         ("a device never returns to a decision that its own replaced", !calm.has_returned),
         ("the issuer hears of a revocation that the winner displaced unknowingly", is_reported),
@@ -162,6 +168,12 @@ fn each_kind_of_mishap_is_safe_to_a_greater_depth_and_undoes_a_revocation_under_
         let found = (1..=KIND_DEPTH).find_map(|depth| check(steps.clone(), depth, Some(rule)));
         println!("{rule:?} breaks {:?}", found.expect("the check has missed a known fault"));
     }
+}
+
+#[test]
+fn a_rebuilt_issuer_undoes_no_revocation_in_silence() {
+    let rebuilds = only(|step| matches!(step, Step::Publish(Order { machine: 0, .. }, Request::Answered)));
+    assert_eq!(check([rebuilds, vec![Step::Rebuild]].concat(), KIND_DEPTH - 1, None), None);
 }
 
 #[test]

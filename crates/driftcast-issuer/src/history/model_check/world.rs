@@ -3,10 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::statement::Rank;
+use driftcast_core::statement::{BlindSpot, Lineage, Place, Rank};
 use driftcast_core::{Timestamp, Version};
 
-use crate::history::{Arrivals, History, Mark, Source};
+use crate::history::{Arrivals, History, Mark, Sight, Source};
 
 /// Shorter than [`SKEW_CS`].
 const TICK_CS: u64 = 200;
@@ -69,12 +69,16 @@ pub enum Step {
         machine: bool,
         bucket: bool,
     },
+    /// Every replica is lost, and the issuer starts again from its keys.
+    Rebuild,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Replica {
     pub history: History,
     pub epoch: u32,
+    /// The restores that it knows of, and those that a publication has followed. Each has one bit.
+    restores: [u16; 2],
     /// By the true clock. They stay with the replica, and are not merged.
     arrivals: Arrivals,
 }
@@ -107,6 +111,10 @@ pub struct Truth {
     pub version: Version,
     /// Itself, and every decision that it replaced, directly or through others.
     pub includes: BTreeSet<usize>,
+    /// Whether its signer knew that it had been restored.
+    is_after_restore: bool,
+    /// As its statement has them.
+    blind_spots: Vec<BlindSpot>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -117,6 +125,7 @@ pub struct World {
     pub bucket: Replica,
     /// Of the first machine and the bucket.
     backup: [Replica; 2],
+    restore_count: u8,
     may_leap: Option<bool>,
     /// What the note beside the root key says.
     last_epoch: u32,
@@ -124,11 +133,14 @@ pub struct World {
     job: Option<Job>,
     pub truths: Vec<Truth>,
     pub has_replaced_unseen: bool,
+    /// Whether an urgent publication was refused again when it was run a second time.
+    pub has_refused_twice: bool,
     pub has_replaced_unreviewed: bool,
     pub has_undone_urgent: bool,
     /// Whether a device has left a decision for one that it had replaced.
     pub has_returned: bool,
-    /// The urgent decisions that devices gave up, each for a decision whose signer knew only lower versions.
+    /// The urgent decisions that devices gave up, each for one whose signer knew only lower versions, or had been
+    /// restored. A release under a later root is not reported against.
     pub given_up: BTreeSet<(usize, usize)>,
     /// Whether a device has left an urgent decision for one that began before it.
     pub has_gone_back: bool,
@@ -143,12 +155,31 @@ impl Replica {
         self.history.merge(&other.history);
         self.history.compact();
         self.epoch = self.epoch.max(other.epoch);
+        self.restores = [0, 1].map(|at| self.restores[at] | other.restores[at]);
+    }
+
+    /// The relay is never taken to have had a neighbour, as that says nothing of the trucks.
+    fn sight(&self) -> Sight {
+        match self.restores {
+            [0, _] => Sight::Clear,
+            [found, followed] if found == followed => Sight::Unheard,
+            _ => Sight::Blind,
+        }
+    }
+
+    /// Who is thought to have signed a release that was heard. The second machine takes strangers for delegates.
+    fn source_of(&self, mark: &Mark, machine: usize) -> Source {
+        match self.sight() {
+            Sight::Blind => Source::Forgotten,
+            Sight::Unheard if !self.history.is_replaced_by(mark) => Source::Forgotten,
+            _ => [Source::Stranger, Source::Colleague][machine],
+        }
     }
 
     /// Writes `next` over it. A writer whose reply is lost dates nothing.
     fn write(&mut self, next: &Self, dated_cs: Option<u64>) {
         self.arrivals.announce(&self.history, &next.history);
-        (self.history, self.epoch) = (next.history.clone(), next.epoch);
+        (self.history, self.epoch, self.restores) = (next.history.clone(), next.epoch, next.restores);
         dated_cs.into_iter().for_each(|now_cs| self.arrivals.date(&next.history, now_cs));
     }
 
@@ -169,6 +200,7 @@ impl World {
             floors: [(); 2].map(|()| replica.clone()),
             backup: [(); 2].map(|()| replica.clone()),
             bucket: replica,
+            restore_count: 0,
             may_leap: None,
             last_epoch: 1,
             devices: [(); 3].map(|()| Device {
@@ -178,8 +210,16 @@ impl World {
                 epoch: 1,
             }),
             job: None,
-            truths: vec![Truth { is_urgent, began_cs: true_cs, version: first.rank.version, includes: [0].into() }],
+            truths: vec![Truth {
+                is_urgent,
+                began_cs: true_cs,
+                version: first.rank.version,
+                includes: [0].into(),
+                is_after_restore: false,
+                blind_spots: Vec::new(),
+            }],
             has_replaced_unseen: false,
+            has_refused_twice: false,
             has_replaced_unreviewed: false,
             has_undone_urgent: false,
             has_returned: false,
@@ -217,14 +257,25 @@ impl World {
             Step::Restore { machine, bucket } => {
                 if machine {
                     self.floors[0] = self.backup[0].clone();
-                    self.job.take_if(|job| job.order.machine == 0);
-                    self.may_leap.get_or_insert(true);
+                    self.notice_restore();
                 }
                 if bucket {
                     self.bucket = self.backup[1].clone();
                 }
             }
+            Step::Rebuild => {
+                self.bucket = Replica { epoch: self.last_epoch, ..Replica::default() };
+                (self.floors, self.job) = ([(); 2].map(|()| self.bucket.clone()), None);
+                self.notice_restore();
+            }
         }
+    }
+
+    fn notice_restore(&mut self) {
+        self.floors[0].restores[0] |= 1 << self.restore_count;
+        self.restore_count += 1;
+        self.job.take_if(|job| job.order.machine == 0);
+        self.may_leap.get_or_insert(true);
     }
 
     /// Lets the bucket and every link work until nothing changes. Returns whether that point came.
@@ -283,6 +334,7 @@ impl World {
         }
         let is_unreviewed = self.old_rule.is_none() && replica.history.unreviewed(&|_| true).is_some();
         if replica.history.unseen(&seen, is_urgent).is_some() || (is_unreviewed && !is_urgent) {
+            self.has_refused_twice |= is_urgent && self.clone().refuses_again(job.order, request);
             return;
         }
         let mut now = job.began;
@@ -297,7 +349,12 @@ impl World {
         self.has_replaced_unseen |= unseen.any(|place| !is_urgent || self.truths[*place].is_urgent);
         self.has_replaced_unreviewed |= !is_urgent && self.has_unreviewed(&replica.history);
         includes.insert(self.truths.len());
-        self.truths.push(Truth { is_urgent, began_cs: job.began_cs, version: mark.rank.version, includes });
+        let (version, sight) = (mark.rank.version, replica.sight());
+        let spots_of = |head: &Mark| &self.truths[bundle_of(head)].blind_spots[..];
+        let blind_spots = replica.history.blind_spots(spots_of, version, is_urgent, sight);
+        let is_after_restore = sight != Sight::Clear;
+        self.truths.push(Truth { is_urgent, began_cs: job.began_cs, version, includes, is_after_restore, blind_spots });
+        replica.restores[1] = replica.restores[0];
         replica.history.add(mark, Source::Log);
         if request != Request::Outage {
             self.bucket.write(&replica, (request == Request::Answered).then_some(self.true_cs));
@@ -305,6 +362,16 @@ impl World {
         if request != Request::ReplyLost {
             self.floors[machine].write(&replica, Some(self.true_cs));
         }
+    }
+
+    /// A command that was refused dates what it found before it exits.
+    fn refuses_again(mut self, order: Order, request: Request) -> bool {
+        let has_bucket = request != Request::Outage;
+        if has_bucket {
+            self.sync(order.machine);
+        }
+        let seen = self.begin(order, has_bucket).seen.unwrap_or_else(|| self.seen(order.machine, self.true_cs, false));
+        self.floors[order.machine].history.unseen(&seen, true).is_some()
     }
 
     /// Whether, in truth, it has an urgent decision that no logged one includes, or that one of its latest leaves out.
@@ -343,14 +410,20 @@ impl World {
         let (mut floor, device) = (self.floors[machine].clone(), &self.devices[device]);
         floor.epoch = floor.epoch.max(device.epoch);
         for mark in [&device.active, &device.newest].into_iter().chain(&device.displaced) {
+            if floor.history.hides_stray(mark, |head| overlooks(&self.truths, head, mark)) {
+                floor.history.strays.insert(mark.id());
+            }
             if !floor.history.knows(mark) {
-                floor.history.add(mark.clone(), Source::Stranger);
+                floor.history.add(mark.clone(), floor.source_of(mark, machine));
             }
         }
         self.floors[machine].write(&floor, Some(self.true_cs));
     }
 
     fn send(&mut self, machine: usize, device: usize) {
+        if self.floors[machine].history.marks.is_empty() {
+            return;
+        }
         let (winner, source, _) = self.verdict(&self.floors[machine]);
         self.receive(device, self.floors[machine].epoch, (source == Source::Log).then_some(&winner));
     }
@@ -380,20 +453,36 @@ impl World {
                 self.has_gone_back |= had.is_urgent && has.began_cs < had.began_cs;
                 self.has_returned |= had != has && had.includes.contains(&bundle_of(mark));
                 let earlier = || has.includes.iter().filter(|it| **it != bundle_of(mark)).map(|it| &self.truths[*it]);
+                let is_forgotten = !has.includes.contains(&bundle_of(&held))
+                    && has
+                        .includes
+                        .iter()
+                        .map(|it| &self.truths[*it])
+                        .filter(|it| it.is_urgent && it.version > had.version)
+                        .min_by_key(|it| it.version)
+                        .is_some_and(|first| first.is_after_restore);
                 if had.is_urgent
                     && had.version != has.version
-                    && !overrules
+                    && mark.rank.version.epoch() == floor.version.epoch()
                     && mark.lineage.restates.is_none()
-                    && earlier().all(|it| it.version < had.version)
+                    && (is_forgotten || earlier().all(|it| it.version < had.version))
                 {
                     self.given_up.insert((bundle_of(&held), bundle_of(mark)));
                 }
                 let displaced = [held].into_iter().chain(device.displaced.take());
-                device.displaced = displaced.filter(|it| mark.place().overlooks(it.rank.urgent)).max();
+                device.displaced = displaced.filter(|it| overlooks(&self.truths, mark, it)).max();
                 device.active = mark.clone();
             }
         }
     }
+}
+
+/// As its statement does, which has the blind spots that a mark lacks.
+fn overlooks(truths: &[Truth], mark: &Mark, lower: &Mark) -> bool {
+    let lineage = Lineage { blind_spots: truths[bundle_of(mark)].blind_spots.clone(), ..mark.lineage.clone() };
+    lower.rank.version < mark.rank.version
+        && lower.rank.version.epoch() == mark.rank.version.epoch()
+        && Place { lineage: &lineage, ..mark.place() }.overlooks(lower.rank.urgent)
 }
 
 /// Whether `mark` includes every urgent decision that `earlier` does, or for each that it lacks an urgent one
