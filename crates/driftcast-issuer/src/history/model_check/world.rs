@@ -469,6 +469,9 @@ impl World {
                 {
                     self.given_up.insert((bundle_of(&held), bundle_of(mark)));
                 }
+                if mark.rank.version.epoch() > floor.version.epoch() {
+                    self.given_up.retain(|(_, by)| *by != bundle_of(mark));
+                }
                 let displaced = [held].into_iter().chain(device.displaced.take());
                 device.displaced = displaced.filter(|it| overlooks(&self.truths, mark, it)).max();
                 device.active = mark.clone();
