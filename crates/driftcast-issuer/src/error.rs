@@ -85,6 +85,12 @@ pub enum IssuerError {
         winner.map(|won| format!(", or accept the winner with `driftcast issuer settle ISSUER {class} {won}`")).unwrap_or_default()
     )]
     Unreviewed { class: ClassName, version: Version, winner: Option<Version> },
+    #[error(
+        "the fleet's issuer keeps its state in a bucket, and this directory was restored without knowing of it, so \
+         the other machines take its releases for a thief's. Stop its daemon, and run `driftcast issuer move ISSUER \
+         --state s3://BUCKET/PREFIX` with that bucket. If no machine uses it any more, run `driftcast issuer rotate`"
+    )]
+    Apart,
     #[error("this issuer has published no class {0}")]
     NoClass(ClassName),
     #[error(

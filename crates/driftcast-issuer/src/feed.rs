@@ -208,6 +208,7 @@ impl Feed {
         }
         let adopt = |issuer: &Issuer| {
             issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())?;
+            heard.heartbeat.iter().try_for_each(|heartbeat| issuer.report_heartbeat(heartbeat))?;
             heard.twin_root.iter().try_for_each(|root| issuer.report_twin_root(root))
         };
         if self.issuer.shared_address().is_none() {

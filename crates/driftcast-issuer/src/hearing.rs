@@ -56,6 +56,18 @@ pub(crate) fn learn_from_fleet(
     Ok(())
 }
 
+/// Takes in that the heartbeats of an `epoch` come from a shared store. Only a restore explains why an issuer does not
+/// know of that, so a stolen heartbeat key cannot stop any other. A delegate need not share the issuer's store.
+pub(crate) fn learn_of_store(machine: &Machine, state: &mut State, epoch: u32) -> Result<()> {
+    let (trust, keyring) = (machine.trust_of(state)?, machine.keyring()?);
+    let held = || trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some());
+    let is_delegate = held().next().is_some() && held().all(|listed| !listed.classes.is_empty());
+    if state.restores.may_lack_anything() && !is_delegate {
+        state.restores.shared_in = state.restores.shared_in.max(epoch);
+    }
+    Ok(())
+}
+
 /// Keeps a gap in the history from hiding a release that the latest statements show to have been forgotten.
 fn note_stray(class: &mut Class, release: &Release) {
     let mark = Mark::from(&**release);

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{HeartbeatBody, Release, Statement, Trust, TrustFile};
+use driftcast_core::statement::{Heartbeat, HeartbeatBody, Release, Statement, Trust, TrustFile};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
@@ -65,7 +65,7 @@ impl Issuer {
     }
 
     /// Copies the state to `store`, which other machines can then join, and returns the issuer that uses it. Handles on
-    /// the directory stop working.
+    /// the directory stop working. A restored issuer may also be given the store that its fleet uses already.
     ///
     /// An issuer that has a shared store already copies what this machine has of it, and then counts as restored. That
     /// is the way back from a bucket that was lost. The old store must answer that it is empty, unless the caller
@@ -221,6 +221,21 @@ impl Issuer {
     /// Takes note of when [`Self::join`] made the directory. What a delegate's key signed before is no sign of theft.
     pub fn report_joined(&self, now: Timestamp) -> Result<()> {
         self.change(|state| state.suspicions.joined = Some(now))
+    }
+
+    /// Takes note of a heartbeat that the relay has. It may show that the fleet's issuer has a shared store.
+    pub fn report_heartbeat(&self, heartbeat: &Heartbeat) -> Result<()> {
+        if self.0.stores.remote.is_some() || !heartbeat.is_shared() {
+            return Ok(());
+        }
+        let learn = |state: &mut State| hearing::learn_of_store(&self.0, state, heartbeat.counter.epoch());
+        self.0.transact(learn).map_err(IssuerError::into_cause)
+    }
+
+    /// Reserves versions for this [named](Self::on_machine) machine to use while it is cut off from its shared store.
+    /// Every write to that store does so too.
+    pub fn claim_lane(&self) -> Result<()> {
+        self.change(|state| self.0.claim_lane(state))
     }
 
     /// Takes note of a root that some devices hold in place of one of this issuer's.

@@ -15,7 +15,7 @@ use driftcast_store::{Disk, Lock};
 use crate::clock::Moment;
 use crate::error::At;
 use crate::files::{self, Found};
-use crate::history::Lane;
+use crate::history::{Lane, MachineId};
 use crate::keys::Keyring;
 use crate::ledger::Ledger;
 use crate::shelf::Shelf;
@@ -140,12 +140,26 @@ impl Machine {
         Some(Timestamp::from_unix_ms((latest_us / 1000) as i64))
     }
 
-    pub fn lane(&self) -> Lane {
+    pub fn lane(&self, state: &State) -> Lane {
         match (&self.stores.remote, self.stores.is_cut_off) {
             (None, _) => Lane::Only,
             (Some(_), false) => Lane::Shared,
-            (Some(_), true) => Lane::Apart(sha256(self.name.as_deref().unwrap_or_default().as_bytes())[0]),
+            (Some(_), true) => Lane::Apart(state.lanes.of(self.id())),
         }
+    }
+
+    /// A machine without a name is only being set up.
+    pub fn claim_lane(&self, state: &mut State) {
+        if self.name.is_some() && self.stores.shared().is_some() {
+            state.lanes.claim(self.id());
+        }
+    }
+
+    /// Containers may have one name, and cloned machines one directory.
+    fn id(&self) -> MachineId {
+        let directory = self.disk.identity(&self.paths.dir).ok().flatten();
+        let hash = sha256(self.name.iter().chain(&directory).cloned().collect::<String>().as_bytes());
+        std::array::from_fn(|place| hash[place])
     }
 
     /// This machine's own replica, which never waits for a shared store.
@@ -246,6 +260,7 @@ impl Machine {
         if let (Some(shared), Some(stored)) = (self.stores.shared(), &reading.stored) {
             self.supply(shared, &reading.state, stored)?;
             arrivals::announce_in_store(self, stored, &mut next);
+            self.claim_lane(&mut next);
             if turn.is_none() && *state != (State { heartbeat: state.heartbeat, ..stored.clone() }) {
                 *turn = self.stores.remote.clone().and_then(Turn::ask);
             }

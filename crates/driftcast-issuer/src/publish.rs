@@ -279,6 +279,9 @@ fn is_safe_start(ledger: &Ledger, class: &ClassName, content: &Content) -> bool 
 
 fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decision, now: Timestamp) -> Result<Plan> {
     let is_urgent = decision.urgent;
+    if !is_urgent && status::is_apart(machine, ledger) {
+        return Err(IssuerError::Apart);
+    }
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
     if !is_urgent
         && let Some(version) = history.unreviewed(&ledger.trusts(class))
@@ -289,7 +292,8 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decisi
         let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
         return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
     }
-    let version = history.next_version(ledger.trust.epoch(), now).and_then(|lowest| machine.lane().from(lowest));
+    let version =
+        history.next_version(ledger.trust.epoch(), now).and_then(|lowest| machine.lane(&ledger.state).from(lowest));
     let version = version.ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
     let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
     let is_last = |(_, own): &(Entry, Release)| {

@@ -22,6 +22,9 @@ pub(crate) struct Restores {
     pub rotated: Ids,
     /// Those that a publication of the class has followed.
     pub published: BTreeMap<ClassName, Ids>,
+    /// The latest epoch in which a restored issuer without a shared store has heard a heartbeat of one that has.
+    #[serde(default)]
+    pub shared_in: u32,
 }
 
 impl Restores {
@@ -39,6 +42,7 @@ impl Restores {
         self.resumed.extend(other.resumed);
         self.heard.extend(other.heard);
         self.rotated.extend(other.rotated);
+        self.shared_in = self.shared_in.max(other.shared_in);
         other.published.into_iter().for_each(|(class, ids)| self.published.entry(class).or_default().extend(ids));
     }
 

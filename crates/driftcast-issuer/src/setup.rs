@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::At;
 use crate::files::{self, Found};
 use crate::keys::{Custody, Key, Keyring, NewKeys};
+use crate::ledger::Ledger;
 use crate::machine::{Machine, read_head};
 use crate::proposal::Proposal;
 use crate::state::{Signed, State, signed_roots};
@@ -235,6 +236,15 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
     }
     let head = store.head()?;
     let stored = read_head(head.as_ref(), &*store)?.intact().unwrap_or_default();
+    // A backup from before the move comes back as a machine does after an outage.
+    let is_restored = machine.stores.remote.is_none() && known.restores.may_lack_anything();
+    let moved = new_machine(machine.disk.clone(), &machine.paths, machine.mtu, Some(store.clone()))?;
+    let moved = Machine { name: machine.name.clone(), ..moved };
+    if is_restored && stored.roots.first() == known.roots.first() {
+        store.check()?;
+        note_authorship(machine, &ledger)?;
+        return leave_directory(moved, Some(0));
+    }
     // Only a move that was cut short may have put this fleet there.
     if !known.roots.starts_with(&stored.roots) || stored.log.recent().iter().any(|r| !known.log.recent().contains(r)) {
         return Err(IssuerError::Exists(store.address().into()));
@@ -250,12 +260,16 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
     if !store.swap(head.as_ref(), bytes.clone())? && store.head()?.is_none_or(|head| head.bytes != bytes) {
         return Err(IssuerError::Exists(store.address().into()));
     }
+    note_authorship(machine, &ledger)?;
+    leave_directory(moved, Some(known.generation))
+}
+
+/// All that a directory's log has was made on this machine, which a shared store's log will not show.
+fn note_authorship(machine: &Machine, ledger: &Ledger) -> Result<()> {
     for (class, verdict) in ledger.classes.iter().filter(|_| machine.stores.remote.is_none()) {
         verdict.own.iter().try_for_each(|(entry, _)| authorship::note(machine, class, &entry.mark))?;
     }
-
-    let moved = new_machine(machine.disk.clone(), &machine.paths, machine.mtu, Some(store))?;
-    leave_directory(Machine { name: machine.name.clone(), ..moved }, Some(known.generation))
+    Ok(())
 }
 
 /// Makes the directory name its new store, in which the state is at `generation` unless the floor says so already.

@@ -66,7 +66,7 @@ impl<'a> Repeater<'a> {
             }
             let Mark { rank, lineage, .. } = renewal.mark;
             let lineage = Lineage { blind_spots: own.lineage.blind_spots.clone(), ..lineage };
-            let Some(version) = self.machine.lane().from(rank.version) else { continue };
+            let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
             match self.repeat(state, &ledger.trust, &body, &entry.files) {
@@ -111,7 +111,8 @@ pub(crate) fn heartbeat(machine: &Machine, now: Timestamp) -> Result<Statement> 
         }
         (committed, _) => return Err(committed.expect_err("a change that was committed has run")),
     };
-    stamp(Unstamped::heartbeat(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
+    let sign = if machine.stores.remote.is_some() { Unstamped::shared_heartbeat } else { Unstamped::heartbeat };
+    stamp(sign(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
 }
 
 /// `last` is the draft of an attempt whose write may have been made.

@@ -10,7 +10,7 @@ use driftcast_core::{ClassName, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::arrivals::ByClass;
-use crate::history::{History, Mark, Source};
+use crate::history::{History, Lanes, Mark, Source};
 use crate::log::Log;
 use crate::restores::Restores;
 use crate::stores::Stores;
@@ -45,6 +45,9 @@ pub(crate) struct State {
     /// When decisions came into a shared store. Only that store's replica counts, so these are not merged.
     #[serde(default, with = "packed")]
     pub arrivals: ByClass,
+    /// These too are the shared store's to give out, and are not merged.
+    #[serde(default, with = "packed")]
+    pub lanes: Lanes,
     pub log: Log,
     /// Where the state is kept now, if not here.
     pub moved_to: Option<String>,

@@ -19,6 +19,10 @@ pub struct Status {
     pub is_restored: bool,
     /// Whether its relay has had no neighbour since. That blocks no publication, only some rotations.
     pub is_unheard: bool,
+    /// Whether it was restored without a shared store, and has heard that the fleet's issuer has one.
+    pub is_apart: bool,
+    /// Whether it goes by this machine's copy of a shared store, which lacks what other machines have published since.
+    pub is_cut_off: bool,
     /// Whether some devices hold another root than this chain has, and cannot follow it.
     pub has_twin_roots: bool,
     /// The epochs of such roots that are not the newest, so that no rotation can reach their devices any more.
@@ -101,6 +105,10 @@ fn unlogged(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
     is_open.then(|| Conflict { winner: Some(winner.into()), losers: Vec::new(), is_in_force: false })
 }
 
+pub(crate) fn is_apart(machine: &Machine, Ledger { state, trust, .. }: &Ledger) -> bool {
+    machine.stores.remote.is_none() && state.restores.may_lack_anything() && state.restores.shared_in == trust.epoch()
+}
+
 pub(crate) fn status(machine: &Machine) -> Result<Status> {
     let (ledger, mut classes) = (machine.read()?, Vec::new());
     let mut versions: std::collections::BTreeMap<_, _> =
@@ -134,6 +142,8 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
     Ok(Status {
         is_restored,
         is_unheard: restores.is_unheard(),
+        is_apart: is_apart(machine, &ledger),
+        is_cut_off: machine.stores.is_cut_off,
         has_twin_roots,
         stranded_epochs,
         trust: ledger.trust,

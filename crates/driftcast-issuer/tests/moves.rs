@@ -4,8 +4,11 @@ mod support;
 
 use std::sync::Arc;
 
-use driftcast_issuer::{Issuer, IssuerError, Joining};
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::ReleaseKey;
+use driftcast_issuer::{Change, Issuer, IssuerError, Joining};
 use driftcast_store::FakeDisk;
+use support::station::{RADIO, Station};
 use support::{Rig, bucket, class, exported, versions};
 
 fn join(rig: &Rig, of: &Rig, buckets: &FakeDisk, address: &str) -> Result<Issuer, IssuerError> {
@@ -73,4 +76,54 @@ fn a_move_or_a_join_that_is_cut_short_at_any_point_works_or_can_be_run_again() {
             break;
         }
     }
+}
+
+/// Lets `rig` hear a gateway that has the releases and a heartbeat of `sharer`. Returns whether it then knows itself apart.
+fn hears_of_bucket(rig: &Rig, sharer: &Rig) -> bool {
+    let (mut gateway, (mut relay, feed)) = (Station::device(&sharer.trust()), Station::relay(rig));
+    gateway.import(sharer.issuer.export().unwrap());
+    let later = driftcast_core::Timestamp(sharer.tick().0 + 1_000_000);
+    gateway.import(Parcel { statements: vec![sharer.issuer.heartbeat(later).unwrap()], payloads: Vec::new() });
+    gateway.meet(&mut relay, RADIO);
+    relay.tend(&feed);
+    rig.issuer.status().unwrap().is_apart
+}
+
+#[test]
+fn a_backup_from_before_the_move_hears_of_the_bucket_and_brings_its_revocation_back_there() {
+    let (rig, buckets, [v1, v2, deny]) = (Rig::new(1), FakeDisk::new(2), versions());
+    rig.publish("list", &v1);
+    let restored = rig.stolen();
+    restored.wipe();
+    let [_, standby] = rig.share(&buckets);
+    standby.publish("list", &v2);
+    assert!(hears_of_bucket(&restored, &standby));
+    let routine = restored.issuer.publish(&class("list"), v1, false, standby.tick());
+    assert!(matches!(routine, Err(IssuerError::Apart)), "{routine:?}");
+    assert!(standby.hear(&restored.publish_urgent("list", &deny)));
+
+    let moved = restored.issuer.move_to(bucket::at(&buckets, "/bucket")).unwrap();
+    for issuer in [&moved, &standby.issuer] {
+        let status = issuer.status().unwrap();
+        assert_eq!(
+            (status.is_apart, status.classes[0].suspected_theft, &status.classes[0].conflict),
+            (false, None, &None)
+        );
+        assert_eq!((issuer.history().unwrap().len(), exported(issuer, "list").unwrap().1), (3, deny.clone()));
+    }
+}
+
+#[test]
+fn a_shared_heartbeat_stops_neither_a_delegate_nor_an_intact_issuer_nor_one_that_has_rotated_since() {
+    let (rig, [v1]) = (Rig::new(1), versions());
+    let key = rig.key();
+    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+    rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+    rig.publish("list", &v1);
+    let (delegate, intact, restored) = (rig.delegate(&key), rig.stolen(), rig.stolen());
+    [&delegate, &restored].into_iter().for_each(Rig::wipe);
+    let [sharer, _] = rig.share(&FakeDisk::new(2));
+    assert_eq!([&delegate, &intact, &restored].map(|rig| hears_of_bucket(rig, &sharer)), [false, false, true]);
+    restored.rotate(&Change { unheard: true, ..Change::default() });
+    restored.publish("list", &v1);
 }

@@ -9,6 +9,9 @@ use super::{
 };
 use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
 
+/// The id of a heartbeat's only field, which is optional.
+const SHARED: u32 = 2;
+
 /// What a heartbeat says.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HeartbeatBody {
@@ -119,9 +122,32 @@ impl Unstamped {
         key: &dyn SecretKey,
         mtu: usize,
     ) -> Result<Self, StatementError> {
+        Self::issuers_heartbeat(body, false, trust, key, mtu)
+    }
+
+    /// As [`Self::heartbeat`], for an issuer whose state is in a [shared](Heartbeat::is_shared) store.
+    pub fn shared_heartbeat(
+        body: &HeartbeatBody,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
+        Self::issuers_heartbeat(body, true, trust, key, mtu)
+    }
+
+    fn issuers_heartbeat(
+        body: &HeartbeatBody,
+        is_shared: bool,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
         body.validate()?;
+        let (mut bytes, mut fields) = (body.to_bytes(), Fields::default());
+        fields.put(SHARED, is_shared.then_some(()));
+        fields.write(&mut bytes);
         let index = (trust.root().heartbeat_key == key.public()).then_some(0);
-        Self::sign(Kind::Heartbeat, &body.to_bytes(), trust.signer(key, index, body.counter)?, mtu)
+        Self::sign(Kind::Heartbeat, &bytes, trust.signer(key, index, body.counter)?, mtu)
     }
 
     /// As [`Self::heartbeat`], with a delegated key. It counts only for that key's classes.
@@ -141,7 +167,7 @@ impl Unstamped {
 
 /// A heartbeat that the heartbeat key, or a delegate, has signed.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Heartbeat(Arc<(HeartbeatBody, Statement)>);
+pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool)>);
 
 impl Heartbeat {
     /// `statement`'s head must have passed [`Trust::check_head`].
@@ -149,14 +175,21 @@ impl Heartbeat {
         let (format, bytes) = (statement.head().format, statement.body());
         let mut rest = &bytes[..];
         let body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
-        Fields::read(format, rest)?.refuse_critical()?;
+        let mut fields = Fields::read(format, rest)?;
+        let is_shared = fields.take::<()>(SHARED)?.is_some();
+        fields.refuse_critical()?;
         body.validate()?;
-        Ok(Self(Arc::new((body, statement.clone()))))
+        Ok(Self(Arc::new((body, statement.clone(), is_shared))))
     }
 
     /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.
     pub(crate) fn delegate<'a>(root: &'a RootBody, head: &Head<'_>) -> Option<&'a ReleaseKey> {
         root.release_keys.get(usize::from(head.signer).checked_sub(1)?).filter(|listed| !listed.classes.is_empty())
+    }
+
+    /// Whether its signer keeps the issuer's state in a store that other machines may share.
+    pub fn is_shared(&self) -> bool {
+        self.0.2
     }
 
     /// As it was signed, to be stored or passed on.

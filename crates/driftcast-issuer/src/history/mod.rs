@@ -6,6 +6,7 @@
 
 mod blind_spots;
 mod graph;
+mod lanes;
 mod mark;
 #[cfg(test)]
 mod model_check;
@@ -22,9 +23,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::blind_spots::Sight;
 use self::graph::Graph;
+pub use self::lanes::{Lane, Lanes, MachineId};
 pub use self::mark::{Digest, Fingerprint, Mark, Source};
 pub use self::start::Arrivals;
-pub use self::versions::Lane;
 
 /// A replica drops the marks of older decisions, whose lines stay in the log. The gap that this leaves hides them.
 const KEPT_LOGGED: usize = 64;

@@ -13,33 +13,6 @@ const MAX_BELIEVED_POSITION: u64 = 1 << 61;
 /// by 25 KB a second, without pause since its last restart, could already be there.
 const BLIND_BYTES_PER_TICK: u64 = 256;
 
-/// How many counters it takes for each lane to have one.
-const LANE_PERIOD: u64 = 64;
-
-/// The versions that a signer may use. Machines that cannot see each other's releases then seldom choose the same one.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
-    /// All, for an issuer with one machine.
-    Only,
-    /// The even ones, for whatever is committed through a shared store.
-    Shared,
-    /// Some odd ones, by a hash of its name, for a machine that is cut off from that store.
-    Apart(u8),
-}
-
-impl Lane {
-    /// Its lowest version from `lowest` on. `None` if the epoch has no more.
-    pub fn from(self, lowest: Version) -> Option<Version> {
-        let (period, offset) = match self {
-            Self::Only => (1, 0),
-            Self::Shared => (2, 0),
-            Self::Apart(hash) => (LANE_PERIOD, (2 * u64::from(hash) + 1) % LANE_PERIOD),
-        };
-        let counter = lowest.counter().saturating_sub(offset).next_multiple_of(period) + offset;
-        (counter <= Version::MAX_COUNTER).then(|| Version::new(lowest.epoch(), counter))
-    }
-}
-
 impl History {
     /// The next version: the time, unless that would not be above the last. `None` if the epoch has no more.
     pub fn next_version(&self, epoch: u32, now: Timestamp) -> Option<Version> {

@@ -128,6 +128,9 @@ impl JoinArgs {
         let issuer = Issuer::join(Arc::new(RealDisk), &paths, joining, &file, &keys)?;
         if issuer.shared_address().is_none() {
             issuer.report_joined(now())?;
+        } else {
+            // The machine has joined, and its next write does as well.
+            let _ = self.place.place.open().map(|named| named.claim_lane());
         }
         super::note_home(&issuer);
         let (status, given, keys) = (issuer.status()?, keys, held_keys(&issuer));
@@ -173,7 +176,7 @@ impl MoveArgs {
         let issuer = if self.without_store { issuer.without_store() } else { issuer };
         let moved = issuer.move_to(store::connect(&self.state)?)?;
         writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
-        writeln!(stdout(), "back up this directory again: an earlier backup does not know of the bucket")?;
+        writeln!(stdout(), "back up this directory again: an earlier backup would need this command once more")?;
         super::status::warn(&moved)
     }
 }

@@ -54,7 +54,7 @@ impl StatusArgs {
                 "epoch": trust.epoch(),
                 "state": issuer.shared_address(),
                 "store_failure": failure.as_ref().map(IssuerError::to_string),
-                "doubt": if status.is_unheard { "open" } else { "none" },
+                "doubt": if status.is_unheard || status.is_apart { "open" } else { "none" },
                 "restored": status.is_restored,
                 "twin_roots": status.has_twin_roots,
                 "suspected_theft": classes.iter().any(is_suspect),
@@ -164,7 +164,8 @@ fn alarms(status: &Status) -> Vec<String> {
         }),
     });
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
-    twins.into_iter().chain(stranded).chain(classes).chain(describe_theft(status)).collect()
+    let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
+    apart.into_iter().chain(twins).chain(stranded).chain(classes).chain(describe_theft(status)).collect()
 }
 
 pub(super) fn describe_stranded(epoch: u32) -> String {
@@ -243,6 +244,10 @@ fn describe_theft(status: &Status) -> Option<String> {
     let suspects = || status.classes.iter().filter(|report| is_suspect(report));
     let classes: Vec<_> = suspects().map(|report| report.class.clone()).collect();
     let remedy = match suspects().any(|report| report.suspected_theft.is_some()) {
+        true if status.is_cut_off => {
+            "Another machine may have published them through the store, which this one has not read. Run `driftcast \
+             issuer revoke` only if a machine that reaches the store reports them too, or none has published them"
+        }
         true => "Run `driftcast issuer revoke`",
         false => "The key is revoked; now publish, roll back or retire each class",
     };

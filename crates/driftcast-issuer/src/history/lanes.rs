@@ -1,0 +1,57 @@
+//! Which versions each signer may use, and how the machines of a shared store divide them before an outage.
+
+use driftcast_core::Version;
+use serde::{Deserialize, Serialize};
+
+/// A machine that is cut off waits for its lane's next version, so each lane more would slow a revocation.
+const APART_LANES: u8 = 32;
+/// How many counters it takes for each lane to have one.
+const LANE_PERIOD: u64 = 2 * APART_LANES as u64;
+
+/// The versions that a signer may use. Machines that cannot see each other's releases then choose different ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// All, for an issuer with one machine.
+    Only,
+    /// The even ones, for whatever is committed through a shared store.
+    Shared,
+    /// Some odd ones, for a machine that is cut off from that store.
+    Apart(u8),
+}
+
+impl Lane {
+    /// Its lowest version from `lowest` on. `None` if the epoch has no more.
+    pub fn from(self, lowest: Version) -> Option<Version> {
+        let (period, offset) = match self {
+            Self::Only => (1, 0),
+            Self::Shared => (2, 0),
+            Self::Apart(lane) => (LANE_PERIOD, (2 * u64::from(lane) + 1) % LANE_PERIOD),
+        };
+        let counter = lowest.counter().saturating_sub(offset).next_multiple_of(period) + offset;
+        (counter <= Version::MAX_COUNTER).then(|| Version::new(lowest.epoch(), counter))
+    }
+}
+
+/// Tells one machine from the others.
+pub type MachineId = [u8; 8];
+
+/// The lanes that machines hold for an outage, from the one that last wrote to the store longest ago.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lanes(Vec<(MachineId, u8)>);
+
+impl Lanes {
+    /// The machine's lane. One that has none gets a free one, or else that of the machine which has been silent longest.
+    pub fn of(&self, machine: MachineId) -> u8 {
+        let held = self.0.iter().find(|(holder, _)| *holder == machine);
+        let lanes = (0..APART_LANES).map(|step| machine[0].wrapping_add(step) % APART_LANES);
+        let mut free = lanes.filter(|lane| self.0.iter().all(|(_, taken)| taken != lane));
+        held.map(|(_, lane)| *lane).or_else(|| free.next()).unwrap_or_else(|| self.0[0].1)
+    }
+
+    /// Notes that the machine is writing to the store.
+    pub fn claim(&mut self, machine: MachineId) {
+        let lane = self.of(machine);
+        self.0.retain(|(_, taken)| *taken != lane);
+        self.0.push((machine, lane));
+    }
+}
