@@ -83,10 +83,15 @@ impl<const N: usize> Place<'_, N> {
     /// Only parents are named. A more distant heir shows by including the same urgent version, and if that is not
     /// `earlier`'s own, by its later date, with which it would also win as a rival.
     fn succeeds(&self, earlier: &Self) -> bool {
+        let is_heir = self.urgent() == earlier.urgent() && self.issued > earlier.issued;
+        self.includes(earlier) || (self.id().version > earlier.id().version && is_heir)
+    }
+
+    /// Whether it surely knew of `earlier`, whatever their dates: it names that, or has it for its urgent version.
+    pub fn includes(&self, earlier: &Self) -> bool {
         let id = earlier.id();
-        let is_heir =
-            self.urgent() == earlier.urgent() && (self.urgent() == id.version || self.issued > earlier.issued);
-        self.id().version > id.version && (is_heir || self.lineage.replaces.iter().flatten().any(|named| *named == id))
+        let is_named = self.lineage.replaces.iter().flatten().any(|named| *named == id);
+        self.id().version > id.version && (is_named || [self.urgent(), earlier.urgent()] == [id.version; 2])
     }
 
     /// Whether the signer cannot have known of a lower release that is or includes the `urgent` version.

@@ -383,7 +383,9 @@ impl Context<'_> {
         let top = class.and_then(|class| class.releases().chain(&class.bounds).max_by_key(|held| held.version));
         let is_upheld = self.catalog.trust.upholds(&release);
         let is_later = |top: &Release| {
-            top.sha256 != release.sha256 && (top.issued < release.issued || top.version == release.version)
+            top.sha256 != release.sha256
+                && !top.place().includes(&release.place())
+                && (top.issued < release.issued || top.version == release.version)
         };
         top.map_or(!is_upheld, is_later).then_some(StatementError::Invalid(match top {
             _ if !is_upheld => "a later root has replaced the key that signed the release",
