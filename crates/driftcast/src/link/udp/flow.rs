@@ -31,6 +31,8 @@ const STALLED_TRIES: u32 = 4;
 const PASS_US: (u64, u64) = (250_000, 30_000_000);
 /// A window that has been less than half used for this long, and for this many round trips, starts afresh.
 const IDLE: (u64, f64) = (1_000_000, 3.0);
+/// A round trip of over this long, which few queues hold, and this many times the usual, may only show that a host was paused.
+const SPIKE: (f64, f64) = (3_000_000.0, 8.0);
 /// How much of a pause may be made up in a burst, since a thread wakes late.
 const CATCH_UP_US: f64 = 2_000.0;
 /// Above this rate, in bytes a microsecond, a system call for each frame takes much of a core. It is 400 Mbit/s.
@@ -57,6 +59,15 @@ struct Poll {
     finds_base: bool,
 }
 
+/// A round trip far above the usual. A new poll tells whether it was the path's, much as in RFC 4015.
+#[derive(Clone, Copy, Debug)]
+struct Spike {
+    at: Uptime,
+    rtt_us: f64,
+    usual_rtt_us: f64,
+    is_polled: bool,
+}
+
 #[derive(Clone, Debug)]
 pub struct Flow {
     window: Window,
@@ -74,6 +85,7 @@ pub struct Flow {
     latest_rtt_us: f64,
     /// The smoothed round trip and its mean deviation, as in RFC 6298.
     rtt_us: Option<(f64, f64)>,
+    spike: Option<Spike>,
     /// The last poll or report, from which a timeout runs, and how many have passed in a row.
     waiting_since: Uptime,
     timeouts: u32,
@@ -104,6 +116,7 @@ impl Flow {
             received_when_polled: 0,
             latest_rtt_us: f64::INFINITY,
             rtt_us: rtt_us.map(|rtt_us| (rtt_us as f64, rtt_us as f64 / 2.0)),
+            spike: None,
             waiting_since: now,
             timeouts: 0,
             sent_at: now,
@@ -173,9 +186,10 @@ impl Flow {
         self.padded_poll(now, 0)
     }
 
-    /// When to poll again because the reports that the window waits for may have been lost.
+    /// When to poll again because the reports that the window waits for may have been lost, or to check a spike.
     pub fn timeout_at(&self, longest_us: u64) -> Option<Uptime> {
-        self.is_stalled().then(|| self.backoff(self.timeouts / STALLED_TRIES, longest_us))
+        let check_at = self.spike.filter(|spike| !spike.is_polled).map(|spike| spike.at);
+        check_at.or_else(|| self.is_stalled().then(|| self.backoff(self.timeouts / STALLED_TRIES, longest_us)))
     }
 
     /// When the last poll counts as lost. The wait doubles each time, up to `longest_us`.
@@ -222,6 +236,7 @@ impl Flow {
         self.polls.drain(..=skipped);
         (self.waiting_since, self.timeouts, self.passes) = (now, 0, 0);
         let rtt_us = now.since(poll.at) as f64;
+        self.judge_spike(now, poll.at, rtt_us);
         self.latest_rtt_us = rtt_us;
         self.rtt_us = Some(self.rtt_us.map_or((rtt_us, rtt_us / 2.0), |(smoothed, deviation)| {
             (0.875 * smoothed + 0.125 * rtt_us, 0.75 * deviation + 0.25 * (smoothed - rtt_us).abs())
@@ -261,10 +276,25 @@ impl Flow {
     pub fn path(&self) -> Path {
         // A receiver has few samples, so one late answer would otherwise slow its timers for a whole transfer.
         let round_trip_us = self.rtt_us.map(|(smoothed, _)| smoothed.min(2.0 * self.latest_rtt_us) as u64);
+        let round_trip_us = self.spike.map(|spike| spike.usual_rtt_us as u64).or(round_trip_us);
         Path { rate_bps: None, round_trip_us, mtu: Some(self.size.bytes()) }
     }
 
+    /// Starts afresh once a spike has proved to be a pause, since the pace and the window have gone by it.
+    fn judge_spike(&mut self, now: Uptime, polled_at: Uptime, rtt_us: f64) {
+        let checked = self.spike.take_if(|spike| polled_at >= spike.at);
+        if checked.is_some_and(|spike| SPIKE.1 * rtt_us < spike.rtt_us) {
+            (self.rtt_us, self.next_frame_us) = (None, now.0 as f64);
+            self.window = Window::new(self.size.bytes() + HEADER_BYTES, now);
+        } else if let (None, Some((usual_rtt_us, _))) = (self.spike, self.rtt_us)
+            && rtt_us > SPIKE.0.max(SPIKE.1 * usual_rtt_us)
+        {
+            self.spike = Some(Spike { at: now, rtt_us, usual_rtt_us, is_polled: false });
+        }
+    }
+
     fn padded_poll(&mut self, now: Uptime, len: usize) -> Control {
+        self.spike.iter_mut().for_each(|spike| spike.is_polled = true);
         if self.polls.len() == MAX_POLLS {
             self.polls.pop_front();
         }

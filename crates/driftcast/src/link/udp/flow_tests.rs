@@ -428,3 +428,15 @@ fn a_transfer_after_a_long_pause_starts_with_a_whole_window() {
     let frames = std::iter::from_fn(|| flow.ready_at().map(|_| flow.send(later, 1_400))).count();
     assert_eq!(frames, 10);
 }
+
+#[test]
+fn a_transfer_goes_on_at_its_pace_after_either_host_was_paused() {
+    let roads = [road(2_000_000, 40, 30_000), road(20_000_000, 1, 200_000), road(10_000_000, 600, 750_000)];
+    for (road, pause_s) in roads.into_iter().flat_map(|road| [(road, 10), (road, 30), (road, 90)]) {
+        let unpaused_s = transfer(road, 8_000_000, 0).seconds;
+        let paused = |from_us| (Road { busy_us: (from_us, from_us + pause_s * 1_000_000), ..road }, 8_000_000);
+        check([100_000, 1_000_000, 3_000_000].map(paused), |_, outcome| {
+            outcome.seconds < pause_s as f64 + 1.5 * unpaused_s + 1.0
+        });
+    }
+}
