@@ -17,6 +17,8 @@ const RESUME_BYTES: f64 = 8_000.0;
 const SAVED_AHEAD: f64 = 0.01;
 /// A small bucket's part of that is at most this share of its depth, and no more than it has paid since the start.
 const SMALL_SAVED_AHEAD: f64 = 0.05;
+/// What anyone may send unasked leaves a debt of at most this share of the budget.
+const UNASKED_DEBT: f64 = 0.01;
 /// The most time that steps of the wall clock are credited with, from one start to the next.
 const MOST_STOPPED_MS: i64 = 2 * 86_400_000;
 
@@ -45,6 +47,8 @@ pub struct Meter {
     levels: [f64; 4],
     /// Whether ordinary data is held back until the general bucket has [`RESUME_BYTES`].
     is_holding_back: bool,
+    /// What the general bucket held when saves began to fail.
+    set_aside_bytes: Option<f64>,
     refilled_to: Uptime,
     /// The wall-clock time that matches `refilled_to`, if the clock has ever been set.
     wall_ms: Option<i64>,
@@ -101,6 +105,7 @@ impl Meter {
             }),
             frame_bytes: 0.0,
             is_holding_back: true,
+            set_aside_bytes: None,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
             behind_ms: saved.behind_ms,
@@ -188,6 +193,24 @@ impl Meter {
         self.take(GENERAL, bytes as f64 - reserved);
     }
 
+    /// Charges a frame that brought nothing new, from a peer that could be anyone. Such a peer could as well send from
+    /// an address that is not billed, so a deep debt would limit no bill, and would only let it stop ordinary data.
+    pub fn receive_unasked(&mut self, bytes: usize) {
+        self.take(GENERAL, (bytes as f64).min(self.levels[GENERAL] + UNASKED_DEBT * self.bytes_per_day));
+    }
+
+    /// Takes whether saves succeed. While they do not, each restart would find the same level again, so ordinary data
+    /// has only what has come in since.
+    pub fn note_saving(&mut self, succeeds: bool) {
+        if !succeeds && self.set_aside_bytes.is_none() {
+            self.set_aside_bytes = Some(self.levels[GENERAL].max(0.0));
+            (self.levels[GENERAL], self.is_holding_back) = (self.levels[GENERAL].min(0.0), true);
+        } else if let Some(bytes) = self.set_aside_bytes.take_if(|_| succeeds) {
+            self.levels[GENERAL] += bytes.min(self.room(GENERAL));
+            self.refill(0.0);
+        }
+    }
+
     /// Whether ordinary data must wait.
     pub fn is_holding_back(&self) -> bool {
         self.is_holding_back
@@ -244,7 +267,8 @@ impl Meter {
 
     /// The exact state, for a clean stop.
     pub fn save(&self) -> Saved {
-        let deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
+        let mut deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
+        deficits[GENERAL] -= self.set_aside_bytes.unwrap_or(0.0).min(self.room(GENERAL)) as i64;
         Saved { wall_ms: self.wall_ms, behind_ms: self.behind_ms, deficits, urgent_versions: self.urgent_versions }
     }
 
@@ -420,6 +444,26 @@ mod tests {
             }
             assert!((depth_bytes / 2..=depth_bytes).contains(&sent_bytes), "{traffic:?}: {sent_bytes}");
         }
+    }
+
+    #[test]
+    fn restarts_that_find_nothing_saved_give_ordinary_data_only_the_refill() {
+        let mut meter = fresh();
+        meter.note_saving(false);
+        assert_eq!((meter.allowance().ordinary_bytes, meter.save()), (0, fresh().save()));
+        meter.advance(after(3_600));
+        assert!((29_000..30_000).contains(&meter.allowance().ordinary_bytes));
+        meter.note_saving(true);
+        assert_eq!(meter.allowance().ordinary_bytes, 150_000);
+    }
+
+    #[test]
+    fn a_flood_from_anyone_delays_ordinary_data_by_under_an_hour() {
+        let mut meter = fresh();
+        (0..10_000).for_each(|_| meter.receive_unasked(FRAME));
+        assert!(meter.is_holding_back());
+        meter.advance(after(3_600));
+        assert!(!meter.is_holding_back());
     }
 
     proptest! {

@@ -31,6 +31,8 @@ pub struct Budget {
     saves: Sender<Saved>,
     saver: JoinHandle<()>,
     is_unsaved: Arc<AtomicBool>,
+    /// It hangs up once the first save has been tried.
+    first_try: Option<Receiver<()>>,
 }
 
 /// The largest frame that a link's budget can pay for.
@@ -55,19 +57,27 @@ impl Budget {
         let frame_bytes = spec.mtu.min(USUAL_MTU) + MAX_OVERHEAD_BYTES;
         let meter = Meter::new(bytes_per_day, frame_bytes, saved.unwrap_or_default(), now);
         let ((saves, requests), is_unsaved) = (channel(), Arc::new(AtomicBool::new(false)));
-        let flag = is_unsaved.clone();
-        let saver = thread::Builder::new().name("budget".into()).spawn(move || save(path, link, requests, &flag));
-        Ok(Some(Self { meter, saves, saver: saver.context("cannot start a thread")?, is_unsaved }))
+        let (flag, (trying, first_try)) = (is_unsaved.clone(), channel());
+        let saver = thread::Builder::new().name("budget".into());
+        let saver = saver.spawn(move || save(path, link, requests, &flag, trying)).context("cannot start a thread")?;
+        Ok(Some(Self { meter, saves, saver, is_unsaved, first_try: Some(first_try) }))
     }
 
     /// Brings the meter up to date, has it saved if that is due, and returns what the link may carry.
     pub fn update(&mut self, now: Now, node: &Node) -> Allowance {
         self.meter.advance(now);
         self.meter.note_urgent(node.newest_releases().map(|release| release.urgent));
+        self.save_if_due();
+        self.meter.allowance()
+    }
+
+    /// Only the first save is waited for, since a fast link could spend the whole bucket before it had failed.
+    fn save_if_due(&mut self) {
         if let Some(saved) = self.meter.take_save() {
             let _ = self.saves.send(saved);
+            let _ = self.first_try.take().map(|first_try| first_try.recv());
         }
-        self.meter.allowance()
+        self.meter.note_saving(!self.is_unsaved.load(Ordering::Relaxed));
     }
 
     /// The node's thread may have been paused since the last update.
@@ -80,11 +90,11 @@ impl Budget {
     pub fn problem(&self) -> Option<&'static str> {
         match self.meter.allowance() {
             Allowance { urgent_bytes: 0, .. } => Some("its budget is holding back all data until it refills"),
+            _ if self.is_unsaved.load(Ordering::Relaxed) => {
+                Some("its budget cannot be saved, so all but urgent data goes only as fast as it refills")
+            }
             Allowance { ordinary_bytes: 0, .. } => {
                 Some("its budget is holding back all but urgent data until it refills")
-            }
-            _ if self.is_unsaved.load(Ordering::Relaxed) => {
-                Some("its budget cannot be saved, so a restart would refill it")
             }
             _ => None,
         }
@@ -100,12 +110,13 @@ impl Budget {
 }
 
 /// Writes the newest state that it has been sent. A full disk must not keep a revocation off the link, so a failure
-/// stops nothing and is tried again.
-fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool) {
-    let mut pending = requests.recv().ok();
+/// stops no urgent data and is tried again.
+fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool, trying: Sender<()>) {
+    let (mut pending, mut trying) = (requests.recv().ok(), Some(trying));
     while let Some(saved) = requests.try_iter().last().or(pending) {
         let written = file::write(&path, &link, saved);
         let was_unsaved = is_unsaved.swap(written.is_err(), Ordering::Relaxed);
+        drop(trying.take());
         let Err(error) = written else {
             pending = requests.recv().ok();
             continue;
@@ -133,13 +144,13 @@ mod tests {
         std::fs::write(data.path().join("budgets"), "").unwrap();
         let mut budget = open();
         assert!(budget.meter.send(3_000, Traffic::Ordinary));
-        budget.saves.send(budget.meter.take_save().unwrap()).unwrap();
-        while budget.problem().is_none() {
-            thread::yield_now();
-        }
+        budget.save_if_due();
+        assert!(budget.problem().is_some_and(|problem| problem.contains("cannot be saved")));
+        assert_eq!(budget.meter.allowance().ordinary_bytes, 0, "each restart would have as much again");
         std::fs::remove_file(data.path().join("budgets")).unwrap();
         while budget.problem().is_some() {
             thread::sleep(RETRY / 10);
+            budget.save_if_due();
         }
         assert_eq!(open().meter.left_bytes(), 987_000, "a crash forfeits a hundredth");
         budget.close(Now::default());
