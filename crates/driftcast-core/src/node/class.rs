@@ -2,7 +2,7 @@
 
 use super::Config;
 use super::dates::Dates;
-use super::history::History;
+use super::history::{History, is_shortcut};
 use super::waypoint::Waypoint;
 use crate::payload::PayloadId;
 use crate::statement::{Head, Release, ReleaseLead};
@@ -189,6 +189,12 @@ impl Class {
     /// [`Self::releases`], and then the former ones whose payloads or statements are kept.
     pub fn known_releases(&self) -> impl Iterator<Item = &Release> {
         self.releases().chain(self.history.releases()).chain(&self.displaced)
+    }
+
+    /// The earliest release that is held of those with the newest's urgent version, unless that is the newest itself.
+    pub fn shortcut(&self) -> Option<&Release> {
+        let is_shortcut = |release: &&Release| self.newest.iter().any(|newest| is_shortcut(release, newest));
+        self.history.shortcut().chain(&self.active).filter(is_shortcut).min_by_key(|release| release.version)
     }
 
     pub fn lacks_urgent(&self, urgent: Version) -> bool {

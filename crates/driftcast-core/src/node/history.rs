@@ -1,8 +1,8 @@
 //! Superseded releases whose payloads are still worth their room.
 //!
 //! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
-//! what a slow neighbour is in the middle of fetching. None of them is announced, or activated unless it first becomes
-//! its class's in-between release.
+//! what a slow neighbour is in the middle of fetching. Only the shortest way to the newest urgent version is offered to
+//! neighbours, and none is activated unless it first becomes its class's in-between release.
 
 use std::collections::BTreeSet;
 
@@ -10,7 +10,7 @@ use super::holding::Holdings;
 use super::library::{self, Index};
 use crate::log::FORMER_CHECKPOINTS;
 use crate::payload::{PayloadId, PayloadSpec};
-use crate::statement::Release;
+use crate::statement::{Release, Trust};
 use crate::{Uptime, Version};
 
 /// A listener on a slow link may hear a few symbols each of this many releases before it has enough.
@@ -27,6 +27,8 @@ pub struct History {
     pub reserved: Option<Version>,
     /// Whether it is asked for too, as nothing has come of it or of the in-between release.
     pub is_reserve_wanted: bool,
+    /// The earliest with the newest's urgent version, which is kept with its whole payloads.
+    shortcut: Option<Version>,
 }
 
 struct Former {
@@ -52,14 +54,25 @@ impl History {
         self.releases().filter(|release| self.reserved == Some(release.version))
     }
 
+    pub fn shortcut(&self) -> impl Iterator<Item = &Release> {
+        self.releases().filter(|release| self.shortcut == Some(release.version))
+    }
+
     /// The payloads to keep if there is room, each with how many whole checkpoints are worth more than it.
     pub fn kept(&self) -> impl Iterator<Item = (usize, &PayloadSpec)> {
         self.former.iter().flat_map(|former| former.kept.iter().map(|spec| (former.depth, spec)))
     }
 
     /// Takes over the releases that the catalog has given up, and forgets those that no longer add anything.
-    /// `end` is the newest release's position.
-    pub fn review(&mut self, current: Vec<Release>, end: Option<u64>, holdings: &Holdings, now: Uptime) {
+    pub fn review(
+        &mut self,
+        current: Vec<Release>,
+        newest: Option<&Release>,
+        trust: &Trust,
+        holdings: &Holdings,
+        now: Uptime,
+    ) {
+        let end = newest.map(|newest| newest.position());
         let mut releases = std::mem::replace(&mut self.current, current);
         releases.extend(self.former.drain(..).map(|former| former.release));
         // A log only grows, so a release that lies beyond the newest is of a log that the issuer has abandoned.
@@ -73,6 +86,12 @@ impl History {
         let mut cover = Cover { holdings, index: Index::default(), seen: BTreeSet::new() };
         self.current.iter().for_each(|release| drop(cover.add(release)));
         let leased = leased(&releases, &cover, now);
+        let whole = |cover: &Cover<'_>, release: &Release| -> Vec<_> {
+            release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect()
+        };
+        let shortcuts = releases.iter().filter(|it| newest.is_some_and(|newest| is_shortcut(it, newest)));
+        let can_give = |release: &&Release| trust.upholds(release) && !whole(&cover, release).is_empty();
+        self.shortcut = shortcuts.filter(can_give).map(|release| release.version).min();
         let mut checkpoints = 0;
         for release in releases {
             let (mut kept, mut depth) = (cover.add(&release), checkpoints);
@@ -81,13 +100,20 @@ impl History {
             if self.reserved == Some(release.version) {
                 (kept, depth) = (release.payloads().copied().collect(), 0);
             } else if leased.contains(&release) {
-                (kept, depth) = (release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect(), 0);
+                (kept, depth) = (whole(&cover, &release), 0);
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
                 continue;
+            } else if self.shortcut == Some(release.version) {
+                kept = whole(&cover, &release);
             }
             self.former.extend((!kept.is_empty()).then_some(Former { release, kept, depth }));
         }
     }
+}
+
+/// Whether `release` is an earlier way to the urgent version of `newest`.
+pub fn is_shortcut(release: &Release, newest: &Release) -> bool {
+    release.urgent == newest.urgent && newest.urgent != Version::NONE && release.version < newest.version
 }
 
 /// For each of a few payloads that have been asked for, the newest release that names it. They are the oldest, so that

@@ -4,6 +4,7 @@ mod draw;
 mod everything;
 pub mod history;
 mod pairs;
+mod passes;
 mod plan;
 
 use std::io::Write;
@@ -16,6 +17,9 @@ use anyhow::Result;
 pub use self::everything::everything_at_once;
 pub use self::plan::{Failure, Plan};
 use crate::seeds::{self, Seeds};
+
+/// One seed in this many also stands for a story of passes.
+const PASSES_EVERY: u64 = 4;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,7 +60,8 @@ fn say(line: String) {
 
 /// Runs the scenarios that a seed stands for, until one fails.
 fn first_failure(seed: u64) -> Option<(Plan, Failure)> {
-    draw::draw(seed).into_iter().find_map(|plan| plan.check().map(|failure| (plan, failure)))
+    let passes = seed.is_multiple_of(PASSES_EVERY).then(|| passes::draw(seed));
+    draw::draw(seed).into_iter().chain(passes).find_map(|plan| plan.check().map(|failure| (plan, failure)))
 }
 
 /// A failure, with the command that replays it.

@@ -10,7 +10,7 @@ use driftcast_core::node::{JobKind, RETRY_US};
 use driftcast_core::{Version, patch};
 use fastrand::Rng;
 
-use super::plan::{Meeting, Plan};
+use super::plan::{Ending, Meeting, Plan};
 use crate::harness::TaskKind;
 use crate::record::{Event, EventKind};
 use crate::scenario::{Action, FaultSpec, LinkSpec, SECOND_US, Scenario, seconds};
@@ -29,7 +29,7 @@ const SYNCS: u64 = 30;
 
 /// The plan up to `at_s`, after which its honest devices are paired off at random.
 pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut Rng) -> Plan {
-    let mut plan = Plan { storm_s: at_s, ends_in_pairs: true, ..plan.clone() };
+    let mut plan = Plan { storm_s: at_s, ending: Ending::Pairs, ..plan.clone() };
     plan.spec.duration_s = at_s + TOGETHER_S;
     plan.spec.bundles.retain(|bundle| bundle.at_s < Some(at_s));
     plan.spec.rotations.retain(|rotation| rotation.at_s < at_s);

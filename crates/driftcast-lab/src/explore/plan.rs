@@ -20,12 +20,23 @@ pub struct Plan {
     pub(super) meetings: Vec<Meeting>,
     /// The bundles.
     pub(super) files: BTreeMap<String, Bytes>,
-    /// Whether it ends with pairs that must be quick, and not with a calm that must bring everyone up to date.
-    pub(super) ends_in_pairs: bool,
+    pub(super) ending: Ending,
     /// When the last fault is over.
     pub(super) storm_s: f64,
     /// The honest devices that have room for their classes.
     pub(super) must_converge: Vec<String>,
+}
+
+/// What must hold at a story's end.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Ending {
+    /// A calm has brought everyone up to date.
+    #[default]
+    Calm,
+    /// Each pair has been quick.
+    Pairs,
+    /// Everyone has every revocation.
+    Revoked,
 }
 
 #[derive(Clone, Debug)]
@@ -83,7 +94,7 @@ impl Plan {
             scores.promises.iter().find(|(promise, verdict)| **promise != Promise::Reach && verdict.violations > 0);
         Ok(match broken {
             Some((promise, verdict)) => Some(Failure { kind: promise.name(), detail: verdict.examples.join("; ") }),
-            None if self.ends_in_pairs => {
+            None if self.ending == Ending::Pairs => {
                 pairs::straggler(self, &scenario, &events)?.map(|detail| Failure { kind: "pair".into(), detail })
             }
             None => self.straggler(&events).map(|detail| Failure { kind: "convergence".into(), detail }),
@@ -93,8 +104,11 @@ impl Plan {
     fn straggler(&self, events: &[Event]) -> Option<String> {
         let mut newest = BTreeMap::new();
         for event in events {
+            let is_routine =
+                matches!(event.kind, EventKind::Published { bundle, .. } if !self.spec.bundles[bundle].urgent);
             if let EventKind::Published { class, version, .. } | EventKind::Resigned { class, version, .. } =
                 &event.kind
+                && !(is_routine && self.ending == Ending::Revoked)
             {
                 newest.insert(class, *version.max(newest.get(class).unwrap_or(&0)));
             }
@@ -102,8 +116,9 @@ impl Plan {
         let mut last = events.iter().filter(|event| event.t == self.spec.duration_s);
         last.find_map(|Event { device, kind, .. }| {
             let EventKind::Status { class, version, .. } = kind else { return None };
-            let behind = version.as_ref() != newest.get(class) && self.must_converge.contains(device);
-            (behind && !self.may_wait(device))
+            let (has, needs) = (version.as_ref(), newest.get(class));
+            let behind = if self.ending == Ending::Revoked { has < needs } else { has != needs };
+            (behind && self.must_converge.contains(device) && !self.may_wait(device))
                 .then(|| format!("{device} ends with {version:?} of {class}, not {:?}", newest.get(class)))
         })
     }

@@ -25,6 +25,7 @@ mod ration;
 mod requests;
 mod serve;
 mod shared;
+mod shortcuts;
 mod silence;
 mod source;
 mod statements;

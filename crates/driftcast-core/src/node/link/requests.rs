@@ -8,7 +8,7 @@ use super::tuning::{
     MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
     WINDOW_SLOTS,
 };
-use super::{Allowance, Context, Traffic, View, advert};
+use super::{Allowance, Context, Traffic, View, advert, shortcuts};
 use crate::Uptime;
 use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::Wanted;
@@ -225,8 +225,13 @@ impl Requests {
         let Occasion { now, timing, allowance, fruitless, others, .. } = *occasion;
         let is_flowing = |id| self.get(id).is_some_and(|transfer| transfer.is_flowing(now, timing));
         // A dearer route is worth asking for once the cheaper one has had its chance.
+        let has_had_chance = |better| !is_flowing(better) && self.unanswered(better) >= PATIENT_TRIES;
+        // A reserve pays for a routine release only if no shortcut brings the revocation in it.
+        let is_for_reserve =
+            |id| !shortcuts::is_needless(view, id) && shortcuts::cheaper_than(view, id).is_none_or(has_had_chance);
         let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
+                && (allowance.ordinary_bytes > 0 || is_for_reserve(wanted.id))
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
                 && wanted.instead_of.is_none_or(|better| {
@@ -257,7 +262,9 @@ impl Requests {
         for (number, &place) in places.iter().enumerate() {
             let (wanted, partial) = payloads[place];
             let transfer = self.transfers.entry(wanted.id).or_default();
-            let budget_bytes = left.bytes(traffic(priority(wanted)));
+            // The peer offers a shortcut once it has heard that ordinary data is held back.
+            let spares_reserve = allowance.ordinary_bytes > 0 && shortcuts::is_roundabout(view, wanted.id);
+            let budget_bytes = left.bytes(if spares_reserve { Traffic::Ordinary } else { traffic(priority(wanted)) });
             let own_room = room / (places.len() - number).min(2);
             let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
             (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);

@@ -79,7 +79,7 @@ impl<'a> View<'a> {
 
     /// Whether a signed release says that the payload leads to an urgent version.
     pub fn may_be_urgent(&self, id: PayloadId) -> bool {
-        let mut releases = self.catalog.classes.values().flat_map(|class| class.releases());
+        let mut releases = self.catalog.classes.values().flat_map(|class| class.releases().chain(class.shortcut()));
         releases.any(|release| release.urgent != Version::NONE && release.payloads().any(|spec| spec.id == id))
     }
 }

@@ -80,12 +80,11 @@ impl State {
         self.setbacks.retain_releases(|id, version| is_target(id, version) || is_candidate(id, version));
         self.agenda.jobs.cancel(|release| !is_target(release.class.id(), release.version));
         for class in self.catalog.classes.values_mut() {
-            let (current, end) =
-                (class.releases().cloned().collect(), class.newest.as_ref().map(|newest| newest.position()));
+            let current = class.releases().cloned().collect();
             if class.newest.as_ref().is_some_and(|newest| newest.retires) {
                 class.history = History::default();
             }
-            class.history.review(current, end, &self.payloads.holdings, now);
+            class.history.review(current, class.newest.as_ref(), &self.catalog.trust, &self.payloads.holdings, now);
         }
     }
 

@@ -5,7 +5,7 @@ use driftcast_core::parcel::Parcel;
 use driftcast_core::wire::{Advert, Part, PeerState, Standing, parts};
 
 use super::line::*;
-use super::{MINUTE, publish, stock};
+use super::{MINUTE, publish, revoke_and_grow, stock};
 use crate::rig::*;
 
 const HOUR: u64 = 60 * MINUTE;
@@ -240,4 +240,35 @@ fn a_false_word_of_holding_back_does_not_last() {
     line.ends.iter_mut().for_each(|device| device.hear(&frame));
     let all = [publish(&mut line, &mut signer, 0, 1_000, false)];
     assert!(line.deliver(&all, 9 * MINUTE));
+}
+
+#[test]
+fn a_large_routine_release_leaves_the_reserve_to_the_revocation_before_it() {
+    let cases = [GATEWAY, TRUCK].into_iter().flat_map(|end| [(end, true), (end, false)]);
+    for (seed, ((end, is_spent), classes)) in (0..).zip(cases.flat_map(|case| [(case, 1), (case, 6)])) {
+        let (mut line, mut signer) = line_of(classes, 1400, seed);
+        let all: Vec<_> = (0..classes).map(|class| revoke_and_grow(&mut line, &mut signer, class, 4_000)).collect();
+        line.ends[GATEWAY].restart();
+        if is_spent {
+            line.spend(end, 1_000_000)
+        } else {
+            _ = line.meter(end, 1_000_000)
+        }
+        line.meet();
+        assert!(line.deliver(&all, MINUTE), "end {end}, spent {is_spent}, {classes} classes: {:?}", line.sent_bytes);
+        line.run(10 * MINUTE);
+        assert!(!is_spent || line.sent_bytes[GATEWAY] < 8_000 * classes as u64, "end {end}: {:?}", line.sent_bytes);
+    }
+}
+
+#[test]
+fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release() {
+    let (mut line, mut signer) = line_of(1, 1400, 1);
+    let withheld = signer.step("zone0", &noise(1, 4_000), true);
+    let all = [signer.step("zone0", &[noise(1, 4_000), noise(2, 20_000)].concat(), false)];
+    line.ends[TRUCK].hear_statement(withheld.release.statement());
+    line.give(GATEWAY, &all[0]);
+    line.spend(TRUCK, 1_000_000);
+    line.meet();
+    assert!(line.deliver(&all, MINUTE));
 }

@@ -94,12 +94,12 @@ impl Line {
         let (end_us, mut changes) = (self.now_us() + micros, None);
         while self.now_us() < end_us {
             let now_changes = Some(self.ends[TRUCK].files().changes);
-            if std::mem::replace(&mut changes, now_changes) != now_changes && self.has(all) {
+            if std::mem::replace(&mut changes, now_changes) != now_changes && self.has_all(all) {
                 break;
             }
             self.step(end_us);
         }
-        self.has(all)
+        self.has_all(all)
     }
 
     /// Runs for `micros`, and returns the bytes that both ends sent.
@@ -111,8 +111,15 @@ impl Line {
         self.sent_bytes.iter().sum::<u64>() - before
     }
 
-    fn has(&self, all: &[Published]) -> bool {
-        all.iter().all(|published| self.ends[TRUCK].has(published))
+    /// Whether the truck has the release, or a later one.
+    pub fn has(&self, published: &Published) -> bool {
+        let (truck, release) = (&self.ends[TRUCK], &published.release);
+        truck.has(published)
+            || truck.files().active.get(&release.class).is_some_and(|it| it.0.version > release.version)
+    }
+
+    fn has_all(&self, all: &[Published]) -> bool {
+        all.iter().all(|published| self.has(published))
     }
 
     fn now_us(&self) -> u64 {

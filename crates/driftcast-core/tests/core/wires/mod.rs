@@ -26,6 +26,20 @@ fn publish(line: &mut Line, signer: &mut Signer, class: usize, len: usize, urgen
     published
 }
 
+/// Gives the gateway a revocation of `len` bytes, which it returns, and then a routine release that adds 200 KB.
+fn revoke_and_grow(line: &mut Line, signer: &mut Signer, class: usize, len: usize) -> Published {
+    let revoked = signer.step(&format!("zone{class}"), &noise(signer.time.0, len), true);
+    line.give(GATEWAY, &revoked);
+    grow(line, signer, &revoked);
+    revoked
+}
+
+fn grow(line: &mut Line, signer: &mut Signer, last: &Published) {
+    let bundle = [last.bundle.clone(), noise(signer.time.0, 200_000)].concat();
+    let (class, is_step) = (last.release.class.as_str(), last.release.log_len() > 0);
+    line.give(GATEWAY, &if is_step { signer.step(class, &bundle, false) } else { signer.whole(class, &bundle, false) });
+}
+
 /// What releases take of a wire that stays up and carries nothing else, with headers and proofs.
 fn carried_bytes(signer: &Signer, config: LinkConfig, all: &[Published]) -> u64 {
     let mut line = Line::new(signer, 0, config, 0);
@@ -35,7 +49,7 @@ fn carried_bytes(signer: &Signer, config: LinkConfig, all: &[Published]) -> u64 
     line.sent_bytes[GATEWAY]
 }
 
-/// Draws classes, other transfers, spent budgets, restarts and the shortest contacts that the promise covers.
+/// Draws classes, other transfers, large successors, spent budgets, restarts and the shortest contacts that the promise covers.
 fn check_ten_minutes(seed: u64) {
     let mut rng = fastrand::Rng::with_seed(seed);
     let (mtu, rate_bps) = (rng.choice([200, 256, 340, 1400]).unwrap(), rng.choice([4_000, 64_000, 1_000_000]).unwrap());
@@ -54,6 +68,7 @@ fn check_ten_minutes(seed: u64) {
         let published = publish(&mut line, &mut signer, *class, len, is_known);
         is_known.then(|| line.give(TRUCK, &published));
     }
+    lacked.iter().filter(|_| rng.u8(..16) == 0).for_each(|revoked| grow(&mut line, &mut signer, revoked));
     let urgent_bytes = carried_bytes(&signer, line.config, &lacked);
     assert!(8 * urgent_bytes <= rate_bps * 600 / 4, "seed {seed}: {urgent_bytes} bytes do not fit");
     let least_budget = (2 * urgent_bytes * 100 / 7).max(100_000);
@@ -77,7 +92,7 @@ fn check_ten_minutes(seed: u64) {
         }
         line.run(rng.u64(..MINUTE));
     }
-    let missing: Vec<_> = lacked.iter().filter(|it| !line.ends[TRUCK].has(it)).map(|it| it.bundle.len()).collect();
+    let missing: Vec<_> = lacked.iter().filter(|it| !line.has(it)).map(|it| it.bundle.len()).collect();
     panic!(
         "seed {seed}: {missing:?} bytes of {} revocations in {classes} classes are missing on {:?}, round trip \
          {round_trip_us}, contacts of {shortest_us} to {longest_us}, spent {spent:?} of {least_budget}, sent {:?}",
