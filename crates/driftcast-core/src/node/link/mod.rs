@@ -47,6 +47,7 @@ use self::peer::Peer;
 use self::ration::Ration;
 pub use self::requests::Arrival;
 use self::shared::Shared;
+use self::shortcuts::Shortcuts;
 pub use self::silence::Silence;
 use self::tuning::{LONGEST_NOTICE_US, SPENT_BEACON_US, Timing};
 use self::view::Context;
@@ -74,6 +75,7 @@ pub struct Link {
     beacons: Ration,
     /// The digest of the urgent versions that they last started afresh for.
     beaconed: [u8; 4],
+    shortcuts: Shortcuts,
     pacer: Pacer,
     driver: Driver,
     heard_at: Option<Uptime>,
@@ -110,7 +112,7 @@ impl Link {
             LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
             LinkKind::ReceiveOnly => Driver::Listen,
         };
-        let (owes_advert, pacer, heard_at, sent, received) = Default::default();
+        let (owes_advert, shortcuts, pacer, heard_at, sent, received) = Default::default();
         let (allowance, adverts) = (Allowance::UNLIMITED, Ration::new(0, LONGEST_NOTICE_US));
         let (beacons, beaconed) = (Ration::new(0, SPENT_BEACON_US), [0; 4]);
         Self {
@@ -122,6 +124,7 @@ impl Link {
             adverts,
             beacons,
             beaconed,
+            shortcuts,
             pacer,
             driver,
             heard_at,
@@ -178,6 +181,7 @@ impl Link {
     #[inline]
     pub fn start_frame(&mut self, access: Access<'_>, now: Uptime, frame: &[u8]) {
         let cx = self.context(access, now);
+        self.shortcuts.start_frame();
         match &mut self.driver {
             Driver::Shared(shared) => shared.start_frame(&cx, frame.len()),
             Driver::Peer(peer) => peer.start_frame(),
@@ -189,7 +193,13 @@ impl Link {
     #[inline]
     pub fn hear(&mut self, access: Access<'_>, now: Uptime, part: &Part<'_>) {
         let cx = &mut self.context(access, now);
+        let is_answered = match &mut self.driver {
+            Driver::Shared(it) => self.shortcuts.hear(cx, part, &mut it.outbox.statements, &mut it.timers),
+            Driver::Peer(it) => self.shortcuts.hear(cx, part, &mut it.outbox.statements, &mut it.timers),
+            Driver::Carousel(_) | Driver::Listen => false,
+        };
         match (&mut self.driver, part) {
+            _ if is_answered => {}
             (Driver::Shared(shared), Part::Branch { tag, branch }) => shared.hear_branch(now, *tag, branch),
             (Driver::Shared(shared), Part::Label(label)) => shared.hear_label(*label),
             (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(now, true, head),

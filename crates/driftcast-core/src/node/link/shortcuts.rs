@@ -3,65 +3,82 @@
 
 use std::collections::BTreeMap;
 
-use super::tuning::{DEAR_US, SHORTCUT_OFFERS, Timing};
-use super::{Allowance, View};
+use super::statements::Statements;
+use super::timers::Timers;
+use super::tuning::{DEAR_US, SHORTCUT_TRIES, SHORTCUT_TRIES_US};
+use super::{Allowance, Context, View};
 use crate::node::catalog::{Catalog, Class};
 use crate::payload::PayloadId;
-use crate::statement::{Release, Statement};
-use crate::wire::{Advert, Lacking, Priority, Request};
+use crate::statement::Release;
+use crate::wire::{Lacking, Part, Priority, Request};
 use crate::{ClassId, Uptime, Version};
 
-/// A wire's answers to requests that go past a shortcut.
+/// A two-way link's answers to requests that go past a shortcut.
 #[derive(Default)]
 pub struct Shortcuts {
-    /// What the peer's last advert said.
+    /// What the advert in this frame said.
     lacking: Vec<Lacking>,
-    offers: BTreeMap<ClassId, Offers>,
+    is_peer_holding_back: bool,
+    tries: BTreeMap<ClassId, Tries>,
 }
 
-struct Offers {
+/// The requests that a shortcut alone has answered.
+struct Tries {
     version: Version,
     count: u8,
     last_at: Uptime,
 }
 
 impl Shortcuts {
-    pub fn hear_advert(&mut self, heard: &Advert) {
-        self.lacking.clone_from(&heard.lacking);
+    pub fn start_frame(&mut self) {
+        self.lacking.clear();
     }
 
-    /// The shortcut to answer a request for this payload with. A peer that goes on asking has no use for it.
-    pub fn offer<'a>(
-        &mut self,
-        (now, timing): (Uptime, &Timing),
-        catalog: &'a Catalog,
-        (request, id): (&Request, PayloadId),
-        cheap_bytes: u64,
-    ) -> Option<&'a Statement> {
-        let class = passing_class(catalog, id).filter(|_| request.priority == Priority::Urgent)?;
-        let shortcut = worth_offering(catalog, class, cheap_bytes).filter(|shortcut| !names(shortcut, id))?;
-        let (class, version) = (class.name.id(), shortcut.version);
-        if self.lacking.iter().any(|lacking| (lacking.class, lacking.fallback) == (class, version)) {
-            return None;
+    /// Takes any part, and owes the shortcut that a request goes past. Returns whether that is all of its answer.
+    pub fn hear(&mut self, cx: &mut Context<'_>, part: &Part<'_>, owed: &mut Statements, timers: &mut Timers) -> bool {
+        match part {
+            Part::PeerState(state) => self.is_peer_holding_back = state.standing.is_some_and(|it| it.holds_back),
+            Part::Advert(advert) => self.lacking.clone_from(&advert.lacking),
+            Part::Request(request) => {
+                let Some(shortcut) = self.passed_by(cx, request, timers) else { return false };
+                let answer_us = timers.timing.answer_us();
+                owed.owe(cx.now, cx.now.earlier_by(answer_us), shortcut.statement(), timers, cx.effects.counters);
+                // A fast link would carry the whole reserve before the asker could think again.
+                let draws_on_reserve = self.is_peer_holding_back || cx.allowance.upkeep_bytes.is_some();
+                return draws_on_reserve && self.count_try(cx.now, shortcut, answer_us);
+            }
+            _ => {}
         }
-        self.offers.retain(|other, offers| *other != class || offers.version == version);
-        let offers = self.offers.entry(class).or_insert(Offers { version, count: 1, last_at: now });
-        // Reports may follow each other faster than an answer could.
-        if now.since(offers.last_at) >= timing.answer_us() {
-            (offers.count, offers.last_at) = (offers.count.saturating_add(1), now);
-        }
-        (offers.count <= SHORTCUT_OFFERS).then(|| shortcut.statement())
+        false
     }
-}
 
-/// The most that routine releases may add to the way to an urgent version before a shortcut is offered. Any number of
-/// peers may be about to draw on a budget.
-pub fn cheap_bytes(timing: &Timing, allowance: Allowance) -> u64 {
-    if allowance == Allowance::UNLIMITED { timing.config.bytes_in(DEAR_US) } else { 0 }
+    fn passed_by<'a>(&self, cx: &Context<'a>, request: &Request, timers: &Timers) -> Option<&'a Release> {
+        let id = cx.view.tagged(request.tag).filter(|_| request.priority == Priority::Urgent)?.spec.id;
+        // Any number of askers may be about to draw on a budget.
+        let is_free = cx.allowance == Allowance::UNLIMITED && !self.is_peer_holding_back;
+        let cheap_bytes = if is_free { timers.timing.config.bytes_in(DEAR_US) } else { 0 };
+        let shortcut = worth_offering(cx.view.catalog, passing_class(cx.view.catalog, id)?, cheap_bytes)?;
+        let has_it = |lacking: &Lacking| (lacking.class, lacking.fallback) == (shortcut.class.id(), shortcut.version);
+        Some(shortcut).filter(|_| !names(shortcut, id) && !self.lacking.iter().any(has_it))
+    }
+
+    /// Returns false once an asker has gone on for so long that it can have no use for the shortcut.
+    fn count_try(&mut self, now: Uptime, shortcut: &Release, answer_us: u64) -> bool {
+        let first = || Tries { version: shortcut.version, count: 1, last_at: now };
+        let tries = self.tries.entry(shortcut.class.id()).or_insert_with(first);
+        if tries.version != shortcut.version || now.since(tries.last_at) > SHORTCUT_TRIES_US {
+            *tries = first();
+        }
+        // Requests may follow each other faster than an answer could.
+        if tries.count <= SHORTCUT_TRIES && now.since(tries.last_at) >= answer_us {
+            (tries.count, tries.last_at) = (tries.count + 1, now);
+        }
+        tries.count <= SHORTCUT_TRIES
+    }
 }
 
 /// The class's shortcut, if what follows it costs more than it does itself, and more than `cheap_bytes`.
-pub fn worth_offering<'a>(catalog: &Catalog, class: &'a Class, cheap_bytes: u64) -> Option<&'a Release> {
+fn worth_offering<'a>(catalog: &Catalog, class: &'a Class, cheap_bytes: u64) -> Option<&'a Release> {
     let (shortcut, newest) = (class.shortcut().filter(|it| catalog.trust.upholds(it))?, class.newest.as_ref()?);
     let whole_bytes = |release: &Release| release.whole().map(|spec| spec.len).sum::<u64>();
     let later_bytes = newest.offset_of(shortcut.tip()).map_or(whole_bytes(newest), |from| newest.log_len() - from);

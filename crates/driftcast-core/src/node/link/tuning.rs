@@ -59,8 +59,9 @@ pub const HELD_REPORT_US: u64 = 4 * LONGEST_SILENCE_US;
 pub const QUICK_ANSWERS: u8 = 16;
 /// Routine releases may add this much airtime to the way to an urgent version before a shortcut is offered.
 pub const DEAR_US: u64 = 60_000_000;
-/// So many requests that go past a shortcut are answered with it, since answers may be lost.
-pub const SHORTCUT_OFFERS: u8 = 3;
+/// On a spent budget, a shortcut is the only answer to so many requests in so long, since answers may be lost.
+pub const SHORTCUT_TRIES: u8 = 3;
+pub const SHORTCUT_TRIES_US: u64 = 5 * LONGEST_SILENCE_US;
 /// A peer is not believed if it asks for a rate at which a full frame takes longer than this.
 pub const SLOWEST_FRAME_S: u64 = 10;
 

@@ -29,7 +29,7 @@ const LISTENED_ROUNDS: u64 = 2;
 
 pub struct Shared {
     pub outbox: Outbox,
-    timers: Timers,
+    pub timers: Timers,
     adverts: Adverts,
     asker: Asker,
     radio: Radio,
