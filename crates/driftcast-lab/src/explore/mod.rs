@@ -19,7 +19,7 @@ pub use self::plan::{Failure, Plan};
 use crate::seeds::{self, Seeds};
 
 /// One seed in this many also stands for a story of passes.
-const PASSES_EVERY: u64 = 4;
+const PASSES_EVERY: u64 = 8;
 
 #[derive(clap::Args)]
 pub struct Args {

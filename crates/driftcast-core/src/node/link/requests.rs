@@ -155,6 +155,12 @@ impl Transfer {
         self.stalls_at(timing).is_some_and(|at| now < at)
     }
 
+    /// Whether a request has had the time to be answered, and nothing has come.
+    fn is_unanswered(&self, now: Uptime, timing: &Timing) -> bool {
+        let is_overdue = self.tried_at.is_some_and(|at| now.since(at) >= timing.answer_us());
+        !self.is_flowing(now, timing) && (self.unanswered > 1 || (self.unanswered == 1 && is_overdue))
+    }
+
     /// Counts a request that nothing has come for. A wire's reports may follow each other faster than an answer could.
     fn count_try(&mut self, Occasion { now, timing, others, .. }: &Occasion<'_>) {
         let is_try =
@@ -224,11 +230,10 @@ impl Requests {
     pub fn compose(&mut self, view: View<'_>, occasion: &Occasion<'_>, mut room: usize) -> Vec<Request> {
         let Occasion { now, timing, allowance, fruitless, others, .. } = *occasion;
         let is_flowing = |id| self.get(id).is_some_and(|transfer| transfer.is_flowing(now, timing));
-        // A dearer route is worth asking for once the cheaper one has had its chance.
-        let has_had_chance = |better| !is_flowing(better) && self.unanswered(better) >= PATIENT_TRIES;
         // A reserve pays for a routine release only if no shortcut brings the revocation in it.
-        let is_for_reserve =
-            |id| !shortcuts::is_needless(view, id) && shortcuts::cheaper_than(view, id).is_none_or(has_had_chance);
+        let is_unanswered = |id| self.get(id).is_some_and(|transfer| transfer.is_unanswered(now, timing));
+        let is_for_reserve = |id| !shortcuts::waits(view, id, now, is_unanswered);
+        // A dearer route is worth asking for once the cheaper one has had its chance.
         let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
                 && (allowance.ordinary_bytes > 0 || is_for_reserve(wanted.id))

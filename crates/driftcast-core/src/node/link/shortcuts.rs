@@ -3,11 +3,13 @@
 
 use std::collections::BTreeMap;
 
+use super::ration::pause_us;
 use super::statements::Statements;
 use super::timers::Timers;
-use super::tuning::{DEAR_US, SHORTCUT_TRIES, SHORTCUT_TRIES_US};
+use super::tuning::{DEAR_US, SHORTCUT_TRIES, SHORTCUT_TRIES_US, Timing};
 use super::{Allowance, Context, View};
 use crate::node::catalog::{Catalog, Class};
+use crate::node::class::STUCK_US;
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::wire::{Lacking, Part, Priority, Request};
@@ -45,7 +47,7 @@ impl Shortcuts {
                 owed.owe(cx.now, cx.now.earlier_by(answer_us), shortcut.statement(), timers, cx.effects.counters);
                 // A fast link would carry the whole reserve before the asker could think again.
                 let draws_on_reserve = self.is_peer_holding_back || cx.allowance.upkeep_bytes.is_some();
-                return draws_on_reserve && self.count_try(cx.now, shortcut, answer_us);
+                return draws_on_reserve && self.count_try(cx.now, shortcut, &timers.timing);
             }
             _ => {}
         }
@@ -63,14 +65,14 @@ impl Shortcuts {
     }
 
     /// Returns false once an asker has gone on for so long that it can have no use for the shortcut.
-    fn count_try(&mut self, now: Uptime, shortcut: &Release, answer_us: u64) -> bool {
+    fn count_try(&mut self, now: Uptime, shortcut: &Release, timing: &Timing) -> bool {
         let first = || Tries { version: shortcut.version, count: 1, last_at: now };
         let tries = self.tries.entry(shortcut.class.id()).or_insert_with(first);
         if tries.version != shortcut.version || now.since(tries.last_at) > SHORTCUT_TRIES_US {
             *tries = first();
         }
-        // Requests may follow each other faster than an answer could.
-        if tries.count <= SHORTCUT_TRIES && now.since(tries.last_at) >= answer_us {
+        // Requests may follow each other faster than an answer could, and a radio may not know its round trip.
+        if tries.count <= SHORTCUT_TRIES && now.since(tries.last_at) >= pause_us(timing, 0, SHORTCUT_TRIES_US) {
             (tries.count, tries.last_at) = (tries.count + 1, now);
         }
         tries.count <= SHORTCUT_TRIES
@@ -93,21 +95,22 @@ pub fn is_roundabout(view: View<'_>, id: PayloadId) -> bool {
     passing_class(view.catalog, id).is_some()
 }
 
-/// For such a payload, the one that is wanted first because it brings the same decision for less.
-pub fn cheaper_than(view: View<'_>, id: PayloadId) -> Option<PayloadId> {
-    let shortcut = own_shortcut(view, id)?.1;
-    view.wanted.iter().map(|wanted| wanted.id).take_while(|other| *other != id).find(|other| names(shortcut, *other))
-}
-
-/// Whether the decision that such a payload brings is already being made active from a shortcut.
-pub fn is_needless(view: View<'_>, id: PayloadId) -> bool {
-    own_shortcut(view, id).is_some_and(|(class, _)| class.work.is_fallback_in_hand)
-}
-
-fn own_shortcut(view: View<'_>, id: PayloadId) -> Option<(&Class, &Release)> {
-    let class = passing_class(view.catalog, id)?;
-    let has_same_decision = |fallback: &&Release| class.newest.iter().all(|newest| newest.urgent == fallback.urgent);
-    class.fallback().filter(has_same_decision).filter(|fallback| !names(fallback, id)).map(|fallback| (class, fallback))
+/// Whether such a payload should wait for a shortcut that is in hand, or is wanted first and has yet to have its chance.
+/// A stall counts across contacts, since one may be short.
+pub fn waits(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
+    let Some(class) = passing_class(view.catalog, id) else { return false };
+    let has_same_decision = |held: &Release| class.newest.iter().all(|newest| newest.urgent == held.urgent);
+    let Some((shortcut, since)) =
+        class.fallback.as_ref().filter(|(held, _)| has_same_decision(held) && !names(held, id))
+    else {
+        return false;
+    };
+    let has_stalled = |other| {
+        let last_at = view.partial(other).map_or(*since, |partial| partial.last_useful_at.max(*since));
+        is_unanswered(other) && now.since(last_at) > STUCK_US
+    };
+    let mut better = view.wanted.iter().map(|wanted| wanted.id).take_while(|other| *other != id);
+    class.work.is_fallback_in_hand || better.find(|other| names(shortcut, *other)).is_some_and(|it| !has_stalled(it))
 }
 
 /// The class whose newest release names the payload, if that release is a routine one.

@@ -269,6 +269,6 @@ fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release
     line.ends[TRUCK].hear_statement(withheld.release.statement());
     line.give(GATEWAY, &all[0]);
     line.spend(TRUCK, 1_000_000);
-    line.meet();
-    assert!(line.deliver(&all, MINUTE));
+    let contact_us = 3 * line.round_trip_us + 10 * line.airtime_us(1400);
+    assert!((0..100).any(|_| (line.meet(), line.deliver(&all, contact_us)).1));
 }
