@@ -12,7 +12,7 @@ use crate::node::catalog::{Catalog, Class};
 use crate::node::class::STUCK_US;
 use crate::payload::PayloadId;
 use crate::statement::Release;
-use crate::wire::{Lacking, Part, Priority, Request};
+use crate::wire::{Lacking, Part, Priority};
 use crate::{ClassId, Uptime, Version};
 
 /// A two-way link's answers to requests that go past a shortcut.
@@ -20,6 +20,8 @@ use crate::{ClassId, Uptime, Version};
 pub struct Shortcuts {
     /// What the advert in this frame said.
     lacking: Vec<Lacking>,
+    /// The whole payloads that this frame has asked for so far.
+    asked: Vec<PayloadId>,
     is_peer_holding_back: bool,
     tries: BTreeMap<ClassId, Tries>,
 }
@@ -34,6 +36,7 @@ struct Tries {
 impl Shortcuts {
     pub fn start_frame(&mut self) {
         self.lacking.clear();
+        self.asked.clear();
     }
 
     /// Takes any part, and owes the shortcut that a request goes past. Returns whether that is all of its answer.
@@ -42,26 +45,32 @@ impl Shortcuts {
             Part::PeerState(state) => self.is_peer_holding_back = state.standing.is_some_and(|it| it.holds_back),
             Part::Advert(advert) => self.lacking.clone_from(&advert.lacking),
             Part::Request(request) => {
-                let Some(shortcut) = self.passed_by(cx, request, timers) else { return false };
-                let answer_us = timers.timing.answer_us();
-                owed.owe(cx.now, cx.now.earlier_by(answer_us), shortcut.statement(), timers, cx.effects.counters);
-                // A fast link would carry the whole reserve before the asker could think again.
-                let draws_on_reserve = self.is_peer_holding_back || cx.allowance.upkeep_bytes.is_some();
-                return draws_on_reserve && self.count_try(cx.now, shortcut, &timers.timing);
+                let Some(id) = cx.view.tagged(request.tag).map(|holding| holding.spec.id) else { return false };
+                self.asked.extend(cx.view.is_whole(id).then_some(id));
+                return request.priority == Priority::Urgent && self.answer(cx, id, owed, timers);
             }
             _ => {}
         }
         false
     }
 
-    fn passed_by<'a>(&self, cx: &Context<'a>, request: &Request, timers: &Timers) -> Option<&'a Release> {
-        let id = cx.view.tagged(request.tag).filter(|_| request.priority == Priority::Urgent)?.spec.id;
+    fn answer(&mut self, cx: &mut Context<'_>, id: PayloadId, owed: &mut Statements, timers: &mut Timers) -> bool {
+        let (now, catalog, timing) = (cx.now, cx.view.catalog, timers.timing);
         // Any number of askers may be about to draw on a budget.
         let is_free = cx.allowance == Allowance::UNLIMITED && !self.is_peer_holding_back;
-        let cheap_bytes = if is_free { timers.timing.config.bytes_in(DEAR_US) } else { 0 };
-        let shortcut = worth_offering(cx.view.catalog, passing_class(cx.view.catalog, id)?, cheap_bytes)?;
-        let has_it = |lacking: &Lacking| (lacking.class, lacking.fallback) == (shortcut.class.id(), shortcut.version);
-        Some(shortcut).filter(|_| !names(shortcut, id) && !self.lacking.iter().any(has_it))
+        let cheap_bytes = if is_free { timing.config.bytes_in(DEAR_US) } else { 0 };
+        let shortcut = passing_class(catalog, id).and_then(|class| worth_offering(catalog, class, cheap_bytes));
+        let Some(shortcut) = shortcut.filter(|shortcut| !names(shortcut, id)) else { return false };
+        // A fast link would carry the whole reserve before the asker could think again.
+        let draws_on_reserve = self.is_peer_holding_back || cx.allowance.upkeep_bytes.is_some();
+        if self.asked.iter().any(|better| names(shortcut, *better)) {
+            return draws_on_reserve;
+        }
+        if self.lacking.iter().any(|it| (it.class, it.fallback) == (shortcut.class.id(), shortcut.version)) {
+            return false;
+        }
+        owed.owe(now, now.earlier_by(timing.answer_us()), shortcut.statement(), timers, cx.effects.counters);
+        draws_on_reserve && self.count_try(now, shortcut, &timing)
     }
 
     /// Returns false once an asker has gone on for so long that it can have no use for the shortcut.
