@@ -8,5 +8,5 @@ Script: `forgotten_revocation_undone_in_silence`.
 - **Fix.** An urgent version above all that the newest release names was not known to its signer. A device saves such a release when it gives it
   up, and sends it after heartbeats. Any node takes it as a rival and passes it on.
 - **Test.** The script, `tests/mesh.rs`, and a promise of the exhaustive check.
-- **Cost.** A few statements on the air. A release names only its parents, so the report ends with the class's next publication. A release under a later root
+- **Cost.** A few statements on the air. The report ended with the class's [next publication](second-publication-hides-forgotten-revocation.md). A release under a later root
   is not reported against, or a revoked key could raise alarms for ever.

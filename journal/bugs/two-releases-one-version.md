@@ -5,6 +5,10 @@ Script: `two_releases_one_version`.
 - **Found by** a model that tested the issuer.
 - **How it showed.** A cut-off machine and a runner chose the same number, by a slow clock or in the same centisecond.
 - **Cause.** Nothing in a version depended on who chose it.
-- **Fix.** What goes through a bucket has even counters. A cut-off machine has one of 32 odd lanes, by a hash of its name.
-- **Test.** `tests/conflicts.rs`.
-- **Cost.** `--without-store` exits up to 0.64 s later. One pair of machines in 32 shares a lane, and may still collide if both are cut off. So may a copy of an issuer that has no bucket.
+- **Fix.** What goes through a bucket has even counters. A cut-off machine has one of 32 odd lanes. Each machine claims its lane in the bucket, when it
+  joins and with every write. A newcomer takes a free one, or that of the machine which has been silent longest.
+- **What failed.** The lane was first a hash of the machine's name, so one pair in 32 shared one.
+- **Test.** `tests/conflicts.rs` and `tests/lanes.rs`.
+- **Cost.** `--without-store` exits up to 0.64 s later. `join` writes once more, and the catalog grows by up to 400 bytes.
+- **What is left.** A machine may collide if 32 others have written since it did, or if it has not written since the upgrade. So may a copy of an
+  issuer that has no bucket.
