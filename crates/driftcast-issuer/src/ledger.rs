@@ -156,10 +156,15 @@ impl Ledger {
         newest.rank.version.epoch() < self.trust.epoch() && (is_void || !is_another_keys)
     }
 
-    /// What this issuer last decided in each delegated class. The delegate may not have heard of it.
-    pub fn own_in_delegated_classes(&self) -> impl Iterator<Item = &Release> {
-        let delegated = self.classes.keys().filter(|class| is_delegated(self.trust.root(), class));
-        delegated.filter_map(|class| self.own(class)).map(|(_, own)| own).filter(|own| self.trust.upholds(own))
+    /// The latest that is known here of each delegated class: what this issuer last decided, of which the delegate may
+    /// not have heard, or a delegate's release that has won since, whose own heartbeat a relay may hide.
+    pub fn known_in_delegated_classes(&self) -> impl Iterator<Item = &Release> {
+        let delegated = self.classes.iter().filter(|(class, _)| is_delegated(self.trust.root(), class));
+        delegated.filter_map(|(_, Verdict { outcome, own, verified, .. })| {
+            let winner = outcome.winner.as_ref().filter(|(_, source)| *source == Source::Colleague);
+            let known = winner.and_then(|(mark, _)| verified.get(mark)).into_iter().chain(own.iter().map(|(_, it)| it));
+            known.filter(|release| self.trust.upholds(release)).max_by_key(|release| release.version)
+        })
     }
 
     /// The release that a heartbeat may call the class's newest.

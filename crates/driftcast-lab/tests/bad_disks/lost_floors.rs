@@ -209,3 +209,20 @@ fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_i
         assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()));
     }
 }
+
+#[test]
+fn a_retirement_is_not_replayed_once_the_issuer_has_heard_of_the_revival() {
+    for is_revived in [true, false] {
+        let mut fleet = Fleet::delegating("list");
+        fleet.decide(Content::Bundle("allow 17".into()));
+        let retirement = fleet.decide(Content::Nothing);
+        let last = if is_revived { fleet.decide(Content::Bundle("DENY 17".into())) } else { retirement.clone() };
+        let trust = fleet.truck.issuer.trust().unwrap();
+        let heard = trust.verify_release(last.statements.last().unwrap()).unwrap();
+        fleet.truck.issuer.adopt(&trust, &[heard], None).unwrap();
+        fleet.wipe(0);
+        fleet.truck.import(retirement);
+        fleet.truck.hear_heartbeats(0);
+        assert_eq!(fleet.truck.status().state, if is_revived { ClassState::Waiting } else { ClassState::Retired });
+    }
+}
