@@ -100,7 +100,14 @@ impl Store {
                 continue;
             }
             if floor.enrolled || floor.mark(class).is_some() {
-                floor.raise(release);
+                let mut raised = floor.clone();
+                raised.raise(release);
+                // The bundle is then no proof, so this is an activation, and nothing may show it before it is durable.
+                let may_be_new = floor.mark(class).is_some_and(|mark| mark.sha256 == release.sha256 && is_cached(mark));
+                if may_be_new && raised.save(&self.disk, &self.paths).is_err() {
+                    continue;
+                }
+                *floor = raised;
                 let version = release.version;
                 self.repairs
                     .push(format!("the floor was older than version {version} of {class}, and has been raised"));

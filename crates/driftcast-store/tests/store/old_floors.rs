@@ -119,6 +119,18 @@ fn an_old_floor_is_raised_past_a_rollback_although_its_own_release_is_still_cach
 }
 
 #[test]
+fn a_start_shows_no_new_version_of_the_active_bytes_while_the_floor_cannot_record_it() {
+    let (device, again) = (Device::holding(0, &[]), signed(&TRUST, "list", 3, content("list", 1)));
+    activate(&device.start().0, &bundle("list", 1)).unwrap();
+    device.disk.set_full_under(Some(&device.paths.floor));
+    activate(&device.start().0, &again).unwrap_err();
+    let shown = || active_counter(&driftcast_store::inspect(&device.disk, &device.paths).unwrap().state, "list");
+    assert_eq!((active_counter(&device.start().1, "list"), shown()), (Some(1), Some(1)));
+    device.disk.set_full_under(None);
+    assert_eq!((active_counter(&device.start().1, "list"), shown()), (Some(3), Some(3)));
+}
+
+#[test]
 fn a_device_that_starts_without_a_floor_takes_nothing_older_than_its_trust_file_lists() {
     let (device, file) =
         (Device::blank(0), TrustFile { trust: TRUST.clone(), newest: vec![bundle("list", 5).release().clone()] });
