@@ -36,6 +36,8 @@ pub enum IssuerError {
     NoKey { dir: PathBuf, what: String, epoch: u32 },
     #[error("the root lists no key {0}")]
     UnlistedKey(String),
+    #[error("key {0} was made for another fleet than the trust file's")]
+    ForeignKey(String),
     #[error("a delegated key needs at least one class")]
     NoClasses,
     #[error("the smallest MTU must be at least {MIN_MTU} bytes, not {0}")]

@@ -238,6 +238,11 @@ impl Issuer {
         self.change(|state| self.0.claim_lane(state))
     }
 
+    /// Whether [`Self::report_joined`] has been called.
+    pub fn has_joined(&self) -> Result<bool> {
+        Ok(self.0.read()?.state.suspicions.joined.is_some())
+    }
+
     /// Takes note of a root that some devices hold in place of one of this issuer's.
     pub fn report_twin_root(&self, root: &Statement) -> Result<()> {
         self.change(|state| {

@@ -53,6 +53,8 @@ struct Reading {
     is_floor_sound: bool,
     /// Whether both of its copies are also up to date in every other respect.
     is_floor_whole: bool,
+    /// Whether it was read from files of format 1.
+    is_migrated: bool,
 }
 
 impl Machine {
@@ -182,6 +184,11 @@ impl Machine {
     /// As [`Self::gather`], with the floor's files under names that no sweep of the shared store can be about to remove.
     fn gather_to_write(&self) -> Result<Reading> {
         let mut reading = self.gather()?;
+        if reading.is_migrated {
+            // The floor is upgraded first, since a new catalog beside an old floor would pass for a restore.
+            self.record(&reading.state)?;
+            reading = self.gather()?;
+        }
         if let (Some(_), Some(stored)) = (self.stores.shared(), &reading.stored) {
             upkeep::renumber(self, &mut reading.state, stored)?;
         }
@@ -234,7 +241,7 @@ impl Machine {
             hearing::learn_from_file(&mut state, &file, &|| self.keyring(), paths)?;
         }
         let is_floor_whole = floor.is_whole && (stores.remote.is_none() || floor.address.is_some());
-        Ok(Reading { state, head, stored, kept, is_floor_sound, is_floor_whole })
+        Ok(Reading { state, head, stored, kept, is_floor_sound, is_floor_whole, is_migrated })
     }
 
     /// Without a root there is no telling which key is the heartbeat's.

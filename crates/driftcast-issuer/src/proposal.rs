@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use driftcast_core::statement::{PublicKey, RootBody, RootDraft, Statement, StatementError, Trust, Unstamped};
+use driftcast_core::statement::{FleetId, PublicKey, RootBody, RootDraft, Statement, StatementError, Trust, Unstamped};
 use driftcast_store::{Access, Disk, sealed};
 use serde::{Deserialize, Serialize};
 
@@ -139,6 +139,10 @@ impl Proposal {
     /// The chain that it follows.
     pub fn old(&self) -> Result<Option<Trust>> {
         Ok((!self.roots.is_empty()).then(|| Trust::from_roots(self.roots.clone())).transpose()?)
+    }
+
+    pub(crate) fn fleet(&self) -> Result<FleetId> {
+        Ok(self.draft.fleet(self.old()?.as_ref()))
     }
 
     /// The chains with a twin root that it follows too.

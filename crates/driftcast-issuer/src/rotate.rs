@@ -106,6 +106,7 @@ pub(crate) fn propose(
     }
     proposal.sign(&signers)?;
     let _lock = machine.lock()?;
+    keys.made_for(proposal.fleet()?);
     keys.save(&paths.keys())?;
     keys.keep();
     proposal.write(&*machine.disk, &paths.proposal())?;

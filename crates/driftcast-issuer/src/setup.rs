@@ -58,7 +58,7 @@ pub enum Joining {
     Sharing(Arc<dyn Store>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct Settings {
     mtu: usize,
     /// Kept here, so that no command can be given another. By default it moves with the directory's name.
@@ -66,6 +66,13 @@ struct Settings {
     /// The address of the shared store.
     #[serde(skip_serializing_if = "Option::is_none")]
     state: Option<String>,
+}
+
+impl Settings {
+    fn of(machine @ Machine { paths, .. }: &Machine) -> Self {
+        let floor = (*paths != Paths::beside(&paths.dir)).then(|| paths.floor.clone());
+        Self { mtu: machine.mtu, floor, state: machine.shared_address() }
+    }
 }
 
 pub(crate) fn init(
@@ -106,6 +113,7 @@ pub(crate) fn init(
     }
 
     let lock = claim(&machine, &[])?;
+    keys.made_for(proposal.fleet()?);
     keys.save(&paths.keys())?;
     proposal.write(&*machine.disk, &paths.proposal())?;
     floor::write(&*machine.disk, paths, &state, machine.shared_address())?;
@@ -166,11 +174,15 @@ pub(crate) fn join(
         public if root.root_keys.contains(&public) => Ok("root"),
         _ if release_key(key).is_some() => Ok("release"),
         public if root.heartbeat_key == public => Ok("heartbeat"),
+        public if key.is_foreign_to(trust.fleet()) => Err(IssuerError::ForeignKey(hex::encode(public.0))),
         // A trust file may be older than the keys, and only a shared store is sure to have the newest root.
         public if machine.stores.remote.is_none() && !was_listed(public) => Ok("unlisted"),
         public => Err(IssuerError::UnlistedKey(hex::encode(public.0))),
     };
     let roles = keys.iter().map(role).collect::<Result<Vec<_>>>()?;
+    if has_joined(&machine, file, keys)? {
+        return machine.hand_out(&machine.ledger()?).map(|()| machine);
+    }
 
     let (disk, paths, lock) = (&*machine.disk, &machine.paths, claim(&machine, &state.roots)?);
     for (role, key) in roles.into_iter().zip(keys) {
@@ -193,11 +205,23 @@ pub(crate) fn join(
         _ => {}
     }
     disk.replace(&paths.trust(), file.to_json().into(), Access::Public).at(paths.trust())?;
-    // Until this is written, the command can be run again.
+    // This makes it an issuer's directory, so it comes last.
     write_settings(&machine)?;
     drop(lock);
     machine.hand_out(&machine.ledger()?)?;
     Ok(machine)
+}
+
+/// Whether the directory has all that this join would put there, as it may after one that was cut short.
+fn has_joined(machine @ Machine { disk, paths, .. }: &Machine, file: &TrustFile, keys: &[Key]) -> Result<bool> {
+    if read_settings(&**disk, paths).ok().flatten() != Some(Settings::of(machine)) {
+        return Ok(false);
+    }
+    let (handed_out, keyring) = (disk.read_if_present(&paths.trust()).at(paths.trust())?, machine.keyring()?);
+    let has_floor = || floor::read(&**disk, paths).is_ok_and(|floor| matches!(floor.state, Found::Intact(_)));
+    Ok(trust_file::parse(handed_out, paths).ok().flatten().is_some_and(|own| own.trust.continues(&file.trust))
+        && keys.iter().all(|key| keyring.get(key.public()).is_some())
+        && (machine.stores.remote.is_none() || has_floor()))
 }
 
 pub(crate) fn open(
@@ -217,10 +241,13 @@ pub(crate) fn open(
 
 pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machine> {
     let (address, settings) = (Some(store.address()), read_settings(&*machine.disk, &machine.paths)?);
-    // A move that was cut short may have got as far as the floor.
-    let is_half_moved =
-        machine.shared_address() == address && settings.is_some_and(|settings| settings.state != address);
-    if is_half_moved && read_state(&*store)?.is_some() {
+    // A move that was cut short may have got as far as the floor, or any further. Only a machine that is told to do
+    // without its own store fills that again.
+    let is_half_moved = settings.is_some_and(|settings| settings.state != address);
+    if machine.shared_address() == address
+        && (is_half_moved || !machine.stores.is_cut_off)
+        && read_state(&*store)?.is_some()
+    {
         let stores = Stores { is_cut_off: false, ..machine.stores.clone() };
         return leave_directory(Machine { stores, ..machine.clone() }, None);
     }
@@ -337,10 +364,7 @@ fn read_settings(disk: &dyn Disk, paths: &Paths) -> Result<Option<Settings>> {
 }
 
 fn write_settings(machine: &Machine) -> Result<()> {
-    let paths = &machine.paths;
-    let floor = (*paths != Paths::beside(&paths.dir)).then(|| paths.floor.clone());
-    let settings = Settings { mtu: machine.mtu, floor, state: machine.shared_address() };
-    files::write_json(&*machine.disk, &paths.settings(), &settings, Access::Public)
+    files::write_json(&*machine.disk, &machine.paths.settings(), &Settings::of(machine), Access::Public)
 }
 
 fn read_state(store: &dyn Store) -> Result<Option<State>> {

@@ -45,7 +45,7 @@ fn a_move_into_a_bucket_that_is_in_use_keeps_what_others_have_noted_there() {
 }
 
 #[test]
-fn a_move_or_a_join_that_is_cut_short_at_any_point_works_or_can_be_run_again() {
+fn a_move_or_a_join_that_is_cut_short_at_any_point_can_be_run_again() {
     let names_bucket = |rig: &Rig| {
         let settings = rig.disk.peek(&rig.paths.dir.join("settings.json")).unwrap_or_default();
         String::from_utf8_lossy(&settings).contains("/bucket")
@@ -65,9 +65,7 @@ fn a_move_or_a_join_that_is_cut_short_at_any_point_works_or_can_be_run_again() {
             machine.disk.stop_after(operations);
             let was_whole = command().is_ok();
             machine.disk.heal();
-            if !names_bucket(machine) {
-                command().unwrap();
-            }
+            command().unwrap();
             assert!(names_bucket(machine));
             assert_eq!(exported(&open(machine).unwrap(), "list").unwrap().1, v1);
             was_whole

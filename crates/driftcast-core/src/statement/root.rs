@@ -132,7 +132,8 @@ impl RootDraft {
         Ok(Self { fields: tail.to_vec(), ..draft })
     }
 
-    pub(super) fn fleet(&self, old: Option<&Trust>) -> FleetId {
+    /// The fleet that it belongs to, or founds.
+    pub fn fleet(&self, old: Option<&Trust>) -> FleetId {
         old.map_or_else(|| FleetId(hash::cut(&[b"driftcast fleet\0", &self.terms()])), Trust::fleet)
     }
 

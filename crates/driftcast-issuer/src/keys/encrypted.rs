@@ -2,6 +2,7 @@
 
 use std::sync::{Mutex, PoisonError};
 
+use driftcast_core::statement::FleetId;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use pem::{EncodeConfig, LineEnding, Pem};
 use pkcs8::pkcs5::{pbes2, scrypt};
@@ -13,6 +14,7 @@ use super::{Key, KeyError, Secret};
 
 const VARIABLE: &str = "DRIFTCAST_PASSPHRASE";
 const PUBLIC_LABEL: &str = "PUBLIC KEY";
+const FLEET_LABEL: &str = "DRIFTCAST FLEET";
 const PLAIN_LABEL: &str = "PRIVATE KEY";
 const ENCRYPTED_LABEL: &str = "ENCRYPTED PRIVATE KEY";
 
@@ -99,9 +101,10 @@ impl Encrypted {
         Ok((key, passphrase))
     }
 
-    pub fn to_pem(&self, public: &VerifyingKey) -> String {
+    pub fn to_pem(&self, public: &VerifyingKey, fleet: Option<FleetId>) -> String {
         let public = public.to_public_key_der().expect("a public key always encodes");
-        let blocks = [Pem::new(ENCRYPTED_LABEL, self.0.clone()), Pem::new(PUBLIC_LABEL, public.into_vec())];
+        let mut blocks = vec![Pem::new(ENCRYPTED_LABEL, self.0.clone()), Pem::new(PUBLIC_LABEL, public.into_vec())];
+        blocks.extend(fleet.map(|fleet| Pem::new(FLEET_LABEL, fleet.0)));
         pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF))
     }
 }
@@ -127,5 +130,6 @@ pub(super) fn from_pem(blocks: &[Pem]) -> Result<Option<Key>, KeyError> {
         Some(der) => VerifyingKey::from_public_key_der(der).ok(),
         None => Some(encrypted.unlock(None)?.verifying_key()),
     };
-    Ok(public.map(|public| Key { public, secret: Secret::Encrypted(encrypted) }))
+    let fleet = block(FLEET_LABEL).and_then(|id| id.try_into().ok()).map(FleetId);
+    Ok(public.map(|public| Key { public, secret: Secret::Encrypted(encrypted), fleet }))
 }

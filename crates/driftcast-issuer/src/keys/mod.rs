@@ -11,7 +11,7 @@ mod uri;
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::statement::{PublicKey, RootBody, SigningKey, Trust};
+use driftcast_core::statement::{FleetId, PublicKey, RootBody, SigningKey, Trust};
 use driftcast_store::{Access, Disk};
 use ed25519_dalek::ed25519::signature;
 use ed25519_dalek::{Signature, VerifyingKey};
@@ -58,7 +58,7 @@ impl Custody {
                 (public, Secret::Token(uri))
             }
         };
-        Ok(Key { public, secret })
+        Ok(Key { public, secret, fleet: None })
     }
 }
 
@@ -67,6 +67,8 @@ impl Custody {
 pub struct Key {
     public: VerifyingKey,
     secret: Secret,
+    /// The fleet that it was made for. `keygen` and earlier programs name none.
+    fleet: Option<FleetId>,
 }
 
 #[derive(Clone)]
@@ -82,6 +84,11 @@ impl Key {
         PublicKey(self.public.to_bytes())
     }
 
+    /// Whether its file says that it was made for another fleet than this.
+    pub fn is_foreign_to(&self, fleet: FleetId) -> bool {
+        self.fleet.is_some_and(|own| own != fleet)
+    }
+
     /// Where a key that replaces this one belongs.
     pub fn custody(&self) -> Custody {
         match &self.secret {
@@ -95,7 +102,8 @@ impl Key {
     fn successor(&self, role: &str, entropy: Entropy<'_>) -> Result<Self> {
         let Secret::Encrypted(old) = &self.secret else { return self.custody().generate(role, entropy) };
         let key = SigningKey::from_bytes(&entropy());
-        Ok(Self { public: key.verifying_key(), secret: Secret::Encrypted(old.alike(&self.public, &key, entropy())?) })
+        let secret = Secret::Encrypted(old.alike(&self.public, &key, entropy())?);
+        Ok(Self { public: key.verifying_key(), secret, fleet: None })
     }
 }
 
@@ -107,7 +115,7 @@ impl std::fmt::Debug for Key {
 
 impl From<SigningKey> for Key {
     fn from(key: SigningKey) -> Self {
-        Self { public: key.verifying_key(), secret: Secret::Plain(Box::new(key)) }
+        Self { public: key.verifying_key(), secret: Secret::Plain(Box::new(key)), fleet: None }
     }
 }
 
@@ -144,6 +152,8 @@ struct KeyFile {
     public: [u8; 32],
     #[serde(flatten)]
     place: Place,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    fleet: Option<String>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -167,10 +177,11 @@ pub fn write(disk: &dyn Disk, path: &Path, key: &Key) -> Result<()> {
         Secret::Plain(secret) => Place::Secret(secret.to_bytes()),
         Secret::Token(uri) => Place::Uri(uri.to_string()),
         Secret::Encrypted(secret) => {
-            return disk.replace(path, secret.to_pem(&key.public).into(), Access::Private).at(path);
+            return disk.replace(path, secret.to_pem(&key.public, key.fleet).into(), Access::Private).at(path);
         }
     };
-    files::write_json(disk, path, &KeyFile { public: key.public().0, place }, Access::Private)
+    let fleet = key.fleet.map(|fleet| fleet.to_string());
+    files::write_json(disk, path, &KeyFile { public: key.public().0, place, fleet }, Access::Private)
 }
 
 /// What a message may say of the path that [`read`] is given, which may be a URI, even a mistyped one, with a PIN.
@@ -183,7 +194,7 @@ pub fn shown(path: &Path) -> String {
 pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
     if let Some(uri) = path.to_str().filter(|text| text.starts_with(uri::SCHEME)) {
         let (public, uri) = token::look_up(&Uri::parse(uri)?)?;
-        return Ok(Key { public, secret: Secret::Token(uri) });
+        return Ok(Key { public, secret: Secret::Token(uri), fleet: None });
     }
     let damaged = || IssuerError::Damaged { path: path.into(), expected: EXPECTED };
     if let Ok(blocks) = pem::parse_many(disk.read(path).at(shown(path))?)
@@ -196,10 +207,11 @@ pub fn read(disk: &dyn Disk, path: &Path) -> Result<Key> {
         Place::Secret(secret) => Some(SigningKey::from_bytes(&secret).into()),
         Place::Uri(uri) => {
             let (public, uri) = (VerifyingKey::from_bytes(&file.public).ok(), Uri::parse_stored(&uri).ok());
-            public.zip(uri).map(|(public, uri)| Key { public, secret: Secret::Token(uri) })
+            public.zip(uri).map(|(public, uri)| Key { public, secret: Secret::Token(uri), fleet: None })
         }
     };
-    key.filter(|key| key.public().0 == file.public).ok_or_else(damaged)
+    let fleet = file.fleet.and_then(|id| hex::FromHex::from_hex(id).ok()).map(FleetId);
+    key.filter(|key| key.public().0 == file.public).map(|key| Key { fleet, ..key }).ok_or_else(damaged)
 }
 
 /// Picks one of a root's online keys.

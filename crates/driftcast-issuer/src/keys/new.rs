@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use driftcast_core::statement::FleetId;
 use driftcast_store::Disk;
 
 use super::{Custody, Key, Keyring, Secret, token};
@@ -30,6 +31,11 @@ impl<'a> NewKeys<'a> {
         old.successor(role, entropy).inspect(|key| self.keys.push((role, key.clone())))
     }
 
+    /// Has their files name the fleet.
+    pub(crate) fn made_for(&mut self, fleet: FleetId) {
+        self.keys.iter_mut().for_each(|(_, key)| key.fleet = Some(fleet));
+    }
+
     /// Gives each key a file in `dir`.
     pub(crate) fn save(&mut self, dir: &Path) -> Result<()> {
         self.keys.iter().try_for_each(|(role, key)| {
@@ -50,7 +56,7 @@ impl Drop for NewKeys<'_> {
         for path in &self.files {
             let _ = self.disk.remove(path);
         }
-        for (_, Key { public, secret }) in &self.keys {
+        for (_, Key { public, secret, .. }) in &self.keys {
             if let Secret::Token(uri) = secret {
                 let _ = token::destroy(uri, public);
             }

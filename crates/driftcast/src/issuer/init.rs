@@ -125,9 +125,12 @@ impl JoinArgs {
         let paths = self.place.paths()?;
         self.place.place.refuse_other_user()?;
         refuse_daemon(&paths)?;
+        let is_again = self.place.place.open().is_ok();
         let issuer = Issuer::join(Arc::new(RealDisk), &paths, joining, &file, &keys)?;
         if issuer.shared_address().is_none() {
-            issuer.report_joined(now())?;
+            if !(is_again && issuer.has_joined()?) {
+                issuer.report_joined(now())?;
+            }
         } else {
             // The machine has joined, and its next write does as well.
             let _ = self.place.place.open().map(|named| named.claim_lane());
