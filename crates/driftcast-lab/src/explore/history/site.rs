@@ -53,6 +53,7 @@ pub(super) fn unless_refused<T>(outcome: Result<T, IssuerError>) -> Result<Optio
             | NoKey { .. }
             | Superseded { .. }
             | Unreviewed { .. }
+            | Apart
             | Unavailable { .. },
         ) => Ok(None),
         outcome => Ok(Some(outcome?)),
