@@ -3,7 +3,7 @@
 use std::fmt;
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
 use bytes::Bytes;
 use sha2::{Digest, Sha256};
@@ -65,6 +65,12 @@ impl Blob {
         front
     }
 
+    /// The same bytes, read from their source at least `least_bytes` at a time.
+    pub(crate) fn reading_ahead(self, least_bytes: u64) -> Self {
+        let len = self.len();
+        Self::in_file(ReadAhead { blob: self, least_bytes, window: Mutex::default() }, len)
+    }
+
     /// Reads all of it into memory.
     pub fn to_bytes(&self) -> io::Result<Bytes> {
         match &self.0 {
@@ -87,6 +93,24 @@ impl Blob {
     pub fn pieces(&self) -> impl Iterator<Item = io::Result<Bytes>> + use<> {
         let mut rest = self.clone();
         std::iter::from_fn(move || (!rest.is_empty()).then(|| rest.split_to(HASHED_PIECE_BYTES).to_bytes()))
+    }
+}
+
+/// A blob, and the stretch of it that was last read.
+struct ReadAhead {
+    blob: Blob,
+    least_bytes: u64,
+    window: Mutex<(u64, Bytes)>,
+}
+
+impl ReadAt for ReadAhead {
+    fn read_at(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let (start, bytes) = &mut *self.window.lock().unwrap_or_else(PoisonError::into_inner);
+        if range.start < *start || range.end > *start + bytes.len() as u64 {
+            (*start, *bytes) = (range.start, Bytes::new());
+            *bytes = self.blob.slice(range.start..range.end.max(range.start + self.least_bytes)).to_bytes()?;
+        }
+        Ok(bytes.slice((range.start - *start) as usize..(range.end - *start) as usize))
     }
 }
 

@@ -4,7 +4,7 @@
 //! stretch of the last version can be traced back through the scripts to the first, which stays in its file.
 //! A patch with fixes is a script too, whose copies are changed after they have been read.
 
-use std::io;
+use std::io::{self, Read};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -18,6 +18,9 @@ use crate::{Blob, MAX_BUNDLE_BYTES, ReadAt};
 
 /// What a chain keeps for each edit.
 pub(super) const EDIT_BYTES: usize = size_of::<Edit>() + size_of::<usize>();
+
+/// How many runs of literals have the bytes before them read at once.
+const BATCHED_RUNS: usize = 1024;
 
 struct Chain {
     base: Blob,
@@ -37,7 +40,7 @@ enum Pending<'a> {
     Literals(&'a [u8]),
     /// A stretch of the version that so many scripts lead to.
     Version(usize, Range<usize>),
-    /// The bytes just appended are this stretch of a script's copied bytes, and need its fixes.
+    /// The bytes just traced are this stretch of a script's copied bytes, and need its fixes.
     Fixes(&'a Fixes, Range<usize>),
 }
 
@@ -76,44 +79,73 @@ impl Chain {
 
     fn push_modelled(&mut self, Modelled { edits, samples, mut decoder }: Modelled<'_>) -> Option<()> {
         let mut model = samples.model();
-        for sample in samples.stretches {
-            let before = sample.start.min(CONTEXT_BYTES);
-            model.study(&self.read(sample.start - before..sample.end).ok()?, before);
+        let with_context = |range: &Range<usize>| range.start.saturating_sub(CONTEXT_BYTES)..range.end;
+        let mut texts = Bytes::from(self.read(samples.stretches.iter().map(with_context)).ok()?);
+        for sample in &samples.stretches {
+            model.study(&texts.split_to(with_context(sample).len()), sample.start.min(CONTEXT_BYTES));
         }
         // Each run of literals is predicted from the bytes before it, which the script itself gives.
         self.scripts.push(Script::new(edits.clone(), vec![0; script::literal_count(&edits)], Fixes::default()));
-        let mut decoded = 0;
-        for (run, _) in runs(&edits).filter(|(run, _)| !run.is_empty()) {
-            let before = self.read(run.start.saturating_sub(CONTEXT_BYTES)..run.start).ok()?;
-            model.code(&mut decoder, &before, &mut self.scripts.last_mut()?.literals[decoded..][..run.len()]);
-            decoded += run.len();
+        let runs: Vec<_> = runs(&edits).map(|(run, _)| run).filter(|run| !run.is_empty()).collect();
+        let (mut decoded, mut last, mut last_end) = (0, Vec::new(), 0);
+        for batch in runs.chunks(BATCHED_RUNS) {
+            let mut texts = Bytes::from(self.read(batch.iter().map(with_context)).ok()?);
+            for run in batch {
+                // What it shares with the last text was read before that one's literals were known.
+                let mut text = texts.split_to(with_context(run).len()).to_vec();
+                let shared = usize::saturating_sub(last_end, with_context(run).start);
+                text[..shared].copy_from_slice(&last[last.len() - shared..]);
+                let (before, literals) = text.split_at_mut(run.start.min(CONTEXT_BYTES));
+                model.code(&mut decoder, before, literals);
+                self.scripts.last_mut()?.literals[decoded..][..run.len()].copy_from_slice(literals);
+                (decoded, last, last_end) = (decoded + run.len(), text, run.end);
+            }
         }
         decoder.is_at_end().then_some(())
     }
 
-    fn read(&self, range: Range<usize>) -> io::Result<Vec<u8>> {
-        let mut out = Vec::with_capacity(range.len());
-        let mut pending = vec![Pending::Version(self.scripts.len(), range)];
+    /// The bytes of `ranges`, end to end. However they lie in the base, that is read once, forwards.
+    fn read(&self, ranges: impl DoubleEndedIterator<Item = Range<usize>> + Clone) -> io::Result<Vec<u8>> {
+        let mut out = vec![0; ranges.clone().map(|range| range.len()).sum()];
+        let mut pending: Vec<_> = ranges.rev().map(|range| Pending::Version(self.scripts.len(), range)).collect();
+        let (mut at, mut copies, mut fixed) = (0, Vec::new(), Vec::new());
         while let Some(next) = pending.pop() {
             match next {
-                Pending::Literals(bytes) => out.extend_from_slice(bytes),
+                Pending::Literals(bytes) => {
+                    out[at..][..bytes.len()].copy_from_slice(bytes);
+                    at += bytes.len();
+                }
                 Pending::Version(0, range) => {
-                    out.extend_from_slice(&self.base.slice(range.start as u64..range.end as u64).to_bytes()?)
+                    copies.push(Edit { at, from: range.start, len: range.len() });
+                    at += range.len();
                 }
                 Pending::Version(count, range) => self.scripts[count - 1].trace(count - 1, range, &mut pending),
-                Pending::Fixes(fixes, copied) => {
-                    let start = out.len() - copied.len();
-                    fixes.apply(copied.start, &mut out[start..]);
-                }
+                Pending::Fixes(fixes, copied) => fixed.push((fixes, copied.start, at - copied.len()..at)),
             }
         }
+        self.copy_from_base(copies, &mut out)?;
+        fixed.into_iter().for_each(|(fixes, start, place)| fixes.apply(start, &mut out[place]));
         Ok(out)
+    }
+
+    fn copy_from_base(&self, mut copies: Vec<Edit>, out: &mut [u8]) -> io::Result<()> {
+        copies.sort_unstable_by_key(|copy| copy.from);
+        let mut furthest = Edit::default();
+        for copy in copies {
+            let known = furthest.old_end().saturating_sub(copy.from).min(copy.len);
+            let known_at = furthest.at + (copy.from - furthest.from).min(furthest.len);
+            out.copy_within(known_at..known_at + known, copy.at);
+            let mut rest = self.base.slice((copy.from + known) as u64..copy.old_end() as u64);
+            rest.read_exact(&mut out[copy.at + known..copy.new_end()])?;
+            furthest = std::cmp::max_by_key(furthest, copy, Edit::old_end);
+        }
+        Ok(())
     }
 }
 
 impl ReadAt for Chain {
     fn read_at(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.read(range.start as usize..range.end as usize).map(Bytes::from)
+        self.read(std::iter::once(range.start as usize..range.end as usize)).map(Bytes::from)
     }
 }
 

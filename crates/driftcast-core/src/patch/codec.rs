@@ -19,6 +19,8 @@ pub(super) const MAX_SLOW_BYTES: usize = 8 << 20;
 const WORK_PER_BYTE_WRITTEN: usize = 40;
 /// This is about half a second on a server.
 const MAX_WORK: usize = 40 << 20;
+/// So a slow codec writes about this much at most.
+pub(super) const MAX_HEAD_BYTES: usize = MAX_WORK / WORK_PER_BYTE_WRITTEN;
 /// zstd's optimal parser does that much work on this many bytes.
 const MAX_OPTIMAL_BYTES: usize = 1 << 20;
 /// PPMd's model is at most this large, so that the smallest device has the memory for it.

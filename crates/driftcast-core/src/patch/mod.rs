@@ -16,6 +16,7 @@ mod chain;
 mod codec;
 mod coder;
 mod differ;
+mod expanding;
 mod fixes;
 mod literals;
 mod matcher;
@@ -33,8 +34,10 @@ use bytes::Bytes;
 use self::codec::{FIRST_MAX_MODEL_BYTES, MAX_MODEL_BYTES};
 use crate::Blob;
 pub(crate) use chain::apply_lazily;
+pub(crate) use expanding::expand_lazily;
 pub use needs::{Base, HEAD_BYTES, Needs};
 pub use stream::decompress_reader;
+pub(crate) use wrap::Tables;
 pub use wrap::{Obstacle, content, obstacle};
 
 /// What the first issuers of format 2 gave PPMd beyond what it has now.
@@ -89,7 +92,7 @@ pub fn diff(old: &[u8], new: &[u8]) -> Vec<u8> {
 /// Applies a patch to `old`, producing at most `max_len` bytes.
 pub fn apply(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
     match patch {
-        [FORM_WRAPPED, ..] => wrap::apply(old, &[patch], max_len),
+        [FORM_WRAPPED, ..] => wrap::apply(old, &[patch], max_len, Tables::Named),
         _ => apply_plain(old, patch, max_len),
     }
 }
@@ -98,14 +101,24 @@ pub fn apply(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, PatchE
 /// undoes and redoes it only once. The result is at most `max_len` long, and the versions between at most
 /// [`MAX_BUNDLE_BYTES`](crate::MAX_BUNDLE_BYTES).
 pub fn apply_all(old: Bytes, patches: &[&[u8]], max_len: usize) -> Result<Bytes, PatchError> {
+    apply_all_with(old, patches, max_len, Tables::Named)
+}
+
+/// As [`apply_all`], with a choice of tables.
+pub(crate) fn apply_all_with(
+    old: Bytes,
+    patches: &[&[u8]],
+    max_len: usize,
+    tables: Tables,
+) -> Result<Bytes, PatchError> {
     let is_wrapped = |patch: &[u8]| patch.first() == Some(&FORM_WRAPPED);
     let mut runs = patches.chunk_by(|a, b| is_wrapped(a) && is_wrapped(b)).peekable();
     let mut bundle = old;
     while let Some(run) = runs.next() {
         let limit = if runs.peek().is_some() { crate::MAX_BUNDLE_BYTES as usize } else { max_len };
         bundle = Bytes::from(match run {
-            [patch] => apply(&bundle, patch, limit)?,
-            _ => wrap::apply(&bundle, run, limit)?,
+            [patch] if !is_wrapped(patch) => apply_plain(&bundle, patch, limit)?,
+            _ => wrap::apply(&bundle, run, limit, tables)?,
         });
     }
     Ok(bundle)
@@ -126,7 +139,7 @@ fn apply_plain(old: &[u8], patch: &[u8], max_len: usize) -> Result<Vec<u8>, Patc
 ///
 /// A patch that would be refused unread counts as 0.
 pub fn memory_to_apply(old_len: usize, patch: &[u8], max_len: usize) -> usize {
-    needs::Cost::of(old_len, patch, max_len).map_or(0, |cost| cost.total_bytes())
+    needs::Cost::of(old_len, patch, max_len, Tables::Named).map_or(0, |cost| cost.total_bytes())
 }
 
 /// Compresses `bytes` into a checkpoint, adding one byte at worst. Every machine gets the same result, and the
@@ -165,8 +178,9 @@ pub(crate) fn reproduce_with(
 /// About the most memory that [`reproduce_with`] takes beside `bundle`, for a checkpoint of `checkpoint_len`.
 pub(crate) fn memory_to_reproduce(bundle: &[u8], checkpoint_len: usize) -> usize {
     let unwrapped = wrap::likely_content_bytes(bundle);
-    // Unwrapping holds the content twice. Then the best result so far is held beside the next one.
-    let compressing = codec::encoder_bytes(bundle.len().max(unwrapped)) + 2 * checkpoint_len;
+    let compressing = whole::memory_to_compress(bundle.len().max(unwrapped), checkpoint_len);
+    // Unwrapping holds the content twice. Then its checkpoint is held beside the plain one that it must beat.
+    let compressing = compressing + if unwrapped > 0 { checkpoint_len } else { 0 };
     unwrapped + unwrapped.max(compressing)
 }
 

@@ -6,7 +6,7 @@ use super::codec::{MAX_SLOW_BYTES, Packed};
 use super::whole::{self, WINDOW_LOG};
 use super::{FORM_JOINED, FORM_LZMA, FORM_PPMD, FORM_STORED, FORM_ZSTD};
 
-type Reader = Box<dyn Read + Send>;
+pub(super) type Reader = Box<dyn Read + Send>;
 
 /// Reverses [`super::compress`] as the result is read. `None` if the data is in a form that must be expanded whole.
 pub fn decompress_reader(mut source: impl Read + Send + 'static) -> io::Result<Option<Reader>> {

@@ -353,3 +353,17 @@ fn golden_patches_apply_on_every_machine() {
         assert!(apply(&old, &hex::decode(patch).unwrap(), new.len()).unwrap() == new);
     }
 }
+
+#[test]
+fn a_chain_with_thousands_of_close_literal_runs_reads_from_a_checkpoint_that_is_expanded_again() {
+    let mut random = fastrand::Rng::with_seed(1);
+    let old: Vec<u8> = (0..300_000).map(|_| random.u8(b'a'..=b'p')).collect();
+    let mut new = [&old[200_000..], &old[..250_000]].concat();
+    new.iter_mut().step_by(97).for_each(|byte| *byte = random.u8(b'q'..=b'z'));
+    let patch =
+        script::encode(&old, &new, &Index::new(&old).edits(&new, 8), Literals::Modelled { sample_bytes: 1 << 12 });
+    let base = expand_lazily(Bytes::from(compress(&old)).into(), old.len() as u64);
+    let lazy = apply_lazily(base, &[&patch]).unwrap().reading_ahead(150_000);
+    assert!(lazy.pieces().flat_map(Result::unwrap).eq(new.iter().copied()));
+    assert_eq!(lazy.slice(7..99).to_bytes().unwrap(), new[7..99]);
+}

@@ -7,7 +7,7 @@
 use zstd::zstd_safe::CParameter::{EnableLongDistanceMatching, WindowLog};
 use zstd::zstd_safe::Strategy;
 
-use super::codec::{MAX_MODEL_BYTES, Packed, Slow, Zstd};
+use super::codec::{self, MAX_HEAD_BYTES, MAX_MODEL_BYTES, Packed, Slow, Zstd};
 use super::{FORM_JOINED, FORM_STORED, PatchError, shorter, take, within};
 use crate::encoding;
 
@@ -26,6 +26,9 @@ const QUICK_PROBE_BYTES: usize = 1 << 18;
 const SLOW_PROBE_BYTES: usize = 1 << 16;
 /// How far back a long repeat may be, and so what a streaming decoder holds.
 pub(super) const WINDOW_LOG: u32 = 23;
+/// The most that zstd's tables take with a quick setting, and with the first, which is the one for noise.
+const QUICK_TABLE_BYTES: usize = 6 << 20;
+const NOISE_TABLE_BYTES: usize = 2 << 20;
 /// The least that a slow codec's head must be expected to save, as a fraction of the whole checkpoint.
 const LEAST_GAIN: usize = 50;
 
@@ -56,12 +59,26 @@ pub(super) fn compress_with(bytes: &[u8], max_model_bytes: usize) -> Vec<u8> {
     if (saved_in_probe * LEAST_GAIN) as u64 * (head_len as u64) < quick_probe_len as u64 * bytes.len() as u64 {
         return quick;
     }
-    let (head_len, head) = codec.compress_head(bytes, max_model_bytes);
-    if head_len == bytes.len() {
-        return shorter(quick, head);
+    // It seldom wins from here on, and the smallest device cannot hold it beside its rival.
+    let quick_len = quick.len();
+    drop(quick);
+    let (head_len, mut packed) = codec.compress_head(bytes, max_model_bytes);
+    if head_len < bytes.len() {
+        let header = encoding::encode(&(FORM_JOINED, bytes.len(), &packed[..]));
+        packed = compress_quickly(&bytes[head_len..]);
+        packed.reserve_exact(header.len());
+        packed.splice(..0, header);
     }
-    let header = encoding::encode(&(FORM_JOINED, bytes.len(), &head[..]));
-    shorter(quick, [header, compress_quickly(&bytes[head_len..])].concat())
+    Some(packed).filter(|packed| packed.len() < quick_len).unwrap_or_else(|| compress_quickly(bytes))
+}
+
+/// About the most that [`compress`] takes to make `packed_len` bytes of `len`, its result included.
+pub(super) fn memory_to_compress(len: usize, packed_len: usize) -> usize {
+    if packed_len > len && len > SLOW_PROBE_BYTES {
+        return packed_len + NOISE_TABLE_BYTES;
+    }
+    let encoder_bytes = codec::encoder_bytes(len);
+    (encoder_bytes + 2 * packed_len.min(MAX_HEAD_BYTES)).max(packed_len + encoder_bytes.min(QUICK_TABLE_BYTES))
 }
 
 /// Compresses `bytes` with the best of three quick settings of zstd, adding one byte at worst.

@@ -54,6 +54,62 @@ fn the_smallest_device_patches_a_bundle_larger_than_its_memory_from_its_own_vers
 }
 
 #[test]
+fn the_smallest_device_needs_no_more_room_than_any_other_for_a_checkpoint_and_steps() {
+    for (len, moved) in [(10_000_000, 0), (14_000_000, 9_000_000)] {
+        let (mut signer, mut bundle) = (Signer::new(1400, 0), text(2, len));
+        let first = signer.whole("maps", &text(1, len), false);
+        signer.whole("maps", &bundle, false);
+        bundle.rotate_left(moved);
+        signer.step("maps", &bundle, false);
+        bundle.splice(5_000..5_000, *b"a new rule");
+        let last = signer.step("maps", &bundle, true);
+        let config = Config { memory_bytes: 32_000_000, storage_cap_bytes: len as u64 * 33 / 10, ..Config::default() };
+        let device = Device::with_config(&signer, 1, radio(1400), config).holding(&first).holding(&last);
+        assert!(device.has(&last), "{:?}", device.status("maps"));
+    }
+}
+
+#[test]
+fn the_smallest_device_makes_the_checkpoint_that_it_has_patched_to_or_past() {
+    for (mut bundle, is_past) in [(text(1, 8_000_000), false), (text(2, 8_000_000), true), (noise(1, 8_000_000), true)]
+    {
+        let mut signer = Signer::new(1400, 0);
+        let first = signer.whole("maps", &bundle, false);
+        let mut small = device(&signer, 32).holding(&first);
+        bundle.splice(5_000..5_000, text(9, if is_past { 40 } else { 2_000_000 }));
+        bundle.truncate(8_000_000);
+        let mut last = signer.step_and_checkpoint("maps", &bundle);
+        if is_past {
+            bundle.splice(9_000..9_000, *b"a new rule");
+            last = signer.step("maps", &bundle, false);
+        }
+        small = small.holding(&Published { payloads: last.payloads[1..].to_vec(), ..last.clone() });
+        assert!(small.has(&last), "{:?}", small.status("maps"));
+        assert_eq!(small.node.counters().unmade_checkpoints, 0);
+        fetch(&mut small, &mut Device::new(&signer, 2, radio(1400)), &last, 0.0, 120.0);
+    }
+}
+
+#[test]
+fn the_smallest_device_patches_inside_an_xz_file_whose_content_is_far_smaller_than_its_dictionary() {
+    let (mut signer, mut content) = (Signer::new(1400, 0), text(1, 800_000));
+    let xz = |content: &[u8]| liblzma::encode_all(content, 6).unwrap();
+    let first = signer.whole("maps", &xz(&content), false);
+    let small = device(&signer, 32).holding(&first);
+    let (mut holder, mut new) = (Device::new(&signer, 2, radio(1400)).holding(&first), device(&signer, 32));
+    let symbols = first.payloads[0].0.len / u64::from(first.payloads[0].0.symbol_size);
+    meet(&mut [&mut holder, &mut new], 0.0, 60.0, |devices| devices[1].node.counters().symbols_accepted > symbols / 2);
+    assert!(!new.has(&first));
+    content.splice(1_000..1_000, *b"a new rule");
+    let second = signer.step_and_checkpoint("maps", &xz(&content));
+    let small = small.holding(&Published { payloads: second.payloads[1..].to_vec(), ..second.clone() });
+    assert!(small.has(&second), "{:?}", small.status("maps"));
+
+    fetch(&mut holder.holding(&second), &mut new, &second, 0.0, 120.0);
+    assert!(new.node.counters().symbols_accepted < symbols * 5 / 4, "the newcomer goes on with its first checkpoint");
+}
+
+#[test]
 fn a_damaged_base_is_found_out_when_the_versions_stay_on_the_disk() {
     let (mut signer, mut bundle) = (Signer::new(1400, 0), noise(1, 12_000_000));
     let first = signer.whole("maps", &bundle, false);

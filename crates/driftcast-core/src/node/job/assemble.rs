@@ -5,7 +5,9 @@ use std::io::Read;
 use super::install::Stage;
 use super::payload::{Fault, examine, is_payload};
 use super::recipe::{Inputs, Need, Recipe, Start, unread_base};
+use crate::memory::STEP_BYTES;
 use crate::node::waypoint::Waypoint;
+use crate::patch::Tables;
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 use crate::storage::{Storage, StorageError, VerifiedBundle};
@@ -69,17 +71,24 @@ impl Assemble {
     }
 
     pub fn run(&self, granted_bytes: u64, storage: &dyn Storage) -> Assembled {
-        let (mut inputs, needs) = match self.recipe.measure(self.release.len, storage) {
+        let (mut inputs, needs) = match self.recipe.measure(self.release.len, self.limit_bytes, storage) {
             Ok(measured) => measured,
             Err(failure) => return failure,
         };
         let must_stream = needs.in_memory_bytes > self.limit_bytes || self.recipe.is_large_checkpoint(self.release.len);
         let streamed_bytes = needs.streamed_bytes.filter(|bytes| must_stream && *bytes < needs.in_memory_bytes);
+        let reexpanding_bytes = needs.reexpanding_bytes.filter(|bytes| *bytes <= self.limit_bytes);
         let need = match streamed_bytes {
-            Some(memory_bytes) => Need { memory_bytes, scratch_bytes: needs.scratch_bytes },
-            None => Need { memory_bytes: needs.in_memory_bytes, scratch_bytes: 0 },
+            Some(memory_bytes) => Need {
+                memory_bytes: reexpanding_bytes.unwrap_or(memory_bytes),
+                scratch_bytes: needs.scratch_bytes,
+                can_spare_scratch: reexpanding_bytes.is_some(),
+            },
+            None => Need { memory_bytes: needs.in_memory_bytes, ..Need::default() },
         };
-        let made = if need.memory_bytes > granted_bytes || need.scratch_bytes > self.need.scratch_bytes {
+        let scratch_bytes = if self.recipe.spares_scratch { 0 } else { self.need.scratch_bytes };
+        let lacks_scratch = need.scratch_bytes > scratch_bytes && !self.reexpands(need);
+        let made = if need.memory_bytes > granted_bytes || lacks_scratch {
             // Damage to an input can make it seem to need anything.
             return self.damaged_payload(&inputs, storage).unwrap_or(Assembled::Needs(need));
         } else if streamed_bytes.is_some() {
@@ -97,8 +106,23 @@ impl Assemble {
             // Only now is it worth hashing the inputs.
             failure => {
                 let damaged = self.damaged_payload(&inputs, storage).or_else(|| self.damaged_base(&inputs, storage));
-                damaged.or(failure).unwrap_or(Assembled::WrongBytes)
+                damaged.or(failure).unwrap_or_else(|| self.wrong_bytes(&inputs, storage))
             }
+        }
+    }
+
+    fn reexpands(&self, need: Need) -> bool {
+        self.recipe.spares_scratch && need.can_spare_scratch
+    }
+
+    /// Fitted tables may be to blame, and then the route needs what the named ones take.
+    fn wrong_bytes(&self, inputs: &Inputs, storage: &dyn Storage) -> Assembled {
+        if inputs.tables == Tables::Named {
+            return Assembled::WrongBytes;
+        }
+        match self.recipe.measure(self.release.len, u64::MAX, storage) {
+            Ok((_, needs)) => Assembled::Needs(Need { memory_bytes: needs.least_bytes(), ..Need::default() }),
+            Err(failure) => failure,
         }
     }
 
@@ -127,15 +151,21 @@ impl Assemble {
             return Stage::of_checkpoint(release, checkpoint, need.memory_bytes, storage).map(Assembled::Streaming);
         }
         let patches = log::patches(&log).collect::<Result<Vec<_>, _>>().ok()?;
+        let reexpands = self.reexpands(need);
         let base = match &self.recipe.start {
             Start::Active(base) => storage.open_active(&base.class).map_err(|error| unread_base(base, error)),
             Start::Bytes(bytes) => Ok(bytes.clone().into()),
+            Start::Compressed(pieces) if reexpands => {
+                Ok(patch::expand_lazily(pieces.open(storage)?, need.scratch_bytes))
+            }
             Start::Compressed(pieces) => self.expand(pieces.open(storage)?, storage)?.map_err(Assembled::NoScratch),
         };
         let bundle = match base {
             Ok(base) => patch::apply_lazily(base, &patches)?,
             Err(failure) => return Some(failure),
         };
+        // Each read of the bundle may expand the whole checkpoint, so they must be few.
+        let bundle = if reexpands { bundle.reading_ahead(STEP_BYTES) } else { bundle };
         // Only here can a wrong result be traced to its cause, so it is read through once before it is written.
         match bundle.sha256() {
             Ok(sha256) if bundle.len() != release.len || sha256 != release.sha256 => None,

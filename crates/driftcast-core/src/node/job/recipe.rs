@@ -6,11 +6,11 @@ use super::assemble::Assembled;
 use super::draft::WHOLE_BYTES;
 use crate::memory::STEP_BYTES;
 use crate::node::prefix::{Loaded, Pieces};
-use crate::patch::{Base, Needs};
+use crate::patch::{Base, Needs, Tables};
 use crate::payload::PayloadSpec;
 use crate::statement::Release;
 use crate::storage::{Storage, StorageError};
-use crate::{MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
+use crate::{Blob, MAX_BUNDLE_BYTES, encoding, log, memo, patch, sha256};
 
 /// A version to start from.
 #[derive(Clone)]
@@ -26,6 +26,8 @@ pub enum Start {
 pub struct Recipe {
     pub start: Start,
     pub steps: Pieces,
+    /// Whether there is no room for [`Need::scratch_bytes`].
+    pub spares_scratch: bool,
 }
 
 /// What a route takes.
@@ -34,6 +36,8 @@ pub struct Need {
     pub memory_bytes: u64,
     /// Room on the disk for the checkpoint's version, if that is too large for the memory.
     pub scratch_bytes: u64,
+    /// Whether that memory is enough to do without the room, which takes longer.
+    pub can_spare_scratch: bool,
 }
 
 /// What a recipe names, as far as it has been read.
@@ -41,11 +45,16 @@ pub(super) struct Inputs {
     /// Empty until [`Recipe::read_start`].
     pub start: Vec<Bytes>,
     is_compressed: bool,
+    pub tables: Tables,
     pub steps: Vec<Bytes>,
     pub payloads: Vec<Loaded>,
 }
 
 impl Recipe {
+    pub fn new(start: Start, steps: Pieces) -> Self {
+        Self { start, steps, spares_scratch: false }
+    }
+
     /// The payloads that it reads.
     pub fn sources(&self) -> impl Iterator<Item = &PayloadSpec> {
         let checkpoint = if let Start::Compressed(pieces) = &self.start { Some(pieces) } else { None };
@@ -66,7 +75,7 @@ impl Recipe {
             bytes if bytes > limit_bytes => log_bytes + len.min(STEP_BYTES),
             bytes => bytes,
         };
-        Need { memory_bytes, scratch_bytes: 0 }
+        Need { memory_bytes, ..Need::default() }
     }
 
     /// Expanding one straight to the disk costs no more time than expanding it in memory.
@@ -83,11 +92,25 @@ impl Recipe {
         storage: &dyn Storage,
     ) -> Result<Option<Bytes>, u64> {
         let checkpoint = &release.checkpoint.payload;
-        let Ok((mut inputs, needs)) = self.measure(release.len, storage) else { return Ok(None) };
         let fit = |bytes: u64| if bytes <= granted_bytes { Ok(()) } else { Err(bytes) };
-        fit(needs.in_memory_bytes)?;
-        let read = self.read_start(&mut inputs, storage).ok();
-        let bundle = read.and_then(move |()| inputs.replay(self.steps.len() as usize, MAX_BUNDLE_BYTES));
+        let Ok((mut inputs, needs)) = self.measure(release.len, limit_bytes, storage) else { return Ok(None) };
+        let active = || {
+            let is_own_version = release.checkpoint.position == release.tip() && release.len <= limit_bytes;
+            let file = is_own_version.then(|| storage.open_active(&release.class))?.ok()?;
+            (file.sha256().ok()? == release.sha256).then_some(file)
+        };
+        let bundle = if needs.in_memory_bytes <= limit_bytes {
+            fit(needs.in_memory_bytes)?;
+            let read = self.read_start(&mut inputs, storage).ok();
+            read.and_then(move |()| inputs.replay(self.steps.len() as usize, MAX_BUNDLE_BYTES))
+        } else if let Some(file) = active() {
+            drop(inputs);
+            fit(file.len())?;
+            file.to_bytes().ok()
+        } else {
+            fit(needs.skipping_bytes.unwrap_or(needs.in_memory_bytes))?;
+            self.skip_to_end(inputs, storage)
+        };
         let Some(bundle) = bundle else { return Ok(None) };
         let measure = || (bundle.len() + patch::memory_to_reproduce(&bundle, checkpoint.len as usize)) as u64;
         let least_bytes = *memo::recall(&encoding::encode(&("to reproduce", checkpoint)), &[&bundle], measure);
@@ -101,8 +124,29 @@ impl Recipe {
         Ok(Option::clone(&memo::recall(&name, &[&bundle], reproduce)))
     }
 
-    /// Reads the steps, and no more of the start than shows what they all take.
-    pub(super) fn measure(&self, len: u64, storage: &dyn Storage) -> Result<(Inputs, Needs), Assembled> {
+    /// Makes the last version, and none of those between.
+    fn skip_to_end(&self, inputs: Inputs, storage: &dyn Storage) -> Option<Bytes> {
+        let base = match &self.start {
+            Start::Active(base) => storage.open_active(&base.class).ok()?,
+            Start::Bytes(bytes) => bytes.clone().into(),
+            Start::Compressed(pieces) => {
+                let checkpoint = pieces.open(storage)?;
+                let expand = || patch::decompress_shared(&checkpoint.to_bytes().ok()?, MAX_BUNDLE_BYTES as usize).ok();
+                patch::stored(&checkpoint).or_else(|| expand().map(Blob::from))?
+            }
+        };
+        let log = inputs.steps.concat();
+        patch::apply_lazily(base, &log::patches(&log).collect::<Result<Vec<_>, _>>().ok()?)?.to_bytes().ok()
+    }
+
+    /// Reads the steps, and no more of the start than shows what they all take. Tables are fitted only to come within
+    /// `limit_bytes`.
+    pub(super) fn measure(
+        &self,
+        len: u64,
+        limit_bytes: u64,
+        storage: &dyn Storage,
+    ) -> Result<(Inputs, Needs), Assembled> {
         let payloads = self.steps.load(storage).map_err(Assembled::Unread)?;
         let (steps, mut head): (Vec<_>, _) = (payloads.iter().map(Loaded::piece).collect(), Vec::new());
         let base = match &self.start {
@@ -114,10 +158,17 @@ impl Recipe {
                 Base::Checkpoint(&head, pieces.len())
             }
         };
-        let measure = || Needs::of(base, &log::patches(&steps.concat()).flatten().collect::<Vec<_>>(), len);
-        let needs = *memo::recall(&encoding::encode(&("needs", base, len)), &steps.iter().collect::<Vec<_>>(), measure);
+        let needs_with = |tables| {
+            let measure =
+                || Needs::with(base, &log::patches(&steps.concat()).flatten().collect::<Vec<_>>(), len, tables);
+            let name = encoding::encode(&("needs", base, len, tables));
+            (tables, *memo::recall(&name, &steps.iter().collect::<Vec<_>>(), measure))
+        };
+        let named = needs_with(Tables::Named);
+        let fitted = (named.1.least_bytes() > limit_bytes).then(|| needs_with(Tables::Fitted));
+        let (tables, needs) = fitted.filter(|(_, needs)| needs.least_bytes() <= limit_bytes).unwrap_or(named);
         let is_compressed = matches!(self.start, Start::Compressed(_));
-        Ok((Inputs { start: Vec::new(), is_compressed, steps, payloads }, needs))
+        Ok((Inputs { start: Vec::new(), is_compressed, tables, steps, payloads }, needs))
     }
 
     pub(super) fn read_start(&self, inputs: &mut Inputs, storage: &dyn Storage) -> Result<(), Assembled> {
@@ -148,9 +199,11 @@ impl Inputs {
                 let limit = if log_bytes == 0 { max_len } else { MAX_BUNDLE_BYTES };
                 bundle = patch::decompress_shared(&bundle, limit as usize).ok()?;
             }
-            Some(memo::share(log::replay(bundle, &self.steps.concat()[..log_bytes], max_len).ok()?))
+            let log = self.steps.concat();
+            let patches = log::patches(&log[..log_bytes]).collect::<Result<Vec<_>, _>>().ok()?;
+            Some(memo::share(patch::apply_all_with(bundle, &patches, max_len as usize, self.tables).ok()?))
         };
-        let name = encoding::encode(&("replay", self.is_compressed, self.start.len(), log_bytes, max_len));
+        let name = encoding::encode(&("replay", self.is_compressed, self.tables, self.start.len(), log_bytes, max_len));
         Option::clone(&memo::recall(&name, &self.start.iter().chain(&self.steps).collect::<Vec<_>>(), replay))
     }
 }

@@ -76,24 +76,36 @@ impl<'a> Inputs<'a> {
                 }
                 routes.retain(|route| over_bytes(route) == 0);
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
-                claims.extend(routes.into_iter().map(|route| {
-                    let progress_at = library.progress_at(&route.payloads);
-                    let after = |quiet_us| progress_at.map(|at| at + quiet_us).filter(|at| *at > self.now);
-                    let stalls_at = after(STALL_US);
-                    let standing = match begun_at {
-                        _ if self.setbacks.rejection(release).is_some() => Standing::Rejected,
-                        _ if route.is_in_hand || stalls_at.is_some() => Standing::Live,
-                        Some(at) => Standing::Stalled(Reverse(at)),
-                        None => Standing::Unbegun,
-                    };
-                    let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
-                    let guarded_until = after(GUARDED_US).filter(|_| is_guarded && standing != Standing::Rejected);
-                    let scratch_bytes = self.setbacks.need(&route, self.config.memory_bytes).scratch_bytes;
-                    Claim { id, class, route, scratch_bytes, stalls_at, guarded_until, standing }
-                }));
+                claims.extend(routes.into_iter().flat_map(|route| self.with_scratch(route)).map(
+                    |(route, scratch_bytes)| {
+                        let progress_at = library.progress_at(&route.payloads);
+                        let after = |quiet_us| progress_at.map(|at| at + quiet_us).filter(|at| *at > self.now);
+                        let stalls_at = after(STALL_US);
+                        let standing = match begun_at {
+                            _ if self.setbacks.rejection(release).is_some() => Standing::Rejected,
+                            _ if route.is_in_hand || stalls_at.is_some() => Standing::Live,
+                            Some(at) => Standing::Stalled(Reverse(at)),
+                            None => Standing::Unbegun,
+                        };
+                        let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
+                        let guarded_until = after(GUARDED_US).filter(|_| is_guarded && standing != Standing::Rejected);
+                        Claim { id, class, route, scratch_bytes, stalls_at, guarded_until, standing }
+                    },
+                ));
             }
         }
         claims.sort_by_cached_key(Claim::worth);
         (claims, short_of_memory)
+    }
+
+    /// A route with the room for its scratch file, and then without, if it can do without.
+    fn with_scratch(&self, route: Route) -> impl Iterator<Item = (Route, u64)> + use<> {
+        let need = self.setbacks.need(&route, self.config.memory_bytes);
+        let sparing = need.can_spare_scratch.then(|| {
+            let mut route = route.clone();
+            route.recipe.spares_scratch = true;
+            (route, 0)
+        });
+        [(route, need.scratch_bytes)].into_iter().chain(sparing)
     }
 }

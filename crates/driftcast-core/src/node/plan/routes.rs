@@ -61,7 +61,7 @@ pub fn to_checkpoint(library: &Library<'_>, class: &Class, release: &Release) ->
 
 /// Each version that is at hand and that `release` descends from, with its offset in the release's log.
 fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Iterator<Item = (Origin, Recipe, u64)> {
-    let bare = |start| Recipe { start, steps: Pieces::default() };
+    let bare = |start| Recipe::new(start, Pieces::default());
     let own = (Origin::Checkpoint, bare(checkpoint(library, release)), release.checkpoint_offset());
     let waypoint = class.work.waypoint.iter().filter_map(|waypoint| {
         Some((Origin::Waypoint, bare(Start::Bytes(waypoint.bytes.clone())), release.offset_of(waypoint.position)?))
@@ -93,7 +93,7 @@ fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Itera
                 )
             }
         };
-        let recipe = Recipe { start: checkpoint(library, other), steps };
+        let recipe = Recipe::new(checkpoint(library, other), steps);
         let is_at_hand = recipe.sources().all(has_begun);
         is_at_hand.then_some((Origin::FormerCheckpoint, recipe, from))
     });

@@ -24,6 +24,8 @@ const ZSTD_LEVELS: [u8; 19] = [3, 19, 1, 9, 2, 4, 5, 6, 7, 8, 10, 11, 12, 13, 14
 const XZ_PRESETS: [u8; 7] = [6, 0, 1, 2, 3, 4, 5];
 /// The dictionary of each preset up to 6 is this many bits large.
 const XZ_DICTIONARY_LOGS: [u8; 7] = [18, 20, 21, 22, 22, 23, 23];
+/// What the encoder's window and tree take for each byte of content.
+const XZ_BYTES_PER_BYTE: usize = 10;
 /// The largest dictionary of any preset needs 65 MiB, of which only the part that is filled is touched.
 const MAX_XZ_DECODER_BYTES: u64 = 66 << 20;
 /// A block's padding and check, the index and the footer take under 80 bytes.
@@ -49,6 +51,16 @@ pub(super) enum ZstdInput {
     Stream,
     StreamOfKnownLength,
     AllAtOnce,
+}
+
+/// How large the tables are with which a library wraps a bundle again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+pub enum Tables {
+    /// As the patch names them.
+    Named,
+    /// No larger than the content can fill. xz then finds the same matches, unless a search ends early among the
+    /// further collisions. So the bytes are nearly always the same, and only the signed hash can tell.
+    Fitted,
 }
 
 /// The name of the format that `bundle` starts like.
@@ -90,7 +102,7 @@ impl<'a> Settings<'a> {
                 return None;
             }
             let mut comparer = Comparer { expected: bundle, matched: 0 };
-            let memory = settings.run(content, &mut comparer).ok();
+            let memory = settings.run(content, Tables::Named, &mut comparer).ok();
             matched = comparer.matched;
             let settings = match (settings, &bundle[matched..]) {
                 (_, []) => settings,
@@ -122,16 +134,24 @@ impl<'a> Settings<'a> {
     }
 
     /// Makes the bundle, which may be `max_len` long.
-    pub fn encode(self, content: &[u8], max_len: usize) -> Result<Vec<u8>, PatchError> {
+    pub fn encode(self, content: &[u8], max_len: usize, tables: Tables) -> Result<Vec<u8>, PatchError> {
         let is_quick = matches!(self, Self::Zstd { level: ..13, .. } | Self::Xz { preset: ..4, is_extreme: false, .. });
         spend(if is_quick { Effort::QuickParse } else { Effort::OptimalParse }, content.len());
         let mut out = Vec::new();
-        self.run(content, &mut out).map_err(|_| PatchError::Malformed)?;
+        self.run(content, tables, &mut out).map_err(|_| PatchError::Malformed)?;
         crate::patch::within(out.len(), max_len).map(|_| out)
     }
 
+    /// What [`Tables::Fitted`] saves of the `memory_bytes` that [`Self::encode`] takes with two copies of the content.
+    pub fn saved_by_fitting(self, memory_bytes: usize) -> usize {
+        let Self::Xz { preset, .. } = self else { return 0 };
+        let named = xz_dictionary(preset, 0, Tables::Named);
+        let most_content_bytes = memory_bytes.saturating_sub(xz_memory(named, 0)) / (2 + XZ_BYTES_PER_BYTE);
+        xz_memory(named, 0) - xz_memory(xz_dictionary(preset, most_content_bytes, Tables::Fitted), 0)
+    }
+
     /// Compresses `content` into `out`, and says about how much memory that touched.
-    fn run(self, content: &[u8], out: &mut impl Write) -> io::Result<usize> {
+    fn run(self, content: &[u8], tables: Tables, out: &mut impl Write) -> io::Result<usize> {
         match self {
             Self::None => out.write_all(content).map(|()| 0),
             Self::Zstd { level, has_checksum, input } => {
@@ -152,13 +172,14 @@ impl<'a> Settings<'a> {
                 Ok(context.sizeof())
             }
             Self::Xz { preset, is_extreme, head, tail } => {
-                let options = LzmaOptions::new_preset(u32::from(preset) | if is_extreme { PRESET_EXTREME } else { 0 })?;
+                let mut options =
+                    LzmaOptions::new_preset(u32::from(preset) | if is_extreme { PRESET_EXTREME } else { 0 })?;
+                let dictionary = xz_dictionary(preset, content.len(), tables);
+                options.dict_size(dictionary as u32);
                 let stream = Stream::new_raw_encoder(Filters::new().lzma2(&options))?;
                 let block = liblzma::bufread::XzEncoder::new_stream(BufReader::new(Cancellable(content)), stream);
                 io::copy(&mut head.chain(block).chain(tail), out)?;
-                // The hash table is twice the dictionary. The window and the tree are touched only as they fill.
-                let dictionary = 1usize << XZ_DICTIONARY_LOGS[usize::from(preset)];
-                Ok(2 * dictionary + 10 * content.len().min(dictionary) + (1 << 20))
+                Ok(xz_memory(dictionary, content.len()))
             }
         }
     }
@@ -188,6 +209,19 @@ impl<'a> Settings<'a> {
             _ => Ok(settings),
         }
     }
+}
+
+fn xz_dictionary(preset: u8, content_len: usize, tables: Tables) -> usize {
+    let named = 1 << XZ_DICTIONARY_LOGS[usize::from(preset)];
+    match tables {
+        Tables::Named => named,
+        Tables::Fitted => content_len.clamp(1 << XZ_DICTIONARY_LOGS[0], named).next_power_of_two(),
+    }
+}
+
+/// The hash table is twice the dictionary. The window and the tree are touched only as they fill.
+fn xz_memory(dictionary: usize, content_len: usize) -> usize {
+    2 * dictionary + XZ_BYTES_PER_BYTE * content_len.min(dictionary) + (1 << 20)
 }
 
 /// Fails at the first write that differs from what is expected, so that wrong settings cost only one block.

@@ -16,6 +16,7 @@ use std::borrow::Cow;
 use super::{FORM_WRAPPED, PatchError, apply_plain, differ, memory_to_apply, take, whole};
 use crate::{MAX_BUNDLE_BYTES, encoding};
 use library::Settings;
+pub use library::Tables;
 
 /// A checkpoint is what a device falls back on, so it must expand in little memory.
 const MAX_CHECKPOINT_CONTENT_BYTES: usize = 8 << 20;
@@ -92,7 +93,9 @@ pub(super) fn diff(old: &[u8], new: &[u8]) -> Option<Patch> {
     drop((from, to));
     let bytes = seal(stages.into_iter().max()?, settings, &inner);
     let is_unrivalled = is_mostly_wrapped && bytes.len() < new.len() / 1024;
-    apply(old, &[&bytes], new.len()).is_ok_and(|result| result == new).then_some(Patch { bytes, is_unrivalled })
+    apply(old, &[&bytes], new.len(), Tables::Named)
+        .is_ok_and(|result| result == new)
+        .then_some(Patch { bytes, is_unrivalled })
 }
 
 /// About the most that [`compress`] unwraps `bundle` to, or 0 if it does not try.
@@ -129,12 +132,15 @@ fn seal(memory_bytes: usize, settings: Settings<'_>, inner: &[u8]) -> Vec<u8> {
 }
 
 /// The memory that [`apply`] takes, by the issuer's word.
-pub(super) fn memory(mut body: &[u8]) -> Result<usize, PatchError> {
-    Ok(take::<usize>(&mut body)?.saturating_mul(MEMORY_UNIT_BYTES))
+pub(super) fn memory(mut body: &[u8], tables: Tables) -> Result<usize, PatchError> {
+    let named_bytes = take::<usize>(&mut body)?.saturating_mul(MEMORY_UNIT_BYTES);
+    let fitted = Settings::read(&mut body).ok().filter(|_| tables == Tables::Fitted);
+    let saved_bytes = fitted.map_or(0, |settings| settings.saved_by_fitting(named_bytes.saturating_sub(WORK_BYTES)));
+    Ok(named_bytes.saturating_sub(saved_bytes))
 }
 
 /// Applies wrapped patches in turn, and wraps only the last result.
-pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec<u8>, PatchError> {
+pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize, tables: Tables) -> Result<Vec<u8>, PatchError> {
     let (mut pieces, mut settings) = (unwrap_old(old).pieces, Settings::None);
     for (index, mut patch) in patches.iter().copied().enumerate() {
         // Cancelled unwrapping leaves the wrong pieces, which no patch may build on.
@@ -151,7 +157,7 @@ pub(super) fn apply(old: &[u8], patches: &[&[u8]], max_len: usize) -> Result<Vec
     }
     let content = pieces::wrap(&pieces, library::MAX_CONTENT_BYTES, max_content_bytes(max_len))?;
     drop(pieces);
-    settings.encode(&content, max_len)
+    settings.encode(&content, max_len, tables)
 }
 
 /// What the differ sees of `bundle`: its bytes with every wrapper undone, and a few bytes that redo each.
