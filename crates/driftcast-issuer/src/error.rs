@@ -68,6 +68,11 @@ pub enum IssuerError {
     )]
     NotInForce(ClassName, Version),
     #[error(
+        "nothing was settled: in {0}, version {1} would lose too, and no --over names it. Run `driftcast issuer status` \
+         again, which shows it and gives the whole command"
+    )]
+    UnnamedLoser(ClassName, Version),
+    #[error(
         "{name} fits more than one decision, and one of them may be a thief's. Name one exactly, with the hash from your \
          own records: {}", meanings.iter().map(DecisionName::to_string).collect::<Vec<_>>().join(", ")
     )]

@@ -6,7 +6,7 @@ use crate::history::{Mark, Source};
 use crate::keys::Keyring;
 use crate::machine::Machine;
 use crate::state::{Class, Entry, Files, State, signed_roots};
-use crate::{IssuerError, Paths, Result, suspicion};
+use crate::{IssuerError, Paths, Result, suspicion, void};
 
 /// Loads the machine's keys, which few reads of the state need.
 type Keys<'a> = &'a dyn Fn() -> Result<Keyring>;
@@ -25,8 +25,14 @@ pub(crate) fn learn_from_fleet(
         let (history, mark) = (state.history(&release.class), Mark::from(&**release));
         // Only a restore explains a class that the issuer never knew, and a revoked key must not make up new ones.
         let is_new_class = history.marks.is_empty();
-        let is_revoked = state.revocations.iter().any(|epoch| *epoch > release.version.epoch());
-        if is_new_class && !trust.upholds(release) && (is_revoked || !state.restores.may_lack_anything()) {
+        let (is_upheld, is_revoked) = (trust.upholds(release), state.has_revoked(release.version));
+        if !is_upheld && is_revoked && history.is_empty_or_ended_by_stranger() {
+            if !release.retires {
+                state.suspicions.note_leftover(&release.class);
+            }
+            continue;
+        }
+        if is_new_class && !is_upheld && !state.restores.may_lack_anything() {
             continue;
         }
         let known = history.marks.get(&mark).copied();
@@ -39,16 +45,17 @@ pub(crate) fn learn_from_fleet(
             Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
             Some(key) => {
                 // Also if later decisions hide it, since the key is stolen all the same.
-                has_raised |= trust.upholds(release) && state.suspicions.raise(release, key.key);
+                has_raised |= is_upheld && state.suspicions.raise(release, key.key);
                 Source::Stranger
             }
         };
-        if is_new_class && source == Source::Forgotten && trust.upholds(release) && is_late(state, release) {
+        if !is_news || void::is_moot(state, trust, release, source) {
+            continue;
+        }
+        if source == Source::Forgotten && is_upheld && is_late(state, release) {
             state.suspicions.late_classes.insert(release.class.clone());
         }
-        if is_news {
-            add(state, release, source);
-        }
+        add(state, release, source);
     }
     if has_raised {
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);

@@ -8,6 +8,7 @@ use driftcast_core::statement::{Heartbeat, HeartbeatBody, Release, Statement, Tr
 use driftcast_core::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
+use crate::history::{Mark, Outcome};
 use crate::keys::Key;
 use crate::log::Record;
 use crate::machine::Machine;
@@ -20,7 +21,7 @@ use crate::rotate::{self, Change, Rotation};
 use crate::setup::{self, Joining, Setup};
 use crate::stage::Stage;
 use crate::state::{Signed, State};
-use crate::status::{self, ClassReport, Status};
+use crate::status::{self, ClassReport, Contender, Status};
 use crate::store::{self, Store};
 use crate::upkeep::Losses;
 use crate::{Entropy, IssuerError, Moment, Paths, Result, arrivals, hearing, signing, upkeep};
@@ -196,15 +197,32 @@ impl Issuer {
     }
 
     /// Accepts that the decision which was first signed as `winner` has won the class's conflict. It fails if another
-    /// has, or if some devices would not take it.
+    /// has, or if some devices would not take it. It is [`Self::settle_over`] with no loser named.
     pub fn settle(&self, class: &ClassName, winner: Version) -> Result<()> {
+        self.settle_over(class, winner, &[]).map(drop)
+    }
+
+    /// As [`Self::settle`], and returns the losers. One may have come since the operator looked, so it fails unless `over`
+    /// names them all. With none named, it fails if there are several and one would lose an urgent decision.
+    pub fn settle_over(&self, class: &ClassName, winner: Version, over: &[Version]) -> Result<Vec<Contender>> {
         let ledger = signing::renewed_ledger(&self.0)?;
         let known = ledger.state.classes.get(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
         let mut history = known.history.clone();
         if !history.accept(&ledger.trusts(class), winner) {
             return Err(IssuerError::NotInForce(class.clone(), winner));
         }
-        self.change(|state| state.classes.entry(class.clone()).or_default().history.accepted.extend(&history.accepted))
+        let Outcome { winner, losers, .. } = known.history.outcome(&ledger.trusts(class));
+        let loses_urgent = |loser: &Mark| {
+            loser.urgent() != Version::NONE && winner.iter().all(|(it, _)| it.urgent() != loser.urgent())
+        };
+        let needs_name = |loser: &&Mark| !over.is_empty() || (losers.len() > 1 && loses_urgent(loser));
+        if let Some(unnamed) = losers.iter().filter(needs_name).find(|loser| !over.contains(&loser.id().version)) {
+            return Err(IssuerError::UnnamedLoser(class.clone(), unnamed.id().version));
+        }
+        self.change(|state| {
+            state.classes.entry(class.clone()).or_default().history.accepted.extend(&history.accepted)
+        })?;
+        Ok(losers.iter().map(Contender::from).collect())
     }
 
     /// Takes the operator's word that nothing was signed since this state was saved, as after moving the directory to

@@ -89,6 +89,7 @@ mod trust_file;
 mod turn;
 mod twins;
 mod upkeep;
+mod void;
 
 pub use build::Memory;
 pub use clock::Moment;

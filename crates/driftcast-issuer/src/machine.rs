@@ -224,6 +224,10 @@ impl Machine {
             (stored, kept) => stored.or(kept).unwrap_or_default(),
         };
         state.drop_forgeries();
+        // The trust file may be all that is left, or be a newer one that the operator put there.
+        if let Some(file) = trust_file::parse(handed_out, paths)? {
+            hearing::learn_from_file(&mut state, &file, &|| self.keyring(), paths)?;
+        }
         // Only a floor can show that a shared store was set back, and one that is lost may have done so. A machine that
         // confirms nothing, such as a runner, need not keep its floor.
         let is_restored = match &stores.remote {
@@ -235,10 +239,6 @@ impl Machine {
         };
         if is_restored {
             state.restores.notice();
-        }
-        // The trust file may be all that is left, or be a newer one that the operator put there.
-        if let Some(file) = trust_file::parse(handed_out, paths)? {
-            hearing::learn_from_file(&mut state, &file, &|| self.keyring(), paths)?;
         }
         let is_floor_whole = floor.is_whole && (stores.remote.is_none() || floor.address.is_some());
         Ok(Reading { state, head, stored, kept, is_floor_sound, is_floor_whole, is_migrated })

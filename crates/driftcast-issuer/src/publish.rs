@@ -16,7 +16,7 @@ use crate::shelf::Shelf;
 use crate::stage::Stage;
 use crate::state::{Entry, Files};
 use crate::status::{self, Conflict};
-use crate::{IssuerError, Result, authorship, floor, signing, upkeep};
+use crate::{IssuerError, Result, authorship, floor, signing, upkeep, void};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
 const MAX_NAMES: usize = 256;
@@ -160,10 +160,11 @@ pub(crate) fn decide(
         {
             return Ok(publication.clone());
         }
-        if let Some(unseen) = state.history(class).unseen(&seen, decision.urgent) {
+        let ledger = machine.verify(state.clone())?;
+        let history = if decision.urgent { &void::history_without(&ledger, class) } else { state.history(class) };
+        if let Some(unseen) = history.unseen(&seen, decision.urgent) {
             return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
         }
-        let ledger = machine.verify(state.clone())?;
         let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, now)?);
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
             Some(same) => draft.insert(same),
@@ -303,6 +304,7 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decisi
     };
     let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
     let is_new = newest.is_none()
+        && !ledger.state.suspicions.may_be_leftover(class)
         && restores.found.is_empty()
         && !machine.stores.is_cut_off
         && !roots.any(|root| ledger::is_delegated(root, class));
@@ -324,7 +326,10 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decisi
         rivals: ledger.state.stocked(class).filter(|entry| own.is_none_or(|(own, _)| own != *entry)).cloned().collect(),
         restart_position: history.restart_position((!is_certain).then_some(version)),
         continues_log: is_certain && own.is_some_and(|(_, own)| !own.retires),
-        may_exist: newest.is_some() || restores.may_lack_release(class) || takes_over,
+        may_exist: newest.is_some()
+            || restores.may_lack_release(class)
+            || takes_over
+            || ledger.state.suspicions.may_be_leftover(class),
         version,
         issued: now,
         urgent: if is_urgent || takes_over { version } else { included.min(version) },

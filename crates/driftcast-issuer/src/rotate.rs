@@ -15,7 +15,7 @@ use crate::proposal::Proposal;
 use crate::revocation::{self, Candidate, Fate, Revocation};
 use crate::signing::Repeater;
 use crate::state::signed_roots;
-use crate::{Entropy, IssuerError, Result, authorship, floor, suspicion};
+use crate::{Entropy, IssuerError, Result, authorship, floor, suspicion, void};
 
 const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.classes.is_empty())?.key);
 const HEARTBEAT: Role = |root| Some(root.heartbeat_key);
@@ -204,7 +204,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
 fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>, overrules: bool) -> Rotation {
     let (mut disputed, mut left_behind) = (Vec::new(), Vec::new());
     let is_revocation = ledger.state.revocations.contains(&ledger.trust.epoch());
-    for (class, verdict) in &ledger.classes {
+    for (class, verdict) in ledger.classes.iter().filter(|(class, _)| !void::is_made_up(&ledger, class)) {
         let is_refused = is_revocation && !verdict.outcome.obstacles.is_empty();
         match ledger.standing(class) {
             _ if verdict.outcome.winner.is_none() || is_refused => disputed.push(class.clone()),

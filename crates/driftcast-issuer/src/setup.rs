@@ -114,6 +114,7 @@ pub(crate) fn init(
 
     let lock = claim(&machine, &[])?;
     keys.made_for(proposal.fleet()?);
+    set_aside_unlisted(&machine, proposal.body())?;
     keys.save(&paths.keys())?;
     proposal.write(&*machine.disk, &paths.proposal())?;
     floor::write(&*machine.disk, paths, &state, machine.shared_address())?;
@@ -129,6 +130,18 @@ pub(crate) fn init(
     };
     keys.keep();
     outcome.map(|()| machine)
+}
+
+/// An init that was killed leaves keys which would pass for this one's. They may be another fleet's, so they are kept.
+fn set_aside_unlisted(machine: &Machine, root: &RootBody) -> Result<()> {
+    for (path, key) in machine.keyring()?.0.into_iter().filter(|(_, key)| !root.root_keys.contains(&key.public())) {
+        let name = path.file_name().unwrap_or_default().to_string_lossy();
+        if ["root-", "release-", "heartbeat-"].iter().any(|role| name.starts_with(role)) {
+            Keyring::add(&*machine.disk, &machine.paths.keys(), "unlisted", &key)?;
+            machine.disk.remove(&path).at(&path)?;
+        }
+    }
+    Ok(())
 }
 
 /// Makes the directory no issuer's again, unless its root may be in force. Returns whether it did.

@@ -183,6 +183,11 @@ impl State {
                 .any(|(class, arrivals)| arrivals.shows_loss(self.history(class), stored.history(class)))
     }
 
+    /// Whether a revocation has followed the epoch of `version`.
+    pub fn has_revoked(&self, version: Version) -> bool {
+        self.revocations.last().is_some_and(|epoch| *epoch > version.epoch())
+    }
+
     /// The entries of a class that have files.
     pub fn stocked(&self, class: &ClassName) -> impl Iterator<Item = &Entry> {
         self.classes.get(class).into_iter().flat_map(|class| &class.entries).filter(|entry| !entry.files.is_empty())

@@ -8,7 +8,7 @@ use crate::history::{Mark, Source};
 use crate::ledger::{Ledger, Standing};
 use crate::machine::Machine;
 use crate::shelf::{self, Shelf};
-use crate::{Result, files, suspicion};
+use crate::{Result, files, suspicion, void};
 
 /// Everything that `issuer status` shows, read at one moment.
 #[derive(Clone, Debug)]
@@ -29,6 +29,8 @@ pub struct Status {
     pub stranded_epochs: Vec<u32>,
     /// Every class of which a release is known to exist.
     pub classes: Vec<ClassReport>,
+    /// Other classes, which a revoked key has signed. A device may hold one, or a thief may have made it up since.
+    pub leftovers: Vec<ClassName>,
 }
 
 /// What the issuer knows of one class.
@@ -61,7 +63,7 @@ pub struct ClassReport {
 pub struct Conflict {
     /// The one that the class holds. `None` if a revocation has left no decision trusted.
     pub winner: Option<Contender>,
-    /// The others. There are none if the winner is of a class that the log lacks altogether.
+    /// The others. There are none if the winner turned up late, and replaces all that the log has.
     pub losers: Vec<Contender>,
     /// Whether every device takes the winner. Otherwise only a publication settles the conflict.
     pub is_in_force: bool,
@@ -96,12 +98,12 @@ pub(crate) fn conflict(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
     (!losers.is_empty()).then_some(Conflict { winner, losers, is_in_force })
 }
 
-/// The conflict between a class that turned up late and a log that knows nothing of it.
+/// The conflict between a release that turned up late and a log that knows nothing of it.
 fn unlogged(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
     let (state, (winner, source)) = (&ledger.state, ledger.classes.get(class)?.outcome.winner.as_ref()?);
     let is_open = *source == Source::Forgotten
         && state.suspicions.late_classes.contains(class)
-        && state.history(class).last_logged().is_none();
+        && (state.history(class).last_logged().is_none() || state.restores.may_lack_release(class));
     is_open.then(|| Conflict { winner: Some(winner.into()), losers: Vec::new(), is_in_force: false })
 }
 
@@ -113,6 +115,7 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
     let (ledger, mut classes) = (machine.read()?, Vec::new());
     let mut versions: std::collections::BTreeMap<_, _> =
         ledger.classes.iter().map(|(class, verdict)| (class, verdict.newest.0.rank.version)).collect();
+    versions.retain(|class, _| !void::is_made_up(&ledger, class));
     versions.extend(ledger.unsent.iter().map(|(class, version)| (class, *version)));
     let suspected = suspicion::suspected(&ledger, &machine.stores);
     for (class, version) in versions {
@@ -146,6 +149,14 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
         is_cut_off: machine.stores.is_cut_off,
         has_twin_roots,
         stranded_epochs,
+        leftovers: ledger
+            .state
+            .suspicions
+            .leftovers
+            .iter()
+            .filter(|class| void::is_made_up(&ledger, class))
+            .cloned()
+            .collect(),
         trust: ledger.trust,
         classes,
     })

@@ -4,7 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use driftcast_core::statement::{PublicKey, Release, Trust};
-use driftcast_core::{ClassName, Timestamp, Version};
+use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Digest, Mark, Source};
@@ -21,10 +21,13 @@ pub(crate) struct Suspicions {
     suspects: BTreeSet<Suspect>,
     /// When the directory was made. A delegate cannot know what its key signed before that.
     pub joined: Option<Timestamp>,
-    /// Classes that first turned up after a restored issuer had published again. Each is forgotten or a thief's, which
-    /// only the operator can tell, so it is a conflict until the log has a decision of it.
+    /// Classes of which a release turned up after a restored issuer had published another class again. It is forgotten or
+    /// a thief's, which only the operator can tell, so it is a conflict until the class is published.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub late_classes: BTreeSet<ClassName>,
+    /// Classes that only a revoked key has been heard to sign. A device may hold one, or the thief may have made it up since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leftovers: BTreeSet<ClassName>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,11 +56,21 @@ impl Suspicions {
         self.suspects.len() < MAX_SUSPECTS && self.suspects.insert(suspect)
     }
 
+    pub fn note_leftover(&mut self, class: &ClassName) {
+        self.leftovers.extend((self.leftovers.len() < MAX_CLASSES).then(|| class.clone()));
+    }
+
+    /// A thief can fill the list, and must not stop a retirement by that.
+    pub fn may_be_leftover(&self, class: &ClassName) -> bool {
+        self.leftovers.contains(class) || self.leftovers.len() >= MAX_CLASSES
+    }
+
     /// The union. Returns whether the two differed, since one may then have ended a suspicion that the other still has.
     pub fn merge(&mut self, other: Self) -> bool {
         let differ = self.suspects != other.suspects;
         self.suspects.extend(other.suspects);
         self.late_classes.extend(other.late_classes);
+        self.leftovers.extend(other.leftovers);
         self.joined = self.joined.max(other.joined);
         differ
     }

@@ -283,3 +283,15 @@ fn the_note_beside_a_root_key_stops_a_second_root_even_from_a_snapshot_that_look
     rig.issuer.adopt(&snapshot.issuer.accept(&twin).unwrap().trust, &[], None).unwrap();
     assert!(matches!(propose(&rig, &note), Ok(next) if next.body().epoch == 3));
 }
+
+#[test]
+fn a_lost_floor_counts_as_a_restore_if_only_the_trust_file_lists_the_machines_heartbeat_key() {
+    let [v1, deny] = versions();
+    let ([first, _], bucket) = pair(&v1);
+    let backup = bucket.snapshot("/bucket".as_ref());
+    first.rotate(&Change::default());
+    first.publish_urgent("list", &deny);
+    bucket.restore(&backup);
+    first.disk.remove_tree(&first.paths.floor);
+    assert!(first.issuer.status().unwrap().is_restored);
+}

@@ -103,6 +103,8 @@ fn an_init_that_was_cut_short_can_be_finished() {
             issuer.accept(&Proposal::read(&disk, &paths.proposal()).unwrap()).unwrap();
         }
         assert_eq!(issuer.publish(&class("a"), Bytes::new(), false, START).unwrap().release.position(), 0);
+        let keys = disk.files().into_iter().map(|(path, _)| path.display().to_string());
+        assert_eq!(keys.filter(|path| path.starts_with("/issuer/keys/root-") && path.ends_with(".key")).count(), 1);
         was_reported
     });
 }

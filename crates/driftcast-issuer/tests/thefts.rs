@@ -2,6 +2,7 @@
 
 mod support;
 
+use std::cell::Cell;
 use std::sync::Arc;
 
 use driftcast_core::statement::{Release, ReleaseKey};
@@ -9,9 +10,11 @@ use driftcast_core::{Bytes, Timestamp, sha256};
 use driftcast_issuer::keys::Key;
 use driftcast_issuer::store::Directory;
 use driftcast_issuer::{
-    Change, Content, Decision, DecisionName, Fate, Issuer, IssuerError, Joining, Proposal, Revocation, Rotation,
+    Change, Content, Decision, DecisionName, Fate, Feed, Issuer, IssuerError, Joining, Proposal, Revocation, Rotation,
+    Stage,
 };
 use driftcast_store::{Access, Disk, FakeDisk, sealed};
+use support::station::{RADIO, Station};
 use support::{Rig, class, noise, revocation, versions};
 
 fn revoke(rig: &Rig, overrule: bool, trusted: &[DecisionName]) -> Rotation {
@@ -310,4 +313,108 @@ fn an_overruling_names_the_delegated_classes_that_it_cannot_put_back() {
     delegate_maps(&rig);
     assert_eq!(revoke(&rig, false, &[]).not_overruled, []);
     assert_eq!(revoke(&rig, true, &[]).not_overruled, [class("maps")]);
+}
+
+fn has_conflict(rig: &Rig) -> bool {
+    rig.issuer.classes().unwrap().iter().any(|report| report.conflict.is_some())
+}
+
+#[test]
+fn a_restored_issuers_key_in_a_delegated_or_a_retired_class_is_a_conflict_until_that_is_published() {
+    for name in ["maps", "ended"] {
+        let (rig, [good, evil]) = (Rig::new(1), versions());
+        let office = rig.delegate(&delegate_maps(&rig));
+        let maps = office.publish("maps", &good);
+        rig.hear(&maps);
+        rig.publish("ended", &good);
+        retire(&rig, "ended").unwrap();
+        let thief = rig.stolen();
+        rig.disk.remove_tree(&rig.paths.floor);
+        rig.publish_urgent("list", &good);
+        assert!(!has_conflict(&rig));
+        let stolen = thief.publish_urgent(name, &evil);
+        rig.hear(&stolen);
+        assert!(has_conflict(&rig), "{name}");
+        office.hear(&stolen);
+        rig.hear(&if name == "maps" { &office } else { &rig }.publish_urgent(name, &good));
+        assert!(!has_conflict(&rig), "{name}");
+    }
+}
+
+fn retire(rig: &Rig, name: &str) -> Result<Release, IssuerError> {
+    let decision = Decision { content: Content::Nothing, urgent: true, now: rig.tick() };
+    Ok(rig.issuer.decide(rig.issuer.begin(&class(name))?, &decision, &|_| ())?.release)
+}
+
+#[test]
+fn what_a_replaced_key_goes_on_signing_neither_refuses_nor_holds_up_an_urgent_publication() {
+    for revocation in [Some(Revocation::default()), None] {
+        let (rig, [v1, v2]) = (Rig::new(1), versions());
+        rig.publish("list", &v1);
+        let (thief, builds) = (rig.stolen(), Cell::new(0));
+        rig.rotate(&Change { revocation, ..Change::default() });
+        let steal = || _ = rig.hear(&thief.publish_urgent("list", &noise(thief.tick().0, 10)));
+        let start = rig.issuer.begin(&class("list")).unwrap();
+        steal();
+        let meanwhile = |stage| {
+            builds.set(builds.get() + u32::from(stage == Stage::Signing));
+            steal();
+        };
+        let decision = Decision { content: Content::Bundle(v2), urgent: true, now: rig.tick() };
+        rig.issuer.decide(start, &decision, &meanwhile).unwrap();
+        steal();
+        assert_eq!((builds.get(), has_conflict(&rig)), (1, false));
+    }
+}
+
+#[test]
+fn a_revoked_keys_retirements_of_made_up_names_are_not_disputed() {
+    let (rig, [evil]) = (Rig::new(1), versions());
+    let thief = rig.stolen();
+    for name in ["ended", "live"] {
+        rig.hear(&thief.publish_urgent(name, &evil));
+    }
+    rig.hear(&retire(&thief, "ended").unwrap());
+    assert_eq!(revoke(&rig, true, &[]).disputed, [class("live")]);
+    retire(&rig, "live").unwrap();
+    assert_eq!(rig.issuer.classes().unwrap().len(), 1);
+}
+
+/// Gives a device what the thief has published, revokes with `--overrule`, and lets the device meet the issuer.
+fn meet_after_revocation(rig: &Rig, device: &mut Station, thief: &Rig) -> (Station, Feed) {
+    device.import(thief.issuer.export().unwrap());
+    revoke(rig, true, &[]);
+    let (mut relay, feed) = Station::relay(rig);
+    device.meet(&mut relay, RADIO);
+    relay.tend(&feed);
+    (relay, feed)
+}
+
+#[test]
+fn a_thiefs_release_of_a_delegated_class_that_a_device_shows_after_the_revocation_is_a_conflict() {
+    let (rig, [good, evil]) = (Rig::new(1), versions());
+    let (office, thief) = (rig.delegate(&delegate_maps(&rig)), thief_of(&rig));
+    office.publish("maps", &good);
+    let (mut relay, feed) = Station::relay(&rig);
+    relay.import(office.issuer.export().unwrap());
+    relay.tend(&feed);
+    drop(relay);
+    thief.publish_urgent("maps", &evil);
+    meet_after_revocation(&rig, &mut Station::device(&rig.trust()), &thief);
+    assert!(has_conflict(&rig));
+}
+
+#[test]
+fn a_thiefs_class_that_a_device_shows_after_the_revocation_is_named_and_can_be_retired() {
+    let (rig, [evil]) = (Rig::new(1), versions());
+    let (thief, mut device) = (rig.stolen(), Station::device(&rig.trust()));
+    thief.publish_urgent("permits", &evil);
+    let (mut relay, feed) = meet_after_revocation(&rig, &mut device, &thief);
+    assert_eq!(rig.issuer.status().unwrap().leftovers, [class("permits")]);
+    assert!(matches!(retire(&rig, "permitz"), Err(IssuerError::NoClass(_))));
+    retire(&rig, "permits").unwrap();
+    relay.tend(&feed);
+    relay.meet(&mut device, RADIO);
+    assert_eq!((device.active("permits"), has_conflict(&rig)), (None, false));
+    assert_eq!(rig.issuer.status().unwrap().leftovers, []);
 }

@@ -36,7 +36,7 @@ pub struct Catalog {
     pub digest: [u8; 4],
     /// A root that others hold in place of one of this chain's. They refuse every statement of the newest keys.
     pub twin_root: Option<Statement>,
-    /// On the issuer's node, a release of replaced keys for each class that has no other.
+    /// On the issuer's node, a release of replaced keys for each class that has none as high.
     pub orphans: BTreeMap<ClassId, Release>,
     /// Whether the node takes no class, as the issuer's does.
     is_issuers: bool,
@@ -179,10 +179,12 @@ impl Catalog {
         }))
     }
 
-    /// Whether only the issuer's ignorance of its class could make a release news.
+    /// Whether a release of replaced keys is above all that the issuer's node has of its class. One is enough to tell.
     pub fn may_be_orphan(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
-        let is_unknown =
-            |id| !self.orphans.contains_key(&id) && self.classes.get(&id).is_none_or(|it| it.newest.is_none());
+        let is_unknown = |id| {
+            let newest = self.classes.get(&id).map_or(Version::NONE, Class::newest_version);
+            head.version > newest && self.orphans.get(&id).is_none_or(|held| held.version < newest)
+        };
         self.is_issuers
             && self.orphans.len() < MAX_NAMES
             && !self.upholds(head, lead)

@@ -325,7 +325,7 @@ impl Node {
 
     /// Releases that contradict the newest of their class: one with an urgent version that it leaves out, another bundle
     /// with its version, or a later decision than the one that it repeats. Their keys may since have been revoked.
-    /// The issuer's node also lists a release of replaced keys if its class has no other.
+    /// The issuer's node also lists a release of replaced keys if its class has none as high.
     pub fn rival_releases(&self) -> impl Iterator<Item = &Release> {
         let catalog = &self.state.catalog;
         catalog.classes.values().filter_map(|class| class.rival.as_ref()).chain(catalog.orphans.values())

@@ -158,6 +158,11 @@ impl History {
         ancestry.has(mark) && !ancestry.names(mark) && heads.into_iter().all(overlooks)
     }
 
+    /// Whether nobody but a suspected thief has signed any of it, and nothing of that is live.
+    pub fn is_empty_or_ended_by_stranger(&self) -> bool {
+        self.marks.values().all(|source| *source == Source::Stranger) && self.heads().into_iter().all(Mark::retires)
+    }
+
     fn is_outranked(&self, mark: &Mark) -> bool {
         self.marks.keys().any(|known| known.rank.may_follow(&mark.rank))
     }

@@ -175,9 +175,13 @@ pub struct MoveArgs {
 impl MoveArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
-        refuse_daemon(issuer.paths())?;
+        let store = store::connect(&self.state)?;
+        // With --without-store one address may stand for two servers, of which the daemon has the old one.
+        if self.without_store || issuer.shared_address() != Some(store.address()) {
+            refuse_daemon(issuer.paths())?;
+        }
         let issuer = if self.without_store { issuer.without_store() } else { issuer };
-        let moved = issuer.move_to(store::connect(&self.state)?)?;
+        let moved = issuer.move_to(store)?;
         writeln!(stdout(), "the state is now in {}; add machines with `driftcast issuer join --state`", self.state)?;
         writeln!(stdout(), "back up this directory again: an earlier backup would need this command once more")?;
         super::status::warn(&moved)

@@ -147,15 +147,21 @@ pub struct SettleArgs {
     /// The class
     class: ClassName,
 
-    /// The winner's version, as `status` names it, so that no conflict is accepted unseen
+    /// The winner's version, as `status` names it
     version: u64,
+
+    /// The losers' versions, so that none is accepted unseen; needed if there are several, and one has an urgent change
+    #[arg(long, value_name = "VERSION,...", value_delimiter = ',')]
+    over: Vec<u64>,
 }
 
 impl SettleArgs {
     pub fn run(self) -> Result<()> {
         self.reach.with_issuer(|issuer| {
-            issuer.settle(&self.class, Version(self.version))?;
-            Ok(writeln!(stdout(), "{} keeps the decision of version {}", self.class, self.version)?)
+            let over: Vec<_> = self.over.iter().copied().map(Version).collect();
+            let losers = issuer.settle_over(&self.class, Version(self.version), &over)?;
+            writeln!(stdout(), "{} keeps the decision of version {}", self.class, self.version)?;
+            Ok(losers.iter().try_for_each(|loser| writeln!(stdout(), "  over {}", status::describe_decision(loser)))?)
         })
     }
 }

@@ -10,7 +10,7 @@ use driftcast_core::statement::RootBody;
 use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status};
 use driftcast_store::RealDisk;
 
-use super::{Reach, can_publish, date, held_keys, list};
+use super::{Reach, can_publish, date, held_keys, list, run};
 use crate::daemon::Report;
 use crate::daemon::control::{self, Request};
 
@@ -45,7 +45,9 @@ impl StatusArgs {
         }
         let failure = outage.or_else(|| if may_write { store_failure(issuer) } else { issuer.check_store().err() });
         let (Status { trust, classes, .. }, mut out) = (&status, stdout().lock());
-        for warning in key_warnings(issuer, trust.root()).chain(describe_restore(&status)) {
+        for warning in
+            key_warnings(issuer, trust.root()).chain(describe_restore(&status)).chain(describe_leftovers(&status))
+        {
             eprintln!("warning: {warning}");
         }
         if self.json {
@@ -59,6 +61,7 @@ impl StatusArgs {
                 "twin_roots": status.has_twin_roots,
                 "suspected_theft": classes.iter().any(is_suspect),
                 "classes": classes,
+                "leftover_classes": status.leftovers,
             });
             writeln!(out, "{json}")?;
         } else {
@@ -66,7 +69,7 @@ impl StatusArgs {
             writeln!(out, "fleet {}{}\n{}", trust.fleet(), kept.unwrap_or_default(), describe_root(trust.root()))?;
             classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
         }
-        let alarms = alarms(&status);
+        let alarms: Vec<_> = alarms(&status).into_iter().chain(run::outdated(issuer, RELAY_PATIENCE)).collect();
         if let Some(failure) = failure {
             alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
             return Err(failure.into());
@@ -142,7 +145,12 @@ fn relay_trouble(issuer: &Issuer) -> Option<String> {
 /// A sentence for each reason why devices may not have what this issuer takes them to have.
 pub(super) fn doubts(status: &Status) -> Vec<String> {
     let classes = status.classes.iter().filter(|report| is_in_doubt(report)).map(describe_class);
-    describe_restore(status).into_iter().chain(classes).chain(alarms(status)).collect()
+    describe_restore(status)
+        .into_iter()
+        .chain(describe_leftovers(status))
+        .chain(classes)
+        .chain(alarms(status))
+        .collect()
 }
 
 /// A sentence for each reason why `issuer status` fails.
@@ -178,8 +186,10 @@ pub(super) fn describe_stranded(epoch: u32) -> String {
 fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {
     let remedy = match conflict.winner.as_ref().filter(|_| conflict.is_in_force) {
         Some(Contender { version, .. }) => {
+            let over = conflict.losers.iter().map(|loser| loser.version.to_string()).collect::<Vec<_>>().join(",");
             format!(
-                "Publish the class again with --urgent, or accept that with `driftcast issuer settle ISSUER {class} {version}`"
+                "Publish the class again with --urgent, or accept that with `driftcast issuer settle ISSUER {class} {version} \
+                 --over {over}`"
             )
         }
         None => {
@@ -259,6 +269,17 @@ fn describe_restore(status: &Status) -> Option<String> {
     let text = "this issuer was rebuilt, restored or copied, so it confirms a class only once that has been published \
                 again. If it was only moved, run `driftcast issuer resume`";
     status.is_restored.then(|| text.into())
+}
+
+/// It is no alarm, since whoever has the revoked key could raise that at will.
+fn describe_leftovers(status: &Status) -> Option<String> {
+    (!status.leftovers.is_empty()).then(|| {
+        format!(
+            "devices may still hold these classes, which a revoked key signed: {}. If `driftcast device status` on a \
+             gateway shows one, retire it or publish it, with --urgent",
+            list(&status.leftovers)
+        )
+    })
 }
 
 fn describe_class(report: &ClassReport) -> String {

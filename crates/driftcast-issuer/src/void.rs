@@ -1,0 +1,49 @@
+//! What a thief can go on signing with a key that a root has replaced. No device with that root takes it, so it must not
+//! stand in the operator's way.
+
+use driftcast_core::statement::{Release, Trust};
+use driftcast_core::{ClassName, Version};
+
+use crate::history::{History, Mark, Source};
+use crate::ledger::Ledger;
+use crate::state::State;
+use crate::status;
+
+/// For a release that the newest root does not uphold.
+fn is_void(state: &State, version: Version, source: Source) -> bool {
+    let is_replaced = (version.epoch() as usize) < state.roots.len();
+    (source != Source::Log && state.has_revoked(version)) || (source == Source::Stranger && is_replaced)
+}
+
+/// The rest of a class's history.
+pub(crate) fn history_without(Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> History {
+    let is_upheld = |mark: &Mark| {
+        let entry = state.classes.get(class).and_then(|class| class.entry(mark));
+        entry.is_some_and(|entry| trust.verify_release(&entry.release.0).is_ok_and(|release| trust.upholds(&release)))
+    };
+    let mut history = state.history(class).clone();
+    history.marks.retain(|mark, source| !is_void(state, mark.rank.version, *source) || is_upheld(mark));
+    history
+}
+
+/// Whether a release is void and changes nothing: a decision under a later root has overruled it, or only one can settle
+/// its class already. To record each would make a publication start again for as long as the thief signs.
+pub(crate) fn is_moot(state: &State, trust: &Trust, release: &Release, source: Source) -> bool {
+    if trust.upholds(release) || !is_void(state, release.version, source) {
+        return false;
+    }
+    let (ledger, class, mark) = (Ledger::new(state.clone(), trust.clone()), &release.class, Mark::from(&**release));
+    let overrules = |winner: &Mark| winner.id().version.epoch() > release.version.epoch() && winner.may_follow(&mark);
+    let history = state.history(class);
+    // It must still stop a routine publication that would undo it.
+    let is_first_urgent = mark.urgent() != Version::NONE
+        && history.marks.keys().all(|known| known.urgent() != mark.urgent())
+        && history.unreviewed(&ledger.trusts(class)).is_none();
+    ledger.winner(class).is_some_and(|winner| overrules(&Mark::from(&**winner)))
+        || (status::conflict(&ledger, class).is_some_and(|conflict| !conflict.is_in_force) && !is_first_urgent)
+}
+
+/// Whether a class is at most a name that a revoked key has made up and ended.
+pub(crate) fn is_made_up(ledger: &Ledger, class: &ClassName) -> bool {
+    ledger.winner(class).is_none() && ledger.state.history(class).is_empty_or_ended_by_stranger()
+}
