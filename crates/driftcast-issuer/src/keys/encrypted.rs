@@ -103,8 +103,9 @@ impl Encrypted {
 
     pub fn to_pem(&self, public: &VerifyingKey, fleet: Option<FleetId>) -> String {
         let public = public.to_public_key_der().expect("a public key always encodes");
-        let mut blocks = vec![Pem::new(ENCRYPTED_LABEL, self.0.clone()), Pem::new(PUBLIC_LABEL, public.into_vec())];
+        let mut blocks = vec![Pem::new(ENCRYPTED_LABEL, self.0.clone())];
         blocks.extend(fleet.map(|fleet| Pem::new(FLEET_LABEL, fleet.0)));
+        blocks.push(Pem::new(PUBLIC_LABEL, public.into_vec()));
         pem::encode_many_config(&blocks, EncodeConfig::new().set_line_ending(LineEnding::LF))
     }
 }
