@@ -15,9 +15,11 @@ import os
 import select
 import socket
 import sys
+import time
 import tty
 
 UP = b"up kind=wire&mtu=340&rate=9.6kbit&round-trip=1s"
+ASK_EVERY_S = 5
 
 
 def main(socket_path: str, port_path: str) -> None:
@@ -25,10 +27,13 @@ def main(socket_path: str, port_path: str) -> None:
     daemon.connect(socket_path)
     modem = os.open(port_path, os.O_RDWR | os.O_NOCTTY)
     tty.setraw(modem)
-    os.write(modem, b"AT+SKY?\r")
-    unfinished_line, is_up = b"", False
+    unfinished_line, is_up, ask_at = b"", False, time.monotonic()
     while True:
-        ready = select.select([daemon.fileno(), modem], [], [])[0]
+        # The modem may still be starting, and its word that the sky is back may be garbled.
+        if not is_up and time.monotonic() >= ask_at:
+            os.write(modem, b"AT+SKY?\r")
+            ask_at = time.monotonic() + ASK_EVERY_S
+        ready = select.select([daemon.fileno(), modem], [], [], ASK_EVERY_S)[0]
         if daemon.fileno() in ready:
             word, _, rest = daemon.recv(65536).partition(b" ")
             if word != b"frame":
