@@ -267,3 +267,42 @@ fn a_listener_that_is_many_roots_behind_has_everything_in_ten_minutes() {
         assert!(truck.has(&published), "at epoch {} after {rotations} rotations", truck.node.trust().epoch());
     }
 }
+
+/// Lets `trucks` listen for so long, each losing frames of its own.
+fn listen(sender: &mut Device, trucks: &mut [Device], seconds: u64, loss: f64) {
+    let mut dice = fastrand::Rng::with_seed(sender.now.uptime.0);
+    for _ in 0..seconds {
+        let frames = stretch(sender, 1);
+        for truck in &mut *trucks {
+            frames.iter().filter(|_| dice.f64() >= loss).for_each(|frame| truck.hear(frame));
+            truck.pass(SECOND);
+        }
+    }
+}
+
+#[test]
+fn a_large_routine_release_leaves_the_revocation_before_it_on_the_beam() {
+    for (is_step, restarts) in [(false, false), (false, true), (true, false)] {
+        let mut signer = Signer::new(256, 4);
+        let first = signer.whole("list", &noise(1, 50_000), false);
+        let revocation = signer.step("list", &[first.bundle.clone(), noise(2, 10_000)].concat(), true);
+        let publish = if is_step { Signer::step } else { Signer::whole };
+        let routine = publish(&mut signer, "list", &[revocation.bundle.clone(), noise(3, 200_000)].concat(), false);
+        let mut sender = sender(&signer, &first).holding(&revocation);
+        let mut trucks = vec![listener(&signer).holding(&first)];
+        listen(&mut sender, &mut trucks, 5, 0.0);
+        let mut sender = sender.holding(&routine);
+        if restarts {
+            sender.restart();
+        }
+        // This one hears of the revocation only after its successor.
+        trucks.push(listener(&signer).holding(&first));
+        trucks[1].hear_statement(routine.release.statement());
+        listen(&mut sender, &mut trucks, 90, 0.1);
+        assert!(trucks.iter().all(|truck| truck.has(&revocation)), "step: {is_step}, restart: {restarts}");
+
+        sender.hear_statement(&signer.heartbeat(START_MS + 7 * 3_600_000));
+        listen(&mut sender, &mut trucks, 1200, 0.0);
+        assert!(trucks.iter().all(|truck| truck.has(&routine)), "step: {is_step}, restart: {restarts}");
+    }
+}

@@ -89,7 +89,7 @@ impl Shortcuts {
 }
 
 /// The class's shortcut, if what follows it costs more than it does itself, and more than `cheap_bytes`.
-fn worth_offering<'a>(catalog: &Catalog, class: &'a Class, cheap_bytes: u64) -> Option<&'a Release> {
+pub fn worth_offering<'a>(catalog: &Catalog, class: &'a Class, cheap_bytes: u64) -> Option<&'a Release> {
     let (shortcut, newest) = (class.shortcut().filter(|it| catalog.trust.upholds(it))?, class.newest.as_ref()?);
     let whole_bytes = |release: &Release| release.whole().map(|spec| spec.len).sum::<u64>();
     let later_bytes = newest.offset_of(shortcut.tip()).map_or(whole_bytes(newest), |from| newest.log_len() - from);

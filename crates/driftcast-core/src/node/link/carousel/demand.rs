@@ -2,7 +2,8 @@
 
 use super::cycle;
 use super::shares::{self, Need};
-use crate::node::link::{LinkConfig, Traffic, View};
+use crate::node::link::tuning::DEAR_US;
+use crate::node::link::{LinkConfig, Traffic, View, shortcuts};
 use crate::payload::PayloadSpec;
 use crate::statement::{Release, Statement};
 use crate::{Timestamp, Version};
@@ -87,9 +88,11 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -
         *lull_end = plan.now;
     }
     let since_lull_s = plan.age_s(*lull_end);
-    plan.add_roots();
-    for release in releases(view) {
-        plan.add_release(release, plan.age_s(release.issued) >= since_lull_s + LULL_S);
+    plan.add_all(&[], since_lull_s);
+    // Where everything has its floor, a shortcut would only take room from what brings its decision anyway.
+    let shortcuts = plan.shortcuts();
+    if !shortcuts.is_empty() && !shares::all_fit(&plan.needs, plan.items.len()) {
+        plan.add_all(&shortcuts, since_lull_s);
     }
 
     let give_way = urgent_s < GIVE_WAY_S && since_lull_s < GIVE_WAY_AFTER_LULL_S;
@@ -123,7 +126,7 @@ fn least_wait_s(age_s: f64) -> f64 {
     (age_s * WAIT_PER_AGE).clamp(LEAST_WAIT_S[0], LEAST_WAIT_S[1])
 }
 
-impl Plan<'_> {
+impl<'a> Plan<'a> {
     fn age_s(&self, time: Timestamp) -> f64 {
         (self.now.unix_ms() - time.unix_ms()).max(0) as f64 / 1e3
     }
@@ -132,6 +135,27 @@ impl Plan<'_> {
         // A release that is signed again keeps its issue time, but not its counter.
         let age_s = self.age_s(Timestamp(release.urgent.counter()).min(release.issued));
         if release.urgent == Version::NONE { f64::INFINITY } else { age_s }
+    }
+
+    /// The young urgent releases that something far dearer has replaced.
+    fn shortcuts(&self) -> Vec<&'a Release> {
+        let catalog = self.view.catalog;
+        let classes = catalog.classes.values().filter(|class| catalog.may_beam(class));
+        let offered = classes.filter_map(|it| shortcuts::worth_offering(catalog, it, self.config.bytes_in(DEAR_US)));
+        let can_give = |release: &Release| release.payloads().any(|spec| self.view.is_whole(spec.id));
+        offered.filter(|release| self.urgent_age_s(release) < URGENT_S && can_give(release)).collect()
+    }
+
+    /// Makes the plan afresh. Each of `shortcuts` takes over the urgency of its class.
+    fn add_all(&mut self, shortcuts: &[&'a Release], since_lull_s: f64) {
+        (self.items, self.needs) = Default::default();
+        self.add_roots();
+        let others = releases(self.view).filter(|release| !shortcuts.contains(release));
+        for release in shortcuts.iter().copied().chain(others) {
+            let is_passed = shortcuts.iter().any(|it| it.class == release.class && *it != release);
+            let urgent_s = if is_passed { f64::INFINITY } else { self.urgent_age_s(release) };
+            self.add_release(release, urgent_s, self.age_s(release.issued) >= since_lull_s + LULL_S);
+        }
     }
 
     /// The old roots are one item and the young ones another. Each goes out oldest first, since a device can take them
@@ -155,8 +179,8 @@ impl Plan<'_> {
         }
     }
 
-    fn add_release(&mut self, release: &Release, has_had_lull: bool) {
-        let (age_s, urgent_s) = (self.age_s(release.issued), self.urgent_age_s(release));
+    fn add_release(&mut self, release: &Release, urgent_s: f64, has_had_lull: bool) {
+        let age_s = self.age_s(release.issued);
         let (statement, traffic, count) = (release.statement(), Traffic::of(urgent_s < URGENT_S), self.items.len());
         let ordinary_weight = (1.0 + age_s / FADING_S).recip().max(LEAST_WEIGHT);
         let weight = ordinary_weight + urgent_weight(urgent_s);
@@ -183,7 +207,9 @@ impl Plan<'_> {
                 Group { bytes: steps_bytes, ..far },
                 Group { bytes: spec.len.max(1), weight: whole_weight, ..far },
             ];
-            if self.view.is_whole(spec.id) && release.len > 0 {
+            // A shortcut may have the same checkpoint as the release that has passed it.
+            let is_sent = self.items[..count].iter().any(|item| item.payload == Some(*spec));
+            if self.view.is_whole(spec.id) && release.len > 0 && !(is_sent && newer_bytes > 0) {
                 let opening_bytes = (spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes);
                 let least_bytes = if release.opens_with_checkpoint { opening_bytes } else { 0 };
                 let need_bytes = if newer_bytes == 0 { part(typical_bytes).max(least_bytes) } else { spec.len };

@@ -60,6 +60,12 @@ impl Need {
     }
 }
 
+/// Whether the beam can carry all of `needs` in half of the promised time.
+pub fn all_fit(needs: &[Need], count: usize) -> bool {
+    let mut floors = Floors(vec![None; count]);
+    needs.iter().all(|need| floors.grant(need))
+}
+
 /// A share for each of `count` items. They add up to 1.
 ///
 /// Every need has its floor if the beam can carry them all in half of the time. If not, floors are granted cheapest first
