@@ -29,7 +29,7 @@ const FAR_WAIT_S: f64 = 10.0;
 const LEAST_LAG_BYTES: u64 = 400;
 /// A *lull* is this long a time without an urgent release. Whoever still lacks a whole bundle after one is a straggler.
 const LULL_S: f64 = HOUR_S;
-/// On an overloaded beam stragglers may take only this share from an urgent release, while most of a fleet lacks it.
+/// Stragglers may take only this share from an urgent release that is too large for a floor, while most of a fleet lacks it.
 /// They stop giving way when there has been no lull for a long time, so that a steady feed cannot shut them out.
 const STRAGGLERS_ROOM: f64 = 0.02;
 const GIVE_WAY_S: f64 = 0.5 * HOUR_S;
@@ -265,6 +265,7 @@ impl<'a> Plan<'a> {
                 weight,
                 least_wait_s,
                 are_stragglers,
+                is_pressing: weight >= urgent_weight(GIVE_WAY_S),
             }
         }));
         let (payload, need_bytes) = (payload.map(|(spec, _)| spec), payload.map_or(0, |(_, bytes)| bytes));
