@@ -5,7 +5,35 @@ Script: `beam_of_many_classes_misses_ten_minutes`.
 - **Found by** a model that tested delivery.
 - **How it showed.** 96 KB in 64 classes is four minutes of a 4 kbit/s beam. At 20% loss, every listener still lacked some classes
   after ten.
-- **Cause.** By reading: classes are admitted by bare airtime, but each floor has a margin of its own, so the floors add up to
-  more than the beam and are all scaled down.
-- **Tried.** No fix has landed. Counting room in floors would only say sooner that the promise cannot be kept; statements and
-  anchors must also cost less when classes are many.
+- **Cause.** Each class bears its own losses. It has about 16 frames in ten minutes. For 99% of listeners to have all 64, it would need about
+  16 for its 7 symbols and 6 for its statement, before any anchor. So no floors can do it.
+
+## Parity across classes was built, and taken out
+
+When the floors did not fit, each class sent its statement, an anchor and all its symbols in one turn. After each 60 frames came a list of their
+hashes and about 30 frames of RaptorQ parity, in a part that older programs skip. A listener checked the repaired frames like any others.
+
+These are 40 new listeners in the core's rig, at 4 kbit/s with frames of 256 bytes. Each cell is how many lacked something after ten minutes,
+and how many classes they lacked between them.
+
+| Classes | KB | Loss | Stays | Without | With parity |
+|---|---|---|---|---|---|
+| 64 | 96 | 20% | 1 | 40, 285 | **0** |
+| 32 | 96 | 20% | 1 | 39, 163 | **0** |
+| 16 | 96 | 20% | 1 | 2, 2 | **0** |
+| 64, one urgent | 96 | 20% | 1 | 40, 322 | 20, 34 |
+| 64 | 115 | 20% | 1 | 40, 654 | 40, 238 |
+| 64 | 96 | 10% | 10 | 40, 463 | 40, **700** |
+| 64 | 30 | 20% | 10 | 10, 13 | **40, 236** |
+| 16 | 96 | 20% | 10 | 12, 15 | **40, 279** |
+| 32 | 96 | none | 10 | 0 | **40, 176** |
+
+So it passes the script's case, and fails listeners who come for a minute at a time, which is the usual truck. Parity takes a third of the beam,
+and is of use only to one who has heard its whole batch. A class that has one or two turns is also missed whole between stays. A beam cannot tell
+which kind of listener it has.
+
+## Not built
+
+One fountain over the whole catalogue would serve both kinds. By arithmetic it needs over 60% of the beam, which older programs lose. A relay
+cannot sign it, so a listener would gather ten minutes of symbols that it cannot check or store. One forged frame, a restart or a new
+release would cost it all of them. A sound design needs the issuer to sign that fountain's tree, which is a new kind of statement.
