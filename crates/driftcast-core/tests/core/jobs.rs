@@ -169,6 +169,21 @@ fn a_full_disk_gives_up_cache_for_the_devices_own_updates_and_takes_it_back_late
         assert!(device.holding(&maps).files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id)));
     }
 }
+
+#[test]
+fn an_active_bundle_whose_payload_made_way_for_a_revocation_is_served_again_once_that_is_done() {
+    let mut signer = Signer::new(1400, 0);
+    let (maps, revocation) = (signer.whole("maps", &noise(1, 100_000), false), signer.whole("list", b"DENY 17", true));
+    let holder = Device::new(&signer, 1, radio(1400)).holding(&maps);
+    let used_bytes = holder.files().used_bytes();
+    holder.files().size_bytes = Some(used_bytes);
+    let mut holder = holder.holding(&revocation);
+    assert!(holder.has(&revocation) && holder.node.counters().evictions > 0);
+
+    holder.files().size_bytes = None;
+    fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 5.0);
+}
+
 #[test]
 fn a_payload_that_a_power_cut_tore_before_its_sync_is_discarded_and_fetched_again() {
     let mut signer = Signer::new(1400, 0);

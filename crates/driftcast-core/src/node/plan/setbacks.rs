@@ -67,6 +67,10 @@ impl Setbacks {
         self.barred.insert(id, now + BARRED_US);
     }
 
+    pub fn lift_bar(&mut self, id: PayloadId) {
+        self.barred.remove(&id);
+    }
+
     /// Whether the plan should leave a payload alone unless the device itself needs it.
     pub fn is_barred(&self, id: PayloadId) -> bool {
         self.barred.contains_key(&id)

@@ -27,6 +27,7 @@ impl State {
         self.agenda.jobs.reconsider();
         self.choose_in_between(now.uptime);
         self.forget_superseded(now.uptime);
+        self.readmit_active_checkpoints();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
         let plan = Inputs { config, catalog, holdings: &payloads.holdings, setbacks, offered, now: now.uptime }.plan();
         let Plan { mut chosen, short, short_of_memory, admitted, frozen, sounded, wanted, planned_bytes, .. } = plan;

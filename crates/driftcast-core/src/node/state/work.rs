@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use super::State;
 use crate::Uptime;
-use crate::node::catalog::Catalog;
+use crate::node::catalog::{Catalog, Class};
 use crate::node::job::{Job, Task, Urgency};
 use crate::node::plan::{Wanted, routes};
 use crate::node::timers::Timer;
@@ -54,6 +54,19 @@ impl State {
         }
         self.agenda.plan_is_stale |= self.agenda.timers.take_due(Timer::Setback, now);
         self.agenda.timers.set(Timer::Setback, self.setbacks.next_change(now));
+    }
+
+    /// The checkpoint of an active bundle makes way only for urgent work. Neighbours are told that the device can give
+    /// it, so it is made again as soon as that work is done.
+    pub(super) fn readmit_active_checkpoints(&mut self) {
+        let classes = || self.catalog.classes.values();
+        let is_pressed =
+            |class: &Class| class.targets().any(|target| target.retires || class.lacks_urgent(target.urgent));
+        if !classes().any(is_pressed) {
+            for active in classes().filter_map(|class| class.active.as_ref()) {
+                self.setbacks.lift_bar(active.checkpoint.payload.id);
+            }
+        }
     }
 
     pub(super) fn flush_journals(&mut self, now: Uptime, even_if_early: bool) {
