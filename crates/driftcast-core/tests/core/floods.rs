@@ -41,6 +41,26 @@ fn a_stock_of_stamped_forgeries_stays_within_the_cap_and_does_not_stop_a_release
 }
 
 #[test]
+fn no_stock_of_stamped_forgeries_outranks_a_release_that_keeps_coming() {
+    let mut signer = Signer::new(1400, 2);
+    let published = signer.whole("policy", b"DENY 17", true);
+    for count in [2_000, 20_000, 100_000] {
+        let stock = forgeries(&signer, &published, count, 2);
+        let (mut device, mut flood) = (Device::new(&signer, count, radio(1400)), stock.iter().cycle());
+        // 13,000 a second. After 20 s the release comes too, every 2 s as on a slow beam.
+        let is_learned = (0..300_000).any(|ms| {
+            flood.by_ref().take(13).for_each(|frame| device.hear(frame));
+            if ms >= 20_000 && ms % 2_000 == 0 {
+                device.hear_statement(published.release.statement());
+            }
+            device.pass(1000);
+            device.node.counters().statements_accepted > 0
+        });
+        assert!(is_learned, "a stock of {count}");
+    }
+}
+
+#[test]
 fn repeated_symbols_never_stall_a_device() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 300_000), false);

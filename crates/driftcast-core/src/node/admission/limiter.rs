@@ -12,8 +12,9 @@ use crate::node::{LinkId, Refusals};
 const CHECK_US: u64 = 4000;
 const BURST_CHECKS: u64 = 32;
 const MAX_KNOWN_BAD: usize = 1024;
-/// A head's count is forgotten when up to twice this many others have come since it last did.
-const MAX_COUNTED: usize = 7168;
+/// A head's count is forgotten when up to twice this many others have come since it last did. In a flood of 13,000 a
+/// second that takes over 4 s, which outlasts the gap between a slow beam's repeats.
+const MAX_COUNTED: usize = 57_344;
 
 /// The unpredictable end of a head's stamp.
 pub type Mark = [u8; 8];
@@ -25,18 +26,19 @@ pub struct VerifyLimiter {
     /// One head for each link, so a flood on one link cannot crowd out another.
     waiting: BTreeMap<LinkId, Draw>,
     /// How often each head has come without being checked, in this generation and the one before.
-    counts: [FxHashMap<Mark, u32>; 2],
+    counts: [FxHashMap<Mark, u16>; 2],
     last_turn: LinkId,
     bad: FxHashSet<Mark>,
     bad_in_order: VecDeque<Mark>,
 }
 
 /// Of the heads that a link has brought since its last turn, the one that has come most often. A genuine head is
-/// repeated until it is taken. To stay ahead of it, a forger must repeat each forgery as often, and so runs out.
+/// repeated until it is taken. A check uses up a head's count, so to stay ahead a forger must pay for every check with
+/// as many repeats.
 #[derive(Default)]
 struct Draw {
     head: Vec<u8>,
-    count: u32,
+    count: u16,
     /// How many have that count. One is drawn evenly, by reservoir sampling.
     ties: u32,
 }
@@ -47,6 +49,7 @@ impl VerifyLimiter {
     }
 
     pub fn remember_bad(&mut self, mark: Mark, refused: &mut Refusals) {
+        self.counts.iter_mut().for_each(|counts| _ = counts.remove(&mark));
         if self.bad.insert(mark) {
             self.bad_in_order.push_back(mark);
         }
