@@ -45,6 +45,7 @@ pub struct Radio {
     evidence: [Evidence; 2],
     /// When the frames that have arrived would have ended, at the rate of a flood.
     arrived_until: Uptime,
+    heard_at: Uptime,
     arriving: Train,
     leaving: Train,
     /// How long frames took beyond their airtime: those that closely followed a short and a long one, and lone ones.
@@ -117,7 +118,7 @@ impl Radio {
     pub fn new(config: LinkConfig) -> Self {
         let (told_bps, pending, last, period, evidence, arriving, leaving, following, lone, waited) =
             Default::default();
-        let arrived_until = Uptime(0);
+        let (arrived_until, heard_at) = Default::default();
         Self {
             config,
             told_bps,
@@ -126,6 +127,7 @@ impl Radio {
             period,
             evidence,
             arrived_until,
+            heard_at,
             arriving,
             leaving,
             following,
@@ -152,7 +154,10 @@ impl Radio {
     /// the medium is far faster. It then says nothing of the room that is left for a device which keeps to that rate.
     pub fn heard(&mut self, now: Uptime, len: usize, airtime_us: u64) -> bool {
         self.pending.iter_mut().for_each(|pending| pending.heard_us += airtime_us);
-        if let Some((heard_bps, _)) = self.arriving.add(now, len, 0, &self.config) {
+        // One that follows another too closely did not cross the air in that time. It would hide a radio's true rate.
+        let is_paced =
+            now.since(std::mem::replace(&mut self.heard_at, now)) >= self.config.airtime_us(len) / FLOOD_RATES;
+        if is_paced && let Some((heard_bps, _)) = self.arriving.add(now, len, 0, &self.config) {
             let evidence = self.evidence(now);
             evidence.heard_bps = evidence.heard_bps.max(heard_bps);
         }

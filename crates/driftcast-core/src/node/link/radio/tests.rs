@@ -49,6 +49,16 @@ fn a_slower_radio_is_found_within_four_frames_and_waits_for_the_air_do_not_lower
 }
 
 #[test]
+fn junk_that_comes_faster_than_the_air_could_bring_it_does_not_hide_a_slower_radio() {
+    let mut driver = Driver::new();
+    for _ in 0..10 {
+        (0..50).for_each(|_| _ = driver.radio.heard(driver.now, MTU, full_us(CONFIG.rate_bps)));
+        driver.stream(1, full_us(500_000));
+    }
+    assert_eq!(driver.radio.rate_bps(), 500_000);
+}
+
+#[test]
 fn a_duty_cycle_is_neither_a_slower_radio_nor_contention() {
     let (mut driver, frame_us) = (Driver::new(), full_us(250_000));
     // Only a frame that follows a rest leaves at once.
