@@ -110,6 +110,24 @@ fn a_small_payload_that_is_always_asked_for_does_not_go_first_for_ever_on_a_jamm
     assert!(device.has(&policy));
 }
 
+#[test]
+fn small_urgent_payloads_that_are_always_asked_for_leave_turns_to_an_ordinary_one_on_a_jammed_radio() {
+    let (mut signer, link) = (Signer::new(1400, 4), LinkConfig { rate_bps: 4000, ..radio(1400) });
+    let urgent = [1, 2].map(|seed| signer.whole(&format!("class-{seed}"), &noise(seed, 200), true));
+    let policy = signer.whole("policy", &noise(3, 8_000), false);
+    let mut holder = urgent.iter().fold(Device::new(&signer, 1, link).holding(&policy), Device::holding);
+    let mut device = Device::new(&signer, 2, link);
+    device.hear_statement(policy.release.statement());
+    // For ten minutes, the holder gets the air once in 20 s.
+    for _ in 0..30 {
+        urgent.iter().for_each(|it| holder.hear(&frame(insistent_request(&it.payloads[0].0, 4, true))));
+        holder.hear(&frame(insistent_request(&policy.payloads[0].0, 1000, false)));
+        holder.pass(20 * SECOND);
+        holder.speak().into_iter().for_each(|frame| device.hear(&frame));
+    }
+    assert!(device.has(&policy));
+}
+
 /// The first frame of symbols that another holder sends.
 fn first_answer(signer: &Signer, published: &Published) -> Vec<u8> {
     let mut holder = Device::new(signer, 99, radio(1400)).holding(published);

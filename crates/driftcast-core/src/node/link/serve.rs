@@ -12,7 +12,7 @@ use super::newcomer::Newcomer;
 use super::proofs::ProofPlanner;
 use super::source::SymbolSource;
 use super::tenure::Tenure;
-use super::tuning::{ANCHOR_FRAMES, DEFERRED_AIRTIMES, MAX_STREAMS, Timing, WORN_REPEATS, weight};
+use super::tuning::{ANCHOR_FRAMES, DEFERRED_AIRTIMES, LONGEST_SILENCE_US, MAX_STREAMS, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, Traffic, View};
 use crate::Uptime;
 use crate::node::holding::Holding;
@@ -246,9 +246,10 @@ impl Streams {
     ) -> impl Iterator<Item = (usize, f64)> {
         let all = Vec::from_iter(self.all.iter().enumerate().filter(|(_, stream)| takes_part(stream)));
         let order = |(_, stream): &&(_, &Stream)| {
-            (std::cmp::Reverse(stream.priority), stream.has_had_turn(), stream.rank, stream.spec.len)
+            (std::cmp::Reverse(stream.priority), stream.has_run(TURN_PASSES), stream.rank, stream.spec.len)
         };
-        let first = all.iter().filter(|(_, stream)| !stream.is_worn(timing)).min_by_key(order).map(|first| first.0);
+        let is_fresh = |stream: &Stream| !stream.is_worn(timing) && !stream.has_run(WORN_REPEATS);
+        let first = all.iter().filter(|(_, stream)| is_fresh(stream)).min_by_key(order).map(|first| first.0);
         all.into_iter().map(move |(place, stream)| {
             let weight = match stream.priority {
                 Priority::Urgent => weight::URGENT,
@@ -257,7 +258,9 @@ impl Streams {
             };
             let factor = match first {
                 Some(first) if first == place => weight::FIRST,
-                Some(_) if stream.priority == Priority::Urgent => weight::URGENT_BESIDE_FIRST,
+                Some(_) if stream.priority == Priority::Urgent || stream.is_long_haul(timing) => {
+                    weight::URGENT_BESIDE_FIRST
+                }
                 _ => 1.0,
             };
             (place, weight * factor)
@@ -292,9 +295,17 @@ impl Stream {
         self.sent_bytes > WORN_REPEATS * self.spec.len.max(timing.short_bytes())
     }
 
-    /// Wear is counted in airtime, so where a device gets little of the air it would take too long to end a turn.
-    fn has_had_turn(&self) -> bool {
-        self.sent_bytes > TURN_PASSES * self.spec.len && self.sent_at.since(self.began_at) > TURN_US
+    /// Whether it has sent its payload so many times over, and for a turn's time. Wear is counted in airtime, so where a
+    /// device gets little of the air it would take too long to end a turn.
+    fn has_run(&self, passes: u64) -> bool {
+        self.sent_bytes > passes * self.spec.len && self.sent_at.since(self.began_at) > TURN_US
+    }
+
+    /// Whether the payload takes longer than the link's patience, and has been wanted for minutes. It is then weighted
+    /// as if urgent beside the first, or it would crawl while a liar wears out each of the others in turn.
+    fn is_long_haul(&self, timing: &Timing) -> bool {
+        self.sent_at.since(self.began_at) > LONGEST_SILENCE_US
+            && self.spec.len > timing.config.bytes_in(timing.patience_us())
     }
 
     pub fn is_worn(&self, timing: &Timing) -> bool {

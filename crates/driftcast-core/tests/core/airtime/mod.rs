@@ -295,3 +295,11 @@ fn urgent_offers_to_a_false_crowd_leave_turns_for_an_ordinary_one() {
     let visit = late_visit(radio(1400), &[0, 1, 3], 3, repeating(lies, 4));
     assert!(visit.is_served_within(LONGEST_COVER_US + visit.floor_us(), false));
 }
+
+#[test]
+fn a_worn_payload_crosses_a_slow_radio_while_a_liar_wears_out_larger_ones() {
+    let slow = LinkConfig { rate_bps: 250_000, ..radio(1400) };
+    let request = Request { needs: vec![1000; 2], ..insistent(1000) };
+    let script = repeating([Lie::Request { payload: 0, in_turn: true, request }], 40);
+    assert!(late_visit(slow, &[0, 1, 2, 3, 4, 5], 3, script).is_served_within(PROMISED_US, true));
+}
