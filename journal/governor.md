@@ -115,8 +115,7 @@ Each of these came from one case, and was then run on the others.
 
 ## What is still open
 
-- In the `edge` and `door` arenas, a liar that asks for a large payload keeps a patch from a hidden truck for a whole pass of 10 s.
-  The likely cause is that each payload which it names has a burst and the fresh floor before it is worn. I did not trace it.
-- A worn payload waits at about a seventeenth of the air while each fresh one wears out. In one drawn test, 700 KB took 714 s at
-  250 kbit/s, which is against promise 4.
+- In the `edge` and `door` arenas, a liar that asks for a large payload [keeps a patch from a hidden truck](bugs/greedy-liar-spoils-a-pass.md)
+  for a whole pass of 10 s.
+- A worn payload [has a small share](bugs/worn-payload-crawls.md) while each fresh one wears out.
 - Under half of the surveyed fleets of sensors are near their limit.

@@ -3,6 +3,8 @@
 use std::io::Write;
 
 use driftcast_lab::explore::explore;
+use driftcast_lab::liar::{Arena, scripted};
+use driftcast_lab::scenario::{Behaviour, HostileSpec};
 use driftcast_lab::survey;
 
 /// Writes past the test harness, which would hide the output of a test that passes.
@@ -19,13 +21,22 @@ fn expect_explorer_failure(seed: u64) {
 }
 
 #[test]
-fn liars_keep_a_small_release_from_a_slow_radio() {
-    expect_explorer_failure(1_001_479);
+fn liars_keep_a_release_from_a_small_fleet() {
+    [5_261, 5_274].into_iter().for_each(expect_explorer_failure);
 }
 
 #[test]
-fn a_pair_is_slow_after_a_storm() {
-    [9_200_625, 7_000_708, 7_000_704].into_iter().for_each(expect_explorer_failure);
+fn a_withheld_release_delays_the_one_that_a_neighbour_has() {
+    [9_200_625, 7_000_704].into_iter().for_each(expect_explorer_failure);
+}
+
+#[test]
+fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
+    let liar = HostileSpec { behaviour: Behaviour::Greedy, ..scripted(&[]) };
+    for arena in [Arena::Edge, Arena::Door] {
+        let worst_s = (0..4).map(|seed| arena.race(Some(&liar), seed).unwrap()).fold(0.0, f64::max);
+        expect_failure(&format!("{arena:?}"), (worst_s > 3.0).then(|| format!("The patch took {worst_s:.1} s")));
+    }
 }
 
 #[test]
