@@ -10,19 +10,21 @@ from rigs.services import ENV, get, need, port, procs, read, until, write
 need(shutil.which("opa"), "opa is needed")
 
 
-def build(files):
+def build(files, secret=None):
     shutil.rmtree("source", ignore_errors=True)
     os.mkdir("source")
     for name, text in files.items():
         write("source/" + name, text)
-    need(subprocess.run("opa build --bundle source --output b.tar.gz".split()).returncode == 0, "opa build")
+    signing = f"--signing-alg HS256 --signing-key {secret}" if secret else ""
+    need(subprocess.run(f"opa build --bundle source --output b.tar.gz {signing}".split()).returncode == 0, "opa build")
     return read("b.tar.gz")
 
 
-def opa(*classes):
+def opa(*classes, secret=None):
     polling = {"long_polling_timeout_seconds": 60, "min_delay_seconds": 1, "max_delay_seconds": 2}
-    bundles = {c: {"service": "d", "resource": "bundles/" + c, "polling": polling} for c in classes}
-    write("opa.json", json.dumps({"services": {"d": {"url": f"http://127.0.0.1:{api}"}}, "bundles": bundles}))
+    keys, signing = ({"keys": {"k": {"algorithm": "HS256", "key": secret}}}, {"signing": {"keyid": "k"}}) if secret else ({}, {})
+    bundles = {c: {"service": "d", "resource": "bundles/" + c, "polling": polling, **signing} for c in classes}
+    write("opa.json", json.dumps({"services": {"d": {"url": f"http://127.0.0.1:{api}"}}, "bundles": bundles, **keys}))
     line = f"opa run --server --addr 127.0.0.1:{at} --config-file opa.json --skip-version-check"
     procs.append(subprocess.Popen(line.split(), env=ENV, stderr=open("opa.log", "a")))
     need(until(lambda: get(at, "/health")[0], 30), "OPA did not start")

@@ -5,13 +5,11 @@ The control has no error.  Usage: SCRIPT DRIFTCAST [--journal] [--control].  Exi
 
 import glob
 import os
-import shutil
 import sys
 import time
 
-from rigs.disks import CONTROL, DIR, device, done, fleet, must, need, publish, shown, start, stop, until, up
+from rigs.disks import DIR, device, device_that_cannot_read, done, fleet, must, need, publish, shown, start, stop, until
 
-need(shutil.which("strace"), "no strace")
 fleet()
 publish("maps", os.urandom(1000000))
 must("device init t --trust trust.json")
@@ -24,13 +22,7 @@ time.sleep(1)
 before = have()
 stop(d)
 [file] = glob.glob(f"{DIR}/t/cache/*." + ("journal" if "--journal" in sys.argv else "release"))
-fault = [] if CONTROL else ["-e", "inject=read,pread64:error=EIO"]
-d = device("t", before=["strace", "-D", "-f", "-I1", "-qq", "-o", "trace", "-P", file, "-e", "trace=read,pread64", *fault])
-time.sleep(20)
-[tracer] = [int(line.split()[1]) for line in open(f"/proc/{d.pid}/status") if line.startswith("TracerPid")]
-need(tracer, "strace has gone")
-os.kill(tracer, 15)
-up("t")
-need(CONTROL or "INJECTED" in open("trace").read(), "no error was injected")
+with device_that_cannot_read("t", file):
+    time.sleep(20)
 ok = until(lambda: have() >= before, 40)
 done(ok, f"{before} bytes before the restart, and {have()} up to 40 s after the errors ended")
