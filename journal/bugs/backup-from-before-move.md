@@ -1,6 +1,6 @@
 # A backup from before `issuer move` came back as a lone issuer
 
-Script: `backup_from_before_move_splits_issuer`.
+Script: `backup_from_before_move_splits_issuer`. Of what is still open: `backup_from_before_move_passes_for_thief`.
 
 - **Found by** a model that tested the operator's tools.
 - **How it showed.** With the directory and its floor lost, the restored machine published beside the bucket, and the standby

@@ -1,6 +1,7 @@
 # Read errors that outlasted a start lost what had been fetched
 
-- **Scripts:** `long_read_errors_at_start_forget_progress`, also with `--journal`
+- **Scripts:** `long_read_errors_at_start_forget_progress`, also with `--journal`. Still open: `unread_notes_cost_confirmations`
+  and `new_symbols_hide_an_unread_journal`. A journal that fails past its start has no script.
 - **Found by:** A model that fixed the store, as a cost of an earlier fix.
 - **How it showed:** A release or its journal could not be read for the first 20 s of a start, and 600 KB of progress were gone.
 - **Cause:** The node was given the cache only once. It removed the payloads that no release named, and took an unread journal for an empty one.

@@ -1,5 +1,7 @@
 # An old parcel was taken for a lost release
 
+Script of what is still open: `import_advises_publishing_a_superseded_release`.
+
 - **Found by** a model that checked a record under load, and then shown on the real programs.
 - **How it showed.** The issuer published with a clock that was an hour fast, and again with a right one. A device that had the second release imported the
   first. `device import` exited 1 with "has a lower version; publish it again". The device kept the right bundle.

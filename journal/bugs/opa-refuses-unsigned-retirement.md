@@ -1,5 +1,7 @@
 # An OPA that verifies signatures kept a retired policy, while all looked well
 
+Script of what is still open: `verifying_opa_keeps_retired_policy`.
+
 - **Found by** a model that read the code.
 - **How it showed.** OPA 1.17 refused the empty bundle for want of `.signatures.json`, and kept its permits. `--max-age` exited with 0.
 - **Cause.** The API offered the empty bundle, and never looked whether OPA took it.

@@ -1,6 +1,6 @@
 # An outage gave two bundles one version
 
-Script: `two_releases_one_version`.
+Script: `two_releases_one_version`. Of what is still open: `silent_machine_shares_a_lane`.
 
 - **Found by** a model that tested the issuer.
 - **How it showed.** A cut-off machine and a runner chose the same number, by a slow clock or in the same centisecond.
