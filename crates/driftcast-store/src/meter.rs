@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftcast_core::Blob;
 use serde::Serialize;
 
-use crate::disk::{Access, Disk, Entry, Lock, Wait, parent};
+use crate::disk::{Access, Disk, Entry, Lock, Site, Wait, parent};
 use crate::locked;
 use crate::store::is_out_of_room;
 
@@ -264,8 +264,8 @@ impl Disk for Meter {
         self.disk.identity(path)
     }
 
-    fn storage_of(&self, dir: &Path) -> Option<String> {
-        self.disk.storage_of(dir)
+    fn site(&self, dir: &Path) -> Option<Site> {
+        self.disk.site(dir)
     }
 
     fn mount_depth(&self, path: &Path) -> usize {

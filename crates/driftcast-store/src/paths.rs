@@ -143,7 +143,7 @@ impl Paths {
         self.floor.join("boot")
     }
 
-    /// It names the storage that the floor was last on.
+    /// It holds the [site](crate::disk::Site) that the floor last had.
     pub(crate) fn floor_storage(&self) -> PathBuf {
         self.data.join("floor-storage")
     }

@@ -178,10 +178,10 @@ fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_c
 fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_is_back() {
     for restarts in [false, true] {
         let mut truck = Truck::holding(b"allow 16");
-        truck.disk.set_storage("card");
+        truck.disk.set_inner_path("/floor");
         truck.restart();
         let card = truck.disk.snapshot(&paths().floor);
-        truck.disk.set_storage("root");
+        truck.disk.set_inner_path("/mnt/card/floor");
         truck.disk.remove_tree(&paths().floor);
         truck.restart();
         truck.pass(2);
@@ -189,7 +189,7 @@ fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_i
         truck.restart();
         assert_eq!(truck.shown(), Some(b"allow 17".to_vec()));
         let bare = truck.disk.snapshot(&paths().floor);
-        truck.disk.set_storage("card");
+        truck.disk.set_inner_path("/floor");
         truck.disk.restore(&card);
         if restarts {
             truck.restart()
@@ -199,7 +199,7 @@ fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_i
         truck.scrub();
         let backup = truck.disk.snapshot(&paths().data);
         truck.deliver(b"DENY 17");
-        truck.disk.set_storage("root");
+        truck.disk.set_inner_path("/mnt/card/floor");
         [backup, bare].iter().for_each(|old| truck.disk.restore(old));
         truck.restart();
         assert_eq!((truck.status().state, truck.shown()), (ClassState::Waiting, None), "{restarts}");
@@ -207,6 +207,34 @@ fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_i
         truck.hear_heartbeats(0);
         truck.restart();
         assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()));
+    }
+}
+
+#[test]
+fn a_floor_on_a_new_card_is_no_stand_in_even_if_it_was_copied_from_one() {
+    for is_copied in [false, true] {
+        let mut truck = Truck::holding(b"allow 16");
+        let boot_at = |truck: &mut Truck, place, is_blank| {
+            truck.disk.set_inner_path(place);
+            if is_blank {
+                truck.disk.remove_tree(&paths().floor);
+            }
+            truck.restart();
+            truck.pass(2);
+        };
+        boot_at(&mut truck, "/floor", false);
+        boot_at(&mut truck, "/mnt/card/floor", true);
+        truck.deliver(b"allow 17");
+        boot_at(&mut truck, "/floor", !is_copied);
+        truck.deliver(b"DENY 17");
+        truck.scrub();
+        let card = truck.disk.snapshot(&paths().floor);
+        boot_at(&mut truck, "/mnt/card/floor", true);
+        truck.scrub();
+        truck.disk.restore(&card);
+        boot_at(&mut truck, "/floor", false);
+        truck.import(truck.issuer.export().unwrap());
+        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()), "{is_copied}");
     }
 }
 

@@ -13,7 +13,7 @@ use fastrand::Rng;
 
 use super::fake_file::FakeFile;
 use super::unsynced::{UnsyncedNames, scramble};
-use super::{Access, Disk, Entry, Lock, Snapshot, Wait, parent};
+use super::{Access, Disk, Entry, Lock, Site, Snapshot, Wait, parent};
 use crate::locked;
 
 /// A handle to one disk; clones see the same files. The directories `/` and `.` always exist.
@@ -54,7 +54,7 @@ struct State {
     unplugged: bool,
     splitter: Option<Arc<dyn Splitter>>,
     identity: Option<u64>,
-    storage: Option<&'static str>,
+    inner_path: Option<&'static str>,
 }
 
 #[derive(Clone, Debug)]
@@ -82,7 +82,7 @@ impl FakeDisk {
             unplugged: false,
             splitter: None,
             identity: None,
-            storage: None,
+            inner_path: None,
         })))
     }
 
@@ -159,9 +159,9 @@ impl FakeDisk {
         (state.names, state.unsynced, state.locks, state.used_bytes) = Default::default();
     }
 
-    /// Sets what [`Disk::storage_of`] says of every directory.
-    pub fn set_storage(&self, name: &'static str) {
-        locked(&self.0).storage = Some(name);
+    /// Sets the [`Site::inner_path`] of every directory.
+    pub fn set_inner_path(&self, path: &'static str) {
+        locked(&self.0).inner_path = Some(path);
     }
 
     /// Copies `dir` and everything under it, as a backup would.
@@ -250,8 +250,8 @@ impl FakeDisk {
 }
 
 impl Disk for FakeDisk {
-    fn storage_of(&self, _: &Path) -> Option<String> {
-        locked(&self.0).storage.map(String::from)
+    fn site(&self, _: &Path) -> Option<Site> {
+        locked(&self.0).inner_path.map(|path| Site { inner_path: path.into(), ..Site::default() })
     }
 
     fn identity(&self, _: &Path) -> io::Result<Option<String>> {

@@ -12,6 +12,7 @@ mod fake;
 mod fake_file;
 mod overlay;
 mod real;
+mod site;
 #[cfg(feature = "fake-disks")]
 mod unsynced;
 
@@ -29,6 +30,7 @@ pub use cuttable::CuttableDisk;
 #[cfg(feature = "fake-disks")]
 pub use fake::{FakeDisk, Splitter};
 pub use real::RealDisk;
+pub use site::Site;
 
 /// How a sync fails on a directory that we may not list, on a read-only image such as squashfs, or on a disk that has
 /// turned read-only. Nothing that this program does can make what is in such a directory more durable.
@@ -89,8 +91,8 @@ pub trait Disk: Send + Sync {
         0
     }
 
-    /// What tells the storage that holds `dir` from what would be there if it were not mounted, if the disk can say.
-    fn storage_of(&self, _dir: &Path) -> Option<String> {
+    /// Where `dir` lies, if the disk can say.
+    fn site(&self, _dir: &Path) -> Option<Site> {
         None
     }
 

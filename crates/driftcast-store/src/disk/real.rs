@@ -9,7 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use driftcast_core::{Blob, ReadAt};
 
-use super::{Access, Disk, Entry, Lock, Wait, if_present};
+use super::{Access, Disk, Entry, Lock, Site, Wait, if_present, site};
 
 /// Real files.
 #[derive(Clone, Copy, Debug, Default)]
@@ -43,18 +43,11 @@ impl Disk for RealDisk {
     }
 
     fn mount_depth(&self, path: &Path) -> usize {
-        use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
-        let is_mount_point = |dir: &&Path| {
-            statx(CWD, *dir, AtFlags::empty(), StatxFlags::empty())
-                .is_ok_and(|found| found.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        };
-        let path = fs::canonicalize(path).or_else(|_| std::path::absolute(path));
-        path.map_or(0, |path| path.ancestors().filter(is_mount_point).count())
+        site::mount_depth(path)
     }
 
-    /// A container has a mount point there either way, and a bind mount may be of the same file system.
-    fn storage_of(&self, dir: &Path) -> Option<String> {
-        Some(format!("{:x}-{}", rustix::fs::statvfs(dir).ok()?.f_fsid, self.mount_depth(dir)))
+    fn site(&self, dir: &Path) -> Option<Site> {
+        Site::of(dir)
     }
 
     fn pause(&self, time: std::time::Duration) {
