@@ -10,6 +10,7 @@ use flate2::bufread::MultiGzDecoder;
 use serde::de::{DeserializeSeed, Deserializer, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Serialize};
 
+use super::clipped::Clipped;
 use crate::files::GZIP_START;
 
 const MAX_MANIFEST_BYTES: u64 = 1_000_000;
@@ -19,6 +20,8 @@ const OPAS_OWN: &str = "system/bundles";
 const MAX_KEYS_AT_DEPTH: [usize; 4] = [2_000, 500, 500, 500];
 const MAX_KEYS_IN_INNER_OBJECT: usize = 50;
 const MAX_PATH_BYTES: usize = 256;
+/// JSON may write a byte as `\u0041`.
+const MAX_WRITTEN_KEY_BYTES: usize = 6 * MAX_PATH_BYTES;
 const MAX_KEYS_OF_CLASS: usize = 5_000;
 
 fn archive(mut bundle: &File) -> Result<tar::Archive<Box<dyn Read + '_>>> {
@@ -98,8 +101,8 @@ impl Found {
             let mut folders = folders.split('/').filter(|folder| !["", "."].contains(folder));
             let path = folders.try_fold(String::new(), |path, folder| self.add(&path, folder));
             if let Some(path) = path.filter(|_| file == "data.json") {
-                Value { found: self, path }
-                    .deserialize(&mut serde_json::Deserializer::from_reader(BufReader::new(entry)))?;
+                let json = BufReader::new(Clipped::new(BufReader::new(entry), MAX_WRITTEN_KEY_BYTES));
+                Value { found: self, path }.deserialize(&mut serde_json::Deserializer::from_reader(json))?;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 mod body;
 mod bundles;
 mod checked;
+mod clipped;
 mod contents;
 pub mod holdouts;
 mod metrics;
