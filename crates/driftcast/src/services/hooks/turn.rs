@@ -35,8 +35,9 @@ pub async fn take(path: &Path) -> Result<(Stdio, Option<u64>)> {
         match file.try_lock() {
             Ok(()) => {
                 // Only under the lock, since a keeper that lives may yet see its run succeed.
-                let mark = mark::current(&file).ok();
+                let mark = mark::unfinished(path).ok();
                 if mark.is_none() || !kill_orphans(|pid| mark::of(pid) == mark) {
+                    let mark = mark::begin(&file).ok();
                     return Ok((file.into(), mark));
                 }
             }
