@@ -1,6 +1,6 @@
 //! `device check`: whether `run` would start, and could start its checks and hooks.
 //!
-//! It binds no port, takes no lock and writes nothing, so it can be run beside the daemon before a restart.
+//! It keeps no port, takes no lock and writes nothing, so it can be run beside the daemon before a restart.
 
 use std::fs::File;
 use std::io::ErrorKind;

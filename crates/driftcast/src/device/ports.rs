@@ -1,12 +1,14 @@
-//! Whether a port could be bound, told from `/proc`: to try it could take the port from a daemon that is starting.
+//! Whether a port could be bound, told from `/proc` where possible: to try it could take the port from a daemon that is starting.
 
 use std::fs;
-use std::net::{IpAddr, SocketAddr};
+use std::io::ErrorKind;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
 use rustix::process::Pid;
 use rustix::thread::{CapabilitySet, capabilities};
+use socket2::{Domain, Socket, Type};
 
 use crate::daemon::control;
 use crate::services::keeper;
@@ -44,10 +46,21 @@ impl Ports {
         let holders = sockets(protocol).filter(|(bound, _)| clash(bound, &address));
         let is_daemons = |file: &PathBuf| self.daemons_files.as_ref().is_none_or(|own| own.contains(file));
         let (own, others): (Vec<_>, Vec<_>) = holders.partition(|(_, file)| is_daemons(file));
-        ensure!(others.is_empty(), "another program has port {}", address.port());
+        // `/proc` does not say whether a socket on `[::]` takes IPv4 too. It does not if the daemon is beside it.
+        let may_be_apart = others.iter().all(|(bound, _)| bound.ip() == Ipv6Addr::UNSPECIFIED) && address.is_ipv4();
+        let is_free = others.is_empty() || (may_be_apart && (!own.is_empty() || !is_in_use(protocol, address)?));
+        ensure!(is_free, "another program has port {}", address.port());
         // Whatever starts the daemon may lend it a right that this command lacks.
         if own.is_empty() { check_privilege(address.port()) } else { Ok(()) }
     }
+}
+
+/// Binds the port for a moment. With TCP that keeps no daemon from it, since this socket never listens.
+fn is_in_use(protocol: Protocol, address: SocketAddr) -> Result<bool> {
+    let kind = if protocol == Protocol::Tcp { Type::STREAM } else { Type::DGRAM };
+    let socket = Socket::new(Domain::for_address(address), kind, None)?;
+    socket.set_reuse_address(protocol == Protocol::Tcp)?;
+    Ok(socket.bind(&address.into()).is_err_and(|error| error.kind() == ErrorKind::AddrInUse))
 }
 
 pub fn check_privilege(port: u16) -> Result<()> {
