@@ -96,7 +96,7 @@ impl Overview {
 
     fn opa_faults(&self) -> impl Iterator<Item = String> {
         self.retired_in_opa.iter().map(|name| {
-            format!("{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it")
+            format!("{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it without that bundle")
         })
     }
 

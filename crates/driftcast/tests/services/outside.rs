@@ -185,6 +185,9 @@ fn a_device_is_not_healthy_while_opa_refuses_a_retirement_for_want_of_a_signatur
     let mut config = config_for(&rig, &["policy"]);
     config["keys"] = json!({"fleet": {"algorithm": "HS256", "key": "secret"}});
     config["bundles"]["policy"]["signing"] = json!({"keyid": "fleet"});
+    config["bundles"]["policy"]["persist"] = json!(true);
+    config["bundles"]["policy"]["polling"]["long_polling_timeout_seconds"] = json!(2);
+    config["persistence_directory"] = json!(rig.fleet.path("persisted"));
     let opa = Opa::start(&rig, opa_at, &config);
     opa.comes_to_hold(&permits);
     let verdict = || {
@@ -209,7 +212,16 @@ fn a_device_is_not_healthy_while_opa_refuses_a_retirement_for_want_of_a_signatur
     is_in_doubt();
 
     drop(opa);
-    let _opa = Opa::start(&rig, opa_at, &config);
+    fs::remove_file(rig.fleet.path("opa.log")).unwrap();
+    let opa = Opa::start(&rig, opa_at, &config);
+    wait_until("OPA has refused again and again", || {
+        fs::read_to_string(rig.fleet.path("opa.log")).unwrap().matches(".signatures.json").count() >= 3
+    });
+    opa.comes_to_hold(&permits);
+    is_in_doubt();
+
+    deliver_built(&rig, "policy", &[("data.json", json!({}))], " --signing-alg HS256 --signing-key secret");
+    opa.comes_to_hold(&json!({}));
     wait_until("all is well", || verdict().output().unwrap().status.success());
     wait_until("that is saved", || !rig.device.data.join("opa/policy@loaded").exists());
 }

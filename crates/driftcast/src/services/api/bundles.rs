@@ -62,8 +62,8 @@ impl Bundles {
         let mut changes = self.device.active.clone();
         let current = changes.borrow().get(&class).cloned();
         let at = Step::of(held.is_some(), holds);
-        if is_opa && (at != Step::Loaded || current.as_ref().is_some_and(|active| !is_news(active))) {
-            self.holdouts.hear(&class, false);
+        if is_opa && (!at.may_have_rules() || current.as_ref().is_some_and(|active| !is_news(active))) {
+            self.holdouts.hear(&class, Step::Clear);
         }
         if let Some(held) = current.filter(|active| is_opa && !is_news(active)) {
             let _ = self.note_claim(&class, &held, false).await;
@@ -97,8 +97,8 @@ impl Bundles {
     }
 
     async fn retire(&self, class: ClassName, at: Step) -> Result<Reply> {
-        if at == Step::Loaded {
-            self.holdouts.hear(&class, true);
+        if at.may_have_rules() {
+            self.holdouts.hear(&class, at);
         }
         let (claims, all) = (self.claims.clone(), self.device.active.borrow().clone());
         let others = all.into_iter().filter_map(|(class, active)| active.sha256.map(|_| (class, active.path)));

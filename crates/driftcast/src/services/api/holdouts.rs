@@ -1,5 +1,6 @@
 //! The retired classes whose last bundle an OPA still has, as one that verifies signatures does: it refuses the empty
-//! bundle, which a device has no key to sign. Its `If-None-Match` shows that.
+//! bundle, which a device has no key to sign. Its `If-None-Match` shows that. One that was restarted sends none, whether
+//! or not it has loaded the old bundle from its disk, so it is in doubt too once it has refused.
 //!
 //! Each is noted in an empty file, `DATA/opa/CLASS@loaded`, for the next start and for `device status`.
 
@@ -15,6 +16,7 @@ use driftcast_store::disk::if_present;
 use driftcast_store::locked;
 use tokio::time::{Instant, sleep};
 
+use super::retirement::Step;
 use super::workers::Workers;
 use crate::services::Device;
 
@@ -28,7 +30,7 @@ const MAX_DOUBT: u8 = 2;
 pub struct Holdouts {
     device: Device,
     workers: Workers,
-    /// How much doubt there is, and when the old bundle was last shown.
+    /// How much doubt there is, and when it was last raised. There is none yet after one request that showed nothing.
     doubts: Mutex<BTreeMap<ClassName, (u8, Instant)>>,
     saving: Mutex<()>,
 }
@@ -47,16 +49,17 @@ impl Holdouts {
         holdouts
     }
 
-    /// Takes in a request of OPA's, and whether that showed a bundle which has been retired.
-    pub(super) fn hear(self: &Arc<Self>, class: &ClassName, has_retired: bool) {
+    /// Takes in a request of OPA's, by how far that shows it to have come with a retirement.
+    pub(super) fn hear(self: &Arc<Self>, class: &ClassName, at: Step) {
         self.change(|doubts| {
-            let (doubt, shown) = doubts.entry(class.clone()).or_insert((0, Instant::now()));
-            if has_retired {
-                (*doubt, *shown) = (MAX_DOUBT.min(*doubt + 1), Instant::now());
-            } else {
-                *doubt = doubt.saturating_sub(1);
-            }
-            doubts.retain(|_, (doubt, _)| *doubt > 0);
+            let before = doubts.remove(class);
+            let after = match (at, before) {
+                (Step::Unknown, None) => Some((0, Instant::now())),
+                (Step::Loaded, None) => Some((1, Instant::now())),
+                (Step::Unknown | Step::Loaded, Some((doubt, _))) => Some((MAX_DOUBT.min(doubt + 1), Instant::now())),
+                _ => before.filter(|(doubt, _)| *doubt > 1).map(|(doubt, raised)| (doubt - 1, raised)),
+            };
+            doubts.extend(after.map(|after| (class.clone(), after)));
         });
     }
 
@@ -75,7 +78,7 @@ impl Holdouts {
     }
 
     fn classes(&self) -> BTreeSet<ClassName> {
-        locked(&self.doubts).keys().cloned().collect()
+        locked(&self.doubts).iter().filter(|(_, (doubt, _))| *doubt > 0).map(|(class, _)| class.clone()).collect()
     }
 
     fn save(&self) -> io::Result<()> {

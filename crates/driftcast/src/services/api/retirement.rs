@@ -170,16 +170,23 @@ impl Claims {
 /// How far an OPA has come with a retirement.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Step {
+    /// It has just started, and may have loaded a bundle from its disk.
+    Unknown,
     Loaded,
     Unloaded,
     Swept,
-    /// Also one that has loaded nothing yet.
     Clear,
 }
 
 impl Step {
+    pub fn may_have_rules(self) -> bool {
+        matches!(self, Self::Unknown | Self::Loaded)
+    }
+
     pub fn of(holds_any: bool, holds: impl Fn(&str) -> bool) -> Self {
-        if !holds_any || holds(CLEARED) || holds(RETIRED) {
+        if !holds_any {
+            Self::Unknown
+        } else if holds(CLEARED) || holds(RETIRED) {
             Self::Clear
         } else if holds(SWEPT) {
             Self::Swept
