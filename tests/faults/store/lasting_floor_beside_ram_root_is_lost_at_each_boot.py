@@ -7,7 +7,25 @@ Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test
 import os
 import time
 
-from rigs.disks import CONTROL, active, device, done, fleet, issuer, mounts, must, need, private_mounts, publish, run, shown, stop, tmpfs, until, up
+from rigs.disks import (
+    CONTROL,
+    active,
+    device,
+    done,
+    fleet,
+    issuer,
+    mounts,
+    must,
+    need,
+    private_mounts,
+    publish,
+    run,
+    shown,
+    stop,
+    tmpfs,
+    until,
+    up,
+)
 
 
 def sh(line):

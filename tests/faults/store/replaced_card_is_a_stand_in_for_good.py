@@ -7,7 +7,25 @@ import os
 import sys
 import time
 
-from rigs.disks import CONTROL, active, device, done, fleet, issuer, mounts, must, need, private_mounts, publish, run, shown, stop, tmpfs, until, up
+from rigs.disks import (
+    CONTROL,
+    active,
+    device,
+    done,
+    fleet,
+    issuer,
+    mounts,
+    must,
+    need,
+    private_mounts,
+    publish,
+    run,
+    shown,
+    stop,
+    tmpfs,
+    until,
+    up,
+)
 
 
 def sh(line):
