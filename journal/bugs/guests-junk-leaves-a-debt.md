@@ -1,12 +1,11 @@
-# A guest's junk delayed ordinary data by a day
+# A guest's junk delays ordinary data by a day (open)
 
-It had no script.
+It has no script.
 
 - **Found by** a model that tested the links.
 - **How it showed.** A guest sent 2 MB of junk to a gateway with `budget=1MB`, which left the general bucket a day's refill in debt.
-- **Cause.** Anyone who echoes a cookie is a guest, and all that a guest sent was billed as a configured peer's frames are.
-- **Fix.** A guest's frames that bring no new statement or symbol leave a debt of 1% of the budget at most. They can still empty
-  the general bucket, as the guest could by asking for a bundle.
-- **Test.** `a_guests_junk_...` in `driftcast/tests/links/budgets.rs`, and `a_flood_from_anyone_...` in `driftcast-core/src/budget.rs`.
-- **Cost.** The carrier bills the rest of the junk, and the gateway no longer makes up for it by sending less. That was already so
-  for a stranger's frames, which the same sender could have sent instead.
+- **Cause.** Anyone who echoes a cookie is a guest, and all that a guest sends is billed as a configured peer's frames are.
+- **Tried.** A guest's frames that brought nothing new were billed only until the debt was 1% of the budget. A second reader undid that. A budget
+  counts the bytes received, and after 400 KB of junk the gateway would have gone on to carry over 1 MB that day. Honest guests' polls went unbilled too.
+- **Why it stays.** Only sending less makes up for what has been received, so no fix keeps the budget. Revocations still pass.
+- **Test.** `a_guests_junk_...` in `driftcast/tests/links/budgets.rs` checks that the junk is billed.

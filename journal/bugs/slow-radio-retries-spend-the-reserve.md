@@ -1,4 +1,4 @@
-# Retries on a radio with a long round trip use up the reserve (open)
+# Retries on a radio with a long round trip used up the reserve
 
 It has no script, and has not been tried on the real programs.
 
@@ -7,5 +7,8 @@ It has no script, and has not been tried on the real programs.
   buckets. The truck got two of three revocations, each of which had a large routine successor.
 - **Cause.** A radio whose driver gives no round trip retries by its slots, here dozens of times before the first answer. Each retry
   carries a page of 64 classes, about 700 bytes, and the reserve pays. The holder also took the retries for refusals of its shortcut.
-- **Tried.** The holder now counts such requests only a second apart. The truck's retries are unchanged: without their pages, a radio
-  whose upkeep is spent could not learn of another revocation. They need a ration, as a wire's reports have.
+- **Fix.** The holder counts such requests only a second apart. On a spent budget the pauses between retries double from a second after the
+  third. They start afresh with new symbols, a new need or a new holder.
+- **Tried.** Leaving the pages out would keep a radio whose upkeep is spent from learning of another revocation.
+- **Test.** `retries_on_a_radio_with_a_long_round_trip_...` in `driftcast-core/tests/core/reserves.rs`. With 3 s of latency the truck sends 14 KB in all, where it sent 24.
+- **Cost.** A spent truck that loses four requests in a row waits a second for the fifth.

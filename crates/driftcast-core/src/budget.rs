@@ -3,10 +3,12 @@
 //! The buckets' depths and a day's refill add up to the budget, so no 24 hours carry more. Each kind of traffic has a
 //! bucket of its own to fall back on, so no amount of one kind can stop another.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
-use crate::node::{Allowance, Traffic};
-use crate::{Now, Uptime, Version};
+use crate::node::{Allowance, Node, Traffic};
+use crate::{ClassId, ClassName, Now, Uptime, Version};
 
 const DAY_US: f64 = 86_400e6;
 /// A wall clock that reads earlier than 2024 has never been set.
@@ -17,8 +19,6 @@ const RESUME_BYTES: f64 = 8_000.0;
 const SAVED_AHEAD: f64 = 0.01;
 /// A small bucket's part of that is at most this share of its depth, and no more than it has paid since the start.
 const SMALL_SAVED_AHEAD: f64 = 0.05;
-/// What anyone may send unasked leaves a debt of at most this share of the budget.
-const UNASKED_DEBT: f64 = 0.01;
 /// The most time that steps of the wall clock are credited with, from one start to the next.
 const MOST_STOPPED_MS: i64 = 2 * 86_400_000;
 
@@ -28,11 +28,17 @@ const GENERAL: usize = 0;
 const UPKEEP: usize = 1;
 /// Then pays for urgent data.
 const RESERVE: usize = 2;
-/// Half of it joins the reserve at each new urgent release. Otherwise a beam that repeats the last revocation, or a
+/// Half of it is opened for each new urgent release or root. Otherwise a beam that repeats the last revocation, or a
 /// stranger who keeps asking for it, would leave nothing for the next.
 const SEALED: usize = 3;
+/// The share of those that came just before the newest. It is part of the reserve.
+const RECENT: usize = 0;
+/// The share of the newest. It stays in the sealed bucket until the reserve is empty.
+const NEWEST: usize = 1;
 /// Each bucket's depth, as a share of the budget.
 const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
+/// No limit on what a refill adds to each bucket.
+const ANY: [f64; 4] = [f64::INFINITY; 4];
 /// The most that each of the two reserves takes of the refill. The general one gets the rest.
 const REFILL_SHARE: f64 = 0.1;
 /// Upkeep may take this much, since a small budget must still keep a peer's lease.
@@ -56,7 +62,14 @@ pub struct Meter {
     behind_ms: Option<i64>,
     /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
     stop_credit_ms: i64,
+    /// The least room that each bucket has had since the start. The time before it could have refilled no more.
+    stop_room_bytes: [f64; 4],
     urgent_versions: u64,
+    /// The highest urgent version of each class since the start, and that of the roots.
+    known: Option<BTreeMap<Option<ClassId>, Version>>,
+    shares: [Share; 2],
+    /// The part of a byte that the recent share has yet to lose.
+    lapsed_bytes: f64,
     /// Spent or refilled since the last [`Meter::take_save`], or infinite if a save is due for another reason.
     unsaved_bytes: f64,
     /// What each bucket has paid since the start, and how far that may go before a save is due.
@@ -76,6 +89,27 @@ pub struct Saved {
     pub deficits: [i64; 4],
     /// The wrapping sum of the urgent versions that have already opened the sealed bucket.
     pub urgent_versions: u64,
+    /// What they have left of it.
+    #[serde(default, skip_serializing_if = "are_empty")]
+    pub shares: [Share; 2],
+}
+
+/// Urgent bytes that are kept from old versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The lowest urgent version that may spend them.
+    pub from: Version,
+    /// What is left.
+    pub bytes: u64,
+}
+
+impl Share {
+    /// Nothing is kept.
+    pub const NONE: Self = Self { from: Version::NONE, bytes: 0 };
+}
+
+fn are_empty(shares: &[Share; 2]) -> bool {
+    *shares == [Share::NONE; 2]
 }
 
 impl Saved {
@@ -84,7 +118,7 @@ impl Saved {
         let mut meter = Meter::new(bytes_per_day, 0, Self::default(), Now::default());
         let mut last_age_ms = u64::MAX;
         for (age_ms, bytes) in spending.into_iter().chain([(0, 0)]) {
-            meter.refill(last_age_ms.saturating_sub(age_ms) as f64 * 1e3);
+            meter.refill(last_age_ms.saturating_sub(age_ms) as f64 * 1e3, ANY);
             meter.take(GENERAL, bytes as f64);
             last_age_ms = age_ms;
         }
@@ -110,11 +144,19 @@ impl Meter {
             wall_ms: saved.wall_ms,
             behind_ms: saved.behind_ms,
             stop_credit_ms: MOST_STOPPED_MS,
+            stop_room_bytes: saved.deficits.map(|deficit| deficit as f64),
             urgent_versions: saved.urgent_versions,
+            known: None,
+            lapsed_bytes: 0.0,
+            shares: saved.shares,
             unsaved_bytes: f64::INFINITY,
             paid_bytes: [0.0; 4],
             saved_to_bytes: [0.0; 4],
         };
+        // The budget may have been lowered.
+        for (share, bucket) in meter.shares.iter_mut().zip([RESERVE, SEALED]) {
+            share.bytes = share.bytes.min(meter.levels[bucket] as u64);
+        }
         meter.fit(frame_bytes);
         meter.advance(now);
         meter
@@ -131,11 +173,12 @@ impl Meter {
     /// Refills up to `now`. Call it before anything else, and every second or so while [`Self::is_holding_back`].
     ///
     /// Uptime drives the refill. Only the wall clock knows how long the driver was stopped, and it may be set long
-    /// after the start, so its forward steps count too: until it is trusted, and for two days in all.
+    /// after the start, so its forward steps count too: until it is trusted, for two days in all, and only
+    /// against what was spent before the start.
     pub fn advance(&mut self, now: Now) {
         let elapsed_ms = now.uptime.since(self.refilled_to) / 1_000;
         self.refilled_to = self.refilled_to + elapsed_ms * 1_000;
-        self.count_time(elapsed_ms as i64);
+        self.count_time(elapsed_ms as i64, ANY);
         if now.wall_ms < EARLIEST_WALL_MS {
             return;
         }
@@ -143,7 +186,7 @@ impl Meter {
         let expected_ms = if is_behind { self.behind_ms } else { self.wall_ms };
         let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, self.stop_credit_ms);
         self.stop_credit_ms -= stopped_ms;
-        self.count_time(stopped_ms);
+        self.count_time(stopped_ms, self.stop_room_bytes);
         if now.wall_trusted {
             (self.wall_ms, self.behind_ms, self.stop_credit_ms) = (Some(now.wall_ms), None, 0);
         } else {
@@ -153,20 +196,71 @@ impl Meter {
         }
     }
 
-    fn count_time(&mut self, elapsed_ms: i64) {
+    fn count_time(&mut self, elapsed_ms: i64, most_bytes: [f64; 4]) {
         self.wall_ms.iter_mut().chain(&mut self.behind_ms).for_each(|ms| *ms = ms.saturating_add(elapsed_ms));
-        self.refill(elapsed_ms as f64 * 1e3);
+        self.refill(elapsed_ms as f64 * 1e3, most_bytes);
     }
 
-    /// Takes each class's newest verified urgent version, and opens part of the sealed bucket if they have changed.
-    pub fn note_urgent(&mut self, versions: impl IntoIterator<Item = Version>) {
-        let sum = versions.into_iter().fold(0, |sum: u64, version| sum.wrapping_add(version.0));
-        if std::mem::replace(&mut self.urgent_versions, sum) != sum {
-            let opened = (self.levels[SEALED] / 2.0).min(self.room(RESERVE)).max(0.0);
-            self.levels[SEALED] -= opened;
-            self.levels[RESERVE] += opened;
-            self.unsaved_bytes = f64::INFINITY;
+    /// Opens a share of the sealed bucket if the node has verified a new root or urgent version.
+    pub fn follow(&mut self, node: &Node) {
+        let root = Some(node.trust().epoch()).filter(|epoch| *epoch > 1).map(|epoch| (None, Version::new(epoch, 0)));
+        self.note_urgent(|| node.newest_releases().map(|release| (Some(&release.class), release.urgent)).chain(root));
+    }
+
+    fn note_urgent<'a, I: Iterator<Item = (Option<&'a ClassName>, Version)>>(&mut self, all: impl Fn() -> I) {
+        let sum = all().fold(0, |sum: u64, (_, version)| sum.wrapping_add(version.0));
+        let (old_sum, is_first) = (std::mem::replace(&mut self.urgent_versions, sum), self.known.is_none());
+        if sum == old_sum && !is_first {
+            return;
         }
+        // A new root takes each class away until it is signed again, which is no news.
+        let (known, mut news) = (self.known.get_or_insert_default(), Vec::new());
+        for (class, version) in all() {
+            let highest = known.entry(class.map(ClassName::id)).or_default();
+            news.extend((version > *highest).then_some(version));
+            *highest = version.max(*highest);
+        }
+        news.sort_unstable();
+        // After a start, the sum tells only whether there is any news. A link that has never been used has none.
+        if is_first {
+            news = news.pop().filter(|_| ![0, sum].contains(&old_sum)).into_iter().collect();
+        }
+        if let Some(from) = news.pop_if(|version| *version > self.shares[NEWEST].from) {
+            let last = std::mem::replace(&mut self.shares[NEWEST], Share::NONE);
+            self.pour(last);
+            self.shares[NEWEST] = Share { from, bytes: self.half_of_sealed() };
+        }
+        if let Some(&from) = news.first() {
+            self.pour(Share { from, bytes: self.half_of_sealed() });
+        }
+        self.unsaved_bytes = f64::INFINITY;
+    }
+
+    fn half_of_sealed(&self) -> u64 {
+        ((self.levels[SEALED] - self.shares[NEWEST].bytes as f64) / 2.0) as u64
+    }
+
+    /// Moves as much of a share as fits to the reserve, where older versions still cannot have it.
+    fn pour(&mut self, share: Share) {
+        let (bytes, recent) = (share.bytes.min(self.room(RESERVE) as u64), self.shares[RECENT]);
+        if bytes > 0 {
+            self.unseal(bytes);
+            let from = if recent.bytes as f64 > self.frame_bytes { recent.from.min(share.from) } else { share.from };
+            self.shares[RECENT] = Share { from, bytes: recent.bytes + bytes };
+        }
+    }
+
+    /// Lets the newest share make up what the reserve lacks of `bytes`. Returns what the reserve then holds.
+    fn draw(&mut self, bytes: usize) -> f64 {
+        let drawn = ((bytes as f64 - self.levels[RESERVE]).ceil() as u64).min(self.shares[NEWEST].bytes);
+        self.shares[NEWEST].bytes -= drawn;
+        self.unseal(drawn);
+        self.levels[RESERVE]
+    }
+
+    fn unseal(&mut self, bytes: u64) {
+        self.levels[SEALED] -= bytes as f64;
+        self.levels[RESERVE] += bytes as f64;
     }
 
     /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
@@ -174,7 +268,7 @@ impl Meter {
     pub fn send(&mut self, bytes: usize, traffic: Traffic) -> bool {
         let fallback = if traffic == Traffic::Urgent { RESERVE } else { UPKEEP };
         let bucket = if self.is_holding_back { fallback } else { GENERAL };
-        let is_covered = self.levels[bucket] > 0.0;
+        let is_covered = if bucket == RESERVE { self.draw(bytes) } else { self.levels[bucket] } > 0.0;
         if is_covered {
             self.take(bucket, bytes as f64);
         }
@@ -185,18 +279,12 @@ impl Meter {
     /// whatever is not urgent data delays only ordinary data.
     pub fn receive(&mut self, bytes: usize, traffic: Traffic) {
         let reserved = if traffic == Traffic::Urgent && self.is_holding_back {
-            self.levels[RESERVE].clamp(0.0, bytes as f64)
+            self.draw(bytes).clamp(0.0, bytes as f64)
         } else {
             0.0
         };
         self.take(RESERVE, reserved);
         self.take(GENERAL, bytes as f64 - reserved);
-    }
-
-    /// Charges a frame that brought nothing new, from a peer that could be anyone. Such a peer could as well send from
-    /// an address that is not billed, so a deep debt would limit no bill, and would only let it stop ordinary data.
-    pub fn receive_unasked(&mut self, bytes: usize) {
-        self.take(GENERAL, (bytes as f64).min(self.levels[GENERAL] + UNASKED_DEBT * self.bytes_per_day));
     }
 
     /// Takes whether saves succeed. While they do not, each restart would find the same level again, so ordinary data
@@ -207,7 +295,7 @@ impl Meter {
             (self.levels[GENERAL], self.is_holding_back) = (self.levels[GENERAL].min(0.0), true);
         } else if let Some(bytes) = self.set_aside_bytes.take_if(|_| succeeds) {
             self.levels[GENERAL] += bytes.min(self.room(GENERAL));
-            self.refill(0.0);
+            self.refill(0.0, ANY);
         }
     }
 
@@ -221,7 +309,9 @@ impl Meter {
         let bytes = |level: f64| if level > 0.0 { level.max(self.frame_bytes) as u64 } else { 0 };
         let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
         let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
-        Allowance { ordinary_bytes, urgent_bytes: ordinary_bytes + bytes(self.levels[RESERVE]), upkeep_bytes }
+        let urgent_bytes = ordinary_bytes + bytes(self.levels[RESERVE] + self.shares[NEWEST].bytes as f64);
+        let (is_upkeep_scarce, shares) = (self.is_upkeep_scarce(), self.shares);
+        Allowance { ordinary_bytes, urgent_bytes, upkeep_bytes, is_upkeep_scarce, shares }
     }
 
     /// Whether handshakes should be rationed, so that no one stranger takes the last of them.
@@ -269,7 +359,13 @@ impl Meter {
     pub fn save(&self) -> Saved {
         let mut deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
         deficits[GENERAL] -= self.set_aside_bytes.unwrap_or(0.0).min(self.room(GENERAL)) as i64;
-        Saved { wall_ms: self.wall_ms, behind_ms: self.behind_ms, deficits, urgent_versions: self.urgent_versions }
+        Saved {
+            wall_ms: self.wall_ms,
+            behind_ms: self.behind_ms,
+            deficits,
+            urgent_versions: self.urgent_versions,
+            shares: self.shares,
+        }
     }
 
     fn room(&self, bucket: usize) -> f64 {
@@ -282,18 +378,25 @@ impl Meter {
         self.levels[bucket] -= taken;
         self.unsaved_bytes += taken;
         self.paid_bytes[bucket] += taken;
+        self.shares[RECENT].bytes = self.shares[RECENT].bytes.min(self.levels[RESERVE] as u64);
         self.is_holding_back |= self.levels[GENERAL] <= 0.0;
     }
 
-    fn refill(&mut self, elapsed_us: f64) {
+    fn refill(&mut self, elapsed_us: f64, mut most_bytes: [f64; 4]) {
         let income = self.refill_bytes_per_day * elapsed_us / DAY_US;
         let mut left = income;
+        // A share that nobody needs must not keep the reserve from older versions for ever.
+        self.lapsed_bytes += income * REFILL_SHARE;
+        self.shares[RECENT].bytes = self.shares[RECENT].bytes.saturating_sub(self.lapsed_bytes as u64);
+        self.lapsed_bytes = self.lapsed_bytes.fract();
         let shares = [(SEALED, REFILL_SHARE), (RESERVE, REFILL_SHARE), (UPKEEP, UPKEEP_REFILL_SHARE)];
         let shares = shares.map(|(bucket, share)| (bucket, income * share));
         let overflow = [GENERAL, SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income));
         for (bucket, most) in shares.into_iter().chain(overflow) {
-            let added = self.room(bucket).min(most).min(left).max(0.0);
+            let added = self.room(bucket).min(most).min(most_bytes[bucket]).min(left).max(0.0);
             self.levels[bucket] += added;
+            most_bytes[bucket] -= added;
+            self.stop_room_bytes[bucket] = self.stop_room_bytes[bucket].min(most_bytes[bucket]).min(self.room(bucket));
             left -= added;
             self.unsaved_bytes += added;
         }
@@ -324,6 +427,10 @@ mod tests {
         Meter::new(BUDGET, FRAME, Saved::default(), after(0))
     }
 
+    fn revoke(meter: &mut Meter, version: u64) {
+        meter.note_urgent(|| [(None, Version(version))].into_iter());
+    }
+
     /// Sends for as long as the meter allows, and returns the bytes.
     fn drain(meter: &mut Meter, traffic: Traffic) -> u64 {
         std::iter::repeat_n(FRAME as u64, 1_000_000).take_while(|_| meter.send(FRAME, traffic)).sum()
@@ -345,17 +452,18 @@ mod tests {
     #[test]
     fn repeating_the_last_revocation_leaves_something_for_each_next_one() {
         let mut meter = fresh();
+        revoke(&mut meter, 0);
         for hour in 1..100 {
             for minute in 0..60 {
                 meter.advance(after(hour * 3_600 + minute * 60));
                 drain(&mut meter, Traffic::Urgent);
             }
-            meter.note_urgent([Version(hour)]);
+            revoke(&mut meter, hour);
             assert!(meter.allowance().urgent_bytes > 2_000, "{hour}: {meter:?}");
             drain(&mut meter, Traffic::Urgent);
             meter = Meter::new(BUDGET, FRAME, meter.save(), after(hour * 3_600 + 3_540));
-            meter.note_urgent([Version(hour)]);
-            assert_eq!(meter.levels[RESERVE].max(0.0), 0.0, "a restart opens nothing");
+            revoke(&mut meter, hour);
+            assert_eq!(meter.allowance().urgent_bytes - meter.allowance().ordinary_bytes, 0, "a restart opens nothing");
         }
     }
 
@@ -458,12 +566,16 @@ mod tests {
     }
 
     #[test]
-    fn a_flood_from_anyone_delays_ordinary_data_by_under_an_hour() {
+    fn a_step_of_the_clock_makes_up_only_for_what_was_spent_before_the_start() {
         let mut meter = fresh();
-        (0..10_000).for_each(|_| meter.receive_unasked(FRAME));
-        assert!(meter.is_holding_back());
-        meter.advance(after(3_600));
-        assert!(!meter.is_holding_back());
+        drain(&mut meter, Traffic::Ordinary);
+        for (saved, hours) in [(Saved::default(), 0), (meter.save(), 24)] {
+            let mut meter = Meter::new(BUDGET, FRAME, saved, after(0));
+            meter.advance(after(hours * 3_600));
+            drain(&mut meter, Traffic::Ordinary);
+            meter.advance(at(hours * 3_600, after(3 * DAY_S).wall_ms));
+            assert_eq!(meter.left_bytes(), 840_000);
+        }
     }
 
     proptest! {
@@ -478,7 +590,7 @@ mod tests {
                 clock_s += pause_s;
                 match event {
                     0 => meter = Meter::new(BUDGET, FRAME, on_disk, after(clock_s)),
-                    1 => meter.note_urgent([Version(clock_s)]),
+                    1 => revoke(&mut meter, clock_s),
                     _ => {}
                 }
                 meter.advance(after(clock_s));

@@ -140,7 +140,10 @@ fn a_beam_that_is_short_of_budget_sends_only_what_is_urgent() {
     let (urgent, ordinary) =
         (signer.whole("urgent", &noise(1, 3000), true), signer.whole("maps", &noise(2, 3000), false));
     let mut sender = sender(&signer, &ordinary);
-    sender.node.allow(sender.link, Allowance { ordinary_bytes: 0, urgent_bytes: 100_000, upkeep_bytes: Some(0) });
+    sender.node.allow(
+        sender.link,
+        Allowance { ordinary_bytes: 0, urgent_bytes: 100_000, upkeep_bytes: Some(0), ..Allowance::UNLIMITED },
+    );
     assert_eq!(frames(&mut sender).next(), None);
     assert_eq!(sender.node.send_at(sender.link), None);
 

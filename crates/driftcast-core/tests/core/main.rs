@@ -13,6 +13,7 @@ mod liars;
 mod memory;
 mod radios;
 mod relaying;
+mod reserves;
 mod rig;
 mod stalls;
 mod superseding;

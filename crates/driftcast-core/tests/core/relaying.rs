@@ -350,7 +350,10 @@ fn a_link_says_why_it_sends_no_symbols() {
     assert_eq!(why(&holder), Some(Silence::Alone));
     meet(&mut [&mut holder, &mut device], 0.0, 0.5, |_| false);
     assert_eq!((why(&holder), why(&device)), (None, Some(Silence::NotAsked)));
-    holder.node.allow(holder.link, Allowance { ordinary_bytes: 0, urgent_bytes: 100_000, upkeep_bytes: Some(0) });
+    holder.node.allow(
+        holder.link,
+        Allowance { ordinary_bytes: 0, urgent_bytes: 100_000, upkeep_bytes: Some(0), ..Allowance::UNLIMITED },
+    );
     assert_eq!(why(&holder), Some(Silence::Budget));
     holder.node.allow(holder.link, Allowance::UNLIMITED);
     fetch(&mut holder, &mut device, &published, 0.0, 3.0);

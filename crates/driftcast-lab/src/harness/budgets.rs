@@ -45,7 +45,7 @@ impl Budgets {
     pub fn update(&mut self, now_us: u64, ports: &[Port], program: &mut Program) {
         for (link, Account { meter, .. }) in &mut self.accounts {
             meter.advance(at(now_us));
-            meter.note_urgent(program.node.newest_releases().map(|release| release.urgent));
+            meter.follow(&program.node);
             for (_, id) in ports.iter().zip(&program.links).filter(|(port, _)| port.link == *link) {
                 program.node.allow(*id, meter.allowance());
             }

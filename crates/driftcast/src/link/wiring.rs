@@ -266,16 +266,6 @@ impl Wiring<'_> {
         }
     }
 
-    /// The same for a guest's frame that brought nothing new.
-    pub fn bill_unasked(&mut self, wire_bytes: usize) {
-        self.accounts.budget.iter_mut().for_each(|budget| budget.meter.receive_unasked(wire_bytes));
-    }
-
-    /// Rises with each statement or symbol that was new and passed its check.
-    pub fn news(&self) -> u64 {
-        self.node.counters().statements_accepted + self.node.counters().symbols_accepted
-    }
-
     pub fn count_received(&mut self, wire_bytes: usize) {
         self.accounts.report.received_frames += 1;
         self.accounts.report.received_bytes += wire_bytes as u64;

@@ -4,14 +4,15 @@
 use fastrand::Rng;
 
 use super::governor::Talk;
+use super::ration::Ration;
 use super::requests::{Arrival, Occasion, Requests, needy_on_air, priority, traffic};
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
-use super::tuning::{LEISURE, MAX_REQUESTS, Timing, WINDOW_SLOTS};
+use super::tuning::{LEISURE, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS_ON_AIR, Timing, WINDOW_SLOTS};
 use super::{Allowance, Context, Traffic};
-use crate::Uptime;
 use crate::payload::PayloadId;
 use crate::wire::{Advert, Priority, Request};
+use crate::{Uptime, Version};
 
 pub struct Asker {
     requests: Requests,
@@ -20,6 +21,10 @@ pub struct Asker {
     priority: Priority,
     /// Runs while the best of them is not coming.
     retry: Trickle,
+    /// Slows it while a budget holds back, since the round trip may be far longer than the slots suggest.
+    spent_retries: Ration,
+    /// The newest urgent version that the needs lead to, if the link has a budget.
+    urgent: Version,
     fruitless: u8,
     /// Since when the best payload has been needed in this company.
     needed_since: Option<Uptime>,
@@ -48,6 +53,8 @@ impl Asker {
             needed,
             priority,
             retry: Trickle::new(now, rng),
+            spent_retries: Ration::new(QUICK_ANSWERS_ON_AIR, LONGEST_SILENCE_US),
+            urgent: Version(u64::MAX),
             fruitless: 0,
             needed_since: None,
             inflow: None,
@@ -69,6 +76,7 @@ impl Asker {
     pub fn start_afresh(&mut self, cx: &Context<'_>, timers: &mut Timers) {
         (self.requests, self.needed) = Default::default();
         self.rest();
+        self.spent_retries.reset();
         self.on_change(cx, timers);
     }
 
@@ -78,9 +86,14 @@ impl Asker {
         let needy = needy_on_air(cx.view, &timers.timing);
         let needed: Vec<_> = needy.iter().map(|(wanted, _)| wanted.id).collect();
         self.priority = needy.first().map_or(Priority::Carried, |(wanted, _)| priority(wanted));
+        if cx.allowance != Allowance::UNLIMITED {
+            let urgent = needy.iter().filter(|(wanted, _)| wanted.urgent);
+            self.urgent = urgent.map(|(wanted, _)| cx.view.urgent_version(wanted.id)).max().unwrap_or_default();
+        }
         self.inflow.take_if(|inflow| cx.view.partial(inflow.id).is_none());
         if needed.first() != self.needed.first() || needed.iter().any(|id| !self.needed.contains(id)) {
             self.retry.reset(cx.now);
+            self.spent_retries.reset();
         }
         if needed.first() != self.needed.first() {
             (self.fruitless, self.needed_since) = (0, Some(cx.now));
@@ -96,6 +109,11 @@ impl Asker {
         }
     }
 
+    /// A holder has come into range, which no earlier retry has reached.
+    pub fn meet_holder(&mut self) {
+        self.spent_retries.reset();
+    }
+
     pub fn hear_advert(&mut self, cx: &Context<'_>, heard: &Advert) {
         self.requests.hear_advert(cx.view, heard);
     }
@@ -109,6 +127,7 @@ impl Asker {
 
     pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival, timers: &mut Timers) {
         let (now, id) = (cx.now, arrival.id);
+        self.spent_retries.reset();
         let has_changed = self.requests.note(cx, &timers.timing, timers.timing.beacon_us, &arrival);
         let place = |id| self.needed.iter().position(|needed| *needed == id).unwrap_or(usize::MAX);
         self.inflow.take_if(|inflow| inflow.id != id && (inflow.stalls_at <= now || place(id) < place(inflow.id)));
@@ -191,8 +210,9 @@ impl Asker {
     pub fn due_at(&self, timing: &Timing, allowance: Allowance) -> Option<Uptime> {
         let inflow_at =
             self.inflow.as_ref().map(|inflow| inflow.renew_at.map_or(inflow.stalls_at, |at| at.min(inflow.stalls_at)));
-        let due_at = self.retry.due_at().into_iter().chain(inflow_at).min();
-        due_at.filter(|_| timing.config.permits(allowance, traffic(self.priority)))
+        let free_at = allowance.upkeep_bytes.map_or(Uptime(0), |_| self.spent_retries.free_at());
+        let due_at = self.retry.due_at().map(|at| at.max(free_at)).into_iter().chain(inflow_at).min();
+        due_at.filter(|_| timing.config.permits(allowance.for_version(self.urgent), traffic(self.priority)))
     }
 
     /// Notices a stall.
@@ -239,6 +259,9 @@ impl Asker {
                 && (now < self.rivalled_until || timers.backoff.is_in_hidden_crowd(now, &timing))
             {
                 timers.backoff.repeated(now, Talk::Question, &timing);
+            }
+            if cx.allowance.upkeep_bytes.is_some() {
+                self.spent_retries.spend(now, &timing);
             }
             self.retry.fire(now, self.limits(cx, timers));
             self.fruitless = self.fruitless.saturating_add(1);

@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::MIN_MTU;
+use crate::budget::Share;
+use crate::{MIN_MTU, Version};
 
 /// Timers scale with the longest frame, so a frame over the usual size may take no longer than this.
 const JUMBO_US: u64 = 5000;
@@ -59,6 +60,10 @@ pub struct Allowance {
     pub urgent_bytes: u64,
     /// While the budget holds ordinary data back: what is left for the short reports that find urgent releases.
     pub upkeep_bytes: Option<u64>,
+    /// Whether the rest of that should be kept for answering a neighbour.
+    pub is_upkeep_scarce: bool,
+    /// The parts of `urgent_bytes` that old urgent versions may not have.
+    pub shares: [Share; 2],
 }
 
 /// What a frame is for.
@@ -73,11 +78,23 @@ pub enum Traffic {
 
 impl Allowance {
     /// A link with no budget.
-    pub const UNLIMITED: Self = Self { ordinary_bytes: u64::MAX, urgent_bytes: u64::MAX, upkeep_bytes: None };
+    pub const UNLIMITED: Self = Self {
+        ordinary_bytes: u64::MAX,
+        urgent_bytes: u64::MAX,
+        upkeep_bytes: None,
+        is_upkeep_scarce: false,
+        shares: [Share::NONE; 2],
+    };
 
     /// The same, for a turn that only [`Traffic::Urgent`] may take.
     pub fn urgent_only(self) -> Self {
         Self { ordinary_bytes: 0, urgent_bytes: self.bytes(Traffic::Urgent), ..self.without_upkeep() }
+    }
+
+    /// The same, for what leads to this urgent version.
+    pub(super) fn for_version(self, urgent: Version) -> Self {
+        let kept_bytes = self.shares.iter().filter(|share| share.from > urgent).map(|share| share.bytes).sum();
+        Self { urgent_bytes: self.urgent_bytes.saturating_sub(kept_bytes), ..self }
     }
 
     pub(super) fn without_upkeep(self) -> Self {
@@ -115,6 +132,15 @@ impl LinkConfig {
     /// The least pressing traffic of which the allowance has room for a full frame.
     pub(super) fn least_permitted(&self, allowance: Allowance) -> Option<Traffic> {
         [Traffic::Ordinary, Traffic::Urgent].into_iter().find(|traffic| self.permits(allowance, *traffic))
+    }
+
+    /// The lowest urgent version for which it has.
+    pub(super) fn least_urgent(&self, allowance: Allowance) -> Version {
+        let versions = allowance.shares.iter().map(|share| share.from).chain([Version::NONE]);
+        versions
+            .filter(|urgent| self.permits(allowance.for_version(*urgent), Traffic::Urgent))
+            .min()
+            .unwrap_or_default()
     }
 
     /// Whether the allowance has room for a full frame of this traffic.

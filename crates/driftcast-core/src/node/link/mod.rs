@@ -34,6 +34,7 @@ mod thrift;
 mod timers;
 mod trickle;
 mod tuning;
+mod upkeep;
 mod view;
 
 use std::sync::Arc;
@@ -44,12 +45,12 @@ pub use self::advert::is_pressing;
 use self::carousel::Carousel;
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
 use self::peer::Peer;
-use self::ration::Ration;
 pub use self::requests::Arrival;
 use self::shared::Shared;
 use self::shortcuts::Shortcuts;
 pub use self::silence::Silence;
-use self::tuning::{LONGEST_NOTICE_US, SPENT_BEACON_US, Timing};
+use self::tuning::Timing;
+use self::upkeep::{Detail, Upkeep};
 use self::view::Context;
 pub use self::view::{Effects, View};
 use super::LinkStatus;
@@ -67,14 +68,7 @@ pub struct Link {
     config: LinkConfig,
     path: Path,
     allowance: Allowance,
-    /// On a shared link with a spent budget: whether a neighbour has been heard that may know more, since the last
-    /// advert. Upkeep pays for few others, or a lone device's beacons would leave nothing for its next contact.
-    owes_advert: bool,
-    adverts: Ration,
-    /// Those few are short beacons, without which two spent radios would each wait for the other.
-    beacons: Ration,
-    /// The digest of the urgent versions that they last started afresh for.
-    beaconed: [u8; 4],
+    upkeep: Upkeep,
     shortcuts: Shortcuts,
     pacer: Pacer,
     driver: Driver,
@@ -112,25 +106,9 @@ impl Link {
             LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
             LinkKind::ReceiveOnly => Driver::Listen,
         };
-        let (owes_advert, shortcuts, pacer, heard_at, sent, received) = Default::default();
-        let (allowance, adverts) = (Allowance::UNLIMITED, Ration::new(0, LONGEST_NOTICE_US));
-        let (beacons, beaconed) = (Ration::new(0, SPENT_BEACON_US), [0; 4]);
-        Self {
-            id,
-            config,
-            path,
-            allowance,
-            owes_advert,
-            adverts,
-            beacons,
-            beaconed,
-            shortcuts,
-            pacer,
-            driver,
-            heard_at,
-            sent,
-            received,
-        }
+        let (shortcuts, pacer, heard_at, sent, received) = Default::default();
+        let (allowance, upkeep) = (Allowance::UNLIMITED, Upkeep::new());
+        Self { id, config, path, allowance, upkeep, shortcuts, pacer, driver, heard_at, sent, received }
     }
 
     pub fn id(&self) -> LinkId {
@@ -139,8 +117,10 @@ impl Link {
 
     pub fn allow(&mut self, allowance: Allowance) {
         self.allowance = allowance;
-        if let Driver::Peer(peer) = &mut self.driver {
-            peer.hold_back(allowance.upkeep_bytes.is_some());
+        match &mut self.driver {
+            Driver::Peer(peer) => peer.hold_back(allowance.upkeep_bytes.is_some()),
+            Driver::Carousel(carousel) => carousel.least_urgent = self.config.least_urgent(allowance),
+            Driver::Shared(_) | Driver::Listen => {}
         }
     }
 
@@ -205,9 +185,9 @@ impl Link {
             (Driver::Shared(shared), Part::Head(head)) => shared.hear_piece(now, true, head),
             (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(now, false, piece),
             (Driver::Shared(shared), Part::Advert(advert)) => {
-                let catalog = cx.view.catalog;
-                self.owes_advert |= cx.allowance.upkeep_bytes.is_some()
-                    && !(advert::is_consistent(catalog, advert) || advert::is_only_behind(catalog, advert));
+                if cx.allowance.upkeep_bytes.is_some() {
+                    self.upkeep.hear(cx.view.catalog, advert);
+                }
                 shared.hear_advert(cx, advert);
             }
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
@@ -243,19 +223,11 @@ impl Link {
         self.send_at_within(self.allowance.urgent_only()).is_some_and(|at| at <= now)
     }
 
-    /// From when upkeep may pay for an advert on a shared link. `None` unless the budget holds back.
-    #[inline]
-    fn upkeep_at(&self) -> Option<Uptime> {
-        self.allowance.upkeep_bytes?;
-        let beacon_at = self.beacons.free_at();
-        Some(if self.owes_advert { beacon_at.min(self.adverts.free_at()) } else { beacon_at })
-    }
-
     #[inline]
     fn send_at_within(&self, allowance: Allowance) -> Option<Uptime> {
         let due_at = match &self.driver {
             Driver::Shared(shared) => {
-                let advert_at = self.upkeep_at().and_then(|at| Some(shared.send_at(allowance)?.max(at)));
+                let advert_at = self.upkeep.free_at(allowance).and_then(|at| Some(shared.send_at(allowance)?.max(at)));
                 shared.send_at(allowance.without_upkeep()).into_iter().chain(advert_at).min()
             }
             Driver::Peer(peer) => peer.send_at(allowance),
@@ -273,24 +245,18 @@ impl Link {
         }
         self.send_at_within(self.allowance).filter(|at| *at <= now)?;
         let cx = &mut self.context(access, now);
-        let mut has_upkeep = self.upkeep_at().is_some_and(|at| at <= now);
         let (traffic, ceiling) = match &mut self.driver {
             Driver::Shared(shared) => {
-                let timing = || Timing::new(self.config, self.path);
-                if has_upkeep && !self.owes_advert && !advert::knows_pressing(cx.view.catalog) {
-                    self.beacons.spend(now, &timing());
-                    has_upkeep = false;
-                }
-                if !has_upkeep {
+                let (catalog, timing) = (cx.view.catalog, || Timing::new(self.config, self.path));
+                let offer =
+                    cx.allowance.upkeep_bytes.and_then(|_| self.upkeep.offer(now, cx.allowance, catalog, &timing()));
+                if offer.is_none() {
                     cx.allowance = cx.allowance.without_upkeep();
                 }
-                let traffic = shared.poll(cx, has_upkeep && !self.owes_advert, out);
-                if traffic == Traffic::Ordinary && !out.is_empty() {
-                    if std::mem::take(&mut self.owes_advert) && self.adverts.free_at() <= now {
-                        self.adverts.spend(now, &timing());
-                    } else if has_upkeep {
-                        self.beacons.spend(now, &timing());
-                    }
+                let traffic = shared.poll(cx, offer.unwrap_or(Detail::Usual), out);
+                let is_paid = offer.is_some() && traffic == Traffic::Ordinary && !out.is_empty();
+                if is_paid && self.upkeep.spend(now, catalog, &timing()) {
+                    shared.say_next_page(now);
                 }
                 (traffic, self.config)
             }
@@ -315,10 +281,7 @@ impl Link {
         match &mut self.driver {
             Driver::Shared(shared) => {
                 if cx.allowance.upkeep_bytes.is_some() && news.changes_inventory() {
-                    let digest = advert::standing(cx.view.catalog).urgent_digest;
-                    if std::mem::replace(&mut self.beaconed, digest) != digest {
-                        self.beacons.reset();
-                    }
+                    self.upkeep.know(cx.view.catalog);
                 }
                 shared.on_change(cx, news);
             }

@@ -1,6 +1,8 @@
 //! The one queue that decides what a two-way link sends next. Frames are made only when their turn comes, so nothing
 //! waits behind a decision that has gone stale.
 
+use std::collections::BTreeMap;
+
 use super::fair::{FairQueue, Flow};
 use super::serve::{Stream, Streams};
 use super::statements::Statements;
@@ -8,11 +10,14 @@ use super::tenure::{Offer, Tenure};
 use super::timers::Timers;
 use super::tuning::{Timing, weight};
 use super::{Allowance, Context, LinkId, Silence, Traffic};
-use crate::Uptime;
+use crate::payload::PayloadId;
+use crate::{Uptime, Version};
 
 pub struct Outbox {
     pub statements: Statements,
     pub streams: Streams,
+    /// The urgent version that each stream led to at the last poll, while a budget holds back.
+    urgent: BTreeMap<PayloadId, Version>,
     queue: FairQueue,
     report: Flow,
     /// Other statements, and pressing ones.
@@ -61,17 +66,18 @@ pub enum Next {
 
 impl Outbox {
     pub fn new(link: LinkId, seed: u64) -> Self {
-        let (statements, queue, report, statement_flows) = Default::default();
-        Self { statements, streams: Streams::new(link, seed), queue, report, statement_flows }
+        let (statements, urgent, queue, report, statement_flows) = Default::default();
+        Self { statements, streams: Streams::new(link, seed), urgent, queue, report, statement_flows }
     }
 
     /// When the stream is next let through. `None` while the budget holds it back.
-    fn free_at(stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
+    fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
+        let allowance = self.urgent.get(&stream.spec.id).map_or(allowance, |urgent| allowance.for_version(*urgent));
         timing.config.permits(allowance, stream.traffic(timing)).then(|| gate(Load::Symbols(stream)))
     }
 
-    fn stream_at(stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
-        let at = stream.send_at(timing)?.max(Self::free_at(stream, timing, allowance, gate)?);
+    fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
+        let at = stream.send_at(timing)?.max(self.free_at(stream, timing, allowance, gate)?);
         Some(if stream.is_ready() && !stream.can_send() { at.max(gate(Load::Offer(stream))) } else { at })
     }
 
@@ -94,13 +100,13 @@ impl Outbox {
     pub fn send_at(&self, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
         let statements =
             [true, false].into_iter().filter_map(|pressing| self.statements_at(pressing, timing, allowance, gate));
-        let streams = self.streams.all.iter().filter_map(|stream| Self::stream_at(stream, timing, allowance, gate));
+        let streams = self.streams.all.iter().filter_map(|stream| self.stream_at(stream, timing, allowance, gate));
         statements.chain(streams).min()
     }
 
     /// `None` if any stream may send. Otherwise it is the reason of the most pressing one.
     pub fn silence(&self, now: Uptime, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Silence> {
-        let reason = |stream: &Stream| match Self::free_at(stream, timing, allowance, gate) {
+        let reason = |stream: &Stream| match self.free_at(stream, timing, allowance, gate) {
             None => Some(Silence::Budget),
             Some(at) if at > now => Some(Silence::MakingRoom),
             Some(_) if !stream.is_ready() => Some(Silence::NotReady),
@@ -121,9 +127,11 @@ impl Outbox {
     ) -> Next {
         let (now, timing, allowance) = (cx.now, timers.timing, cx.allowance);
         self.streams.all.retain(|stream| stream.lapses_at > now);
+        let ids = self.streams.all.iter().map(|stream| stream.spec.id).filter(|_| allowance.upkeep_bytes.is_some());
+        self.urgent = ids.map(|id| (id, cx.view.urgent_version(id))).collect();
         for place in 0..self.streams.all.len() {
             let Some(free_at) =
-                Self::free_at(&self.streams.all[place], &timing, allowance, gate).filter(|at| *at <= now)
+                self.free_at(&self.streams.all[place], &timing, allowance, gate).filter(|at| *at <= now)
             else {
                 continue;
             };
@@ -141,7 +149,7 @@ impl Outbox {
             .map(|(pressing, weight)| {
                 (Turn::Statements { pressing }, self.statement_flows[usize::from(pressing)], weight)
             });
-        let may_send = |stream: &Stream| Self::stream_at(stream, &timing, allowance, gate).is_some_and(|at| at <= now);
+        let may_send = |stream: &Stream| self.stream_at(stream, &timing, allowance, gate).is_some_and(|at| at <= now);
         let streams = self.streams.weighted(&timing, |stream| stream.can_send() && may_send(stream));
         let streams = streams.map(|(place, weight)| (Turn::Stream(place), self.streams.all[place].flow, weight));
         let ready = statements.chain(has_report.then_some((Turn::Report, self.report, weight::REPORT))).chain(streams);

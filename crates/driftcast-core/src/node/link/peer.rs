@@ -18,7 +18,8 @@ use super::thrift::Thrift;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle, doubled};
 use super::tuning::{
-    LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S, Timing,
+    LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S,
+    SPENT_BEACON_US, Timing,
 };
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Traffic, View, advert};
 use crate::node::agenda::News;
@@ -373,7 +374,12 @@ impl Peer {
             true if self.is_earlier_release() && self.pages.is_sweeping() => {
                 Some(self.reported_at + self.timers.timing.answer_us())
             }
-            true => self.thrift.notice_at(self.theirs.is_some(), self.reported_at),
+            true => {
+                // Only a notice shows it the inventory, and it cannot say whether its news is urgent.
+                let may_lack = self.is_earlier_release() && self.pages.may_be_behind();
+                let notice_at = self.thrift.notice_at(self.theirs.is_some(), self.reported_at);
+                notice_at.into_iter().chain(may_lack.then_some(self.reported_at + SPENT_BEACON_US)).min()
+            }
             false if self.pages.is_sweeping() => Some(Uptime(0)),
             false => self.report.due_at().into_iter().chain(self.reply_at).min(),
         };

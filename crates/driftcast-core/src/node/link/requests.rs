@@ -269,7 +269,9 @@ impl Requests {
             let transfer = self.transfers.entry(wanted.id).or_default();
             // The peer offers a shortcut once it has heard that ordinary data is held back.
             let spares_reserve = allowance.ordinary_bytes > 0 && shortcuts::is_roundabout(view, wanted.id);
-            let budget_bytes = left.bytes(if spares_reserve { Traffic::Ordinary } else { traffic(priority(wanted)) });
+            let own =
+                if allowance == Allowance::UNLIMITED { left } else { left.for_version(view.urgent_version(wanted.id)) };
+            let budget_bytes = own.bytes(if spares_reserve { Traffic::Ordinary } else { traffic(priority(wanted)) });
             let own_room = room / (places.len() - number).min(2);
             let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
             (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);

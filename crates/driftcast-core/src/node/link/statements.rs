@@ -191,6 +191,11 @@ impl Statements {
         self.owed.iter_mut().filter(|owed| owed.is_pressing && owed.is_asked).for_each(|owed| owed.pushes = u8::MAX);
     }
 
+    /// Sends what has been asked for only once for each time that it is.
+    pub fn forgo_repeats(&mut self) {
+        self.owed.iter_mut().filter(|owed| owed.is_asked).for_each(|owed| owed.pushes = 0);
+    }
+
     /// Puts off the repeats of what has just been sent. `pause_us` is told how often it was sent before.
     pub fn back_off(&mut self, now: Uptime, pause_us: impl Fn(u8) -> u64) {
         for owed in self.owed.iter_mut().filter(|owed| owed.aired_at == Some(now)) {

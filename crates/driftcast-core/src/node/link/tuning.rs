@@ -51,12 +51,14 @@ pub const LEISURE: u64 = 8;
 pub const FIRST_RATIONED_US: u64 = 1_000_000;
 /// The longest pause between the notices that a neighbour draws from a spent budget. The smallest can pay for that.
 pub const LONGEST_NOTICE_US: u64 = 3_600_000_000;
-/// The longest pause between a spent radio's beacons. Two fit in ten minutes, and 100 kB a day can pay for them.
+/// The longest pause between a spent radio's beacons. Two fit in ten minutes, and 100 kB a day pays for nearly all.
 pub const SPENT_BEACON_US: u64 = 2 * LONGEST_SILENCE_US;
 /// A wire reports this often to a peer that holds back, in case it has only been said to.
 pub const HELD_REPORT_US: u64 = 4 * LONGEST_SILENCE_US;
 /// So many reports may draw statements from a spent budget without a pause: every page of an inventory, and a few more.
 pub const QUICK_ANSWERS: u8 = 16;
+/// On a shared link, the same of the adverts that lack the same, and of the retries of a request.
+pub const QUICK_ANSWERS_ON_AIR: u8 = 3;
 /// Routine releases may add this much airtime to the way to an urgent version before a shortcut is offered.
 pub const DEAR_US: u64 = 60_000_000;
 /// On a spent budget, a shortcut is the only answer to so many requests in so long, since answers may be lost.

@@ -10,6 +10,7 @@ use crate::node::mints::Mints;
 use crate::node::partial::PartialPayload;
 use crate::node::plan::Wanted;
 use crate::payload::PayloadId;
+use crate::statement::{Release, Statement};
 use crate::wire::Advert;
 use crate::{Uptime, Version};
 
@@ -77,9 +78,27 @@ impl<'a> View<'a> {
         newest.filter_map(|release| release.payloads().position(|spec| spec.id == id)).min().unwrap_or(usize::MAX)
     }
 
+    /// The release's urgent version, once what its holders would need next is whole here.
+    pub fn deliverable_urgent(&self, statement: &Statement) -> Version {
+        let needs_none = |release: &Release| release.len == 0 || release.recent_bytes == Some(0);
+        let is_here =
+            |release: &Release| needs_none(release) || release.payloads().take(1).all(|it| self.is_whole(it.id));
+        let release = self.releases().find(|release| release.statement() == statement);
+        release.filter(|release| is_here(release)).map_or(Version::NONE, |release| release.urgent)
+    }
+
+    fn releases(&self) -> impl Iterator<Item = &'a Release> {
+        self.catalog.classes.values().flat_map(|class| class.releases().chain(class.shortcut()))
+    }
+
     /// Whether a signed release says that the payload leads to an urgent version.
     pub fn may_be_urgent(&self, id: PayloadId) -> bool {
-        let mut releases = self.catalog.classes.values().flat_map(|class| class.releases().chain(class.shortcut()));
-        releases.any(|release| release.urgent != Version::NONE && release.payloads().any(|spec| spec.id == id))
+        self.urgent_version(id) != Version::NONE
+    }
+
+    /// The newest urgent version that a signed release says it leads to.
+    pub fn urgent_version(&self, id: PayloadId) -> Version {
+        let naming = self.releases().filter(|it| it.urgent != Version::NONE && it.payloads().any(|spec| spec.id == id));
+        naming.map(|release| release.urgent).max().unwrap_or_default()
     }
 }

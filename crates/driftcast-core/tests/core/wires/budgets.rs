@@ -10,7 +10,8 @@ use crate::rig::*;
 
 const HOUR: u64 = 60 * MINUTE;
 /// What is left of a budget once only its reserve is.
-const RESERVE_ONLY: Allowance = Allowance { ordinary_bytes: 0, urgent_bytes: 140_000, upkeep_bytes: Some(0) };
+const RESERVE_ONLY: Allowance =
+    Allowance { ordinary_bytes: 0, urgent_bytes: 140_000, upkeep_bytes: Some(0), ..Allowance::UNLIMITED };
 
 fn line_of(classes: usize, mtu: usize, seed: u64) -> (Line, Signer) {
     let mut signer = Signer::new(256, 0);
@@ -271,4 +272,48 @@ fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release
     line.spend(TRUCK, 1_000_000);
     let contact_us = 3 * line.round_trip_us + 10 * line.airtime_us(1400);
     assert!((0..100).any(|_| (line.meet(), line.deliver(&all, contact_us)).1));
+}
+
+#[test]
+fn an_old_urgent_release_cannot_spend_what_is_opened_for_new_ones() {
+    for (spent, count) in [GATEWAY, TRUCK].into_iter().flat_map(|end| [(end, 1), (end, 3)]) {
+        let (mut line, mut signer) = line_of(4, 1400, 1);
+        line.spend(spent, 1_000_000);
+        line.run(SECOND);
+        let stocked = [0, 1, 2].map(|class| signer.whole(&format!("zone{class}"), b"allow", false));
+        let large = publish(&mut line, &mut signer, 3, 1_000_000, true);
+        line.meet();
+        line.run(MINUTE);
+        // The truck has each at once by another way, and goes on asking for the large one.
+        let revoke = |class| {
+            let revoked = publish(&mut line, &mut signer, class, 2_000, true);
+            line.give(TRUCK, &revoked);
+            assert!(line.run(MINUTE) < 4_000, "end {spent}: {:?}", line.sent_bytes);
+            revoked
+        };
+        let all: Vec<_> = (0..count).map(revoke).collect();
+        line.ends[TRUCK] = Device::new(&signer, 9, line.config).holding(&large);
+        line.ends[TRUCK].pass(line.ends[GATEWAY].now.uptime.0);
+        stocked.iter().for_each(|published| line.give(TRUCK, published));
+        line.meet();
+        assert!(line.deliver(&all, 5 * SECOND), "end {spent}, {count} revocations");
+    }
+}
+
+#[test]
+fn a_spent_truck_that_has_long_been_beside_an_earlier_release_looks_into_its_news() {
+    let (mut line, mut signer) = line_of(3, 1400, 1);
+    line.drops_standing = true;
+    line.spend(TRUCK, 1_000_000);
+    line.meet();
+    publish(&mut line, &mut signer, 1, 100_000, false);
+    for _ in 0..85 {
+        let gateway = &mut line.ends[GATEWAY];
+        let statements = vec![signer.heartbeat(gateway.now.wall_ms)];
+        gateway.node.import(gateway.now, Parcel { statements, payloads: vec![] });
+        line.run(MINUTE);
+    }
+    let all = [publish(&mut line, &mut signer, 0, 7, true)];
+    line.ends[GATEWAY].restart();
+    assert!(line.deliver(&all, 5 * MINUTE));
 }

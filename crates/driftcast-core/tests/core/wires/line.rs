@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use driftcast_core::budget::{Meter, Saved};
 use driftcast_core::node::{LinkConfig, LinkKind, Path, Traffic};
+use driftcast_core::storage::Storage;
 use driftcast_core::wire::{Part, PeerState, parts};
 
 use crate::rig::*;
@@ -111,11 +112,12 @@ impl Line {
         self.sent_bytes.iter().sum::<u64>() - before
     }
 
-    /// Whether the truck has the release, or a later one.
+    /// Whether the truck has the release, or the gateway's later one.
     pub fn has(&self, published: &Published) -> bool {
         let (truck, release) = (&self.ends[TRUCK], &published.release);
-        truck.has(published)
-            || truck.files().active.get(&release.class).is_some_and(|it| it.0.version > release.version)
+        let is_later = truck.files().active.get(&release.class).is_some_and(|it| it.0.version > release.version);
+        let [given, held] = self.ends.each_ref().map(|end| end.disk.read_active(&release.class).ok());
+        truck.has(published) || (is_later && held.is_some() && held == given)
     }
 
     fn has_all(&self, all: &[Published]) -> bool {
@@ -169,7 +171,7 @@ impl Line {
     fn allow(&mut self, end: usize) {
         let (device, Some(meter)) = (&mut self.ends[end], &mut self.meters[end]) else { return };
         meter.advance(device.now);
-        meter.note_urgent(device.node.newest_releases().map(|release| release.urgent));
+        meter.follow(&device.node);
         device.node.allow(device.link, meter.allowance());
     }
 }

@@ -97,6 +97,7 @@ mod tests {
             behind_ms: None,
             deficits: [bytes, 1, 2, 3],
             urgent_versions: u64::MAX,
+            shares: Default::default(),
         }
     }
 

@@ -66,7 +66,7 @@ impl Budget {
     /// Brings the meter up to date, has it saved if that is due, and returns what the link may carry.
     pub fn update(&mut self, now: Now, node: &Node) -> Allowance {
         self.meter.advance(now);
-        self.meter.note_urgent(node.newest_releases().map(|release| release.urgent));
+        self.meter.follow(node);
         self.save_if_due();
         self.meter.allowance()
     }

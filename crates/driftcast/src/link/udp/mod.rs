@@ -165,16 +165,11 @@ impl Udp {
                 peer.hear(now, meta.addr);
                 let may_answer =
                     |wiring: &Wiring, traffic| self.door.may_answer(wiring, meta.addr, answer_bytes, traffic);
-                let news = wiring.news();
                 let traffic = match control {
                     Some(control) => peer.obey(wiring, port, control, may_answer),
                     None => peer.receive(wiring, frame),
                 };
-                if peer.role != Role::Configured && traffic == Traffic::Ordinary && wiring.news() == news {
-                    wiring.bill_unasked(wire_bytes);
-                } else {
-                    wiring.bill_received(wire_bytes, traffic);
-                }
+                wiring.bill_received(wire_bytes, traffic);
             });
             return;
         }

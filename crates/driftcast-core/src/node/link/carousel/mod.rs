@@ -19,8 +19,8 @@ use super::fair::{FairQueue, Flow};
 use super::{Effects, LinkConfig, LinkId, Traffic, View};
 use crate::node::Counters;
 use crate::payload::{PayloadId, Subtree};
-use crate::statement::Statement;
-use crate::{Timestamp, Uptime, wire};
+use crate::statement::{Kind, Statement};
+use crate::{Timestamp, Uptime, Version, wire};
 
 /// The heartbeat is repeated after this many times its own airtime, and at most once a second.
 const HEARTBEAT_AIRTIMES: u64 = 200;
@@ -42,13 +42,15 @@ struct Programme {
     /// Where in [`Item::before`] the next cycle starts.
     next_root: usize,
     rests_until: Uptime,
+    /// The urgent version whose share of a spent budget it may use.
+    urgent: Version,
 }
 
 impl Programme {
     /// When it next has something to send.
-    fn due_at(&self, allowed: Traffic) -> Option<Uptime> {
+    fn due_at(&self, allowed: Traffic, least_urgent: Version) -> Option<Uptime> {
         let is_minted = self.symbols.as_ref().is_none_or(|(rotation, _)| rotation.is_ready());
-        (self.item.traffic >= allowed && is_minted).then_some(self.rests_until)
+        (self.item.traffic >= allowed && self.urgent >= least_urgent && is_minted).then_some(self.rests_until)
     }
 }
 
@@ -68,6 +70,8 @@ pub struct Carousel {
     /// The statement that has just gone out by itself, so that the next cycle need not repeat it.
     announced: Option<Statement>,
     heartbeat_at: Option<Uptime>,
+    /// The lowest urgent version that the link's budget has room for.
+    pub least_urgent: Version,
 }
 
 impl Carousel {
@@ -87,6 +91,7 @@ impl Carousel {
             ordinary_frames,
             announced: None,
             heartbeat_at,
+            least_urgent: Version::NONE,
         }
     }
 
@@ -104,7 +109,7 @@ impl Carousel {
         if self.is_stale || self.queued(allowed).is_some() {
             return Some(Uptime(0));
         }
-        let programmes = self.programmes.iter().filter_map(|programme| programme.due_at(allowed));
+        let programmes = self.programmes.iter().filter_map(|programme| programme.due_at(allowed, self.least_urgent));
         programmes.chain(self.heartbeat_at.filter(|_| allowed == Traffic::Ordinary)).min()
     }
 
@@ -153,13 +158,15 @@ impl Carousel {
     }
 
     fn next_cycle(&mut self, view: View<'_>, effects: &mut Effects<'_>, now: Uptime, allowed: Traffic) {
-        let is_due = |(_, programme): &(usize, &Programme)| programme.due_at(allowed).is_some_and(|at| at <= now);
+        let is_due = |(_, programme): &(usize, &Programme)| {
+            programme.due_at(allowed, self.least_urgent).is_some_and(|at| at <= now)
+        };
         let due = self.programmes.iter().enumerate().filter(is_due);
         let Some(place) = self.queue.next(due.map(|(place, programme)| (place, programme.flow, programme.item.share)))
         else {
             return;
         };
-        let Programme { item, symbols, flow, cycles, next_root, rests_until } = &mut self.programmes[place];
+        let Programme { item, symbols, flow, cycles, next_root, rests_until, .. } = &mut self.programmes[place];
         let mut frames = VecDeque::new();
         let is_said = self.announced.take().is_some_and(|said| said == item.statement);
         if symbols.as_ref().is_none_or(|(_, rhythm)| *cycles % rhythm.cycles_per_statement == 0 && !is_said) {
@@ -201,6 +208,11 @@ impl Carousel {
                 None => effects.counters.refused.too_large_for_link += 1,
             }
         }
+        // Nothing is of use without the roots.
+        let root = Version::new(view.catalog.trust.epoch(), 0);
+        let newest = self.programmes.iter().map(|programme| programme.urgent).fold(root, Version::max);
+        let roots = self.programmes.iter_mut().filter(|programme| programme.item.statement.head().kind == Kind::Root);
+        roots.for_each(|programme| programme.urgent = newest);
     }
 
     /// Starts as if the beam had been on for some time, or every pass of a satellite would send the same first classes.
@@ -257,8 +269,9 @@ impl Carousel {
             Some(kept) => (kept.flow, 0, 0, Uptime(0)),
             None => Default::default(),
         };
+        let urgent = view.deliverable_urgent(&item.statement);
         let Some(spec) = &item.payload else {
-            return Some(Programme { item, symbols: None, flow, cycles, next_root, rests_until });
+            return Some(Programme { item, symbols: None, flow, cycles, next_root, rests_until, urgent });
         };
         let audience =
             Audience { need_bytes: item.need_bytes, share: item.share, is_tight: item.is_tight, statement_frames };
@@ -266,7 +279,7 @@ impl Carousel {
         let new = || Rotation::new(spec, self.link, &self.config, &mut self.rng);
         let mut rotation = kept.and_then(|kept| kept.symbols).map_or_else(new, |(rotation, _)| rotation);
         rotation.refill(view.holdings.get(&spec.id)?, effects);
-        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, next_root, rests_until })
+        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, next_root, rests_until, urgent })
     }
 }
 

@@ -5,6 +5,7 @@ use fastrand::Rng;
 use super::super::timers::Timers;
 use super::super::trickle::{Limits, Trickle};
 use super::super::tuning::{LINE_NEIGHBOURS, NONCE_US, REPEATS};
+use super::super::upkeep::Detail;
 use super::super::{View, advert};
 use super::turns::PageTurns;
 use crate::Uptime;
@@ -124,6 +125,11 @@ impl Adverts {
         self.is_shown = true;
     }
 
+    /// Sends another advert now, alone or in company.
+    pub fn say_more(&mut self, now: Uptime) {
+        (self.is_shown, self.beacon_at) = (true, self.beacon_at.map(|_| now));
+    }
+
     fn prompt(&mut self, now: Uptime, timers: &mut Timers) {
         if now.since(std::mem::replace(&mut self.inconsistent_at, now)) > 2 * timers.pressing.max_us {
             self.timer.hurry(now, timers.backoff_us(0));
@@ -151,7 +157,7 @@ impl Adverts {
         now: Uptime,
         view: View<'_>,
         is_due: bool,
-        is_brief: bool,
+        detail: Detail,
         timers: &mut Timers,
         out: &mut Vec<u8>,
     ) {
@@ -167,8 +173,9 @@ impl Adverts {
         if is_due {
             // In a group that has long agreed, the digest is enough.
             let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
-            if !is_brief && (!is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some())
-            {
+            let is_worthwhile =
+                !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some();
+            if detail == Detail::Page || (detail == Detail::Usual && is_worthwhile) {
                 let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
                 advert.inventory = Some(advert::page(view, timing.config.mtu, number));
             }
@@ -179,7 +186,7 @@ impl Adverts {
         advert.write(out);
         if self.beacon_at.is_some() {
             // The inventory saves a round trip when somebody comes, but a slow link cannot spare the airtime.
-            if timing.lone_gap_us(out.len()) > timing.beacon_us {
+            if timing.lone_gap_us(out.len()) > timing.beacon_us && detail != Detail::Page {
                 out.clear();
                 Advert { inventory: None, ..advert }.write(out);
             }

@@ -3,12 +3,14 @@
 //! Every frame that the device sends in company passes the [`Governor`], and every frame that it hears is counted there.
 
 mod adverts;
+mod answers;
 mod serving;
 mod turns;
 
 use fastrand::Rng;
 
 use self::adverts::Adverts;
+use self::answers::Answers;
 use self::serving::gate;
 use super::asker::Asker;
 use super::governor::{Governor, Talk};
@@ -18,6 +20,7 @@ use super::requests::Arrival;
 use super::tenure::Offer;
 use super::timers::Timers;
 use super::tuning::{LINE_NEIGHBOURS, MAX_REQUESTS, REPEATS, Timing};
+use super::upkeep::Detail;
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Silence, Traffic, advert};
 use crate::Uptime;
 use crate::node::agenda::News;
@@ -31,6 +34,7 @@ pub struct Shared {
     pub outbox: Outbox,
     pub timers: Timers,
     adverts: Adverts,
+    answers: Answers,
     asker: Asker,
     radio: Radio,
     governor: Governor,
@@ -69,6 +73,7 @@ impl Shared {
             outbox: Outbox::new(link, rng.u64(..)),
             asker: Asker::new(now, &mut rng),
             adverts: Adverts::new(now, &mut rng),
+            answers: Answers::default(),
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             radio: Radio::new(config),
             governor: Governor::default(),
@@ -178,13 +183,23 @@ impl Shared {
         // In a pair, a holder that keeps advertising and does not answer has lost the requests in a fade.
         if (is_new || self.timers.others() <= 1) && advert::gives_wanted(cx.view, heard) {
             self.asker.hurry(now, &mut self.timers);
+            if is_new && heard.is_arrival() {
+                self.asker.meet_holder();
+            }
         }
         self.asker.hear_advert(cx, heard);
         let as_of = now.earlier_by(2 * timing.slot_us);
         let mut lacked = Vec::new();
         advert::lacked(cx.view.catalog, heard, |statement| lacked.push(statement));
+        let holds_back = cx.allowance.upkeep_bytes.is_some();
+        if holds_back {
+            self.answers.ration(cx, &timing, heard, &mut lacked);
+        }
         self.outbox.statements.owe_all(now, as_of, (heard, &lacked), &mut self.timers, cx.effects.counters);
-        if self.timers.is_quiet
+        // A spent budget pays for no guesses, and for no repeats that nobody has asked for.
+        if holds_back {
+            self.outbox.statements.forgo_repeats();
+        } else if self.timers.is_quiet
             && let Some(request) = advert::implied_request(cx.view, heard, timing.config.mtu)
         {
             self.serve(cx, &request);
@@ -285,8 +300,11 @@ impl Shared {
         }
     }
 
-    /// If `is_brief`, an advert goes without its inventory.
-    pub fn poll(&mut self, cx: &mut Context<'_>, is_brief: bool, out: &mut Vec<u8>) -> Traffic {
+    pub fn say_next_page(&mut self, now: Uptime) {
+        self.adverts.say_more(now);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context<'_>, detail: Detail, out: &mut Vec<u8>) -> Traffic {
         let now = cx.now;
         if self.adverts.is_in_company(now) {
             self.asker.poll(cx, &mut self.timers);
@@ -302,7 +320,7 @@ impl Shared {
         let (traffic, charge) = match next {
             Next::Nothing => return Traffic::Ordinary,
             Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
-            Next::Report => (self.write_report(cx, is_advert, is_brief, out), Charge::Chatter(Talk::Question)),
+            Next::Report => (self.write_report(cx, is_advert, detail, out), Charge::Chatter(Talk::Question)),
             Next::Symbols { traffic, place, offer } => (traffic, self.count_own_symbols(now, place, offer, out.len())),
         };
         if !out.is_empty() && !self.adverts.is_beaconing() {
@@ -330,9 +348,9 @@ impl Shared {
         }
     }
 
-    fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, is_brief: bool, out: &mut Vec<u8>) -> Traffic {
+    fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, detail: Detail, out: &mut Vec<u8>) -> Traffic {
         let (now, timing) = (cx.now, self.timers.timing);
-        self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), is_brief, &mut self.timers, out);
+        self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), detail, &mut self.timers, out);
         let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
         self.outbox.charge_report(cx, &timing, out.len());
         traffic

@@ -7,7 +7,7 @@ use super::super::serve::Stream;
 use super::super::tenure::{Call, Offer, Tenure};
 use super::super::timers::Timers;
 use super::super::tuning::{LINE_NEIGHBOURS, PARTIAL_LABEL, REPORT_BYTES, REQUEST_ROUND_TRIPS, weight};
-use super::{Context, Shared};
+use super::{Context, Shared, Traffic};
 use crate::Uptime;
 use crate::payload::Branch;
 use crate::wire::{Priority, Request};
@@ -45,7 +45,11 @@ impl Shared {
         let held_bytes = spec.len.saturating_sub(partial.map_or(0, |partial| partial.needed_bytes()));
         self.outbox.streams.reseed(self.timers.rng.u64(..));
         let stream = self.outbox.streams.entry(cx, &timing, holding, request);
-        stream.lapses_at = now + timing.patience_us();
+        // Many honest askers in a row wear a stream too, and a spent budget would shut them out for as long as they ask.
+        let is_shut_out = stream.priority == Priority::Urgent && stream.traffic(&timing) == Traffic::Ordinary;
+        if !(is_shut_out && cx.allowance.upkeep_bytes.is_some()) {
+            stream.lapses_at = now + timing.patience_us();
+        }
         stream.is_worn_on_air = self.governor.asked(now, spec.id, spec.len, held_bytes, &timing);
         let tenure = stream.tenure.get_or_insert_with(|| Tenure::new(now, &mut self.timers));
         if !is_asked {
