@@ -9,3 +9,5 @@
 - **Test.** `a_straggler_that_listens_only_after_a_revocation_gets_what_fits_beside_it` in `driftcast-core/tests/core/beams.rs`. The test that an
   old bundle gives way asked for this bug, and now has revocations of 140 KB in place of 400 bytes.
 - **Cost.** A small revocation shares the beam with those floors. A bundle of 50 KB has about 40% of 4 kbit/s, and all floors together up to 95%.
+  C99 went from 5.7 to 7.6 s on seed 3 of `day`, whose ceiling is now 8, and from 4.3 to 5.5 s on seed 4 of `day-real`. The builds that were compared
+  had other fixes between them too. The `sat-` cases and `fast-beam` are as they were.
