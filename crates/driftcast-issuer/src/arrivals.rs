@@ -1,12 +1,15 @@
 //! Dating each decision's commit, so that a publication can tell what was there when its command began.
 //!
 //! A shared store's [`Arrivals`] are in its head, by its own clock. That clock is known only roughly, so a writer waits
-//! until its commit is surely in the past. The machine's own are in a file beside the floor, by the time since boot.
-//! That file is never synced, since all that outlives a boot was there before any command of the next.
+//! until its commit is surely in the past. It may also step, so the head has a second date by each writer's wall clock.
+//!
+//! The machine's own are in a file beside the floor, by the time since boot. That file is never synced, since all that
+//! outlives a boot was there before any command of the next.
 
 use std::collections::BTreeMap;
+use std::mem::take;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use driftcast_core::ClassName;
 use driftcast_store::Access;
@@ -28,6 +31,8 @@ const URGENT_MARGIN_US: u64 = 1_000_000;
 const TICK_POLL: Duration = Duration::from_millis(20);
 /// A reader sees three ticks in this time. A writer would need longer only after answers that took seconds.
 const LONGEST_WAIT: Duration = Duration::from_secs(3);
+/// A first answer that comes later than this after a command began leaves time for a whole publication in between.
+const PROMPT_ANSWER: Duration = Duration::from_secs(1);
 
 pub(crate) type ByClass = BTreeMap<ClassName, Arrivals>;
 
@@ -69,6 +74,18 @@ fn date(arrivals: &mut ByClass, held: &State, now_us: u64) {
     arrivals.iter_mut().for_each(|(class, arrivals)| arrivals.date(held.history(class), now_us));
 }
 
+fn wall_us() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+/// Applies `change` to each of a shared store's two sets of dates, with the time by its clock.
+fn by_both_clocks(state: &mut State, store_us: u64, change: impl Fn(&mut ByClass, &State, u64)) {
+    let (mut by_store, mut by_wall) = (take(&mut state.arrivals), take(&mut state.wall_arrivals));
+    change(&mut by_store, state, store_us);
+    change(&mut by_wall, state, wall_us());
+    (state.arrivals, state.wall_arrivals) = (by_store, by_wall);
+}
+
 /// Comes before `next` replaces `held` in the directory or the floor. The caller holds the directory's lock.
 pub(crate) fn announce_here(machine: &Machine, held: &State, next: &State) {
     update(machine, |file| announce(&mut file.classes, held, next));
@@ -82,10 +99,10 @@ pub(crate) fn date_here(machine: &Machine, held: &State) {
 /// Prepares `next` to replace `stored` in the shared store.
 pub(crate) fn announce_in_store(machine: &Machine, stored: &State, next: &mut State) {
     if let Some(clock) = store_clock(machine) {
-        let mut arrivals = std::mem::take(&mut next.arrivals);
-        date(&mut arrivals, stored, clock.at(Moment::now()).latest_us);
-        announce(&mut arrivals, stored, next);
-        next.arrivals = arrivals;
+        by_both_clocks(next, clock.at(Moment::now()).latest_us, |arrivals, next, now_us| {
+            date(arrivals, stored, now_us);
+            announce(arrivals, stored, next);
+        });
     }
 }
 
@@ -112,9 +129,7 @@ pub(crate) fn conclude(machine: &Machine, classes: &[ClassName], meanwhile: impl
     }
     let dated = machine.transact(|state| {
         let now_us = store_clock(machine).map_or(u64::MAX, |clock| clock.at(Moment::now()).latest_us);
-        let mut arrivals = std::mem::take(&mut state.arrivals);
-        date(&mut arrivals, state, now_us);
-        state.arrivals = arrivals;
+        by_both_clocks(state, now_us, date);
         let margin_us = |class| match state.history(class).heads().iter().any(|mark| mark.is_urgent()) {
             true => URGENT_MARGIN_US,
             false => MARGIN_US,
@@ -139,6 +154,8 @@ pub(crate) struct Evidence {
     here: History,
     /// The shared store's first answer.
     stored: (History, Arrivals),
+    /// If that answer was slow, its dates by the wall clocks and when the command began by this machine's.
+    by_wall: Option<(Arrivals, u64)>,
 }
 
 impl Evidence {
@@ -146,8 +163,12 @@ impl Evidence {
     pub fn new(machine: &Machine, class: &ClassName, began: Moment, cached: &State, stored: Option<&State>) -> Self {
         let of_class = |arrivals: &ByClass| arrivals.get(class).cloned().unwrap_or_default();
         let here = of_class(&read(machine).unwrap_or_default().classes).held_at(cached.history(class), began.us);
+        let waited = began.elapsed();
+        let by_wall = stored
+            .filter(|_| waited > PROMPT_ANSWER)
+            .map(|stored| (of_class(&stored.wall_arrivals), wall_us().saturating_sub(waited.as_micros() as u64)));
         let stored = stored.map(|stored| (stored.history(class).clone(), of_class(&stored.arrivals)));
-        Self { began, here, stored: stored.unwrap_or_default() }
+        Self { began, here, stored: stored.unwrap_or_default(), by_wall }
     }
 
     /// What the operator could surely have seen. If the publication would fail for a decision that is dated too near
@@ -156,6 +177,9 @@ impl Evidence {
         let ((stored, arrivals), asked) = (&self.stored, Moment::now());
         let seen_at = |store_us| {
             let mut seen = arrivals.held_at(stored, store_us);
+            if let Some((arrivals, began_us)) = &self.by_wall {
+                seen = arrivals.held_at(&seen, *began_us);
+            }
             seen.merge(&self.here);
             seen
         };

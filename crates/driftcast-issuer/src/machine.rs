@@ -29,6 +29,8 @@ use crate::{IssuerError, Paths, Result, arrivals, floor, format1, format2, heari
 const MAX_FAILED_WRITES: u32 = 3;
 /// Each lost race is another writer's success, so only a faulty store comes near this.
 const MAX_LOST_RACES: u32 = 200;
+/// S3 refuses a machine whose clock is further off than 15 minutes.
+const MAX_SKEW_CS: u64 = 90_000;
 
 #[derive(Clone)]
 pub(crate) struct Machine {
@@ -134,6 +136,12 @@ impl Machine {
             let _ = self.record(&reading.state);
         }
         Ok((reading.state, self.stores.shared().and(reading.stored)))
+    }
+
+    /// A time that has surely come, by a shared store's clock, as far as this machine's can be behind that from `now`.
+    pub fn surely_past(&self, now: Timestamp) -> Option<Timestamp> {
+        let earliest_us = self.stores.shared()?.clock()?.at(Moment::now()).earliest_us;
+        Some(Timestamp::from_unix_ms((earliest_us / 1000) as i64).min(Timestamp(now.0 + MAX_SKEW_CS)))
     }
 
     /// The latest time that a shared store's clock can show, once it has answered. No statement is dated after it.

@@ -153,6 +153,8 @@ pub(crate) fn decide(
     let (class, mut draft) = (&start.class, None::<Draft>);
     // Devices would take a release that is dated ahead of its time to be younger than it is.
     let now = start.store_time.map_or(decision.now, |latest| decision.now.min(latest));
+    // A slow clock would give the next version again after the store was restored.
+    let past = machine.surely_past(now);
     let seen = start.evidence.seen(machine, decision.urgent)?;
     let publication = machine.transact(|state| {
         if let Some(Draft { publication, .. }) = &draft
@@ -165,7 +167,7 @@ pub(crate) fn decide(
         if let Some(unseen) = history.unseen(&seen, decision.urgent) {
             return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
         }
-        let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, now)?);
+        let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, now, past)?);
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
             Some(same) => draft.insert(same),
             None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
@@ -198,7 +200,7 @@ pub(crate) fn rehearse(
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
     let ledger = machine.read()?;
-    let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, decision.now)?);
+    let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, decision.now, None)?);
     let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
     let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
     Ok(record(machine, &body, &built, &key))
@@ -278,7 +280,15 @@ fn is_safe_start(ledger: &Ledger, class: &ClassName, content: &Content) -> bool 
         && ledger.winner(class).is_some_and(|winner| winner.lineage.is_precaution || is_kept(winner))
 }
 
-fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decision, now: Timestamp) -> Result<Plan> {
+/// It is dated `now`, and its version is no lower than that of the time `past`.
+fn plan(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    decision: &Decision,
+    now: Timestamp,
+    past: Option<Timestamp>,
+) -> Result<Plan> {
     let is_urgent = decision.urgent;
     if !is_urgent && status::is_apart(machine, ledger) {
         return Err(IssuerError::Apart);
@@ -293,8 +303,9 @@ fn plan(machine: &Machine, ledger: &Ledger, class: &ClassName, decision: &Decisi
         let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
         return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
     }
-    let version =
-        history.next_version(ledger.trust.epoch(), now).and_then(|lowest| machine.lane(&ledger.state).from(lowest));
+    let (epoch, lane) = (ledger.trust.epoch(), machine.lane(&ledger.state));
+    let least = Version::new(epoch, past.unwrap_or(now).0);
+    let version = history.next_version(epoch, now).and_then(|next| lane.from(next.max(least)));
     let version = version.ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
     let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
     let is_last = |(_, own): &(Entry, Release)| {

@@ -45,6 +45,9 @@ pub(crate) struct State {
     /// When decisions came into a shared store. Only that store's replica counts, so these are not merged.
     #[serde(default, with = "packed")]
     pub arrivals: ByClass,
+    /// The same, by the wall clocks of the machines that wrote there.
+    #[serde(default, with = "packed")]
+    pub wall_arrivals: ByClass,
     /// These too are the shared store's to give out, and are not merged.
     #[serde(default, with = "packed")]
     pub lanes: Lanes,

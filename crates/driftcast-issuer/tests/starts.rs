@@ -5,7 +5,7 @@
 mod support;
 
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -23,6 +23,7 @@ type Result<T> = std::result::Result<T, IssuerError>;
 struct Ticking {
     files: Directory,
     born: Moment,
+    stepped_s: AtomicU64,
     /// After this many more writes, it refuses them.
     writes_left: AtomicU32,
     /// Runs before each swap that it does not make itself.
@@ -36,7 +37,7 @@ impl Store for Ticking {
 
     fn clock(&self) -> Option<ClockReading> {
         let (asked, seconds) = (Moment::now(), START.0 / 100 + self.born.elapsed().as_secs());
-        let date = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+        let date = SystemTime::UNIX_EPOCH + Duration::from_secs(seconds + self.stepped_s.load(Ordering::Relaxed));
         Some(ClockReading::of(date, Duration::from_secs(1), asked, Moment::now()))
     }
 
@@ -78,6 +79,7 @@ fn pair(dir: &Path) -> ([Issuer; 2], Arc<Ticking>) {
     let bucket = Arc::new(Ticking {
         files,
         born: Moment::now(),
+        stepped_s: 0.into(),
         writes_left: u32::MAX.into(),
         meanwhile: Mutex::new(Box::new(|| ())),
     });
@@ -214,4 +216,27 @@ fn a_writer_that_is_slower_than_the_heartbeats_gets_its_turn_and_gives_it_back()
     while feed.heartbeat(Now { uptime: feed.due_at(), wall_ms: 0, wall_trusted: true }).unwrap().is_none() {
         assert!(ended.elapsed() < Duration::from_secs(30), "the turn was left to expire");
     }
+}
+
+#[test]
+fn a_job_fails_for_a_revocation_that_came_since_it_began_although_the_buckets_clock_then_steps() {
+    let (dir, [deny, routine]) = (tempfile::tempdir().unwrap(), versions());
+    let ([first, second], bucket) = pair(dir.path());
+    let began = Moment::now();
+    assert!(publish(&first, Moment::now(), &deny, true));
+    bucket.stepped_s.store(600, Ordering::Relaxed);
+    assert!(!publish(&second, began, &routine, false));
+    assert!(publish(&second, Moment::now(), &routine, false), "it works when it is run again");
+}
+
+#[test]
+fn a_machine_with_a_slow_clock_signs_above_what_a_restored_bucket_has_forgotten() {
+    let (dir, [deny, routine]) = (tempfile::tempdir().unwrap(), versions());
+    let ([first, second], _) = pair(dir.path());
+    let slow = Timestamp(START.0 - 30_000);
+    first.publish(&class("list"), routine.clone(), false, START).unwrap();
+    let backup = std::fs::read(dir.path().join("catalog")).unwrap();
+    let forgotten = first.publish(&class("list"), deny, true, slow).unwrap().release.version;
+    std::fs::write(dir.path().join("catalog"), backup).unwrap();
+    assert!(second.publish(&class("list"), routine, false, slow).unwrap().release.version > forgotten);
 }
