@@ -197,7 +197,7 @@ class Faults:
     def corrupt(self) -> None:
         """A third of the files, and one copy of the floor."""
         with self.machine.switched_off(lose_power=False):
-            files, copies = sorted(self.fragile()), sorted(self.machine.floor.glob("floor-?"))
+            files, copies = sorted(self.fragile()), sorted(self.machine.floor.glob("*-[ab]"))
             # With one copy left, that would be the loss of the floor, which is a fault of its own.
             spare = self.rng.sample(copies, 1) if len(copies) == 2 else []
             for path in self.rng.sample(files, len(files) // 3) + spare:
