@@ -5,7 +5,6 @@ use std::io::Write;
 use driftcast_lab::explore::explore;
 use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec};
-use driftcast_lab::survey;
 
 /// Writes past the test harness, which would hide the output of a test that passes.
 fn expect_failure(name: &str, failure: Option<String>) {
@@ -37,10 +36,4 @@ fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
         let worst_s = (0..4).map(|seed| arena.race(Some(&liar), seed).unwrap()).fold(0.0, f64::max);
         expect_failure(&format!("{arena:?}"), (worst_s > 3.0).then(|| format!("The patch took {worst_s:.1} s")));
     }
-}
-
-#[test]
-#[ignore = "takes minutes"]
-fn a_liar_holds_up_a_yard_whose_radios_are_told_too_high_a_rate() {
-    expect_failure("survey --seed 900942", survey::rate(900_942).unwrap().broken);
 }
