@@ -229,6 +229,8 @@ fn a_floor_on_a_new_card_is_no_stand_in_even_if_it_was_copied_from_one() {
         truck.deliver(b"DENY 17");
         truck.scrub();
         let card = truck.disk.snapshot(&paths().floor);
+        // As on a real disk, the next stand-in is tied to a new file.
+        truck.disk.set_identity(2);
         boot_at(&mut truck, "/mnt/card/floor", true);
         truck.scrub();
         truck.disk.restore(&card);
