@@ -18,7 +18,7 @@ use crate::proposal::Proposal;
 use crate::state::{Signed, State, signed_roots};
 use crate::store::{Directory, Store};
 use crate::stores::Stores;
-use crate::{Entropy, IssuerError, Paths, Result, authorship, floor, format1, rotate, trust_file};
+use crate::{Entropy, IssuerError, Paths, Result, authorship, floor, format1, hearing, rotate, trust_file};
 
 /// The choices made once for a fleet.
 #[derive(Clone)]
@@ -232,9 +232,15 @@ fn has_joined(machine @ Machine { disk, paths, .. }: &Machine, file: &TrustFile,
     }
     let (handed_out, keyring) = (disk.read_if_present(&paths.trust()).at(paths.trust())?, machine.keyring()?);
     let has_floor = || floor::read(&**disk, paths).is_ok_and(|floor| matches!(floor.state, Found::Intact(_)));
+    let knows_file = || {
+        let known = machine.cached()?;
+        let mut with_file = known.clone();
+        hearing::learn_from_file(&mut with_file, file, &|| machine.keyring(), paths).map(|_| with_file == known)
+    };
     Ok(trust_file::parse(handed_out, paths).ok().flatten().is_some_and(|own| own.trust.continues(&file.trust))
         && keys.iter().all(|key| keyring.get(key.public()).is_some())
-        && (machine.stores.remote.is_none() || has_floor()))
+        && (machine.stores.remote.is_none() || has_floor())
+        && knows_file()?)
 }
 
 pub(crate) fn open(
@@ -262,7 +268,10 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
         && read_state(&*store)?.is_some()
     {
         let stores = Stores { is_cut_off: false, ..machine.stores.clone() };
-        return leave_directory(Machine { stores, ..machine.clone() }, None);
+        let moved = Machine { stores, ..machine.clone() };
+        // A floor that is lost shows a restore only until one is written.
+        moved.ledger()?;
+        return leave_directory(moved, None);
     }
     let ledger = machine.without_store().ledger()?;
     let mut known = ledger.state.clone();

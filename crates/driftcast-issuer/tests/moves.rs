@@ -5,7 +5,7 @@ mod support;
 use std::sync::Arc;
 
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::ReleaseKey;
+use driftcast_core::statement::{ReleaseKey, TrustFile};
 use driftcast_issuer::{Change, Issuer, IssuerError, Joining};
 use driftcast_store::FakeDisk;
 use support::station::{RADIO, Station};
@@ -74,6 +74,28 @@ fn a_move_or_a_join_that_is_cut_short_at_any_point_can_be_run_again() {
             break;
         }
     }
+}
+
+#[test]
+fn a_second_move_does_not_hide_that_the_floor_was_lost() {
+    let (buckets, [v1]) = (FakeDisk::new(2), versions());
+    let [rig, _] = Rig::new(1).share(&buckets);
+    rig.publish("list", &v1);
+    rig.issuer.move_to(bucket::at(&buckets, "/bucket")).unwrap();
+    assert!(rig.vouched("list").is_some());
+    rig.disk.remove_tree(&rig.paths.floor);
+    rig.issuer.move_to(bucket::at(&buckets, "/bucket")).unwrap();
+    assert_eq!(rig.vouched("list"), None);
+}
+
+#[test]
+fn a_second_join_is_refused_if_its_trust_file_lists_an_unknown_release() {
+    let (rig, disk, [allow, deny]) = (Rig::new(1), FakeDisk::new(2), versions());
+    let [stale, newest] =
+        [allow, deny].map(|bundle| TrustFile { newest: vec![rig.publish_urgent("list", &bundle)], trust: rig.trust() });
+    let (keys, alone) = ([rig.key_of_releases()], Joining::Alone { mtu: 200 });
+    let join = |file| Issuer::join(Arc::new(disk.clone()), &rig.paths, alone.clone(), file, &keys).map(drop);
+    assert!(matches!([&stale, &stale, &newest].map(join), [Ok(()), Ok(()), Err(IssuerError::Exists(_))]));
 }
 
 /// Lets `rig` hear a gateway that has the releases and a heartbeat of `sharer`. Returns whether it then knows itself apart.
