@@ -60,7 +60,7 @@ impl Search {
                 drop(content);
                 self.in_pieces(stream, depth + 1).map_err(|refusal| inside(refusal, &name))?;
             } else {
-                self.descend(&name, &content, true, depth)?;
+                self.descend(&name, &content, true, depth + 1)?;
             }
             // Where a file starts, a signature is no chance.
             let magic_at = signature.start().checked_sub(TAR_MAGIC_TO_FILE);
@@ -77,10 +77,10 @@ impl Search {
         }
         let whole = &bytes[..cut_at];
         for (name, decode) in ENCODINGS {
-            let Decoded { readings, open_at } = decode(whole, is_last);
+            let Decoded { readings, open_at, is_layer } = decode(whole, is_last);
             for reading in readings {
                 // The next piece overlaps this one, so it needs all of an open run only for a stream inside that.
-                if self.descend(name, &reading, open_at.is_none(), depth)? < reading.len() {
+                if self.descend(name, &reading, open_at.is_none(), depth + usize::from(is_layer))? < reading.len() {
                     cut_at = cut_at.min(open_at.unwrap_or(cut_at));
                 }
             }
@@ -91,7 +91,7 @@ impl Search {
     fn descend(&mut self, name: &str, content: &[u8], is_last: bool, depth: usize) -> Result<usize, Refusal> {
         match content {
             [] => Ok(0),
-            _ => self.layer(content, is_last, depth + 1).map_err(|refusal| inside(refusal, name)),
+            _ => self.layer(content, is_last, depth).map_err(|refusal| inside(refusal, name)),
         }
     }
 

@@ -16,6 +16,8 @@ pub(super) struct Decoded {
     pub readings: Box<dyn Iterator<Item = Vec<u8>>>,
     /// Where the last run starts, if it may go on in the next piece of the stream.
     pub open_at: Option<usize>,
+    /// Whether the readings count towards the limit on layers.
+    pub is_layer: bool,
 }
 
 type Decoder = fn(bytes: &[u8], is_last: bool) -> Decoded;
@@ -36,7 +38,7 @@ fn decode_utf16(bytes: &[u8], is_last: bool) -> Decoded {
         text.extend(run.as_bytes().iter().step_by(2));
         open_at = (!is_last && run.end() == bytes.len()).then_some(run.start());
     }
-    Decoded { readings: Box::new([text].into_iter()), open_at }
+    Decoded { readings: Box::new([text].into_iter()), open_at, is_layer: true }
 }
 
 /// A byte in hex, or a break in a long line, whose end JSON may have escaped.
@@ -54,7 +56,8 @@ fn decode_quoted_printable(bytes: &[u8], is_last: bool) -> Decoded {
         text.extend(&*escape.replace_all(run.as_bytes(), |it: &Captures| hex::decode(&it[0][1..]).unwrap_or_default()));
         open_at = (!is_last && run.end() + "=\r\n".len() > bytes.len()).then_some(run.start());
     }
-    Decoded { readings: Box::new([text].into_iter()), open_at }
+    // Much plain text passes for this encoding, so it counts only where it could go on repeating.
+    Decoded { is_layer: escape.is_match(&text), readings: Box::new([text].into_iter()), open_at }
 }
 
 /// A name or a length before an encoding can pass for its first digits, so any of a run's first four may start a byte.
@@ -71,7 +74,8 @@ fn decode_base64<'a>(mut text: Text<'a>, next_run: fn(&mut Text<'a>, &mut Vec<u8
         }
         digits.truncate(start);
     }
-    Decoded { readings: Box::new((0..4).map(move |skipped| decode_runs(&digits, &runs, skipped))), open_at }
+    let readings = Box::new((0..4).map(move |skipped| decode_runs(&digits, &runs, skipped)));
+    Decoded { readings, open_at, is_layer: true }
 }
 
 fn decode_runs(digits: &[u8], runs: &[Range<usize>], skipped: usize) -> Vec<u8> {

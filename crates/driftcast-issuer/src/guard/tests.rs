@@ -246,6 +246,19 @@ fn quoted_printable(content: &[u8], soft_break: &str) -> Vec<u8> {
 }
 
 #[test]
+fn text_that_passes_for_quoted_printable_costs_no_layer() {
+    let wrap = |bytes: Vec<u8>, _| {
+        let digits = base64::Engine::encode(&base64::engine::general_purpose::STANDARD, bytes);
+        gzip(format!("# helm --set replicas=10\nkind: Secret\ndata:\n  ca: {digits}\n").as_bytes())
+    };
+    let nested = |content: Vec<u8>| (0..MAX_DEPTH / 2 - 1).fold(content, wrap);
+    assert_eq!(search(&nested(b"Nothing secret. ".repeat(20))), Ok(()));
+    assert!(matches!(search(&nested(key().to_vec())), Err(Refusal::PrivateKey { .. })));
+    let endless = format!("{}={}", ".".repeat(40), "3D".repeat(9999));
+    assert_eq!(search(endless.as_bytes()), Err(Refusal::Unsearchable));
+}
+
+#[test]
 fn a_key_in_quoted_printable_is_found_and_what_only_looks_like_that_passes() {
     let forms = |content: &[u8]| [content.into(), bzip2(content), carriers(content, 64).remove(0).into()];
     for soft_break in ["=\n", "=\r\n", "= \r\n", "=\\r\\n"] {
