@@ -20,8 +20,6 @@ const SLOW_LINK_BPS: u64 = 4000;
 const USUAL_MEMORY_BYTES: u64 = 48_000_000;
 /// A version further ahead than this comes from a clock that was set back, which waiting would not mend.
 const LONGEST_LEAD_CS: u64 = 500;
-/// A daemon that is paused holds up a publication's report for this long.
-const DAEMON_PATIENCE: Duration = Duration::from_millis(500);
 
 /// What the three commands share.
 #[derive(Debug, Args)]
@@ -86,7 +84,7 @@ impl DecisionArgs {
         if let Some(trouble) = publication.trouble {
             eprintln!("warning: the release stands, but the issuer's files could not be tidied: {trouble}");
         }
-        run::outdated(issuer, DAEMON_PATIENCE).inspect(|trouble| eprintln!("warning: {trouble}"));
+        run::warn_if_outdated(issuer);
         if self.reach.without_store && issuer.shared_address().is_some() {
             eprintln!(
                 "note: only this machine has this release. Its `driftcast issuer run` sends it, and copies it to the \

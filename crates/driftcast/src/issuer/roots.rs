@@ -12,7 +12,7 @@ use driftcast_issuer::{
 use driftcast_store::RealDisk;
 
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, Place, Reach, entropy, list, now, public_key, read_keys};
+use super::{CustodyArgs, Place, Reach, entropy, list, now, public_key, read_keys, run};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -306,6 +306,7 @@ fn put_in_force(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<R
 fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     let (mut issuer, step) = (issuer.clone(), |issuer: &Issuer| put_in_force(issuer, proposal, unheard));
     let rotation = if proposal.revokes() { despite_refusal(&mut issuer, step) } else { step(&issuer) }?;
+    run::warn_if_outdated(&issuer);
     show(&rotation.candidates)?;
     for branch in issuer.stranded().unwrap_or_default() {
         eprintln!("warning: {}", describe_stranded(branch.epoch()));

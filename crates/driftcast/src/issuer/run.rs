@@ -75,6 +75,13 @@ impl RunArgs {
     }
 }
 
+/// For a command that has signed something which the daemon is to send.
+pub(super) fn warn_if_outdated(issuer: &Issuer) {
+    /// A daemon that is paused holds up the command's report for this long.
+    const PATIENCE: Duration = Duration::from_millis(500);
+    outdated(issuer, PATIENCE).inspect(|trouble| eprintln!("warning: {trouble}"));
+}
+
 /// Why the daemon sends nothing, if it is of an earlier program. `None` also if none answers within `patience`.
 pub(super) fn outdated(issuer: &Issuer, patience: Duration) -> Option<String> {
     let answer = control::call(&issuer.paths().relay().data, Request::Status, patience).ok()??;
