@@ -323,7 +323,7 @@ fn plan(
     // A delegate that takes a class over knows nothing of the urgent version that devices may be keeping.
     let takes_over = newest.is_none() && ledger::is_delegated(ledger.trust.root(), class);
     let (mut lineage, included) = history.succession();
-    let sight = match (restores.may_lack_release(class), restores.is_unheard()) {
+    let sight = match (restores.may_lack_release(class) || takes_over, restores.is_unheard()) {
         (true, _) => Sight::Blind,
         (false, true) => Sight::Unheard,
         (false, false) => Sight::Clear,

@@ -149,3 +149,18 @@ fn a_routine_job_that_takes_a_delegated_class_over_stops_only_at_what_somebody_m
         }
     }
 }
+
+#[test]
+fn a_new_delegates_jobs_do_not_hide_a_revocation_that_it_never_heard_of() {
+    let (rig, [deny, first, second]) = (Rig::new(1), versions());
+    let key = rig.key();
+    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+    rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+    let (delegate, revocation) = (rig.delegate(&key), rig.publish_urgent("maps", &deny));
+    delegate.clock.set(rig.tick());
+    let [first, second] = [first, second].map(|bundle| delegate.publish("maps", &bundle));
+    assert!(second.overlooks(&revocation) && !second.overlooks(&first));
+    rig.hear(&second);
+    let conflict = rig.issuer.classes().unwrap().remove(0).conflict.unwrap();
+    assert!(conflict.losers.iter().chain(&conflict.winner).any(|side| side.version == revocation.version));
+}
