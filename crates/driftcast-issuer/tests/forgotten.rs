@@ -160,7 +160,9 @@ fn a_new_delegates_jobs_do_not_hide_a_revocation_that_it_never_heard_of() {
     delegate.clock.set(rig.tick());
     let [first, second] = [first, second].map(|bundle| delegate.publish("maps", &bundle));
     assert!(second.overlooks(&revocation) && !second.overlooks(&first));
+    // A node that gives up a revocation for a release which overlooks it goes on showing it.
     rig.hear(&second);
+    rig.hear(&revocation);
     let conflict = rig.issuer.classes().unwrap().remove(0).conflict.unwrap();
     assert!(conflict.losers.iter().chain(&conflict.winner).any(|side| side.version == revocation.version));
 }
