@@ -88,7 +88,8 @@ pub enum IssuerError {
     Superseded { class: ClassName, by: Version },
     #[error(
         "{class} was not published: it could undo the urgent version {version}, which is in a conflict or was only \
-         overheard. See `driftcast issuer status`, and publish a bundle that includes that change with --urgent{}",
+         overheard, as after a handover or a rebuild. `driftcast issuer status` shows any conflict. Publish a bundle \
+         that includes that change with --urgent{}",
         winner.map(|won| format!(", or accept the winner with `driftcast issuer settle ISSUER {class} {won}`")).unwrap_or_default()
     )]
     Unreviewed { class: ClassName, version: Version, winner: Option<Version> },
