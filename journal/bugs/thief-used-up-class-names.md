@@ -11,3 +11,4 @@ Script: `thief_uses_up_class_names_for_good`.
 - **Test.** `a_revoked_keys_retirements_of_made_up_names_...` in the issuer's `tests/thefts.rs`.
 - **Limit.** Each class that the thief left live, 64 at most, still takes one of the 256 names for good. A restored issuer cannot tell the
   thief's retirements from its own forgotten ones, and disputes them.
+- **Still open.** `thiefs_live_classes_use_up_names` shows the first limit, with five thefts. No fix has been tried.
