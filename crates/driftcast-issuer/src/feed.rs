@@ -71,6 +71,8 @@ pub struct Feed {
     /// A copy of the cursor's, whose lock a silent store may hold.
     withheld: Mutex<Vec<ClassName>>,
     heartbeat_at: Mutex<Uptime>,
+    /// Since when a heartbeat has waited for a slow writer.
+    yields_since: Mutex<Option<Uptime>>,
     is_heartbeat_refused: AtomicBool,
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
@@ -88,6 +90,7 @@ impl Feed {
             downloads: Mutex::default(),
             withheld: Mutex::default(),
             heartbeat_at: Mutex::default(),
+            yields_since: Mutex::default(),
             is_heartbeat_refused: false.into(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
@@ -174,10 +177,15 @@ impl Feed {
         if !self.take_turn(now) {
             return Ok(None);
         }
-        if self.issuer.0.stores.shared().is_some_and(turn::is_asked) {
+        let mut yields_since = locked(&self.yields_since);
+        if self.issuer.0.stores.shared().is_some_and(turn::is_asked)
+            && now.uptime.since(*yields_since.get_or_insert(now.uptime)) < turn::LONGEST_US
+        {
             *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
             return Ok(None);
         }
+        *yields_since = None;
+        drop(yields_since);
         let time = Timestamp::from_unix_ms(now.wall_ms);
         let heartbeat = match self.issuer.heartbeat(time) {
             Err(no_key @ IssuerError::NoKey { .. }) => {

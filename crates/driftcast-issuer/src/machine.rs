@@ -277,7 +277,7 @@ impl Machine {
             arrivals::announce_in_store(self, stored, &mut next);
             self.claim_lane(&mut next);
             if turn.is_none() && *state != (State { heartbeat: state.heartbeat, ..stored.clone() }) {
-                *turn = self.stores.remote.clone().and_then(Turn::ask);
+                *turn = self.stores.remote.clone().and_then(|store| Turn::ask(store, self.stores.failed_swap.clone()));
             }
         } else {
             let _lock = self.lock()?;
@@ -289,7 +289,8 @@ impl Machine {
             self.stores.save_page(page)?;
         }
         next.generation = next.generation.saturating_add(1);
-        let is_written = self.stores.main().swap(reading.head.as_ref(), files::encode(&next))?;
+        let swapped = self.stores.main().swap(reading.head.as_ref(), files::encode(&next));
+        let is_written = swapped.inspect_err(|_| self.stores.failed_swap.note())?;
         *state = next;
         Ok(is_written)
     }

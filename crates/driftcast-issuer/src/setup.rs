@@ -342,7 +342,7 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
     }
     let [floor_file, _] = paths.floor_copies();
     let [local, floor] = [paths.catalog(), floor_file].map(|head| Directory::new(disk.clone(), head));
-    let stores = Stores { local, floor, remote, is_cut_off: false };
+    let stores = Stores { local, floor, remote, is_cut_off: false, failed_swap: Default::default() };
     Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None, only_looks: false })
 }
 

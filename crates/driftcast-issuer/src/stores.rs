@@ -6,6 +6,7 @@ use driftcast_core::Bytes;
 
 use crate::Result;
 use crate::store::{Directory, Store};
+use crate::turn::Failure;
 
 /// An empty file whose name ends so asks for a sound copy of the file that the rest names.
 pub(crate) const WANTED: &str = ".wanted";
@@ -18,6 +19,7 @@ pub(crate) struct Stores {
     pub remote: Option<Arc<dyn Store>>,
     /// Whether to leave `remote` alone.
     pub is_cut_off: bool,
+    pub failed_swap: Failure,
 }
 
 impl Stores {

@@ -4,10 +4,12 @@
 //! a file in the store that asks heartbeats to wait. The file says when it expires, so one that dies or is paused holds
 //! them up only briefly. It is no lock: the swap alone decides what is committed.
 
-use std::sync::Arc;
 use std::sync::mpsc::{self, RecvTimeoutError, Sender};
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::Duration;
+
+use driftcast_store::locked;
 
 use crate::clock::Moment;
 use crate::store::Store;
@@ -17,6 +19,25 @@ const FILE: &str = "turn";
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The next request may have to queue behind the writer's own upload.
 const LIFETIME_US: u64 = 45_000_000;
+/// No heartbeat waits for longer, whatever writers ask.
+pub(crate) const LONGEST_US: u64 = 300_000_000;
+/// How long a machine does not ask after a swap has failed.
+const REST: Duration = Duration::from_secs(900);
+
+/// When a swap of this machine's last failed. The turn would not help one whose uploads hang, and would only keep the
+/// others from signing.
+#[derive(Clone, Default)]
+pub(crate) struct Failure(Arc<Mutex<Option<Moment>>>);
+
+impl Failure {
+    pub fn note(&self) {
+        *locked(&self.0) = Some(Moment::now());
+    }
+
+    fn is_recent(&self) -> bool {
+        locked(&self.0).is_some_and(|failed| failed.elapsed() < REST)
+    }
+}
 
 /// Asks for the turn on a thread of its own, until it is dropped.
 pub(crate) struct Turn {
@@ -25,13 +46,13 @@ pub(crate) struct Turn {
 
 impl Turn {
     /// `None` if the store has no clock by which a request could expire.
-    pub fn ask(store: Arc<dyn Store>) -> Option<Self> {
+    pub fn ask(store: Arc<dyn Store>, failure: Failure) -> Option<Self> {
         store.clock()?;
         let (_until_dropped, dropped) = mpsc::channel();
         thread::spawn(move || {
             let mut has_asked = false;
             while dropped.recv_timeout(PATIENCE) == Err(RecvTimeoutError::Timeout) {
-                let Some(clock) = store.clock() else { break };
+                let Some(clock) = store.clock().filter(|_| !failure.is_recent()) else { break };
                 let expiry_us = clock.at(Moment::now()).earliest_us + LIFETIME_US;
                 let _ = store.put(&[(FILE.into(), expiry_us.to_string().into())]);
                 has_asked = true;

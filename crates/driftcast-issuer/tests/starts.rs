@@ -240,3 +240,31 @@ fn a_machine_with_a_slow_clock_signs_above_what_a_restored_bucket_has_forgotten(
     std::fs::write(dir.path().join("catalog"), backup).unwrap();
     assert!(second.publish(&class("list"), routine, false, slow).unwrap().release.version > forgotten);
 }
+
+#[test]
+fn a_machine_whose_swaps_have_failed_does_not_ask_for_the_turn() {
+    let (dir, [deny, _]) = (tempfile::tempdir().unwrap(), versions());
+    let ([_, runner], bucket) = pair(dir.path());
+    bucket.writes_left.store(0, Ordering::Relaxed);
+    runner.publish(&class("list"), deny.clone(), true, START).unwrap_err();
+    bucket.writes_left.store(1, Ordering::Relaxed);
+    let turn = dir.path().join("turn");
+    *bucket.meanwhile.lock().unwrap() = Box::new(move || {
+        std::thread::sleep(Duration::from_secs(7));
+        assert!(!turn.exists());
+    });
+    assert!(publish(&runner, Moment::now(), &deny, true));
+}
+
+#[test]
+fn a_heartbeat_waits_for_a_writer_for_five_minutes_at_most() {
+    let dir = tempfile::tempdir().unwrap();
+    let ([daemon, _], bucket) = pair(dir.path());
+    let feed = Feed::new(daemon);
+    let signs_at = |seconds: u64| {
+        let expiry_s = START.0 / 100 + bucket.born.elapsed().as_secs() + 40;
+        std::fs::write(dir.path().join("turn"), format!("{expiry_s}000000")).unwrap();
+        feed.heartbeat(Now { uptime: Uptime(seconds * 1_000_000), wall_ms: 0, wall_trusted: true }).unwrap().is_some()
+    };
+    assert_eq!([0, 290, 300, 360].map(signs_at), [false, false, true, false]);
+}
