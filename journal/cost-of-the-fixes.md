@@ -1,6 +1,7 @@
 # What the fixes cost in speed
 
-The fixes cost little in what was timed. Publishing 8 MB of text took 41 ms longer (8%), and importing it 7 ms longer (12%).
+The first group of fixes cost little in what was timed, and [the second](#the-second-group-of-fixes) doubled the time to publish some files.
+In the first, publishing 8 MB of text took 41 ms longer (8%), and importing it 7 ms longer (12%).
 The whole script used 8% more processor time. In each of these the new median is above the old range, but the ranges overlap,
 and there are only three runs of each build. A transfer of 8 MB took 117 ms, against 162.
 
@@ -43,3 +44,40 @@ Times are in milliseconds, but for the last two rows. Those include making the f
 | The machine's processor time for it, s | 22.7 | 25.3 | 24.0 | 24.7 | 27.8 | 26.0 | 24.0 | 26.0 |
 
 Which step takes the extra processor time was not measured, nor were memory and machines with few cores.
+
+## The second group of fixes
+
+Publishing base64 or noise now takes about twice as long: 1,111 ms against 484 for 8 MB of base64, and 2,833 against 1,437 for
+90 MB of noise. In both, every new run is slower than every old one. The cause was not measured; `7cf6608`, which widens the
+search for private keys, is the first suspect. Every other step's new median is inside the old range. Importing 50 classes took from
+182 to 438 ms before, so a small change in the cost of activation would not show.
+
+*Before* is `81826bd` and *after* is `bb2be76`. The build command, Rust's version and the kind of machine are as above. The runs
+alternated, before and then after, three times, with no warm-up. Each had new issuers, new devices and the same files.
+
+- The *text*, the *noise*, *publish*, *import*, *start* and *transfer* are as above. The *base64* is 8 MB of encoded random bytes,
+  in lines of 76 characters. Here the *edit* removes 20 lines of the text and adds 20.
+- *Import the edit* is onto a device that has the text. A parcel carries whole payloads, here 3.65 MB, so this applies no patch.
+- *Fetch the edit* is from launching the daemon of a device that has the text until the edit is in its `active/`, fetched over
+  loopback UDP from an `issuer run` launched 1 s earlier. A patch can be used there, but the bytes sent were not counted.
+- The *50 classes* have 990 bytes each, and come in one parcel to a new device.
+
+A shell script took the times, polling with pauses of 2 ms. It did each step but publishing five times in each run, and those medians
+are of all 15. Each copy was compared with the original. Times are in milliseconds, but for the last two rows, which include making
+the files and the untimed steps.
+
+| What | Before 1 | Before 2 | Before 3 | After 1 | After 2 | After 3 | Median before | Median after |
+|---|---|---|---|---|---|---|---|---|
+| Publish the text | 588 | 795 | 503 | 569 | 654 | 552 | 588 | 569 |
+| Publish the base64 | 514 | 483 | 484 | 946 | 1,111 | 1,332 | 484 | 1,111 |
+| Publish the noise | 1,589 | 1,221 | 1,437 | 2,822 | 2,833 | 3,133 | 1,437 | 2,833 |
+| Import 8 MB | 75, 64, 81, 65, 71 | 72, 75, 77, 62, 62 | 60, 57, 62, 69, 76 | 59, 73, 63, 64, 63 | 74, 74, 67, 70, 73 | 70, 72, 63, 70, 80 | 69 | 70 |
+| Import the edit | 91, 91, 95, 95, 85 | 92, 94, 101, 93, 94 | 82, 80, 80, 79, 78 | 80, 94, 84, 84, 82 | 100, 89, 91, 90, 103 | 79, 96, 81, 83, 86 | 91 | 86 |
+| Import 50 classes | 182, 196, 245, 195, 220 | 385, 388, 438, 420, 413 | 248, 274, 363, 406, 337 | 298, 334, 284, 325, 316 | 355, 368, 301, 364, 429 | 276, 318, 375, 409, 409 | 337 | 334 |
+| Start with 8 MB | 15, 19, 22, 18, 17 | 21, 19, 17, 21, 20 | 16, 15, 22, 19, 18 | 19, 19, 21, 21, 21 | 19, 21, 14, 19, 19 | 19, 23, 19, 16, 19 | 19 | 19 |
+| Transfer 8 MB | 122, 114, 120, 142, 118 | 117, 127, 151, 124, 137 | 115, 105, 131, 149, 115 | 121, 125, 133, 114, 129 | 141, 124, 126, 134, 159 | 122, 104, 150, 119, 137 | 122 | 126 |
+| Fetch the edit | 84, 101, 113, 63, 79 | 95, 87, 83, 89, 94 | 73, 82, 74, 75, 77 | 89, 77, 83, 72, 105 | 86, 69, 87, 94, 96 | 83, 76, 98, 73, 90 | 83 | 86 |
+| Whole script, s | 21.5 | 23.3 | 22.0 | 23.7 | 24.7 | 25.0 | 22.0 | 24.7 |
+| The machine's processor time for it, s | 92.2 | 100.8 | 94.8 | 86.7 | 89.1 | 105.1 | 94.8 | 89.1 |
+
+In *Before 2* the machine's processors waited 3.7 s for the shared host, against 0.3 to 1.1 s in the other runs.
