@@ -320,10 +320,11 @@ fn plan(
         && !machine.stores.is_cut_off
         && !roots.any(|root| ledger::is_delegated(root, class));
     let is_certain = is_new || own.is_some_and(is_last);
-    // A delegate that takes a class over knows nothing of the urgent version that devices may be keeping.
-    let takes_over = newest.is_none() && ledger::is_delegated(ledger.trust.root(), class);
+    // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
+    let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
+    let takes_over = is_handed_over && newest.is_none();
     let (mut lineage, included) = history.succession();
-    let sight = match (restores.may_lack_release(class) || takes_over, restores.is_unheard()) {
+    let sight = match (restores.may_lack_release(class) || is_handed_over, restores.is_unheard()) {
         (true, _) => Sight::Blind,
         (false, true) => Sight::Unheard,
         (false, false) => Sight::Clear,

@@ -152,17 +152,24 @@ fn a_routine_job_that_takes_a_delegated_class_over_stops_only_at_what_somebody_m
 
 #[test]
 fn a_new_delegates_jobs_do_not_hide_a_revocation_that_it_never_heard_of() {
-    let (rig, [deny, first, second]) = (Rig::new(1), versions());
-    let key = rig.key();
-    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
-    rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
-    let (delegate, revocation) = (rig.delegate(&key), rig.publish_urgent("maps", &deny));
-    delegate.clock.set(rig.tick());
-    let [first, second] = [first, second].map(|bundle| delegate.publish("maps", &bundle));
-    assert!(second.overlooks(&revocation) && !second.overlooks(&first));
-    // A node that gives up a revocation for a release which overlooks it goes on showing it.
-    rig.hear(&second);
-    rig.hear(&revocation);
-    let conflict = rig.issuer.classes().unwrap().remove(0).conflict.unwrap();
-    assert!(conflict.losers.iter().chain(&conflict.winner).any(|side| side.version == revocation.version));
+    for knows_class in [false, true] {
+        let (rig, [allow, deny, first, second]) = (Rig::new(1), versions());
+        let key = rig.key();
+        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+        let delegate = rig.delegate(&key);
+        if knows_class {
+            delegate.hear(&rig.publish("maps", &allow));
+        }
+        let revocation = rig.publish_urgent("maps", &deny);
+        delegate.clock.set(rig.tick());
+        let first = delegate.issuer.publish(&class("maps"), first, knows_class, delegate.tick()).unwrap().release;
+        let second = delegate.publish("maps", &second);
+        assert!(second.overlooks(&revocation) && !second.overlooks(&first), "knows the class: {knows_class}");
+        // A node that gives up a revocation for a release which overlooks it goes on showing it.
+        rig.hear(&second);
+        rig.hear(&revocation);
+        let conflict = rig.issuer.classes().unwrap().remove(0).conflict.unwrap();
+        assert!(conflict.losers.iter().chain(&conflict.winner).any(|side| side.version == revocation.version));
+    }
 }

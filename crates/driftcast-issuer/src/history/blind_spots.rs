@@ -19,7 +19,7 @@ pub enum Sight {
     /// The class has been published since a restore, but the fleet has not been heard. If a clock was wrong, a
     /// forgotten revocation may be above all that was published.
     Unheard,
-    /// It is the class's first since a restore, or takes over a delegated class of which nothing is known.
+    /// It is the class's first since a restore, or this signer's first of a delegated class.
     Blind,
 }
 
