@@ -90,7 +90,7 @@ pub enum IssuerError {
         "{class} was not published: it could undo the urgent version {version}, which is in a conflict or was only \
          overheard, as after a handover or a rebuild. `driftcast issuer status` shows any conflict. Publish a bundle \
          that includes that change with --urgent{}",
-        winner.map(|won| format!(", or accept the winner with `driftcast issuer settle ISSUER {class} {won}`")).unwrap_or_default()
+        winner.map(|won| format!(", or accept the winner, version {won}, with the `settle` command that the status gives")).unwrap_or_default()
     )]
     Unreviewed { class: ClassName, version: Version, winner: Option<Version> },
     #[error(

@@ -40,7 +40,11 @@ pub(crate) fn learn_from_fleet(
             continue;
         }
         let is_news = !history.knows(&mark);
-        let source = match own_key(state, trust, release, &machine.keyring()?) {
+        let is_above_all = history.marks.last_key_value().is_some_and(|(it, _)| it.rank.version < release.version);
+        let keyring = machine.keyring()?;
+        let source = match own_key(state, trust, release, &keyring) {
+            // A delegate cannot tell a revocation from a rotation, and a replaced key must not take its class from it.
+            None if !is_upheld && is_above_all && is_delegates_log(state, trust, &keyring) => continue,
             None => Source::Colleague,
             Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
             Some(key) => {
@@ -125,17 +129,21 @@ fn add(state: &mut State, release: &Release, source: Source) {
 
 /// The key that signed a release, if all that it signs belongs in this state's log.
 fn own_key<'a>(state: &State, trust: &'a Trust, release: &Release, keyring: &Keyring) -> Option<&'a ReleaseKey> {
+    let is_own = |key: &&ReleaseKey| {
+        keyring.get(key.key).is_some() || (key.classes.is_empty() && !is_delegates_log(state, trust, keyring))
+    };
+    trust.signer_of(release).filter(is_own)
+}
+
+/// A delegate that has joined the issuer's store keeps the issuer's log, and not one of its own.
+fn is_delegates_log(state: &State, trust: &Trust, keyring: &Keyring) -> bool {
     let listed = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
     let is_held = |listed: &ReleaseKey| keyring.get(listed.key).is_some();
     let is_logged = |listed: &ReleaseKey| {
         let key = Some(hex::encode(listed.key.0));
         state.log.recent().iter().any(|record| record.key == key)
     };
-    // A delegate that has joined the issuer's store keeps the issuer's log.
-    let is_delegates_log = || {
-        listed().any(is_held)
-            && state.rotations.is_empty()
-            && !listed().any(|listed| listed.classes.is_empty() && (is_held(listed) || is_logged(listed)))
-    };
-    trust.signer_of(release).filter(|key| is_held(key) || (key.classes.is_empty() && !is_delegates_log()))
+    listed().any(is_held)
+        && state.rotations.is_empty()
+        && !listed().any(|listed| listed.classes.is_empty() && (is_held(listed) || is_logged(listed)))
 }

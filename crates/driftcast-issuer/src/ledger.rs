@@ -110,14 +110,23 @@ impl Ledger {
     /// in an epoch whose rotation this state has not seen, or from a delegate.
     pub fn may_be_superseded(&self, class: &ClassName, own: &Release) -> bool {
         let was_delegated = |epoch| self.trust.root_at(epoch).is_ok_and(|root| is_delegated(root, class));
-        let mut ended = own.version.epoch()..self.trust.epoch();
         self.state.restores.may_lack_release(class)
-            || ended.any(|epoch| was_delegated(epoch) || !self.state.rotations.contains(&(epoch + 1)))
+            || (own.version.epoch()..self.trust.epoch()).any(was_delegated)
+            || self.has_unseen_rotation_since(own)
+    }
+
+    /// Whether a later root was made apart from this state. A root does not say whether it revoked the keys before it.
+    fn has_unseen_rotation_since(&self, own: &Release) -> bool {
+        (own.version.epoch()..self.trust.epoch()).any(|epoch| !self.state.rotations.contains(&(epoch + 1)))
     }
 
     /// The release by which the winner must be signed again, if devices would refuse it as it is.
     pub fn renewal(&self, class: &ClassName) -> Option<Renewal> {
         let ((_, own), verdict) = (self.offered(class)?, &self.classes[class]);
+        if !self.trust.upholds(own) && self.has_unseen_rotation_since(own) {
+            // Its key may have been stolen, and the thief may have written it to the log.
+            return None;
+        }
         let trusts = self.trusts(class);
         let is_obstructed = verdict.outcome.obstacles.iter().any(&trusts);
         let is_contested = is_obstructed || verdict.outcome.losers.iter().any(&trusts);

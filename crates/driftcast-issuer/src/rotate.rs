@@ -8,7 +8,7 @@ use driftcast_core::{ClassName, Timestamp};
 use crate::epoch_note::EpochNote;
 use crate::error::At;
 use crate::keys::{Custody, Key, NewKeys, Role};
-use crate::ledger::{Ledger, Standing};
+use crate::ledger::{Ledger, Standing, is_delegated};
 use crate::log::Record;
 use crate::machine::Machine;
 use crate::proposal::Proposal;
@@ -56,6 +56,9 @@ pub struct Rotation {
     pub resigned: Vec<Record>,
     /// Classes of which devices may have a thief's release. They keep it until the operator decides.
     pub disputed: Vec<ClassName>,
+    /// For a revocation, the classes that only a revoked key was heard to publish, and then to retire. A device that
+    /// missed the retirement keeps the thief's release until the operator retires the class.
+    pub leftovers: Vec<ClassName>,
     /// The other classes that were to be overruled, and were not, since they were delegated. The stolen key could sign
     /// them too, and a device keeps its release until the class is published under the new root.
     pub not_overruled: Vec<ClassName>,
@@ -176,9 +179,13 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
             None => (Vec::new(), repeater.renew(state)?),
             Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
+        let old_root = trust.root_at(trust.epoch() - 1).ok().filter(|_| revocation.iter().any(|it| it.overrule));
+        let delegated = old_root.iter().flat_map(|it| &it.release_keys).flat_map(|it| &it.classes).cloned();
+        let (kept, taken_back): (BTreeSet<_>, _) = delegated.partition(|class| is_delegated(trust.root(), class));
+        // No delegate is left to publish these, and the operator must be able to retire one that was never heard here.
+        taken_back.iter().for_each(|class| state.suspicions.note_leftover(class));
         floor::check_room(machine, state)?;
-        let overrules = revocation.as_ref().is_some_and(|it| it.overrule);
-        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, overrules)).clone())
+        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back)).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {
         machine.hand_out(&ledger)?;
@@ -201,7 +208,14 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
     Ok(rotation)
 }
 
-fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>, overrules: bool) -> Rotation {
+/// The classes that were to be overruled and had a delegate are either still `delegated`, or `taken_back`.
+fn describe(
+    ledger: Ledger,
+    candidates: Vec<Candidate>,
+    resigned: Vec<Record>,
+    delegated: BTreeSet<ClassName>,
+    taken_back: &BTreeSet<ClassName>,
+) -> Rotation {
     let (mut disputed, mut left_behind) = (Vec::new(), Vec::new());
     let is_revocation = ledger.state.revocations.contains(&ledger.trust.epoch());
     for (class, verdict) in ledger.classes.iter().filter(|(class, _)| !void::is_made_up(&ledger, class)) {
@@ -213,10 +227,11 @@ fn describe(ledger: Ledger, candidates: Vec<Candidate>, resigned: Vec<Record>, o
             _ => left_behind.push(class.clone()),
         }
     }
-    let old_root = ledger.trust.root_at(ledger.trust.epoch() - 1).ok().filter(|_| overrules);
-    let delegated: BTreeSet<_> = old_root.iter().flat_map(|it| &it.release_keys).flat_map(|it| &it.classes).collect();
-    let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).cloned().collect();
-    Rotation { trust: ledger.trust, candidates, resigned, disputed, not_overruled, left_behind }
+    disputed = disputed.iter().chain(taken_back).collect::<BTreeSet<_>>().into_iter().cloned().collect();
+    let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).collect();
+    let mut leftovers = void::leftovers(&ledger);
+    leftovers.retain(|class| is_revocation && ledger.state.history(class).marks.keys().any(|it| !it.retires()));
+    Rotation { trust: ledger.trust, candidates, resigned, disputed, leftovers, not_overruled, left_behind }
 }
 
 /// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.

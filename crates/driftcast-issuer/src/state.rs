@@ -108,6 +108,10 @@ impl State {
     pub fn merge(self, other: Self, stores: &Stores) -> Option<Self> {
         let is_ahead = other.generation > self.generation;
         let (mut merged, mut other) = if is_ahead { (other, self) } else { (self, other) };
+        for replica in [&mut merged, &mut other] {
+            // The other's roots must not bear out a rotation that a thief wrote ahead, to hide a revocation.
+            replica.rotations.retain(|at| *at as usize <= replica.roots.len());
+        }
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
         merged.revocations.extend(other.revocations);

@@ -149,14 +149,7 @@ pub(crate) fn status(machine: &Machine) -> Result<Status> {
         is_cut_off: machine.stores.is_cut_off,
         has_twin_roots,
         stranded_epochs,
-        leftovers: ledger
-            .state
-            .suspicions
-            .leftovers
-            .iter()
-            .filter(|class| void::is_made_up(&ledger, class))
-            .cloned()
-            .collect(),
+        leftovers: void::leftovers(&ledger),
         trust: ledger.trust,
         classes,
     })

@@ -1,6 +1,8 @@
 //! What a thief can go on signing with a key that a root has replaced. No device with that root takes it, so it must not
 //! stand in the operator's way.
 
+use std::collections::BTreeSet;
+
 use driftcast_core::statement::{Release, Trust};
 use driftcast_core::{ClassName, Version};
 
@@ -46,4 +48,11 @@ pub(crate) fn is_moot(state: &State, trust: &Trust, release: &Release, source: S
 /// Whether a class is at most a name that a revoked key has made up and ended.
 pub(crate) fn is_made_up(ledger: &Ledger, class: &ClassName) -> bool {
     ledger.winner(class).is_none() && ledger.state.history(class).is_empty_or_ended_by_stranger()
+}
+
+/// The [made-up](is_made_up) classes that have been heard of. A device may hold one all the same, since the new root
+/// voids the thief's retirements too.
+pub(crate) fn leftovers(ledger: &Ledger) -> Vec<ClassName> {
+    let heard: BTreeSet<_> = ledger.classes.keys().chain(&ledger.state.suspicions.leftovers).collect();
+    heard.into_iter().filter(|class| is_made_up(ledger, class)).cloned().collect()
 }

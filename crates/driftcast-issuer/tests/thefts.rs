@@ -135,6 +135,14 @@ fn a_class_whose_files_are_lost_is_named_by_a_rotation_and_left_disputed_by_a_re
     assert_eq!((fates(&rotation), rotation.disputed), (vec![Fate::Unsendable], vec![class("list")]));
 }
 
+fn tamper(bucket: &FakeDisk, edit: fn(&mut serde_json::Value)) {
+    let head = "/bucket/catalog".as_ref();
+    let (format, body) = sealed::unseal(&bucket.peek(head).unwrap()).unwrap();
+    let mut state = serde_json::from_slice(&body).unwrap();
+    edit(&mut state);
+    bucket.replace(head, sealed::seal_as(format, state.to_string().as_bytes()), Access::Public).unwrap();
+}
+
 #[test]
 fn nothing_that_a_thief_writes_over_the_buckets_state_stops_a_revocation() {
     type Edit = fn(&mut serde_json::Value);
@@ -146,13 +154,10 @@ fn nothing_that_a_thief_writes_over_the_buckets_state_stops_a_revocation() {
         |state| state["log"]["pages"] = vec!["../catalog"].into(),
     ];
     for (index, edit) in edits.into_iter().enumerate() {
-        let (bucket, head, [good]) = (FakeDisk::new(2), "/bucket/catalog".as_ref(), versions());
+        let (bucket, [good]) = (FakeDisk::new(2), versions());
         let [first, _] = Rig::new(1).share(&bucket);
         first.publish("list", &good);
-        let (format, body) = sealed::unseal(&bucket.peek(head).unwrap()).unwrap();
-        let mut state = serde_json::from_slice(&body).unwrap();
-        edit(&mut state);
-        bucket.replace(head, sealed::seal_as(format, state.to_string().as_bytes()), Access::Public).unwrap();
+        tamper(&bucket, edit);
 
         let (issuer, _) = first.issuer.despite_store();
         let proposal = issuer.propose(&revocation(), &[], first.tick(), &mut || first.secret()).unwrap();
@@ -417,4 +422,70 @@ fn a_thiefs_class_that_a_device_shows_after_the_revocation_is_named_and_can_be_r
     relay.meet(&mut device, RADIO);
     assert_eq!((device.active("permits"), has_conflict(&rig)), (None, false));
     assert_eq!(rig.issuer.status().unwrap().leftovers, []);
+}
+
+#[test]
+fn a_machine_that_learns_a_root_from_the_fleet_signs_nothing_of_the_old_keys_again() {
+    let (bucket, [v1, good, evil]) = (FakeDisk::new(2), versions());
+    let [first, second] = Rig::new(1).share(&bucket);
+    first.publish("list", &v1);
+    let cut_off = first.issuer.without_store();
+    let proposal = cut_off.propose(&revocation(), &[], first.tick(), &mut || first.secret()).unwrap();
+    let trust = cut_off.accept(&proposal).unwrap().trust;
+    let remedy = cut_off.publish(&class("list"), good.clone(), true, first.tick()).unwrap().release;
+    second.issuer.publish(&class("list"), evil.clone(), true, Timestamp(first.tick().0 + 500)).unwrap();
+    tamper(&bucket, |state| state["rotations"] = vec![1, 2].into());
+
+    second.disk.restore(&first.disk.snapshot(&first.paths.keys()));
+    second.issuer.without_store().adopt(&trust, &[remedy], None).unwrap();
+    second.issuer.finish().unwrap();
+    assert!(second.issuer.history().unwrap().iter().all(|record| !record.resigned));
+    first.issuer.finish().unwrap();
+    assert_eq!(second.exported("list").unwrap().1, good);
+}
+
+#[test]
+fn a_class_that_the_thief_has_retired_is_named_and_can_be_retired_for_a_device_that_missed_that() {
+    let (rig, [evil]) = (Rig::new(1), versions());
+    let (thief, mut device) = (rig.stolen(), Station::device(&rig.trust()));
+    rig.hear(&thief.publish_urgent("permits", &evil));
+    device.import(thief.issuer.export().unwrap());
+    rig.hear(&retire(&thief, "permits").unwrap());
+    assert_eq!(revoke(&rig, true, &[]).leftovers, [class("permits")]);
+    assert_eq!(rig.issuer.status().unwrap().leftovers, [class("permits")]);
+    retire(&rig, "permits").unwrap();
+    Station::relay(&rig).0.meet(&mut device, RADIO);
+    assert_eq!((device.active("permits"), rig.issuer.status().unwrap().leftovers), (None, vec![]));
+}
+
+#[test]
+fn what_a_revoked_key_signs_does_not_stop_a_delegates_routine_job() {
+    let (rig, [v1, v2, evil]) = (Rig::new(1), versions());
+    let (office, thief) = (rig.delegate(&delegate_maps(&rig)), thief_of(&rig));
+    let own = office.publish("maps", &v1);
+    let trust = revoke(&rig, false, &[]).trust;
+    office.issuer.adopt(&trust, &[thief.publish_urgent("maps", &evil)], None).unwrap();
+    assert_eq!((office.issuer.classes().unwrap()[0].version, has_conflict(&office)), (own.version, false));
+    office.publish("maps", &v2);
+}
+
+#[test]
+fn an_overruling_that_removes_a_delegate_disputes_its_classes_and_they_can_be_retired() {
+    let rig = Rig::new(1);
+    let (remove, revocation) =
+        (vec![delegate_maps(&rig).public()], Some(Revocation { overrule: true, trusted: vec![] }));
+    let rotation = rig.rotate(&Change { remove, revocation, ..Change::default() });
+    assert_eq!((rotation.disputed, rotation.not_overruled), (vec![class("maps")], vec![]));
+    retire(&rig, "maps").unwrap();
+}
+
+#[test]
+fn a_refused_routine_job_leaves_the_settle_command_to_the_status_which_names_the_losers() {
+    let [v1, v2, v3] = versions();
+    let [first, second] = Rig::new(1).share(&FakeDisk::new(2));
+    first.publish("list", &v1);
+    second.issuer.without_store().publish(&class("list"), v2, true, second.tick()).unwrap();
+    second.issuer.finish().unwrap();
+    let refusal = first.issuer.publish(&class("list"), v3, false, first.tick()).unwrap_err().to_string();
+    assert!(refusal.contains("the `settle` command that the status gives"), "{refusal}");
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use driftcast_core::statement::{PublicKey, ReleaseKey};
+use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody};
 use driftcast_issuer::{
     Candidate, Change, DecisionName, EpochNote, Fate, Issuer, IssuerError, Proposal, Revocation, Rotation, keys,
 };
@@ -58,10 +58,10 @@ pub struct RotateArgs {
 impl RotateArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
-        self.conclude(&issuer, &self.propose(&issuer, None)?, "the keys have not changed")
+        self.conclude(&issuer, &self.propose(&issuer, None, &self.remove)?, "the keys have not changed")
     }
 
-    fn propose(&self, issuer: &Issuer, revocation: Option<&Revocation>) -> Result<Proposal> {
+    fn propose(&self, issuer: &Issuer, revocation: Option<&Revocation>, remove: &[PublicKey]) -> Result<Proposal> {
         let (keys, trust) = (read_keys(&self.key)?, issuer.trust()?);
         let roots: Vec<_> = issuer.stranded()?.into_iter().chain([trust.clone()]).collect();
         for (path, key) in self.key.iter().zip(keys.iter().map(PublicKey::from)) {
@@ -76,7 +76,7 @@ impl RotateArgs {
             unheard: self.unheard,
             abandon_twins: self.abandon_twin,
             custody: self.custody.clone().chosen(),
-            remove: self.remove.clone(),
+            remove: remove.into(),
             delegate: self.delegate.clone(),
             add_root_keys: self.add_root_key.clone(),
             threshold: self.new_threshold,
@@ -170,8 +170,8 @@ impl RevokeArgs {
 
     /// A restored issuer cannot know that a root which it has signed never went out, so it builds on that root.
     fn propose(&self, issuer: &Issuer, revocation: &Revocation) -> Result<Proposal> {
-        let propose = || self.rotation.propose(issuer, Some(revocation));
-        propose().or_else(|error| {
+        let propose = |remove: &[PublicKey]| self.rotation.propose(issuer, Some(revocation), remove);
+        propose(&self.rotation.remove).or_else(|error| {
             let is_taken = matches!(error.downcast_ref(), Some(IssuerError::EpochTaken { .. }));
             let Some(waiting) = self.rotation.unfinished_revocation(issuer).filter(|_| is_taken) else {
                 return Err(error);
@@ -181,9 +181,15 @@ impl RevokeArgs {
                 "note: an earlier revocation was cut short, and is now in force as epoch {}",
                 waiting.body().epoch
             );
-            propose()
+            let (old, mut remove) = (waiting.old()?, self.rotation.remove.clone());
+            remove.retain(|key| lists(waiting.body(), key) || !old.iter().any(|old| lists(old.root(), key)));
+            propose(&remove)
         })
     }
+}
+
+fn lists(root: &RootBody, key: &PublicKey) -> bool {
+    root.root_keys.contains(key) || root.release_keys.iter().any(|listed| listed.key == *key)
 }
 
 /// Does a step of a revocation again on this machine alone, if the store refuses it and shows no root that is unknown here.
@@ -344,7 +350,15 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
             rotation.trust.epoch()
         )
     });
-    let left: Vec<_> = disputed.into_iter().chain(delegated).collect();
+    let ended = (!rotation.leftovers.is_empty()).then(|| {
+        format!(
+            "only the old key has signed these classes: {}. It retired them too, but that no longer counts, so a device \
+             that missed it keeps the bundle. End each that a device may have with `driftcast issuer retire --urgent`. \
+             That uses up one of the fleet's class names",
+            list(&rotation.leftovers)
+        )
+    });
+    let left: Vec<_> = disputed.into_iter().chain(ended).chain(delegated).collect();
     ensure!(left.is_empty(), "the keys have changed, but {}", left.join(".\nAlso, "));
     Ok(())
 }
