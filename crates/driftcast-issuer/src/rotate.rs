@@ -151,6 +151,9 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
     let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
     let waiting = waiting.filter(|waiting| waiting.body() == proposal.body());
     let revocation = waiting.iter().chain([proposal]).find_map(Proposal::revocation);
+    if revocation.is_none() && machine.stores.remote.is_some() {
+        authorship::note_rotation(machine, trust.root())?;
+    }
     let mut rotation = machine.transact(|state| {
         if let Some(made) = made.as_ref().filter(|_| state.roots.starts_with(&roots)) {
             return Ok(made.clone());

@@ -13,7 +13,7 @@ use crate::machine::Machine;
 use crate::shelf::Shelf;
 use crate::stamp::stamp;
 use crate::state::{Entry, Files, State};
-use crate::{IssuerError, Result};
+use crate::{IssuerError, Result, authorship};
 
 pub(crate) fn release_key(machine: &Machine, root: &RootBody, class: &ClassName) -> Result<Key> {
     let keyring = machine.keyring()?;
@@ -60,6 +60,9 @@ impl<'a> Repeater<'a> {
         let (ledger, mut records) = (self.machine.verify(state.clone())?, Vec::new());
         for class in ledger.classes.keys() {
             let Some((renewal, (entry, own))) = ledger.renewal(class).zip(ledger.own(class)) else { continue };
+            if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, class, &entry.mark) {
+                continue;
+            }
             let mut unproven = renewal.outranks.iter().filter(|_| renewal.needs_proof);
             if !unproven.all(|rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival)) {
                 continue;

@@ -429,15 +429,20 @@ fn a_machine_that_learns_a_root_from_the_fleet_signs_nothing_of_the_old_keys_aga
     let (bucket, [v1, good, evil]) = (FakeDisk::new(2), versions());
     let [first, second] = Rig::new(1).share(&bucket);
     first.publish("list", &v1);
+    let (store, keys) = (Joining::Sharing(support::bucket::at(&bucket, "/bucket")), [first.key_of_releases()]);
+    let thief = Issuer::join(Arc::new(FakeDisk::new(3)), &first.paths, store, &first.trust().into(), &keys).unwrap();
     let cut_off = first.issuer.without_store();
     let proposal = cut_off.propose(&revocation(), &[], first.tick(), &mut || first.secret()).unwrap();
     let trust = cut_off.accept(&proposal).unwrap().trust;
     let remedy = cut_off.publish(&class("list"), good.clone(), true, first.tick()).unwrap().release;
-    second.issuer.publish(&class("list"), evil.clone(), true, Timestamp(first.tick().0 + 500)).unwrap();
+    thief.publish(&class("list"), evil, true, Timestamp(first.tick().0 + 500)).unwrap();
     tamper(&bucket, |state| state["rotations"] = vec![1, 2].into());
 
     second.disk.restore(&first.disk.snapshot(&first.paths.keys()));
     second.issuer.without_store().adopt(&trust, &[remedy], None).unwrap();
+    second.issuer.finish().unwrap();
+    // A thief who can still write says so again, now that the bucket has the root.
+    tamper(&bucket, |state| state["rotations"] = vec![1, 2].into());
     second.issuer.finish().unwrap();
     assert!(second.issuer.history().unwrap().iter().all(|record| !record.resigned));
     first.issuer.finish().unwrap();
