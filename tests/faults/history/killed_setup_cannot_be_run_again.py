@@ -10,6 +10,7 @@ import json
 import os
 import shutil
 import subprocess
+import sys
 
 from rigs.bucket import BIN, CONTROL, Door, done, env, envs, last, log_of, must, need, publish, run, write
 
@@ -78,19 +79,25 @@ def afresh(scene):
     return scene()
 
 
+SCENES = {scene.__name__: scene for scene in (join_alone, join_bucket, move, move_from_lost_bucket, follow, upgrade)}
+if not (scene := SCENES.get(sys.argv[-1])):
+    # The scenes mostly wait, so each has a process of its own.
+    plays = [subprocess.Popen([sys.executable, "-B", __file__, BIN, *sys.argv[2:], name]) for name in SCENES]
+    codes = [play.wait() for play in plays]
+    need(set(codes) <= {0, 1}, f"the scenes exited with {codes}")
+    done(not any(codes), f"{sum(codes)} of {len(codes)} kinds of killed command could not be run again")
 faults, kills = [], 0
-for scene in (join_alone, join_bucket, move, move_from_lost_bucket, follow, upgrade):
-    expected = outcome(afresh(scene))
-    need(isinstance(expected, tuple), f"{scene.__name__}: {expected}")
-    for call in [] if CONTROL else CALLS:
-        for nth in itertools.count(1):
-            words = (line := afresh(scene)).split()
-            killer = ["strace", "-fo/dev/null", f"-etrace={call}", f"-einject={call}:signal=KILL:when={nth}"]
-            if subprocess.run([*killer, BIN, *words], env=env(words), capture_output=True, timeout=120).returncode == 0:
-                break
-            need(nth < 500, f"{scene.__name__} never ends under strace")
-            kills += 1
-            if (found := outcome(line)) != expected:
-                faults.append(f"{scene.__name__}, killed at {call} {nth}: {found}")
-                print(faults[-1], flush=True)
+expected = outcome(afresh(scene))
+need(isinstance(expected, tuple), f"{scene.__name__}: {expected}")
+for call in [] if CONTROL else CALLS:
+    for nth in itertools.count(1):
+        words = (line := afresh(scene)).split()
+        killer = ["strace", "-fo/dev/null", f"-etrace={call}", f"-einject={call}:signal=KILL:when={nth}"]
+        if subprocess.run([*killer, BIN, *words], env=env(words), capture_output=True, timeout=120).returncode == 0:
+            break
+        need(nth < 500, f"{scene.__name__} never ends under strace")
+        kills += 1
+        if (found := outcome(line)) != expected:
+            faults.append(f"{scene.__name__}, killed at {call} {nth}: {found}")
+            print(faults[-1], flush=True)
 done(not faults, f"{len(faults)} of {kills} killed commands could not be run again")
