@@ -5,7 +5,7 @@
   5 s. Ten minutes later the listener had neither.
 - **Cause.** A beam scheduled only each class's newest release, and the active one of a relay that lacked the newest.
 - **Fix.** It also sends the [shortcut](routine-successor-eats-the-reserve.md), by the same test as a two-way link. The shortcut takes over
-  the class's urgency, so the successor is ordinary. A beam on which everything has its floor sends none: that would take room from the
+  [most of](shortcut-starves-its-successor.md) the class's urgency. A beam on which everything has its floor sends none: that would take room from the
   promise to everyone.
 - **What failed.** At first a checkpoint that both releases name was sent for each, and had two floors. The revocation was left with a
   seventh of the beam. It is now sent once.

@@ -326,3 +326,19 @@ fn a_straggler_that_listens_only_after_a_revocation_gets_what_fits_beside_it() {
     listen(&mut sender, &mut trucks, 570, 0.1);
     assert!(trucks[0].has(&rules));
 }
+
+#[test]
+fn a_small_shortcut_leaves_the_beam_to_a_listener_that_cannot_use_it() {
+    for step_bytes in [400, 1_500] {
+        let mut signer = Signer::new(256, 4);
+        let [older, first] = [1, 2].map(|seed| signer.whole("list", &noise(seed, 400_000), false));
+        let revocation = signer.step("list", &[first.bundle.clone(), noise(3, step_bytes)].concat(), true);
+        let routine = signer.whole("list", &noise(4, 140_000), false);
+        let mut sender = sender(&signer, &first).holding(&revocation).holding(&routine);
+        let mut trucks = [&first, &older].map(|held| listener(&signer).holding(held));
+        listen(&mut sender, &mut trucks, 60, 0.0);
+        assert!(trucks[0].has(&revocation), "a step of {step_bytes} bytes");
+        listen(&mut sender, &mut trucks, 540, 0.0);
+        assert!(trucks.iter().all(|truck| truck.has(&routine)), "a step of {step_bytes} bytes");
+    }
+}

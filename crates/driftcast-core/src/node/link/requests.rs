@@ -239,6 +239,8 @@ impl Requests {
                 && (allowance.ordinary_bytes > 0 || is_for_reserve(wanted.id))
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
+                // Its peer would send both at once, where on a shared link the better payload takes the air.
+                && !(others.is_none() && shortcuts::is_needless(view, wanted.id, now, is_unanswered))
                 && wanted.instead_of.is_none_or(|better| {
                     !is_flowing(better) && (fruitless.max(self.unanswered(better)) >= PATIENT_TRIES || is_flowing(wanted.id))
                 })

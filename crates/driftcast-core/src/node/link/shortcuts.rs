@@ -10,6 +10,7 @@ use super::tuning::{DEAR_US, SHORTCUT_TRIES, SHORTCUT_TRIES_US, Timing};
 use super::{Allowance, Context, View};
 use crate::node::catalog::{Catalog, Class};
 use crate::node::class::STUCK_US;
+use crate::node::plan::Wanted;
 use crate::payload::PayloadId;
 use crate::statement::Release;
 use crate::wire::{Lacking, Part, Priority};
@@ -105,21 +106,39 @@ pub fn is_roundabout(view: View<'_>, id: PayloadId) -> bool {
 }
 
 /// Whether such a payload should wait for a shortcut that is in hand, or is wanted first and has yet to have its chance.
-/// A stall counts across contacts, since one may be short.
 pub fn waits(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
     let Some(class) = passing_class(view.catalog, id) else { return false };
-    let has_same_decision = |held: &Release| class.newest.iter().all(|newest| newest.urgent == held.urgent);
-    let Some((shortcut, since)) =
-        class.fallback.as_ref().filter(|(held, _)| has_same_decision(held) && !names(held, id))
-    else {
-        return false;
-    };
-    let has_stalled = |other| {
-        let last_at = view.partial(other).map_or(*since, |partial| partial.last_useful_at.max(*since));
-        is_unanswered(other) && now.since(last_at) > STUCK_US
-    };
+    let Some((shortcut, since)) = taken(class).filter(|(held, _)| !names(held, id)) else { return false };
+    let has_stalled = |other| is_unanswered(other) && is_quiet(view, other, *since, now);
     let mut better = view.wanted.iter().map(|wanted| wanted.id).take_while(|other| *other != id);
     class.work.is_fallback_in_hand || better.find(|other| names(shortcut, *other)).is_some_and(|it| !has_stalled(it))
+}
+
+/// Whether the payload is only a shortcut's, and the newest release is being made, or is cheaper and has yet to have its
+/// chance. A holder offers a shortcut without knowing whether the asker has its checkpoint.
+pub fn is_needless(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
+    view.catalog.classes.values().any(|class| {
+        let (Some((shortcut, since)), Some(newest)) = (taken(class), &class.newest) else { return false };
+        if !names(shortcut, id) || names(newest, id) {
+            return false;
+        }
+        let cheapest = view.wanted.iter().find(|it| names(shortcut, it.id) != names(newest, it.id));
+        let may_come = |&Wanted { id, urgent, .. }: &Wanted| {
+            let has_stalled = is_unanswered(id) && is_quiet(view, id, *since, now);
+            urgent && names(newest, id) && !has_stalled && view.partial(id).is_some_and(|partial| !partial.is_full)
+        };
+        (class.work.busy && class.work.building == newest.version) || cheapest.is_some_and(may_come)
+    })
+}
+
+/// The in-between release and when it was taken, if the newest adds no urgent version to it.
+fn taken(class: &Class) -> Option<&(Release, Uptime)> {
+    class.fallback.as_ref().filter(|(held, _)| class.newest.iter().all(|newest| newest.urgent == held.urgent))
+}
+
+/// Whether nothing of the payload has come for a while after `since`. That counts across contacts, since one may be short.
+fn is_quiet(view: View<'_>, id: PayloadId, since: Uptime, now: Uptime) -> bool {
+    now.since(view.partial(id).map_or(since, |partial| partial.last_useful_at.max(since))) > STUCK_US
 }
 
 /// The class whose newest release names the payload, if that release is a routine one.

@@ -274,6 +274,40 @@ fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release
     assert!((0..100).any(|_| (line.meet(), line.deliver(&all, contact_us)).1));
 }
 
+/// A revocation that costs a newcomer 500 KB, and a routine release of `len` bytes that replaces it.
+fn revoke_and_shrink(line: &mut Line, signer: &mut Signer, len: usize) -> [Published; 2] {
+    let first = publish(line, signer, 0, 500_000, false);
+    let revoked = signer.step("zone0", &[&first.bundle[..], b"deny"].concat(), true);
+    line.give(GATEWAY, &revoked);
+    [revoked, signer.whole("zone0", &noise(1, len), false)]
+}
+
+#[test]
+fn a_dear_shortcut_leaves_the_budget_to_a_cheaper_newest_release() {
+    for (end, is_spent, len) in [GATEWAY, TRUCK].into_iter().flat_map(|it| [(it, false, 190_000), (it, true, 60_000)]) {
+        let (mut line, mut signer) = line_of(0, 1400, 1);
+        let [_, routine] = revoke_and_shrink(&mut line, &mut signer, len);
+        line.give(GATEWAY, &routine);
+        if is_spent {
+            line.spend(end, 1_000_000)
+        } else {
+            _ = line.meter(end, 1_000_000)
+        }
+        line.meet();
+        assert!(line.deliver(&[routine], MINUTE), "end {end}, spent {is_spent}: {:?}", line.sent_bytes);
+        assert!(line.sent_bytes[GATEWAY] < len as u64 * 5 / 4, "end {end}, spent {is_spent}: {:?}", line.sent_bytes);
+    }
+}
+
+#[test]
+fn a_dear_shortcut_is_fetched_if_the_newest_release_is_withheld() {
+    let (mut line, mut signer) = line_of(0, 1400, 1);
+    let [revoked, withheld] = revoke_and_shrink(&mut line, &mut signer, 60_000);
+    line.ends[TRUCK].hear_statement(withheld.release.statement());
+    line.meet();
+    assert!(line.deliver(&[revoked], MINUTE / 2));
+}
+
 #[test]
 fn an_old_urgent_release_cannot_spend_what_is_opened_for_new_ones() {
     for (spent, count) in [GATEWAY, TRUCK].into_iter().flat_map(|end| [(end, 1), (end, 3)]) {

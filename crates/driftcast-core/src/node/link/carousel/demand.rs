@@ -25,6 +25,11 @@ const LEAST_WAIT_S: [f64; 2] = [0.125, 1.0];
 /// That also holds for those who lack up to this many times as much. For the rest it is this wait.
 const NEAR_LAGS: u64 = 8;
 const FAR_WAIT_S: f64 = 10.0;
+/// It is this for a shortcut, so that a small one leaves the beam to those who cannot use it.
+const SHORTCUT_WAIT_S: f64 = 30.0;
+/// They need the release that has passed it, which keeps this part of the urgent weight: enough to go before ordinary
+/// releases, and too little to slow the shortcut.
+const PASSED_PART: f64 = 1e-3;
 /// However little the latest releases changed, some listeners lack earlier steps of this size.
 const LEAST_LAG_BYTES: u64 = 400;
 /// A *lull* is this long a time without an urgent release. Whoever still lacks a whole bundle after one is a straggler.
@@ -146,15 +151,18 @@ impl<'a> Plan<'a> {
         offered.filter(|release| self.urgent_age_s(release) < URGENT_S && can_give(release)).collect()
     }
 
-    /// Makes the plan afresh. Each of `shortcuts` takes over the urgency of its class.
+    /// Makes the plan afresh. Each of `shortcuts` takes over most of the urgency of its class.
     fn add_all(&mut self, shortcuts: &[&'a Release], since_lull_s: f64) {
         (self.items, self.needs) = Default::default();
         self.add_roots();
         let others = releases(self.view).filter(|release| !shortcuts.contains(release));
         for release in shortcuts.iter().copied().chain(others) {
             let is_passed = shortcuts.iter().any(|it| it.class == release.class && *it != release);
-            let urgent_s = if is_passed { f64::INFINITY } else { self.urgent_age_s(release) };
-            self.add_release(release, urgent_s, self.age_s(release.issued) >= since_lull_s + LULL_S);
+            let count = self.needs.len();
+            self.add_release(release, is_passed, self.age_s(release.issued) >= since_lull_s + LULL_S);
+            if shortcuts.contains(&release) {
+                self.needs[count..].iter_mut().for_each(|need| need.least_wait_s = SHORTCUT_WAIT_S);
+            }
         }
     }
 
@@ -179,11 +187,12 @@ impl<'a> Plan<'a> {
         }
     }
 
-    fn add_release(&mut self, release: &Release, urgent_s: f64, has_had_lull: bool) {
-        let age_s = self.age_s(release.issued);
-        let (statement, traffic, count) = (release.statement(), Traffic::of(urgent_s < URGENT_S), self.items.len());
+    fn add_release(&mut self, release: &Release, is_passed: bool, has_had_lull: bool) {
+        let (age_s, urgent_s) = (self.age_s(release.issued), self.urgent_age_s(release));
+        let traffic = Traffic::of(urgent_s < URGENT_S && !is_passed);
+        let (statement, count) = (release.statement(), self.items.len());
         let ordinary_weight = (1.0 + age_s / FADING_S).recip().max(LEAST_WEIGHT);
-        let weight = ordinary_weight + urgent_weight(urgent_s);
+        let weight = ordinary_weight + urgent_weight(urgent_s) * if is_passed { PASSED_PART } else { 1.0 };
         let typical = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: false };
         let far = Group { weight: LEAST_WEIGHT, least_wait_s: FAR_WAIT_S, are_stragglers: true, ..typical };
 

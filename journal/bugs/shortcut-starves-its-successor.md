@@ -1,0 +1,14 @@
+# A shortcut kept the beam from a truck that could not use it
+
+- **Found by** a model that tested the fixes to floors and beams. It came with [shortcuts on beams](routine-successor-takes-the-beam.md).
+- **How it showed.** A revocation of 400 bytes was followed by a routine whole of 140 KB, on 4 kbit/s. After ten minutes a truck that was
+  one checkpoint behind had under 1 KB of that, and so lacked the revocation. Before shortcuts it took 428 s.
+- **Cause.** The successor lost all urgency, and was just too large for a floor. The shortcut's cap, meant for waits of under a second,
+  was more than the whole beam.
+- **Fix.** A shortcut's cap is the share that brings it in 30 s of bare airtime. The successor keeps a thousandth of the urgent weight,
+  so what is left goes to it before ordinary releases.
+- **What failed.** With a sixteenth of the weight, the successor slowed a shortcut of 10 KB too much.
+- **What remains.** A shortcut that itself needs 30 s, about 13 KB at 4 kbit/s, still takes nearly all of the beam while it is young, and
+  a smaller one its part. This is from the formula, and was not measured.
+- **Test.** `a_small_shortcut_leaves_the_beam_to_a_listener_that_cannot_use_it` in `driftcast-core/tests/core/beams.rs`.
+- **Cost.** A small shortcut takes up to a minute, where it took 6 s.
