@@ -27,8 +27,9 @@ pub(crate) fn begin(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
     if entries.iter().any(|entry| copies.contains(&paths.floor.join(&entry.name))) {
         return Ok(());
     }
+    let lies_under = |site: &Site, noted: Site| site.lies_under(&noted, disk.site(&paths.data).as_ref());
     let is_bare =
-        |site: &Site| noted_site(disk, paths).map_or(true, |noted| noted.is_some_and(|noted| site.lies_under(&noted)));
+        |site: &Site| noted_site(disk, paths).map_or(true, |noted| noted.is_some_and(|it| lies_under(site, it)));
     let Some(site) = disk.site(&paths.floor).filter(is_bare) else { return Ok(()) };
     let label = label(disk, paths)?.unwrap_or_else(|| paths.floor.join(PREFIX));
     disk.write(&label, site.inner_path.into(), Access::Public)?;

@@ -1,20 +1,24 @@
 //! Tells a directory on mounted storage from the bare mount point that is there without it.
 
 use std::fs;
+use std::iter::successors;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags, statx};
 use serde::{Deserialize, Serialize};
 
-/// Where a directory lies. It names no device, so a card and its replacement are alike.
+/// Where a directory lies.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Site {
     /// Its path, without links.
     pub path: String,
     /// Its path from the root of its own file system, which is the same to a shell, a service and a container.
     pub inner_path: String,
-    /// How many mount points lead to it.
+    /// How many mounts lead to it. Those of a directory on itself, which a service has, do not count.
     pub mounts: usize,
+    /// Its file system's number, which holds only for this boot.
+    #[serde(default)]
+    pub device: String,
 }
 
 impl Site {
@@ -22,21 +26,51 @@ impl Site {
         let path = fs::canonicalize(dir).ok()?;
         let id = statx(CWD, &path, AtFlags::empty(), StatxFlags::MNT_ID).ok()?.stx_mnt_id.to_string();
         let table = fs::read("/proc/self/mountinfo").ok()?;
-        let table = String::from_utf8_lossy(&table);
-        let mut mount = table.lines().find(|line| line.split(' ').next() == Some(&id))?.split(' ').skip(3);
-        let (mut inner, mount_point) = (PathBuf::from(mount.next()?), Path::new(mount.next()?));
-        // The table escapes names, but keeps their number.
-        inner.extend(path.iter().skip(mount_point.iter().count()));
-        let text = |path: &Path| path.to_string_lossy().into_owned();
-        Some(Self { path: text(&path), inner_path: text(&inner), mounts: mount_depth(&path) })
+        Self::in_table(&path, &id, &String::from_utf8_lossy(&table))
     }
 
-    /// Whether this is what an unmount would leave of `other`. A service or a container has a mount point there either
-    /// way, but the inner path gains the name of the bare one.
-    pub(crate) fn lies_under(&self, other: &Self) -> bool {
+    fn in_table(path: &Path, mount_id: &str, table: &str) -> Option<Self> {
+        let find = |id: &str| table.lines().filter_map(Mount::parse).find(|mount| mount.id == id);
+        let parent = |mount: &Mount| find(mount.parent).filter(|parent| parent.id != mount.id);
+        let shows_other_files = |mount: &Mount| {
+            parent(mount).is_none_or(|under| under.device != mount.device || under.inner(mount.point) != mount.root)
+        };
+        let (mount, text) = (find(mount_id)?, |path: &Path| path.to_string_lossy().into_owned());
+        let mounts = successors(Some(mount), parent).take(table.lines().count()).filter(shows_other_files).count();
+        Some(Self { path: text(path), inner_path: text(&mount.inner(path)), mounts, device: mount.device.into() })
+    }
+
+    /// Whether this is what an unmount would leave of `other`. A container has a mount there either way, and its inner
+    /// path gains the name of the host's mount point. So may that of a new card, but no card is beside the `data`.
+    pub(crate) fn lies_under(&self, other: &Self, data: Option<&Self>) -> bool {
+        let is_bare_on_host = self.mounts == other.mounts
+            && self.inner_path.ends_with(other.inner_path.trim_end_matches('/'))
+            && data.is_some_and(|data| data.device == self.device);
         self.path == other.path
             && self.inner_path != other.inner_path
-            && (self.mounts < other.mounts || self.inner_path.ends_with(other.inner_path.trim_end_matches('/')))
+            && (self.mounts < other.mounts || is_bare_on_host)
+    }
+}
+
+/// A line of `/proc/self/mountinfo`.
+#[derive(Clone, Copy)]
+struct Mount<'a> {
+    id: &'a str,
+    parent: &'a str,
+    device: &'a str,
+    root: &'a Path,
+    point: &'a Path,
+}
+
+impl<'a> Mount<'a> {
+    fn parse(line: &'a str) -> Option<Self> {
+        let [id, parent, device, root, point, ..] = line.split(' ').collect::<Vec<_>>()[..] else { return None };
+        Some(Self { id, parent, device, root: Path::new(root), point: Path::new(point) })
+    }
+
+    /// The table escapes names, but keeps their number.
+    fn inner(&self, path: &Path) -> PathBuf {
+        self.root.iter().chain(path.iter().skip(self.point.iter().count())).collect()
     }
 }
 
@@ -53,14 +87,24 @@ pub(super) fn mount_depth(path: &Path) -> usize {
 mod tests {
     use super::*;
 
+    /// The floor's site, below mounts on `/mnt/card` that are each given as a device and its directory.
+    fn site(stack: &[&str]) -> Site {
+        let lines = (1..).zip(stack).map(|(under, mount)| format!("{} {under} {mount} /mnt/card rw\n", under + 1));
+        let table = lines.fold("1 1 disk / / rw\n".to_owned(), |table, line| table + &line);
+        Site::in_table("/mnt/card/floor".as_ref(), &(stack.len() + 1).to_string(), &table).unwrap()
+    }
+
     #[test]
     fn only_a_bare_mount_point_lies_under_the_last_site() {
-        let site = |inner: &str, mounts| Site { path: "/mnt/card/floor".into(), inner_path: inner.into(), mounts };
-        let (card, bound, bare) = (site("/floor", 2), site("/flash/driftcast", 2), site("/mnt/card/floor", 1));
-        let in_service = |site: &Site| Site { mounts: 3, ..site.clone() };
-        assert!(bare.lies_under(&card) && bare.lies_under(&bound));
-        assert!(in_service(&bare).lies_under(&card) && in_service(&bare).lies_under(&site("/", 3)));
-        assert!(!card.lies_under(&in_service(&card)) && !card.lies_under(&bare) && !bound.lies_under(&bare));
-        assert!(!bare.lies_under(&Site { path: "/another/floor".into(), ..card }));
+        let under = |now: &[&str], last: &[&str]| site(now).lies_under(&site(last), Some(&site(&[])));
+        for card in ["card /", "card /driftcast", "card /persist/mnt/card", "disk /flash"] {
+            for bare in [&[][..], &["disk /mnt/card"]] {
+                assert!(under(bare, &[card]) && under(bare, &[card, card]), "{card} {bare:?}");
+                assert!(!under(&[card], bare) && !under(&[card, card], bare), "{card} {bare:?}");
+            }
+            assert!(!under(&[card], &[card, card]) && !under(&[card], &["old /"]), "{card}");
+        }
+        assert!(under(&["disk /media/host"], &["card /"]), "in a container");
+        assert!(!site(&[]).lies_under(&Site { path: "/another/floor".into(), ..site(&["card /"]) }, None));
     }
 }

@@ -1,0 +1,76 @@
+"""A truck's floor card is replaced with a blank one, of which a subdirectory is mounted (a bind mount, or a btrfs subvolume). The truck recovers
+and works on. Later, out of reach, it boots once without the card, and then again with it.
+Right: with its floor back, intact and the highest, it has its bundle. In the control the whole new card is mounted.
+Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
+
+import os
+import time
+
+from rigs.disks import (
+    CONTROL,
+    active,
+    device,
+    done,
+    fleet,
+    issuer,
+    mounts,
+    must,
+    need,
+    private_mounts,
+    publish,
+    run,
+    shown,
+    stop,
+    tmpfs,
+    until,
+    up,
+)
+
+
+def sh(line):
+    need(os.system(line) == 0, line)
+
+
+def start(at="t", floor="mnt"):
+    daemon = device(at, "--floor=" + floor)
+    up(at)
+    time.sleep(3)
+    return daemon
+
+
+def deliver(data):
+    publish("rev", data, "--urgent")
+    need(until(lambda: active("t", "rev") == data, 150), "no delivery")
+    time.sleep(2)
+
+
+private_mounts()
+for name in ("card1", "card2"):
+    tmpfs(name, "16m")
+sh("mkdir mnt && mount --bind card1 mnt")
+mounts.append(os.path.abspath("mnt"))
+fleet()
+i = issuer()
+must("device init t --trust trust.json --floor mnt")
+d = start()
+deliver(b"deny 1")
+stop(d)
+card = "card2" if CONTROL else "card2/driftcast"
+os.makedirs(card, exist_ok=True)
+sh(f"umount mnt && mount --bind {card} mnt")
+d = start()
+deliver(b"deny 2")
+stop(d)
+d = start()
+deliver(b"deny 3")
+must("issuer export iss parcel")
+stop(d)
+stop(i)
+time.sleep(2)
+sh("umount mnt")
+stop(start())
+sh(f"mount --bind {card} mnt")
+start()
+until(lambda: active("t", "rev"), 10)
+r = run("device import t parcel")
+done(active("t", "rev") == b"deny 3", f"active/rev is {active('t', 'rev')}, {shown('t', 'rev').get('state')}; import exits with {r.returncode}; card: {os.listdir(card)}")
