@@ -65,6 +65,7 @@ impl Bundles {
         if is_opa && (!at.may_have_rules() || current.as_ref().is_some_and(|active| !is_news(active))) {
             self.holdouts.hear(&class, Step::Clear);
         }
+        let was_in_force = current.as_ref().is_some_and(|active| active.sha256.is_some());
         if let Some(held) = current.filter(|active| is_opa && !is_news(active)) {
             let _ = self.note_claim(&class, &held, false).await;
         }
@@ -82,6 +83,11 @@ impl Bundles {
                 return Ok(tagged(StatusCode::NOT_MODIFIED, tag(&active), Body::default()));
             }
             if active.sha256.is_none() {
+                match at {
+                    Step::Loaded if was_in_force => self.holdouts.hear_earlier(&class),
+                    _ if at.may_have_rules() => self.holdouts.hear(&class, at),
+                    _ => {}
+                }
                 return self.retire(class, at).await;
             }
             let noted = if is_opa { self.note_claim(&class, &active, held.is_some()).await } else { Ok(()) };
@@ -97,9 +103,6 @@ impl Bundles {
     }
 
     async fn retire(&self, class: ClassName, at: Step) -> Result<Reply> {
-        if at.may_have_rules() {
-            self.holdouts.hear(&class, at);
-        }
         let (claims, all) = (self.claims.clone(), self.device.active.borrow().clone());
         let others = all.into_iter().filter_map(|(class, active)| active.sha256.map(|_| (class, active.path)));
         let others: Vec<_> = others.collect();

@@ -30,20 +30,34 @@ const MAX_DOUBT: u8 = 2;
 pub struct Holdouts {
     device: Device,
     workers: Workers,
-    /// How much doubt there is, and when it was last raised. There is none yet after one request that showed nothing.
-    doubts: Mutex<BTreeMap<ClassName, (u8, Instant)>>,
+    doubts: Mutex<BTreeMap<ClassName, Doubt>>,
     saving: Mutex<()>,
+}
+
+#[derive(Clone, Copy)]
+struct Doubt {
+    /// How many other requests end it.
+    weight: u8,
+    /// It is not, after one request that showed nothing.
+    is_reported: bool,
+    raised: Instant,
+}
+
+impl Doubt {
+    fn of(weight: u8) -> Self {
+        Self { weight, is_reported: weight > 0, raised: Instant::now() }
+    }
 }
 
 impl Holdouts {
     pub(super) fn start(device: Device, workers: Workers) -> Arc<Self> {
-        let doubts = saved(&device.data).into_iter().map(|class| (class, (MAX_DOUBT, Instant::now()))).collect();
+        let doubts = saved(&device.data).into_iter().map(|class| (class, Doubt::of(MAX_DOUBT))).collect();
         let holdouts = Arc::new(Self { device, workers, doubts: Mutex::new(doubts), saving: Mutex::default() });
         let watched = holdouts.clone();
         tokio::spawn(async move {
             loop {
                 sleep(SILENCE / 10).await;
-                watched.change(|doubts| doubts.retain(|_, (_, shown)| shown.elapsed() < SILENCE));
+                watched.change(|doubts| doubts.retain(|_, doubt| doubt.raised.elapsed() < SILENCE));
             }
         });
         holdouts
@@ -54,16 +68,21 @@ impl Holdouts {
         self.change(|doubts| {
             let before = doubts.remove(class);
             let after = match (at, before) {
-                (Step::Unknown, None) => Some((0, Instant::now())),
-                (Step::Loaded, None) => Some((1, Instant::now())),
-                (Step::Unknown | Step::Loaded, Some((doubt, _))) => Some((MAX_DOUBT.min(doubt + 1), Instant::now())),
-                _ => before.filter(|(doubt, _)| *doubt > 1).map(|(doubt, raised)| (doubt - 1, raised)),
+                (Step::Unknown, None) => Some(Doubt::of(0)),
+                (Step::Loaded, None) => Some(Doubt::of(1)),
+                (Step::Unknown | Step::Loaded, Some(doubt)) => Some(Doubt::of(MAX_DOUBT.min(doubt.weight + 1))),
+                _ => before.filter(|doubt| doubt.weight > 1).map(|doubt| Doubt { weight: doubt.weight - 1, ..doubt }),
             };
             doubts.extend(after.map(|after| (class.clone(), after)));
         });
     }
 
-    fn change(self: &Arc<Self>, change: impl FnOnce(&mut BTreeMap<ClassName, (u8, Instant)>)) {
+    /// Takes in a long poll that the retirement ended. It shows no refusal, and its OPA may have stopped since.
+    pub(super) fn hear_earlier(self: &Arc<Self>, class: &ClassName) {
+        self.change(|doubts| doubts.entry(class.clone()).or_insert(Doubt::of(0)).is_reported = true);
+    }
+
+    fn change(self: &Arc<Self>, change: impl FnOnce(&mut BTreeMap<ClassName, Doubt>)) {
         let before = self.classes();
         change(&mut locked(&self.doubts));
         if self.classes() != before {
@@ -78,7 +97,7 @@ impl Holdouts {
     }
 
     fn classes(&self) -> BTreeSet<ClassName> {
-        locked(&self.doubts).iter().filter(|(_, (doubt, _))| *doubt > 0).map(|(class, _)| class.clone()).collect()
+        locked(&self.doubts).iter().filter(|(_, doubt)| doubt.is_reported).map(|(class, _)| class.clone()).collect()
     }
 
     fn save(&self) -> io::Result<()> {

@@ -7,7 +7,8 @@
 //! `If-None-Match` says how far it has come, and OPA itself refuses a claim on what another bundle has.
 //!
 //! The claims would also remove what OPA was given by its own API, so they are left out for a class that is known always
-//! to have named roots.
+//! to have named roots. An OPA that has just started gets them only until one has been through them, since until then it
+//! may have loaded such a bundle from its disk.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -43,6 +44,8 @@ enum Claimed {
 const ROOTS: &[u8] = b"roots\n";
 /// Ends the name of the file with the [`Keys`] of a class's bundles that claimed everything.
 const KEYS: &str = "@keys";
+/// Ends the name of an empty file that is there from when OPA is given such a bundle until it has been through the claims.
+const UNSWEPT: &str = "@unswept";
 
 #[derive(Clone)]
 struct Class {
@@ -102,7 +105,9 @@ impl Claims {
     /// `others` are the other classes' active bundles.
     pub fn next(&self, class: &ClassName, at: Step, others: &[(ClassName, PathBuf)]) -> (&'static str, Vec<String>) {
         let offer = |left: &mut u32| left.checked_sub(1).map(|fewer| *left = fewer).is_some();
-        if at == Step::Loaded && self.with(class, |known| known.claimed != Claimed::Roots) {
+        let unswept = self.path(class, UNSWEPT);
+        let may_have_data = at == Step::Loaded || at == Step::Unknown && unswept.exists();
+        if may_have_data && self.with(class, |known| known.claimed != Claimed::Roots) {
             self.with(class, |known| known.offers_left = known.offers_left.map(|left| left.saturating_add(OFFERS)));
             return (UNLOADED, Vec::new());
         }
@@ -114,6 +119,10 @@ impl Claims {
         }
         if matches!(at, Step::Unloaded | Step::Swept) && self.with(class, |known| offer(&mut known.offers_left[1])) {
             return (CLEARED, vec![String::new()]);
+        }
+        if !at.may_have_rules() && fs::remove_file(unswept).is_ok() {
+            // A revival may bring the same bundle.
+            self.with(class, |known| known.seen = None);
         }
         (RETIRED, Vec::new())
     }
@@ -151,6 +160,8 @@ impl Claims {
     /// Adds the keys of a `rootless` bundle to those of the class.
     fn save(&self, class: &ClassName, rootless: Option<File>) -> Result<()> {
         let _saving = locked(&self.saving);
+        let mark = || fs::create_dir_all(&self.folder).and_then(|()| File::create(self.path(class, UNSWEPT)));
+        let marked = rootless.is_some().then(mark).transpose();
         let earlier = self.keys(class);
         let keys = rootless.map(|bundle| Keys::of(&bundle).after(&earlier)).filter(|keys| *keys != earlier);
         self.with(class, |known| known.unsaved = keys.or(known.unsaved.take()));
@@ -163,7 +174,7 @@ impl Claims {
             files::write(&self.path(class, KEYS), serde_json::to_vec(&keys)?)?;
             self.with(class, |known| known.unsaved = None);
         }
-        Ok(())
+        Ok(marked.map(drop)?)
     }
 }
 
