@@ -19,6 +19,9 @@ pub struct Site {
     /// Its file system's number, which holds only for this boot.
     #[serde(default)]
     pub device: String,
+    /// Whether that is the file system of `/`, which a container's volumes are not.
+    #[serde(default)]
+    pub is_on_root: bool,
 }
 
 impl Site {
@@ -36,8 +39,14 @@ impl Site {
             parent(mount).is_none_or(|under| under.device != mount.device || under.inner(mount.point) != mount.root)
         };
         let (mount, text) = (find(mount_id)?, |path: &Path| path.to_string_lossy().into_owned());
-        let mounts = successors(Some(mount), parent).take(table.lines().count()).filter(shows_other_files).count();
-        Some(Self { path: text(path), inner_path: text(&mount.inner(path)), mounts, device: mount.device.into() })
+        let chain: Vec<_> = successors(Some(mount), parent).take(table.lines().count()).collect();
+        Some(Self {
+            path: text(path),
+            inner_path: text(&mount.inner(path)),
+            device: mount.device.into(),
+            is_on_root: chain.last()?.device == mount.device,
+            mounts: chain.into_iter().filter(shows_other_files).count(),
+        })
     }
 
     /// Whether this is what an unmount would leave of `other`. A container has a mount there either way, and its inner
@@ -45,6 +54,7 @@ impl Site {
     pub(crate) fn lies_under(&self, other: &Self, data: Option<&Self>) -> bool {
         let is_bare_on_host = self.mounts == other.mounts
             && self.inner_path.ends_with(other.inner_path.trim_end_matches('/'))
+            && !self.is_on_root
             && data.is_some_and(|data| data.device == self.device);
         self.path == other.path
             && self.inner_path != other.inner_path
@@ -104,7 +114,8 @@ mod tests {
             }
             assert!(!under(&[card], &[card, card]) && !under(&[card], &["old /"]), "{card}");
         }
-        assert!(under(&["disk /media/host"], &["card /"]), "in a container");
+        let volume = site(&["host /srv/data"]);
+        assert!(site(&["host /media/card"]).lies_under(&site(&["card /"]), Some(&volume)), "in a container");
         assert!(!site(&[]).lies_under(&Site { path: "/another/floor".into(), ..site(&["card /"]) }, None));
     }
 }
