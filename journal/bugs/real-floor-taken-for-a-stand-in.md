@@ -10,5 +10,5 @@
 - **What failed:** Counting mounts alone was dropped unbuilt, since a service and a container have one there either way.
 - **Test:** `a_floor_on_a_new_card_is_no_stand_in_even_if_it_was_copied_from_one` and `only_a_bare_mount_point_lies_under_the_last_site`. The
   scripts stay, for real mounts.
-- **Cost:** A floor on a bare mount point gets no label if the last command knew it by another path, or if Linux is older than 5.8. Nor does
-  it in a service or container, if its storage is a bind mount of a subdirectory.
+- **Cost:** A floor on a bare mount point gets no label if the last command knew it by another path, or if Linux is older than 5.8. The rule
+  was [narrowed later](new-storage-taken-for-a-bare-mount-point.md).
