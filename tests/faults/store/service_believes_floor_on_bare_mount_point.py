@@ -6,7 +6,24 @@ Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test
 import os
 import time
 
-from rigs.disks import CONTROL, active, device, done, fleet, issuer, mounts, must, need, private_mounts, publish, shown, stop, tmpfs, until, up
+from rigs.disks import (
+    CONTROL,
+    active,
+    device,
+    done,
+    fleet,
+    issuer,
+    mounts,
+    must,
+    need,
+    private_mounts,
+    publish,
+    shown,
+    stop,
+    tmpfs,
+    until,
+    up,
+)
 
 
 def sh(line):
