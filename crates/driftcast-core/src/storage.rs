@@ -78,6 +78,11 @@ pub trait Storage: Send + Sync {
     /// Takes one step towards making all that has been written durable, and says whether more are needed.
     fn sync_one(&self) -> Result<bool, StorageError>;
 
+    /// How much room the disk has left for payloads, if it can say.
+    fn free_bytes(&self) -> Option<u64> {
+        None
+    }
+
     /// Starts a file afresh if `offset` is 0, and otherwise extends it from there.
     fn draft(&self, draft: &Draft, offset: u64, bytes: Bytes) -> Result<(), StorageError>;
 

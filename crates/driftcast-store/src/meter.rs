@@ -272,6 +272,10 @@ impl Disk for Meter {
         self.disk.mount_depth(path)
     }
 
+    fn free_bytes(&self, dir: &Path) -> Option<u64> {
+        self.disk.free_bytes(dir)
+    }
+
     fn lock(&self, path: &Path, wait: Wait) -> io::Result<Lock> {
         self.disk.lock(path, wait)
     }

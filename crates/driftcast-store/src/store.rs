@@ -232,6 +232,10 @@ impl Storage for Store {
         self.disk.sync_one(&dir).map_err(changing(&dir))
     }
 
+    fn free_bytes(&self) -> Option<u64> {
+        self.disk.free_bytes(&self.paths.cache_dir())
+    }
+
     fn draft(&self, draft: &Draft, offset: u64, bytes: Bytes) -> Result<(), StorageError> {
         let (disk, path) = (&self.disk, self.paths.draft(draft));
         let _state = self.begin().map_err(changing(&path))?;

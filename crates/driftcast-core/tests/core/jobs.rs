@@ -184,6 +184,49 @@ fn an_active_bundle_whose_payload_made_way_for_a_revocation_is_served_again_once
     fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 5.0);
 }
 
+/// A device whose disk was all but full when `revocation` came.
+fn revoked_on_a_full_disk(signer: &Signer, held: [&Published; 2], revocation: &Published) -> Device {
+    let device = held.into_iter().fold(Device::new(signer, 1, radio(1400)), Device::holding);
+    let used_bytes = device.files().used_bytes();
+    device.files().size_bytes = Some(used_bytes + 10_000);
+    let mut device = device.holding(revocation);
+    (0..5).for_each(|_| device.pass(SECOND));
+    assert!(device.has(revocation) && device.node.counters().evictions > 0);
+    device
+}
+
+#[test]
+fn a_checkpoint_that_came_back_early_to_a_full_disk_makes_way_for_a_routine_release() {
+    let mut signer = Signer::new(1400, 0);
+    let (maps, list) = (signer.whole("maps", &noise(1, 500_000), false), noise(2, 100_000));
+    let first = signer.whole("list", &list, false);
+    let revocation = signer.step("list", &[&list, &b"DENY"[..]].concat(), true);
+    let routine = signer.step("list", &[&list, &b"DENY more"[..]].concat(), false);
+    let has_checkpoint = |device: &Device| device.files().objects.contains_key(&Key::Payload(maps.payloads[0].0.id));
+    let device = revoked_on_a_full_disk(&signer, [&maps, &first], &revocation);
+    assert!(has_checkpoint(&device));
+
+    let mut device = device.holding(&routine);
+    (0..5).for_each(|_| device.pass(SECOND));
+    assert!(device.has(&routine), "{:?}", device.status("list"));
+    assert!(has_checkpoint(&device));
+}
+
+#[test]
+fn a_checkpoint_that_no_longer_fits_is_not_written_again_until_there_is_room() {
+    let mut signer = Signer::new(1400, 0);
+    let (maps, list) = (signer.whole("maps", &noise(1, 500_000), false), noise(2, 100_000));
+    let first = signer.whole("list", &list, false);
+    let revocation = signer.step("list", &[list, noise(3, 50_000)].concat(), true);
+    let mut device = revoked_on_a_full_disk(&signer, [&maps, &first], &revocation);
+    let vain_writes = device.files().vain_writes;
+    (0..700).for_each(|_| device.pass(SECOND));
+    assert_eq!(device.files().vain_writes, vain_writes);
+
+    device.files().size_bytes = None;
+    fetch(&mut device, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 10.0);
+}
+
 #[test]
 fn a_payload_that_a_power_cut_tore_before_its_sync_is_discarded_and_fetched_again() {
     let mut signer = Signer::new(1400, 0);

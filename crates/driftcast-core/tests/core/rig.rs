@@ -265,6 +265,8 @@ pub struct Files {
     pub floor: BTreeMap<ClassName, Version>,
     pub changes: usize,
     pub peak_bytes: usize,
+    /// How many writes found the disk full. On a real disk each fills all the room that is left.
+    pub vain_writes: usize,
     drafts: BTreeMap<Draft, Vec<u8>>,
     pub is_full: bool,
     pub size_bytes: Option<usize>,
@@ -291,6 +293,7 @@ impl Memory {
         let mut files = self.0.lock().unwrap();
         let used = files.used_bytes();
         if extra_bytes > 0 && (files.is_full || files.size_bytes.is_some_and(|size| used + extra_bytes > size)) {
+            files.vain_writes += 1;
             return Err(StorageError::NoRoom("the disk is full".into()));
         }
         (files.changes, files.peak_bytes) = (files.changes + 1, files.peak_bytes.max(used + extra_bytes));
@@ -325,6 +328,11 @@ impl Storage for Memory {
 
     fn sync_one(&self) -> Result<bool, StorageError> {
         Ok(false)
+    }
+
+    fn free_bytes(&self) -> Option<u64> {
+        let files = self.0.lock().unwrap();
+        files.size_bytes.map(|size| size.saturating_sub(files.used_bytes()) as u64)
     }
 
     fn draft(&self, draft: &Draft, offset: u64, bytes: Bytes) -> Result<(), StorageError> {

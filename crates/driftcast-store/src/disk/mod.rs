@@ -91,6 +91,11 @@ pub trait Disk: Send + Sync {
         0
     }
 
+    /// How much more any user may write under `dir`, if the disk can say.
+    fn free_bytes(&self, _dir: &Path) -> Option<u64> {
+        None
+    }
+
     /// Where `dir` lies, if the disk can say.
     fn site(&self, _dir: &Path) -> Option<Site> {
         None

@@ -42,6 +42,12 @@ impl Disk for RealDisk {
         super::overlay::is_in_ram(dir).then(|| self.boot_id())?
     }
 
+    fn free_bytes(&self, dir: &Path) -> Option<u64> {
+        // A file system with no set size, such as ramfs, reports no blocks at all.
+        let stats = rustix::fs::statvfs(dir).ok().filter(|stats| stats.f_blocks > 0)?;
+        Some(stats.f_bavail.saturating_mul(stats.f_frsize))
+    }
+
     fn mount_depth(&self, path: &Path) -> usize {
         site::mount_depth(path)
     }

@@ -21,13 +21,20 @@ const SLOWEST_RECHECK_US: u64 = 3_600_000_000;
 #[derive(Default)]
 pub struct Setbacks {
     unreadable: BTreeMap<PayloadId, Spell>,
-    /// With the time at which each may be fetched again.
-    barred: BTreeMap<PayloadId, Uptime>,
+    barred: BTreeMap<PayloadId, Bar>,
     rejections: BTreeMap<(ClassId, Version), Rejection>,
     /// What each way to a release has turned out to need, once its patches were read.
     needs: BTreeMap<(ClassId, Version, Origin), Need>,
     /// The releases whose jobs may have taken more memory than there is, since the program died in them.
     fatal: Vec<(ClassName, Version)>,
+}
+
+/// What holds for a payload that has made way on a full disk.
+struct Bar {
+    until: Uptime,
+    was_for_urgent_work: bool,
+    /// The payload may come back, but only borrows its room.
+    is_lifted: bool,
 }
 
 /// A run of failed reads.
@@ -63,17 +70,25 @@ impl Setbacks {
         self.unreadable.remove(&id);
     }
 
-    pub fn bar(&mut self, now: Uptime, id: PayloadId) {
-        self.barred.insert(id, now + BARRED_US);
+    pub fn bar(&mut self, now: Uptime, id: PayloadId, was_for_urgent_work: bool) {
+        self.barred.insert(id, Bar { until: now + BARRED_US, was_for_urgent_work, is_lifted: false });
     }
 
-    pub fn lift_bar(&mut self, id: PayloadId) {
-        self.barred.remove(&id);
+    /// Lets a payload come back early, unless it made way for routine work and some is left.
+    pub fn lift_bar(&mut self, id: PayloadId, is_routine_work_left: bool) {
+        if let Some(bar) = self.barred.get_mut(&id) {
+            bar.is_lifted |= bar.was_for_urgent_work || !is_routine_work_left;
+        }
+    }
+
+    /// Whether a payload came back early, so that any of the device's own updates may take its room.
+    pub fn borrows_room(&self, id: PayloadId) -> bool {
+        self.barred.get(&id).is_some_and(|bar| bar.is_lifted)
     }
 
     /// Whether the plan should leave a payload alone unless the device itself needs it.
     pub fn is_barred(&self, id: PayloadId) -> bool {
-        self.barred.contains_key(&id)
+        self.barred.get(&id).is_some_and(|bar| !bar.is_lifted)
     }
 
     /// Returns whether this is the release's first rejection.
@@ -125,8 +140,8 @@ impl Setbacks {
 
     /// Lifts the bars that have run out, and returns when the plan should next be made for a bar or a recheck.
     pub fn next_change(&mut self, now: Uptime) -> Option<Uptime> {
-        self.barred.retain(|_, until| *until > now);
+        self.barred.retain(|_, bar| bar.until > now);
         let rechecks = self.rejections.values().map(|rejection| rejection.retry_at);
-        rechecks.chain(self.barred.values().copied()).filter(|at| *at > now).min()
+        rechecks.chain(self.barred.values().map(|bar| bar.until)).filter(|at| *at > now).min()
     }
 }

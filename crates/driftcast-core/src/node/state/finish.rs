@@ -201,10 +201,10 @@ impl State {
                 if is_full && partial.shed_journal() {
                     self.agenda.queue(Task::Remove(Key::Journal(spec.id)));
                 } else if !(is_full && self.make_room(now, Blocked::Payload(&spec))) {
-                    self.payloads
-                        .partial_mut(spec.id)
-                        .into_iter()
-                        .for_each(|partial| partial.stage = Stage::Refused(now + RETRY_US));
+                    let is_needed = self.wanted.iter().any(|wanted| wanted.id == spec.id && wanted.taken);
+                    if let Some(partial) = self.payloads.partial_mut(spec.id) {
+                        (partial.stage, partial.awaits_room) = (Stage::Refused(now + RETRY_US), is_full && !is_needed);
+                    }
                     self.files.failed(now, &error, &mut self.agenda);
                 }
             }

@@ -56,15 +56,16 @@ impl State {
         self.agenda.timers.set(Timer::Setback, self.setbacks.next_change(now));
     }
 
-    /// The checkpoint of an active bundle makes way only for urgent work. Neighbours are told that the device can give
-    /// it, so it is made again as soon as that work is done.
+    /// Neighbours are told that the device can give the checkpoint of an active bundle, so one that made way is made
+    /// again as soon as that work is done.
     pub(super) fn readmit_active_checkpoints(&mut self) {
         let classes = || self.catalog.classes.values();
         let is_pressed =
             |class: &Class| class.targets().any(|target| target.retires || class.lacks_urgent(target.urgent));
         if !classes().any(is_pressed) {
+            let is_routine_work_left = classes().any(|class| class.targets().next().is_some());
             for active in classes().filter_map(|class| class.active.as_ref()) {
-                self.setbacks.lift_bar(active.checkpoint.payload.id);
+                self.setbacks.lift_bar(active.checkpoint.payload.id, is_routine_work_left);
             }
         }
     }
@@ -76,8 +77,9 @@ impl State {
 
     /// Evicts cache so that blocked work can go on, and says whether there was any to evict.
     ///
-    /// What the device holds for classes that it does not take gives way to any of its own updates. Urgent work may
-    /// also take the rest, apart from what urgent releases are built from. The largest files go first.
+    /// What the device holds for classes that it does not take gives way to any of its own updates, and so does what
+    /// only borrows its room. Urgent work may also take the rest, apart from what urgent releases are built from. The
+    /// largest files go first.
     pub(super) fn make_room(&mut self, now: Uptime, blocked: Blocked<'_>) -> bool {
         let is_blocked = |target: &Release| match blocked {
             Blocked::Payload(spec) => target.payloads().any(|own| own == spec),
@@ -106,7 +108,8 @@ impl State {
             Blocked::Roots => (true, 0, None),
         };
         let takes_room = |id: &PayloadId| self.payloads.partial(*id).is_none_or(|partial| !partial.journal.is_empty());
-        let may_go = |id: &PayloadId| (is_urgent || !own.contains(id)) && !urgent.contains(id) && kept != Some(*id);
+        let is_spare = |id: &PayloadId| !own.contains(id) || (self.setbacks.borrows_room(*id) && !needed.contains(id));
+        let may_go = |id: &PayloadId| (is_urgent || is_spare(id)) && !urgent.contains(id) && kept != Some(*id);
         let victims = self.payloads.holdings.iter().filter(|(id, _)| may_go(id) && takes_room(id));
         let mut victims: Vec<_> = victims.map(|(id, holding)| (*id, self.payloads.have_bytes(&holding.spec))).collect();
         victims.sort_by_key(|(id, bytes)| (needed.contains(id), own.contains(id), Reverse(*bytes)));
@@ -117,7 +120,7 @@ impl State {
                 self.agenda.counters.evictions += 1;
                 self.payloads.remove(*id, &mut self.agenda);
                 self.payloads.losses += 1;
-                self.setbacks.bar(now, *id);
+                self.setbacks.bar(now, *id, is_urgent);
             }
         }
         self.agenda.timers.set_by(Timer::Soon, now);
