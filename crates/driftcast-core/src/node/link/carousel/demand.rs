@@ -34,7 +34,7 @@ const PASSED_PART: f64 = 1e-3;
 const LEAST_LAG_BYTES: u64 = 400;
 /// A *lull* is this long a time without an urgent release. Whoever still lacks a whole bundle after one is a straggler.
 const LULL_S: f64 = HOUR_S;
-/// Stragglers may take only this share from an urgent release that is too large for a floor, while most of a fleet lacks it.
+/// On an overloaded beam stragglers may take only this share from an urgent release, while most of a fleet lacks it.
 /// They stop giving way when there has been no lull for a long time, so that a steady feed cannot shut them out.
 const STRAGGLERS_ROOM: f64 = 0.02;
 const GIVE_WAY_S: f64 = 0.5 * HOUR_S;
@@ -274,7 +274,6 @@ impl<'a> Plan<'a> {
                 weight,
                 least_wait_s,
                 are_stragglers,
-                is_pressing: weight >= urgent_weight(GIVE_WAY_S),
             }
         }));
         let (payload, need_bytes) = (payload.map(|(spec, _)| spec), payload.map_or(0, |(_, bytes)| bytes));

@@ -42,8 +42,6 @@ pub struct Need {
     pub least_wait_s: f64,
     /// Whether they have missed an earlier chance, or are new.
     pub are_stragglers: bool,
-    /// Whether they are most of a fleet, and lack a new urgent release.
-    pub is_pressing: bool,
 }
 
 impl Need {
@@ -71,22 +69,19 @@ pub fn all_fit(needs: &[Need], count: usize) -> bool {
 /// A share for each of `count` items. They add up to 1.
 ///
 /// Every need has its floor if the beam can carry them all in half of the time. If not, floors are granted cheapest first
-/// until that time is full. Those of stragglers come last. While a pressing need is too large to have a floor, they may
-/// take only `stragglers_room` from other items.
+/// until that time is full. Those of stragglers come last, and may take only `stragglers_room` from other items.
 pub fn shares(needs: &[Need], count: usize, stragglers_room: f64) -> Vec<f64> {
     let mut cheapest_first: Vec<_> = needs.iter().collect();
     cheapest_first.sort_by(|a, b| a.airtime_s.total_cmp(&b.airtime_s));
     let mut floors = Floors(vec![None; count]);
     if !cheapest_first.iter().all(|need| floors.grant(need)) {
         floors.0.fill(None);
-        let (stragglers, others): (Vec<&Need>, Vec<&Need>) =
-            cheapest_first.into_iter().partition(|need| need.are_stragglers);
-        let refused: Vec<_> = others.into_iter().filter(|need| !floors.grant(need)).collect();
-        let give_way = refused.iter().any(|need| need.is_pressing);
+        let (stragglers, others): (Vec<_>, Vec<_>) = cheapest_first.into_iter().partition(|need| need.are_stragglers);
+        others.into_iter().for_each(|need| _ = floors.grant(need));
         let (mut shares, mut taken) = (fill(needs, &floors.shares()), 0.0);
         for need in stragglers {
             let more = (need.floor() - shares[need.item]).max(0.0);
-            if (!give_way || taken + more <= stragglers_room) && floors.grant(need) {
+            if taken + more <= stragglers_room && floors.grant(need) {
                 (shares[need.item], taken) = (shares[need.item] + more, taken + more);
             }
         }
@@ -151,17 +146,7 @@ mod tests {
         (prop::collection::vec(drawn, ITEMS..3 * ITEMS), -3.0..0.0).prop_map(|(drawn, scale): (_, f64)| {
             let need = |(place, (airtime, weight, least_wait_s, are_stragglers)): (usize, (f64, f64, f64, bool))| {
                 let (item, airtime_s, weight) = (place % ITEMS, 10f64.powf(airtime + scale), 10f64.powf(weight));
-                Need {
-                    item,
-                    bytes: 0,
-                    airtime_s,
-                    frame_s: 0.0,
-                    opening_s: 0.0,
-                    weight,
-                    least_wait_s,
-                    are_stragglers,
-                    is_pressing: true,
-                }
+                Need { item, bytes: 0, airtime_s, frame_s: 0.0, opening_s: 0.0, weight, least_wait_s, are_stragglers }
             };
             drawn.into_iter().enumerate().map(need).collect()
         })
@@ -200,7 +185,6 @@ mod tests {
             weight,
             least_wait_s: 0.1,
             are_stragglers: false,
-            is_pressing: false,
         };
         let shares = shares(&[need(0, 0.01, 1e6), need(1, 1.0, 4.0), need(2, 1.0, 1.0)], 3, 0.0);
         assert_eq!(Vec::from_iter(shares.iter().map(|share| (share * 1e3).round())), [100.0, 600.0, 300.0]);
