@@ -342,3 +342,19 @@ fn a_small_shortcut_leaves_the_beam_to_a_listener_that_cannot_use_it() {
         assert!(trucks.iter().all(|truck| truck.has(&routine)), "a step of {step_bytes} bytes");
     }
 }
+
+#[test]
+fn an_old_shortcut_gives_way_to_a_new_revocation() {
+    let mut signer = Signer::new(256, 4);
+    let [list, first] =
+        [("list", 1), ("old", 2)].map(|(class, seed)| signer.whole(class, &noise(seed, 400_000), false));
+    let passed = signer.step("old", &[first.bundle.clone(), noise(3, 75_000)].concat(), true);
+    let routine = signer.whole("old", &noise(4, 400_000), false);
+    let mut sender = sender(&signer, &list).holding(&first).holding(&passed).holding(&routine);
+    sender.hear_statement(&signer.heartbeat(START_MS + 5 * 3_600_000));
+    stretch(&mut sender, 10);
+    let revocation = signer.step("list", &[list.bundle.clone(), noise(5, 80_000)].concat(), true);
+    let (mut sender, mut trucks) = (sender.holding(&revocation), [listener(&signer).holding(&list).holding(&routine)]);
+    listen(&mut sender, &mut trucks, 400, 0.1);
+    assert!(trucks[0].has(&revocation));
+}

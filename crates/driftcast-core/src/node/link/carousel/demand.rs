@@ -161,7 +161,11 @@ impl<'a> Plan<'a> {
             let count = self.needs.len();
             self.add_release(release, is_passed, self.age_s(release.issued) >= since_lull_s + LULL_S);
             if shortcuts.contains(&release) {
-                self.needs[count..].iter_mut().for_each(|need| need.least_wait_s = SHORTCUT_WAIT_S);
+                let is_old = self.urgent_age_s(release) >= GIVE_WAY_S;
+                for need in &mut self.needs[count..] {
+                    need.least_wait_s = SHORTCUT_WAIT_S;
+                    need.are_stragglers |= is_old;
+                }
             }
         }
     }
