@@ -693,12 +693,13 @@ def publications_stand(history: History) -> Faults:
             for one in history.acked
             if (one["cls"], one["version"]) == (shown["cls"], shown["version"])
         ]
-        if named and not apart:
+        if named and not apart and UNREVIEWED in publish["error"]:
             # A command that was killed after its commit tells nobody its version, and a rebuild may then lose its line.
             apart = [
                 one
                 for one in history.knowledge.publishes[publish["cls"]]
                 if one["code"] < 0
+                and is_urgent(one)
                 and one["t0"] < publish["t1"]
                 and not history.bundles[one["cls"], one["sha"]]
                 and history.suffered(one["node"], ("rebuild",), one["t0"], publish["t1"])
