@@ -36,18 +36,12 @@ class History:
     def __init__(self, events: list[Event]) -> None:
         self.of = group(sorted(events, key=lambda event: event["t1"]), "kind")
         self.acked = [publish for publish in self.of["publish"] if publish["code"] == 0]
-        self.submitted = {
-            (publish["cls"], publish["sha"]): publish for publish in self.of["publish"]
-        }
-        self.releases = {
-            (one["cls"], one["version"], one["sha"]): one for one in self.of["signed"]
-        }
+        self.submitted = {(publish["cls"], publish["sha"]): publish for publish in self.of["publish"]}
+        self.releases = {(one["cls"], one["version"], one["sha"]): one for one in self.of["signed"]}
         self.knowledge = Knowledge(self.of)
         self.bundles = group(self.of["signed"], "cls", "sha")
         self.damage = group(self.of["damage"], "node")
-        self.reads = [read for read in self.of["read"] if read["sha"]] + list(
-            self.hook_files()
-        )
+        self.reads = [read for read in self.of["read"] if read["sha"]] + list(self.hook_files())
         self.statuses = [read for read in self.reads if "state" in read]
 
     def hook_files(self) -> Iterator[Event]:
@@ -55,36 +49,19 @@ class History:
         ends = {(stop["node"], stop["life"]): stop["t0"] for stop in self.of["stopped"]}
         for run in self.of["read"]:
             if run.get("file") and run["t1"] < ends[run["node"], run["life"]]:
-                yield run | {
-                    "via": "active",
-                    "sha": run["file"],
-                    "version": None,
-                    "told": run["version"],
-                }
+                yield run | {"via": "active", "sha": run["file"], "version": None, "told": run["version"]}
 
     def versions(self, read: Event) -> list[int]:
         """Those that it may be of. A rotation gives the same bytes a second version."""
         if read.get("version"):
             return [read["version"]]
-        return [
-            release["version"] for release in self.bundles[read["cls"], read["sha"]]
-        ]
+        return [release["version"] for release in self.bundles[read["cls"], read["sha"]]]
 
     def wrong_clocks(self, nodes: tuple[str, ...], by: float) -> list[Event]:
-        return [
-            one
-            for one in self.of["clock"]
-            if one["node"] in nodes and one["error_s"] and one["t0"] < by
-        ]
+        return [one for one in self.of["clock"] if one["node"] in nodes and one["error_s"] and one["t0"] < by]
 
-    def suffered(
-        self, node: str, names: tuple[str, ...], since: float, by: float
-    ) -> bool:
-        faults = (
-            fault
-            for fault in self.of["fault"]
-            if fault["node"] == node and fault["name"] in names
-        )
+    def suffered(self, node: str, names: tuple[str, ...], since: float, by: float) -> bool:
+        faults = (fault for fault in self.of["fault"] if fault["node"] == node and fault["name"] in names)
         return any(since < fault["t1"] and fault["t0"] < by for fault in faults)
 
     def may_take_replay(self, first: Event, second: Event) -> bool:
@@ -94,48 +71,23 @@ class History:
         """
         node, by = second["node"], second["t1"]
         wipes = [
-            one["t0"]
-            for one in self.of["fault"]
-            if one["node"] == node and one["name"] in FORGET and first["t0"] < one["t1"]
+            one["t0"] for one in self.of["fault"] if one["node"] == node and one["name"] in FORGET and first["t0"] < one["t1"]
         ]
         if (since := min(wipes, default=by)) >= by:
             return False
-        fast = (
-            one for one in self.knowledge.clock_errors(ISSUERS) if one["error_s"] > 0
-        )
-        is_dated_then = any(
-            one["t0"] + one["error_s"] < by + CLOCK_STEP_S
-            and since < one["t1"] + one["error_s"]
-            for one in fast
-        )
+        fast = (one for one in self.knowledge.clock_errors(ISSUERS) if one["error_s"] > 0)
+        is_dated_then = any(one["t0"] + one["error_s"] < by + CLOCK_STEP_S and since < one["t1"] + one["error_s"] for one in fast)
         return is_dated_then or min(self.knowledge.errors_during(node, since, by)) < 0
 
     def is_earlier_build(self, read: Event) -> bool:
-        upgrades = (
-            one["t1"] for one in self.of["upgraded"] if one["node"] == read["node"]
-        )
-        return (
-            bool(self.of["site"][0]["has_earlier"])
-            and read["t0"] < min(upgrades, default=math.inf) + FOLLOW_S
-        )
+        upgrades = (one["t1"] for one in self.of["upgraded"] if one["node"] == read["node"])
+        return bool(self.of["site"][0]["has_earlier"]) and read["t0"] < min(upgrades, default=math.inf) + FOLLOW_S
 
     def published_as(self, shown: Event) -> Iterator[Event]:
         """The publications whose bundles were signed with the version that an issuer's status shows."""
-        logged = (
-            (cls, version, sha)
-            for log in self.of["log"]
-            for cls, version, sha in log["entries"]
-        )
-        shas = {
-            sha
-            for cls, version, sha in [*self.releases, *logged]
-            if (cls, version) == (shown["cls"], shown["version"])
-        }
-        return (
-            publish
-            for sha in shas
-            if (publish := self.submitted.get((shown["cls"], sha)))
-        )
+        logged = ((cls, version, sha) for log in self.of["log"] for cls, version, sha in log["entries"])
+        shas = {sha for cls, version, sha in [*self.releases, *logged] if (cls, version) == (shown["cls"], shown["version"])}
+        return (publish for sha in shas if (publish := self.submitted.get((shown["cls"], sha))))
 
     def tampering(self, read: Event) -> Event | None:
         """The checker's own change to a file, if that is what was read from it."""
@@ -144,28 +96,12 @@ class History:
 
     def final(self, via: str) -> Iterator[tuple[Event, Event]]:
         """For every class of every device, the last read at the end, and what the issuer then calls the newest."""
-        end, verdicts = (
-            self.of["end"][0]["t1"],
-            {shown["cls"]: shown for shown in self.of["verdict"]},
-        )
-        newest = {
-            cls: shown | {"shas": [one["sha"] for one in self.published_as(shown)]}
-            for cls, shown in verdicts.items()
-        }
-        reads = group(
-            (
-                r
-                for r in self.of["read"]
-                if r["via"] == via and (via == "hook" or r["t0"] > end)
-            ),
-            "node",
-            "cls",
-        )
+        end, verdicts = (self.of["end"][0]["t1"], {shown["cls"]: shown for shown in self.of["verdict"]})
+        newest = {cls: shown | {"shas": [one["sha"] for one in self.published_as(shown)]} for cls, shown in verdicts.items()}
+        reads = group((r for r in self.of["read"] if r["via"] == via and (via == "hook" or r["t0"] > end)), "node", "cls")
         for device in self.of["device"]:
             for cls in device["classes"]:
-                last = reads[device["node"], cls] or [
-                    {"node": device["node"], "cls": cls, "via": via, "sha": None}
-                ]
+                last = reads[device["node"], cls] or [{"node": device["node"], "cls": cls, "via": via, "sha": None}]
                 yield last[-1], newest[cls]
 
 
@@ -175,9 +111,7 @@ def only_signed_bytes(history: History) -> Faults:
             yield "the issuer signed what nobody submitted", release
     takes = {device["node"]: device["classes"] for device in history.of["device"]}
     for read in history.reads:
-        if not history.bundles[read["cls"], read["sha"]] and not history.tampering(
-            read
-        ):
+        if not history.bundles[read["cls"], read["sha"]] and not history.tampering(read):
             yield "these bytes were never signed for this class", read
         if read.get("etag", read["sha"]) != read["sha"]:
             yield "the ETag is not the hash of the body", read
@@ -190,28 +124,17 @@ def never_backward(history: History) -> Faults:
         return a if min(history.versions(a)) >= min(history.versions(b)) else b
 
     # The daemon learns of an activation just after the file is in place, so its API may trail the file but not itself.
-    for reads in group(
-        (read for read in history.reads if history.versions(read)), "node", "cls"
-    ).values():
+    for reads in group((read for read in history.reads if history.versions(read)), "node", "cls").values():
         reads.sort(key=lambda read: read["t1"])
         for vias in [("active", "status"), ("api-status",), ("api-bundle",)]:
-            earlier = (
-                reads
-                if "active" in vias
-                else [read for read in reads if read["via"] in vias]
-            )
+            earlier = reads if "active" in vias else [read for read in reads if read["via"] in vias]
             ends = [read["t1"] for read in earlier]
             highest = list(accumulate(earlier, higher))
             for read in (read for read in reads if read["via"] in vias):
                 count = bisect_left(ends, read["t0"])
-                is_older = count and max(history.versions(read)) < min(
-                    history.versions(highest[count - 1])
-                )
+                is_older = count and max(history.versions(read)) < min(history.versions(highest[count - 1]))
                 if is_older and not history.may_take_replay(highest[count - 1], read):
-                    yield (
-                        "an older version after a newer one",
-                        (highest[count - 1], read),
-                    )
+                    yield ("an older version after a newer one", (highest[count - 1], read))
 
 
 def urgent_stands(history: History) -> Faults:
@@ -220,10 +143,7 @@ def urgent_stands(history: History) -> Faults:
 
     def is_defenceless(held: Event, read: Event) -> bool:
         """Only a device that remembers can refuse a conflict's loser, and none refuses a decision under a later root."""
-        is_overruled = (
-            min(history.versions(read), default=0) >> 40
-            > min(history.versions(held), default=0) >> 40
-        )
+        is_overruled = min(history.versions(read), default=0) >> 40 > min(history.versions(held), default=0) >> 40
         has_forgotten = history.suffered(read["node"], FORGET, held["t0"], read["t1"])
         return is_overruled or has_forgotten or history.is_earlier_build(read)
 
@@ -236,33 +156,20 @@ def urgent_stands(history: History) -> Faults:
             and any(read["t1"] < one["t0"] for one in merges)
         )
 
-    files = (
-        read
-        for read in history.reads
-        if read["via"] == "active" and not history.tampering(read)
-    )
-    for reads in group(
-        (read for read in files if "told" not in read), "node", "cls"
-    ).values():
+    files = (read for read in history.reads if read["via"] == "active" and not history.tampering(read))
+    for reads in group((read for read in files if "told" not in read), "node", "cls").values():
         held: tuple[Event, Event] | None = None
         for read in reads:
             if not (publish := history.submitted.get((read["cls"], read["sha"]))):
                 continue
-            if (
-                held
-                and held[0]["t1"] < read["t0"]
-                and not knowledge.may_replace(publish, held[1])
-            ):
+            if held and held[0]["t1"] < read["t0"] and not knowledge.may_replace(publish, held[1]):
                 is_conflict = not knowledge.are_in_order(publish, held[1])
                 if not (
                     history.may_take_replay(held[0], read)
                     or (is_conflict and is_defenceless(held[0], read))
                     or is_unknown_to_all(held[1], held[0], read)
                 ):
-                    yield (
-                        "an urgent bundle gave way to one that did not know of it",
-                        (held[1], publish, read),
-                    )
+                    yield ("an urgent bundle gave way to one that did not know of it", (held[1], publish, read))
             elif publish["code"] == 0 and is_urgent(publish):
                 held = read, publish
 
@@ -272,44 +179,21 @@ def merges_keep_urgent(history: History) -> Faults:
     knowledge, acked = history.knowledge, group(history.acked, "cls")
     for shown in history.of["merged"] + history.of["verdict"]:
         for publish in (one for one in acked[shown["cls"]] if one["t1"] < shown["t0"]):
-            for winner in (
-                history.published_as(shown)
-                if knowledge.keepers(publish, shown["t1"])
-                else []
-            ):
+            for winner in history.published_as(shown) if knowledge.keepers(publish, shown["t1"]) else []:
                 if is_urgent(publish) and not knowledge.may_replace(winner, publish):
-                    yield (
-                        "an urgent bundle lost to one that did not know of it",
-                        (publish, winner, shown),
-                    )
-                if winner["t1"] < publish["t0"] and knowledge.are_in_order(
-                    winner, publish
-                ):
-                    yield (
-                        "a bundle lost to one that it had replaced",
-                        (publish, winner, shown),
-                    )
+                    yield ("an urgent bundle lost to one that did not know of it", (publish, winner, shown))
+                if winner["t1"] < publish["t0"] and knowledge.are_in_order(winner, publish):
+                    yield ("a bundle lost to one that it had replaced", (publish, winner, shown))
 
 
 def conflicts_are_loud(history: History) -> Faults:
     knowledge, acked = history.knowledge, group(history.acked, "cls")
-    for shown in (
-        shown
-        for shown in history.of["merged"]
-        if not (shown["code"] and shown["is_doubted"])
-    ):
-        earlier = [
-            publish for publish in acked[shown["cls"]] if publish["t1"] < shown["t0"]
-        ]
+    for shown in (shown for shown in history.of["merged"] if not (shown["code"] and shown["is_doubted"])):
+        earlier = [publish for publish in acked[shown["cls"]] if publish["t1"] < shown["t0"]]
         for pair in combinations(earlier[-2:], 2):
             # One that every issuer has forgotten survives if it reached the device that suffers no fault.
-            witnessed = {
-                read["sha"] for read in history.statuses if read["node"] == WITNESS
-            }
-            survive = all(
-                knowledge.keepers(one, shown["t1"]) or one["sha"] in witnessed
-                for one in pair
-            )
+            witnessed = {read["sha"] for read in history.statuses if read["node"] == WITNESS}
+            survive = all(knowledge.keepers(one, shown["t1"]) or one["sha"] in witnessed for one in pair)
             if survive and knowledge.are_concurrent(*pair):
                 yield "status does not fail on a conflict", (*pair, shown)
     for shown in history.of["verdict"]:
@@ -322,49 +206,31 @@ def conflicts_are_loud(history: History) -> Faults:
 
 def atomic_and_durable(history: History) -> Faults:
     """A torn file is unsigned, and a lost activation goes backward. This is the third way to fail: no file at all."""
-    for (node, cls), reads in group(
-        (r for r in history.of["read"] if r["via"] == "active"), "node", "cls"
-    ).items():
+    for (node, cls), reads in group((r for r in history.of["read"] if r["via"] == "active"), "node", "cls").items():
         whole = [read for read in reads if history.bundles[cls, read["sha"]]]
         damage = [one for one in history.damage[node] if one["cls"] in (cls, None)]
         for gap in (read for read in reads if not read["sha"]):
-            last = max(
-                (read["t0"] for read in whole if read["t1"] < gap["t0"]), default=None
-            )
-            if last and not any(
-                one["t1"] > last and one["t0"] < gap["t1"] for one in damage
-            ):
+            last = max((read["t0"] for read in whole if read["t1"] < gap["t0"]), default=None)
+            if last and not any(one["t1"] > last and one["t0"] < gap["t1"] for one in damage):
                 yield "a bundle that had been read is gone", gap
 
 
 def damage_is_withdrawn(history: History) -> Faults:
-    readies, statuses = (
-        group(history.of["ready"], "node"),
-        group(history.statuses, "node", "cls", "via"),
-    )
+    readies, statuses = (group(history.of["ready"], "node"), group(history.statuses, "node", "cls", "via"))
     for read in history.reads:
         if damage := history.tampering(read):
             # What began after the damage and ended before the damaged file was read has seen that very file.
-            for witness in (
-                readies[read["node"]] + statuses[read["node"], read["cls"], "status"]
-            ):
+            for witness in readies[read["node"]] + statuses[read["node"], read["cls"], "status"]:
                 if damage["t1"] < witness["t0"] and witness["t1"] < read["t0"]:
                     yield "a damaged bundle was vouched for", (witness, read)
 
 
 def honest_version(history: History) -> Faults:
     for read in history.reads:
-        if (
-            read.get("version")
-            and (read["cls"], read["version"], read["sha"]) not in history.releases
-        ):
+        if read.get("version") and (read["cls"], read["version"], read["sha"]) not in history.releases:
             yield "no release has this version and hash", read
-    known = {
-        (one["cls"], one["version"]) for one in history.of["signed"] + history.acked
-    }
-    unanswered = {
-        publish["cls"] for publish in history.of["publish"] if publish["code"]
-    }
+    known = {(one["cls"], one["version"]) for one in history.of["signed"] + history.acked}
+    unanswered = {publish["cls"] for publish in history.of["publish"] if publish["code"]}
     for read in history.statuses:
         if (read["state"] == "current") != (read["newest"] == read["version"]):
             yield "the state disagrees with the newest version known", read
@@ -374,10 +240,7 @@ def honest_version(history: History) -> Faults:
 
 def honest_age(history: History) -> Faults:
     def may_have_forgotten(node: str, since: float, by: float) -> bool:
-        upgraded = min(
-            (one["t1"] for one in history.of["upgraded"] if one["node"] == node),
-            default=math.inf,
-        )
+        upgraded = min((one["t1"] for one in history.of["upgraded"] if one["node"] == node), default=math.inf)
         had_no_spare = history.of["site"][0]["has_earlier"] and history.suffered(
             node, LOSE_NOTES, since, min(by, upgraded + FOLLOW_S)
         )
@@ -385,135 +248,78 @@ def honest_age(history: History) -> Faults:
 
     def is_known(publish: Event, by: float) -> bool:
         """A machine cannot know what the other has published without the bucket, or what the bucket has lost."""
-        return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(
-            publish, by
-        )
+        return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(publish, by)
 
     acked = group(history.acked, "cls")
     for signed in history.of["signed"]:
         if publish := history.submitted.get((signed["cls"], signed["sha"])):
-            errors_s = history.knowledge.errors_during(
-                publish["node"], publish["t0"], publish["t1"]
-            )
-            spans = [
-                (publish["t0"] + error_s, publish["t1"] + error_s)
-                for error_s in errors_s
-            ]
-            if BUCKET in history.knowledge.places(
-                publish
-            ) and not history.is_earlier_build(publish):
+            errors_s = history.knowledge.errors_during(publish["node"], publish["t0"], publish["t1"])
+            spans = [(publish["t0"] + error_s, publish["t1"] + error_s) for error_s in errors_s]
+            if BUCKET in history.knowledge.places(publish) and not history.is_earlier_build(publish):
                 # The bucket's clock is right, and can be read to within a second and a round trip.
                 latest = 2 * publish["t1"] - publish["t0"] + CLOCK_STEP_S
-                spans = [
-                    (min(first, publish["t0"]), min(last, latest))
-                    for first, last in spans
-                ]
-            if not any(
-                first - TICK_S <= signed["issued"] <= last for first, last in spans
-            ):
-                yield (
-                    "the signed issue time is not when it was published",
-                    (publish, signed),
-                )
+                spans = [(min(first, publish["t0"]), min(last, latest)) for first, last in spans]
+            if not any(first - TICK_S <= signed["issued"] <= last for first, last in spans):
+                yield ("the signed issue time is not when it was published", (publish, signed))
     for read in history.statuses:
-        own, issuers = (
-            history.wrong_clocks(nodes, read["t1"])
-            for nodes in ((read["node"],), ISSUERS)
-        )
+        own, issuers = (history.wrong_clocks(nodes, read["t1"]) for nodes in ((read["node"],), ISSUERS))
         # An issuer whose clock is slow tells devices nothing that theirs do not.
         issuers = [one for one in issuers if one["error_s"] > 0]
-        release, is_exact = (
-            history.releases.get((read["cls"], read["version"], read["sha"])),
-            not own and not issuers,
-        )
+        release, is_exact = (history.releases.get((read["cls"], read["version"], read["sha"])), not own and not issuers)
         must_know = is_exact and not any(
-            one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"]
-            for one in history.of["clock-lost"]
+            one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"] for one in history.of["clock-lost"]
         )
         if must_know and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
-        if not release or (
-            own and may_have_forgotten(read["node"], own[0]["t0"], read["t1"])
-        ):
+        if not release or (own and may_have_forgotten(read["node"], own[0]["t0"], read["t1"])):
             continue
         if read["age_s"] is not None:
             now = release["issued"] + read["age_s"]
-            if now < read["t0"] - (TICK_S if is_exact else CLOCK_STEP_S) or (
-                is_exact and now > read["t1"] + CLOCK_STEP_S
-            ):
+            if now < read["t0"] - (TICK_S if is_exact else CLOCK_STEP_S) or (is_exact and now > read["t1"] + CLOCK_STEP_S):
                 yield "the age is not the time since issue", read
         # A heartbeat that is dated ahead looks later than it is, once that date has passed.
         if read["confirmed_age_s"] is not None:
-            lead_s = max([0, *(one["error_s"] for one in issuers)]) + (
-                TICK_S if is_exact else CLOCK_STEP_S
-            )
+            lead_s = max([0, *(one["error_s"] for one in issuers)]) + (TICK_S if is_exact else CLOCK_STEP_S)
             confirmed = read["t0"] - read["confirmed_age_s"] - lead_s
             for later in acked[read["cls"]]:
-                if (
-                    later["version"] > read["version"]
-                    and later["t1"] < confirmed
-                    and is_known(later, read["t1"])
-                ):
-                    yield (
-                        "confirmed as the newest after it was superseded",
-                        (later, read),
-                    )
+                if later["version"] > read["version"] and later["t1"] < confirmed and is_known(later, read["t1"]):
+                    yield ("confirmed as the newest after it was superseded", (later, read))
 
 
 def converges(history: History) -> Faults:
     for via in ("active", "status", "api-bundle"):
         for read, newest in history.final(via):
-            is_newest = (
-                read["sha"] in newest["shas"]
-                and read.get("version", newest["version"]) == newest["version"]
-            )
+            is_newest = read["sha"] in newest["shas"] and read.get("version", newest["version"]) == newest["version"]
             if not is_newest or read.get("state", "current") != "current":
                 yield "not the newest version at the end", (newest, read)
     for same in group(history.of["verdict"], "cls").values():
         if len({shown["version"] for shown in same}) > 1:
             yield "the issuer's machines disagree at the end", same
     # The end comes later than the limit, by as long as the later stages take.
-    yield from (
-        ("not within ten minutes", settled)
-        for settled in history.of["settled"]
-        if settled["late"]
-    )
+    yield from (("not within ten minutes", settled) for settled in history.of["settled"] if settled["late"])
 
 
 def hooks_run(history: History) -> Faults:
     for run, newest in history.final("hook"):
         if run.get("version") != newest["version"]:
             yield "the last hook was not for the newest version", (newest, run)
-    for runs in group(
-        (read for read in history.reads if read["via"] == "hook"), "node", "cls", "life"
-    ).values():
+    for runs in group((read for read in history.reads if read["via"] == "hook"), "node", "cls", "life").values():
         for first, second in pairwise(runs):
             if second["version"] < first["version"] or second["t0"] < first["t1"]:
                 yield "hooks ran out of order", (first, second)
     for read in history.reads:
-        if (
-            "told" in read
-            and max(history.versions(read), default=read["told"]) < read["told"]
-        ):
+        if "told" in read and max(history.versions(read), default=read["told"]) < read["told"]:
             yield "the hook ran before its bundle was in place", read
 
 
 def storage_is_capped(history: History) -> Faults:
     caps = {device["node"]: device["cap_bytes"] for device in history.of["device"]}
-    return (
-        ("over the cap", stored)
-        for stored in history.of["stored"]
-        if stored["bytes"] > caps[stored["node"]]
-    )
+    return (("over the cap", stored) for stored in history.of["stored"] if stored["bytes"] > caps[stored["node"]])
 
 
 def unsaved_budgets(history: History) -> Iterator[Event]:
     """The times in which a full disk may keep a budget from being saved."""
-    return (
-        full | {"t1": full["t1"] + RETRY_S}
-        for full in history.of["data-full"]
-        if not full["has_budget"]
-    )
+    return (full | {"t1": full["t1"] + RETRY_S} for full in history.of["data-full"] if not full["has_budget"])
 
 
 def budgets_never_refill(history: History) -> Faults:
@@ -525,21 +331,11 @@ def budgets_never_refill(history: History) -> Faults:
         excuses = [loss for loss in losses if loss["node"] == node]
         ends = [read["t1"] for read in reads]
         # The time for which a daemon was stopped is judged by the wall clock.
-        for second in (
-            read
-            for read in reads
-            if ends[0] < read["t0"] and not history.wrong_clocks((node,), read["t1"])
-        ):
+        for second in (read for read in reads if ends[0] < read["t0"] and not history.wrong_clocks((node,), read["t1"])):
             first = reads[bisect_left(ends, second["t0"]) - 1]
-            refill_bytes = (
-                BUDGET_BYTES * (second["t1"] - first["t0"] + CLOCK_STEP_S) / DAY_S
-            )
+            refill_bytes = BUDGET_BYTES * (second["t1"] - first["t0"] + CLOCK_STEP_S) / DAY_S
             if first["left_bytes"] + refill_bytes < second["left_bytes"]:
-                between = [
-                    one
-                    for one in excuses + flips
-                    if first["t0"] < one["t1"] and one["t0"] < second["t1"]
-                ]
+                between = [one for one in excuses + flips if first["t0"] < one["t1"] and one["t0"] < second["t1"]]
                 # One changed byte leaves the other copy.
                 if len(between) < 2 and not any(one in excuses for one in between):
                     yield "more is left than before", (first, second)
@@ -548,17 +344,8 @@ def budgets_never_refill(history: History) -> Faults:
 def junk_costs_hashes(history: History) -> Faults:
     junk = history.of["junk"][0]
     # A genuine head is checked again if its pieces were lost, and junk has the luck of any nonce.
-    most = (
-        2 * history.of["statements"][0]["count"]
-        + junk["stamped"]
-        + (junk["frames"] >> STAMP_BITS)
-        + 10
-    )
-    return (
-        (f"over {most} checks", seen)
-        for seen in history.of["counters"]
-        if seen["signature_checks"] > most
-    )
+    most = 2 * history.of["statements"][0]["count"] + junk["stamped"] + (junk["frames"] >> STAMP_BITS) + 10
+    return ((f"over {most} checks", seen) for seen in history.of["counters"] if seen["signature_checks"] > most)
 
 
 def nothing_crashes(history: History) -> Faults:
@@ -566,132 +353,65 @@ def nothing_crashes(history: History) -> Faults:
 
 
 def no_version_signed_twice(history: History) -> Faults:
-    logged = [
-        {"cls": c, "version": v, "sha": sha}
-        for log in history.of["log"]
-        for c, v, sha in log["entries"]
-    ]
+    logged = [{"cls": c, "version": v, "sha": sha} for log in history.of["log"] for c, v, sha in log["entries"]]
 
     def is_blind(first: Event | None, later: Event | None) -> bool:
         """Whether `later` may not have known of `first`, while its own epoch and clock had not passed that version."""
         if not first or not later or history.knowledge.are_in_order(first, later):
             return False
-        clock = later["t0"] + min(
-            history.knowledge.errors_during(later["node"], later["t0"], later["t1"])
-        )
+        clock = later["t0"] + min(history.knowledge.errors_during(later["node"], later["t0"], later["t1"]))
         if not first["version"] or not later["version"]:
             return True
-        return bool(
-            (later["version"] >> 40, clock)
-            <= (first["version"] >> 40, first["version"] % 2**40 / 100 + TICK_S)
-        )
+        return bool((later["version"] >> 40, clock) <= (first["version"] >> 40, first["version"] % 2**40 / 100 + TICK_S))
 
-    for same in group(
-        history.of["signed"] + history.acked + logged, "cls", "version"
-    ).values():
-        pairs = combinations(
-            (
-                history.submitted.get((same[0]["cls"], sha))
-                for sha in {one["sha"] for one in same}
-            ),
-            2,
-        )
-        has_twins = any(
-            not is_blind(one, other) and not is_blind(other, one)
-            for one, other in pairs
-        )
+    for same in group(history.of["signed"] + history.acked + logged, "cls", "version").values():
+        pairs = combinations((history.submitted.get((same[0]["cls"], sha)) for sha in {one["sha"] for one in same}), 2)
+        has_twins = any(not is_blind(one, other) and not is_blind(other, one) for one, other in pairs)
         bodies = group((one for one in same if "body" in one), "sha").values()
-        if has_twins or any(
-            len({one["body"] for one in alike}) > 1 for alike in bodies
-        ):
+        if has_twins or any(len({one["body"] for one in alike}) > 1 for alike in bodies):
             yield "two releases have one version", same[:3]
     for publishes in group(history.acked, "cls").values():
         for later in publishes:
-            higher = (
-                one
-                for one in publishes
-                if one["t1"] < later["t0"] and one["version"] >= later["version"]
-            )
-            if first := next(
-                (first for first in higher if not is_blind(first, later)), None
-            ):
+            higher = (one for one in publishes if one["t1"] < later["t0"] and one["version"] >= later["version"])
+            if first := next((first for first in higher if not is_blind(first, later)), None):
                 yield "a later publication has a lower version", (first, later)
 
 
 def publications_stand(history: History) -> Faults:
     faults = [fault for fault in history.of["fault"] if fault["node"] in ISSUERS]
     # A gate refuses new requests while the last ones pass, and only then is its machine cut off.
-    outages = [
-        cut | {"t0": cut["refusing"]}
-        for cut in history.of["cut"]
-        if cut["of"] == BUCKET
-    ] + [f for f in faults if f["name"] == "flaky_bucket"]
+    outages = [cut | {"t0": cut["refusing"]} for cut in history.of["cut"] if cut["of"] == BUCKET] + [
+        f for f in faults if f["name"] == "flaky_bucket"
+    ]
 
     def is_undated(one: Event, publish: Event) -> bool:
         """Whether a fault may have kept `one` from dating its commit, or `publish` from reading the bucket's clock."""
-        slow = (
-            out
-            for out in outages
-            for each in (one, publish)
-            if out["t0"] < each["t1"] and each["t0"] < out["t1"]
-        )
+        slow = (out for out in outages for each in (one, publish) if out["t0"] < each["t1"] and each["t0"] < out["t1"])
         # The checker's power cuts lose what a real one would, but start no new boot.
-        has_lost_date = history.suffered(
-            one["node"], ("power_cut", "full_disk"), one["t0"], publish["t1"]
-        )
+        has_lost_date = history.suffered(one["node"], ("power_cut", "full_disk"), one["t0"], publish["t1"])
         is_first_try = not any(
-            other["node"] == publish["node"]
-            and one["t1"] < other["t0"]
-            and other["t1"] < publish["t0"]
-            and other["code"] == 0
+            other["node"] == publish["node"] and one["t1"] < other["t0"] and other["t1"] < publish["t0"] and other["code"] == 0
             for other in history.knowledge.publishes[publish["cls"]]
         )
         return is_first_try and bool(one["code"] or any(slow) or has_lost_date)
 
     def is_unreviewed(urgent: Event, publish: Event) -> bool:
         """Whether `urgent` may have been only overheard, or be in a conflict: made apart from another, or by a revoked key."""
-        others = (
-            one
-            for one in history.knowledge.publishes[publish["cls"]]
-            if one is not urgent and one["t0"] < publish["t1"]
-        )
+        others = (one for one in history.knowledge.publishes[publish["cls"]] if one is not urgent and one["t0"] < publish["t1"])
         is_revoked = any(
-            fault["name"] == "revoke"
-            and urgent["t0"] < fault["t1"]
-            and fault["t0"] < publish["t1"]
-            for fault in faults
+            fault["name"] == "revoke" and urgent["t0"] < fault["t1"] and fault["t0"] < publish["t1"] for fault in faults
         )
-        return is_urgent(urgent) and (
-            is_revoked
-            or not all(history.knowledge.are_in_order(urgent, one) for one in others)
-        )
+        return is_urgent(urgent) and (is_revoked or not all(history.knowledge.are_in_order(urgent, one) for one in others))
 
     for publish in history.of["publish"]:
-        during = [
-            fault
-            for fault in faults
-            if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]
-        ]
-        rivals = (
-            other
-            for other in history.of["publish"]
-            if other["cls"] == publish["cls"] and other is not publish
-        )
-        overlaps = any(
-            other["t0"] < publish["t1"] and publish["t0"] < other["t1"]
-            for other in rivals
-        )
+        during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]
+        rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
+        overlaps = any(other["t0"] < publish["t1"] and publish["t0"] < other["t1"] for other in rivals)
         # News of a publication that was made apart may arrive in the middle of the command.
-        named = [
-            publish | {"version": int(version)}
-            for version in re.findall(r"(?:as|urgent) version (\d+)", publish["error"])
-        ]
+        named = [publish | {"version": int(version)} for version in re.findall(r"(?:as|urgent) version (\d+)", publish["error"])]
         apart = [one for shown in named for one in history.published_as(shown)]
         apart += [
-            one
-            for shown in named
-            for one in history.acked
-            if (one["cls"], one["version"]) == (shown["cls"], shown["version"])
+            one for shown in named for one in history.acked if (one["cls"], one["version"]) == (shown["cls"], shown["version"])
         ]
         if named and not apart and UNREVIEWED in publish["error"]:
             # A command that was killed after its commit tells nobody its version, and a rebuild may then lose its line.
@@ -706,29 +426,15 @@ def publications_stand(history: History) -> Faults:
             ]
         causes = {
             OVERTAKEN: overlaps
-            or any(
-                not history.knowledge.are_in_order(one, publish)
-                or is_undated(one, publish)
-                for one in apart
-            ),
-            UNREVIEWED: not is_urgent(publish)
-            and any(is_unreviewed(one, publish) for one in apart),
+            or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
+            UNREVIEWED: not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
-            and any(
-                one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"]
-                for one in outages
-            ),
-            NO_KEY: history.knowledge.has_bucket
-            and any(re.search("rotat|revoke", fault["name"]) for fault in during),
+            and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),
+            NO_KEY: history.knowledge.has_bucket and any(re.search("rotat|revoke", fault["name"]) for fault in during),
         }
-        is_told_why = any(
-            holds and words in publish["error"] for words, holds in causes.items()
-        )
-        has_disk = not any(
-            one["node"] == publish["node"] and one["name"] in ("full_disk", "power_cut")
-            for one in during
-        )
+        is_told_why = any(holds and words in publish["error"] for words, holds in causes.items())
+        has_disk = not any(one["node"] == publish["node"] and one["name"] in ("full_disk", "power_cut") for one in during)
         if publish["code"] == 1 and not is_told_why and has_disk:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:
@@ -738,19 +444,10 @@ def publications_stand(history: History) -> Faults:
 def decisions_survive(history: History) -> Faults:
     for log in history.of["log"]:
         entries = {tuple(entry) for entry in log["entries"]}
-        for publish in (
-            publish for publish in history.acked if publish["t1"] < log["t0"]
-        ):
+        for publish in (publish for publish in history.acked if publish["t1"] < log["t0"]):
             keepers = history.knowledge.keepers(publish, log["t1"])
-            is_due = (
-                keepers
-                if publish["cls"] in log["merged"]
-                else keepers & {log["node"], BUCKET}
-            )
-            if (
-                is_due
-                and (publish["cls"], publish["version"], publish["sha"]) not in entries
-            ):
+            is_due = keepers if publish["cls"] in log["merged"] else keepers & {log["node"], BUCKET}
+            if is_due and (publish["cls"], publish["version"], publish["sha"]) not in entries:
                 yield f"acknowledged, but not in the log of {log['node']}", publish
 
 
