@@ -24,6 +24,7 @@ ISSUERS = (ISSUER, STANDBY)
 LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
 # After these a device's disks no longer show what it had.
 FORGET = ("wipe_all", "restore_without_floor")
+LOSE_FLOOR = (*FORGET, "lose_floor")
 # After these a device may not remember how its clock has moved.
 LOSE_CLOCK = (*FORGET, "full_disk")
 # An earlier build keeps no spare of its clock, and forgets after these too.
@@ -250,6 +251,13 @@ def honest_age(history: History) -> Faults:
         """A machine cannot know what the other has published without the bucket, or what the bucket has lost."""
         return not history.knowledge.has_bucket or BUCKET in history.knowledge.keepers(publish, by)
 
+    # The checker only sees that the spare of a clock is gone. That excuses a device only if a fault took it.
+    lost_clocks = [
+        one
+        for one in history.of["clock-lost"]
+        if history.suffered(one["node"], LOSE_FLOOR, 0, one["t1"])
+        or (history.is_earlier_build(one) and history.suffered(one["node"], (*LOSE_NOTES, "power_cut"), 0, one["t1"]))
+    ]
     acked = group(history.acked, "cls")
     for signed in history.of["signed"]:
         if publish := history.submitted.get((signed["cls"], signed["sha"])):
@@ -266,9 +274,7 @@ def honest_age(history: History) -> Faults:
         # An issuer whose clock is slow tells devices nothing that theirs do not.
         issuers = [one for one in issuers if one["error_s"] > 0]
         release, is_exact = (history.releases.get((read["cls"], read["version"], read["sha"])), not own and not issuers)
-        must_know = is_exact and not any(
-            one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"] for one in history.of["clock-lost"]
-        )
+        must_know = is_exact and not any(one["node"] == read["node"] and one["t0"] - FOLLOW_S < read["t1"] for one in lost_clocks)
         if must_know and (read["age_s"] is None or read["confirmed_age_s"] is None):
             yield "no age, although the clock is right", read
         if not release or (own and may_have_forgotten(read["node"], own[0]["t0"], read["t1"])):
@@ -377,6 +383,11 @@ def no_version_signed_twice(history: History) -> Faults:
                 yield "a later publication has a lower version", (first, later)
 
 
+def is_refused(publish: Event) -> bool:
+    """Whether it surely committed nothing."""
+    return any(words in publish["error"] for words in (OVERTAKEN, UNREVIEWED, IN_DOUBT, NO_KEY))
+
+
 def publications_stand(history: History) -> Faults:
     faults = [fault for fault in history.of["fault"] if fault["node"] in ISSUERS]
     # A gate refuses new requests while the last ones pass, and only then is its machine cut off.
@@ -384,24 +395,39 @@ def publications_stand(history: History) -> Faults:
         f for f in faults if f["name"] == "flaky_bucket"
     ]
 
+    def met_outage(publish: Event) -> bool:
+        own = (out for out in outages if out["kind"] == "fault" or out["node"] == publish["node"])
+        return any(out["t0"] < publish["t1"] and publish["t0"] < out["t1"] for out in own)
+
     def is_undated(one: Event, publish: Event) -> bool:
         """Whether a fault may have kept `one` from dating its commit, or `publish` from reading the bucket's clock."""
-        slow = (out for out in outages for each in (one, publish) if out["t0"] < each["t1"] and each["t0"] < out["t1"])
-        # The checker's power cuts lose what a real one would, but start no new boot.
-        has_lost_date = history.suffered(one["node"], ("power_cut", "full_disk"), one["t0"], publish["t1"])
-        is_first_try = not any(
-            other["node"] == publish["node"] and one["t1"] < other["t0"] and other["t1"] < publish["t0"] and other["code"] == 0
+        tries = [
+            other
             for other in history.knowledge.publishes[publish["cls"]]
-        )
-        return is_first_try and bool(one["code"] or any(slow) or has_lost_date)
+            if other["node"] == publish["node"] and one["t1"] < other["t0"] and other["t1"] < publish["t0"]
+        ]
+        if any(other["code"] == 0 for other in tries):
+            return False
+        # A refusal dates the commit, unless it meets a fault too.
+        last = [one, *(other for other in tries if OVERTAKEN in other["error"])][-1]
+        # The checker's power cuts lose what a real one would, but start no new boot.
+        has_lost_date = history.suffered(last["node"], ("power_cut", "full_disk"), last["t0"], publish["t1"])
+        return bool((last is one and one["code"]) or met_outage(last) or met_outage(publish) or has_lost_date)
 
     def is_unreviewed(urgent: Event, publish: Event) -> bool:
         """Whether `urgent` may have been only overheard, or be in a conflict: made apart from another, or by a revoked key."""
-        others = (one for one in history.knowledge.publishes[publish["cls"]] if one is not urgent and one["t0"] < publish["t1"])
-        is_revoked = any(
-            fault["name"] == "revoke" and urgent["t0"] < fault["t1"] and fault["t0"] < publish["t1"] for fault in faults
+        knowledge = history.knowledge
+        reviews = (one for one in knowledge.forebears(publish) if is_urgent(one) and urgent["t1"] < one["t0"])
+        if not is_urgent(urgent) or any(knowledge.are_in_order(urgent, review) for review in reviews):
+            return False
+        settled = {one["sha"] for one in knowledge.forebears(urgent)}
+        others = (
+            one
+            for one in knowledge.publishes[publish["cls"]]
+            if one is not urgent and one["t0"] < publish["t1"] and one["sha"] not in settled and not is_refused(one)
         )
-        return is_urgent(urgent) and (is_revoked or not all(history.knowledge.are_in_order(urgent, one) for one in others))
+        is_revoked = any(history.suffered(node, ("revoke",), urgent["t0"], publish["t1"]) for node in ISSUERS)
+        return is_revoked or not all(knowledge.are_in_order(urgent, one) for one in [publish, *others])
 
     for publish in history.of["publish"]:
         during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]

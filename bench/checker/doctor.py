@@ -4,9 +4,11 @@ from collections.abc import Iterator
 
 from . import claims
 from .claims import Claim, History
+from .office import OVERTAKEN, UNREVIEWED
 from .record import AIR, BUCKET, ISSUER, STANDBY, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
+REFUSALS = (f"{UNREVIEWED} {{}}", f"{OVERTAKEN} committed first, as version {{}}")
 READINGS = ("read", "counters", "budget", "stored")
 
 
@@ -63,6 +65,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.honest_version, "state", [status | {"newest": status["version"] + 1}]
     yield claims.honest_age, "since issue", [status | {"age_s": status["t0"] - release["issued"] - 0.1}]
     yield claims.honest_age, "no age", [status | {"age_s": None, "node": "new-c"}]
+    lost = {"kind": "clock-lost", "node": "new-c"}
+    yield claims.honest_age, "no age", [at(10, lost), at(11, status | {"age_s": None, "node": "new-c"})]
     yield claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})]
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
     yield claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})]
@@ -86,6 +90,13 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield claims.publications_stand, "refused", [at(1, publish | {"code": 1, "error": "no"})]
     overheard = publish | {"code": 1, "flags": ["--urgent"], "error": f"could undo the urgent version {newest['version']}"}
     yield claims.publications_stand, "refused", [at(1, overheard)]
+    first = at(1, accepted | {"flags": ["--urgent"]})
+    review = at(2, first | {"version": first["version"] + 1, "sha": NOBODYS, "replied_sha": NOBODYS})
+    refused: Event = accepted | {"code": 1, "flags": [], "version": None, "sha": SOMEBODYS}
+    unreviewed, overtaken = (refused | {"error": words.format(first["version"])} for words in REFUSALS)
+    yield claims.publications_stand, "refused", [first, review, at(3, unreviewed)]
+    killed = [first | {"code": -9}, {"kind": "log", "entries": [(first["cls"], first["version"], first["sha"])], "t1": last}]
+    yield claims.publications_stand, "refused", [*killed, at(2, overtaken), at(3, overtaken)]
     yield claims.issuer_ignores_fleet, "files", [growth | {"t1": 0, "after": growth["after"] | {"guest": 9}}]
     yield claims.issuer_ignores_fleet, "sent", [growth | {"t1": 0, "sent_bytes": growth["fetched_bytes"]}]
 

@@ -78,6 +78,14 @@ class Knowledge:
         first, second = sorted([one, other], key=lambda publish: float(publish["t0"]))
         return bool(self.keepers(first, max(one["t1"], other["t1"])) & self.places(second))
 
+    def forebears(self, publish: Event) -> list[Event]:
+        """The acknowledged publications that `publish` surely knew of, itself or by way of another such."""
+        chain = [publish]
+        for one in reversed(self.publishes[publish["cls"]]):
+            if one["code"] == 0 and any(one["t1"] < later["t0"] and self.are_in_order(one, later) for later in reversed(chain)):
+                chain.append(one)
+        return chain[1:]
+
     def are_concurrent(self, one: Event, other: Event) -> bool:
         return not (self.are_in_order(one, other) or self.may_know(one, other) or self.may_know(other, one))
 
@@ -94,11 +102,10 @@ class Knowledge:
                 yield other
 
     def may_override(self, publish: Event, urgent: Event) -> bool:
-        """A routine job may not replace what was only overheard, unless a restored issuer takes that for its own."""
+        """A routine job may not replace what was only overheard."""
         if not self.may_know(publish, urgent):
             return False
-        was_restored = any(one["t0"] < publish["t1"] for place in (ISSUER, STANDBY, BUCKET) for one in self.damage[place])
-        if is_urgent(publish) or was_restored or self.may_know(publish, urgent, may_overhear=False):
+        if is_urgent(publish) or self.may_know(publish, urgent, may_overhear=False):
             return True
         reviews = (one for one in self.publishes[urgent["cls"]] if is_urgent(one) and self.may_know(one, urgent))
         return any(review is not urgent and self.may_know(publish, review, may_overhear=False) for review in reviews)

@@ -29,9 +29,13 @@ impl Bucket {
         Ok(Arc::new(Self { disk, known: Mutex::default(), backup: Mutex::default() }))
     }
 
+    pub fn is_in_use(&self) -> bool {
+        !self.disk.files().is_empty()
+    }
+
     pub fn back_up(&self) {
-        let is_in_use = !self.disk.files().is_empty();
-        *locked(&self.backup) = is_in_use.then(|| (self.disk.snapshot(DIR.as_ref()), locked(&self.known).clone()));
+        *locked(&self.backup) =
+            self.is_in_use().then(|| (self.disk.snapshot(DIR.as_ref()), locked(&self.known).clone()));
     }
 
     pub fn restore(&self) {

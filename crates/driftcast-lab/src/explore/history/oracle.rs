@@ -78,6 +78,11 @@ impl Oracle {
         self.publications.iter().position(|publication| key(&publication.release) == key(release))
     }
 
+    /// Whether a publication of the class has made this version urgent.
+    pub fn is_urgent(&self, class: &ClassName, version: Version) -> bool {
+        self.publications.iter().any(|it| it.release.class == *class && it.release.urgent == version)
+    }
+
     fn is_superseded(&self, place: usize, known: &Known) -> bool {
         known.iter().any(|later| self.publications[*later].outranks.contains(&place))
     }

@@ -46,16 +46,9 @@ fn new_machine() -> Machine<Records> {
 pub(super) fn unless_refused<T>(outcome: Result<T, IssuerError>) -> Result<Option<T>> {
     use IssuerError::*;
     match outcome {
-        Err(
-            NoClass(_)
-            | Unheard(_)
-            | EpochTaken { .. }
-            | NoKey { .. }
-            | Superseded { .. }
-            | Unreviewed { .. }
-            | Apart
-            | Unavailable { .. },
-        ) => Ok(None),
+        Err(NoClass(_) | Unheard(_) | EpochTaken { .. } | NoKey { .. } | Superseded { .. } | Unavailable { .. }) => {
+            Ok(None)
+        }
         outcome => Ok(Some(outcome?)),
     }
 }
@@ -255,7 +248,12 @@ impl Site {
     ) -> Result<bool> {
         let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle.clone()) };
         let decision = Decision { content, urgent, now: self.date(true_ms) };
-        let Some(made) = unless_refused(self.issuer().decide(start, &decision, &|_| ()))? else { return Ok(false) };
+        let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
+            Err(IssuerError::Unreviewed { class, version, .. }) if !urgent && oracle.is_urgent(&class, version) => None,
+            Err(IssuerError::Apart) if !urgent && !self.is_shared() && self.port.bucket.is_in_use() => None,
+            outcome => unless_refused(outcome)?,
+        };
+        let Some(made) = outcome else { return Ok(false) };
         let class = made.release.class.clone();
         let place = oracle.publish(made.release, bundle, true_ms, &self.known())?;
         self.update(|records| {
