@@ -104,13 +104,16 @@ class Air:
         if route.sender in (ISSUER, STANDBY):
             self.tap.hear(frame, time.time())
             self.issuer_wire_bytes += len(frame) * route.is_wire
+        # Not even a replay may carry what it says.
+        if route.sender in self.cut:
+            return
         if len(self.kept) < KEPT_FRAMES:
             self.kept.append(frame)
         elif self.rng.random() < (0.3 if frame[0] < 0x20 else 0.02):
             self.kept[self.rng.randrange(KEPT_FRAMES)] = frame
         for name, udp, address in route.receivers:
             luck = self.rng.random()
-            if route.sender not in self.cut and name not in self.cut and luck >= LOSS:
+            if name not in self.cut and luck >= LOSS:
                 for _ in range(1 + (luck > 1 - REPEATS)):
                     udp.sendto(frame, address)
 
