@@ -9,4 +9,3 @@
   every `=XX` in a layer was not built: noise has them at every depth, and it would damage the streams inside.
 - **Test.** `guard/tests.rs`: `a_key_in_quoted_printable_...`, and the narrow widths and new files in the other tests.
 - **Cost.** Every word of every layer is now read, and text that looks like quoted-printable is searched twice.
-- **Limit.** Short lines of uneven length are not joined.

@@ -70,7 +70,7 @@ fn decode_base64<'a>(mut text: Text<'a>, next_run: fn(&mut Text<'a>, &mut Vec<u8
         let is_mixed = || found.iter().any(u8::is_ascii_uppercase) && found.iter().any(u8::is_ascii_lowercase);
         if found.len() >= MIN_BASE64_CHARS && is_mixed() {
             runs.push(start..digits.len());
-            (start, open_at) = (digits.len(), run.is_open.then_some(run.start));
+            (start, open_at) = (digits.len(), open_at.or(run.is_open.then_some(run.start)));
         }
         digits.truncate(start);
     }

@@ -2,8 +2,10 @@
 //!
 //! Every format has its own way to part lines: quotes, commas, tags, comment marks, escapes. None is listed here.
 //! A line is known by its looks, and a short last one by having the same bytes before it as the line above. Lines that
-//! are all short look like any words, so they are known by having one length and the same bytes between them.
+//! are all short look like any words, so they are known by having the same bytes between them, and either one
+//! length or as many capitals as an encoding has.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::iter::successors;
 
@@ -15,6 +17,9 @@ const MAX_GAP_BYTES: usize = 256;
 const MAX_GAP_WORDS: usize = 3;
 /// The shortest key, Ed25519 in PKCS#8, takes this many characters.
 pub(super) const MIN_BASE64_CHARS: usize = 64;
+
+/// Of that many digits 26 are capitals on average. Prose and names have far fewer than this.
+const MIN_CAPITALS: u32 = 16;
 
 /// The standard digit for each byte that is a digit of either alphabet, and zero for the others.
 const DIGITS: [u8; 256] = {
@@ -72,6 +77,17 @@ struct Word {
     digits: usize,
 }
 
+/// What words look like that have the same bytes between them.
+#[derive(Clone, Copy, Default)]
+struct Survey {
+    /// Where the last starts.
+    last_at: usize,
+    /// Whether they have letters of both cases.
+    is_mixed: bool,
+    /// Whether they look encoded, and those before the last are neither all long nor all alike.
+    is_uneven_encoding: bool,
+}
+
 pub(super) struct Run {
     pub start: usize,
     /// Whether it may go on in the next piece of the stream.
@@ -82,12 +98,14 @@ pub(super) struct Text<'a> {
     bytes: &'a [u8],
     is_last: bool,
     at: usize,
+    /// For each number of words between lines, the last such lines that were surveyed.
+    surveys: [Cell<Survey>; MAX_GAP_WORDS + 1],
 }
 
 impl<'a> Text<'a> {
     /// `is_last` says whether `bytes` end their stream.
     pub fn new(bytes: &'a [u8], is_last: bool) -> Self {
-        Self { bytes, is_last, at: 0 }
+        Self { bytes, is_last, at: 0, surveys: Default::default() }
     }
 
     /// Appends the next run's digits, in the standard alphabet.
@@ -109,32 +127,88 @@ impl<'a> Text<'a> {
     /// [`Self::next_run`], for short lines.
     pub fn next_narrow_run(&mut self, digits: &mut Vec<u8>) -> Option<Run> {
         let mut words = successors(self.word_from(self.at, usize::MAX), |word| self.word_from(word.end, usize::MAX));
-        let mut ahead: VecDeque<_> = words.by_ref().take(MAX_GAP_WORDS + 1).collect();
-        let (first, second) = loop {
+        let mut ahead: VecDeque<_> = words.by_ref().take(2 * (MAX_GAP_WORDS + 1)).collect();
+        loop {
             ahead.extend(words.next());
             let first = ahead.pop_front()?;
-            let is_run = |second: &&Word| {
-                let lines = MIN_BASE64_CHARS.div_ceil(second.digits);
-                second.digits < MIN_LINE_CHARS && self.narrow_lines(first, **second).nth(lines - 2).is_some()
-            };
-            if let Some(second) = ahead.iter().find(is_run) {
-                break (first, *second);
+            for between in 0..=MAX_GAP_WORDS {
+                let (Some(&second), Some(&third)) = (ahead.get(between), ahead.get(2 * between + 1)) else { break };
+                let gap = &self.bytes[first.end..second.start];
+                if third.start - second.end != gap.len() || !self.bytes[second.end..].starts_with(gap) {
+                    continue;
+                }
+                let known = self.surveys[between].get();
+                if first.start >= known.last_at {
+                    let survey = self.survey(first, gap);
+                    self.surveys[between].set(survey);
+                    if survey.is_uneven_encoding {
+                        // What passed for lines may hold a run that is parted in another way.
+                        self.at = first.start;
+                        return self.join(self.lines(first, gap, None), digits).map(|(run, _)| run);
+                    }
+                    if between == 0 && !survey.is_mixed && survey.last_at > first.start + 2 * MAX_GAP_BYTES {
+                        // No run lies within a list of numbers, so an empty one stands for it.
+                        self.at = survey.last_at - MAX_GAP_BYTES;
+                        return Some(Run { start: first.start, is_open: false });
+                    }
+                } else if known.is_uneven_encoding {
+                    continue;
+                }
+                let even = || self.lines(first, gap, Some(second.digits));
+                if second.digits < MIN_LINE_CHARS
+                    && third.digits == second.digits
+                    && even().nth(MIN_BASE64_CHARS.div_ceil(second.digits) - 1).is_some()
+                {
+                    let (run, last) = self.join(even(), digits)?;
+                    // A last line of another length may be the first of the next run.
+                    self.at = last.start;
+                    return Some(run);
+                }
             }
-        };
-        self.append(first, digits);
-        let last = self.narrow_lines(first, second).inspect(|line| self.append(*line, digits)).last()?;
-        // A last line of another length may be the first of the next run.
-        self.at = last.start;
-        Some(Run { start: first.start, is_open: !self.is_last && last.end + 2 * MAX_GAP_BYTES > self.bytes.len() })
+        }
     }
 
-    /// `second` and the lines after it, which are parted as it is from `first`. Only the last may have another length.
-    fn narrow_lines(&self, first: Word, second: Word) -> impl Iterator<Item = Word> {
-        let gap = &self.bytes[first.end..second.start];
-        successors(Some(second), move |line| {
-            let goes_on = line.digits == second.digits && self.bytes[line.end..].starts_with(gap);
+    /// `first` and the lines after it, which `gap` parts. If there is a `width`, only the first and the last may differ.
+    fn lines(&self, first: Word, gap: &[u8], width: Option<usize>) -> impl Iterator<Item = Word> {
+        successors(Some(first), move |line| {
+            let is_whole = line.start == first.start || width.is_none_or(|width| line.digits == width);
+            let goes_on = is_whole && self.bytes[line.end..].starts_with(gap);
             goes_on.then_some(line.end + gap.len()).and_then(|at| self.word_from(at, at))
         })
+    }
+
+    fn survey(&self, first: Word, gap: &[u8]) -> Survey {
+        // What follows a label, such as PEM's, would only be decoded twice.
+        let is_label = !self.has(first, u8::is_ascii_uppercase) || self.bytes[..first.end].ends_with(b"--");
+        let (mut shortest, mut longest, mut last) = (if is_label { usize::MAX } else { first.digits }, 0, first);
+        // A bit for each of the last 64 digits.
+        let (mut capitals, mut most_capitals, mut has_small) = (0u64, 0, false);
+        for line in self.lines(first, gap, None) {
+            if last.start != first.start {
+                (shortest, longest) = (shortest.min(last.digits), longest.max(last.digits));
+            }
+            let mut count = |digits: &[u8]| {
+                for digit in digits {
+                    capitals = capitals << 1 | u64::from(digit.is_ascii_uppercase());
+                    has_small |= digit.is_ascii_lowercase();
+                }
+            };
+            match &self.bytes[line.start..line.end] {
+                plain if plain.len() == line.digits => count(plain),
+                _ => _ = self.read(line.start, count),
+            }
+            (last, most_capitals) = (line, most_capitals.max(capitals.count_ones()));
+        }
+        let is_uneven_encoding = has_small && most_capitals >= MIN_CAPITALS && shortest < longest.min(MIN_LINE_CHARS);
+        Survey { last_at: last.start, is_mixed: has_small && most_capitals > 0, is_uneven_encoding }
+    }
+
+    /// Appends the lines' digits, and returns their run and the last of them.
+    fn join(&self, lines: impl Iterator<Item = Word>, digits: &mut Vec<u8>) -> Option<(Run, Word)> {
+        let mut lines = lines.inspect(|line| self.append(*line, digits));
+        let (first, last) = (lines.next()?, lines.last()?);
+        let is_open = !self.is_last && last.end + 2 * MAX_GAP_BYTES > self.bytes.len();
+        Some((Run { start: first.start, is_open }, last))
     }
 
     fn append(&self, line: Word, digits: &mut Vec<u8>) {

@@ -170,9 +170,18 @@ fn a_key_is_found_wherever_the_pieces_of_a_long_stream_meet() {
 
 /// `content` in base64 lines of `width`, as various formats carry it.
 fn carriers(content: &[u8], width: usize) -> Vec<String> {
+    uneven_carriers(content, || width)
+}
+
+fn uneven_carriers(content: &[u8], mut width: impl FnMut() -> usize) -> Vec<String> {
     use base64::Engine;
     let text = base64::prelude::BASE64_STANDARD.encode(content);
-    let lines: Vec<_> = text.as_bytes().chunks(width).map(|line| str::from_utf8(line).unwrap()).collect();
+    let (mut lines, mut rest) = (Vec::new(), &text[..]);
+    while !rest.is_empty() {
+        let line;
+        (line, rest) = rest.split_at(width().min(rest.len()));
+        lines.push(line);
+    }
     let forms = [
         ("", "\n", "\n"),
         ("", " ", ""),
@@ -218,6 +227,22 @@ fn a_key_in_base64_is_found_after_any_name_and_however_its_lines_are_parted() {
                 let text = format!("{name}{text}");
                 assert!(matches!(search(text.as_bytes()), Err(Refusal::PrivateKey { .. })), "{text}");
             }
+        }
+    }
+}
+
+#[test]
+fn a_key_in_uneven_lines_is_found_and_a_sound_archive_in_them_passes() {
+    let mut rng = fastrand::Rng::with_seed(1);
+    for widths in [1..4, 1..16, 7..9, 10..21].iter().cycle().take(80) {
+        let (mut bare, mut noise) = (key()[..48].to_vec(), [0; 120]);
+        rng.fill(&mut bare[16..]);
+        rng.fill(&mut noise);
+        for text in [bzip2(&bare), bare].iter().flat_map(|it| uneven_carriers(it, || rng.usize(widths.clone()))) {
+            assert!(search(text.as_bytes()).is_err(), "{text}");
+        }
+        for text in uneven_carriers(&bzip2(&noise), || rng.usize(widths.start..widths.end.min(16))) {
+            assert_eq!(search(text.as_bytes()), Ok(()), "{text}");
         }
     }
 }
