@@ -11,5 +11,4 @@ Script: `overrule_leaves_thief_in_delegated_class`.
   The issuer's node also takes a replaced key's release that is above its class's newest, so one that a neighbour shows is a conflict.
 - **Test.** `an_overruling_names_...` and `a_thiefs_release_of_a_delegated_class_...` in the issuer's `tests/thefts.rs`, and the script.
 - **Cost.** With a delegate, `revoke --overrule` always exits 1.
-- **Limit.** A truck behind a gateway cannot show the release, and calls it `current` until the delegate publishes.
-  That is open, and `truck_behind_gateway_keeps_thiefs_delegated_bundle` shows it.
+- **Limit.** A truck behind a gateway cannot show the release. It [calls it disputed](thiefs-delegated-bundle-was-current.md).

@@ -62,7 +62,8 @@ pub enum ClassState {
     Rejected,
     /// The device does not take the class, and holds it for others.
     Relaying,
-    /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version.
+    /// The issuer calls another bundle the newest, but taking it would undo a later decision or reuse a version. Or the
+    /// class was delegated, and a root has replaced the key that signed the active bundle.
     Disputed,
     /// The issuer has ended the class.
     Retired,
@@ -200,8 +201,26 @@ impl Sources<'_> {
                  keeps; publish the class again"
             ));
         }
+        if let Some(active) = class.active.as_ref().filter(|active| self.is_abandoned(active)) {
+            return Some(format!(
+                "version {} was signed under keys that a later root has replaced, and may be a thief's; publish the \
+                 class again",
+                active.version
+            ));
+        }
         let twin = class.active.as_ref().filter(|active| self.catalog.disputes(active))?;
         Some(format!("the issuer gives version {} to another bundle; publish the class again", twin.version))
+    }
+
+    /// Whether a release no longer counts, and no rotation will sign it again since its class was delegated. No heartbeat
+    /// gives such a class's version, so nothing else would show that. A retirement is doubted only if the issuer knows of
+    /// a release that does count.
+    fn is_abandoned(&self, release: &Release) -> bool {
+        let Catalog { trust, heartbeat, .. } = self.catalog;
+        let roots = (release.version.epoch()..trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok());
+        !trust.upholds(release)
+            && roots.flat_map(|root| &root.release_keys).any(|key| key.classes.contains(&release.class))
+            && (!release.retires || heartbeat.iter().any(|it| it.least_of(&release.class) != Version::NONE))
     }
 
     fn class_status(&self, class: &Class, ages: &Ages) -> ClassStatus {

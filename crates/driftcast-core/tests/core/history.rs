@@ -135,6 +135,34 @@ fn a_delegate_that_a_rotation_keeps_is_still_heard_and_one_that_it_drops_is_refu
 }
 
 #[test]
+fn a_replaced_keys_bundle_of_a_delegated_class_is_disputed_until_the_class_is_published_again() {
+    let mut signer = Signer::new(1400, 4);
+    let key = SigningKey::from_bytes(&[42; 32]);
+    let listed = [ReleaseKey { key: (&key).into(), classes: vec![name("maps"), name("routes"), name("old")] }];
+    signer.rotate(&listed);
+    let mut delegate = Signer::new(1400, 4);
+    (delegate.trust, delegate.key) = (signer.trust.clone(), key);
+    let mut truck = Device::new(&signer, 1, radio(1400)).holding(&delegate.whole("routes", b"open", false));
+    truck = truck.holding(&signer.whole("maps", b"the thief's", true)).holding(&signer.whole("list", b"deny", true));
+    signer.whole("old", b"first", false);
+    truck = truck.holding(&signer.retire("old"));
+
+    truck.hear_statement(&signer.rotate(&listed));
+    for _ in 0..2 {
+        use ClassState::{Current, Disputed, Retired};
+        assert_eq!(
+            ["maps", "routes", "list", "old"].map(|it| state(&truck, it)),
+            [Disputed, Current, Current, Retired]
+        );
+        truck.pass(10_000_000);
+        truck.restart();
+    }
+    delegate.trust = signer.trust.clone();
+    truck = truck.holding(&delegate.whole("maps", b"the delegate's", false));
+    assert_eq!(state(&truck, "maps"), ClassState::Current);
+}
+
+#[test]
 fn a_device_without_its_floor_takes_a_retirement_on_a_fresh_heartbeat_but_no_replay_after_it() {
     let mut signer = Signer::new(1400, 4);
     signer.whole("old", b"first", false);
