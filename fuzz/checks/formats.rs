@@ -74,9 +74,9 @@ pub fn statements(data: &[u8]) {
                 signed.push(extended);
             }
             Forgery::TrustFile(edits) => {
-                let file = TrustFile { trust: SCENE.trust.clone(), newest: SCENE.releases[..2].to_vec() };
+                let file = TrustFile { newest: SCENE.releases[..2].to_vec(), ..SCENE.trust.clone().into() };
                 let text = edited(file.to_json().as_bytes(), &edits);
-                if let Ok(TrustFile { trust, newest }) = TrustFile::from_json(&String::from_utf8_lossy(&text)) {
+                if let Ok(TrustFile { trust, newest, .. }) = TrustFile::from_json(&String::from_utf8_lossy(&text)) {
                     assert_eq!((trust.fleet(), trust.root()), (SCENE.trust.fleet(), SCENE.trust.root()));
                     assert!(newest.iter().all(|release| file.newest.iter().any(|known| **known == **release)));
                 }

@@ -114,6 +114,7 @@ fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool 
 /// An issuer wrote the file, so no thief is suspected of what it lists.
 pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_>, paths: &Paths) -> Result<()> {
     state.extend_roots(&signed_roots(&file.trust)).ok_or(IssuerError::OtherFleet(paths.trust()))?;
+    state.revocations.extend(&file.revocations);
     for release in &file.newest {
         if !state.history(&release.class).knows(&Mark::from(&**release)) {
             let is_own = own_key(state, &file.trust, release, &keys()?).is_some();

@@ -26,7 +26,7 @@ pub(crate) fn update(disk: &dyn Disk, paths: &Paths, ledger: &Ledger) -> Result<
     let mut newest: BTreeMap<_, _> = own.collect();
     let json = |newest: &BTreeMap<_, _>| {
         let newest = newest.values().filter(|release| trust.upholds(release)).cloned().collect();
-        TrustFile { trust: trust.clone(), newest }.to_json()
+        TrustFile { trust: trust.clone(), newest, revocations: ledger.state.revocations.clone() }.to_json()
     };
     let old = disk.read_if_present(&path).at(&path)?.unwrap_or_default();
     if old == json(&newest) {

@@ -91,8 +91,8 @@ fn a_second_move_does_not_hide_that_the_floor_was_lost() {
 #[test]
 fn a_second_join_is_refused_if_its_trust_file_lists_an_unknown_release() {
     let (rig, disk, [allow, deny]) = (Rig::new(1), FakeDisk::new(2), versions());
-    let [stale, newest] =
-        [allow, deny].map(|bundle| TrustFile { newest: vec![rig.publish_urgent("list", &bundle)], trust: rig.trust() });
+    let [stale, newest] = [allow, deny]
+        .map(|bundle| TrustFile { newest: vec![rig.publish_urgent("list", &bundle)], ..rig.trust().into() });
     let (keys, alone) = ([rig.key_of_releases()], Joining::Alone { mtu: 200 });
     let join = |file| Issuer::join(Arc::new(disk.clone()), &rig.paths, alone.clone(), file, &keys).map(drop);
     assert!(matches!([&stale, &stale, &newest].map(join), [Ok(()), Ok(()), Err(IssuerError::Exists(_))]));

@@ -494,3 +494,18 @@ fn a_refused_routine_job_leaves_the_settle_command_to_the_status_which_names_the
     let refusal = first.issuer.publish(&class("list"), v3, false, first.tick()).unwrap_err().to_string();
     assert!(refusal.contains("the `settle` command that the status gives"), "{refusal}");
 }
+
+#[test]
+fn an_issuer_that_is_rebuilt_from_its_trust_file_knows_which_replaced_keys_were_revoked() {
+    for is_revoked in [true, false] {
+        let (rig, [bundle]) = (Rig::new(1), versions());
+        let release = rig.stolen().publish_urgent("extra", &bundle);
+        rig.rotate(&if is_revoked { revocation() } else { Change::default() });
+        let file = rig.disk.peek(&rig.paths.trust()).unwrap();
+        rig.wipe();
+        rig.disk.replace(&rig.paths.trust(), file, Access::Public).unwrap();
+        rig.hear(&release);
+        let status = rig.issuer.status().unwrap();
+        assert_eq!((status.leftovers.len(), status.classes.len()), if is_revoked { (1, 0) } else { (0, 1) });
+    }
+}

@@ -1,5 +1,7 @@
 //! The file that enrols a device: the fleet's roots, and the newest releases when it was written.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Release, Statement, StatementError, Trust};
@@ -13,6 +15,8 @@ pub struct TrustFile {
     pub trust: Trust,
     /// A device that is enrolled from this file never activates anything older than these.
     pub newest: Vec<Release>,
+    /// The epochs that began with a revocation, which no root shows. Only an issuer reads them.
+    pub revocations: BTreeSet<u32>,
 }
 
 /// Why a trust file is refused.
@@ -38,6 +42,8 @@ struct Json {
     roots: Vec<String>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     newest: Vec<String>,
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    revocations: BTreeSet<u32>,
 }
 
 impl TrustFile {
@@ -49,6 +55,7 @@ impl TrustFile {
             fleet: self.trust.fleet().to_string(),
             roots: self.trust.roots().iter().map(in_hex).collect(),
             newest: self.newest.iter().map(Release::statement).map(in_hex).collect(),
+            revocations: self.revocations.clone(),
         };
         serde_json::to_string_pretty(&json).expect("strings always serialise") + "\n"
     }
@@ -72,13 +79,14 @@ impl TrustFile {
             return Err(TrustFileError::WrongFleet);
         }
         let newest = json.newest.iter().map(|text| trust.verify_release(&parse(text)?)).collect::<Result<_, _>>();
-        Ok(Self { newest: newest.map_err(TrustFileError::Release)?, trust })
+        let revocations = json.revocations.into_iter().filter(|epoch| (2..=trust.epoch()).contains(epoch)).collect();
+        Ok(Self { newest: newest.map_err(TrustFileError::Release)?, trust, revocations })
     }
 }
 
 impl From<Trust> for TrustFile {
     fn from(trust: Trust) -> Self {
-        Self { trust, newest: Vec::new() }
+        Self { trust, newest: Vec::new(), revocations: BTreeSet::new() }
     }
 }
 

@@ -58,7 +58,7 @@ fn a_lost_floor_brings_back_neither_a_revoked_key_nor_a_version_below_the_data()
 
 #[test]
 fn enrolment_starts_from_the_newest_versions_in_the_trust_file() {
-    let file = TrustFile { trust: TRUST.clone(), newest: vec![bundle("list", 5).release().clone()] };
+    let file = TrustFile { newest: vec![bundle("list", 5).release().clone()], ..TRUST.clone().into() };
     let (device, file) = (Device::blank(0), TrustFile::from_json(&file.to_json()).unwrap());
     assert_eq!(Store::enrol_from(&device.disk, &device.paths, &file).unwrap(), Enrolment::Fresh);
     let (store, recovered) = device.start();
@@ -74,7 +74,7 @@ fn a_trust_file_that_repeats_an_older_decision_lowers_no_minimum() {
     let again = signed(&ROTATED, "list", 3, content("list", 1));
     let body = ReleaseBody { repeats: Some(forgotten.release().version), ..(**again.release()).clone() };
     let repeat = sign(&ROTATED, &body, content("list", 1));
-    let file = TrustFile { trust: ROTATED.clone(), newest: vec![repeat.release().clone()] };
+    let file = TrustFile { newest: vec![repeat.release().clone()], ..ROTATED.clone().into() };
     for starts_first in [false, true] {
         let device = Device::holding(0, &[&forgotten]);
         activate(&device.start().0, &revocation).unwrap();
@@ -133,7 +133,7 @@ fn a_start_shows_no_new_version_of_the_active_bytes_while_the_floor_cannot_recor
 #[test]
 fn a_device_that_starts_without_a_floor_takes_nothing_older_than_its_trust_file_lists() {
     let (device, file) =
-        (Device::blank(0), TrustFile { trust: TRUST.clone(), newest: vec![bundle("list", 5).release().clone()] });
+        (Device::blank(0), TrustFile { newest: vec![bundle("list", 5).release().clone()], ..TRUST.clone().into() });
     let (store, recovered) =
         Store::open_from(std::sync::Arc::new(device.disk.clone()), &device.paths, &file, NO_CAP).unwrap();
     assert_eq!((recovered.floor.enrolled, recovered.floor.minimums), (false, file.newest));

@@ -85,8 +85,12 @@ impl Daemon {
         let links = links.into_iter().map(|spec| Link::new(spec, &paths.data, &waker, clock.now()));
         let links = links.collect::<Result<Vec<_>>>()?;
 
-        let (store, recovered) =
-            Store::open_from(Arc::new(RealDisk), &paths, &TrustFile { trust, newest }, config.storage_cap_bytes)?;
+        let (store, recovered) = Store::open_from(
+            Arc::new(RealDisk),
+            &paths,
+            &TrustFile { newest, ..trust.into() },
+            config.storage_cap_bytes,
+        )?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
         let store = Arc::new(store);
         let risks = risk::Risks::new(&paths.data, config.memory_bytes);

@@ -51,7 +51,7 @@ pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
     args.hooks.check(&args.keep.class, &args.place.data)?;
     args.checks.validate(&args.keep.class)?;
     let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
-    let (TrustFile { trust, newest }, links) = (files::read_trust_file(&args.trust)?, args.links.specs()?);
+    let (TrustFile { trust, newest, .. }, links) = (files::read_trust_file(&args.trust)?, args.links.specs()?);
     let paths = args.place.paths_to_claim(&args.trust)?;
     Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config() }, links }, newest))
 }
