@@ -9,6 +9,8 @@
   so what is left goes to it before ordinary releases.
 - **What failed.** With a sixteenth of the weight, the successor slowed a shortcut of 10 KB too much.
 - **What remains.** A shortcut that itself needs 30 s, about 13 KB at 4 kbit/s, still takes nearly all of the beam while it is young, and
-  a smaller one its part. This is from the formula, and was not measured.
+  a smaller one its part. One of 6 KB keeps a successor of 140 KB out for over ten minutes, as the expected failure
+  `a_shortcut_of_a_few_kilobytes_...` shows. A successor that fits in five minutes with it has a floor. A larger one needs nearly the whole beam,
+  so it could be in time only if the revocation took minutes for every other truck, and a beam cannot tell which kind is listening.
 - **Test.** `a_small_shortcut_leaves_the_beam_to_a_listener_that_cannot_use_it` in `driftcast-core/tests/core/beams.rs`.
 - **Cost.** A small shortcut takes up to a minute, where it took 6 s.

@@ -193,7 +193,7 @@ fn a_new_urgent_statement_goes_out_in_the_next_frame_even_before_its_symbols() {
     }
 }
 
-/// The share of a slow beam that a bundle of 20 KB has beside a list that does not fit, after revocations at these minutes.
+/// The share of a slow beam that a bundle of 20 KB has beside a list that does not fit, after revocations of 3 KB at these minutes.
 fn share_after(minutes: &[i64]) -> f64 {
     let mut signer = Signer::new(340, 4);
     let rules = signer.whole("rules", &noise(1, 20_000), false);
@@ -202,7 +202,7 @@ fn share_after(minutes: &[i64]) -> f64 {
     for minute in minutes {
         sender.hear_statement(&signer.heartbeat(START_MS + minute * 60_000));
         frames(&mut sender).take(20).for_each(drop);
-        list = signer.step("list", &[list.bundle.clone(), noise(*minute as u64, 400)].concat(), true);
+        list = signer.step("list", &[list.bundle.clone(), noise(*minute as u64, 3_000)].concat(), true);
         sender = sender.holding(&list);
     }
     frames(&mut sender).take(1000).filter(|frame| is_of(frame, &rules, 0)).count() as f64 / 1e3
@@ -311,7 +311,6 @@ fn a_large_routine_release_leaves_the_revocation_before_it_on_the_beam() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_straggler_that_listens_only_after_a_revocation_gets_what_fits_beside_it() {
     let mut signer = Signer::new(340, 4);
     let rules = signer.whole("rules", &noise(1, 50_000), true);
@@ -324,23 +323,50 @@ fn a_straggler_that_listens_only_after_a_revocation_gets_what_fits_beside_it() {
     listen(&mut sender, &mut trucks, 30, 0.1);
     assert!(trucks[0].has(&revocation));
     listen(&mut sender, &mut trucks, 570, 0.1);
-    assert!(trucks[0].has(&rules), "an open bug");
+    assert!(trucks[0].has(&rules));
+}
+
+#[test]
+fn stragglers_leave_a_revocation_what_its_listeners_need() {
+    // The revocation is large, or it is small and the truck lacks a large step before it.
+    for (earlier_bytes, urgent_bytes) in [(100, 80_000), (80_000, 400), (30_000, 400)] {
+        let mut signer = Signer::new(256, 4);
+        let list = signer.whole("list", &noise(0, 400_000), false);
+        let earlier = signer.step("list", &[list.bundle.clone(), noise(100, earlier_bytes)].concat(), false);
+        let old = Vec::from_iter((1..=45).map(|seed| signer.whole(&format!("zone{seed}"), &noise(seed, 1_500), false)));
+        let mut sender = old.iter().fold(sender(&signer, &earlier), Device::holding);
+        sender.hear_statement(&signer.heartbeat(START_MS + 24 * 3_600_000));
+        stretch(&mut sender, 10);
+        let revocation = signer.step("list", &[earlier.bundle.clone(), noise(101, urgent_bytes)].concat(), true);
+        let (mut sender, mut trucks) = (sender.holding(&revocation), [listener(&signer).holding(&list)]);
+        listen(&mut sender, &mut trucks, 600, 0.1);
+        assert!(trucks[0].has(&revocation), "{urgent_bytes} bytes after {earlier_bytes}");
+    }
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_shortcut_of_a_few_kilobytes_leaves_ten_minutes_to_a_listener_that_cannot_use_it() {
+    assert!(follows_shortcut_in_ten_minutes(6_000), "an open bug");
+}
+
+/// Whether a release that needs most of ten minutes arrives in them, beside a revocation that not all listeners can use.
+fn follows_shortcut_in_ten_minutes(step_bytes: usize) -> bool {
+    let mut signer = Signer::new(256, 4);
+    let [older, first] = [1, 2].map(|seed| signer.whole("list", &noise(seed, 400_000), false));
+    let revocation = signer.step("list", &[first.bundle.clone(), noise(3, step_bytes)].concat(), true);
+    let routine = signer.whole("list", &noise(4, 140_000), false);
+    let mut sender = sender(&signer, &first).holding(&revocation).holding(&routine);
+    let mut trucks = [&first, &older].map(|held| listener(&signer).holding(held));
+    listen(&mut sender, &mut trucks, 60, 0.0);
+    assert!(trucks[0].has(&revocation), "a step of {step_bytes} bytes");
+    listen(&mut sender, &mut trucks, 540, 0.0);
+    trucks.iter().all(|truck| truck.has(&routine))
 }
 
 #[test]
 fn a_small_shortcut_leaves_the_beam_to_a_listener_that_cannot_use_it() {
-    for step_bytes in [400, 1_500] {
-        let mut signer = Signer::new(256, 4);
-        let [older, first] = [1, 2].map(|seed| signer.whole("list", &noise(seed, 400_000), false));
-        let revocation = signer.step("list", &[first.bundle.clone(), noise(3, step_bytes)].concat(), true);
-        let routine = signer.whole("list", &noise(4, 140_000), false);
-        let mut sender = sender(&signer, &first).holding(&revocation).holding(&routine);
-        let mut trucks = [&first, &older].map(|held| listener(&signer).holding(held));
-        listen(&mut sender, &mut trucks, 60, 0.0);
-        assert!(trucks[0].has(&revocation), "a step of {step_bytes} bytes");
-        listen(&mut sender, &mut trucks, 540, 0.0);
-        assert!(trucks.iter().all(|truck| truck.has(&routine)), "a step of {step_bytes} bytes");
-    }
+    assert!(follows_shortcut_in_ten_minutes(400) && follows_shortcut_in_ten_minutes(1_500));
 }
 
 #[test]

@@ -34,9 +34,8 @@ const PASSED_PART: f64 = 1e-3;
 const LEAST_LAG_BYTES: u64 = 400;
 /// A *lull* is this long a time without an urgent release. Whoever still lacks a whole bundle after one is a straggler.
 const LULL_S: f64 = HOUR_S;
-/// On an overloaded beam stragglers may take only this share from an urgent release, while most of a fleet lacks it.
-/// They stop giving way when there has been no lull for a long time, so that a steady feed cannot shut them out.
-const STRAGGLERS_ROOM: f64 = 0.02;
+/// On an overloaded beam stragglers give way to an urgent release for this long, while most of a fleet lacks it.
+/// They stop when there has been no lull for a long time, so that a steady feed cannot shut them out.
 const GIVE_WAY_S: f64 = 0.5 * HOUR_S;
 const GIVE_WAY_AFTER_LULL_S: f64 = 2.0 * HOUR_S;
 /// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this
@@ -102,7 +101,8 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -
 
     let give_way = urgent_s < GIVE_WAY_S && since_lull_s < GIVE_WAY_AFTER_LULL_S;
     let Plan { mut items, needs, .. } = plan;
-    let shares = shares::shares(&needs, items.len(), if give_way { STRAGGLERS_ROOM } else { f64::INFINITY });
+    let pressing_weight = if give_way { PASSED_PART * urgent_weight(GIVE_WAY_S) } else { f64::INFINITY };
+    let shares = shares::shares(&needs, items.len(), pressing_weight);
     items.iter_mut().zip(shares).for_each(|(item, share)| item.share = share);
     for need in &needs {
         let item = &mut items[need.item];

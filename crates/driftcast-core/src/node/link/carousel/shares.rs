@@ -23,6 +23,10 @@ pub const OPENING_GAP_S: f64 = 50.0;
 const MOST_FLOORS: f64 = 0.95;
 /// A listener stays about this long. It does not wait for the rest of a larger need, so that adds little to the gain.
 const STAY_S: f64 = 30.0;
+/// An item that stragglers give way to keeps the share that brings its usual need in this much bare airtime.
+const PRESSING_WAIT_S: f64 = 5.0;
+/// They may always take this much.
+const STRAGGLERS_ROOM: f64 = 0.02;
 
 /// What one group of listeners lacks of one item.
 #[derive(Clone, Copy, Debug)]
@@ -69,8 +73,8 @@ pub fn all_fit(needs: &[Need], count: usize) -> bool {
 /// A share for each of `count` items. They add up to 1.
 ///
 /// Every need has its floor if the beam can carry them all in half of the time. If not, floors are granted cheapest first
-/// until that time is full. Those of stragglers come last, and may take only `stragglers_room` from other items.
-pub fn shares(needs: &[Need], count: usize, stragglers_room: f64) -> Vec<f64> {
+/// until that time is full. Those of stragglers come last, and give way to needs of `pressing_weight` or more.
+pub fn shares(needs: &[Need], count: usize, pressing_weight: f64) -> Vec<f64> {
     let mut cheapest_first: Vec<_> = needs.iter().collect();
     cheapest_first.sort_by(|a, b| a.airtime_s.total_cmp(&b.airtime_s));
     let mut floors = Floors(vec![None; count]);
@@ -79,14 +83,26 @@ pub fn shares(needs: &[Need], count: usize, stragglers_room: f64) -> Vec<f64> {
         let (stragglers, others): (Vec<_>, Vec<_>) = cheapest_first.into_iter().partition(|need| need.are_stragglers);
         others.into_iter().for_each(|need| _ = floors.grant(need));
         let (mut shares, mut taken) = (fill(needs, &floors.shares()), 0.0);
+        let room = stragglers_room(needs, &shares, pressing_weight);
         for need in stragglers {
             let more = (need.floor() - shares[need.item]).max(0.0);
-            if taken + more <= stragglers_room && floors.grant(need) {
+            if taken + more <= room && floors.grant(need) {
                 (shares[need.item], taken) = (shares[need.item] + more, taken + more);
             }
         }
     }
     fill(needs, &floors.shares())
+}
+
+/// What the pressing items can spare of `shares`. They keep the floors of all their listeners, however far behind.
+fn stragglers_room(needs: &[Need], shares: &[f64], pressing_weight: f64) -> f64 {
+    let spare = |(item, share): (usize, &f64)| {
+        let own = || needs.iter().filter(move |need| need.item == item);
+        let usual = own().max_by(|a, b| a.weight.total_cmp(&b.weight)).filter(|need| need.weight >= pressing_weight)?;
+        Some(share - own().map(Need::floor).fold(usual.airtime_s / PRESSING_WAIT_S, f64::max))
+    };
+    let spare = shares.iter().enumerate().filter_map(spare).reduce(|a, b| a + b);
+    spare.map_or(f64::INFINITY, |spare| spare.max(STRAGGLERS_ROOM))
 }
 
 /// By item, the largest need that has its floor. Whatever meets it also meets the smaller ones.
@@ -186,7 +202,7 @@ mod tests {
             least_wait_s: 0.1,
             are_stragglers: false,
         };
-        let shares = shares(&[need(0, 0.01, 1e6), need(1, 1.0, 4.0), need(2, 1.0, 1.0)], 3, 0.0);
+        let shares = shares(&[need(0, 0.01, 1e6), need(1, 1.0, 4.0), need(2, 1.0, 1.0)], 3, f64::INFINITY);
         assert_eq!(Vec::from_iter(shares.iter().map(|share| (share * 1e3).round())), [100.0, 600.0, 300.0]);
     }
 }
