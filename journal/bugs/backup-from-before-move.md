@@ -14,3 +14,6 @@ Script: `backup_from_before_move_splits_issuer`. Of what is still open: `backup_
 - **Test.** The script, and the issuer's `tests/moves.rs`.
 - **Cost.** Two bytes in each heartbeat of an issuer with a bucket. One that leaves its bucket for good must rotate, or `resume`.
 - **What is left.** An urgent publication is never held up, and nor is one that comes before any heartbeat. The others take those for a thief's until the move.
+- **Why that has no fix.** Such a backup is exactly what a thief of the backup has. The two differ only in being able to write to the bucket, and
+  the backup does not name it. The name could come only from the air, under an online key, since `issuer move` takes no root key. That is the
+  design that lost above. `issuer move` and the manual say to back up again.

@@ -106,6 +106,11 @@ pub enum IssuerError {
         if kept.is_empty() { "no other".into() } else { kept.iter().map(Version::to_string).collect::<Vec<_>>().join(", ") }
     )]
     NoVersion { class: ClassName, version: Version, kept: Vec<Version> },
+    #[error(
+        "this machine cannot get version {version} of {class} without the bucket. Run the command on a machine whose \
+         `driftcast issuer run` sent that version, or publish its file"
+    )]
+    NoCopy { class: ClassName, version: Version },
     #[error("{address} cannot hold the issuer's state: {cause}")]
     BadAddress { address: String, cause: String },
     #[error("the store {address} is unavailable: {cause}")]

@@ -12,12 +12,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::At;
 use crate::files::{self, Found};
-use crate::machine::Machine;
 use crate::state::State;
 use crate::{Paths, Result, format2};
-
-/// Writing the second copy takes room for one, after the first has grown and the arrivals have been noted.
-const SLACK_BYTES: usize = 8192;
 
 #[derive(Serialize, Deserialize)]
 struct File<S> {
@@ -70,25 +66,42 @@ pub(crate) fn read(disk: &dyn Disk, paths: &Paths) -> Result<Floor> {
 
 /// The caller holds the directory's lock.
 pub(crate) fn write(disk: &dyn Disk, paths: &Paths, state: &State, address: Option<String>) -> Result<()> {
-    disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
-    for path in paths.floor_copies() {
-        let temp = temp_path(&path);
-        let placed = stage(disk, &temp, state, address.clone()).and_then(|()| disk.rename(&temp, &path));
-        placed.inspect_err(|_| drop(disk.remove(&temp))).at(path)?;
-    }
-    disk.sync_dir(&paths.floor).at(&paths.floor)
+    Draft::save(disk, paths, state, address)?.place()
 }
 
-/// Fails if the floor has no room for `state`. A directory's head is swapped first, so a change that found this out
-/// afterwards could be neither refused nor acknowledged.
-pub(crate) fn check_room(machine @ Machine { disk, paths, .. }: &Machine, state: &State) -> Result<()> {
-    if machine.stores.remote.is_some() {
-        return Ok(());
+/// The floor's next files, which have their room on the disk. They are removed unless they are placed.
+pub(crate) struct Draft<'a> {
+    disk: &'a dyn Disk,
+    paths: &'a Paths,
+    is_placed: bool,
+}
+
+impl<'a> Draft<'a> {
+    /// The caller holds the directory's lock for as long as it has the draft.
+    pub fn save(disk: &'a dyn Disk, paths: &'a Paths, state: &State, address: Option<String>) -> Result<Self> {
+        disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
+        let draft = Self { disk, paths, is_placed: false };
+        for path in paths.floor_copies() {
+            stage(disk, &temp_path(&path), state, address.clone()).at(path)?;
+        }
+        Ok(draft)
     }
-    let (_lock, probe) = (machine.lock()?, temp_path(&paths.floor_copies()[0]));
-    disk.create_dir_all(&paths.floor, Access::Public).at(&paths.floor)?;
-    let written = disk.write(&probe, vec![1; files::encode(state).len() + SLACK_BYTES].into(), Access::Public);
-    written.and(if_present(disk.remove(&probe))).map(drop).at(&paths.floor)
+
+    pub fn place(mut self) -> Result<()> {
+        for path in self.paths.floor_copies() {
+            self.disk.rename(&temp_path(&path), &path).at(path)?;
+        }
+        self.is_placed = true;
+        self.disk.sync_dir(&self.paths.floor).at(&self.paths.floor)
+    }
+}
+
+impl Drop for Draft<'_> {
+    fn drop(&mut self) {
+        if !self.is_placed {
+            self.paths.floor_copies().iter().for_each(|path| drop(self.disk.remove(&temp_path(path))));
+        }
+    }
 }
 
 fn stage(disk: &dyn Disk, temp: &Path, state: &State, address: Option<String>) -> io::Result<()> {

@@ -2,8 +2,8 @@
 //!
 //! A change reads the head, merges this machine's floor into it, and swaps the result in; if another writer came
 //! first, it starts again. The floor is written after the swap. With a directory as the store, nothing is acknowledged
-//! or sent before that, since only the floor would outlive a restored backup. A machine that is cut off from its
-//! shared store swaps its floor instead.
+//! or sent before that, since only the floor would outlive a restored backup, so its files get their room first. A
+//! machine that is cut off from its shared store swaps its floor instead.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -59,6 +59,18 @@ struct Reading {
     is_migrated: bool,
 }
 
+/// How a write ended, if that is certain.
+enum Write {
+    /// Another writer came first.
+    Lost,
+    /// The floor could not take it, and nothing was changed.
+    Refused(IssuerError),
+    /// The store has it.
+    Stored,
+    /// The floor has it, and so has the store unless the machine is cut off.
+    Recorded,
+}
+
 impl Machine {
     pub fn without_store(&self) -> Self {
         Self { stores: self.stores.without_shared(), ..self.clone() }
@@ -77,10 +89,12 @@ impl Machine {
             has_written |= state != reading.state;
             let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);
             match self.write(&reading, &mut state, &mut turn) {
-                Ok(true) => {}
-                Ok(false) => continue,
+                Ok(Write::Recorded) => return Ok(outcome),
+                Ok(Write::Stored) => {}
+                Ok(Write::Lost) => continue,
                 // A directory that has no room for what its floor already holds loses nothing.
-                Err(_) if self.stores.shared().is_none() && is_recorded(&state) => {}
+                Ok(Write::Refused(_)) | Err(_) if self.stores.shared().is_none() && is_recorded(&state) => {}
+                Ok(Write::Refused(error)) => return Err(error),
                 Err(IssuerError::Unavailable { .. }) if failed_writes + 1 < MAX_FAILED_WRITES => {
                     failed_writes += 1;
                     continue;
@@ -257,19 +271,19 @@ impl Machine {
         Ok(state.roots.is_empty() || self.keyring()?.get(self.trust_of(state)?.root().heartbeat_key).is_some())
     }
 
-    /// Swaps in `state`, unless it is there already. Returns whether it is certainly there. `turn` lasts over the retries.
-    fn write(&self, reading: &Reading, state: &mut State, turn: &mut Option<Turn>) -> Result<bool> {
+    /// Swaps in `state`, unless it is there already. `turn` lasts over the retries.
+    fn write(&self, reading: &Reading, state: &mut State, turn: &mut Option<Turn>) -> Result<Write> {
         if self.stores.is_cut_off {
             let _lock = self.lock()?;
             let is_unchanged = floor::read(&*self.disk, &self.paths)?.state.intact() == reading.kept;
             if is_unchanged && reading.kept.as_ref() != Some(state) {
                 self.write_floor(&reading.state, state, self.shared_address())?;
             }
-            return Ok(is_unchanged);
+            return Ok(if is_unchanged { Write::Recorded } else { Write::Lost });
         }
         if reading.stored.as_ref() == Some(state) {
             // A process that was killed may have left a rename that can be seen but is not durable.
-            return self.disk.sync_dir(&self.paths.dir).at(&self.paths.dir).map(|()| true);
+            return self.disk.sync_dir(&self.paths.dir).at(&self.paths.dir).map(|()| Write::Stored);
         }
         let mut next = state.clone();
         if let (Some(shared), Some(stored)) = (self.stores.shared(), &reading.stored) {
@@ -279,9 +293,6 @@ impl Machine {
             if turn.is_none() && *state != (State { heartbeat: state.heartbeat, ..stored.clone() }) {
                 *turn = self.stores.remote.clone().and_then(|store| Turn::ask(store, self.stores.failed_swap.clone()));
             }
-        } else {
-            let _lock = self.lock()?;
-            arrivals::announce_here(self, &reading.state, &next);
         }
         if let Some(page) = next.log.turn_page() {
             // Racing writers turn the same page, and in a directory one must not replace it under the other.
@@ -289,10 +300,38 @@ impl Machine {
             self.stores.save_page(page)?;
         }
         next.generation = next.generation.saturating_add(1);
-        let swapped = self.stores.main().swap(reading.head.as_ref(), files::encode(&next));
+        let Some(shared) = self.stores.shared() else {
+            let written = self.write_here(reading, &next)?;
+            if matches!(written, Write::Recorded) {
+                *state = next;
+            }
+            return Ok(written);
+        };
+        let swapped = shared.swap(reading.head.as_ref(), files::encode(&next));
         let is_written = swapped.inspect_err(|_| self.stores.failed_swap.note())?;
         *state = next;
-        Ok(is_written)
+        Ok(if is_written { Write::Stored } else { Write::Lost })
+    }
+
+    /// Swaps `next` into the directory and the floor. Once the head has it, the change cannot be refused any more, so
+    /// all that needs room comes first.
+    fn write_here(&self, reading: &Reading, next: &State) -> Result<Write> {
+        let _lock = self.lock()?;
+        if self.stores.local.head()? != reading.head {
+            return Ok(Write::Lost);
+        }
+        let drafted = self.next_floor(next).and_then(|(_, merged, address)| {
+            Ok((floor::Draft::save(&*self.disk, &self.paths, &merged, address)?, merged))
+        });
+        let (draft, merged) = match drafted {
+            Ok(drafted) => drafted,
+            Err(error) => return Ok(Write::Refused(error)),
+        };
+        arrivals::announce_here(self, &reading.state, next);
+        self.stores.local.replace_head(files::encode(next))?;
+        draft.place()?;
+        arrivals::date_here(self, &merged);
+        Ok(Write::Recorded)
     }
 
     /// Uploads the files of what this machine knows and `stored` lacks, such as a release made during an outage.
@@ -313,6 +352,13 @@ impl Machine {
     /// Brings the floor up to `state`.
     pub fn record(&self, state: &State) -> Result<()> {
         let _lock = self.lock()?;
+        let (kept, merged, address) = self.next_floor(state)?;
+        // A directory has had all of it already.
+        self.write_floor(if self.stores.remote.is_some() { &kept } else { &merged }, &merged, address)
+    }
+
+    /// What the floor holds, that merged with `state`, and the address to keep. The caller holds the directory's lock.
+    fn next_floor(&self, state: &State) -> Result<(State, State, Option<String>)> {
         let floor = floor::read(&*self.disk, &self.paths)?;
         let kept = floor.state.intact();
         let mut merged = match kept.clone() {
@@ -320,9 +366,7 @@ impl Machine {
             None => state.clone(),
         };
         merged.drop_forgeries();
-        // A directory has had all of it already.
-        let held = if self.stores.remote.is_some() { &kept.unwrap_or_default() } else { &merged };
-        self.write_floor(held, &merged, floor.address.or(self.shared_address()))
+        Ok((kept.unwrap_or_default(), merged, floor.address.or(self.shared_address())))
     }
 
     /// The machine has `held` that much before. The caller holds the directory's lock.

@@ -6,7 +6,7 @@ use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp,
 use crate::arrivals::{self, Evidence};
 use crate::build::{self, Built, Site};
 use crate::clock::Moment;
-use crate::history::{Mark, Sight, Source};
+use crate::history::{Digest, Mark, Sight, Source};
 use crate::keys::Key;
 use crate::ledger::{self, Ledger, Standing};
 use crate::log::Record;
@@ -16,7 +16,7 @@ use crate::shelf::Shelf;
 use crate::stage::Stage;
 use crate::state::{Entry, Files};
 use crate::status::{self, Conflict};
-use crate::{IssuerError, Result, authorship, floor, signing, upkeep, void};
+use crate::{IssuerError, Result, authorship, signing, upkeep, void};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
 const MAX_NAMES: usize = 256;
@@ -164,8 +164,13 @@ pub(crate) fn decide(
         }
         let ledger = machine.verify(state.clone())?;
         let history = if decision.urgent { &void::history_without(&ledger, class) } else { state.history(class) };
-        if let Some(unseen) = history.unseen(&seen, decision.urgent) {
-            return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
+        if history.unseen(&seen, decision.urgent).is_some() {
+            // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
+            let (digest, mut others) = (digest(machine, &ledger, class, &decision.content), history.clone());
+            others.marks.retain(|mark, _| Some(mark.rank.content) != digest);
+            if let Some(unseen) = others.unseen(&seen, decision.urgent) {
+                return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
+            }
         }
         let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, now, past)?);
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
@@ -176,7 +181,6 @@ pub(crate) fn decide(
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
         state.restores.note_publication(class);
         state.log.add(publication.record.clone());
-        floor::check_room(machine, state)?;
         Ok(publication.clone())
     });
     if let Err(IssuerError::Superseded { .. }) = publication {
@@ -191,6 +195,23 @@ pub(crate) fn decide(
         arrivals::conclude(machine, std::slice::from_ref(class), || upkeep::tidy(machine, class))
     };
     Ok(Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication })
+}
+
+/// `None` if the content is an earlier bundle that cannot be had.
+fn digest(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Content) -> Option<Digest> {
+    let shelf = Shelf::open(&machine.stores, &ledger.trust, class, ledger.own(class).map(|(entry, _)| entry)).ok()?;
+    let (bundle, retires) = resolve(machine, &shelf, content).ok()?;
+    Some((*sha256(&bundle).first_chunk()?, retires))
+}
+
+/// The bundle that a release of `content` has, and whether it retires the class.
+fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -> Result<(Bytes, bool)> {
+    Ok(match content {
+        Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
+        Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
+        Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
+        Content::Nothing => (Bytes::new(), true),
+    })
 }
 
 pub(crate) fn rehearse(
@@ -241,6 +262,9 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> 
     let bundle = found.map(|(release, shelf)| (build::bundle_of(release, shelf), shelf));
     bundle.iter().try_for_each(|(_, shelf)| shelf.check())?;
     bundle.and_then(|(bundle, _)| bundle).ok_or_else(|| {
+        if machine.stores.is_cut_off && (found.is_some() || (logged.is_some() && !shelf.has_every_list())) {
+            return IssuerError::NoCopy { class: class.clone(), version };
+        }
         let kept: std::collections::BTreeSet<_> = kept().map(|(release, _)| release.version).collect();
         let kept = kept.into_iter().rev().filter(|kept| *kept != version).collect();
         IssuerError::NoVersion { class: class.clone(), version, kept }
@@ -330,6 +354,7 @@ fn plan(
         (false, false) => Sight::Clear,
     };
     lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
+    lineage.postdated = history.postdated(now);
     let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
     lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {
@@ -385,15 +410,15 @@ fn build(
     progress: &dyn Fn(Stage),
 ) -> Result<(ReleaseBody, Bytes, Built)> {
     let class = shelf.class;
-    let (bundle, retires) = match content {
-        Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
-        Content::Earlier(version) if plan.entry.is_some() => {
-            (earlier_bundle(machine, shelf, &(*version).into())?, false)
-        }
-        Content::Named(name) if plan.entry.is_some() => (earlier_bundle(machine, shelf, name)?, false),
-        Content::Nothing if plan.may_exist => (Bytes::new(), true),
-        Content::Earlier(_) | Content::Named(_) | Content::Nothing => return Err(IssuerError::NoClass(class.clone())),
+    let has_class = match content {
+        Content::Bundle(_) => true,
+        Content::Earlier(_) | Content::Named(_) => plan.entry.is_some(),
+        Content::Nothing => plan.may_exist,
     };
+    if !has_class {
+        return Err(IssuerError::NoClass(class.clone()));
+    }
+    let (bundle, retires) = resolve(machine, shelf, content)?;
     let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
     let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };
     let built = build::build(&site, &bundle, progress);

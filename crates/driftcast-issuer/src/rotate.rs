@@ -15,7 +15,7 @@ use crate::proposal::Proposal;
 use crate::revocation::{self, Candidate, Fate, Revocation};
 use crate::signing::Repeater;
 use crate::state::signed_roots;
-use crate::{Entropy, IssuerError, Result, authorship, floor, suspicion, void};
+use crate::{Entropy, IssuerError, Result, authorship, suspicion, void};
 
 const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.classes.is_empty())?.key);
 const HEARTBEAT: Role = |root| Some(root.heartbeat_key);
@@ -187,7 +187,6 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         let (kept, taken_back): (BTreeSet<_>, _) = delegated.partition(|class| is_delegated(trust.root(), class));
         // No delegate is left to publish these, and the operator must be able to retire one that was never heard here.
         taken_back.iter().for_each(|class| state.suspicions.note_leftover(class));
-        floor::check_room(machine, state)?;
         Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back)).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {

@@ -215,10 +215,15 @@ impl<'a> Shelf<'a> {
         Ok(files.into_keys().map(|name| (name, number)).collect())
     }
 
+    /// Whether [`Self::releases`] has all that the stores keep.
+    pub fn has_every_list(&self) -> bool {
+        self.unread.is_empty()
+    }
+
     /// Whether the file `stored` may belong to this shelf. A later publication may have removed a list of earlier
     /// releases while it still names their files, so without every list nothing can be ruled out.
     pub fn may_name(&self, stored: &str) -> bool {
-        !self.unread.is_empty() || self.names(stored)
+        !self.has_every_list() || self.names(stored)
     }
 
     /// Whether the file `stored`, or the one that it asks for, is known to belong to this shelf.

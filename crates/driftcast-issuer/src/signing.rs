@@ -68,7 +68,8 @@ impl<'a> Repeater<'a> {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal.mark;
-            let lineage = Lineage { blind_spots: own.lineage.blind_spots.clone(), ..lineage };
+            let Lineage { blind_spots, postdated, .. } = own.lineage.clone();
+            let lineage = Lineage { blind_spots, postdated, ..lineage };
             let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };

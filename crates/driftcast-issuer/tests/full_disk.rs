@@ -2,10 +2,16 @@
 
 mod support;
 
-use driftcast_core::Version;
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
 use driftcast_core::statement::Release;
-use driftcast_issuer::{Change, Feed, IssuerError, Standing, relay_config};
-use driftcast_store::{Access, Disk};
+use driftcast_core::{Bytes, Version};
+use driftcast_issuer::{Change, Feed, Issuer, IssuerError, Standing, relay_config};
+use driftcast_store::disk::Entry;
+use driftcast_store::{Access, Disk, FakeDisk, Lock, Wait};
 use support::station::{RADIO, Station};
 use support::{Rig, class, versions};
 
@@ -142,4 +148,63 @@ fn heartbeats_go_on_while_only_the_directory_cannot_be_written() {
     assert!(counter() < counter());
     assert_eq!(rig.vouched("list"), Some(release.version));
     assert!(publish_second(&rig).is_err());
+}
+
+/// A disk on which `floor` fills once it has done so many `operations`.
+struct Filling {
+    disk: FakeDisk,
+    floor: PathBuf,
+    operations: u64,
+}
+
+impl Filling {
+    fn disk(&self) -> &FakeDisk {
+        self.disk.set_full_under((self.disk.operations() >= self.operations).then_some(&self.floor));
+        &self.disk
+    }
+}
+
+macro_rules! forward {
+    ($($name:ident($($argument:ident: $kind:ty),*) -> $outcome:ty;)*) => {
+        $(fn $name(&self, path: &Path, $($argument: $kind),*) -> io::Result<$outcome> {
+            self.disk().$name(path, $($argument),*)
+        })*
+    };
+}
+
+impl Disk for Filling {
+    forward! {
+        read_range(range: Range<u64>) -> Bytes;
+        write(bytes: Bytes, access: Access) -> ();
+        append(bytes: Bytes) -> ();
+        sync_file() -> ();
+        sync_dir() -> ();
+        rename(to: &Path) -> ();
+        remove() -> ();
+        create_dir(access: Access) -> ();
+        list() -> Vec<Entry>;
+        lock(wait: Wait) -> Lock;
+        identity() -> Option<String>;
+    }
+}
+
+#[test]
+fn a_change_during_which_the_floor_fills_is_either_refused_or_acknowledged_and_sent() {
+    for change in [publish_second, rotate] {
+        for operations in 0.. {
+            let (mut rig, [v1]) = (Rig::new(1), versions());
+            let release = rig.publish("list", &v1);
+            let (disk, floor) = (rig.disk.clone(), rig.paths.floor.clone());
+            let operations = disk.operations() + operations;
+            rig.issuer = Issuer::open(Arc::new(Filling { disk, floor, operations }), &rig.paths.dir).unwrap();
+            let result = change(&rig);
+            let has_filled = rig.disk.operations() >= operations;
+            assert!(matches!(result, Ok(()) | Err(IssuerError::Io { .. })), "{result:?}");
+            assert_eq!(rig.issuer.history().unwrap().len(), 1 + usize::from(result.is_ok()));
+            assert_eq!(rig.exported("list").unwrap().0 != release, result.is_ok());
+            if !has_filled {
+                break;
+            }
+        }
+    }
 }

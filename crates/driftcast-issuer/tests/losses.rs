@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use driftcast_core::parcel::Parcel;
 use driftcast_core::{Bytes, MAX_CLASSES};
-use driftcast_issuer::{Content, Decision, Feed, IssuerError, KEPT_VERSIONS, Losses};
+use driftcast_issuer::{Content, Decision, Feed, Issuer, IssuerError, KEPT_VERSIONS, Losses};
 use driftcast_store::{Access, Disk, FakeDisk};
 use support::bucket::{Request, watched};
 use support::station::Station;
@@ -210,4 +210,18 @@ fn a_class_that_took_the_slot_of_a_retired_one_is_sent_whatever_its_name() {
     rig.issuer.decide(rig.issuer.begin(&class("rules9")).unwrap(), &retire, &|_| ()).unwrap();
     let release = rig.publish_urgent("banned", &noise(2, 10));
     assert!(Station::relay(&rig).0.node.newest_releases().any(|newest| *newest == release));
+}
+
+#[test]
+fn a_rollback_in_an_outage_says_if_only_the_bucket_has_its_bundle() {
+    let [rig, runner] = Rig::new(1).share(&FakeDisk::new(2));
+    let [first, _] = [1, 2].map(|seed| runner.publish("list", &noise(seed, 1000)).version);
+    let decision = Decision { content: Content::Earlier(first), urgent: true, now: rig.tick() };
+    let roll_back = |issuer: &Issuer| issuer.decide(issuer.begin(&class("list"))?, &decision, &|_| ());
+    let is_told = || roll_back(&rig.issuer.without_store()).unwrap_err().to_string().contains("without the bucket");
+    rig.issuer.history().unwrap();
+    assert!(is_told(), "it lacks the list of versions");
+    rig.issuer.mend().unwrap();
+    assert!(is_told(), "it has the list");
+    roll_back(&rig.issuer).unwrap();
 }

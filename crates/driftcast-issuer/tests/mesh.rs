@@ -327,11 +327,21 @@ fn the_issuer_beams_a_release_that_it_got_back_from_the_fleet_only_if_its_log_ha
 
 #[test]
 fn an_old_parcel_that_a_fast_clock_dated_is_only_superseded_on_a_device_that_has_its_heir() {
-    for (is_urgent, heirs) in [(false, 1), (true, 3)] {
+    for (is_urgent, heirs) in [(false, 1), (false, 2), (false, 20), (true, 3)] {
         let rig = Rig::new(1);
         rig.issuer.publish(&class("list"), noise(0, 100), is_urgent, Timestamp(START.0 + YEAR)).unwrap();
         let old = rig.issuer.export().unwrap();
         (1..=heirs).for_each(|seed| drop(rig.publish("list", &noise(seed, 100))));
         assert_eq!(holder(&rig).import(old).refused, [""; 0]);
     }
+}
+
+#[test]
+fn a_parcel_of_an_issuer_that_has_forgotten_the_heirs_of_a_fast_clock_is_refused() {
+    let rig = Rig::new(1);
+    let rebuilt = rig.stolen();
+    rig.issuer.publish(&class("list"), noise(0, 100), false, Timestamp(START.0 + YEAR)).unwrap();
+    (1..=2).for_each(|seed| drop(rig.publish("list", &noise(seed, 100))));
+    rebuilt.issuer.publish(&class("list"), noise(3, 100), false, rig.tick()).unwrap();
+    assert_eq!(holder(&rig).import(rebuilt.issuer.export().unwrap()).refused.len(), 1);
 }

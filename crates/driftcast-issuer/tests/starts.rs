@@ -268,3 +268,22 @@ fn a_heartbeat_waits_for_a_writer_for_five_minutes_at_most() {
     };
     assert_eq!([0, 290, 300, 360].map(signs_at), [false, false, true, false]);
 }
+
+#[test]
+fn a_decision_that_may_have_come_after_the_start_holds_up_every_bundle_but_its_own() {
+    let dir = tempfile::tempdir().unwrap();
+    let (([issuer, _], _), [first, second, other]) = (pair(dir.path()), versions());
+    let decide = |content: &Content, urgent| {
+        let decision = Decision { content: content.clone(), urgent, now: START };
+        issuer.decide(issuer.begin(&class("list"))?, &decision, &|_| ())
+    };
+    let earlier = Content::Earlier(decide(&Content::Bundle(first), false).unwrap().release.version);
+    for (content, urgent) in [(Content::Bundle(second), false), (earlier, true), (Content::Nothing, false)] {
+        let began = Moment::now();
+        let unseen = decide(&content, urgent).unwrap();
+        let decision = Decision { content, urgent, now: START };
+        let again = issuer.decide(issuer.begin_at(&class("list"), began).unwrap(), &decision, &|_| ()).unwrap();
+        assert_eq!(again.release.sha256, unseen.release.sha256);
+        assert!(!publish(&issuer, began, &other, urgent));
+    }
+}

@@ -11,6 +11,7 @@ const REPLACES: u32 = 2;
 const RESTATES: u32 = 4;
 const BLIND_SPOTS: u32 = 6;
 const PRECAUTION: u32 = 8;
+const POSTDATED: u32 = 10;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,9 +81,10 @@ impl<const N: usize> Place<'_, N> {
         self.rank.may_follow(&floor.rank) && (self.restates().is_none() || !floor.succeeds(self))
     }
 
-    /// Only parents are named. A more distant heir shows by including the same urgent version, and if that is not
-    /// `earlier`'s own, by its later date, with which it would also win as a rival.
-    fn succeeds(&self, earlier: &Self) -> bool {
+    /// Whether its holders take it for an heir of `earlier`. Only parents are named. A more distant heir shows by
+    /// including the same urgent version, and if that is not `earlier`'s own, by its later date, with which it would
+    /// also win as a rival.
+    pub fn succeeds(&self, earlier: &Self) -> bool {
         let is_heir = self.urgent() == earlier.urgent() && self.issued > earlier.issued;
         self.includes(earlier) || (self.id().version > earlier.id().version && is_heir)
     }
@@ -123,6 +125,9 @@ pub struct Lineage {
     /// urgent, so that every device would take it. Only the statement keeps this.
     #[serde(skip)]
     pub is_precaution: bool,
+    /// More distant ancestors that a wrong clock has dated after this decision. Only the statement keeps them.
+    #[serde(skip)]
+    pub postdated: Vec<DecisionId>,
 }
 
 impl Lineage {
@@ -137,12 +142,14 @@ impl Lineage {
     /// Versions are written as their distance below the release's `decision`, which takes half of the bytes.
     pub(super) fn write(&self, decision: Version, fields: &mut Fields) {
         let back = |id: &DecisionId| (decision.0.wrapping_sub(id.version.0), id.content);
-        fields.put(REPLACES, self.replaces.as_ref().map(|ids| ids.iter().map(back).collect::<Vec<_>>()));
+        let list = |ids: &Vec<_>| ids.iter().map(back).collect::<Vec<_>>();
+        fields.put(REPLACES, self.replaces.as_ref().map(list));
         fields.put(RESTATES, self.restates);
         let span = |it: &BlindSpot| (decision.0.wrapping_sub(it.before.0), it.before.0.wrapping_sub(it.after.0));
         let spans: Vec<_> = self.blind_spots.iter().map(span).collect();
         fields.put(BLIND_SPOTS, Some(spans).filter(|spans| !spans.is_empty()));
         fields.put(PRECAUTION, self.is_precaution.then_some(()));
+        fields.put(POSTDATED, Some(list(&self.postdated)).filter(|ids| !ids.is_empty()));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -154,6 +161,7 @@ impl Lineage {
         };
         let blind_spots = fields.take::<Vec<_>>(BLIND_SPOTS)?.into_iter().flatten().map(spot).collect();
         let is_precaution = fields.take::<()>(PRECAUTION)?.is_some();
-        Ok(Self { replaces, restates: fields.take(RESTATES)?, blind_spots, is_precaution })
+        let postdated = fields.take::<Vec<_>>(POSTDATED)?.into_iter().flatten().map(id).collect();
+        Ok(Self { replaces, restates: fields.take(RESTATES)?, blind_spots, is_precaution, postdated })
     }
 }

@@ -40,17 +40,21 @@ pub type MachineId = [u8; 8];
 pub struct Lanes(Vec<(MachineId, u8)>);
 
 impl Lanes {
-    /// The machine's lane. One that has none gets a free one, or else that of the machine which has been silent longest.
+    /// The machine's lane. Those for which none is left cannot agree on one, so they spread over the quieter half.
     pub fn of(&self, machine: MachineId) -> u8 {
+        self.held_or_free(machine).unwrap_or_else(|| self.0[usize::from(machine[0] % (APART_LANES / 2))].1)
+    }
+
+    fn held_or_free(&self, machine: MachineId) -> Option<u8> {
         let held = self.0.iter().find(|(holder, _)| *holder == machine);
         let lanes = (0..APART_LANES).map(|step| machine[0].wrapping_add(step) % APART_LANES);
         let mut free = lanes.filter(|lane| self.0.iter().all(|(_, taken)| taken != lane));
-        held.map(|(_, lane)| *lane).or_else(|| free.next()).unwrap_or_else(|| self.0[0].1)
+        held.map(|(_, lane)| *lane).or_else(|| free.next())
     }
 
-    /// Notes that the machine is writing to the store.
+    /// Notes that the machine is writing to the store. If it must, it takes the lane of the one that was silent longest.
     pub fn claim(&mut self, machine: MachineId) {
-        let lane = self.of(machine);
+        let lane = self.held_or_free(machine).unwrap_or_else(|| self.0[0].1);
         self.0.retain(|(_, taken)| *taken != lane);
         self.0.push((machine, lane));
     }

@@ -25,7 +25,8 @@ impl From<&ReleaseBody> for Mark {
     fn from(body: &ReleaseBody) -> Self {
         let content = (std::array::from_fn(|place| body.sha256[place]), body.retires);
         let rank = Rank { version: body.version, decision: body.decision(), urgent: body.urgent, content };
-        let lineage = Lineage { blind_spots: Vec::new(), is_precaution: false, ..body.lineage.clone() };
+        let lineage =
+            Lineage { replaces: body.lineage.replaces.clone(), restates: body.lineage.restates, ..Lineage::default() };
         Self { rank, issued: body.issued, position: body.position(), lineage }
     }
 }

@@ -17,8 +17,8 @@ mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftcast_core::Version;
 use driftcast_core::statement::{DecisionId, Lineage, Rank};
+use driftcast_core::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::blind_spots::Sight;
@@ -31,6 +31,8 @@ pub use self::start::Arrivals;
 const KEPT_LOGGED: usize = 64;
 /// A thief can sign any number of releases, so those that were only heard have a smaller room of their own.
 const KEPT_HEARD: usize = 8;
+/// Each takes about five bytes of a release, which may be a revocation.
+const MAX_POSTDATED: usize = 8;
 
 /// Whether a release counts. After a revocation, those of the old keys do not.
 pub type Trusts<'a> = &'a dyn Fn(&Mark) -> bool;
@@ -175,13 +177,17 @@ impl History {
     }
 
     /// Of the trusted decisions that no other replaces, the winner has the latest urgent decision that the others lack.
-    /// If they include the same ones, it is the latest itself.
+    /// If they include the same ones, it is the latest itself, of those that every device can be given. After a wrong
+    /// clock, a rival's ancestor may be later still, and its holders would take it for an heir.
     pub fn outcome(&self, trusts: Trusts<'_>) -> Outcome {
         let (graph, trusted) = (self.graph(), self.ids(|mark, _| trusts(mark)));
         let is_trusted = |id: &DecisionId| trusted.contains(id);
         let (mut heads, _) = graph.walk(is_trusted);
         if heads.len() > 1 {
-            heads.sort_by_cached_key(|head| (graph.urgent_decisions(head, is_trusted), head.issued, head.id()));
+            heads.sort_by_cached_key(|head| {
+                let can_win = !self.marks.keys().any(|mark| trusts(mark) && mark.place().succeeds(&head.place()));
+                (graph.urgent_decisions(head, is_trusted), can_win, head.issued, head.id())
+            });
         }
         let winner = heads.pop().and_then(|head| {
             let releases = self.marks.iter().filter(|(mark, _)| mark.id() == head.id() && trusts(mark));
@@ -271,6 +277,14 @@ impl History {
     pub fn succession(&self) -> (Lineage, Version) {
         let urgent = self.marks.keys().map(|mark| mark.rank.urgent).max().unwrap_or(Version::NONE);
         (Lineage { replaces: Some(self.graph().unnamed()), ..Lineage::default() }, urgent)
+    }
+
+    /// The ancestors that a new decision would not name, and that are dated after it. The latest dates come first.
+    pub fn postdated(&self, issued: Timestamp) -> Vec<DecisionId> {
+        let parents = self.graph().unnamed();
+        let later = self.logged().filter(|mark| mark.issued > issued && !parents.contains(&mark.id()));
+        let by_date: BTreeSet<_> = later.map(|mark| (mark.issued, mark.id())).collect();
+        by_date.into_iter().rev().take(MAX_POSTDATED).map(|(_, id)| id).collect()
     }
 
     fn logged(&self) -> impl Iterator<Item = &Mark> {

@@ -28,6 +28,11 @@ impl Directory {
         Self { disk, dir: parent(&head).into(), head }
     }
 
+    /// The caller holds the directory's lock.
+    pub(crate) fn replace_head(&self, new: Bytes) -> Result<()> {
+        self.disk.replace(&self.head, new, Access::Public).at(&self.head)
+    }
+
     /// Racing writers may save the same file, and one may have committed a head that names it. So each has its own draft.
     fn save(&self, path: &Path, bytes: &Bytes) -> io::Result<()> {
         static DRAFTS: AtomicU64 = AtomicU64::new(0);
@@ -60,7 +65,7 @@ impl Store for Directory {
         let _lock = lock::take(&*self.disk, &self.dir)?;
         let is_unchanged = self.head()?.as_ref() == old;
         if is_unchanged {
-            self.disk.replace(&self.head, new, Access::Public).at(&self.head)?;
+            self.replace_head(new)?;
         }
         Ok(is_unchanged)
     }

@@ -385,12 +385,14 @@ impl Context<'_> {
         let is_later = |top: &Release| {
             top.sha256 != release.sha256
                 && !top.place().includes(&release.place())
+                && !top.lineage.postdated.contains(&release.place().id())
                 && (top.issued < release.issued || top.version == release.version)
         };
         top.map_or(!is_upheld, is_later).then_some(StatementError::Invalid(match top {
             _ if !is_upheld => "a later root has replaced the key that signed the release",
             Some(top) if top.version == release.version => "the device has another bundle with the release's version",
-            _ => "the release is dated after the device's own, but has a lower version; publish it again",
+            _ => "the release is dated after the device's own, but has a lower version; if it is the last in `issuer log`, \
+                  publish it again",
         }))
     }
 
