@@ -12,4 +12,4 @@
 - **Cost:** In a container, a floor on the host's bare mount point gets no label if the data is on another file system, or if the floor's
   storage is a bind mount of a subdirectory. From inside, it looks like a new card. So it does if the container's root is a
   directory of that file system. A floor is still labelled wrongly if a whole card gives way to an empty directory that is bound from a
-  separate data partition.
+  separate data partition. The rule for equal counts was [replaced later](containers-bare-mount-point.md).

@@ -241,6 +241,35 @@ fn a_floor_on_a_new_card_is_no_stand_in_even_if_it_was_copied_from_one() {
 }
 
 #[test]
+fn a_card_that_looked_like_a_bare_mount_point_outlasts_a_boot_without_it_and_is_ordinary_once_it_has_covered_one() {
+    for bare_mounts in [1, 2] {
+        let mut truck = Truck::holding(b"allow 16");
+        let boot_at = |truck: &mut Truck, place, mounts| {
+            truck.disk.set_inner_path(place);
+            truck.disk.set_mounts(mounts);
+            truck.restart();
+            truck.pass(2);
+            truck.scrub();
+        };
+        boot_at(&mut truck, "/", 2);
+        truck.disk.remove_tree(&paths().floor);
+        boot_at(&mut truck, "/driftcast", 2);
+        truck.deliver(b"DENY 17");
+        let card = truck.disk.snapshot(&paths().floor);
+        truck.disk.remove_tree(&paths().floor);
+        boot_at(&mut truck, "/mnt/card", bare_mounts);
+        truck.disk.restore(&card);
+        boot_at(&mut truck, "/driftcast", 2);
+        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()), "{bare_mounts}");
+
+        // The data is restored.
+        truck.disk.set_identity(2);
+        truck.restart();
+        assert_eq!(truck.shown().is_some(), bare_mounts == 1);
+    }
+}
+
+#[test]
 fn a_retirement_is_not_replayed_once_the_issuer_has_heard_of_the_revival() {
     for is_revived in [true, false] {
         let mut fleet = Fleet::delegating("list");

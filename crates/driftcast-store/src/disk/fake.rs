@@ -55,6 +55,7 @@ struct State {
     splitter: Option<Arc<dyn Splitter>>,
     identity: Option<u64>,
     inner_path: Option<&'static str>,
+    mounts: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -83,6 +84,7 @@ impl FakeDisk {
             splitter: None,
             identity: None,
             inner_path: None,
+            mounts: 0,
         })))
     }
 
@@ -157,6 +159,11 @@ impl FakeDisk {
     pub fn wipe(&self) {
         let mut state = locked(&self.0);
         (state.names, state.unsynced, state.locks, state.used_bytes) = Default::default();
+    }
+
+    /// Sets the [`Site::mounts`] of every directory.
+    pub fn set_mounts(&self, mounts: usize) {
+        locked(&self.0).mounts = mounts;
     }
 
     /// Sets the [`Site::inner_path`] of every directory.
@@ -251,7 +258,8 @@ impl FakeDisk {
 
 impl Disk for FakeDisk {
     fn site(&self, _: &Path) -> Option<Site> {
-        locked(&self.0).inner_path.map(|path| Site { inner_path: path.into(), ..Site::default() })
+        let state = locked(&self.0);
+        state.inner_path.map(|path| Site { inner_path: path.into(), mounts: state.mounts, ..Site::default() })
     }
 
     fn identity(&self, _: &Path) -> io::Result<Option<String>> {
