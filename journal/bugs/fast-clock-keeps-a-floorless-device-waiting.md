@@ -12,3 +12,7 @@
   A second look sought a narrower rule: believe the step if heartbeats were as late before it. That test's own story of a late heartbeat,
   a step back by as much and two more late ones defeats it, and file times and the trust file are alike in both cases too.
   Telling the two apart takes an answer that the issuer signs for one device.
+- **No fix is possible** from what the device can see. `a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_beside_a_slow_relay`
+  runs both stories, and shows that the wall clock, every heartbeat's date and arrival, and the saved clock are equal. The last heartbeat is live
+  in one, and an hour older than the start in the other. That second truck may have taken a revocation from an honest neighbour within the hour,
+  before its data was restored and its floor lost. So any rule that ends the first truck's wait gives the second its revoked bundle back.

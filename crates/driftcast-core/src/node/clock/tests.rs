@@ -227,3 +227,24 @@ fn a_stale_heartbeat_of_a_second_issuer_whose_clock_is_behind_does_not_hide_a_sl
         assert_eq!(world.clock.trust(), ClockTrust::Slow, "{behind_ms}");
     }
 }
+
+#[test]
+fn a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_beside_a_slow_relay() {
+    let story = |delay_ms| {
+        [
+            Hear(delay_ms),
+            Step(-HOUR),
+            Pass(70 * SECOND),
+            Hear(delay_ms),
+            Restart(SECOND),
+            Pass(70 * SECOND),
+            Hear(delay_ms),
+        ]
+    };
+    let live = after(World { true_ms: START_MS - HOUR, ..World::new(true, 0) }, &story(0));
+    let replayed = after(World::new(true, 0), &story(HOUR));
+    assert_eq!((live.now.wall_ms, live.heard_ms), (replayed.now.wall_ms, replayed.heard_ms));
+    assert_eq!(live.clock.saved(live.now.uptime), replayed.clock.saved(replayed.now.uptime));
+    assert!(live.heard_ms > live.started_ms && replayed.heard_ms < replayed.started_ms);
+    assert!(!replayed.clock.is_after_start(Timestamp::from_unix_ms(replayed.heard_ms)));
+}
