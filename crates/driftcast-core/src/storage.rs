@@ -231,6 +231,7 @@ pub struct Cached {
     pub releases: Vec<Release>,
     pub payloads: Vec<PayloadId>,
     pub journals: Vec<(PayloadId, Blob)>,
+    pub notes: Vec<Bytes>,
     pub has_more: bool,
 }
 

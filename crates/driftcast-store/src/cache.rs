@@ -3,7 +3,7 @@
 //! The node removes the files that none of its releases name. So it is not given those of a release that cannot be read.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use driftcast_core::payload::PayloadId;
@@ -13,15 +13,18 @@ use driftcast_core::storage::{Cached, Key, Recovered};
 use crate::disk::{Disk, Entry, if_present, parent};
 use crate::floor::FloorRecord;
 use crate::locked;
-use crate::paths::{Paths, key_of};
+use crate::paths::{Paths, key_of, unread_notes_number};
 use crate::patience::Patience;
 use crate::sealed::patiently;
 use crate::store::{SPARE_CLOCK, Store};
 
+/// A bad disk may leave one more such file at each start.
+const KEPT_UNREAD_NOTES: u32 = 8;
+
 /// The files of the cache that the node is not given.
 #[derive(Default)]
 pub(crate) struct Rest {
-    /// Releases that are of no more use.
+    /// Files that are of no more use.
     pub unsound: Vec<PathBuf>,
     /// What cannot be read now, and what may belong to it.
     pub unread: Vec<PathBuf>,
@@ -33,11 +36,43 @@ impl Store {
         let state = locked(&self.state);
         let files = Some(self.disk.take_unclaimed()).filter(|files| !files.is_empty())?;
         let trust = state.floor.trust()?;
-        let (cached, rest) = read_objects(&self.disk, &trust, &state.floor, files, &Patience::default());
+        let (notes, others) = files.into_iter().partition(|path| self.holds_notes(path));
+        let (mut cached, mut rest) = read_objects(&self.disk, &trust, &state.floor, others, &Patience::default());
+        for path in notes {
+            let Ok(read) = patiently(|| self.disk.read_if_present(&path)) else {
+                rest.unread.push(path);
+                continue;
+            };
+            cached.notes.extend(read);
+            rest.unsound.extend(is_unread_notes(&path).then_some(path));
+        }
+        cached.has_more = !rest.unread.is_empty();
         rest.unsound.iter().for_each(|path| drop(self.disk.remove(path)));
         self.disk.set_aside(rest.unread);
         Some(cached)
     }
+
+    fn holds_notes(&self, path: &Path) -> bool {
+        is_unread_notes(path) || path == self.paths.cached(&Key::Notes)
+    }
+
+    /// Moves notes that the node has not been given out of the way of newer ones.
+    pub(crate) fn spare_unread_notes(&self) -> io::Result<()> {
+        let notes = self.paths.cached(&Key::Notes);
+        if self.disk.is_set_aside(&notes)
+            && let Some(vacant) = (0..KEPT_UNREAD_NOTES)
+                .map(|number| self.paths.unread_notes(number))
+                .find(|path| self.disk.len_bytes(path).is_none())
+            && if_present(self.disk.rename(&notes, &vacant))?.is_some()
+        {
+            self.disk.set_aside([vacant]);
+        }
+        Ok(())
+    }
+}
+
+fn is_unread_notes(path: &Path) -> bool {
+    path.file_name().and_then(|name| unread_notes_number(name.to_str()?)).is_some()
 }
 
 /// Everything but the active bundles.
@@ -50,9 +85,13 @@ pub(crate) fn read_cache(
     patience: &Patience,
 ) -> (Recovered, Rest) {
     let cache_dir = paths.cache_dir();
-    let files = files.iter().map(|(path, _)| path.clone()).filter(|path| parent(path) == cache_dir).collect();
-    let (Cached { releases, payloads, journals, has_more }, rest) = read_objects(disk, &trust, floor, files, patience);
-    let notes = patience.read(|| disk.read_if_present(&paths.cached(&Key::Notes))).ok().flatten();
+    let files = files.iter().map(|(path, _)| path.clone()).filter(|path| parent(path) == cache_dir);
+    let (unread_notes, files): (Vec<_>, _) = files.partition(|path| is_unread_notes(path));
+    let (Cached { releases, payloads, journals, .. }, mut rest) = read_objects(disk, &trust, floor, files, patience);
+    let notes_path = paths.cached(&Key::Notes);
+    let notes = patience.read(|| disk.read_if_present(&notes_path));
+    rest.unread.extend(unread_notes.into_iter().chain(notes.is_err().then_some(notes_path)));
+    let (notes, has_more) = (notes.ok().flatten(), !rest.unread.is_empty());
     let spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
     let floor = floor.to_floor(&trust);
     (
@@ -105,7 +144,6 @@ fn read_objects(
             _ => {}
         }
     }
-    cached.has_more = !rest.unread.is_empty();
     (cached, rest)
 }
 

@@ -42,6 +42,8 @@ struct Books {
     deferred: BTreeSet<PathBuf>,
     /// See [`Meter::set_aside`].
     unclaimed: BTreeSet<PathBuf>,
+    /// Files that have been added to while they were set aside.
+    extended: BTreeSet<PathBuf>,
     usage: Usage,
     is_cap_lifted: bool,
 }
@@ -84,10 +86,14 @@ impl Meter {
         (vanished, appeared)
     }
 
-    /// Marks files for which the node has planned no room. Each stays so until it is changed or taken, and gives way to
-    /// any write that needs its room.
+    /// Marks files for which the node has planned no room. Each stays so until it is replaced or taken. It gives way
+    /// to any write that needs its room, unless the node has added to it.
     pub fn set_aside(&self, files: impl IntoIterator<Item = PathBuf>) {
         locked(&self.books).unclaimed.extend(files);
+    }
+
+    pub fn is_set_aside(&self, path: &Path) -> bool {
+        locked(&self.books).unclaimed.contains(path)
     }
 
     /// The files that are set aside, in order.
@@ -96,7 +102,11 @@ impl Meter {
     }
 
     fn remove_unclaimed(&self) {
-        self.take_unclaimed().iter().for_each(|path| drop(self.remove(path)));
+        let spare: Vec<_> = {
+            let Books { unclaimed, extended, .. } = &mut *locked(&self.books);
+            unclaimed.extract_if(.., |path| !extended.contains(path)).collect()
+        };
+        spare.iter().for_each(|path| drop(self.remove(path)));
     }
 
     pub fn sync_dir_if_changed(&self, dir: &Path) -> io::Result<()> {
@@ -150,7 +160,6 @@ impl Meter {
     /// Books a write that makes the file `len_bytes` long. One that failed may have left any part.
     fn book_write(&self, path: &Path, len_bytes: u64, added_bytes: u64, outcome: &io::Result<()>) {
         let failed = outcome.is_err();
-        locked(&self.books).unclaimed.remove(path);
         if outcome.as_ref().is_err_and(is_out_of_room) {
             self.remove_unclaimed();
         }
@@ -189,6 +198,7 @@ impl Books {
         let freed_bytes = self.set(path, len_bytes);
         self.deferred.remove(path);
         self.unclaimed.remove(path);
+        self.extended.remove(path);
         *self.unsynced.entry(parent(path).into()).or_default() += freed_bytes;
     }
 }
@@ -216,6 +226,9 @@ impl Disk for Meter {
     fn append(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
         let added_bytes = bytes.len() as u64;
         self.make_room(added_bytes)?;
+        if self.is_set_aside(path) {
+            locked(&self.books).extended.insert(path.into());
+        }
         let outcome = self.disk.append(path, bytes);
         let len_bytes = self.len_bytes(path).unwrap_or(0) + added_bytes;
         self.book_write(path, len_bytes, added_bytes, &outcome);
@@ -266,6 +279,10 @@ impl Disk for Meter {
 
     fn site(&self, dir: &Path) -> Option<Site> {
         self.disk.site(dir)
+    }
+
+    fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
+        self.disk.reverts_at_boot(dir)
     }
 
     fn mount_depth(&self, path: &Path) -> usize {

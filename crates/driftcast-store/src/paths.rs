@@ -143,6 +143,11 @@ impl Paths {
         self.floor.join("boot")
     }
 
+    /// Where notes that have not been read yet are moved when newer ones are written.
+    pub(crate) fn unread_notes(&self, number: u32) -> PathBuf {
+        self.cache_dir().join(format!("{UNREAD_NOTES}{number}"))
+    }
+
     /// It holds the [site](crate::disk::Site) that the floor last had.
     pub(crate) fn floor_storage(&self) -> PathBuf {
         self.data.join("floor-storage")
@@ -162,6 +167,8 @@ impl Paths {
         [self.active_dir(), self.staged_dir(), self.cache_dir()]
     }
 }
+
+const UNREAD_NOTES: &str = "node.notes.";
 
 fn is_same(one: &Path, other: &Path) -> bool {
     let identity = |path: &Path| path.metadata().ok().map(|found| (found.dev(), found.ino()));
@@ -184,6 +191,11 @@ fn file_name(key: &Key) -> String {
         Key::Journal(id) => format!("{id}.journal"),
         Key::Notes => "node.notes".to_owned(),
     }
+}
+
+/// The number of a file of notes that was moved away unread.
+pub(crate) fn unread_notes_number(name: &str) -> Option<u32> {
+    name.strip_prefix(UNREAD_NOTES)?.parse().ok()
 }
 
 /// The key that a file in the cache directory belongs to, if any.

@@ -207,6 +207,9 @@ impl Storage for Store {
     fn write(&self, key: &Key, bytes: Bytes) -> Result<(), StorageError> {
         let path = self.paths.cached(key);
         let _state = self.begin().map_err(changing(&path))?;
+        if *key == Key::Notes {
+            self.spare_unread_notes().map_err(changing(&path))?;
+        }
         let is_cheap = matches!(key, Key::MerkleCap(_)) && bytes.len() <= CHEAP_MERKLE_CAP_BYTES;
         self.write_cached(&path, bytes, *key == Key::Notes).map_err(changing(&path))?;
         if is_cheap {

@@ -185,9 +185,14 @@ pub fn share_journal(bytes: &[u8]) -> Vec<Bytes> {
 
 impl PartialPayload {
     /// Returns whether every record was sound. After one that is not, it tries each later byte until it finds another.
+    /// If the file was read late, what has been added to it meanwhile is known already.
     pub fn replay_journal(&mut self, file: Blob) -> bool {
         let (spec, mut start) = (self.spec, 0);
-        self.journal.bytes = file.len();
+        self.journal.bytes = self.journal.bytes.max(file.len());
+        let known_from = self.journal.stretches.values().flatten().map(|stretch| stretch.start).min();
+        let file = file.slice(0..known_from.map_or(file.len(), u64::from));
+        let unwritten_count = self.journal.unwritten.len();
+        self.is_full = false;
         while start < file.len().min(u32::MAX as u64 / 2) {
             let Ok(window) = file.slice(start..start + 2 * MAX_RECORD_BYTES as u64).to_bytes() else { break };
             let mut at = 0;
@@ -205,7 +210,7 @@ impl PartialPayload {
                     continue;
                 };
                 self.take_in(&branch, true);
-                self.journal.unwritten.clear();
+                self.journal.unwritten.truncate(unwritten_count);
                 let from = start as u32 + at as u32;
                 self.journal.place(self.geometry.block_of(branch.span.first), from..from + len as u32);
                 at += len;

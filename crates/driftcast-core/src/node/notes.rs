@@ -48,12 +48,12 @@ impl Notes {
         Self { clock: Some(clock.saved(now)), ..Self::default() }
     }
 
-    /// Gives a restored catalog everything but the clock.
+    /// Gives a catalog everything but the clock. If the notes were read late, what it has heard since stands.
     pub fn remind(self, catalog: &mut Catalog, clock: &Clock, now: Uptime) {
         // A heartbeat lists only releases of its own epoch, and its word ends with that.
         let epoch = catalog.trust.epoch();
         for (id, confirmed) in self.confirmed.into_iter().filter(|(_, (version, _))| version.epoch() == epoch) {
-            catalog.classes.entry(id).and_modify(|class| class.confirmed = Some(confirmed));
+            catalog.classes.entry(id).and_modify(|class| class.confirmed = class.confirmed.max(Some(confirmed)));
         }
         for (id, dates) in self.heard {
             catalog.classes.entry(id).and_modify(|class| class.dates.restore(dates, clock));
@@ -65,7 +65,11 @@ impl Notes {
             let saved = self.rumours.iter().find(|(of, _)| of == id).map(|(_, version)| *version);
             class.rumoured = class.rumoured.max(saved).max(voided.and_then(|heartbeat| heartbeat.version_of(*id)));
         }
-        catalog.heartbeat = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == epoch);
+        let saved = heartbeat.filter(|heartbeat| heartbeat.counter.epoch() == epoch);
+        match catalog.heartbeat.take() {
+            Some(heard) => _ = catalog.take_heartbeat(saved.filter(|it| it.counter > heard.counter).unwrap_or(heard)),
+            None => catalog.heartbeat = saved,
+        }
         let _ = self.twin_root.map(|twin| catalog.take_twin_root(&twin));
         catalog.refresh();
         catalog.date_heartbeats(now);

@@ -51,20 +51,16 @@ impl Payloads {
             }
         }
         for (id, bytes) in journals {
-            let has_gone_on = |it: &PartialPayload| {
-                it.stage != Stage::Collecting || !it.journal.is_empty() || it.journal.has_backlog()
-            };
-            if self.partial(id).is_some_and(has_gone_on) {
+            if self.partial(id).is_some_and(|partial| partial.stage != Stage::Collecting) {
                 continue;
             }
             let Some(spec) = find_spec(id).filter(|_| !self.is_whole(id)) else {
                 agenda.queue(Task::Remove(Key::Journal(id)));
                 continue;
             };
-            let mut partial = PartialPayload::new(&spec);
+            let Some(partial) = self.begin(&spec) else { continue };
             partial.last_useful_at = now;
             agenda.counters.damaged_files += u64::from(!partial.replay_journal(bytes));
-            self.holdings.insert(id, Holding::new(spec, PayloadState::Partial(partial.into()), 0));
             spill::review(&mut self.holdings, agenda.jobs.pressure_bytes(), urgency);
         }
     }

@@ -96,3 +96,44 @@ fn notes_from_a_backup_do_not_hide_that_the_clock_is_slow() {
         assert_eq!(truck.status().age_s, None, "{reboots}");
     }
 }
+
+#[test]
+fn notes_that_cannot_be_read_at_a_start_give_their_confirmations_later() {
+    for boots in 0..3 {
+        let mut truck = Truck::holding(b"allow 17");
+        truck.hear_heartbeats(0);
+        let (node, _, now) = truck.parts();
+        node.flush(now);
+        truck.work();
+        let heard_ms = truck.true_ms;
+        truck.disk.fail_reads(&truck.files_ending(".notes")[0], u64::MAX);
+        truck.restart();
+        // That start has written new notes.
+        let notes = truck.files_ending(".notes.0").remove(0);
+        truck.disk.fail_reads(&notes, u64::MAX);
+        (0..boots).for_each(|_| truck.reboot(10, 0));
+        truck.now.wall_trusted = true;
+        truck.pass(30);
+        assert_eq!(truck.report().heartbeat_age_s, None);
+        truck.disk.fail_reads(&notes, 0);
+        truck.pass(30);
+        for _ in 0..2 {
+            assert_eq!(truck.status().confirmed_age_s, Some((truck.true_ms - heard_ms) as f64 / 1000.0), "{boots}");
+            truck.restart();
+        }
+        assert!(truck.files_ending(".notes.0").is_empty());
+    }
+}
+
+#[test]
+fn notes_that_are_read_late_do_not_displace_a_newer_heartbeat() {
+    let mut truck = Truck::holding(b"allow 17");
+    truck.hear_heartbeats(0);
+    let notes = truck.files_ending(".notes").remove(0);
+    truck.disk.fail_reads(&notes, u64::MAX);
+    truck.restart();
+    truck.hear_heartbeats(0);
+    truck.disk.fail_reads(&notes, 0);
+    truck.pass(30);
+    assert_eq!((truck.report().heartbeat_age_s, truck.status().confirmed_age_s), (Some(30.0), Some(30.0)));
+}

@@ -1,6 +1,6 @@
 //! `active/` holds the floor's bundles and nothing else, through read errors, damage and removed files.
 
-use driftcast_core::node::{ClassState, Event, JobKind, Lane};
+use driftcast_core::node::{ClassState, Event, JobKind, Lane, LinkConfig, LinkKind};
 use driftcast_core::parcel::Parcel;
 use driftcast_store::Store;
 
@@ -375,6 +375,57 @@ fn read_errors_that_outlast_a_start_cost_no_file_and_no_release() {
     truck.disk.fail_reads(&release, 0);
     truck.pass(60);
     assert!(truck.shown() == Some(new));
+}
+
+/// Lets `truck` fetch from `holder` until it has this many bytes of the release, and returns how many it has.
+fn fetch_until(holder: &mut Truck, truck: &mut Truck, goal_bytes: u64) -> u64 {
+    let config = LinkConfig { kind: LinkKind::Shared, rate_bps: 1_000_000, mtu: 1400, frame_overhead: 0 };
+    let links = [&mut *holder, &mut *truck].map(|end| {
+        let (node, _, now) = end.parts();
+        node.add_link(now, config)
+    });
+    let (mut ends, mut frame) = ([holder, truck], Vec::new());
+    for _ in 0..100_000 {
+        let have_bytes = ends[1].status().progress.map_or(0, |progress| progress.have_bytes);
+        if have_bytes >= goal_bytes {
+            (0..2).for_each(|end| ends[end].parts().0.remove_link(links[end]));
+            return have_bytes;
+        }
+        for from in 0..2 {
+            ends[from].now.uptime = ends[from].now.uptime + 10_000;
+            ends[from].now.wall_ms += 10;
+            let (node, _, now) = ends[from].parts();
+            node.wake(now);
+            if node.poll_frame(now, links[from], &mut frame).is_some() {
+                let (node, _, now) = ends[1 - from].parts();
+                node.receive(now, links[1 - from], &frame);
+            }
+            ends[from].work();
+        }
+    }
+    panic!("it never had {goal_bytes} bytes");
+}
+
+#[test]
+fn a_journal_that_cannot_be_read_at_a_start_counts_later_beside_the_symbols_that_came_meanwhile() {
+    for is_written in [false, true] {
+        let [mut holder, mut truck] = [(); 2].map(|()| Truck::holding(b"allow 17"));
+        holder.deliver(&noise(2, 300_000));
+        let before_bytes = fetch_until(&mut holder, &mut truck, 180_000);
+        truck.pass(5);
+        let journal = truck.files_ending(".journal").remove(0);
+        truck.disk.fail_reads(&journal, u64::MAX);
+        truck.restart();
+        let since_bytes = fetch_until(&mut holder, &mut truck, 20_000);
+        truck.pass(if is_written { 5 } else { 0 });
+        truck.disk.fail_reads(&journal, 0);
+        truck.scrub();
+        truck.pass(5);
+        let all_bytes = truck.status().progress.unwrap().have_bytes;
+        assert!(since_bytes < before_bytes && all_bytes > before_bytes, "{is_written}: {all_bytes} of {before_bytes}");
+        truck.restart();
+        assert_eq!(truck.status().progress.unwrap().have_bytes, all_bytes, "{is_written}");
+    }
 }
 
 #[test]

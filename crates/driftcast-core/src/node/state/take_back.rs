@@ -4,6 +4,7 @@ use super::State;
 use super::work::Urgent;
 use crate::Uptime;
 use crate::node::class::Class;
+use crate::node::notes::Notes;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::storage::Cached;
 
@@ -19,6 +20,12 @@ impl State {
             let undisputed = releases.into_iter().filter(|release| !self.catalog.disputes(release)).collect();
             self.catalog.recall(&self.config, undisputed, self.clock.started());
             self.catalog.vouch(&self.clock);
+        }
+        for notes in cached.notes.iter().filter_map(|bytes| Notes::from_bytes(bytes)) {
+            notes.remind(&mut self.catalog, &self.clock, now);
+            self.catalog.vouch(&self.clock);
+            self.files.save_notes_early(now, &self.catalog, &self.clock, &mut self.agenda);
+            self.agenda.plan_is_stale = true;
         }
         self.take_payloads(now, cached);
     }
