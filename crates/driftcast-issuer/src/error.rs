@@ -8,6 +8,7 @@ use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version}
 use driftcast_store::StoreError;
 
 use crate::naming::DecisionName;
+use crate::publish::MAX_NAMES;
 
 /// Why the issuer refused or failed. Each message names the cause, and the remedy if there is one.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +47,11 @@ pub enum IssuerError {
     TooLarge(u64),
     #[error("a fleet has at most {MAX_CLASSES} classes, so {0} cannot be added")]
     TooManyClasses(ClassName),
+    #[error(
+        "a fleet has at most {MAX_NAMES} names for live and retired classes, so {0} cannot be added. Use a retired name \
+         again, or run `issuer rotate` if a thief made some up"
+    )]
+    TooManyNames(ClassName),
     #[error("the classes {0} and {1} would have the same id on the air; choose another name")]
     ClassCollision(ClassName, ClassName),
     #[error("{0} has the highest version of this epoch, so a key was probably stolen; run `driftcast issuer revoke`")]

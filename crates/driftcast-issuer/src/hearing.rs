@@ -4,6 +4,7 @@ use driftcast_core::statement::{Release, ReleaseBody, ReleaseKey, Trust, TrustFi
 
 use crate::history::{Mark, Source};
 use crate::keys::Keyring;
+use crate::ledger::Ledger;
 use crate::machine::Machine;
 use crate::state::{Class, Entry, Files, State, signed_roots};
 use crate::{IssuerError, Paths, Result, suspicion, void};
@@ -26,7 +27,11 @@ pub(crate) fn learn_from_fleet(
         // Only a restore explains a class that the issuer never knew, and a revoked key must not make up new ones.
         let is_new_class = history.marks.is_empty();
         let (is_upheld, is_revoked) = (trust.upholds(release), state.has_revoked(release.version));
-        if !is_upheld && is_revoked && history.is_empty_or_ended_by_stranger() {
+        let is_spent = || {
+            void::is_retired_invention(history)
+                && !Ledger::new(state.clone(), trust.clone()).classes.contains_key(&release.class)
+        };
+        if !is_upheld && is_revoked && (history.is_empty_or_ended_by_stranger() || is_spent()) {
             if !release.retires {
                 state.suspicions.note_leftover(&release.class);
             }

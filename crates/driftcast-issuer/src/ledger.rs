@@ -8,6 +8,7 @@ use serde::Serialize;
 
 use crate::history::{Mark, Outcome, Renewal, Source};
 use crate::state::{Entry, State};
+use crate::void;
 
 /// How far the issuer's release of a class can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -70,7 +71,9 @@ impl Ledger {
             let own = own.and_then(|own| Some((class.entry(&own)?.clone(), verified.get(&own)?.clone())));
             classes.insert(name.clone(), Verdict { outcome, newest, own, verified });
         }
-        Self { state, trust, classes, unsent: BTreeMap::new() }
+        let mut ledger = Self { state, trust, classes, unsent: BTreeMap::new() };
+        void::spent_names(&ledger).iter().for_each(|class| drop(ledger.classes.remove(class)));
+        ledger
     }
 
     pub fn trusts(&self, class: &ClassName) -> impl Fn(&Mark) -> bool {

@@ -19,7 +19,7 @@ use crate::status::{self, Conflict};
 use crate::{IssuerError, Result, authorship, signing, upkeep, void};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
-const MAX_NAMES: usize = 256;
+pub(crate) const MAX_NAMES: usize = 256;
 
 /// What a class held when a publication was asked for. The publication replaces that, and nothing later.
 #[derive(Debug)]
@@ -280,8 +280,11 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
     });
     let others = || in_use.clone().map(|(known, verdict)| (known, verdict.newest.0.retires()));
     if ledger.classes.get(class).is_none_or(|verdict| verdict.newest.0.retires()) {
-        if others().filter(|(_, is_retired)| !is_retired).count() >= MAX_CLASSES || others().count() >= MAX_NAMES {
+        if others().filter(|(_, is_retired)| !is_retired).count() >= MAX_CLASSES {
             return Err(IssuerError::TooManyClasses(class.clone()));
+        }
+        if others().count() >= MAX_NAMES {
+            return Err(IssuerError::TooManyNames(class.clone()));
         }
         if let Some((twin, _)) = others().find(|(known, _)| known.id() == class.id()) {
             return Err(IssuerError::ClassCollision(class.clone(), twin.clone()));
@@ -323,7 +326,7 @@ fn plan(
         && !is_safe_start(ledger, class, &decision.content)
     {
         let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
-        let is_logged = ledger.classes[class].newest.1 == Source::Log;
+        let is_logged = ledger.classes.get(class).is_some_and(|verdict| verdict.newest.1 == Source::Log);
         let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
         return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
     }

@@ -4,12 +4,16 @@
 use std::collections::BTreeSet;
 
 use driftcast_core::statement::{Release, Trust};
-use driftcast_core::{ClassName, Version};
+use driftcast_core::{ClassName, MAX_CLASSES, Version};
 
 use crate::history::{History, Mark, Source};
 use crate::ledger::Ledger;
+use crate::publish::MAX_NAMES;
 use crate::state::State;
 use crate::status;
+
+/// With more retirements than this, devices have no room for all the live classes that a fleet may have.
+const MAX_RETIREMENTS: usize = MAX_NAMES - MAX_CLASSES;
 
 /// For a release that the newest root does not uphold.
 fn is_void(state: &State, version: Version, source: Source) -> bool {
@@ -45,9 +49,28 @@ pub(crate) fn is_moot(state: &State, trust: &Trust, release: &Release, source: S
         || (status::conflict(&ledger, class).is_some_and(|conflict| !conflict.is_in_force) && !is_first_urgent)
 }
 
-/// Whether a class is at most a name that a revoked key has made up and ended.
+/// Whether a class is at most a name that a revoked key has made up, and that has ended or is [spent](spent_names).
 pub(crate) fn is_made_up(ledger: &Ledger, class: &ClassName) -> bool {
-    ledger.winner(class).is_none() && ledger.state.history(class).is_empty_or_ended_by_stranger()
+    let is_ended = ledger.winner(class).is_none() && ledger.state.history(class).is_empty_or_ended_by_stranger();
+    is_ended || !ledger.classes.contains_key(class)
+}
+
+/// Whether the operator has retired a class of which only a suspected thief ever signed a bundle.
+pub(crate) fn is_retired_invention(history: &History) -> bool {
+    history.marks.iter().all(|(mark, source)| *source == Source::Stranger || mark.retires())
+        && matches!(history.heads()[..], [head] if history.marks[head] == Source::Log)
+}
+
+/// The thieves' classes whose retirements a rotation has left behind to free their names: the oldest, and only as many
+/// as there are too many. The ledger leaves them out, so nothing signs them again.
+pub(crate) fn spent_names(ledger: &Ledger) -> Vec<ClassName> {
+    let retirements = ledger.classes.keys().filter_map(|class| ledger.own(class)).filter(|(_, own)| own.retires);
+    let mut retirements: Vec<_> = retirements.map(|(_, own)| own).collect();
+    let excess = retirements.len().saturating_sub(MAX_RETIREMENTS);
+    // A revocation that overrules makes a new decision, and keeps the date.
+    retirements.sort_by_key(|own| own.issued);
+    let inventions = retirements.into_iter().filter(|own| is_retired_invention(ledger.state.history(&own.class)));
+    inventions.take(excess).filter(|own| !ledger.trust.upholds(own)).map(|own| own.class.clone()).collect()
 }
 
 /// The [made-up](is_made_up) classes that have been heard of. A device may hold one all the same, since the new root

@@ -11,7 +11,7 @@ use driftcast_issuer::keys::Key;
 use driftcast_issuer::store::Directory;
 use driftcast_issuer::{
     Change, Content, Decision, DecisionName, Fate, Feed, Issuer, IssuerError, Joining, Proposal, Revocation, Rotation,
-    Stage,
+    Stage, Standing,
 };
 use driftcast_store::{Access, Disk, FakeDisk, sealed};
 use support::station::{RADIO, Station};
@@ -508,4 +508,32 @@ fn an_issuer_that_is_rebuilt_from_its_trust_file_knows_which_replaced_keys_were_
         let status = rig.issuer.status().unwrap();
         assert_eq!((status.leftovers.len(), status.classes.len()), if is_revoked { (1, 0) } else { (0, 1) });
     }
+}
+
+#[test]
+fn a_rotation_frees_the_oldest_names_that_thieves_made_up_and_a_device_that_still_has_one_is_noticed() {
+    let (rig, [bundle]) = (Rig::new(1), versions());
+    rig.publish("own", &bundle);
+    retire(&rig, "own").unwrap();
+    let made_up: Vec<_> = (0..194).map(|n| thief_of(&rig).publish_urgent(&format!("made-up-{n}"), &bundle)).collect();
+    rig.issuer.adopt(&rig.trust(), &made_up, None).unwrap();
+    revoke(&rig, true, &[]);
+    made_up.iter().for_each(|release| drop(retire(&rig, release.class.as_str()).unwrap()));
+    let carried = |rotation: Rotation| {
+        assert_eq!((rotation.disputed, rotation.left_behind), (vec![], vec![]));
+        let has = |name| rotation.resigned.iter().any(|record| record.class == class(name));
+        (rotation.resigned.len(), ["own", "made-up-2", "made-up-3"].map(has))
+    };
+    assert_eq!(carried(rig.rotate(&Change::default())), (192, [true, false, true]));
+    assert_eq!(carried(revoke(&rig, true, &[])), (192, [true, false, true]));
+    assert_eq!(rig.issuer.status().unwrap().leftovers, []);
+
+    rig.hear(&made_up[0]);
+    assert_eq!(rig.issuer.status().unwrap().leftovers, [class("made-up-0")]);
+    retire(&rig, "made-up-0").unwrap();
+    assert_eq!((rig.standing("made-up-0"), rig.issuer.status().unwrap().leftovers), (Standing::Ended, vec![]));
+    let routine = rig.issuer.publish(&class("made-up-1"), bundle.clone(), false, rig.tick());
+    assert!(matches!(routine, Err(IssuerError::Unreviewed { .. })));
+    rig.publish_urgent("made-up-1", &bundle);
+    assert_eq!(rig.exported("made-up-1").unwrap().1, bundle);
 }
