@@ -65,6 +65,7 @@ pub(crate) fn learn_from_fleet(
             state.suspicions.late_classes.insert(release.class.clone());
         }
         add(state, release, source);
+        state.classes.get_mut(&release.class).into_iter().for_each(note_unheard);
     }
     if has_raised {
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
@@ -90,6 +91,20 @@ fn note_stray(class: &mut Class, release: &Release) {
     let signed = |head: &Mark| ReleaseBody::unverified(&class.entry(head)?.release.0).ok();
     if class.history.hides_stray(&mark, |head| signed(head).is_some_and(|head| head.overlooks(release))) {
         class.history.strays.insert(mark.id());
+    }
+}
+
+/// Keeps a gap from hiding the log's own revocation, if the other signers of a delegated class say that they had not
+/// heard of it.
+fn note_unheard(class: &mut Class) {
+    let Some(own) = class.history.last_logged() else { return };
+    let overlooks = |head: &Mark| {
+        let heard = class.entry(head).and_then(|it| ReleaseBody::unverified(&it.release.0).ok()?.lineage.heard);
+        class.history.marks[head] == Source::Colleague && heard.is_some_and(|heard| heard < own.urgent())
+    };
+    let shares_urgent = |(mark, source): (&Mark, &Source)| *source != Source::Log && mark.urgent() == own.urgent();
+    if class.history.hides_stray(&own, overlooks) && !class.history.marks.iter().any(shares_urgent) {
+        class.history.strays.insert(own.id());
     }
 }
 

@@ -358,6 +358,7 @@ fn plan(
     };
     lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
     lineage.postdated = history.postdated(now);
+    lineage.heard = ledger::is_delegated(ledger.trust.root(), class).then(|| history.highest_heard());
     let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
     lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {

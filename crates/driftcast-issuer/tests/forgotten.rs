@@ -173,3 +173,37 @@ fn a_new_delegates_jobs_do_not_hide_a_revocation_that_it_never_heard_of() {
         assert!(conflict.losers.iter().chain(&conflict.winner).any(|side| side.version == revocation.version));
     }
 }
+
+#[test]
+fn two_signers_of_a_class_cannot_hide_each_others_revocation_behind_a_release_that_was_missed() {
+    for (is_swapped, is_heard) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (rig, [allow, deny, missed, other]) = (Rig::new(1), versions());
+        let key = rig.key();
+        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+        let delegate = rig.delegate(&key);
+        let (one, two) = if is_swapped { (&delegate, &rig) } else { (&rig, &delegate) };
+        let publish = |signer: &Rig, bundle: &Bytes, is_urgent| {
+            signer.issuer.publish(&class("maps"), bundle.clone(), is_urgent, rig.tick()).unwrap().release
+        };
+        two.hear(&publish(one, &allow, true));
+        one.hear(&publish(two, &allow, true));
+        let revocation = publish(one, &deny, true);
+        if is_heard {
+            two.hear(&revocation);
+        }
+        publish(two, &missed, is_heard);
+        publish(two, &other, true);
+        one.hear(&publish(two, &allow, false));
+        let losers = |signer: &Rig| {
+            let conflict = signer.issuer.classes().unwrap().remove(0).conflict;
+            Vec::from_iter(conflict.into_iter().flat_map(|it| it.losers).map(|it| it.version))
+        };
+        assert_eq!(losers(one), Vec::from_iter((!is_heard).then_some(revocation.version)));
+
+        two.hear(&publish(one, &deny, true));
+        publish(two, &missed, true);
+        one.hear(&publish(two, &other, false));
+        assert_eq!([losers(one), losers(two)], [[]; 2]);
+    }
+}

@@ -12,6 +12,7 @@ const RESTATES: u32 = 4;
 const BLIND_SPOTS: u32 = 6;
 const PRECAUTION: u32 = 8;
 const POSTDATED: u32 = 10;
+const HEARD: u32 = 12;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -128,6 +129,10 @@ pub struct Lineage {
     /// More distant ancestors that a wrong clock has dated after this decision. Only the statement keeps them.
     #[serde(skip)]
     pub postdated: Vec<DecisionId>,
+    /// In a delegated class, the highest decision that the signer had heard of and not made itself, or
+    /// [`Version::NONE`]. Only the statement keeps this.
+    #[serde(skip)]
+    pub heard: Option<Version>,
 }
 
 impl Lineage {
@@ -150,6 +155,7 @@ impl Lineage {
         fields.put(BLIND_SPOTS, Some(spans).filter(|spans| !spans.is_empty()));
         fields.put(PRECAUTION, self.is_precaution.then_some(()));
         fields.put(POSTDATED, Some(list(&self.postdated)).filter(|ids| !ids.is_empty()));
+        fields.put(HEARD, self.heard);
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -162,6 +168,7 @@ impl Lineage {
         let blind_spots = fields.take::<Vec<_>>(BLIND_SPOTS)?.into_iter().flatten().map(spot).collect();
         let is_precaution = fields.take::<()>(PRECAUTION)?.is_some();
         let postdated = fields.take::<Vec<_>>(POSTDATED)?.into_iter().flatten().map(id).collect();
-        Ok(Self { replaces, restates: fields.take(RESTATES)?, blind_spots, is_precaution, postdated })
+        let (restates, heard) = (fields.take(RESTATES)?, fields.take(HEARD)?);
+        Ok(Self { replaces, restates, blind_spots, is_precaution, postdated, heard })
     }
 }

@@ -287,6 +287,11 @@ impl History {
         by_date.into_iter().rev().take(MAX_POSTDATED).map(|(_, id)| id).collect()
     }
 
+    /// The highest decision that is not from the log, or [`Version::NONE`].
+    pub fn highest_heard(&self) -> Version {
+        self.ids(|_, source| source != Source::Log).last().map_or(Version::NONE, |id| id.version)
+    }
+
     fn logged(&self) -> impl Iterator<Item = &Mark> {
         self.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark)
     }
