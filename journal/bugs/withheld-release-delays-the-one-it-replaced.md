@@ -13,4 +13,4 @@ No script.
   moved its timing, so it proves nothing.
 - **Cost.** One more request, while a device lacks three releases of a class.
 - **Left.** There is one reserve. A liar with several withheld releases, or one that gives a few symbols, still causes the
-  wait that the protocol states. Seeds 9200625 and 7000704 fail the explorer's check of pairs by that wait, of 3 s.
+  wait that the protocol states. Seeds 9200625, 7000704, 5079 and 5671 fail the explorer's check of pairs by that wait, of 3 s.

@@ -197,3 +197,11 @@ fn an_urgent_release_leaves_another_class_enough_of_a_beam_for_its_deadline() {
         });
     }
 }
+
+#[test]
+fn an_overdue_probe_goes_although_liars_keep_the_windows_shut() {
+    for seed in [5_261, 5_274] {
+        let failures = driftcast_lab::explore::explore(seed..seed + 1, 1, &|_, _| {});
+        assert!(failures.is_empty(), "{failures:?}");
+    }
+}

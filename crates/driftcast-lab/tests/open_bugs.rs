@@ -20,13 +20,8 @@ fn expect_explorer_failure(seed: u64) {
 }
 
 #[test]
-fn liars_keep_a_release_from_a_small_fleet() {
-    [5_261, 5_274].into_iter().for_each(expect_explorer_failure);
-}
-
-#[test]
 fn a_withheld_release_delays_the_one_that_a_neighbour_has() {
-    [9_200_625, 7_000_704].into_iter().for_each(expect_explorer_failure);
+    [9_200_625, 7_000_704, 5_079].into_iter().for_each(expect_explorer_failure);
 }
 
 #[test]

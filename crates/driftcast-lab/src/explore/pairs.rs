@@ -45,7 +45,13 @@ pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut 
     }
     // One that stays in trouble publishes nothing more, not even what was waiting behind another publication.
     let troubles = plan.spec.faults.iter().filter(|fault| is_in_trouble(&"issuer".into(), fault));
-    let last_s = troubles.map(|fault| fault.at_s - QUEUED_S).fold(at_s, f64::min);
+    let mut last_s = troubles.map(|fault| fault.at_s - QUEUED_S).fold(at_s, f64::min);
+    // Nor what an earlier fault has held up until then.
+    while let Some(fault) = plan.spec.faults.iter().find(|fault| {
+        fault.devices == "issuer" && last_s < at_s && (fault.at_s..fault.at_s + fault.for_s).contains(&last_s)
+    }) {
+        last_s = fault.at_s - QUEUED_S;
+    }
     plan.spec.bundles.retain(|bundle| bundle.at_s < Some(last_s));
     rng.shuffle(&mut honest);
     let end_s = plan.spec.duration_s;
