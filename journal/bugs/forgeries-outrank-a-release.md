@@ -11,5 +11,4 @@ No script.
 - **Cost.** The counts take up to 1.5 MB during such a flood, and took 0.2.
 - **What no design can do.** Ten minutes pay for 150,000 checks. If a release comes `n` times in them, a forger that sends far more than
   150,000 different heads `n` times each cannot be told from it. That takes over `250 n` heads a second.
-- **Still open.** A forger that times a burst of one head to each repeat of the release needs far fewer. That is from reading. A queue of
-  the heads that lost a turn would stop it, but would keep the ration busy between a liar's bursts. It was not tried.
+- **Related.** A forger that [times its bursts](timed-forgeries-keep-a-release-unchecked.md) needed far fewer.

@@ -61,6 +61,27 @@ fn no_stock_of_stamped_forgeries_outranks_a_release_that_keeps_coming() {
 }
 
 #[test]
+fn forgeries_that_are_timed_to_a_releases_repeats_do_not_keep_it_from_being_checked() {
+    let mut signer = Signer::new(1400, 2);
+    let published = signer.whole("policy", b"DENY 17", true);
+    let stock = forgeries(&signer, &published, 20_000, 2);
+    // Just before each repeat they use up the ration, and just after it some of them come more often than it has.
+    for (heads, times) in [(1, 400), (10, 400), (200, 20), (2_000, 2)] {
+        let (mut device, mut flood) = (Device::new(&signer, heads, radio(1400)), stock.iter().cycle());
+        let is_learned = (0..300).any(|_| {
+            flood.by_ref().take(40).for_each(|frame| device.hear(frame));
+            device.hear_statement(published.release.statement());
+            for frame in flood.by_ref().take(heads as usize) {
+                (0..times).for_each(|_| device.hear(frame));
+            }
+            (0..2_000).for_each(|_| device.pass(1000));
+            device.node.counters().statements_accepted > 0
+        });
+        assert!(is_learned, "{heads} heads, each {times} times");
+    }
+}
+
+#[test]
 fn repeated_symbols_never_stall_a_device() {
     let mut signer = Signer::new(1400, 4);
     let published = signer.whole("policy", &noise(1, 300_000), false);

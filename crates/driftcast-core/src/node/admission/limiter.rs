@@ -15,6 +15,8 @@ const MAX_KNOWN_BAD: usize = 1024;
 /// A head's count is forgotten when up to twice this many others have come since it last did. In a flood of 13,000 a
 /// second that takes over 4 s, which outlasts the gap between a slow beam's repeats.
 const MAX_COUNTED: usize = 57_344;
+/// All counts are forgotten when the ration has been idle for this long. A pause between a forger's bursts must not do.
+const CALM_US: u64 = 60_000_000;
 
 /// The unpredictable end of a head's stamp.
 pub type Mark = [u8; 8];
@@ -25,9 +27,11 @@ pub struct VerifyLimiter {
     paid_at: Uptime,
     /// One head for each link, so a flood on one link cannot crowd out another.
     waiting: BTreeMap<LinkId, Draw>,
+    bench: Bench,
     /// How often each head has come without being checked, in this generation and the one before.
     counts: [FxHashMap<Mark, u16>; 2],
     last_turn: LinkId,
+    is_benchs_turn: bool,
     bad: FxHashSet<Mark>,
     bad_in_order: VecDeque<Mark>,
 }
@@ -41,6 +45,31 @@ struct Draw {
     count: u16,
     /// How many have that count. One is drawn evenly, by reservoir sampling.
     ties: u32,
+}
+
+/// Heads that have come again and are still unchecked. They have every other turn, so that a burst which is timed to
+/// win the draw does not cost a genuine head its check. Each of 256 seats holds the one that has come most often, of those
+/// that a secret sends there.
+#[derive(Default)]
+struct Bench {
+    secret: Option<u64>,
+    seats: BTreeMap<u8, (u16, LinkId, Vec<u8>)>,
+}
+
+impl Bench {
+    fn offer(&mut self, count: u16, link: LinkId, head: &[u8], mark: Mark, rng: &mut Rng) {
+        let secret = *self.secret.get_or_insert_with(|| rng.u64(..) | 1);
+        let seat = self.seats.entry(u64::from_be_bytes(mark).wrapping_mul(secret).to_be_bytes()[0]).or_default();
+        if count > seat.0 {
+            (seat.0, seat.1) = (count, link);
+            head.clone_into(&mut seat.2);
+        }
+    }
+
+    fn take(&mut self) -> Option<(LinkId, Vec<u8>)> {
+        let place = *self.seats.iter().max_by_key(|(_, (count, ..))| *count)?.0;
+        self.seats.remove(&place).map(|(_, link, head)| (link, head))
+    }
 }
 
 impl VerifyLimiter {
@@ -72,7 +101,7 @@ impl VerifyLimiter {
     }
 
     pub fn charge(&mut self, now: Uptime, checks: u64) {
-        if self.paid_at <= now {
+        if self.paid_at + CALM_US <= now {
             self.counts = Default::default();
         }
         self.paid_at = self.paid_at.max(now) + checks * CHECK_US;
@@ -86,6 +115,9 @@ impl VerifyLimiter {
         let [counts, earlier] = &mut self.counts;
         let count = counts.entry(mark).or_insert_with(|| earlier.get(&mark).copied().unwrap_or(0));
         *count = count.saturating_add(1);
+        if *count > 1 {
+            self.bench.offer(*count, link, head, mark, rng);
+        }
         let draw = self.waiting.entry(link).or_default();
         refused.over_check_budget += u64::from(draw.count > 0);
         if *count >= draw.count {
@@ -97,12 +129,16 @@ impl VerifyLimiter {
     }
 
     pub fn next_turn_at(&self) -> Option<Uptime> {
-        (!self.waiting.is_empty()).then(|| self.opens_at())
+        (!self.waiting.is_empty() || !self.bench.seats.is_empty()).then(|| self.opens_at())
     }
 
     /// The next head to check and its link, if its turn has come.
     pub fn next_turn(&mut self, now: Uptime) -> Option<(LinkId, Vec<u8>)> {
         self.next_turn_at().filter(|at| *at <= now)?;
+        self.is_benchs_turn = !self.bench.seats.is_empty() && (!self.is_benchs_turn || self.waiting.is_empty());
+        if self.is_benchs_turn {
+            return self.bench.take();
+        }
         let mut links = self.waiting.keys().filter(|link| **link > self.last_turn).chain(self.waiting.keys());
         self.last_turn = *links.next()?;
         self.waiting.remove(&self.last_turn).map(|draw| (self.last_turn, draw.head))
