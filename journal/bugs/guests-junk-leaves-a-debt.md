@@ -1,6 +1,6 @@
 # A guest's junk delays ordinary data by a day (open)
 
-It has no script.
+Script: `guests_junk_holds_up_ordinary_data`.
 
 - **Found by** a model that tested the links.
 - **How it showed.** A guest sent 2 MB of junk to a gateway with `budget=1MB`, which left the general bucket a day's refill in debt.

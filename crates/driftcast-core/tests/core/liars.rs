@@ -128,6 +128,21 @@ fn small_urgent_payloads_that_are_always_asked_for_leave_turns_to_an_ordinary_on
     assert!(device.has(&policy));
 }
 
+#[test]
+#[should_panic = "an open bug"]
+fn a_liar_that_asks_for_many_large_bundles_holds_none_back_for_ten_minutes() {
+    let (mut signer, link) = (Signer::new(1400, 4), LinkConfig { rate_bps: 250_000, ..radio(1400) });
+    let publish = |seed| signer.whole(&format!("class-{seed}"), &noise(seed, 700_000), false);
+    let published = Vec::from_iter((0..20).map(publish));
+    let mut holder = published.iter().fold(Device::new(&signer, 1, link), Device::holding);
+    let mut device = published[1..].iter().fold(Device::new(&signer, 2, link), Device::holding);
+    for _ in 0..1200 {
+        published[1..].iter().for_each(|other| holder.hear(&frame(want_all(other))));
+        meet(&mut [&mut holder, &mut device], 0.0, 0.5, |_| false);
+    }
+    assert!(device.has(&published[0]), "an open bug");
+}
+
 /// The first frame of symbols that another holder sends.
 fn first_answer(signer: &Signer, published: &Published) -> Vec<u8> {
     let mut holder = Device::new(signer, 99, radio(1400)).holding(published);
