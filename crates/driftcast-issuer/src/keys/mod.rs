@@ -228,6 +228,8 @@ impl Keyring {
             match read(disk, &path) {
                 Ok(key) => keys.push((path, key)),
                 Err(IssuerError::Damaged { .. } | IssuerError::Key(_)) => {}
+                // A rotation has removed it since it was listed.
+                Err(IssuerError::Io { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => {}
                 Err(error) => return Err(error),
             }
         }
@@ -258,5 +260,28 @@ impl Keyring {
 
     pub fn get(&self, public: PublicKey) -> Option<&Key> {
         self.0.iter().map(|(_, key)| key).find(|key| key.public() == public)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftcast_store::RealDisk;
+
+    use super::*;
+
+    #[test]
+    fn a_key_that_is_removed_while_the_others_are_read_stops_none_of_them() {
+        let dir = tempfile::tempdir().unwrap();
+        let (key, retired) = (Key::from(SigningKey::from_bytes(&[1; 32])), dir.path().join("retired.key"));
+        Keyring::add(&RealDisk, dir.path(), "release", &key).unwrap();
+        std::thread::scope(|scope| {
+            let loads =
+                || (0..3_000).all(|_| Keyring::load(&RealDisk, dir.path()).unwrap().get(key.public()).is_some());
+            let loader = scope.spawn(loads);
+            while !loader.is_finished() {
+                std::fs::write(&retired, "").and_then(|()| std::fs::remove_file(&retired)).unwrap();
+            }
+            assert!(loader.join().unwrap());
+        });
     }
 }
