@@ -1,4 +1,4 @@
-"""Right: a truck that has the revoking root does not call a thief's bundle of a delegated class current while every status passes.
+"""Right: a truck that has the revoking root does not call a thief's bundle of a delegated class current, or pass --max-age on it.
 
 The thief gives the bundle to a truck that is away. The operator overrules, and the truck returns to the gateway. The issuer's and the
 delegate's daemons run throughout. With --control the delegate publishes again, as `revoke` advises."""
@@ -51,5 +51,5 @@ def state():
     return report("device status truck")["classes"]["maps"]["state"]
 
 
-is_right = until(lambda: any(exits()) or state() != "current" or active("truck", "maps") == "the delegate's", 30)
+is_right = until(lambda: (exits()[2] and state() != "current") or active("truck", "maps") == "the delegate's", 30)
 done(is_right, f"the truck has {active('truck', 'maps')!r} as {state()}; the issuer's, the delegate's and its own status exit {exits()}")

@@ -115,6 +115,9 @@ impl Overview {
                     format!("{name}: the newest version is rejected: {}", class.note.as_deref().unwrap_or_default())
                 }
                 (None, _) => format!("{name}: no bundle is active"),
+                _ if class.state == ClassState::Disputed => {
+                    format!("{name}: it is disputed: {}", class.note.as_deref().unwrap_or_default())
+                }
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
                     format!("{name}: last known to be the newest {} ago", text::span(age_s))
