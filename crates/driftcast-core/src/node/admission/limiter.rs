@@ -17,6 +17,8 @@ const MAX_KNOWN_BAD: usize = 1024;
 const MAX_COUNTED: usize = 57_344;
 /// All counts are forgotten when the ration has been idle for this long. A pause between a forger's bursts must not do.
 const CALM_US: u64 = 60_000_000;
+/// While links are waiting, the bench has one turn in this many.
+const BENCH_TURNS: u64 = 8;
 
 /// The unpredictable end of a head's stamp.
 pub type Mark = [u8; 8];
@@ -31,7 +33,7 @@ pub struct VerifyLimiter {
     /// How often each head has come without being checked, in this generation and the one before.
     counts: [FxHashMap<Mark, u16>; 2],
     last_turn: LinkId,
-    is_benchs_turn: bool,
+    turns: u64,
     bad: FxHashSet<Mark>,
     bad_in_order: VecDeque<Mark>,
 }
@@ -47,9 +49,8 @@ struct Draw {
     ties: u32,
 }
 
-/// Heads that have come again and are still unchecked. They have every other turn, so that a burst which is timed to
-/// win the draw does not cost a genuine head its check. Each of 256 seats holds the one that has come most often, of those
-/// that a secret sends there.
+/// Heads that have come again and are still unchecked, so that a burst which is timed to win the draw does not cost a
+/// genuine head its check. Each of 256 seats holds the one that has come most often, of those that a secret sends there.
 #[derive(Default)]
 struct Bench {
     secret: Option<u64>,
@@ -128,16 +129,20 @@ impl VerifyLimiter {
         }
     }
 
+    /// The bench alone never draws on the burst, which is kept for heads that are new.
     pub fn next_turn_at(&self) -> Option<Uptime> {
-        (!self.waiting.is_empty() || !self.bench.seats.is_empty()).then(|| self.opens_at())
+        let spare_at = (!self.bench.seats.is_empty()).then_some(self.paid_at);
+        (!self.waiting.is_empty()).then(|| self.opens_at()).or(spare_at)
     }
 
     /// The next head to check and its link, if its turn has come.
     pub fn next_turn(&mut self, now: Uptime) -> Option<(LinkId, Vec<u8>)> {
         self.next_turn_at().filter(|at| *at <= now)?;
-        self.is_benchs_turn = !self.bench.seats.is_empty() && (!self.is_benchs_turn || self.waiting.is_empty());
-        if self.is_benchs_turn {
-            return self.bench.take();
+        self.turns += 1;
+        if (self.waiting.is_empty() || self.turns.is_multiple_of(BENCH_TURNS))
+            && let Some(turn) = self.bench.take()
+        {
+            return Some(turn);
         }
         let mut links = self.waiting.keys().filter(|link| **link > self.last_turn).chain(self.waiting.keys());
         self.last_turn = *links.next()?;

@@ -26,6 +26,8 @@ const LONGEST_COVER_US: u64 = 240_000_000;
 const URGENT_COVER_PATIENCES: u64 = 10;
 /// Requests that choose others can be forged, so they put off volunteering by at most this many rounds.
 const MOST_YIELDED_ROUNDS: u64 = 4;
+/// An overdue probe draws its time again at most this often, or a liar that keeps the windows shut could put it off for ever.
+const MOST_REDRAWS: u8 = 2;
 /// A partial holder probes this often before it believes that its asker hears the sender that it hears itself.
 const FORWARDER_PROBES: u8 = 3;
 /// A pair's lease outlasts a fade of this long. A longer one would keep a slow radio on a payload that nobody needs now.
@@ -76,6 +78,8 @@ struct Calls {
     /// The most that any asked for, of those that asked for so little that they are answered whole.
     short_bytes: u64,
     is_urgent: bool,
+    /// How often it has been held back since it was overdue.
+    redraws: u8,
 }
 
 /// What a request means for one stream.
@@ -304,7 +308,9 @@ impl Tenure {
         self.leased_until.take_if(|until| *until <= now);
         let Some(due_at) = self.timer.due_at() else { return };
         // Whatever held this device back may have held many, which must not all begin at once.
-        if std::mem::replace(&mut self.is_early, !is_ready) || due_at < held_until {
+        let was_held = due_at < held_until && self.calls.redraws < MOST_REDRAWS;
+        self.calls.redraws += u8::from(was_held && self.offer == Offer::Overdue);
+        if std::mem::replace(&mut self.is_early, !is_ready) || was_held {
             self.timer.reset(now);
             self.prompt(now, timers);
         }

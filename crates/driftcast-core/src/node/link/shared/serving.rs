@@ -198,8 +198,6 @@ pub(super) fn gate<'a>(governor: &'a Governor, timers: &Timers, now: Uptime) -> 
             match &stream.tenure {
                 // An overdue probe is chatter, since the floor counts help that a hidden asker may not hear.
                 Some(tenure) if tenure.offer() == Offer::Overdue => match tenure.due_at() {
-                    // It was not held back then, or its time would be drawn again and the wait begin afresh.
-                    Some(due_at) if due_at + OVERDUE_ROUNDS * round_us <= now => due_at,
                     Some(due_at) => governor.window_at(now).min(due_at + OVERDUE_ROUNDS * round_us),
                     None => at.min(answer_at(stream.priority == Priority::Urgent)),
                 },
