@@ -7,7 +7,8 @@ Seeds: `driftcast-lab explore --seed 5261`, and 5274.
   left the next 1,000 requests unanswered.
 - **Cause.** An overdue probe waits for a window until four rounds after it was due. `Tenure::poll` took that wait as a
   reason to draw its time again, which began another four rounds.
-- **Fix.** Once those rounds are over, the probe does not count as held back, and goes.
+- **Fix.** It draws its time again only twice, and then goes.
+- **What failed.** With no second draw, `distracted` took 2.3 s of its 2 on one seed, and `big-yard` 37 of its 35. With eight, seed 5274 still failed.
 - **Test.** `an_overdue_probe_goes_...` in `driftcast-lab/tests/explored.rs`. Seed 5274, with three liars at 4 kbit/s, passes with this fix too,
   but was not traced.
 - **Cost.** Beside such a liar, each overdue probe takes a little air outside the windows.

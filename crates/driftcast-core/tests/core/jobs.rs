@@ -256,6 +256,28 @@ fn a_routine_release_takes_the_room_of_a_checkpoint_on_a_full_disk() {
 }
 
 #[test]
+fn a_release_that_is_rejected_or_withheld_keeps_no_evicted_checkpoint_from_neighbours() {
+    for (is_rejected, is_urgent) in [(true, false), (true, true), (false, false), (false, true)] {
+        let mut signer = Signer::new(1400, 0);
+        let (maps, list) = (signer.whole("maps", &noise(1, 500_000), false), noise(2, 100_000));
+        let (first, stuck) = (signer.whole("list", &list, false), signer.whole("bans", &noise(3, 3_000), is_urgent));
+        let routine = signer.step("list", &[&list, &b"more"[..]].concat(), false);
+        let mut device = Device::new(&signer, 1, radio(1400)).holding(&maps).holding(&first);
+        device.files().rejected = Some(stuck.release.version);
+        device.hear_statement(stuck.release.statement());
+        let device = if is_rejected { device.holding(&stuck) } else { device };
+        let used_bytes = device.files().used_bytes();
+        device.files().size_bytes = Some(used_bytes + 10_000);
+        let mut device = device.holding(&routine);
+        (0..5).for_each(|_| device.pass(SECOND));
+        assert!(device.has(&routine) && !device.has(&stuck) && device.node.counters().evictions > 0);
+
+        device.files().size_bytes = None;
+        fetch(&mut device, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 10.0);
+    }
+}
+
+#[test]
 fn a_routine_release_that_cannot_fit_evicts_nothing_and_is_not_written_again_until_there_is_more_room() {
     // The disk refuses the payload, or else the bundle.
     for free_bytes in [200_000, 700_000] {

@@ -74,6 +74,10 @@ impl Setbacks {
         self.barred.insert(id, Bar { until: now + BARRED_US, was_for_urgent_work, is_lifted: false });
     }
 
+    pub fn has_bars(&self) -> bool {
+        !self.barred.is_empty()
+    }
+
     /// Lets a payload come back early, unless it made way for routine work and some is left.
     pub fn lift_bar(&mut self, id: PayloadId, is_routine_work_left: bool) {
         if let Some(bar) = self.barred.get_mut(&id) {

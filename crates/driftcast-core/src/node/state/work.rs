@@ -68,13 +68,22 @@ impl State {
     }
 
     /// Neighbours are told that the device can give the checkpoint of an active bundle, so one that made way is made
-    /// again as soon as that work is done.
+    /// again as soon as that work is done. A release that is rejected, or of which nothing has come, is no such work.
     pub(super) fn readmit_active_checkpoints(&mut self) {
+        if !self.setbacks.has_bars() {
+            return;
+        }
         let classes = || self.catalog.classes.values();
-        let is_pressed =
-            |class: &Class| class.targets().any(|target| target.retires || class.lacks_urgent(target.urgent));
+        let is_work = |class: &Class, target: &Release| {
+            let sources = routes::cheapest(class, target, &self.payloads.holdings).payloads;
+            let has_begun = sources.is_empty() || sources.iter().any(|spec| self.payloads.have_bytes(spec) > 0);
+            has_begun && self.setbacks.rejection(target).is_none()
+        };
+        let is_pressed = |class: &Class| {
+            class.targets().any(|target| target.retires || class.lacks_urgent(target.urgent) && is_work(class, target))
+        };
         if !classes().any(is_pressed) {
-            let is_routine_work_left = classes().any(|class| class.targets().next().is_some());
+            let is_routine_work_left = classes().any(|class| class.targets().any(|target| is_work(class, target)));
             for active in classes().filter_map(|class| class.active.as_ref()) {
                 self.setbacks.lift_bar(active.checkpoint.payload.id, is_routine_work_left);
             }
