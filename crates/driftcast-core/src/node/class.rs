@@ -59,11 +59,7 @@ pub struct Work {
     /// Whether work on an in-between release has given way to a later one since the last activation. That happens only
     /// once, or in a storm of urgent releases none would ever be finished.
     pub has_given_way: bool,
-    /// The payloads that it was last busy with.
-    pub sources: Vec<PayloadId>,
     pub retry_at: Uptime,
-    /// A release that a full disk has refused, and how much room the disk must report for another try.
-    pub awaited_room: (Version, u64),
     /// Since when every read of the file among the active bundles has failed.
     pub unread_since: Option<Uptime>,
     /// Patching to this release gave the wrong bytes, so only its own checkpoint is trusted.

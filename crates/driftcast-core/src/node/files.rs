@@ -31,8 +31,6 @@ pub struct Files {
     /// What the store has apart from the notes, if it was saved in this boot.
     spare_clock: Option<Clock>,
     pub notes_due_at: Uptime,
-    /// The room that the disk reported after the job that has just ended, if it refused that.
-    pub free_bytes: Option<u64>,
     /// The failure that has been reported, until a change succeeds again.
     pub trouble: Option<String>,
 }

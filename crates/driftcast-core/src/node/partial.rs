@@ -48,8 +48,8 @@ pub struct PartialPayload {
     /// Whether symbols are refused until the disk has caught up.
     pub is_full: bool,
     pub tried_recompressing: bool,
-    /// See [`Seal::least_free_bytes`].
-    pub least_free_bytes: u64,
+    /// See [`Seal::awaits_room`].
+    pub awaits_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +189,7 @@ impl PartialPayload {
             grown_bytes: 0,
             is_full: false,
             tried_recompressing: false,
-            least_free_bytes: 0,
+            awaits_room: false,
         }
     }
 
@@ -348,7 +348,7 @@ impl PartialPayload {
     /// The job that stores the whole payload, once nothing is missing.
     pub fn start_seal(&self) -> Option<Box<Seal>> {
         let mut seal = self.seal()?;
-        seal.least_free_bytes = self.least_free_bytes;
+        seal.awaits_room = self.awaits_room;
         Some(seal)
     }
 

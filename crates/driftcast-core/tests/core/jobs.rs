@@ -227,72 +227,25 @@ fn a_checkpoint_that_no_longer_fits_is_not_written_again_until_there_is_room() {
     fetch(&mut device, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 10.0);
 }
 
-/// A device that has `held` and `free_bytes` of room, five seconds after it was given `routine`.
-fn updated_on_a_full_disk(signer: &Signer, held: &[&Published], free_bytes: usize, routine: &Published) -> Device {
-    let device = held.iter().copied().fold(Device::new(signer, 1, radio(1400)), Device::holding);
-    let used_bytes = device.files().used_bytes();
-    device.files().size_bytes = Some(used_bytes + free_bytes);
-    let mut device = device.holding(routine);
-    (0..5).for_each(|_| device.pass(SECOND));
-    device
-}
-
-#[test]
-fn a_routine_release_takes_the_room_of_a_checkpoint_on_a_full_disk() {
-    for is_step in [true, false] {
-        let mut signer = Signer::new(1400, 0);
-        let (maps, list) = (signer.whole("maps", &noise(1, 500_000), false), noise(2, 100_000));
-        let first = signer.whole("list", &list, false);
-        let routine = match is_step {
-            true => signer.step("list", &[&list, &b"more"[..]].concat(), false),
-            false => signer.whole("list", &noise(3, 100_000), false),
-        };
-        let mut device = updated_on_a_full_disk(&signer, &[&maps, &first], 10_000, &routine);
-        assert!(device.has(&routine), "{:?}", device.status("list"));
-
-        device.files().size_bytes = None;
-        fetch(&mut device, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 10.0);
-    }
-}
-
 #[test]
 fn a_release_that_is_rejected_or_withheld_keeps_no_evicted_checkpoint_from_neighbours() {
     for (is_rejected, is_urgent) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut signer = Signer::new(1400, 0);
         let (maps, list) = (signer.whole("maps", &noise(1, 500_000), false), noise(2, 100_000));
         let (first, stuck) = (signer.whole("list", &list, false), signer.whole("bans", &noise(3, 3_000), is_urgent));
-        let routine = signer.step("list", &[&list, &b"more"[..]].concat(), false);
+        let revocation = signer.step("list", &[&list, &b"DENY"[..]].concat(), true);
         let mut device = Device::new(&signer, 1, radio(1400)).holding(&maps).holding(&first);
         device.files().rejected = Some(stuck.release.version);
         device.hear_statement(stuck.release.statement());
         let device = if is_rejected { device.holding(&stuck) } else { device };
         let used_bytes = device.files().used_bytes();
         device.files().size_bytes = Some(used_bytes + 10_000);
-        let mut device = device.holding(&routine);
+        let mut device = device.holding(&revocation);
         (0..5).for_each(|_| device.pass(SECOND));
-        assert!(device.has(&routine) && !device.has(&stuck) && device.node.counters().evictions > 0);
+        assert!(device.has(&revocation) && !device.has(&stuck) && device.node.counters().evictions > 0);
 
         device.files().size_bytes = None;
         fetch(&mut device, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 10.0);
-    }
-}
-
-#[test]
-fn a_routine_release_that_cannot_fit_evicts_nothing_and_is_not_written_again_until_there_is_more_room() {
-    // The disk refuses the payload, or else the bundle.
-    for free_bytes in [200_000, 700_000] {
-        let mut signer = Signer::new(1400, 0);
-        let (list, maps) =
-            (signer.whole("list", &noise(1, 100_000), false), signer.whole("maps", &noise(2, 500_000), false));
-        let mut device = updated_on_a_full_disk(&signer, &[&list], free_bytes, &maps);
-        let vain_writes = device.files().vain_writes;
-        (0..700).for_each(|_| device.pass(SECOND));
-        assert_eq!((device.files().vain_writes, device.node.counters().evictions), (vain_writes, 0), "{free_bytes}");
-        assert!(!device.has(&maps) && device.node.status(device.now).storage_trouble.is_some());
-
-        device.files().size_bytes = Some(1_300_000);
-        (0..3).for_each(|_| device.pass(SECOND));
-        assert!(device.has(&maps), "{free_bytes}");
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::io::Read;
 
-use super::draft::require_room;
 use super::install::Stage;
 use super::payload::{Fault, examine, is_payload};
 use super::recipe::{Inputs, Need, Recipe, Start, unread_base};
@@ -43,8 +42,6 @@ pub struct Assemble {
     pub need: Need,
     /// If holding whole versions takes more memory than this, they stay on the disk.
     pub limit_bytes: u64,
-    /// Nothing is made unless the disk reports this much room.
-    pub least_free_bytes: u64,
 }
 
 pub enum Assembled {
@@ -58,7 +55,7 @@ pub enum Assembled {
     BaseUnreadable(StorageError),
     /// It needs more than it was given.
     Needs(Need),
-    /// The disk did not take the checkpoint's version, or still has no room for the bundle.
+    /// The disk did not take the checkpoint's version.
     NoScratch(StorageError),
     Cancelled,
     /// Everything read was sound, yet the result is not the bundle.
@@ -74,9 +71,6 @@ impl Assemble {
     }
 
     pub fn run(&self, granted_bytes: u64, storage: &dyn Storage) -> Assembled {
-        if let Err(error) = require_room(self.least_free_bytes, storage) {
-            return Assembled::NoScratch(error);
-        }
         let (mut inputs, needs) = match self.recipe.measure(self.release.len, self.limit_bytes, storage) {
             Ok(measured) => measured,
             Err(failure) => return failure,

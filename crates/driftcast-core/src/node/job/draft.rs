@@ -11,14 +11,6 @@ use crate::storage::{Draft, Storage, StorageError};
 /// [`STEP_BYTES`] at a time.
 pub const WHOLE_BYTES: u64 = 8 << 20;
 
-/// Fails as a write would unless the disk reports this much room, since each vain try wears flash.
-pub fn require_room(least_free_bytes: u64, storage: &dyn Storage) -> Result<(), StorageError> {
-    if least_free_bytes > 0 && storage.free_bytes().is_some_and(|free| free < least_free_bytes) {
-        return Err(StorageError::NoRoom("the disk is still too full for a file that it has refused".into()));
-    }
-    Ok(())
-}
-
 pub struct Drafting {
     draft: Draft,
     len: u64,

@@ -85,8 +85,6 @@ pub struct Done {
     /// The subtree that links are waiting for, whatever became of it.
     pub(super) mint: Option<(PayloadId, u32)>,
     pub(super) load: Load,
-    /// The room that the disk reported, if it refused the job.
-    pub(super) free_bytes: Option<u64>,
 }
 
 pub enum Task {
@@ -260,15 +258,7 @@ impl Job {
             Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
-        let outcome = self.task.run(storage, self.load);
-        let is_refused = matches!(
-            outcome,
-            Outcome::Journaled { result: Err(_), .. }
-                | Outcome::Sealed { result: Sealed::Refused(_), .. }
-                | Outcome::Assembled(_, Assembled::NoScratch(_))
-                | Outcome::Installed(_, Installed::Refused(_))
-        );
-        Done { outcome, mint, load: self.load, free_bytes: is_refused.then(|| storage.free_bytes()).flatten() }
+        Done { outcome: self.task.run(storage, self.load), mint, load: self.load }
     }
 
     pub(super) fn supply_shown_classes(&mut self, shown: impl FnOnce() -> Vec<ClassName>) {

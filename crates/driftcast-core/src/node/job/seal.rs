@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
-use super::draft::{Drafting, WHOLE_BYTES, require_room};
+use super::draft::{Drafting, WHOLE_BYTES};
 use super::payload::{Solve, Solved, open_merkle_cap};
 use crate::memory::STEP_BYTES;
 use crate::node::prefix::Prefix;
@@ -29,8 +29,9 @@ pub struct Seal {
     pub was_adopted: bool,
     /// Whether to sync the payload before its journal is removed, so that a power cut cannot lose both.
     pub outlasts_journal: bool,
-    /// Nothing is written unless the disk reports this much room.
-    pub least_free_bytes: u64,
+    /// Whether to write nothing until the disk reports room, since each vain try wears flash. A disk may take more
+    /// than it reports, so this is only for a payload that it has refused, and that no update waits for.
+    pub awaits_room: bool,
     prefix: Prefix,
     stretches: VecDeque<Stretch>,
     merkle_cap: Option<Blob>,
@@ -58,7 +59,7 @@ impl Seal {
             spec,
             was_adopted: false,
             outlasts_journal: false,
-            least_free_bytes: 0,
+            awaits_room: false,
             prefix,
             stretches,
             merkle_cap: None,
@@ -92,7 +93,10 @@ impl Seal {
 
     /// `Some` after the last step, with the Merkle cap if there is one.
     fn step(&mut self, storage: &dyn Storage) -> Result<Option<Option<Arc<MerkleCap>>>, Sealed> {
-        require_room(std::mem::take(&mut self.least_free_bytes), storage).map_err(Sealed::Refused)?;
+        if std::mem::take(&mut self.awaits_room) && storage.free_bytes().is_some_and(|free| free < self.spec.len) {
+            let message = format!("the disk has no room for a payload of {} bytes", self.spec.len);
+            return Err(Sealed::Refused(StorageError::NoRoom(message)));
+        }
         let (id, piece) = (self.spec.id, self.next_piece(storage)?);
         if !self.stretches.is_empty() {
             return self.drafting.add(piece, storage).map(|()| None).map_err(Sealed::Refused);

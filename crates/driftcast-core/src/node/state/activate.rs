@@ -70,13 +70,8 @@ impl State {
     }
 
     fn refused(&mut self, now: Uptime, release: &Release, error: &StorageError) {
-        let is_full = matches!(error, StorageError::NoRoom(_));
-        if !(is_full && self.make_room(now, Blocked::Bundle(release))) {
-            let (refused, awaited_bytes) = self.class_of(release).work.awaited_room;
-            let earlier_bytes = if refused == release.version { awaited_bytes } else { 0 };
-            let awaited_bytes = if is_full { self.room_worth_a_try(release.len, earlier_bytes) } else { 0 };
-            let work = &mut self.class_of(release).work;
-            (work.retry_at, work.awaited_room) = (now + RETRY_US, (release.version, awaited_bytes));
+        if !(matches!(error, StorageError::NoRoom(_)) && self.make_room(now, Blocked::Bundle(release))) {
+            self.class_of(release).work.retry_at = now + RETRY_US;
             self.files.failed(now, error, &mut self.agenda);
         }
     }

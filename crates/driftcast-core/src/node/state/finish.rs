@@ -11,7 +11,6 @@ use crate::node::LinkId;
 use crate::node::holding::PayloadState;
 use crate::node::job::{Done, Fault, Outcome, Recompress, Sealed, Solved, Task};
 use crate::node::partial::Stage;
-use crate::node::plan::Wanted;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::parcel::Candidate;
 use crate::payload::{MerkleCap, Node, Nodes, PayloadId, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree, Tree};
@@ -31,7 +30,6 @@ impl State {
     /// Takes a job's result. If it minted a sound subtree, that is returned with the links that wait for it.
     pub fn finish(&mut self, now: Now, done: Done) -> Option<Minted> {
         self.agenda.jobs.finish(done.load);
-        self.files.free_bytes = done.free_bytes;
         let frees_memory = matches!(
             done.outcome,
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
@@ -199,17 +197,13 @@ impl State {
             }
             Sealed::Refused(error) => {
                 partial.stage = Stage::Collecting;
-                let (is_full, earlier_bytes) = (matches!(error, StorageError::NoRoom(_)), partial.least_free_bytes);
+                let is_full = matches!(error, StorageError::NoRoom(_));
                 if is_full && partial.shed_journal() {
                     self.agenda.queue(Task::Remove(Key::Journal(spec.id)));
                 } else if !(is_full && self.make_room(now, Blocked::Payload(&spec))) {
-                    let least_free_bytes = match self.wanted.iter().find(|wanted| wanted.id == spec.id) {
-                        wanted if !is_full || wanted.is_some_and(|wanted| wanted.urgent) => 0,
-                        Some(Wanted { taken: true, .. }) => self.room_worth_a_try(spec.len, earlier_bytes),
-                        _ => spec.len,
-                    };
+                    let is_needed = self.wanted.iter().any(|wanted| wanted.id == spec.id && wanted.taken);
                     if let Some(partial) = self.payloads.partial_mut(spec.id) {
-                        (partial.stage, partial.least_free_bytes) = (Stage::Refused(now + RETRY_US), least_free_bytes);
+                        (partial.stage, partial.awaits_room) = (Stage::Refused(now + RETRY_US), is_full && !is_needed);
                     }
                     self.files.failed(now, &error, &mut self.agenda);
                 }

@@ -156,12 +156,10 @@ impl State {
         let is_there = class.work.waypoint.as_ref().is_some_and(|at| at.position == release.checkpoint.position);
         let lacks_checkpoint = !self.payloads.is_whole(release.checkpoint.payload.id) && !release.opens_with_checkpoint;
         let pauses_at_checkpoint = may_pause && lacks_checkpoint && !is_there && origin != Origin::Checkpoint;
-        let (refused, awaited_bytes) = class.work.awaited_room;
-        let is_pressing = release.retires || class.targets().any(|target| class.lacks_urgent(target.urgent));
-        let least_free_bytes = if refused == release.version && !is_pressing { awaited_bytes } else { 0 };
-        let work = &mut self.class_of(&release).work;
-        (work.busy, work.building) = (true, release.version);
-        work.sources = payloads.iter().map(|spec| spec.id).collect();
+        self.catalog
+            .classes
+            .entry(id)
+            .and_modify(|class| (class.work.busy, class.work.building) = (true, release.version));
         self.agenda.queue(Task::Assemble(Assemble {
             release,
             origin,
@@ -170,7 +168,6 @@ impl State {
             pauses_at_checkpoint,
             need,
             limit_bytes,
-            least_free_bytes,
         }));
     }
 

@@ -1,7 +1,6 @@
 //! Hands out a node's jobs, and looks after the memory and the disk that they need.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 
 use super::State;
 use crate::Uptime;
@@ -37,16 +36,6 @@ pub enum Blocked<'a> {
     Payload(&'a PayloadSpec),
     Bundle(&'a Release),
     Roots,
-}
-
-impl Blocked<'_> {
-    fn holds_up(&self, target: &Release) -> bool {
-        match self {
-            Self::Payload(spec) => target.payloads().any(|own| own == *spec),
-            Self::Bundle(release) => *release == target,
-            Self::Roots => false,
-        }
-    }
 }
 
 impl State {
@@ -95,40 +84,18 @@ impl State {
         self.payloads.flush_journals(now, even_if_early, &urgency, &mut self.agenda);
     }
 
-    /// How much room the disk must report before a file that it has just refused is written again: more than at any
-    /// refusal so far, or enough. A disk may take more than it reports, so one that reports none is always tried.
-    pub(super) fn room_worth_a_try(&self, len: u64, earlier_bytes: u64) -> u64 {
-        let free_bytes = self.files.free_bytes.filter(|bytes| *bytes > 0);
-        free_bytes.map_or(0, |free_bytes| earlier_bytes.max(free_bytes + 1).min(len + MARGIN_BYTES))
-    }
-
-    /// The checkpoints that a routine release may take the room of, and how much of it. There are none unless that would
-    /// let it finish, since neighbours need them.
-    fn checkpoints_to_spare(&self, blocked: &Blocked<'_>, needed: &[PayloadId]) -> Option<(Vec<PayloadId>, u64)> {
-        let classes = || self.catalog.classes.values().filter(|class| class.takes);
-        let release = classes().flat_map(Class::targets).find(|target| blocked.holds_up(target))?;
-        let payload_bytes = if let Blocked::Payload(spec) = blocked { Some(spec.len) } else { None };
-        let free_bytes = self.files.free_bytes?;
-        // Otherwise something else has refused it, such as a quota.
-        let is_full = free_bytes < payload_bytes.unwrap_or(release.len) + MARGIN_BYTES;
-        let short_bytes = (payload_bytes.unwrap_or(0) + release.len + MARGIN_BYTES).saturating_sub(free_bytes);
-        let is_source = |id| classes().any(|class| class.targets().next().is_some() && class.work.sources.contains(id));
-        let checkpoints = classes().flat_map(Class::releases).map(|release| &release.checkpoint.payload);
-        let spare: BTreeMap<_, _> = checkpoints
-            .filter(|spec| self.payloads.is_whole(spec.id) && !needed.contains(&spec.id) && !is_source(&spec.id))
-            .map(|spec| (spec.id, spec.len))
-            .collect();
-        (is_full && spare.values().sum::<u64>() >= short_bytes && self.setbacks.rejection(release).is_none())
-            .then(|| (spare.into_keys().collect(), short_bytes))
-    }
-
     /// Evicts cache so that blocked work can go on, and says whether there was any to evict.
     ///
     /// What the device holds for classes that it does not take gives way to any of its own updates, and so does what
-    /// only borrows its room. After that, checkpoints may. Urgent work may take all the rest, apart from what urgent
-    /// releases are built from. The largest files go first.
+    /// only borrows its room. Urgent work may also take the rest, apart from what urgent releases are built from. The
+    /// largest files go first.
     pub(super) fn make_room(&mut self, now: Uptime, blocked: Blocked<'_>) -> bool {
-        if self.free_unreadable(now, |target| blocked.holds_up(target)) {
+        let is_blocked = |target: &Release| match blocked {
+            Blocked::Payload(spec) => target.payloads().any(|own| own == spec),
+            Blocked::Bundle(release) => release == target,
+            Blocked::Roots => false,
+        };
+        if self.free_unreadable(now, is_blocked) {
             return true;
         }
         let (mut own, mut needed, mut urgent) = (Vec::new(), Vec::new(), Vec::new());
@@ -152,19 +119,12 @@ impl State {
         let takes_room = |id: &PayloadId| self.payloads.partial(*id).is_none_or(|partial| !partial.journal.is_empty());
         let is_spare = |id: &PayloadId| !own.contains(id) || (self.setbacks.borrows_room(*id) && !needed.contains(id));
         let may_go = |id: &PayloadId| (is_urgent || is_spare(id)) && !urgent.contains(id) && kept != Some(*id);
-        let held = self.payloads.holdings.keys().copied();
-        let (mut victims, mut short_bytes) =
-            (held.filter(|id| may_go(id) && takes_room(id)).collect::<Vec<_>>(), bytes + MARGIN_BYTES);
-        if victims.is_empty() && !is_urgent {
-            (victims, short_bytes) =
-                self.checkpoints_to_spare(&blocked, &[&needed[..], &urgent].concat()).unwrap_or_default();
-        }
-        let with_bytes = |id| (id, self.payloads.have_bytes(&self.payloads.holdings[&id].spec));
-        let mut victims: Vec<_> = victims.into_iter().map(with_bytes).collect();
+        let victims = self.payloads.holdings.iter().filter(|(id, _)| may_go(id) && takes_room(id));
+        let mut victims: Vec<_> = victims.map(|(id, holding)| (*id, self.payloads.have_bytes(&holding.spec))).collect();
         victims.sort_by_key(|(id, bytes)| (needed.contains(id), own.contains(id), Reverse(*bytes)));
         let mut freed_bytes = 0;
         for (id, victim_bytes) in &victims {
-            if freed_bytes < short_bytes {
+            if freed_bytes < bytes + MARGIN_BYTES {
                 freed_bytes += victim_bytes;
                 self.agenda.counters.evictions += 1;
                 self.payloads.remove(*id, &mut self.agenda);
