@@ -11,8 +11,9 @@
   would void its replacement. The age of the directory does not tell either, since a container engine may make it.
 - **Test:** `the_hosts_bare_mount_point_may_lie_under_a_containers_last_site` and `a_card_that_looked_like_a_bare_mount_point_...`.
 - **Cost:** If a blank subdirectory of other storage replaces the floor's, the device waits for a fresh statement after its data is restored or
-  lost, although that floor is sound. In a container, the data's identity is all that guards a stand-in from such a card, so a restore that
-  leaves unchanged files in place is not noticed.
+  lost, although that floor is sound. In a container, the data's identity is all that guards a stand-in from such a card.
+- **A bug that it brought.** rsync left that empty file in place, so a restore revived an old stand-in (`rsync_restore_revives_containers_stand_in`, by a model
+  that tested the store). The file now grows whenever the floor is somewhere else. A restore that rewrites files in place is still not noticed, like a block image.
 - **Still open:** A container gives no label if the card's directory has a path that ends in that of the host's mount point, as in a tree that
   mirrors the root. It then sees what it sees when a whole card replaces a stand-in, and that card must outlast a restore.
   `the_hosts_bare_mount_point_may_lie_under_a_tree_that_mirrors_the_host` is expected to fail. Nor does it if its data is on an overlay in RAM,

@@ -8,5 +8,6 @@ Scripts: `routine_release_waits_behind_own_checkpoint` and `refused_journal_is_w
 - **Cause.** Routine work evicts nothing of the device's own classes, and the only way to learn whether an update fits is to write it.
 - **Tried, and undone.** In e5755c5 a routine release evicted checkpoints if that was enough, and was written again only when the disk reported more room.
   A model that tested the store showed that a routine patch could then take a revocation's checkpoint for good, or one that the device cannot make
-  again. It showed `current`, and gave its neighbours nothing. That is the worse bug. Journals were still written every 2 s.
+  again. It showed `current`, and gave its neighbours nothing. That is the worse bug (`routine_release_evicts_revocation`, `routine_release_evicts_checkpoint_that_cannot_be_made`).
+  Journals were still written every 2 s.
 - **Left to try.** The same, for only those checkpoints that can be made again and will fit afterwards; and the wait for room alone, for journals too.

@@ -1,4 +1,4 @@
-# A slow clock leaves a conflict's winner out of force
+# A slow clock leaves a conflict's winner out of force (open)
 
 Script: `slow_clock_leaves_winner_out_of_force`.
 
@@ -8,10 +8,9 @@ Script: `slow_clock_leaves_winner_out_of_force`.
   again. A truck kept the loser, and `issuer settle` exited with 1.
 - **Cause.** `History::outcome` ranks each head by its own date. `Place::succeeds` takes the loser's parent, which has a later date and the same
   urgent version, for an heir of the winner. So `History::renewal` finds an obstacle that it cannot outrank, and gives up.
-- **Fix.** Among heads with the same urgent decisions, one gives way if a known release passes for its heir. None does for the highest
-  head, so there is a winner that every device takes. A conflict whose winner was in force keeps its outcome.
-- **What lost.** Dating each side by its latest decision fails the other way round: with two slow clocks, the new winner is the one that
+- **Meanwhile** `issuer status` fails, and an urgent publication ends it.
+- **Tried, and undone.** In 94f0684 a head gave way if a known release passed for its heir, so there was always a winner that every device takes. But the
+  earlier decision could then win, against the manual. A model that tested the operator's tools showed that an upgrade overturned a conflict that had been settled,
+  and sent trucks to the bundle that the operator had rejected (`upgrade_overturns_settled_conflict`). That script still fails, since the alarm comes back after the upgrade, but trucks keep their bundle.
+- **What else lost.** Dating each side by its latest decision fails the other way round: with two slow clocks, the new winner is the one that
   is refused. Devices cannot be told to take the old winner, since earlier programs apply the same rule.
-- **Test.** `a_routine_conflict_has_a_winner_that_every_device_takes_...` in `history/tests.rs`, and the script. The exhaustive check
-  had an excuse for this, which is gone. It failed without the fix.
-- **Cost.** None on the air.

@@ -13,4 +13,6 @@
   `stragglers_leave_a_revocation_what_its_listeners_need` has the story of the undone try, and fails if stragglers never give way.
   `an_old_bundle_gives_way_to_a_revocation_...` asserted the bug itself with revocations of 400 bytes, and now has ones of 3 KB.
 - **Cost.** A small revocation on an overloaded beam can take 5 s of bare airtime to come round, where it had 98% of the beam. C99 went from 5.7
-  to 7.7 s on seed 3 of `day`, whose ceiling is now 8, and from 4.3 to 5.5 s on seed 4 of `day-real`. The six cases of a beam alone did not move.
+  to 7.7 s on seed 3 of `day`, whose ceiling is now 8, and from 4.3 to 5.5 s on seed 4 of `day-real`. The six cases of a beam alone did not move. A model that tested the fix on the real
+  programs had ten old classes of 10 KB beside it, and trucks that also lacked an earlier step. With a step of 4, 20 and 50 KB they took 67, 249 and 374 s, where they
+  had taken 27, 97 and 226, in one run each. They keep their floor, so the fix stays.

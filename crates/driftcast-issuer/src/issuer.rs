@@ -142,7 +142,10 @@ impl Issuer {
 
     /// Tries a write in the directory and in the floor, and leaves nothing behind.
     pub fn check_disk(&self) -> Result<()> {
-        self.0.stores.local.check().and_then(|()| self.0.stores.floor.check())
+        let Machine { disk, paths, stores, .. } = &self.0;
+        // Both of the floor's next copies are written before either is placed.
+        let copy_bytes = disk.read(&paths.floor_copies()[0]).map_or(1, |copy| copy.len());
+        stores.local.check().and_then(|()| stores.floor.check_room(2 * copy_bytes))
     }
 
     /// Puts back from this machine's copies whatever a store has lost, and returns what is still missing.

@@ -52,7 +52,11 @@ pub(crate) fn note_storage(disk: &dyn Disk, paths: &Paths) {
     {
         return;
     }
+    // The data's file keeps its identity and grows, so that even a restore which skips unchanged files replaces it.
+    let grow =
+        || disk.append(&paths.stand_in(), Bytes::from_static(b"\n")).and_then(|()| disk.sync_file(&paths.stand_in()));
     if noted.as_ref() != Some(&site)
+        && if_present(grow()).is_ok()
         && let Ok(note) = serde_json::to_vec(&site)
     {
         let _ = disk.replace(&paths.floor_storage(), note.into(), Access::Public);

@@ -225,7 +225,9 @@ impl Sources<'_> {
 
     fn class_status(&self, class: &Class, ages: &Ages) -> ClassStatus {
         let (active, target) = (class.active.as_ref().filter(|active| !active.retires), class.targets().next());
-        let dispute = self.dispute(class).filter(|_| class.takes && target.is_none());
+        // A release that is on its way ends a dispute, but not the doubt about a bundle that may be a thief's.
+        let is_open = target.is_none() || active.is_some_and(|active| self.is_abandoned(active));
+        let dispute = self.dispute(class).filter(|_| class.takes && is_open);
         let announced = self.catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(class.name.id()));
         let newest = class.newest_version().max(class.active_version()).max(announced.unwrap_or_default());
         let newest = newest.max(class.floor.max(class.rumoured).unwrap_or_default());

@@ -177,17 +177,13 @@ impl History {
     }
 
     /// Of the trusted decisions that no other replaces, the winner has the latest urgent decision that the others lack.
-    /// If they include the same ones, it is the latest itself, of those that every device can be given. After a wrong
-    /// clock, a rival's ancestor may be later still, and its holders would take it for an heir.
+    /// If they include the same ones, it is the latest itself.
     pub fn outcome(&self, trusts: Trusts<'_>) -> Outcome {
         let (graph, trusted) = (self.graph(), self.ids(|mark, _| trusts(mark)));
         let is_trusted = |id: &DecisionId| trusted.contains(id);
         let (mut heads, _) = graph.walk(is_trusted);
         if heads.len() > 1 {
-            heads.sort_by_cached_key(|head| {
-                let can_win = !self.marks.keys().any(|mark| trusts(mark) && mark.place().succeeds(&head.place()));
-                (graph.urgent_decisions(head, is_trusted), can_win, head.issued, head.id())
-            });
+            heads.sort_by_cached_key(|head| (graph.urgent_decisions(head, is_trusted), head.issued, head.id()));
         }
         let winner = heads.pop().and_then(|head| {
             let releases = self.marks.iter().filter(|(mark, _)| mark.id() == head.id() && trusts(mark));

@@ -145,21 +145,3 @@ fn a_mark_of_which_only_the_version_was_kept_is_no_rival_of_its_own_release_or_o
         assert_eq!((&winner(&upgraded), outcome.rivals().len()), (heard, 0));
     }
 }
-
-#[test]
-fn a_routine_conflict_has_a_winner_that_every_device_takes_however_its_decisions_are_dated() {
-    let times = || (1..=4).map(|hour| hour * 360_000);
-    let pairs = || times().flat_map(|first| times().map(move |second| [first, second]));
-    for sides in pairs().flat_map(|one| pairs().map(move |other| [one, other])) {
-        let mut merged = History::default();
-        for (side, times) in [0, 2].into_iter().zip(sides) {
-            let mut apart = History::default();
-            (1..).zip(times).for_each(|(step, time)| drop(decide(&mut apart, side + step, false, time)));
-            merged.merge(&apart);
-        }
-        if let Some(renewal) = merged.renewal(&|_| true, Version::new(1, 0)) {
-            merged.add(renewal.mark, Source::Log);
-        }
-        assert_eq!(merged.outcome(&|_| true).obstacles, [], "{sides:?}");
-    }
-}

@@ -44,6 +44,13 @@ impl Directory {
         let written = self.disk.write(&draft, bytes.clone(), Access::Public).and_then(|()| self.disk.sync_file(&draft));
         written.and_then(|()| self.disk.rename(&draft, path)).inspect_err(|_| drop(self.disk.remove(&draft)))
     }
+
+    /// Tries a write of so many bytes, and leaves nothing behind.
+    pub(crate) fn check_room(&self, bytes: usize) -> Result<()> {
+        let probe = self.dir.join("probe.tmp");
+        let written = self.disk.write(&probe, vec![1; bytes].into(), Access::Public);
+        written.and(if_present(self.disk.remove(&probe))).map(drop).at(&self.dir)
+    }
 }
 
 impl Store for Directory {
@@ -52,9 +59,7 @@ impl Store for Directory {
     }
 
     fn check(&self) -> Result<()> {
-        let probe = self.dir.join("probe.tmp");
-        let written = self.disk.write(&probe, Bytes::from_static(b"\n"), Access::Public);
-        written.and(if_present(self.disk.remove(&probe))).map(drop).at(&self.dir)
+        self.check_room(1)
     }
 
     fn head(&self) -> Result<Option<Head>> {
