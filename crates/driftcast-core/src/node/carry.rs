@@ -21,12 +21,14 @@ impl Export {
         let mut statements = catalog.trust.roots()[1..].to_vec();
         for class in catalog.classes.values() {
             let older = class.active.iter().filter(|active| active.version < class.newest_version());
+            let older = older.chain(class.stand_in(&catalog.trust, holdings));
             statements.extend(older.chain(&class.newest).map(|release| release.statement().clone()));
         }
         let kept = catalog.kept().chain(catalog.displaced()).map(|kept| kept.statement().clone());
         statements.extend(kept.filter(|kept| !statements.contains(kept)).collect::<Vec<_>>());
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
-        let releases = catalog.classes.values().flat_map(|class| class.releases());
+        let classes = catalog.classes.values();
+        let releases = classes.flat_map(|class| class.releases().chain(class.stand_in(&catalog.trust, holdings)));
         let named: BTreeSet<_> = releases.flat_map(|release| release.payloads()).map(|spec| spec.id).collect();
         let whole = holdings.values().filter(|holding| holding.partial().is_none() && named.contains(&holding.spec.id));
         Self { statements, payloads: whole.map(|holding| holding.spec).collect() }

@@ -3,9 +3,10 @@
 use super::Config;
 use super::dates::Dates;
 use super::history::{History, is_shortcut};
+use super::holding::Holdings;
 use super::waypoint::Waypoint;
 use crate::payload::PayloadId;
-use crate::statement::{Head, Release, ReleaseLead};
+use crate::statement::{Head, Release, ReleaseLead, Trust};
 use crate::{ClassName, Timestamp, Uptime, Version};
 
 /// How long an in-between release that made no progress is refused, so that others get a turn.
@@ -195,6 +196,16 @@ impl Class {
     pub fn shortcut(&self) -> Option<&Release> {
         let is_shortcut = |release: &&Release| self.newest.iter().any(|newest| is_shortcut(release, newest));
         self.history.shortcut().chain(&self.active).filter(is_shortcut).min_by_key(|release| release.version)
+    }
+
+    /// What a device that only relays the class passes on where others have their active release: the latest former
+    /// one that it holds whole, while it lacks the newest.
+    pub fn stand_in(&self, trust: &Trust, holdings: &Holdings) -> Option<&Release> {
+        let is_held = |id| holdings.get(&id).is_some_and(|holding| holding.partial().is_none());
+        let is_whole = |release: &Release| release.len == 0 || release.whole().all(|spec| is_held(spec.id));
+        let newest = self.newest.as_ref().filter(|newest| !self.takes && !is_whole(newest))?;
+        let former = self.history.releases().filter(|it| it.version < newest.version && !it.retires);
+        former.filter(|it| trust.upholds(it) && is_whole(it)).max_by_key(|it| it.version)
     }
 
     pub fn lacks_urgent(&self, urgent: Version) -> bool {

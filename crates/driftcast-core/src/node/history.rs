@@ -2,7 +2,7 @@
 //!
 //! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
 //! what a slow neighbour is in the middle of fetching. Only the shortest way to the newest urgent version is offered to
-//! neighbours, and none is activated unless it first becomes its class's in-between release.
+//! neighbours, or one in place of an active release. None is activated unless it first becomes its class's in-between release.
 
 use std::collections::BTreeSet;
 

@@ -16,5 +16,6 @@ mod relaying;
 mod reserves;
 mod rig;
 mod stalls;
+mod stand_ins;
 mod superseding;
 mod wires;

@@ -111,6 +111,28 @@ fn a_beam_keeps_a_revocations_share_until_it_has_the_payload() {
 }
 
 #[test]
+fn a_spent_beam_sends_the_revocation_and_not_its_successor() {
+    // A gateway that missed the revocation's payload can cut it from a longer log. Otherwise it must send the successor.
+    for (later_bytes, has_revocation, is_step) in [(200_000, true, true), (2_000, false, true), (2_000, false, false)] {
+        let (mut signer, link) = (Signer::new(256, 0), |kind| LinkConfig { kind, rate_bps: 1_000_000, ..radio(256) });
+        let old = signer.whole("bans", &noise(0, 300_000), false);
+        let mut beam = Station::new(&signer, 1, link(LinkKind::SendOnly), [&old]).spent(BUDGET);
+        let mut listener = Station::new(&signer, 2, link(LinkKind::ReceiveOnly), [&old]);
+        let revoked = extend(&mut signer, &old, 600, true);
+        let later = if is_step {
+            extend(&mut signer, &revoked, later_bytes, false)
+        } else {
+            signer.whole("bans", &noise(1, later_bytes), false)
+        };
+        let parcel = revoked.parcel();
+        beam.take(if has_revocation { parcel } else { Parcel { payloads: vec![], ..parcel } });
+        beam.take(later.parcel());
+        let awaited = if is_step { &revoked } else { &later };
+        assert!(run(&mut [&mut beam, &mut listener], 0, 10, Some(awaited)), "{later_bytes}, step {is_step}");
+    }
+}
+
+#[test]
 fn a_rotation_gets_one_share_and_leaves_one_for_the_revocation_after_it() {
     for is_root_missed in [false, true] {
         let (mut signer, old, mut beam, mut listener) = spent_beam();

@@ -130,7 +130,8 @@ pub fn stands_in(view: View<'_>, advert: &Advert, mtu: usize, page_number: u64) 
 }
 
 /// Calls `answer` with each statement that the advert's sender lacks.
-pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(&'a Statement)) {
+pub fn lacked<'a>(view: View<'a>, advert: &Advert, mut answer: impl FnMut(&'a Statement)) {
+    let catalog = view.catalog;
     // An advert does not show which twin its sender has, so any difference may come from that.
     if !is_consistent(catalog, advert) || advert.heartbeat != catalog.heartbeat_counter() {
         catalog.twin_pair().filter(|root| root.head().version.epoch() <= advert.epoch).for_each(&mut answer);
@@ -146,7 +147,7 @@ pub fn lacked<'a>(catalog: &'a Catalog, advert: &Advert, mut answer: impl FnMut(
     }
     for lacking in advert.lacking.iter().take(MAX_LACKING) {
         if let Some(class) = catalog.classes.get(&lacking.class)
-            && let Some(held) = class.active.as_ref().or(class.history.releases().next())
+            && let Some(held) = class.active.as_ref().or(view.stand_in(class)).or(class.history.releases().next())
             && catalog.trust.upholds(held)
             && held.version < class.newest_version()
             && held.urgent > lacking.active

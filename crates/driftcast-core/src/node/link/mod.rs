@@ -119,7 +119,7 @@ impl Link {
         self.allowance = allowance;
         match &mut self.driver {
             Driver::Peer(peer) => peer.hold_back(allowance.upkeep_bytes.is_some()),
-            Driver::Carousel(carousel) => carousel.least_urgent = self.config.least_urgent(allowance),
+            Driver::Carousel(carousel) => carousel.allow(allowance),
             Driver::Shared(_) | Driver::Listen => {}
         }
     }

@@ -212,7 +212,7 @@ impl Peer {
         if let Some(theirs) = theirs.filter(|_| heard.epoch == catalog.trust.epoch() && !self.is_consistent) {
             lacked.extend(advert::urgent_above(catalog, theirs.newest_urgent));
         }
-        advert::lacked(catalog, heard, |statement| lacked.push(statement));
+        advert::lacked(cx.view, heard, |statement| lacked.push(statement));
         let is_worth_sending = |statement: &Statement| {
             !is_thrifty || advert::is_pressing_for(heard, &statement.head()) || is_awaited(theirs, statement)
         };

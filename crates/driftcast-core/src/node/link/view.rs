@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::Allowance;
 use crate::node::Counters;
-use crate::node::catalog::Catalog;
+use crate::node::catalog::{Catalog, Class};
 use crate::node::holding::{Holding, tagged};
 use crate::node::mints::Mints;
 use crate::node::partial::PartialPayload;
@@ -87,8 +87,14 @@ impl<'a> View<'a> {
         release.filter(|release| is_here(release)).map_or(Version::NONE, |release| release.urgent)
     }
 
+    /// See [`Class::stand_in`].
+    pub fn stand_in(&self, class: &'a Class) -> Option<&'a Release> {
+        class.stand_in(&self.catalog.trust, self.holdings)
+    }
+
     fn releases(&self) -> impl Iterator<Item = &'a Release> {
-        self.catalog.classes.values().flat_map(|class| class.releases().chain(class.shortcut()))
+        let classes = self.catalog.classes.values();
+        classes.flat_map(|class| class.releases().chain(class.shortcut()).chain(self.stand_in(class)))
     }
 
     /// Whether a signed release says that the payload leads to an urgent version.

@@ -78,6 +78,8 @@ struct Group {
 struct Plan<'a> {
     view: View<'a>,
     config: &'a LinkConfig,
+    /// Whether the link's budget holds ordinary data back, so that bytes are scarce however fast the beam is.
+    holds_back: bool,
     /// The time of the newest heartbeat, so that the schedule depends neither on this device's clock nor on any other date.
     now: Timestamp,
     items: Vec<Item>,
@@ -85,8 +87,9 @@ struct Plan<'a> {
 }
 
 /// What to send, and its shares. `lull_end` is kept between calls: it is the last time that ended a lull.
-pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -> Vec<Item> {
-    let mut plan = Plan { view, config, now: view.catalog.signed_time(), items: Vec::new(), needs: Vec::new() };
+pub fn schedule(view: View<'_>, config: &LinkConfig, holds_back: bool, lull_end: &mut Timestamp) -> Vec<Item> {
+    let mut plan =
+        Plan { view, config, holds_back, now: view.catalog.signed_time(), items: Vec::new(), needs: Vec::new() };
     let urgent_s = releases(view).map(|release| plan.urgent_age_s(release)).fold(f64::INFINITY, f64::min);
     if urgent_s >= LULL_S {
         *lull_end = plan.now;
@@ -95,7 +98,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -
     plan.add_all(&[], since_lull_s);
     // Where everything has its floor, a shortcut would only take room from what brings its decision anyway.
     let shortcuts = plan.shortcuts();
-    if !shortcuts.is_empty() && !shares::all_fit(&plan.needs, plan.items.len()) {
+    if !shortcuts.is_empty() && (holds_back || !shares::all_fit(&plan.needs, plan.items.len())) {
         plan.add_all(&shortcuts, since_lull_s);
     }
 
@@ -114,12 +117,12 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, lull_end: &mut Timestamp) -
     items
 }
 
-/// Each class's newest release, and the active one of a relay that does not have the newest yet.
+/// Each class's newest release, and the active one or the stand-in of a relay that does not have the newest yet.
 fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
-    view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(|class| {
+    view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(move |class| {
         let is_in_force =
             |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
-        class.newest.iter().chain(class.active.iter().filter(is_in_force))
+        class.newest.iter().chain(class.active.iter().filter(is_in_force)).chain(view.stand_in(class))
     })
 }
 
@@ -146,8 +149,13 @@ impl<'a> Plan<'a> {
     fn shortcuts(&self) -> Vec<&'a Release> {
         let catalog = self.view.catalog;
         let classes = catalog.classes.values().filter(|class| catalog.may_beam(class));
-        let offered = classes.filter_map(|it| shortcuts::worth_offering(catalog, it, self.config.bytes_in(DEAR_US)));
-        let can_give = |release: &Release| release.payloads().any(|spec| self.view.is_whole(spec.id));
+        let cheap_bytes = if self.holds_back { 0 } else { self.config.bytes_in(DEAR_US) };
+        let offered = classes.filter_map(|it| shortcuts::worth_offering(catalog, it, cheap_bytes));
+        let can_give = |release: &Release| {
+            // The later release then stops altogether, so an old checkpoint is not enough.
+            let may_go_alone = || self.view.deliverable_urgent(release.statement()) != Version::NONE;
+            release.payloads().any(|spec| self.view.is_whole(spec.id)) && (!self.holds_back || may_go_alone())
+        };
         offered.filter(|release| self.urgent_age_s(release) < URGENT_S && can_give(release)).collect()
     }
 
@@ -160,7 +168,8 @@ impl<'a> Plan<'a> {
             let is_passed = shortcuts.iter().any(|it| it.class == release.class && *it != release);
             let count = self.needs.len();
             self.add_release(release, is_passed, self.age_s(release.issued) >= since_lull_s + LULL_S);
-            if shortcuts.contains(&release) {
+            // What a shortcut left of a reserve would go to its own checkpoint.
+            if shortcuts.contains(&release) && !self.holds_back {
                 let is_old = self.urgent_age_s(release) >= GIVE_WAY_S;
                 for need in &mut self.needs[count..] {
                     need.least_wait_s = SHORTCUT_WAIT_S;

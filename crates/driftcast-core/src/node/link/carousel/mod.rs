@@ -16,7 +16,7 @@ use self::cycle::{Audience, Rhythm};
 use self::demand::Item;
 use self::rotation::Rotation;
 use super::fair::{FairQueue, Flow};
-use super::{Effects, LinkConfig, LinkId, Traffic, View};
+use super::{Allowance, Effects, LinkConfig, LinkId, Traffic, View};
 use crate::node::Counters;
 use crate::payload::{PayloadId, Subtree};
 use crate::statement::{Kind, Statement};
@@ -71,7 +71,9 @@ pub struct Carousel {
     announced: Option<Statement>,
     heartbeat_at: Option<Uptime>,
     /// The lowest urgent version that the link's budget has room for.
-    pub least_urgent: Version,
+    least_urgent: Version,
+    /// Whether that budget holds ordinary data back.
+    holds_back: bool,
 }
 
 impl Carousel {
@@ -92,7 +94,14 @@ impl Carousel {
             announced: None,
             heartbeat_at,
             least_urgent: Version::NONE,
+            holds_back: false,
         }
+    }
+
+    pub fn allow(&mut self, allowance: Allowance) {
+        let holds_back = allowance.upkeep_bytes.is_some();
+        self.is_stale |= std::mem::replace(&mut self.holds_back, holds_back) != holds_back;
+        self.least_urgent = self.config.least_urgent(allowance);
     }
 
     pub fn stir(&mut self) {
@@ -192,8 +201,8 @@ impl Carousel {
     }
 
     fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
-        let (mut old, items) =
-            (std::mem::take(&mut self.programmes), demand::schedule(view, &self.config, &mut self.lull_end));
+        let mut old = std::mem::take(&mut self.programmes);
+        let items = demand::schedule(view, &self.config, self.holds_back, &mut self.lull_end);
         if !self.is_new {
             self.announce(&items, &old, effects.counters);
         }

@@ -190,7 +190,7 @@ impl Shared {
         self.asker.hear_advert(cx, heard);
         let as_of = now.earlier_by(2 * timing.slot_us);
         let mut lacked = Vec::new();
-        advert::lacked(cx.view.catalog, heard, |statement| lacked.push(statement));
+        advert::lacked(cx.view, heard, |statement| lacked.push(statement));
         let holds_back = cx.allowance.upkeep_bytes.is_some();
         if holds_back {
             self.answers.ration(cx, &timing, heard, &mut lacked);
