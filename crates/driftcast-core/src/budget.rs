@@ -221,9 +221,12 @@ impl Meter {
             *highest = version.max(*highest);
         }
         news.sort_unstable();
-        // After a start, the sum tells only whether there is any news. A link that has never been used has none.
+        // After a start, the sum tells only whether there is any news. A link that has never been used has none. It is
+        // taken to be the highest version, and all others above the last that had a share.
         if is_first {
-            news = news.pop().filter(|_| ![0, sum].contains(&old_sum)).into_iter().collect();
+            let (highest, last) = (news.last().copied(), self.shares[NEWEST].from);
+            let is_new = |version: &Version| Some(*version) == highest || (last != Version::NONE && *version > last);
+            news.retain(|version| is_new(version) && ![0, sum].contains(&old_sum));
         }
         if let Some(from) = news.pop_if(|version| *version > self.shares[NEWEST].from) {
             let last = std::mem::replace(&mut self.shares[NEWEST], Share::NONE);
@@ -429,6 +432,24 @@ mod tests {
 
     fn revoke(meter: &mut Meter, version: u64) {
         meter.note_urgent(|| [(None, Version(version))].into_iter());
+    }
+
+    #[test]
+    fn each_of_two_revocations_that_came_while_the_link_was_stopped_gets_a_share() {
+        let classes: [ClassName; 2] = ["keys", "drivers"].map(|name| name.parse().unwrap());
+        let note = |meter: &mut Meter, versions: [u64; 2]| {
+            meter.note_urgent(|| classes.iter().map(Some).zip(versions.map(Version)));
+        };
+        let mut meter = fresh();
+        note(&mut meter, [1, 2]);
+        note(&mut meter, [3, 2]);
+        drain(&mut meter, Traffic::Ordinary);
+        drain(&mut meter, Traffic::Urgent);
+        // As after a start.
+        meter.known = None;
+        note(&mut meter, [4, 5]);
+        assert_eq!((meter.shares[RECENT].from, meter.shares[NEWEST].from), (Version(4), Version(5)));
+        assert!(meter.shares.iter().all(|share| share.bytes > 1_000), "{:?}", meter.shares);
     }
 
     /// Sends for as long as the meter allows, and returns the bytes.
