@@ -65,7 +65,6 @@ pub(crate) fn learn_from_fleet(
             state.suspicions.late_classes.insert(release.class.clone());
         }
         add(state, release, source);
-        state.classes.get_mut(&release.class).into_iter().for_each(note_unheard);
     }
     if has_raised {
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
@@ -96,14 +95,13 @@ fn note_stray(class: &mut Class, release: &Release) {
 
 /// Keeps a gap from hiding the log's own revocation, if the other signers of a delegated class say that they had not
 /// heard of it.
-fn note_unheard(class: &mut Class) {
-    let Some(own) = class.history.last_logged() else { return };
+fn note_unheard(class: &mut Class, own: &Mark) {
     let overlooks = |head: &Mark| {
         let heard = class.entry(head).and_then(|it| ReleaseBody::unverified(&it.release.0).ok()?.lineage.heard);
         class.history.marks[head] == Source::Colleague && heard.is_some_and(|heard| heard < own.urgent())
     };
     let shares_urgent = |(mark, source): (&Mark, &Source)| *source != Source::Log && mark.urgent() == own.urgent();
-    if class.history.hides_stray(&own, overlooks) && !class.history.marks.iter().any(shares_urgent) {
+    if class.history.hides_stray(own, overlooks) && !class.history.marks.iter().any(shares_urgent) {
         class.history.strays.insert(own.id());
     }
 }
@@ -145,7 +143,11 @@ pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_
 }
 
 fn add(state: &mut State, release: &Release, source: Source) {
-    state.classes.entry(release.class.clone()).or_default().add(Entry::new(release, Files::new()), source);
+    let class = state.classes.entry(release.class.clone()).or_default();
+    // Only the first release to replace it can tell. Its successors may be by a signer that came later.
+    let own = class.history.last_logged().filter(|own| class.history.heads().iter().any(|head| head.id() == own.id()));
+    class.add(Entry::new(release, Files::new()), source);
+    own.into_iter().for_each(|own| note_unheard(class, &own));
 }
 
 /// The key that signed a release, if all that it signs belongs in this state's log.

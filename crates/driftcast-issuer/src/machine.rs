@@ -85,7 +85,10 @@ impl Machine {
                 |error, has_written| if has_written { IssuerError::Unfinished(Box::new(error)) } else { error };
             let reading = self.gather_to_write().map_err(|error| unfinished(error, has_written))?;
             let mut state = reading.state.clone();
-            let outcome = change(&mut state)?;
+            let outcome = match change(&mut state) {
+                Err(error) if self.has_rotated_past(&error) => continue,
+                outcome => outcome?,
+            };
             has_written |= state != reading.state;
             let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);
             match self.write(&reading, &mut state, &mut turn) {
@@ -109,6 +112,12 @@ impl Machine {
             };
         }
         Err(IssuerError::Unavailable { address: self.stores.main().address(), cause: "it refuses every write".into() })
+    }
+
+    /// Whether a key is missing from an epoch that has ended since the state was read. A rotation removes the old keys.
+    pub fn has_rotated_past(&self, error: &IssuerError) -> bool {
+        let IssuerError::NoKey { epoch, .. } = error else { return false };
+        self.cached().and_then(|state| self.trust_of(&state)).is_ok_and(|trust| trust.epoch() > *epoch)
     }
 
     /// The state, brought up to date everywhere. If it cannot be, nothing may be signed.

@@ -128,7 +128,7 @@ pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Resu
     let (state, stored) = machine.first_read()?;
     let evidence = Evidence::new(machine, class, began, cached.as_ref().unwrap_or(&state), stored.as_ref());
     let (is_blind, ledger) = (state.restores.may_lack_release(class), machine.verify(state)?);
-    admit(machine, &ledger, class)?;
+    let (ledger, _) = admit_now(machine, ledger, class)?;
     let may_have_leapt = is_blind && may_have_leapt(&ledger, class);
     Ok(Start { class: class.clone(), evidence, store_time: machine.store_time(), is_blind, may_have_leapt })
 }
@@ -172,7 +172,8 @@ pub(crate) fn decide(
                 return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
             }
         }
-        let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, now, past)?);
+        let key = admit(machine, &ledger, class)?;
+        let plan = plan(machine, &ledger, class, &key, decision, now, past)?;
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
             Some(same) => draft.insert(same),
             None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
@@ -220,8 +221,8 @@ pub(crate) fn rehearse(
     decision: &Decision,
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
-    let ledger = machine.read()?;
-    let (key, plan) = (admit(machine, &ledger, class)?, plan(machine, &ledger, class, decision, decision.now, None)?);
+    let (ledger, key) = admit_now(machine, machine.read()?, class)?;
+    let plan = plan(machine, &ledger, class, &key, decision, decision.now, None)?;
     let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
     let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
     Ok(record(machine, &body, &built, &key))
@@ -271,6 +272,17 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> 
     })
 }
 
+/// As [`admit`], by this machine's own replica if a rotation has overtaken `ledger`.
+fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Ledger, Key)> {
+    match admit(machine, &ledger, class) {
+        Err(error) if machine.has_rotated_past(&error) => {
+            let ledger = machine.verify(machine.cached()?)?;
+            admit(machine, &ledger, class).map(|key| (ledger, key))
+        }
+        admitted => Ok((ledger, admitted?)),
+    }
+}
+
 /// Checks that `class` can be published, and finds the key to sign it with.
 fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
     let key = signing::release_key(machine, ledger.trust.root(), class)?;
@@ -312,6 +324,7 @@ fn plan(
     machine: &Machine,
     ledger: &Ledger,
     class: &ClassName,
+    key: &Key,
     decision: &Decision,
     now: Timestamp,
     past: Option<Timestamp>,
@@ -358,7 +371,8 @@ fn plan(
     };
     lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
     lineage.postdated = history.postdated(now);
-    lineage.heard = ledger::is_delegated(ledger.trust.root(), class).then(|| history.highest_heard());
+    lineage.heard = ledger::is_delegated(ledger.trust.root(), class)
+        .then(|| history.highest_heard(&authorship::logged_by_others(machine, ledger, class, key.public())));
     let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
     lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {

@@ -2,12 +2,14 @@
 
 mod support;
 
+use std::sync::Arc;
+
 use driftcast_core::statement::{Release, ReleaseKey};
 use driftcast_core::{Bytes, Timestamp, Version};
-use driftcast_issuer::{Change, IssuerError};
-use driftcast_store::{Access, Disk};
+use driftcast_issuer::{Change, Issuer, IssuerError, Joining};
+use driftcast_store::{Access, Disk, FakeDisk};
 use support::station::{Contact, RADIO, Station};
-use support::{Rig, class, noise, versions};
+use support::{Rig, bucket, class, noise, versions};
 
 struct Scene {
     rig: Rig,
@@ -205,5 +207,49 @@ fn two_signers_of_a_class_cannot_hide_each_others_revocation_behind_a_release_th
         publish(two, &missed, true);
         one.hear(&publish(two, &other, false));
         assert_eq!([losers(one), losers(two)], [[]; 2]);
+    }
+}
+
+#[test]
+fn a_delegate_that_is_cut_off_from_the_bucket_has_heard_the_revocation_only_if_it_read_it_there() {
+    for is_read in [true, false] {
+        let (rig, buckets, [allow, deny, missed, other]) = (Rig::new(1), FakeDisk::new(2), versions());
+        let key = rig.key();
+        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+        let [rig, _] = rig.share(&buckets);
+        let (disk, store) = (Arc::new(FakeDisk::new(3)), Joining::Sharing(bucket::at(&buckets, "/bucket")));
+        let delegate = Issuer::join(disk, &rig.paths, store, &rig.trust().into(), &[key]).unwrap();
+        let publish =
+            |signer: &Issuer, bundle| signer.publish(&class("maps"), bundle, true, rig.tick()).unwrap().release;
+        publish(&delegate, allow);
+        publish(&rig.issuer, deny);
+        if is_read {
+            delegate.classes().unwrap();
+        }
+        publish(&delegate.without_store(), missed);
+        rig.hear(&publish(&delegate.without_store(), other));
+        assert_eq!(rig.issuer.classes().unwrap().remove(0).conflict.is_none(), is_read);
+    }
+}
+
+#[test]
+fn a_delegates_successor_revives_no_revocation_that_was_knowingly_replaced() {
+    let (rig, [deny, missed, other]) = (Rig::new(1), versions());
+    let (revocation, mut remove) = (rig.publish_urgent("maps", &deny), Vec::new());
+    for is_first in [true, false] {
+        let key = rig.key();
+        let delegate = vec![ReleaseKey { key: (&key).into(), classes: vec![class("maps")] }];
+        let remove = std::mem::replace(&mut remove, vec![key.public()]);
+        rig.rotate(&Change { delegate, remove, ..Change::default() });
+        let delegate = rig.delegate(&key);
+        if is_first {
+            delegate.hear(&rig.exported("maps").unwrap().0);
+        }
+        delegate.publish_urgent("maps", &missed);
+        delegate.publish("maps", &other);
+        rig.hear(&delegate.publish("maps", &deny));
+        let conflict = rig.issuer.classes().unwrap().remove(0).conflict;
+        assert!(conflict.iter().flat_map(|it| &it.losers).all(|it| it.version != revocation.version), "{conflict:?}");
     }
 }

@@ -283,9 +283,10 @@ impl History {
         by_date.into_iter().rev().take(MAX_POSTDATED).map(|(_, id)| id).collect()
     }
 
-    /// The highest decision that is not from the log, or [`Version::NONE`].
-    pub fn highest_heard(&self) -> Version {
-        self.ids(|_, source| source != Source::Log).last().map_or(Version::NONE, |id| id.version)
+    /// The highest decision that is not from the log, or that `others` logged. Without one, [`Version::NONE`].
+    pub fn highest_heard(&self, others: &BTreeSet<Version>) -> Version {
+        let heard = self.ids(|mark, source| source != Source::Log || others.contains(&mark.id().version));
+        heard.last().map_or(Version::NONE, |id| id.version)
     }
 
     fn logged(&self) -> impl Iterator<Item = &Mark> {
