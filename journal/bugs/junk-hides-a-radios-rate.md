@@ -12,5 +12,5 @@ Seed: `driftcast-lab survey --seed 900942`.
 - **Wrong guesses.** That the radios hid their queues, and that long frames of statements were lost where short ones got through.
 - **Cost.** A host that reads frames in batches has less evidence of the rate from them.
 - **Still open.** The truck that was traced now has four of the missing releases within 100 s of their publication, but learned of another only
-  after 200 s. Run to its end, the seed still breaks the promise: an ordinary release misses 16 of 65 devices. That was not traced. `.ci/run cases`
-  runs it as an expected failure.
+  after 200 s. Run to its end, the seed still breaks the promise: an ordinary release misses 16 of 65 devices. That was not traced. It takes 9 minutes, and beside the
+  rest of CI it had not ended after 12, so it is left to that command.

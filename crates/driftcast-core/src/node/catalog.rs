@@ -179,11 +179,11 @@ impl Catalog {
         }))
     }
 
-    /// Whether a release of replaced keys is above all that the issuer's node has of its class. One is enough to tell.
+    /// Whether a release of replaced keys is above all that the issuer's node has of its class. Only the highest is kept.
     pub fn may_be_orphan(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
         let is_unknown = |id| {
             let newest = self.classes.get(&id).map_or(Version::NONE, Class::newest_version);
-            head.version > newest && self.orphans.get(&id).is_none_or(|held| held.version < newest)
+            head.version > newest && self.orphans.get(&id).is_none_or(|held| held.version < head.version)
         };
         self.is_issuers
             && self.orphans.len() < MAX_NAMES

@@ -86,7 +86,10 @@ impl Disk for RealDisk {
     }
 
     fn append(&self, path: &Path, bytes: Bytes) -> io::Result<()> {
-        OpenOptions::new().append(true).open(path)?.write_all(&bytes)
+        let mut file = OpenOptions::new().append(true).open(path)?;
+        let len = file.metadata()?.len();
+        // Otherwise each try on a full disk would keep what room has come back.
+        file.write_all(&bytes).inspect_err(|_| drop(file.set_len(len)))
     }
 
     /// Inode numbers are used again, so the time of birth is added where the file system keeps one.

@@ -1,0 +1,12 @@
+# The first release of replaced keys that an issuer heard hid a later revocation
+
+Script: `own_lapsed_release_hides_revocation`, `restored_and_rotated_issuer_never_hears_revocation`, `stale_gateway_hides_revocation_after_rebuild`.
+
+- **Found by** a model that tested the operator's tools.
+- **How it showed.** After a rotation that followed a restore, a rebuild or a class taken back, a routine publication undid a revocation
+  that a gateway beside the issuer held and was showing. Every command exited with 0.
+- **Cause.** The issuer's node kept one release of replaced keys for each class, and kept the first: its own, or a stale gateway's.
+  `Catalog::may_be_orphan` dropped each later one.
+- **Fix.** A higher version replaces the one that is kept.
+- **Test.** The three scripts, which failed before.
+- **Cost.** One more signature check for each higher version of a replaced key.
