@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use super::ration::pause_us;
 use super::statements::Statements;
 use super::timers::Timers;
-use super::tuning::{DEAR_US, SHORTCUT_TRIES, SHORTCUT_TRIES_US, Timing};
-use super::{Allowance, Context, View};
+use super::tuning::{DEAR_US, SHORTCUT_TRIES, SHORTCUT_TRIES_US, SLOW_WIRE_BPS, Timing};
+use super::{Allowance, Context, LinkConfig, LinkKind, View};
 use crate::node::catalog::{Catalog, Class};
 use crate::node::class::STUCK_US;
 use crate::node::plan::Wanted;
@@ -59,7 +59,7 @@ impl Shortcuts {
         let (now, catalog, timing) = (cx.now, cx.view.catalog, timers.timing);
         // Any number of askers may be about to draw on a budget.
         let is_free = cx.allowance == Allowance::UNLIMITED && !self.is_peer_holding_back;
-        let cheap_bytes = if is_free { timing.config.bytes_in(DEAR_US) } else { 0 };
+        let cheap_bytes = if is_free { trusted(timing.config).bytes_in(DEAR_US) } else { 0 };
         let shortcut = passing_class(catalog, id).and_then(|class| worth_offering(catalog, class, cheap_bytes));
         let Some(shortcut) = shortcut.filter(|shortcut| !names(shortcut, id)) else { return false };
         // A fast link would carry the whole reserve before the asker could think again.
@@ -87,6 +87,12 @@ impl Shortcuts {
         }
         tries.count <= SHORTCUT_TRIES
     }
+}
+
+/// The link at a rate that can be relied on. A radio's is measured, but a wire's is a ceiling, which its path may be far below.
+fn trusted(config: LinkConfig) -> LinkConfig {
+    let most_bps = if config.kind == LinkKind::Wire { SLOW_WIRE_BPS } else { u64::MAX };
+    LinkConfig { rate_bps: config.rate_bps.min(most_bps), ..config }
 }
 
 /// The class's shortcut, if what follows it costs more than it does itself, and more than `cheap_bytes`.

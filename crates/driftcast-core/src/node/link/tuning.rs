@@ -61,6 +61,8 @@ pub const QUICK_ANSWERS: u8 = 16;
 pub const QUICK_ANSWERS_ON_AIR: u8 = 3;
 /// Routine releases may add this much airtime to the way to an urgent version before a shortcut is offered.
 pub const DEAR_US: u64 = 60_000_000;
+/// On a wire, that airtime is reckoned at no more than this rate.
+pub const SLOW_WIRE_BPS: u64 = 4_000;
 /// On a spent budget, a shortcut is the only answer to so many requests in so long, since answers may be lost.
 pub const SHORTCUT_TRIES: u8 = 3;
 pub const SHORTCUT_TRIES_US: u64 = 5 * LONGEST_SILENCE_US;

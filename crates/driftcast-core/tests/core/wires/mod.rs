@@ -223,3 +223,16 @@ fn lost_symbols_of_a_revocation_are_asked_for_while_a_routine_bundle_flows() {
         assert!(line.deliver(&all, 5 * MINUTE), "seed {seed}: {:?}", line.ends[TRUCK].status("zone1").progress);
     }
 }
+
+#[test]
+fn a_wire_that_may_be_slower_than_its_ceiling_brings_a_revocation_before_its_large_successor() {
+    for (seed, rate_bps) in (0..).zip([64_000, 1_000_000, 50_000_000]) {
+        let mut signer = Signer::new(1400, 0);
+        let mut line = Line::new(&signer, seed, wire(rate_bps, 1400), SECOND / 1000);
+        stock(&mut line, &mut signer, 1);
+        let all = [revoke_and_grow(&mut line, &mut signer, 0, 4_000)];
+        line.meet();
+        assert!(line.deliver(&all, MINUTE));
+        assert!(line.sent_bytes[GATEWAY] < 100_000, "{rate_bps} bit/s: {:?}", line.sent_bytes);
+    }
+}
