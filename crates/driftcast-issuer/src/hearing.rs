@@ -24,9 +24,7 @@ pub(crate) fn learn_from_fleet(
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
         state.classes.get_mut(&release.class).into_iter().for_each(|class| note_stray(class, release));
         let (history, mark) = (state.history(&release.class), Mark::from(&**release));
-        // Only a restore explains a class that the issuer never knew, and a revoked key must not make up new ones.
-        let is_new_class = history.marks.is_empty();
-        let (is_upheld, is_revoked) = (trust.upholds(release), state.has_revoked(release.version));
+        let (is_upheld, is_revoked) = (trust.upholds(release), void::is_revoked(state, trust, release));
         let is_spent = || {
             void::is_retired_invention(history)
                 && !Ledger::new(state.clone(), trust.clone()).classes.contains_key(&release.class)
@@ -37,7 +35,9 @@ pub(crate) fn learn_from_fleet(
             }
             continue;
         }
-        if is_new_class && !is_upheld && !state.restores.may_lack_anything() {
+        // Only a delegate or a restore explains a class that the issuer never knew. A replaced key must not make one up.
+        let is_delegates = trust.signer_of(release).is_some_and(|key| !key.classes.is_empty());
+        if history.marks.is_empty() && !is_upheld && !is_delegates && !state.restores.may_lack_anything() {
             continue;
         }
         let known = history.marks.get(&mark).copied();

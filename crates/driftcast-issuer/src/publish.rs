@@ -354,11 +354,12 @@ fn plan(
             && (ledger.trust.upholds(own) || !ledger.may_be_superseded(class, own))
     };
     let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
+    let was_delegated = roots.any(|root| ledger::is_delegated(root, class));
     let is_new = newest.is_none()
         && !ledger.state.suspicions.may_be_leftover(class)
         && restores.found.is_empty()
         && !machine.stores.is_cut_off
-        && !roots.any(|root| ledger::is_delegated(root, class));
+        && !was_delegated;
     let is_certain = is_new || own.is_some_and(is_last);
     // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
     let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
@@ -383,7 +384,7 @@ fn plan(
         continues_log: is_certain && own.is_some_and(|(_, own)| !own.retires),
         may_exist: newest.is_some()
             || restores.may_lack_release(class)
-            || takes_over
+            || was_delegated
             || ledger.state.suspicions.may_be_leftover(class),
         version,
         issued: now,

@@ -230,10 +230,21 @@ fn describe(
         }
     }
     disputed = disputed.iter().chain(taken_back).collect::<BTreeSet<_>>().into_iter().cloned().collect();
+    let unheard = silenced_classes(&ledger.trust).filter(|class| !disputed.contains(class)).cloned();
+    left_behind = left_behind.into_iter().chain(unheard).collect::<BTreeSet<_>>().into_iter().collect();
     let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).collect();
     let mut leftovers = void::leftovers(&ledger);
     leftovers.retain(|class| is_revocation && ledger.state.history(class).marks.keys().any(|it| !it.retires()));
     Rotation { trust: ledger.trust, candidates, resigned, disputed, leftovers, not_overruled, left_behind }
+}
+
+/// The classes in which the newest root ends a delegate's releases. The issuer need not have heard of any.
+fn silenced_classes(trust: &Trust) -> impl Iterator<Item = &ClassName> {
+    let before = trust.epoch() - 1;
+    let keys = trust.root_at(before).into_iter().flat_map(|root| &root.release_keys).zip(0..=u8::MAX);
+    keys.flat_map(move |(key, signer)| {
+        key.classes.iter().filter(move |class| !trust.upholds_signer(before, signer, class.as_str()))
+    })
 }
 
 /// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.

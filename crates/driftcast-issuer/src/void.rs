@@ -15,6 +15,19 @@ use crate::status;
 /// With more retirements than this, devices have no room for all the live classes that a fleet may have.
 const MAX_RETIREMENTS: usize = MAX_NAMES - MAX_CLASSES;
 
+/// Whether a revocation has followed a release, and has not kept its key.
+pub(crate) fn is_revoked(state: &State, trust: &Trust, release: &Release) -> bool {
+    state.has_revoked(release.version) && !is_spared(state, trust, release)
+}
+
+/// Whether the last revocation kept a release's key, as it does a delegate's. A later rotation may have dropped it.
+fn is_spared(state: &State, trust: &Trust, release: &Release) -> bool {
+    let root = state.revocations.last().and_then(|epoch| trust.root_at(*epoch).ok());
+    let kept = root.into_iter().flat_map(|root| &root.release_keys).filter(|kept| kept.allows(&release.class));
+    let signer = trust.signer_of(release).filter(|signer| !signer.classes.is_empty());
+    signer.is_some_and(|signer| kept.map(|kept| kept.key).any(|key| key == signer.key))
+}
+
 /// For a release that the newest root does not uphold.
 fn is_void(state: &State, version: Version, source: Source) -> bool {
     let is_replaced = (version.epoch() as usize) < state.roots.len();
@@ -35,7 +48,8 @@ pub(crate) fn history_without(Ledger { state, trust, .. }: &Ledger, class: &Clas
 /// Whether a release is void and changes nothing: a decision under a later root has overruled it, or only one can settle
 /// its class already. To record each would make a publication start again for as long as the thief signs.
 pub(crate) fn is_moot(state: &State, trust: &Trust, release: &Release, source: Source) -> bool {
-    if trust.upholds(release) || !is_void(state, release.version, source) {
+    let is_colleagues = source == Source::Colleague && is_spared(state, trust, release);
+    if trust.upholds(release) || is_colleagues || !is_void(state, release.version, source) {
         return false;
     }
     let (ledger, class, mark) = (Ledger::new(state.clone(), trust.clone()), &release.class, Mark::from(&**release));

@@ -4,7 +4,7 @@ mod support;
 
 use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, StatementError};
 use driftcast_core::{Timestamp, Version};
-use driftcast_issuer::{Change, IssuerError, Proposal, Setup, Standing};
+use driftcast_issuer::{Change, Content, Decision, IssuerError, Proposal, Setup, Standing};
 use support::{Rig, class, noise, quick, revocation, versions};
 
 #[test]
@@ -91,4 +91,54 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
     assert_eq!(rig.rotate(&Change::default()).left_behind, [class("maps")]);
     let own = rig.publish("maps", &v1);
     assert!(rig.vouched("maps") == Some(own.version) && own.may_follow(&delegated));
+}
+
+/// Delegates `maps` and gives the delegate's machine, with the change that takes the class back.
+fn delegate_maps(rig: &Rig) -> (Rig, Change) {
+    let key = rig.key();
+    let delegate = vec![ReleaseKey { key: key.public(), classes: vec![class("maps")] }];
+    rig.rotate(&Change { delegate, ..Change::default() });
+    (rig.delegate(&key), Change { remove: vec![key.public()], ..Change::default() })
+}
+
+#[test]
+fn a_delegates_revocation_that_is_heard_after_its_key_was_dropped_stops_a_routine_job() {
+    for (has_revoked, is_replaced) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (rig, [deny, routine]) = (Rig::new(1), versions());
+        let (office, mut change) = delegate_maps(&rig);
+        let release = office.publish_urgent("maps", &deny);
+        if has_revoked {
+            rig.rotate(&revocation());
+        }
+        change
+            .delegate
+            .extend(is_replaced.then(|| ReleaseKey { key: rig.key().public(), classes: vec![class("maps")] }));
+        assert_eq!(rig.rotate(&change).left_behind, [class("maps")]);
+        rig.hear(&release);
+        assert!(rig.issuer.classes().unwrap().iter().any(|report| report.lapsed));
+        let job = rig.issuer.publish(&class("maps"), routine.clone(), false, rig.tick());
+        assert!(matches!(job, Err(IssuerError::Unreviewed { .. })));
+        assert!(rig.publish_urgent("maps", &routine).may_follow(&release));
+    }
+}
+
+#[test]
+fn a_job_that_undid_a_dropped_delegates_revocation_is_a_conflict_even_if_other_keys_were_revoked() {
+    let (rig, [deny, routine]) = (Rig::new(1), versions());
+    let (office, change) = delegate_maps(&rig);
+    let release = office.publish_urgent("maps", &deny);
+    rig.rotate(&revocation());
+    rig.rotate(&change);
+    rig.publish("maps", &routine);
+    rig.hear(&release);
+    assert!(rig.issuer.classes().unwrap()[0].conflict.is_some());
+}
+
+#[test]
+fn a_class_that_was_taken_back_unheard_can_be_retired() {
+    let rig = Rig::new(1);
+    rig.rotate(&delegate_maps(&rig).1);
+    let decision = Decision { content: Content::Nothing, urgent: true, now: rig.tick() };
+    rig.issuer.decide(rig.issuer.begin(&class("maps")).unwrap(), &decision, &|_| ()).unwrap();
+    assert_eq!(rig.standing("maps"), Standing::Ended);
 }

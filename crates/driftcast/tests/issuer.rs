@@ -222,6 +222,18 @@ fn a_theft_fails_status_and_shows_in_the_metrics_until_the_keys_change_and_the_o
 }
 
 #[test]
+fn a_rotation_that_changes_the_keys_succeeds_and_warns_of_a_disputed_class() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"genuine");
+    fs::remove_dir_all(fleet.path("issuer.floor")).unwrap();
+    fails(fleet.issuer("revoke").arg("--unheard"), "these classes are disputed: list");
+    let rotated = fleet.issuer("rotate").output().unwrap();
+    let said = String::from_utf8(rotated.stderr).unwrap();
+    assert!(rotated.status.success() && said.contains("warning: these classes are disputed: list"), "{said}");
+    fails(&mut fleet.issuer("status"), "conflict in list");
+}
+
+#[test]
 fn one_command_overrules_a_thief_who_was_never_heard() {
     let (fleet, at) = (Fleet::new(), address());
     fleet.publish("list", b"genuine");

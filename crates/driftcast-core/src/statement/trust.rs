@@ -139,8 +139,8 @@ impl Trust {
         self.upholds_signer(release.version.epoch(), release.statement().head().signer, release.class.as_str())
     }
 
-    /// [`Self::upholds`], from what a head shows.
-    pub(crate) fn upholds_signer(&self, epoch: u32, signer: u8, class: &str) -> bool {
+    /// [`Self::upholds`], for whatever the release key at place `signer` in the root of `epoch` signs of `class`.
+    pub fn upholds_signer(&self, epoch: u32, signer: u8, class: &str) -> bool {
         let Some([own, later @ ..]) = self.bodies.get((epoch as usize).wrapping_sub(1)..) else { return false };
         let key = own.release_keys.get(usize::from(signer)).map(|listed| listed.key);
         later.iter().rev().all(|root| {

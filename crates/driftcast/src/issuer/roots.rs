@@ -359,7 +359,9 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
         )
     });
     let left: Vec<_> = disputed.into_iter().chain(ended).chain(delegated).collect();
-    ensure!(left.is_empty(), "the keys have changed, but {}", left.join(".\nAlso, "));
+    // A plain rotation has done all that it was asked to, and `issuer status` goes on failing for these classes.
+    ensure!(left.is_empty() || !proposal.revokes(), "the keys have changed, but {}", left.join(".\nAlso, "));
+    left.iter().for_each(|left| eprintln!("warning: {left}"));
     Ok(())
 }
 

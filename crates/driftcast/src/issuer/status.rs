@@ -206,7 +206,7 @@ pub(super) fn contenders(Conflict { winner, losers, .. }: &Conflict) -> String {
             format!("the log lacks {}, so a restore has lost it or a thief has the key", describe_decision(winner))
         }
         Some(winner) => format!("{} wins over {losers}, without having replaced it", describe_decision(winner)),
-        None => format!("a revoked key signed {losers}, and no decision is trusted"),
+        None => format!("a key that was revoked or removed signed {losers}, and no decision is trusted"),
     }
 }
 
