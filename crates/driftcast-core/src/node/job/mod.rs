@@ -135,6 +135,8 @@ pub enum Task {
     CheckReleases(Vec<Release>),
     /// Finds out whether a payload that gave wrong bytes is damaged.
     Diagnose(PayloadSpec),
+    /// Asks the store what a release that it has refused would find.
+    Survey(Release),
 }
 
 /// Makes a release's checkpoint, so that it need not be fetched.
@@ -191,6 +193,11 @@ pub enum Outcome {
     ReleasesDamaged(Vec<Key>),
     ActiveChecked(Release, Result<(), Fault>),
     PayloadFailed(PayloadId, Fault),
+    Surveyed {
+        release: Release,
+        free_bytes: Option<u64>,
+        has_check: bool,
+    },
 }
 
 impl Outcome {
@@ -305,7 +312,7 @@ impl Task {
             }
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
-            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
+            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) | Self::Survey(_) => (JobKind::Remove, 0),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
@@ -423,6 +430,11 @@ impl Task {
             Self::CheckPayload(spec) => payload::examine(&spec, storage)
                 .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),
             Self::Diagnose(spec) => Outcome::PayloadFailed(spec.id, payload::diagnose(&spec, storage)),
+            Self::Survey(release) => Outcome::Surveyed {
+                free_bytes: storage.free_bytes(),
+                has_check: storage.has_check(&release.class),
+                release,
+            },
         }
     }
 }

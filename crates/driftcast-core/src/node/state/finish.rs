@@ -89,6 +89,10 @@ impl State {
             Outcome::ReleasesDamaged(keys) => self.files.forget_damaged(&keys, &mut self.agenda),
             Outcome::ActiveChecked(release, result) => self.bundle_read(uptime, &release, result),
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
+            Outcome::Surveyed { release, free_bytes: Some(free_bytes), has_check: false } => {
+                self.evict_replaced_checkpoint(uptime, &release, free_bytes)
+            }
+            Outcome::Surveyed { .. } => {}
         }
         None
     }

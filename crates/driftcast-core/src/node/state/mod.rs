@@ -3,6 +3,7 @@
 mod activate;
 mod finish;
 mod in_between;
+mod replaced;
 mod replan;
 mod take_back;
 mod upkeep;
