@@ -384,3 +384,25 @@ fn an_old_shortcut_gives_way_to_a_new_revocation() {
     listen(&mut sender, &mut trucks, 400, 0.1);
     assert!(trucks[0].has(&revocation));
 }
+
+#[test]
+fn classes_that_join_a_beam_together_take_only_their_share_from_a_revocation() {
+    // They come just before the revocation or just after it, and may have been urgent themselves some hours ago.
+    for (come_first, were_urgent) in [(true, false), (false, false), (true, true)] {
+        let mut signer = Signer::new(256, 4);
+        let list = signer.whole("list", &noise(0, 400_000), false);
+        let publish = |seed| signer.whole(&format!("zone{seed}"), &noise(seed, 1_500), were_urgent);
+        let zones = Vec::from_iter((1..=45).map(publish));
+        let mut sender = sender(&signer, &list);
+        sender.hear_statement(&signer.heartbeat(START_MS + 5 * 3_600_000));
+        let revocation = signer.step("list", &[list.bundle.clone(), noise(100, 3_000)].concat(), true);
+        let revocations = [revocation.clone()];
+        for batch in if come_first { [&zones[..], &revocations] } else { [&revocations, &zones[..]] } {
+            stretch(&mut sender, 3);
+            sender = batch.iter().fold(sender, Device::holding);
+        }
+        let mut trucks = [listener(&signer).holding(&list)];
+        listen(&mut sender, &mut trucks, 45, 0.1);
+        assert!(trucks[0].has(&revocation), "first: {come_first}, urgent: {were_urgent}");
+    }
+}

@@ -18,14 +18,12 @@ pub struct Flow {
     cost: f64,
 }
 
-impl Flow {
-    /// One that has just sent something of this cost, on a link that has sent nothing else.
-    pub fn owing(cost: f64) -> Self {
-        Self { start: 0.0, cost }
-    }
-}
-
 impl FairQueue {
+    /// A flow that has just sent something of this cost.
+    pub fn owing(&self, cost: f64) -> Flow {
+        Flow { start: self.virtual_time, cost }
+    }
+
     /// When the flow's next frame would start. The flow with the lowest tag goes first.
     pub fn tag(&self, flow: Flow, weight: f64) -> f64 {
         self.virtual_time.max(flow.start + flow.cost / weight)

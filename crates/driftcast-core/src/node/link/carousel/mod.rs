@@ -52,6 +52,16 @@ impl Programme {
         let is_minted = self.symbols.as_ref().is_none_or(|(rotation, _)| rotation.is_ready());
         (self.item.traffic >= allowed && self.urgent >= least_urgent && is_minted).then_some(self.rests_until)
     }
+
+    /// Puts it at a random point of its schedule, as if it had been on the beam for some time. Otherwise all that join
+    /// together would have a cycle each before any other had its next, however small their shares. And every pass of a
+    /// satellite would send the same first classes.
+    fn start_at_random(&mut self, queue: &FairQueue, config: &LinkConfig, rng: &mut Rng) {
+        let Self { item, symbols, .. } = self;
+        let chain_us = item.before.iter().map(|root| statement_us(config, root)).sum::<u64>().min(CHAIN_US);
+        let rest_us = symbols.as_ref().map_or(chain_us, |(_, rhythm)| rhythm.airtime_us(config));
+        self.flow = queue.owing(rng.f64() * (statement_us(config, &item.statement) + rest_us) as f64);
+    }
 }
 
 pub struct Carousel {
@@ -134,7 +144,7 @@ impl Carousel {
         if std::mem::take(&mut self.is_stale) {
             self.reschedule(view, effects);
             if std::mem::take(&mut self.is_new) {
-                self.start_at_random(view, effects.counters, now);
+                self.open(view, effects.counters, now);
             }
             self.heartbeat_at = view.catalog.heartbeats().next().map(|_| self.heartbeat_at.unwrap_or(now));
         }
@@ -206,16 +216,22 @@ impl Carousel {
         if !self.is_new {
             self.announce(&items, &old, effects.counters);
         }
+        let pressing = newest_urgent(&items).map(|item| item.statement.clone());
         for item in items {
             let is_same = |programme: &Programme| {
                 programme.item.payload == item.payload
                     && (item.payload.is_some() || programme.item.statement == item.statement)
             };
             let kept = old.iter().position(is_same).map(|place| old.swap_remove(place));
-            match self.programme(item, kept, view, effects) {
-                Some(programme) => self.programmes.push(programme),
-                None => effects.counters.refused.too_large_for_link += 1,
+            let must_queue = !self.is_new && kept.is_none() && pressing.as_ref() != Some(&item.statement);
+            let Some(mut programme) = self.programme(item, kept, view, effects) else {
+                effects.counters.refused.too_large_for_link += 1;
+                continue;
+            };
+            if must_queue {
+                programme.start_at_random(&self.queue, &self.config, &mut self.rng);
             }
+            self.programmes.push(programme);
         }
         // Nothing is of use without the roots.
         let root = Version::new(view.catalog.trust.epoch(), 0);
@@ -224,23 +240,18 @@ impl Carousel {
         roots.for_each(|programme| programme.urgent = newest);
     }
 
-    /// Starts as if the beam had been on for some time, or every pass of a satellite would send the same first classes.
-    fn start_at_random(&mut self, view: View<'_>, counters: &mut Counters, now: Uptime) {
+    /// Chooses what a beam that has just come up sends first, so that short passes add up.
+    fn open(&mut self, view: View<'_>, counters: &mut Counters, now: Uptime) {
         let Self { config, rng, queue, .. } = self;
-        let statement_us = |it: &Statement| it.pieces().iter().map(|piece| config.airtime_us(piece.len())).sum::<u64>();
-        for Programme { item, symbols, flow, next_root, .. } in &mut self.programmes {
-            let chain_us = item.before.iter().map(statement_us).sum::<u64>().min(CHAIN_US);
-            let rest_us = symbols.as_ref().map_or(chain_us, |(_, rhythm)| rhythm.airtime_us(config));
-            *flow = Flow::owing(rng.f64() * (statement_us(&item.statement) + rest_us) as f64);
-            *next_root = rng.usize(..=item.before.len());
+        for programme in &mut self.programmes {
+            programme.start_at_random(queue, config, rng);
+            programme.next_root = rng.usize(..=programme.item.before.len());
         }
-        let first_heartbeat_us = |statement| rng.u64(..=FIRST_HEARTBEAT_AIRTIMES * statement_us(statement));
+        let first_heartbeat_us = |statement| rng.u64(..=FIRST_HEARTBEAT_AIRTIMES * statement_us(config, statement));
         let heartbeat = view.catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement());
         self.heartbeat_at = heartbeat.map(first_heartbeat_us).map(|wait_us| now + wait_us);
         // While one statement goes out, symbols are minted. Otherwise whichever is quickest to mint would always be first.
-        let items = || self.programmes.iter().map(|programme| &programme.item);
-        let urgent =
-            items().filter(|item| item.traffic == Traffic::Urgent).max_by_key(|it| it.statement.head().version);
+        let urgent = newest_urgent(self.programmes.iter().map(|programme| &programme.item));
         let next = || queue.next(self.programmes.iter().map(|it| (&it.item, it.flow, it.item.share)));
         if let Some(Item { statement, traffic, .. }) = urgent.or_else(next) {
             let (frames, traffic) = (frames_of(counters, statement, config.mtu), *traffic);
@@ -290,6 +301,14 @@ impl Carousel {
         rotation.refill(view.holdings.get(&spec.id)?, effects);
         Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, next_root, rests_until, urgent })
     }
+}
+
+fn newest_urgent<'a>(items: impl IntoIterator<Item = &'a Item>) -> Option<&'a Item> {
+    items.into_iter().filter(|item| item.traffic == Traffic::Urgent).max_by_key(|item| item.statement.head().version)
+}
+
+fn statement_us(config: &LinkConfig, statement: &Statement) -> u64 {
+    statement.pieces().iter().map(|piece| config.airtime_us(piece.len())).sum()
 }
 
 fn airtime_us(config: &LinkConfig, frames: &VecDeque<Vec<u8>>) -> u64 {
