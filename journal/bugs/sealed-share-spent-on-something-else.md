@@ -12,8 +12,8 @@ Scripts: `old_urgent_release_eats_new_reserve`, `beam_spends_sealed_share_before
   reserve is empty. What is left of the one before moves to the reserve, and is still kept from older versions. A beam's item counts once its
   newest payload is whole, and its roots go with any share.
 - **Tried.** On paper only. One share for the newest alone starves the first of two revocations. A share for each needs every frame to say whom it is for.
-- **What remains.** A newcomer's checkpoint in the revocation's own class counts as that revocation
-  (`newcomer_spends_share_of_its_class`, open). A share that finds the reserve full when the
+- **What remains.** For a newcomer's checkpoint in the revocation's own class, see
+  [large-urgent-payload-empties-the-reserve.md](large-urgent-payload-empties-the-reserve.md). A share that finds the reserve full when the
   next one opens is sealed again. Reports, and statements on a wire, may use any share.
 - **Test.** `a_beam_keeps_a_revocations_share_...` and `a_rotation_gets_one_share_...` in `driftcast-core/tests/core/reserves.rs`, and
   `an_old_urgent_release_cannot_spend_...` in `wires/budgets.rs` beside it.

@@ -37,6 +37,8 @@ const RECENT: usize = 0;
 const NEWEST: usize = 1;
 /// Each bucket's depth, as a share of the budget.
 const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
+/// The part of the reserve's depth that is kept for payloads which it can finish. Larger ones still have its refill.
+const KEPT_SHARE: f64 = 0.75;
 /// No limit on what a refill adds to each bucket.
 const ANY: [f64; 4] = [f64::INFINITY; 4];
 /// The most that each of the two reserves takes of the refill. The general one gets the rest.
@@ -312,9 +314,12 @@ impl Meter {
         let bytes = |level: f64| if level > 0.0 { level.max(self.frame_bytes) as u64 } else { 0 };
         let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
         let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
-        let urgent_bytes = ordinary_bytes + bytes(self.levels[RESERVE] + self.shares[NEWEST].bytes as f64);
+        let reserve_bytes = bytes(self.levels[RESERVE] + self.shares[NEWEST].bytes as f64);
+        let kept = KEPT_SHARE * DEPTHS[RESERVE] * self.bytes_per_day + self.shares[RECENT].bytes as f64;
+        let kept_bytes = reserve_bytes.saturating_sub(bytes(self.levels[RESERVE] - kept));
+        let urgent_bytes = ordinary_bytes + reserve_bytes;
         let (is_upkeep_scarce, shares) = (self.is_upkeep_scarce(), self.shares);
-        Allowance { ordinary_bytes, urgent_bytes, upkeep_bytes, is_upkeep_scarce, shares }
+        Allowance { ordinary_bytes, urgent_bytes, upkeep_bytes, is_upkeep_scarce, shares, kept_bytes }
     }
 
     /// Whether handshakes should be rationed, so that no one stranger takes the last of them.

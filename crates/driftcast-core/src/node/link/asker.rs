@@ -241,6 +241,7 @@ impl Asker {
             allowance: cx.allowance,
             fruitless,
             draw,
+            awaits_news: false,
             others: Some(if in_company { timers.others().max(1) } else { 0 }),
         };
         let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::tuning::SHORT_FRAMES;
 use crate::budget::Share;
 use crate::{MIN_MTU, Version};
 
@@ -64,6 +65,17 @@ pub struct Allowance {
     pub is_upkeep_scarce: bool,
     /// The parts of `urgent_bytes` that old urgent versions may not have.
     pub shares: [Share; 2],
+    /// The part of `urgent_bytes` that is kept for payloads which they can finish. It includes the shares.
+    pub kept_bytes: u64,
+}
+
+/// What an asker lacks of one payload.
+#[derive(Clone, Copy)]
+pub(super) struct Need {
+    /// The urgent version that it leads to.
+    pub urgent: Version,
+    /// Without headers, proofs or losses.
+    pub bytes: u64,
 }
 
 /// What a frame is for.
@@ -84,6 +96,7 @@ impl Allowance {
         upkeep_bytes: None,
         is_upkeep_scarce: false,
         shares: [Share::NONE; 2],
+        kept_bytes: 0,
     };
 
     /// The same, for a turn that only [`Traffic::Urgent`] may take.
@@ -95,6 +108,25 @@ impl Allowance {
     pub(super) fn for_version(self, urgent: Version) -> Self {
         let kept_bytes = self.shares.iter().filter(|share| share.from > urgent).map(|share| share.bytes).sum();
         Self { urgent_bytes: self.urgent_bytes.saturating_sub(kept_bytes), ..self }
+    }
+
+    /// The same, for one payload. One that is too large would empty the reserve, and be finished no sooner for it.
+    pub(super) fn for_need(self, need: Need) -> Self {
+        let own = self.for_version(need.urgent);
+        let kept_bytes = if self.can_finish(need) { 0 } else { self.kept_bytes };
+        Self { urgent_bytes: own.urgent_bytes.min(self.urgent_bytes.saturating_sub(kept_bytes)), ..own }
+    }
+
+    /// What a longer payload may spend before a `shorter` is finished. That is left twice its bytes, since some are
+    /// lost, and room to ask again for its last symbols.
+    pub(super) fn spare_beside(self, shorter: Need, longer: Need, config: &LinkConfig) -> u64 {
+        let left_bytes = 2 * shorter.bytes + config.brief_bytes().min(longer.bytes / 2);
+        let own_bytes = self.for_version(shorter.urgent).bytes(Traffic::Urgent);
+        if self.can_finish(shorter) { own_bytes.saturating_sub(left_bytes) } else { u64::MAX }
+    }
+
+    fn can_finish(self, need: Need) -> bool {
+        need.bytes <= self.for_version(need.urgent).bytes(Traffic::Urgent)
     }
 
     pub(super) fn without_upkeep(self) -> Self {
@@ -127,6 +159,11 @@ impl LinkConfig {
 
     pub(super) fn bytes_in(&self, micros: u64) -> u64 {
         (u128::from(self.rate_bps) * u128::from(micros) / 8_000_000) as u64
+    }
+
+    /// The most that a few frames hold.
+    pub(super) fn brief_bytes(&self) -> u64 {
+        SHORT_FRAMES * self.mtu as u64
     }
 
     /// The least pressing traffic of which the allowance has room for a full frame.

@@ -15,6 +15,7 @@ mod governor;
 mod group;
 mod leaves;
 mod newcomer;
+mod orders;
 mod outbox;
 mod pages;
 mod peer;

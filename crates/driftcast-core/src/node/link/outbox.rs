@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use super::config::Need;
 use super::fair::{FairQueue, Flow};
 use super::serve::{Stream, Streams};
 use super::statements::Statements;
@@ -72,8 +73,19 @@ impl Outbox {
 
     /// When the stream is next let through. `None` while the budget holds it back.
     fn free_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
-        let allowance = self.urgent.get(&stream.spec.id).map_or(allowance, |urgent| allowance.for_version(*urgent));
-        timing.config.permits(allowance, stream.traffic(timing)).then(|| gate(Load::Symbols(stream)))
+        let need = |stream: &Stream, bytes| Some(Need { urgent: *self.urgent.get(&stream.spec.id)?, bytes });
+        let mut own = allowance;
+        if !self.urgent.is_empty()
+            && let Some(lacked) = need(stream, stream.lacked_bytes(timing))
+        {
+            let own_bytes = stream.asked_bytes(timing).unwrap_or(u64::MAX);
+            let asked = self.streams.all.iter().filter_map(|other| need(other, other.asked_bytes(timing)?));
+            let spares = asked
+                .filter(|other| other.bytes < own_bytes)
+                .map(|other| allowance.spare_beside(other, lacked, &timing.config));
+            own.urgent_bytes = spares.fold(allowance.for_need(lacked).urgent_bytes, u64::min);
+        }
+        timing.config.permits(own, stream.traffic(timing)).then(|| gate(Load::Symbols(stream)))
     }
 
     fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {

@@ -481,8 +481,13 @@ impl Peer {
         PeerState { stamp: now.since(self.opened_at), echo, wants_reply, rate_bps, mtu, standing }.write(out);
         let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
         Advert { inventory, ..advert::compose(cx.view.catalog, [0; 2], draw) }.write(out);
-        let allowance = if self.thrift.is_on() { cx.allowance.urgent_only() } else { cx.allowance };
-        let occasion = Occasion { now, timing: &timing, allowance, fruitless: self.fruitless, draw, others: None };
+        let mut allowance = if self.thrift.is_on() { cx.allowance.urgent_only() } else { cx.allowance };
+        // The peer's reserve would take a request for a part for all that is lacking.
+        if self.thrift.is_peer_holding_back() {
+            allowance.kept_bytes = allowance.urgent_bytes;
+        }
+        let (fruitless, awaits_news) = (self.fruitless, self.thrift.awaits_news());
+        let occasion = Occasion { now, timing: &timing, allowance, fruitless, draw, awaits_news, others: None };
         let mut requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
         for request in &mut requests {
             self.apportion(cx, request);

@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::choice::Choice;
+use super::config::Need;
+use super::orders::{Orders, Wish};
 use super::tuning::{
     MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
     WINDOW_SLOTS,
@@ -26,6 +28,8 @@ const LEAST_REQUESTS: usize = 2;
 const RETRIES_BEFORE_OTHERS: u8 = 16;
 /// A payload that has been asked for in vain this often takes turns with the others, and its dearer route is asked for too.
 const PATIENT_TRIES: u8 = 3;
+/// After this many, no part of a budget is kept for it.
+const HOPEFUL_TRIES: u8 = 7;
 /// An urgent payload's turn comes this many times as often as another's, and an offered one's the second number of times.
 const URGENT_TURNS: u64 = 4;
 const OFFERED_TURNS: u64 = 16;
@@ -61,6 +65,7 @@ pub struct Requests {
     transfers: BTreeMap<PayloadId, Transfer>,
     /// How many frames of requests have been composed.
     frames: u64,
+    orders: Orders,
 }
 
 /// How one payload is coming along.
@@ -94,6 +99,8 @@ pub struct Occasion<'a> {
     /// How many rounds of requests have brought nothing.
     pub fruitless: u8,
     pub draw: u64,
+    /// Whether a reserve pays, and more urgent releases are about to be heard of. A long payload could leave them nothing.
+    pub awaits_news: bool,
     /// How many neighbours seem to share the link, or `None` on a wire.
     pub others: Option<u32>,
 }
@@ -203,6 +210,7 @@ impl Requests {
     /// A gap of over `longest_gap_us` is a pause, and not the pace. Returns whether the choice of senders changed.
     pub fn note(&mut self, cx: &Context<'_>, timing: &Timing, longest_gap_us: u64, arrival: &Arrival) -> bool {
         let (now, transfer) = (cx.now, self.transfers.entry(arrival.id).or_default());
+        self.orders.note_arrival(arrival.id, arrival.bytes, now, timing);
         let gap_us = transfer.useful_at.map_or(0, |at| now.since(at)).min(longest_gap_us);
         (transfer.useful_at, transfer.gap_us) = (Some(now), (7 * transfer.gap_us + gap_us) / 8);
         transfer.unanswered = 0;
@@ -237,6 +245,7 @@ impl Requests {
         let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
                 && (allowance.ordinary_bytes > 0 || is_for_reserve(wanted.id))
+                && !(occasion.awaits_news && partial.needed_bytes() > timing.config.brief_bytes())
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
                 // Its peer would send both at once, where on a shared link the better payload takes the air.
@@ -264,31 +273,56 @@ impl Requests {
             payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room));
         }
         let places = self.choose(&payloads, flowing, (room / (2 * FIXED_BYTES)).clamp(LEAST_REQUESTS, MAX_REQUESTS));
-        let (mut requests, mut left) = (Vec::new(), allowance);
+        // What is overheard on a shared link is not billed.
+        let is_billed = others.is_none() && allowance.urgent_bytes < u64::MAX;
+        let budgets = is_billed.then(|| {
+            let wishes = self.wishes(view, occasion, places.iter().map(|place| payloads[*place]));
+            self.orders.place(&wishes, allowance, now, timing)
+        });
+        let mut requests = Vec::new();
         self.frames += 1;
         for (number, &place) in places.iter().enumerate() {
             let (wanted, partial) = payloads[place];
             let transfer = self.transfers.entry(wanted.id).or_default();
-            // The peer offers a shortcut once it has heard that ordinary data is held back.
-            let spares_reserve = allowance.ordinary_bytes > 0 && shortcuts::is_roundabout(view, wanted.id);
-            let own =
-                if allowance == Allowance::UNLIMITED { left } else { left.for_version(view.urgent_version(wanted.id)) };
-            let budget_bytes = own.bytes(if spares_reserve { Traffic::Ordinary } else { traffic(priority(wanted)) });
+            let budget_bytes = budgets.as_ref().map_or(u64::MAX, |budgets| budgets[&wanted.id]);
             let own_room = room / (places.len() - number).min(2);
             let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
             (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);
-            // One that waits behind a better payload has not been refused.
-            if flowing.is_none_or(|flowing| place < flowing) {
+            // One that waits behind a better payload, or for the budget, has not been refused.
+            if flowing.is_none_or(|flowing| place < flowing) && budget_bytes > 0 {
                 transfer.count_try(occasion);
             }
-            let asked_bytes = request.needs.iter().map(|need| u64::from(*need)).sum::<u64>() * timing.config.mtu as u64;
-            if asked_bytes > 0 && request.size() <= room {
+            // A request for no symbols still draws a shortcut.
+            let is_of_use = budget_bytes > 0 || (wanted.urgent && shortcuts::is_roundabout(view, wanted.id));
+            if is_of_use && request.size() <= room {
                 room -= request.size();
-                left.ordinary_bytes = left.ordinary_bytes.saturating_sub(asked_bytes);
                 requests.push(request);
             }
         }
         requests
+    }
+
+    /// The payloads in the order of their call on a budget: the urgent first, and of those the shortest.
+    fn wishes<'a>(&self, view: View<'_>, occasion: &Occasion<'_>, all: impl Iterator<Item = Needy<'a>>) -> Vec<Wish> {
+        let Occasion { timing, allowance, .. } = *occasion;
+        let wish = |(wanted, partial): Needy<'_>| {
+            let (id, geometry) = (wanted.id, partial.geometry);
+            let needs = (0..geometry.blocks).map(|block| u64::from(partial.need(block))).filter(|need| *need > 0);
+            // Each block may be asked for with a spare symbol.
+            let frames = needs.map(|need| need + 1).sum::<u64>().div_ceil(frame_symbols(timing, partial));
+            // The peer offers a shortcut once it has heard that ordinary data is held back.
+            let spares_reserve = allowance.ordinary_bytes > 0 && shortcuts::is_roundabout(view, id);
+            Wish {
+                id,
+                need: Need { urgent: view.urgent_version(id), bytes: partial.needed_bytes() },
+                cost_bytes: frames * (timing.config.mtu + timing.config.frame_overhead) as u64,
+                traffic: Traffic::of(wanted.urgent && !spares_reserve),
+                is_hopeful: self.unanswered(id) < HOPEFUL_TRIES,
+            }
+        };
+        let mut wishes = Vec::from_iter(all.map(|payload| (payload.0.urgent, wish(payload))));
+        wishes.sort_by_key(|(is_urgent, wish)| (!is_urgent, is_urgent.then_some(wish.need.bytes)));
+        wishes.into_iter().map(|(_, wish)| wish).collect()
     }
 
     fn unanswered(&self, id: PayloadId) -> u8 {
@@ -358,7 +392,7 @@ impl Transfer {
 
         // On a shared link a loss costs a backoff as well as a round trip, so the request allows for it.
         // On a wire, a spare symbol that shares a frame with the few that are needed is lost with them.
-        let frame_symbols = (timing.config.mtu / geometry.symbol_size).max(1) as u64;
+        let frame_symbols = frame_symbols(timing, partial);
         let is_spare_useful = frame_symbols == 1 || symbols as u64 > frame_symbols;
         let (factor, extra) = others.map_or((1.0, f64::from(is_spare_useful)), |others| {
             let factor = 1.0 / self.choice.delivery().unwrap_or(1.0 - ASSUMED_LOSS);
@@ -421,6 +455,10 @@ impl Transfer {
         }
         request
     }
+}
+
+fn frame_symbols(timing: &Timing, partial: &PartialPayload) -> u64 {
+    (timing.config.mtu / partial.geometry.symbol_size).max(1) as u64
 }
 
 /// The leaves of unfinished blocks that have been kept or would add nothing.

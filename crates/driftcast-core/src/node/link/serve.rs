@@ -62,6 +62,15 @@ pub struct Stream {
     is_ready: bool,
     /// On a wire: whether the last request had a map.
     was_mapped: bool,
+    shortest: Shortest,
+}
+
+/// The request of the asker that is nearest to the end, in symbols.
+#[derive(Default)]
+struct Shortest {
+    asked: u64,
+    /// Those that are yet to be sent.
+    left: u64,
 }
 
 enum Supply {
@@ -84,12 +93,19 @@ impl Supply {
         }
     }
 
-    fn owing(&self) -> impl Iterator<Item = u32> {
-        let owed = match self {
+    fn debts(&self) -> &BTreeMap<u32, u32> {
+        match self {
             Self::Mint(source) => &source.owed,
             Self::Forward(forwarder) => &forwarder.owed,
-        };
-        owed.iter().filter(|(_, owed)| **owed > 0).map(|(block, _)| *block)
+        }
+    }
+
+    fn owing(&self) -> impl Iterator<Item = u32> {
+        self.debts().iter().filter(|(_, owed)| **owed > 0).map(|(block, _)| *block)
+    }
+
+    fn owed_symbols(&self) -> u64 {
+        self.debts().values().map(|owed| u64::from(*owed)).sum()
     }
 
     fn proofs(&mut self) -> &mut ProofPlanner {
@@ -165,6 +181,7 @@ impl Streams {
                 mints_paid_at: now,
                 is_ready: false,
                 was_mapped: false,
+                shortest: Shortest::default(),
             });
             self.all.len() - 1
         });
@@ -317,6 +334,25 @@ impl Stream {
         Traffic::of(self.priority == Priority::Urgent && !self.is_spent(timing))
     }
 
+    /// The least that would finish the payload for some asker, by what askers say.
+    pub fn lacked_bytes(&self, timing: &Timing) -> u64 {
+        let owed = self.supply.owed_symbols();
+        self.without_spares(if self.shortest.left > 0 { self.shortest.left.min(owed) } else { owed }, timing)
+    }
+
+    /// What that asker lacked when it asked, if it may yet ask again for symbols that were lost.
+    pub fn asked_bytes(&self, timing: &Timing) -> Option<u64> {
+        let is_served = !self.is_forwarding() && self.traffic(timing) == Traffic::Urgent;
+        (is_served && self.shortest.asked > 0).then(|| self.without_spares(self.shortest.asked, timing))
+    }
+
+    /// The bytes of so many symbols, less the most that a request adds for losses, and at least one symbol's.
+    fn without_spares(&self, symbols: u64, timing: &Timing) -> u64 {
+        let symbol_bytes = u64::from(self.spec.symbol_size);
+        let spare_bytes = if self.tenure.is_some() { timing.config.brief_bytes() } else { symbol_bytes };
+        (symbols * symbol_bytes).saturating_sub(spare_bytes).max(symbol_bytes).min(self.spec.len)
+    }
+
     /// Takes a request on a shared link, and stops owing the blocks that nobody has named for `patience_us`. Others have
     /// sent them, or their askers have left.
     pub fn keep_asked_blocks(&mut self, now: Uptime, request: &Request, patience_us: u64) {
@@ -370,6 +406,10 @@ impl Stream {
             (self.priority, self.priority_until) = (priority, self.lapses_at);
         }
         self.refill_at = Some(now);
+        let asked = request.needs.iter().map(|need| u64::from(*need)).sum();
+        if self.shortest.left == 0 || (1..self.shortest.left).contains(&asked) {
+            self.shortest = Shortest { asked, left: asked };
+        }
         // After a pause, the asker may have none of the nodes that recent proofs ended at.
         if !self.can_send() {
             self.supply.proofs().restart();
@@ -403,7 +443,7 @@ impl Stream {
     /// Forgets what is owed, and at what priority.
     pub fn cancel(&mut self) {
         self.cancelled = std::mem::take(self.supply.owed());
-        (self.priority_until, self.is_ready) = (Uptime(0), false);
+        (self.priority_until, self.is_ready, self.shortest) = (Uptime(0), false, Shortest::default());
     }
 
     /// Tops up the supply, if that is due.
@@ -442,7 +482,7 @@ impl Stream {
         self.tenure.iter().filter_map(Tenure::label).for_each(|label| wire::write_label(out, label));
         let before = self.supply.owed().clone();
         // A short answer would be over before its proofs' upper nodes came round again.
-        let owed_bytes = before.values().map(|owed| u64::from(*owed) * u64::from(self.spec.symbol_size)).sum::<u64>();
+        let owed_bytes = self.supply.owed_symbols() * u64::from(self.spec.symbol_size);
         if owed_bytes <= timing.short_bytes() && self.sent_frames % ANCHOR_FRAMES == ANCHOR_FRAMES - 1 {
             self.supply.proofs().restart();
         }
@@ -460,6 +500,7 @@ impl Stream {
         let has_symbols = before != *self.supply.owed();
         for (block, owed) in before {
             let sent = owed.saturating_sub(self.supply.owed().get(&block).copied().unwrap_or(0));
+            self.shortest.left = self.shortest.left.saturating_sub(sent.into());
             match self.in_flight.back_mut() {
                 _ if sent == 0 => {}
                 Some((at, last, count)) if *last == block && now.since(*at) < timing.slot_us / 8 => *count += sent,

@@ -10,6 +10,8 @@ use crate::wire::Standing;
 
 /// A peer with a later urgent version sends it without seeing the inventory, which only later questions include.
 const SHORT_QUESTIONS: u8 = 2;
+/// After so many questions, what the peer has yet to send is no longer waited for.
+const HOPEFUL_QUESTIONS: u8 = 4;
 
 pub struct Thrift {
     pub own: Standing,
@@ -23,6 +25,8 @@ pub struct Thrift {
     owes_receipt: bool,
     /// Reports that asked for the urgent releases that this end may lack, since either end learned of one.
     questions: u8,
+    /// Whether this end has learned of one during this contact.
+    has_learned: bool,
     asked_at: Uptime,
     is_answered: bool,
     notices: Ration,
@@ -39,6 +43,7 @@ impl Thrift {
             notice_at: None,
             owes_receipt: false,
             questions: 0,
+            has_learned: false,
             asked_at: Uptime(0),
             is_answered: false,
             notices: Ration::new(0, LONGEST_NOTICE_US),
@@ -70,6 +75,11 @@ impl Thrift {
         !self.agrees() && self.theirs.is_some_and(|theirs| theirs.newest_urgent >= self.own.newest_urgent)
     }
 
+    /// Whether urgent releases have begun to come, and more should follow.
+    pub fn awaits_news(&self) -> bool {
+        self.is_on() && self.has_learned && self.may_lack() && self.questions <= HOPEFUL_QUESTIONS
+    }
+
     /// Whether the peer needs this end's inventory to tell what it lacks.
     pub fn needs_inventory(&self) -> bool {
         let is_level = self.theirs.is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent);
@@ -81,7 +91,7 @@ impl Thrift {
         let is_news = own.urgent_digest != self.own.urgent_digest;
         self.own = Standing { holds_back: self.own.holds_back, ..own };
         if is_news {
-            self.questions = 0;
+            (self.questions, self.has_learned) = (0, self.theirs.is_some());
             self.note_progress();
             // Only notices ask an earlier release for more.
             if self.theirs.is_none() && self.own.holds_back {

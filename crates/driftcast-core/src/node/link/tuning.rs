@@ -190,7 +190,7 @@ impl Timing {
     }
 
     pub fn short_bytes(&self) -> u64 {
-        (SHORT_FRAMES * self.config.mtu as u64).max(self.config.bytes_in(self.answer_us()))
+        self.config.brief_bytes().max(self.config.bytes_in(self.answer_us()))
     }
 
     /// The timer of something that somebody is waiting for. Its first floor is one that `others` devices could all keep.

@@ -351,3 +351,102 @@ fn a_spent_truck_that_has_long_been_beside_an_earlier_release_looks_into_its_new
     line.ends[GATEWAY].restart();
     assert!(line.deliver(&all, 5 * MINUTE));
 }
+
+#[test]
+fn the_requests_for_many_urgent_classes_share_one_budget() {
+    for (seed, len) in (0..12).zip([400_000, 20_000, 8_000].into_iter().cycle()) {
+        let mut signer = Signer::new(256, 0);
+        let mut line = Line::new(&signer, seed, wire(2_000_000, [1400, 256][seed as usize % 2]), 2 * SECOND);
+        (0..12).for_each(|class| _ = publish(&mut line, &mut signer, class, len - 500 * class, true));
+        line.meter(TRUCK, 300_000);
+        line.meet();
+        let carried_bytes = line.run(MINUTE);
+        // The buckets hold 30%. The statements come unasked.
+        assert!((45_000..100_000).contains(&carried_bytes), "seed {seed}: {carried_bytes} bytes");
+    }
+}
+
+#[test]
+fn a_longer_urgent_release_leaves_a_revocation_enough_for_its_losses() {
+    let cases = [GATEWAY, TRUCK].into_iter().flat_map(|end| [(end, 300_000), (end, 65_000)]);
+    for ((spent, len), seed) in cases.flat_map(|case| (0..20).map(move |seed| (case, seed))) {
+        let (mut line, mut signer) = line_of(2, 1400, seed);
+        line.spend(spent, 1_000_000);
+        line.run(SECOND);
+        let all = [publish(&mut line, &mut signer, 0, 15_000, true)];
+        line.run(SECOND);
+        publish(&mut line, &mut signer, 1, len, true);
+        (line.loss, line.round_trip_us) = (0.2, 2 * SECOND);
+        line.meet();
+        assert!(line.deliver(&all, 10 * MINUTE), "seed {seed}, end {spent}, {len} bytes: {:?}", line.sent_bytes);
+    }
+}
+
+#[test]
+fn a_newcomer_that_the_reserve_cannot_serve_leaves_it_to_a_truck_that_lacks_one_step() {
+    let (mut line, mut signer) = line_of(0, 1400, 1);
+    let first = publish(&mut line, &mut signer, 0, 1_000_000, true);
+    line.spend(GATEWAY, 1_000_000);
+    line.meet();
+    line.run(MINUTE);
+    let all = [signer.step("zone0", &[first.bundle.clone(), noise(1, 30_000)].concat(), true)];
+    line.give(GATEWAY, &all[0]);
+    line.run(MINUTE);
+    line.ends[TRUCK] = Device::new(&signer, 9, line.config).holding(&first);
+    line.ends[TRUCK].pass(line.ends[GATEWAY].now.uptime.0);
+    line.meet();
+    assert!(line.deliver(&all, 5 * SECOND), "{:?}", line.sent_bytes);
+}
+
+#[test]
+fn an_urgent_release_that_is_longer_than_the_reserve_comes_with_its_refill() {
+    for spent in [GATEWAY, TRUCK] {
+        let (mut line, mut signer) = line_of(1, 1400, 1);
+        line.meter(spent, 10_000_000).receive(10_000_000, Traffic::Ordinary);
+        line.run(SECOND);
+        let all = [publish(&mut line, &mut signer, 0, 1_100_000, true)];
+        line.meet();
+        assert!(line.deliver(&all, 16 * HOUR), "end {spent}: {:?}", line.sent_bytes);
+    }
+}
+
+#[test]
+fn a_withheld_revocation_does_not_keep_the_reserve_from_a_longer_one() {
+    let (mut line, mut signer) = line_of(2, 1400, 1);
+    let withheld = signer.whole("zone0", &noise(1, 40_000), true);
+    line.ends[TRUCK].hear_statement(withheld.release.statement());
+    let all = [publish(&mut line, &mut signer, 1, 45_000, true)];
+    line.spend(TRUCK, 1_000_000);
+    line.meet();
+    assert!(line.deliver(&all, MINUTE), "{:?}", line.sent_bytes);
+}
+#[test]
+fn a_spent_radio_serves_a_truck_that_lacks_one_step_and_not_the_newcomer_beside_it() {
+    for first_bytes in [100_000, 1_000_000] {
+        let mut signer = Signer::new(256, 0);
+        let first = signer.whole("list", &noise(1, first_bytes), true);
+        let revoked = signer.step("list", &[first.bundle.clone(), noise(2, 5_000)].concat(), true);
+        let mut devices = [1, 2, 3]
+            .map(|seed| Device::new(&signer, seed, radio(1400)))
+            .into_iter()
+            .zip([&[&first, &revoked][..], &[&first], &[]])
+            .map(|(device, held)| held.iter().fold(device, |device, it| device.holding(it)))
+            .collect::<Vec<_>>();
+        let allowance =
+            Allowance { urgent_bytes: 70_000, kept_bytes: 70_000, upkeep_bytes: Some(1_460), ..RESERVE_ONLY };
+        let holder = &mut devices[0];
+        holder.node.allow(holder.link, allowance);
+        for millisecond in 0..60_000 {
+            devices.iter_mut().for_each(|device| device.pass(1_000));
+            // The truck comes half way through, and the newcomer cannot hear it.
+            for other in [2, 1].into_iter().take(1 + millisecond / 30_000) {
+                devices[other].speak().inspect(|frame| devices[0].hear(frame));
+            }
+            if let Some(frame) = devices[0].speak() {
+                devices.iter_mut().rev().take(1 + millisecond / 30_000).for_each(|device| device.hear(&frame));
+            }
+        }
+        let sent_bytes = devices[0].node.counters().sent_symbol_bytes;
+        assert!(devices[1].has(&revoked) && sent_bytes < 35_000, "{first_bytes}: {sent_bytes} bytes were sent");
+    }
+}
