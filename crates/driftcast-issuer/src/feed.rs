@@ -18,8 +18,10 @@ use driftcast_store::locked;
 
 use crate::downloads::Downloads;
 use crate::issuer::Issuer;
+use crate::machine::Machine;
 use crate::outbox::{self, Cursor};
-use crate::{IssuerError, Result, arrivals, turn};
+use crate::state::State;
+use crate::{IssuerError, Result, arrivals, hearing, turn};
 
 /// How often a running issuer signs a heartbeat.
 pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
@@ -58,6 +60,14 @@ impl Heard {
     /// [`Self::of`] the node, if `event` changed it.
     pub fn after(event: &Event, node: &Node) -> Option<Self> {
         Self::changes_with(event).then(|| Self::of(node))
+    }
+
+    /// Adds it all to `state`.
+    pub(crate) fn enter(&self, machine: &Machine, state: &mut State) -> Result<()> {
+        hearing::learn_from_fleet(machine, state, &self.trust, &self.releases, self.heartbeat.as_deref())?;
+        self.twin_root.iter().for_each(|root| hearing::learn_of_twin(state, root));
+        let mut shared = self.heartbeat.iter().filter(|it| it.is_shared() && machine.stores.remote.is_none());
+        shared.try_for_each(|heartbeat| hearing::learn_of_store(machine, state, heartbeat.counter.epoch()))
     }
 }
 
@@ -200,7 +210,7 @@ impl Feed {
         }
     }
 
-    /// Passes on to [`Issuer::adopt`] what the node knows. With a shared store, news makes it wait up to two seconds.
+    /// Records what the node knows, as [`Issuer::adopt`] does. With a shared store, news makes it wait up to two seconds.
     pub fn hear(&self, heard: &Heard) -> Result<()> {
         if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
@@ -214,11 +224,7 @@ impl Feed {
         if let Ok(mut cursor) = self.cursor.try_lock() {
             cursor.note_heard(&heard.releases);
         }
-        let adopt = |issuer: &Issuer| {
-            issuer.adopt(&heard.trust, &heard.releases, heard.heartbeat.as_deref())?;
-            heard.heartbeat.iter().try_for_each(|heartbeat| issuer.report_heartbeat(heartbeat))?;
-            heard.twin_root.iter().try_for_each(|root| issuer.report_twin_root(root))
-        };
+        let adopt = |Issuer(machine): &Issuer| machine.note(|state| heard.enter(machine, state));
         if self.issuer.shared_address().is_none() {
             return adopt(&self.issuer);
         }

@@ -1,12 +1,12 @@
 //! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
 
-use driftcast_core::statement::{Release, ReleaseBody, ReleaseKey, Trust, TrustFile};
+use driftcast_core::statement::{HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile};
 
 use crate::history::{Mark, Source};
 use crate::keys::Keyring;
 use crate::ledger::Ledger;
 use crate::machine::Machine;
-use crate::state::{Class, Entry, Files, State, signed_roots};
+use crate::state::{Class, Entry, Files, Signed, State, signed_roots};
 use crate::{IssuerError, Paths, Result, suspicion, void};
 
 /// Loads the machine's keys, which few reads of the state need.
@@ -18,7 +18,9 @@ pub(crate) fn learn_from_fleet(
     state: &mut State,
     trust: &Trust,
     releases: &[Release],
+    heartbeat: Option<&HeartbeatBody>,
 ) -> Result<()> {
+    state.heartbeat = heartbeat.map_or(state.heartbeat, |heartbeat| heartbeat.counter.max(state.heartbeat));
     state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(machine.paths.relay().data))?;
     let mut has_raised = false;
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
@@ -64,7 +66,9 @@ pub(crate) fn learn_from_fleet(
         if source == Source::Forgotten && is_upheld && is_late(state, release) {
             state.suspicions.late_classes.insert(release.class.clone());
         }
+        let hidden = hidden_since_restore(state, release).filter(|_| source == Source::Forgotten);
         add(state, release, source);
+        state.classes.entry(release.class.clone()).or_default().history.strays.extend(hidden.as_ref().map(Mark::id));
     }
     if has_raised {
         suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
@@ -82,6 +86,12 @@ pub(crate) fn learn_of_store(machine: &Machine, state: &mut State, epoch: u32) -
         state.restores.shared_in = state.restores.shared_in.max(epoch);
     }
     Ok(())
+}
+
+/// Takes in a root that some devices hold in place of one of this issuer's.
+pub(crate) fn learn_of_twin(state: &mut State, root: &Statement) {
+    state.twins.insert(root.head().version.epoch());
+    state.twin_roots.note(Signed(root.clone()));
 }
 
 /// Keeps a gap in the history from hiding a release that the latest statements show to have been forgotten.
@@ -123,10 +133,26 @@ fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool 
         && !restores.may_lack_root();
     let is_from_before_joining = is_delegated && state.suspicions.joined.is_some_and(|at| release.issued <= at);
     // What the issuer has forgotten cannot know of anything that it has signed since.
-    let knows_own = history.last_logged().is_some() && history.is_replaced_by(&Mark::from(&**release));
+    let knows_own = history.last_logged().is_some()
+        && history.is_replaced_by(&Mark::from(&**release))
+        && hidden_since_restore(state, release).is_none();
     !is_key_from_after_restores
         && (restores.may_lack_release(&release.class)
             || ((restores.may_lack_anything() || is_from_before_joining) && !knows_own))
+}
+
+/// The log's decision since a restore, if a release passes for its heir only by a gap, as one does that a fast clock
+/// signed before the restore. A true heir would hand on the restore's blind spot.
+fn hidden_since_restore(state: &State, release: &Release) -> Option<Mark> {
+    let class = state.classes.get(&release.class).filter(|_| !state.restores.may_lack_release(&release.class))?;
+    let (own, mark) = (class.history.last_logged()?, Mark::from(&**release));
+    let latest_spot = |body: &ReleaseBody| body.lineage.blind_spots.iter().map(|spot| spot.before).max();
+    let restored = latest_spot(&ReleaseBody::unverified(&class.entry(&own)?.release.0).ok()?)?;
+    let is_apart = restored.epoch() == release.version.epoch()
+        && latest_spot(release) < Some(restored)
+        && !mark.place().includes(&own.place());
+    let is_head = class.history.heads().iter().any(|head| head.id() == own.id());
+    (is_apart && is_head && class.history.is_replaced_by(&mark)).then_some(own)
 }
 
 /// An issuer wrote the file, so no thief is suspected of what it lists.

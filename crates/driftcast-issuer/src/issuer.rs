@@ -4,12 +4,13 @@ use std::path::Path;
 use std::sync::Arc;
 
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Heartbeat, HeartbeatBody, Release, Statement, Trust, TrustFile};
+use driftcast_core::statement::{HeartbeatBody, Release, Statement, Trust, TrustFile};
 use driftcast_core::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
 use crate::history::{Mark, Outcome};
 use crate::keys::Key;
+use crate::ledger::Ledger;
 use crate::log::Record;
 use crate::machine::Machine;
 use crate::naming::DecisionName;
@@ -20,11 +21,11 @@ use crate::revocation::{self, Candidate, Revocation};
 use crate::rotate::{self, Change, Rotation};
 use crate::setup::{self, Joining, Setup};
 use crate::stage::Stage;
-use crate::state::{Signed, State};
+use crate::state::State;
 use crate::status::{self, ClassReport, Contender, Status};
 use crate::store::{self, Store};
 use crate::upkeep::Losses;
-use crate::{Entropy, IssuerError, Moment, Paths, Result, arrivals, hearing, signing, upkeep};
+use crate::{Entropy, Heard, IssuerError, Moment, Paths, Result, arrivals, hearing, signing, upkeep};
 
 /// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
 #[derive(Clone)]
@@ -108,7 +109,14 @@ impl Issuer {
 
     /// Reads the state afresh.
     pub fn status(&self) -> Result<Status> {
-        status::status(&self.0)
+        status::status(&self.0, self.0.read()?)
+    }
+
+    /// What [`Self::status`] would be with `heard`, which a full disk may keep from being recorded.
+    pub fn status_with(&self, heard: &Heard) -> Result<Status> {
+        let Ledger { mut state, unsent, .. } = self.0.read()?;
+        heard.enter(&self.0, &mut state)?;
+        status::status(&self.0, Ledger { unsent, ..self.0.verify(state)? })
     }
 
     /// The classes of [`Self::status`].
@@ -244,15 +252,6 @@ impl Issuer {
         self.change(|state| state.suspicions.joined = Some(now))
     }
 
-    /// Takes note of a heartbeat that the relay has. It may show that the fleet's issuer has a shared store.
-    pub fn report_heartbeat(&self, heartbeat: &Heartbeat) -> Result<()> {
-        if self.0.stores.remote.is_some() || !heartbeat.is_shared() {
-            return Ok(());
-        }
-        let learn = |state: &mut State| hearing::learn_of_store(&self.0, state, heartbeat.counter.epoch());
-        self.0.transact(learn).map_err(IssuerError::into_cause)
-    }
-
     /// Reserves versions for this [named](Self::on_machine) machine to use while it is cut off from its shared store.
     /// Every write to that store does so too.
     pub fn claim_lane(&self) -> Result<()> {
@@ -266,10 +265,7 @@ impl Issuer {
 
     /// Takes note of a root that some devices hold in place of one of this issuer's.
     pub fn report_twin_root(&self, root: &Statement) -> Result<()> {
-        self.change(|state| {
-            state.twins.insert(root.head().version.epoch());
-            state.twin_roots.note(Signed(root.clone()));
-        })
+        self.change(|state| hearing::learn_of_twin(state, root))
     }
 
     /// The chains of the devices that hold a twin root, and cannot follow this issuer's.
@@ -281,11 +277,7 @@ impl Issuer {
     /// Adds to the history the statements that a node of this fleet has verified, so that later versions outrank them.
     /// What follows from that shows in [`Self::status`].
     pub fn adopt(&self, trust: &Trust, releases: &[Release], heartbeat: Option<&HeartbeatBody>) -> Result<()> {
-        let adopt = |state: &mut State| {
-            state.heartbeat = state.heartbeat.max(heartbeat.map_or(Version::NONE, |heartbeat| heartbeat.counter));
-            hearing::learn_from_fleet(&self.0, state, trust, releases)
-        };
-        self.0.transact(adopt).map_err(IssuerError::into_cause)
+        self.0.note(|state| hearing::learn_from_fleet(&self.0, state, trust, releases, heartbeat))
     }
 
     /// Signs that the versions known to be the newest were so at `now`, which must be read before the call.

@@ -137,7 +137,8 @@ impl Ledger {
         let lowest = Version::new(self.trust.epoch(), self.trust.root().issued.0);
         let renewal = (is_obstructed || is_carried).then(|| self.state.history(class).renewal(&trusts, lowest))??;
         // Whoever can write to the store can make up a mark, and must not have an old bundle signed above it.
-        renewal.outranks.iter().all(|rival| verdict.verified.contains_key(rival)).then_some(renewal)
+        let is_checked = |rival| verdict.verified.contains_key(rival) || renewal.unproven.contains(rival);
+        renewal.outranks.iter().all(is_checked).then_some(renewal)
     }
 
     pub fn standing(&self, class: &ClassName) -> Standing {

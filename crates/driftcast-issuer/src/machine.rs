@@ -114,6 +114,24 @@ impl Machine {
         Err(IssuerError::Unavailable { address: self.stores.main().address(), cause: "it refuses every write".into() })
     }
 
+    /// As [`Self::transact`], for a change that saves no other file. The floor alone is a full record of that, so a
+    /// directory that has no room does not stop it.
+    pub fn note<T>(&self, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        let mut changed = None;
+        let committed = self.transact(|state| {
+            changed = None;
+            changed = Some((change(state)?, state.clone()));
+            Ok(())
+        });
+        match (committed.map_err(IssuerError::into_cause), changed) {
+            (Ok(()), Some((outcome, _))) => Ok(outcome),
+            (Err(IssuerError::Io { .. }), Some((outcome, state))) if self.stores.remote.is_none() => {
+                self.record(&state).map(|()| outcome)
+            }
+            (committed, _) => Err(committed.expect_err("a change that was committed has run")),
+        }
+    }
+
     /// Whether a key is missing from an epoch that has ended since the state was read. A rotation removes the old keys.
     pub fn has_rotated_past(&self, error: &IssuerError) -> bool {
         let IssuerError::NoKey { epoch, .. } = error else { return false };

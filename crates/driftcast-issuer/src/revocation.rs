@@ -1,6 +1,6 @@
 //! What a revocation signs again. It never fails for a class: one that it cannot vouch for is left disputed.
 
-use driftcast_core::statement::{Release, ReleaseBody, StatementError};
+use driftcast_core::statement::{Lineage, Release, ReleaseBody, StatementError};
 use driftcast_core::{ClassName, Version};
 
 use crate::ledger::{self, Ledger};
@@ -157,7 +157,8 @@ pub(crate) fn carry_over(
         let Some((entry, own)) = old.own(&candidate.class) else { continue };
         let body = match revocation.overrule {
             true => {
-                let (lineage, _) = old.state.history(&candidate.class).succession();
+                let history = old.state.history(&candidate.class);
+                let lineage = Lineage { postdated: history.postdated(own.issued), ..history.succession().0 };
                 ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
             }
             false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },

@@ -1,5 +1,7 @@
 //! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
 
+use std::cell::LazyCell;
+
 use driftcast_core::statement::{
     HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
 };
@@ -63,8 +65,8 @@ impl<'a> Repeater<'a> {
             if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, class, &entry.mark) {
                 continue;
             }
-            let mut unproven = renewal.outranks.iter().filter(|_| renewal.needs_proof);
-            if !unproven.all(|rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival)) {
+            let signed = LazyCell::new(|| self.signed_history(&ledger, class));
+            if !renewal.unproven.iter().all(|rival| signed.are_apart(&entry.mark, rival)) {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal.mark;
@@ -81,8 +83,12 @@ impl<'a> Repeater<'a> {
         Ok(records)
     }
 
-    /// As much of a class's history as the statements on its shelves bear out.
+    /// As much of a class's history as the statements on its shelves bear out. Only this machine writes to a directory,
+    /// and it has verified all that it heard.
     fn signed_history(&self, ledger: &Ledger, class: &ClassName) -> History {
+        if self.machine.stores.remote.is_none() {
+            return ledger.state.history(class).clone();
+        }
         let (mut history, stores) = (History::default(), &self.machine.stores);
         let entries = ledger.state.classes.get(class).into_iter().flat_map(|class| &class.entries);
         let shelves = entries.filter_map(|entry| Shelf::open(stores, &ledger.trust, class, Some(entry)).ok());
@@ -99,22 +105,11 @@ pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
 }
 
 pub(crate) fn heartbeat(machine: &Machine, now: Timestamp) -> Result<Statement> {
-    let mut drafted = None::<(Ledger, HeartbeatBody, Key)>;
-    let committed = machine.transact(|state| {
-        let last = drafted.take().map(|(_, body, _)| body);
+    let mut last = None;
+    let (ledger, body, key) = machine.note(|state| {
         let now = machine.store_time().map_or(now, |latest| now.min(latest));
-        drafted = Some(draft_heartbeat(machine, state, now, last)?);
-        Ok(())
-    });
-    let (ledger, body, key) = match (committed.map_err(IssuerError::into_cause), drafted) {
-        (Ok(()), Some(drafted)) => drafted,
-        // The floor alone is a full record, so a directory that has no room does not stop heartbeats.
-        (Err(IssuerError::Io { .. }), Some(drafted)) if machine.stores.remote.is_none() => {
-            machine.record(&drafted.0.state)?;
-            drafted
-        }
-        (committed, _) => return Err(committed.expect_err("a change that was committed has run")),
-    };
+        draft_heartbeat(machine, state, now, last.take()).inspect(|(_, body, _)| last = Some(body.clone()))
+    })?;
     let sign = if machine.stores.remote.is_some() { Unstamped::shared_heartbeat } else { Unstamped::heartbeat };
     stamp(sign(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
 }
@@ -126,7 +121,7 @@ fn draft_heartbeat(
     now: Timestamp,
     last: Option<HeartbeatBody>,
 ) -> Result<(Ledger, HeartbeatBody, Key)> {
-    let mut ledger = machine.verify(state.clone())?;
+    let ledger = machine.verify(state.clone())?;
     let epoch = ledger.trust.epoch();
     let no_key = || IssuerError::NoKey { dir: machine.paths.keys(), what: "heartbeats".into(), epoch };
     let key = machine.keyring()?.get(ledger.trust.root().heartbeat_key).ok_or_else(no_key)?.clone();
@@ -142,6 +137,6 @@ fn draft_heartbeat(
         Some(last) => last.counter,
         None => Version::new(epoch, now.0.max(used + 1)),
     };
-    (state.heartbeat, ledger.state.heartbeat) = (counter, counter);
+    state.heartbeat = counter;
     Ok((ledger, HeartbeatBody { counter, time: now, newest }, key))
 }

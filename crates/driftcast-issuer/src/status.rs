@@ -111,8 +111,8 @@ pub(crate) fn is_apart(machine: &Machine, Ledger { state, trust, .. }: &Ledger) 
     machine.stores.remote.is_none() && state.restores.may_lack_anything() && state.restores.shared_in == trust.epoch()
 }
 
-pub(crate) fn status(machine: &Machine) -> Result<Status> {
-    let (ledger, mut classes) = (machine.read()?, Vec::new());
+pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
+    let mut classes = Vec::new();
     let mut versions: std::collections::BTreeMap<_, _> =
         ledger.classes.iter().map(|(class, verdict)| (class, verdict.newest.0.rank.version)).collect();
     versions.retain(|class, _| !void::is_made_up(&ledger, class));

@@ -2,10 +2,11 @@
 
 mod support;
 
-use driftcast_core::statement::Release;
+use driftcast_core::statement::{Lineage, Release, ReleaseBody};
 use driftcast_core::{Bytes, Timestamp, Version};
 use driftcast_issuer::{Change, Conflict, Content, Decision, EpochNote, IssuerError, Revocation, Standing};
 use driftcast_store::{Disk, FakeDisk};
+use support::station::Station;
 use support::{Rig, class, noise, revocation, versions};
 
 /// Both machines have the first version of `list`.
@@ -55,6 +56,40 @@ fn a_revocation_from_an_outage_beats_a_routine_release_whatever_the_clocks_and_r
         assert!(logged.contains(&revoked.version) && logged.contains(&loser.version));
         first.issuer.settle(&class("list"), revoked.version).unwrap();
         assert_eq!((conflict(&second), first.vouched("list")), (None, Some(sent.version)));
+    }
+}
+
+#[test]
+fn a_winner_displaces_a_loser_that_a_slow_clock_makes_look_like_its_heir() {
+    for is_shared in [true, false] {
+        let [v1, own, early, late] = versions();
+        let (first, second) = if is_shared {
+            pair(&v1).0.into()
+        } else {
+            let rig = Rig::new(1);
+            rig.publish("list", &v1);
+            let copy = rig.stolen();
+            copy.issuer.resume().unwrap();
+            (rig, copy)
+        };
+        let winner = in_outage(&first, &own, false, 0);
+        second.clock.set(first.tick());
+        let parent = second.publish("list", &early);
+        let mut truck = Station::device(&second.trust());
+        truck.import(second.issuer.export().unwrap());
+        let slow = Timestamp(second.tick().0 - 30_000);
+        let loser = second.issuer.publish(&class("list"), late, false, slow).unwrap().release;
+        first.issuer.adopt(&first.trust(), &[parent.clone(), loser.clone()], None).unwrap();
+
+        assert!(conflict(&first).unwrap().is_in_force, "{is_shared}");
+        assert_eq!(truck.import(first.issuer.export().unwrap()).refused, [""; 0]);
+        let (sent, bundle) = first.exported("list").unwrap();
+        assert!(truck.active("list") == Some(own.clone()) && bundle == own && sent.may_follow(&loser));
+        // An heir of which its signer had not heard still refuses it.
+        let lineage = Lineage { replaces: Some(Vec::new()), ..Lineage::default() };
+        assert!(!sent.may_follow(&ReleaseBody { sha256: [7; 32], lineage, ..(*parent).clone() }));
+        first.issuer.settle(&class("list"), winner.version).unwrap();
+        assert_eq!((conflict(&first), first.exported("list").unwrap().0), (None, sent));
     }
 }
 

@@ -150,6 +150,16 @@ fn heartbeats_go_on_while_only_the_directory_cannot_be_written() {
     assert!(publish_second(&rig).is_err());
 }
 
+#[test]
+fn no_heartbeat_confirms_what_a_thief_has_replaced_while_only_the_directory_is_full() {
+    let (rig, [good, evil]) = (Rig::new(1), versions());
+    rig.publish("list", &good);
+    let stolen = rig.stolen().publish_urgent("list", &evil);
+    rig.disk.create_dir(&rig.paths.dir.join("catalog.tmp"), Access::Public).unwrap();
+    assert!(rig.hear(&stolen));
+    assert_eq!(rig.vouched("list"), None);
+}
+
 /// A disk on which `floor` fills once it has done so many `operations`.
 struct Filling {
     disk: FakeDisk,

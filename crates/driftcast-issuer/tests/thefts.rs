@@ -537,3 +537,35 @@ fn a_rotation_frees_the_oldest_names_that_thieves_made_up_and_a_device_that_stil
     rig.publish_urgent("made-up-1", &bundle);
     assert_eq!(rig.exported("made-up-1").unwrap().1, bundle);
 }
+
+#[test]
+fn what_a_fast_clock_signed_before_a_restore_is_a_conflict_and_what_follows_the_restore_a_theft() {
+    for is_stolen in [false, true] {
+        let (rig, [v1, v2, v3, own]) = (Rig::new(1), versions());
+        rig.publish("list", &v1);
+        let earlier = rig.stolen();
+        earlier.issuer.resume().unwrap();
+        rig.disk.remove_tree(&rig.paths.floor);
+        rig.publish("list", &own);
+        let signer = if is_stolen { rig.stolen() } else { earlier };
+        signer.clock.set(Timestamp(rig.tick().0 + 360_000));
+        signer.publish("list", &v2);
+        let last = signer.publish("list", &v3);
+        rig.hear(&last);
+        assert_eq!((is_alarmed(&rig), has_conflict(&rig)), (is_stolen, !is_stolen));
+        assert!(rig.publish_urgent("list", &own).may_follow(&last) && !has_conflict(&rig));
+    }
+}
+
+#[test]
+fn a_parcel_that_a_fast_clock_dated_is_only_old_after_an_overruling() {
+    let (rig, [v1, v2, v3]) = (Rig::new(1), versions());
+    let mut device = Station::device(&rig.trust());
+    rig.issuer.publish(&class("list"), v1, false, Timestamp(rig.tick().0 + 360_000)).unwrap();
+    let old = rig.issuer.export().unwrap();
+    rig.publish("list", &v2);
+    rig.publish("list", &v3);
+    revoke(&rig, true, &[]);
+    device.import(rig.issuer.export().unwrap());
+    assert_eq!((device.import(old).refused, device.active("list")), (vec![], Some(v3)));
+}

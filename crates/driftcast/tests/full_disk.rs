@@ -79,6 +79,39 @@ fn an_issuer_with_a_full_floor_and_a_publication_half_done_serves_the_rest_and_s
 
 #[test]
 #[ignore = "needs root"]
+fn an_issuer_with_a_full_floor_reports_a_theft_that_it_cannot_record() {
+    let home = tempfile::tempdir().unwrap();
+    let chip = Volume::mount(home.path().join("chip"));
+    let fleet = Fleet::with(&["--stamp-bits", "8", "--floor", chip.0.join("floor").to_str().unwrap()]);
+    fleet.publish("list", b"genuine");
+    let (thief, gateway, issuer_at) = (Fleet::new(), fleet.device("gateway"), address());
+    ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(thief.path(name)).unwrap());
+    let mut keys = fs::read_dir(fleet.path("issuer/keys")).unwrap().map(|entry| entry.unwrap());
+    let key = keys.find(|entry| entry.file_name().to_string_lossy().starts_with("release-")).unwrap();
+    succeeds(thief.issuer("join").arg("--trust").arg(fleet.trust()).arg("--key").arg(key.path()));
+    thief.publish_with("list", b"forged", &["--urgent"]);
+    succeeds(thief.issuer("export").arg(thief.path("parcel")));
+    succeeds(gateway.command("import").arg(thief.path("parcel")));
+
+    chip.fill();
+    let mut issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
+    await_ready(&mut issuer);
+    succeeds(&mut fleet.issuer("status"));
+    let _daemon = gateway.start(&[udp(address(), &[issuer_at])]);
+    let says = |text| {
+        let status = fleet.issuer("status").arg("--json").output().unwrap();
+        let json: serde_json::Value = serde_json::from_slice(&status.stdout).unwrap();
+        !status.status.success()
+            && json["suspected_theft"] == true
+            && String::from_utf8_lossy(&status.stderr).contains(text)
+    };
+    wait_until("status tells of the theft", || says("a suspected theft, and cannot record it"));
+    chip.empty();
+    wait_until("the theft is recorded", || says("not in its log, of list") && !says("cannot record it"));
+}
+
+#[test]
+#[ignore = "needs root"]
 fn an_issuer_that_first_runs_on_a_full_disk_sends_once_there_is_room() {
     let (fleet, maps) = (Fleet::new(), noise(50_000, 1));
     fleet.publish("maps", &maps);

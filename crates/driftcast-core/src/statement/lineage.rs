@@ -84,22 +84,25 @@ impl<const N: usize> Place<'_, N> {
 
     /// Whether its holders take it for an heir of `earlier`. Only parents are named. A more distant heir shows by
     /// including the same urgent version, and if that is not `earlier`'s own, by its later date, with which it would
-    /// also win as a rival.
+    /// also win as a rival. A wrong clock can make a loser look so, and `earlier` then names it when it is signed again.
     pub fn succeeds(&self, earlier: &Self) -> bool {
-        let is_heir = self.urgent() == earlier.urgent() && self.issued > earlier.issued;
+        let is_heir = self.urgent() == earlier.urgent() && self.issued > earlier.issued && !earlier.names(self.id());
         self.includes(earlier) || (self.id().version > earlier.id().version && is_heir)
     }
 
     /// Whether it surely knew of `earlier`, whatever their dates: it names that, or has it for its urgent version.
     pub fn includes(&self, earlier: &Self) -> bool {
         let id = earlier.id();
-        let is_named = self.lineage.replaces.iter().flatten().any(|named| *named == id);
-        self.id().version > id.version && (is_named || [self.urgent(), earlier.urgent()] == [id.version; 2])
+        self.id().version > id.version && (self.names(id) || [self.urgent(), earlier.urgent()] == [id.version; 2])
+    }
+
+    fn names(&self, id: DecisionId) -> bool {
+        self.lineage.replaces.iter().flatten().any(|named| *named == id)
     }
 
     /// Whether the signer cannot have known of a lower release that is or includes the `urgent` version.
     pub fn overlooks(&self, urgent: Version) -> bool {
-        self.lineage.leaves_out(urgent) && ![self.urgent(), self.rank.urgent].contains(&urgent)
+        self.lineage.leaves_out(urgent, self.id().version) && ![self.urgent(), self.rank.urgent].contains(&urgent)
     }
 }
 
@@ -115,7 +118,8 @@ pub struct BlindSpot {
 /// What a release says of the issuer's history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lineage {
-    /// The latest decisions that were known when this one was made. Programs before this field give none.
+    /// The latest decisions that were known when this one was made. Programs before this field give none. Any that is
+    /// higher than this one is a rival that it was signed again to outrank, and that would pass for its heir.
     pub replaces: Option<Vec<DecisionId>>,
     /// Set if the release was signed again to outrank a rival: the version and the urgent version that it first had.
     pub restates: Option<(Version, Version)>,
@@ -136,10 +140,11 @@ pub struct Lineage {
 }
 
 impl Lineage {
-    /// Whether the signer cannot have known of the `urgent` version: it is above every decision that the release names,
-    /// or in a blind spot.
-    fn leaves_out(&self, urgent: Version) -> bool {
-        let is_above = self.replaces.as_ref().is_some_and(|ids| ids.iter().all(|id| id.version < urgent));
+    /// Whether the signer cannot have known of the `urgent` version: it is above every parent of the decision that was
+    /// `first` signed with that version, or in a blind spot.
+    fn leaves_out(&self, urgent: Version, first: Version) -> bool {
+        let is_covered = |id: &DecisionId| (urgent..=first).contains(&id.version);
+        let is_above = self.replaces.as_ref().is_some_and(|ids| !ids.iter().any(is_covered));
         (urgent != Version::NONE && is_above)
             || self.blind_spots.iter().any(|spot| spot.after < urgent && urgent < spot.before)
     }

@@ -71,9 +71,9 @@ pub struct Renewal {
     pub mark: Mark,
     /// The highest rival, if the release outranks one. Without one it only repeats its decision.
     pub outranks: Option<Mark>,
-    /// Whether that rival is later by every signed measure. The rest of a replica is not signed, so the release is made
-    /// only if signed statements show that the rival [did not replace](History::are_apart) the winner.
-    pub needs_proof: bool,
+    /// The rivals that look like the winner's heirs. The rest of a shared store is not signed, so there the release is
+    /// made only if signed statements show that they [did not replace](History::are_apart) the winner.
+    pub unproven: Vec<Mark>,
 }
 
 impl History {
@@ -227,9 +227,9 @@ impl History {
         let mut mark = Mark { rank: Rank { version, ..winner.rank }, ..winner.clone() };
         obstacles.retain(|obstacle| trusts(obstacle) && !mark.may_follow(obstacle));
         let outranks = obstacles.iter().max_by_key(|obstacle| obstacle.rank.decision).cloned();
-        let mut needs_proof = false;
+        let mut unproven = Vec::new();
         if let Some(highest) = &outranks {
-            needs_proof = highest.id().version > winner.id().version
+            let is_later = highest.id().version > winner.id().version
                 && highest.urgent() >= winner.urgent()
                 && highest.issued > winner.issued;
             // Two issuers that share no store may know too little to agree, and must not outbid each other for ever.
@@ -239,11 +239,16 @@ impl History {
             mark.rank.decision = Version(highest.rank.decision.max(winner.rank.decision).0 + 1);
             mark.rank.urgent = obstacles.iter().map(|obstacle| obstacle.rank.urgent).fold(winner.rank.urgent, Ord::max);
             mark.lineage.restates = Some((winner.id().version, winner.urgent()));
+            // Their holders take the winner only if it names them.
+            unproven.extend(obstacles.iter().filter(|obstacle| obstacle.place().succeeds(&mark.place())).cloned());
+            let ids: BTreeSet<_> = unproven.iter().map(Mark::id).collect();
+            mark.lineage.replaces.iter_mut().for_each(|named| named.extend(&ids));
+            unproven.extend(is_later.then(|| highest.clone()));
             if is_outbidding || !obstacles.iter().all(|obstacle| mark.may_follow(obstacle)) {
                 return None;
             }
         }
-        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks, needs_proof })
+        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks, unproven })
     }
 
     /// Whether `rival` was made without knowing of `winner`. A decision that is missing here can only hide the winner.

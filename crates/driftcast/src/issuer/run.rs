@@ -15,7 +15,7 @@ use serde::Deserialize;
 use tracing::{info, warn};
 
 use super::Place;
-use super::status::{describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
+use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
 use crate::link::LinkArgs;
@@ -79,17 +79,22 @@ impl RunArgs {
 pub(super) fn warn_if_outdated(issuer: &Issuer) {
     /// A daemon that is paused holds up the command's report for this long.
     const PATIENCE: Duration = Duration::from_millis(500);
-    outdated(issuer, PATIENCE).inspect(|trouble| eprintln!("warning: {trouble}"));
+    ask_daemon(issuer, PATIENCE).and_then(outdated).inspect(|trouble| eprintln!("warning: {trouble}"));
 }
 
-/// Why the daemon sends nothing, if it is of an earlier program. `None` also if none answers within `patience`.
-pub(super) fn outdated(issuer: &Issuer, patience: Duration) -> Option<String> {
+/// `None` if no daemon answers within `patience`.
+pub(super) fn ask_daemon(issuer: &Issuer, patience: Duration) -> Option<IssuerReport> {
     let answer = control::call(&issuer.paths().relay().data, Request::Status, patience).ok()??;
     // The rest of an earlier program's report may have another form.
     let report = serde_json::from_slice::<serde_json::Value>(&answer).ok()?;
+    IssuerReport::deserialize(&report["issuer"]).ok()
+}
+
+/// Why the daemon sends nothing, if it is of an earlier program.
+pub(super) fn outdated(daemon: IssuerReport) -> Option<String> {
     let text =
         "`driftcast issuer run` is still an earlier program, which cannot send what this one publishes. Restart it";
-    (IssuerReport::deserialize(&report["issuer"]).ok()?.state_format < STATE_FORMAT).then(|| text.into())
+    (daemon.state_format < STATE_FORMAT).then(|| text.into())
 }
 
 /// Hands the relay whatever `next` yields, and logs each spell of trouble once.
@@ -160,12 +165,18 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
         let look =
             |node: &mut Node, now| (Heard::of(node), node.status(now).links.iter().any(|link| link.neighbours > 0));
         let (heard, has_neighbour) = relay.with_node(look)?;
-        let heard = feed.hear(&heard);
+        let recorded = feed.hear(&heard);
         let status = feed.issuer().status();
         let is_writable = feed.issuer().check_disk().is_ok() && !feed.is_heartbeat_refused();
-        report.store_ok = heard.is_ok() && status.is_ok() && is_writable;
+        report.store_ok = recorded.is_ok() && status.is_ok() && is_writable;
         let status = status.or_else(|_| feed.issuer().without_store().status());
         let mut status = status.inspect_err(|_| relay.tell_of_issuer(report))?;
+        let recorded_alarms = alarms(&status);
+        // A shared store takes what a full disk cannot, and its own failure is an alarm.
+        if recorded.is_err() && feed.issuer().shared_address().is_none() {
+            status = feed.issuer().status_with(&heard).unwrap_or(status);
+        }
+        report.unrecorded_alarm = alarms(&status).iter().any(|alarm| !recorded_alarms.contains(alarm));
         note_lost(&mut status, &feed.withheld());
         let classes = status.classes.iter();
         report = IssuerReport {
@@ -180,7 +191,7 @@ fn listen(feed: Arc<Feed>, relay: Handle) -> Result<()> {
         let doubts = doubts(&status);
         doubts.iter().filter(|doubt| !told.contains(*doubt)).for_each(|doubt| warn!("{doubt}"));
         told = doubts;
-        heard?;
+        recorded?;
         // A neighbour that was there at the last look too has had time to pass on its roots.
         if std::mem::replace(&mut had_neighbour, has_neighbour) && status.is_unheard {
             feed.issuer().report_neighbour()?;

@@ -11,8 +11,8 @@ use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Lo
 use driftcast_store::RealDisk;
 
 use super::{Reach, can_publish, date, held_keys, list, run};
-use crate::daemon::Report;
 use crate::daemon::control::{self, Request};
+use crate::daemon::{IssuerReport, Report};
 
 const RELAY_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -33,6 +33,9 @@ impl StatusArgs {
 
     fn print(&self, issuer: &Issuer) -> Result<()> {
         let may_write = !super::lacks_floor(issuer);
+        // It is asked first, so that whatever it records meanwhile shows in one or the other.
+        let daemon = run::ask_daemon(issuer, RELAY_PATIENCE);
+        let unrecorded = daemon.filter(|daemon| daemon.unrecorded_alarm);
         let (status, outage) = match examine(issuer, may_write) {
             // The store's trouble is reported below, as a failure.
             Err(error @ (IssuerError::Unavailable { .. } | IssuerError::NoState(_))) => {
@@ -59,7 +62,7 @@ impl StatusArgs {
                 "doubt": if status.is_unheard || status.is_apart { "open" } else { "none" },
                 "restored": status.is_restored,
                 "twin_roots": status.has_twin_roots,
-                "suspected_theft": classes.iter().any(is_suspect),
+                "suspected_theft": classes.iter().any(is_suspect) || unrecorded.is_some_and(|it| it.suspected_theft),
                 "classes": classes,
                 "leftover_classes": status.leftovers,
             });
@@ -69,7 +72,8 @@ impl StatusArgs {
             writeln!(out, "fleet {}{}\n{}", trust.fleet(), kept.unwrap_or_default(), describe_root(trust.root()))?;
             classes.iter().try_for_each(|class| writeln!(out, "{}", describe_class(class)))?;
         }
-        let alarms: Vec<_> = alarms(&status).into_iter().chain(run::outdated(issuer, RELAY_PATIENCE)).collect();
+        let mut alarms = alarms(&status);
+        alarms.extend(unrecorded.map(describe_unrecorded).into_iter().chain(daemon.and_then(run::outdated)));
         if let Some(failure) = failure {
             alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
             return Err(failure.into());
@@ -154,7 +158,7 @@ pub(super) fn doubts(status: &Status) -> Vec<String> {
 }
 
 /// A sentence for each reason why `issuer status` fails.
-fn alarms(status: &Status) -> Vec<String> {
+pub(super) fn alarms(status: &Status) -> Vec<String> {
     let twins = (status.has_twin_roots && status.stranded_epochs.is_empty()).then(|| {
         let epoch = status.trust.epoch();
         format!(
@@ -174,6 +178,17 @@ fn alarms(status: &Status) -> Vec<String> {
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
     let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
     apart.into_iter().chain(twins).chain(stranded).chain(classes).chain(describe_theft(status)).collect()
+}
+
+fn describe_unrecorded(daemon: IssuerReport) -> String {
+    let what = match daemon {
+        IssuerReport { suspected_theft: true, .. } => "a suspected theft",
+        IssuerReport { conflicts: 1.., .. } => "a conflict",
+        _ => "trouble in the fleet",
+    };
+    format!(
+        "the daemon has heard of {what}, and cannot record it. Make room on the disk, and run this again for the details"
+    )
 }
 
 pub(super) fn describe_stranded(epoch: u32) -> String {

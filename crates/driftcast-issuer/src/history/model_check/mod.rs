@@ -56,9 +56,6 @@ fn broken_promise(world: &World) -> Option<&'static str> {
     let is_known = |lost| known.iter().any(|place| calm.truths[*place].includes.contains(lost));
     let is_reported = calm.given_up.iter().all(|(lost, by)| *by != bundle_of(&winner) || is_known(lost));
     let is_in_force = |world: &World, bundle| world.devices.iter().all(|device| bundle_of(&device.active) == bundle);
-    // After a wrong clock, a loser may look to its holders just like an heir of the winner. The alarm then stays.
-    let obstacles = merged.history.outcome(&|_| true).obstacles;
-    let may_be_heir = obstacles.iter().any(|it| it.issued > winner.issued && it.urgent() == winner.urgent());
     let agree = is_in_force(&calm, bundle_of(&calm.devices[0].active));
 
     let mut settled = calm.clone();
@@ -78,7 +75,7 @@ fn broken_promise(world: &World) -> Option<&'static str> {
         ("no urgent decision loses to an ordinary one", known.iter().all(|it| answers(&calm.truths, &winner, *it))),
         ("a decision gives way to one that did not know of it only with an alarm", is_loud),
         ("without an alarm, every device has the winner", has_alarm || is_in_force(&calm, bundle_of(&winner))),
-        ("devices agree if the winner is in the log", source != Source::Log || agree || may_be_heir),
+        ("devices agree if the winner is in the log", source != Source::Log || agree),
         ("one urgent publication ends any alarm", !still_has_alarm && is_in_force(&settled, bundle_of(&last))),
     ];
     promises.into_iter().find_map(|(promise, is_kept)| (!is_kept).then_some(promise))
