@@ -279,7 +279,7 @@ impl Catalog {
                     || (head.version <= class.newest_version() && !class.lacks_urgent(lead.urgent))
             });
             (is_superseded || !self.upholds(head, lead))
-                && !class.is_some_and(|class| class.may_be_rival(head, lead))
+                && !class.is_some_and(|class| class.may_be_rival(head, lead) || class.may_take_donor(head.version))
                 && !self.may_be_orphan(head, lead)
         };
         match head.kind {

@@ -77,6 +77,8 @@ pub struct Work {
     pub unfit: Version,
     /// The checkpoints that the device has failed to make by itself, which must be fetched.
     pub unmade: Vec<PayloadId>,
+    /// Whether the chosen way to a release could start from a [donor](Class::donor) instead.
+    pub could_use_donor: bool,
     pub waypoint: Option<Waypoint>,
 }
 
@@ -208,6 +210,26 @@ impl Class {
         former.filter(|it| trust.upholds(it) && is_whole(it)).max_by_key(|it| it.version)
     }
 
+    /// What a device offers in place of a `checkpoint` that it could not make: the latest former release whose own it
+    /// holds, and from which the steps lead on.
+    pub fn donor(&self, checkpoint: PayloadId, trust: &Trust, holdings: &Holdings) -> Option<&Release> {
+        let is_held = |id| holdings.get(&id).is_some_and(|holding| holding.partial().is_none());
+        let release = self.releases().find(|it| it.checkpoint.payload.id == checkpoint && !is_held(checkpoint))?;
+        let leads_on = |former: &&Release| {
+            former.version < release.version && release.offset_of(former.checkpoint.position).is_some()
+        };
+        let former = self.history.releases().filter(leads_on);
+        former.filter(|it| trust.upholds(it) && is_held(it.checkpoint.payload.id)).max_by_key(|it| it.version)
+    }
+
+    /// Whether a release of this version could be a neighbour's [donor](Self::donor) that is of use here, and new.
+    pub fn may_take_donor(&self, version: Version) -> bool {
+        self.work.could_use_donor
+            && version < self.newest_version()
+            && self.releases().all(|held| held.version != version)
+            && self.history.donor.is_none_or(|(held, _)| held != version)
+    }
+
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
         self.takes && urgent > self.active.as_ref().map_or(Version::NONE, |active| active.decision())
     }
@@ -290,7 +312,7 @@ impl Class {
         self.fallback
             .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
         self.cooling.retain(|(version, _)| *version > release.version);
-        (self.work.has_given_way, self.work.unread_since) = (false, None);
+        (self.work.has_given_way, self.work.unread_since, self.history.donor) = (false, None, None);
         if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.version) {
             self.dates.reassign(release.issued, heard_at);
         }

@@ -2,7 +2,8 @@
 //!
 //! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
 //! what a slow neighbour is in the middle of fetching. Only the shortest way to the newest urgent version is offered to
-//! neighbours, or one in place of an active release. None is activated unless it first becomes its class's in-between release.
+//! neighbours, or one in place of an active release or of a checkpoint.
+//! None is activated unless it first becomes its class's in-between release.
 
 use std::collections::BTreeSet;
 
@@ -29,6 +30,8 @@ pub struct History {
     pub is_reserve_wanted: bool,
     /// The earliest with the newest's urgent version, which is kept with its whole payloads.
     shortcut: Option<Version>,
+    /// The one that a neighbour has offered for its checkpoint, which may be fetched, and when.
+    pub donor: Option<(Version, Uptime)>,
 }
 
 struct Former {
@@ -52,6 +55,14 @@ impl History {
 
     pub fn reserve(&self) -> impl Iterator<Item = &Release> {
         self.releases().filter(|release| self.reserved == Some(release.version))
+    }
+
+    pub fn is_donor(&self, release: &Release) -> bool {
+        self.donor.is_some_and(|(version, _)| version == release.version)
+    }
+
+    pub fn donors(&self) -> impl Iterator<Item = &Release> {
+        self.releases().filter(|release| self.is_donor(release))
     }
 
     pub fn shortcut(&self) -> impl Iterator<Item = &Release> {
@@ -106,7 +117,8 @@ impl History {
             } else if self.shortcut == Some(release.version) {
                 kept = whole(&cover, &release);
             }
-            self.former.extend((!kept.is_empty()).then_some(Former { release, kept, depth }));
+            let is_kept = !kept.is_empty() || self.is_donor(&release);
+            self.former.extend(is_kept.then_some(Former { release, kept, depth }));
         }
     }
 }

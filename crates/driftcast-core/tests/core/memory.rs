@@ -1,6 +1,6 @@
 //! Devices with little memory, and the work that gives way to urgent or later work.
 
-use driftcast_core::node::{ClassState, Config, Job, JobKind, Lane};
+use driftcast_core::node::{ClassState, Config, Job, JobKind, Lane, LinkConfig, LinkKind};
 use driftcast_core::storage::Key;
 
 use crate::rig::*;
@@ -88,6 +88,62 @@ fn the_smallest_device_makes_the_checkpoint_that_it_has_patched_to_or_past() {
         assert_eq!(small.node.counters().unmade_checkpoints, 0);
         fetch(&mut small, &mut Device::new(&signer, 2, radio(1400)), &last, 0.0, 120.0);
     }
+}
+
+#[test]
+fn a_device_that_cannot_make_the_checkpoint_gives_a_newcomer_the_former_one_and_the_steps() {
+    for (kind, is_urgent) in [LinkKind::Shared, LinkKind::Wire].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut signer, mut bundle) = (Signer::new(1400, 0), text(1, 400_000));
+        let first = signer.whole("maps", &bundle, is_urgent);
+        bundle.splice(5_000..5_000, text(9, 4_000));
+        let last = signer.step_and_stored_checkpoint("maps", &bundle);
+        let link = LinkConfig { kind, ..radio(1400) };
+        let holder = Device::new(&signer, 1, link).holding(&first);
+        let mut holder = holder.holding(&Published { payloads: last.payloads[1..].to_vec(), ..last.clone() });
+        holder.restart();
+        assert!(holder.has(&last) && holder.node.counters().unmade_checkpoints == 1);
+
+        let mut new = Device::new(&signer, 2, link);
+        meet(&mut [&mut holder, &mut new], 0.0, 30.0, |devices| devices[1].node.counters().symbols_accepted > 50);
+        new.restart();
+        fetch(&mut holder, &mut new, &last, 0.1, 30.0);
+        assert!(is_urgent || new.node.counters().activations == 1, "a superseded release was activated");
+        fetch(&mut new, &mut Device::new(&signer, 3, link), &last, 0.1, 30.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "not there after")]
+fn a_device_that_cannot_make_the_checkpoint_serves_a_newcomer_after_a_rotation() {
+    let (mut signer, mut bundle) = (Signer::new(1400, 0), text(1, 400_000));
+    let first = signer.whole("maps", &bundle, false);
+    bundle.splice(5_000..5_000, text(9, 4_000));
+    let moved = signer.step_and_stored_checkpoint("maps", &bundle);
+    let without_checkpoint = |it: &Published| Published { payloads: it.payloads[1..].to_vec(), ..it.clone() };
+    let mut holder = device(&signer, 32).holding(&first).holding(&without_checkpoint(&moved));
+    holder.hear_statement(&signer.rotate(&[]));
+    let last = signer.repeat(&moved);
+    let mut holder = holder.holding(&without_checkpoint(&last));
+    assert_eq!(holder.status("maps").state, ClassState::Current);
+    fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)), &last, 0.0, 30.0);
+}
+
+#[test]
+fn former_releases_that_lead_nowhere_cost_a_newcomer_few_checks_and_keep_it_from_nothing() {
+    let mut signer = Signer::new(1400, 0);
+    let versions: Vec<_> = (0..20).map(|seed| signer.whole("maps", &noise(seed, 50_000), false)).collect();
+    let (newer, former) = versions.split_last().unwrap();
+    let last = &signer.step_and_checkpoint("maps", &[&newer.bundle[..], b"a new rule"].concat());
+    let mut new = Device::new(&signer, 1, radio(1400));
+    new.hear_statement(last.release.statement());
+    for replayed in former.iter().cycle().take(300) {
+        new.pass(SECOND / 10);
+        new.hear_statement(replayed.release.statement());
+        replayed.frames(0..50).iter().for_each(|frame| new.hear(frame));
+    }
+    let counters = new.node.counters();
+    assert!((2..=11).contains(&counters.signature_checks) && counters.symbols_accepted == 0, "{counters:?}");
+    fetch(&mut Device::new(&signer, 2, radio(1400)).holding(last), &mut new, last, 0.0, 5.0);
 }
 
 #[test]

@@ -115,7 +115,9 @@ impl Admission {
 
     /// Steps 1 to 3, which cost a few hashes at most.
     fn screen(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
-        cx.is_news(now, head)?;
+        if !self.is_donor(cx, now, head) {
+            cx.is_news(now, head)?;
+        }
         let (trust, stamp) = (&cx.catalog.trust, crate::memo::work(head));
         if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
             cx.agenda.counters.refused.bad_stamp += 1;
@@ -129,6 +131,22 @@ impl Admission {
             return Err(StatementError::BadSignature.into());
         }
         Ok(mark)
+    }
+
+    /// Whether a link has brought a former release that may serve for its checkpoint, as none has come for a while.
+    fn is_donor(&self, cx: &Context<'_>, now: Uptime, head: &Head<'_>) -> bool {
+        let takes = |class: &Class, lead: ReleaseLead<'_>| {
+            let checkpoints = class.targets().chain(class.history.donors()).map(|it| &it.checkpoint.payload);
+            let since = class.history.donor.map_or(Uptime(0), |(_, since)| since);
+            class.name.as_str() == lead.class
+                && cx.catalog.upholds(head, lead)
+                && now.since(cx.payloads.last_progress(checkpoints, since)) > STUCK_US
+                && !cx.would_take(now, class, head.version, lead.urgent)
+        };
+        let mut classes = cx.catalog.classes.values().filter(|class| class.may_take_donor(head.version));
+        head.kind == Kind::Release
+            && self.objections.source.is_some()
+            && classes.any(|class| ReleaseLead::peek(head).is_some_and(|lead| takes(class, lead)))
     }
 
     fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) {
@@ -169,6 +187,14 @@ impl Admission {
             let release = Release::open(&cx.catalog.trust, &statement)?;
             cx.catalog.orphans.insert(release.class.id(), release);
             cx.agenda.events.push_back(Event::Contradicted);
+            return Ok(());
+        }
+        if self.is_donor(cx, now, &head) {
+            let release = Release::open(&cx.catalog.trust, &statement)?;
+            let history = &mut cx.catalog.entry(&release.class, cx.config).history;
+            history.donor = Some((release.version, now));
+            history.remember(release);
+            cx.agenda.plan_is_stale = true;
             return Ok(());
         }
         if head.kind == Kind::Root && head.version.epoch() <= cx.catalog.trust.epoch() {

@@ -1,5 +1,7 @@
 //! A *shortcut* is an urgent release that routine ones have since replaced. Every later release brings its decision too,
 //! but may cost more than a slow link carries in ten minutes, or than a budget's reserve holds.
+//!
+//! A [donor](Class::donor) is a former release that is offered in the same way, for a checkpoint that is not here.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +15,7 @@ use crate::node::class::STUCK_US;
 use crate::node::plan::Wanted;
 use crate::payload::PayloadId;
 use crate::statement::Release;
-use crate::wire::{Lacking, Part, Priority};
+use crate::wire::{Lacking, Part, Priority, Request};
 use crate::{ClassId, Uptime, Version};
 
 /// A two-way link's answers to requests that go past a shortcut.
@@ -25,6 +27,8 @@ pub struct Shortcuts {
     asked: Vec<PayloadId>,
     is_peer_holding_back: bool,
     tries: BTreeMap<ClassId, Tries>,
+    /// When each class's donor may next be offered.
+    donors_due_at: BTreeMap<ClassId, Uptime>,
 }
 
 /// The requests that a shortcut alone has answered.
@@ -46,6 +50,9 @@ impl Shortcuts {
             Part::PeerState(state) => self.is_peer_holding_back = state.standing.is_some_and(|it| it.holds_back),
             Part::Advert(advert) => self.lacking.clone_from(&advert.lacking),
             Part::Request(request) => {
+                if let Some(donor) = self.donor_for(cx, request, &timers.timing) {
+                    owed.push(cx.now, donor.statement(), 1, timers, cx.effects.counters);
+                }
                 let Some(id) = cx.view.tagged(request.tag).map(|holding| holding.spec.id) else { return false };
                 self.asked.extend(cx.view.is_whole(id).then_some(id));
                 return request.priority == Priority::Urgent && self.answer(cx, id, owed, timers);
@@ -53,6 +60,16 @@ impl Shortcuts {
             _ => {}
         }
         false
+    }
+
+    /// The donor to offer to one who needs a checkpoint for itself, and has no sender for it.
+    fn donor_for<'a>(&mut self, cx: &Context<'a>, request: &Request, timing: &Timing) -> Option<&'a Release> {
+        let View { catalog, holdings, .. } = cx.view;
+        let is_asked = |id: &&PayloadId| id.tag() == request.tag && request.senders.is_empty();
+        let donor = |class: &'a Class| class.donor(*class.work.unmade.iter().find(is_asked)?, &catalog.trust, holdings);
+        let donor = catalog.classes.values().find_map(donor).filter(|_| request.priority > Priority::Carried)?;
+        let due_at = self.donors_due_at.entry(donor.class.id()).or_default();
+        (*due_at <= cx.now).then(|| *due_at = cx.now + timing.patience_us().max(STUCK_US)).map(|()| donor)
     }
 
     fn answer(&mut self, cx: &mut Context<'_>, id: PayloadId, owed: &mut Statements, timers: &mut Timers) -> bool {

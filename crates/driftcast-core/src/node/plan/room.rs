@@ -157,8 +157,9 @@ impl<'a> Room<'a> {
         // The checkpoint races a long replay, on airtime that nothing urgent wants.
         let is_racing = is_far && route.origin == Origin::Checkpoint;
         let avoided = self.avoided(chosen, detour);
+        let is_donated = || class.history.donors().any(|donor| route.payloads.contains(&donor.checkpoint.payload));
         if (avoided.is_some() || is_racing)
-            && route.origin != Origin::FormerCheckpoint
+            && (route.origin != Origin::FormerCheckpoint || is_donated())
             && !route.payloads.iter().any(|spec| self.setbacks.is_barred(spec.id))
         {
             self.admit(*id, &route.payloads, (0, 0))?;

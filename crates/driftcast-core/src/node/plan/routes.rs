@@ -23,6 +23,13 @@ pub struct Route {
     pub is_in_hand: bool,
 }
 
+impl Route {
+    /// Whether it waits for a checkpoint, and the release has steps that could lead on from an earlier one.
+    pub fn could_use_donor(&self) -> bool {
+        !self.is_in_hand && matches!(self.recipe.start, Start::Compressed(_)) && self.release.checkpoint_offset() > 0
+    }
+}
+
 /// The cheapest way to `release`.
 pub fn cheapest(class: &Class, release: &Release, holdings: &Holdings) -> Route {
     routes(&Library::of(class, holdings), class, release).swap_remove(0)
@@ -94,7 +101,7 @@ fn starts(library: &Library<'_>, class: &Class, release: &Release) -> impl Itera
             }
         };
         let recipe = Recipe::new(checkpoint(library, other), steps);
-        let is_at_hand = recipe.sources().all(has_begun);
+        let is_at_hand = class.history.is_donor(other) || recipe.sources().all(has_begun);
         is_at_hand.then_some((Origin::FormerCheckpoint, recipe, from))
     });
     let is_patchable = class.work.unpatchable != release.version;

@@ -34,6 +34,9 @@ impl State {
         self.payloads.watched = plan.watched;
         self.agenda.timers.set(Timer::Turn, plan.expires_at);
         self.note_unfit(&chosen);
+        for (id, class) in &mut self.catalog.classes {
+            class.work.could_use_donor = chosen.iter().any(|(of, route)| of == id && route.could_use_donor());
+        }
         (self.wanted, self.planned_bytes) = (wanted, planned_bytes);
         self.report_shortages(&short, &short_of_memory);
         let is_empty =

@@ -102,6 +102,8 @@ impl State {
         let (mut own, mut needed, mut urgent) = (Vec::new(), Vec::new(), Vec::new());
         for class in self.catalog.classes.values().filter(|class| class.takes) {
             own.extend(class.releases().flat_map(|release| release.payloads()).map(|spec| spec.id));
+            let donor = |unmade: &PayloadId| class.donor(*unmade, &self.catalog.trust, &self.payloads.holdings);
+            own.extend(class.work.unmade.iter().filter_map(donor).map(|donor| donor.checkpoint.payload.id));
             for target in class.targets() {
                 let list = if class.lacks_urgent(target.urgent) { &mut urgent } else { &mut needed };
                 list.extend(
