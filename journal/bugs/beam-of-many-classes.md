@@ -32,6 +32,20 @@ So it passes the script's case, and fails listeners who come for a minute at a t
 and is of use only to one who has heard its whole batch. A class that has one or two turns is also missed whole between stays. A beam cannot tell
 which kind of listener it has.
 
+## Cheaper statements and proofs cannot do it
+
+A class has 4,690 bytes of the beam in ten minutes, and a frame's header takes 28. Today a statement takes 154, an anchor 90 to 138, and a symbol
+of 215 has 28 of proof and tag. This is the binomial chance that a listener lacks one of the 64 at 20% loss, with the best size of symbol and
+number of statements, and one symbol in a frame.
+
+| If | Symbols | Statements | Listeners that lack something |
+|---|---|---|---|
+| one anchor, in the statement's frame, served every symbol | 13, of which 7 are needed | 4 | 42% |
+| proofs and anchors cost nothing | 22, of which 11 | 5 | 4% |
+| statements cost nothing either | 42, of which 19 | | 0.001% |
+
+So a listener would have to decode symbols that it cannot check, and still too many would miss.
+
 ## Not built
 
 One fountain over the whole catalogue would serve both kinds. By arithmetic it needs over 60% of the beam, which older programs lose. A relay

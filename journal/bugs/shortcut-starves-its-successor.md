@@ -12,5 +12,8 @@
   a smaller one its part. One of 6 KB keeps a successor of 140 KB out for over ten minutes, as the expected failure
   `a_shortcut_of_a_few_kilobytes_...` shows. A successor that fits in five minutes with it has a floor. A larger one needs nearly the whole beam,
   so it could be in time only if the revocation took minutes for every other truck, and a beam cannot tell which kind is listening.
+- **Tried for that.** The shortcut was held to what a successor of up to eight minutes could spare, and at least its floor. With 6 KB and 140 KB
+  the successor then took 525 s with no loss, and 600 s at 10%. But the revocation took 150 s for every other truck, where the test allows 60 s,
+  and one of 13 KB took 315 s. It was taken out. The test's two limits need about a third and three quarters of the beam, so no steady shares meet both.
 - **Test.** `a_small_shortcut_leaves_the_beam_to_a_listener_that_cannot_use_it` in `driftcast-core/tests/core/beams.rs`.
 - **Cost.** A small shortcut takes up to a minute, where it took 6 s.

@@ -3,6 +3,7 @@
 //! A listener cannot ask for the statement or the anchor that it missed, and often hears symbols first. As QUIC does
 //! with packets whose keys have not come, it holds the last few such parts in memory and checks them once it can. They
 //! are never stored, relayed or decoded before that. Junk can only push them out, and later symbols do as well.
+//! It holds roots in the same way while it lacks the one before, or each lost root would cost a round of the whole chain.
 
 use std::collections::VecDeque;
 
@@ -11,10 +12,13 @@ use super::link::{Link, Traffic};
 use super::receive;
 use super::state::State;
 use crate::Now;
-use crate::wire::Part;
+use crate::statement::{Head, Kind};
+use crate::wire::{self, Part};
 
 /// Enough for a statement to be lost twice in a row.
 const MAX_WAITING: usize = 64;
+/// Enough for a round of about 30 roots.
+const MAX_ROOT_FRAMES: usize = 128;
 /// No frame of a beam has more: the pieces of a statement, and an anchor.
 const MAX_PARTS: usize = 12;
 /// Only a link that is fast enough not to need this has longer frames.
@@ -26,18 +30,49 @@ pub struct Listener {
     waiting: VecDeque<Vec<u8>>,
     /// How many nodes were trusted when the waiting parts were last looked at.
     trusted_nodes: usize,
+    /// The frames of roots that have come before their turn, oldest first, each with its epoch.
+    early_roots: VecDeque<(u32, Vec<u8>)>,
+    /// The epoch of the last head, if that was a root's. Its pieces follow it.
+    root_epoch: Option<u32>,
 }
 
 impl Listener {
     /// [`receive::take_in`] for a frame, and then for each earlier part that it has made checkable.
     pub fn take_in(&mut self, state: &mut State, link: &mut Link, now: Now, frame: &[u8]) -> Traffic {
+        self.hold_early_root(frame, state.catalog.trust.epoch());
         let mut traffic = receive::take_in(state, link, now, frame);
+        // One root for each frame, since signature checks are rationed.
+        let epoch = state.catalog.trust.epoch();
+        while let Some(frame) = self.release_root(epoch) {
+            traffic = traffic.max(receive::take_in(state, link, now, &frame));
+        }
         state.replan_if_stale(now);
         self.hold(frame, &state.payloads.holdings);
         while let Some(part) = self.release(&state.payloads.holdings) {
             traffic = traffic.max(receive::take_in(state, link, now, &part));
         }
         traffic
+    }
+
+    fn hold_early_root(&mut self, frame: &[u8], epoch: u32) {
+        let root_epoch = |head: Head<'_>| (head.kind == Kind::Root).then(|| head.version.epoch());
+        match wire::parts(frame).next() {
+            Some(Part::Head(bytes)) => self.root_epoch = Head::parse(bytes).ok().and_then(root_epoch),
+            Some(Part::Piece(_)) => {}
+            _ => return,
+        }
+        if let Some(early) = self.root_epoch.filter(|it| *it > epoch + 1 && frame.len() <= MAX_PART_BYTES) {
+            if self.early_roots.len() == MAX_ROOT_FRAMES {
+                self.early_roots.pop_front();
+            }
+            self.early_roots.push_back((early, frame.to_vec()));
+        }
+    }
+
+    /// Gives up a frame of a root whose turn has come.
+    fn release_root(&mut self, epoch: u32) -> Option<Vec<u8>> {
+        let place = self.early_roots.iter().position(|(early, _)| *early <= epoch + 1)?;
+        self.early_roots.remove(place).map(|(_, frame)| frame)
     }
 
     /// Holds the symbols and anchors of a frame that could not be checked when it was taken in.

@@ -406,3 +406,24 @@ fn classes_that_join_a_beam_together_take_only_their_share_from_a_revocation() {
         assert!(trucks[0].has(&revocation), "first: {come_first}, urgent: {were_urgent}");
     }
 }
+
+#[test]
+fn roots_that_come_before_a_lost_one_count_once_it_comes() {
+    let mut signer = Signer::new(256, 4);
+    let mut trucks = [listener(&signer), listener(&signer)];
+    let roots = Vec::from_iter((0..12).map(|_| wire::statement_frames(&signer.rotate(&[]), 256).unwrap()));
+    assert!(roots[0].len() > 1);
+    for (truck, is_forged) in trucks.iter_mut().zip([false, true]) {
+        for (place, frames) in roots.iter().enumerate().skip(1) {
+            let mut frames = frames.clone();
+            frames[0][20] ^= u8::from(is_forged && place == 5);
+            frames.iter().for_each(|frame| truck.hear(frame));
+        }
+        assert_eq!(truck.node.trust().epoch(), 1);
+        for frame in roots[0].iter().cycle().take(20) {
+            truck.pass(SECOND);
+            truck.hear(frame);
+        }
+        assert_eq!(truck.node.trust().epoch(), if is_forged { 6 } else { 13 });
+    }
+}
