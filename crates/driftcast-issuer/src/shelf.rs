@@ -27,6 +27,8 @@ pub const KEPT_VERSIONS: usize = 16;
 const KEPT_BYTES: u64 = 256_000_000;
 /// The number of the files that format 1 wrote, which all classes share.
 pub(crate) const FORMAT_1_NUMBER: u64 = 0;
+/// Has those files, and a folder for each class.
+const PAYLOADS: &str = "payloads";
 /// How the name of the list of earlier releases ends.
 const EARLIER: &str = ".earlier";
 const BUNDLE: &str = ".bundle";
@@ -39,13 +41,13 @@ struct Earlier {
 }
 
 fn dir_of(class: &ClassName) -> String {
-    format!("payloads/{}", hex::encode(class.id().0))
+    format!("{PAYLOADS}/{}", hex::encode(class.id().0))
 }
 
 /// A file's name in the store.
 pub(crate) fn stored_name(class: &ClassName, name: &str, number: u64) -> String {
     match number {
-        FORMAT_1_NUMBER => format!("payloads/{name}"),
+        FORMAT_1_NUMBER => format!("{PAYLOADS}/{name}"),
         _ => format!("{}/{number}-{name}", dir_of(class)),
     }
 }
@@ -241,6 +243,8 @@ impl<'a> Shelf<'a> {
 
     /// Gives `store` each file of this shelf that the directory has, unless it is `listed` there and not asked for.
     pub fn restock(&self, store: &dyn Store, listed: &[String], with_bundles: bool) -> Result<()> {
+        let has_format_1 = self.files.values().any(|number| *number == FORMAT_1_NUMBER);
+        let listed = &[listed, &if has_format_1 { store.list(PAYLOADS)? } else { Vec::new() }].concat();
         let is_wanted = |name: &String| !listed.contains(name) && (with_bundles || !name.ends_with(BUNDLE));
         self.stores.upload(store, self.stored_names().filter(is_wanted))?;
         self.stores.answer_requests(listed, |stored| self.sound_copy(stored))

@@ -3,26 +3,36 @@
 
 use std::collections::BTreeMap;
 
-use super::clock::{Clock, millis};
+use super::clock::{Clock, Pace, millis};
 use crate::statement::{Head, Heartbeat, Statement, Trust};
 use crate::wire::Awaited;
 use crate::{ClassName, Timestamp, Uptime, Version};
 
-/// Each delegate's newest heartbeat in this epoch, and when it was heard. None is saved, as none would be fresh.
+/// Each delegate's newest heartbeat in this epoch. None is saved, as none would be fresh.
 #[derive(Default)]
-pub struct Delegates(BTreeMap<u8, (Heartbeat, Uptime)>);
+pub struct Delegates(BTreeMap<u8, Heard>);
+
+struct Heard {
+    heartbeat: Heartbeat,
+    at: Uptime,
+    keeps_pace: bool,
+    pace: Pace,
+}
 
 impl Delegates {
     pub fn has_passed(&self, head: &Head<'_>) -> bool {
-        self.0.get(&head.signer).is_some_and(|(held, _)| head.version <= held.counter)
+        self.0.get(&head.signer).is_some_and(|held| head.version <= held.heartbeat.counter)
     }
 
     pub fn take(&mut self, heartbeat: Heartbeat, now: Uptime) {
-        self.0.insert(heartbeat.statement().head().signer, (heartbeat, now));
+        let signer = heartbeat.statement().head().signer;
+        let mut pace = self.0.get(&signer).map_or_else(Pace::default, |last| last.pace);
+        let keeps_pace = pace.hear(now, heartbeat.time).is_some();
+        self.0.insert(signer, Heard { heartbeat, at: now, keeps_pace, pace });
     }
 
     pub fn statements(&self) -> impl Iterator<Item = &Statement> {
-        self.0.values().map(|(heartbeat, _)| heartbeat.statement())
+        self.0.values().map(|heard| heard.heartbeat.statement())
     }
 
     /// The highest version that a class's delegates give it, if each has signed a fresh heartbeat: one may not have
@@ -49,13 +59,13 @@ impl Delegates {
 
     /// Those that a neighbour is waiting for.
     pub fn answers(&self, awaited: Awaited) -> impl Iterator<Item = &Statement> {
-        let asked =
-            self.0.iter().filter(move |(signer, (it, _))| awaited.keys & bit(**signer) != 0 && it.time > awaited.after);
-        asked.map(|(_, (heartbeat, _))| heartbeat.statement())
+        let asked = self.0.iter().filter(move |(signer, _)| awaited.keys & bit(**signer) != 0);
+        asked.map(|(_, heard)| &heard.heartbeat).filter(move |it| it.time > awaited.after).map(Heartbeat::statement)
     }
 
     fn fresh(&self, signer: u8, clock: &Clock) -> Option<&Heartbeat> {
-        self.0.get(&signer).filter(|(it, at)| clock.is_recent(it.time, millis(*at))).map(|(heartbeat, _)| heartbeat)
+        let Heard { heartbeat, at, keeps_pace, .. } = self.0.get(&signer)?;
+        clock.is_recent(heartbeat.time, millis(*at), *keeps_pace).then_some(heartbeat)
     }
 }
 

@@ -223,3 +223,32 @@ fn a_relay_passes_a_delegates_heartbeat_on_with_or_after_the_issuers_on_every_ki
         fetch(&mut relay, &mut device, &maps, 0.0, 120.0);
     }
 }
+
+#[test]
+fn a_fast_delegate_vouches_with_a_second_heartbeat_that_keeps_pace() {
+    for (lead_ms, apart_ms, vouches) in [(90_000, 60_000, true), (90_000, 600_000, false), (90_000_000, 60_000, false)]
+    {
+        let (mut signer, mut key) = (Signer::new(1400, 4), SigningKey::from_bytes(&[9; 32]));
+        signer.rotate(&[ReleaseKey { key: key.public(), classes: vec![name("maps")] }]);
+        let issuers = signer.heartbeat(START_MS + 500);
+        std::mem::swap(&mut signer.key, &mut key);
+        signer.time = Timestamp::from_unix_ms(START_MS - 60_000);
+        let maps = signer.whole("maps", b"map", false);
+        let mut device = Device::new(&signer, 1, radio(1400));
+        device.is_enrolled = false;
+        device.restart();
+        device = device.holding(&maps);
+        device.pass(SECOND);
+        device.hear_statement(&issuers);
+        for count in 0..2 {
+            assert!(!device.has(&maps));
+            device.pass(60 * SECOND);
+            let time = Timestamp::from_unix_ms(START_MS + 60_000 + lead_ms + count * apart_ms);
+            let (counter, newest) = (Version::new(2, 1 + count as u64), vec![Listing::of(&maps.release)]);
+            let body = HeartbeatBody { counter, time, newest };
+            let signed = Unstamped::delegates_heartbeat(&body, &signer.trust, &signer.key, 1400).unwrap();
+            device.hear_statement(&stamped(signed, 4));
+        }
+        assert_eq!(device.has(&maps), vouches, "{lead_ms} ms fast, dated {apart_ms} ms apart");
+    }
+}

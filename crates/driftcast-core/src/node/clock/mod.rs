@@ -9,19 +9,19 @@
 //! The time is the latest of the three. A step back therefore changes nothing, and a step forward counts only while it
 //! lasts. The time is unknown after a boot that nothing timed, and while heartbeats show the clock to be slow.
 
+mod pace;
 #[cfg(test)]
 mod tests;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::pace::Pace;
 use crate::{Boot, Now, Timestamp, Uptime};
 
 /// Clocks that are both right may differ by this much.
 pub const JITTER_MS: i64 = 1000;
 /// Clocks that differ by more than this disagree.
 pub const SKEW_MS: i64 = 60_000;
-/// Two heartbeats must be heard this far apart to show that they keep pace with the uptime.
-const PACE_MS: i64 = 5000;
 /// Without a hardware clock, a system resumes from the last time that it saved. That may be this much after the last
 /// time that the node saved.
 const RESUMED_MS: i64 = 3_600_000;
@@ -98,8 +98,7 @@ pub struct Clock {
     is_timed: bool,
     /// The signed time's offset, and the newest heartbeat's own time.
     signed: Option<(i64, Timestamp)>,
-    /// The offset of a recent heartbeat, and when it was heard, for the next to keep pace with.
-    pacer: Option<(i64, Uptime)>,
+    pace: Pace,
     lone_step: LoneStep,
     /// How much of the kept time's advance at this start may be owed to a step that the boot undid.
     doubted_ms: i64,
@@ -117,7 +116,7 @@ impl Clock {
         let (uptime_ms, started) = (millis(now.uptime), now.uptime);
         let wall_ms = now.wall_ms - uptime_ms;
         let (is_synchronised, is_timed) = (false, true);
-        let (kept_ms, (signed, pacer, lone_step, doubted_ms, lag_before_gap_ms)) = (wall_ms, Default::default());
+        let (kept_ms, (signed, pace, lone_step, doubted_ms, lag_before_gap_ms)) = (wall_ms, Default::default());
         let mut clock = Self {
             boot,
             started,
@@ -126,7 +125,7 @@ impl Clock {
             kept_ms,
             is_timed,
             signed,
-            pacer,
+            pace,
             lone_step,
             doubted_ms,
             lag_before_gap_ms,
@@ -207,7 +206,7 @@ impl Clock {
     /// pace with an earlier one: a stale neighbour has only one heartbeat to give.
     pub fn hear(&mut self, now: Uptime, time: Timestamp) -> bool {
         let heard_ms = time.unix_ms() - millis(now);
-        let paced_ms = self.keep_pace(now, heard_ms);
+        let paced_ms = self.pace.hear(now, time);
         let agrees = |offset_ms: i64| (offset_ms - heard_ms).abs() <= SKEW_MS;
 
         // A wall clock that has been set is believed for good once a heartbeat bears it out.
@@ -239,16 +238,6 @@ impl Clock {
         self.is_fresh(time, millis(now)) || (is_live && self.is_after_start(time))
     }
 
-    /// The offset of the earlier heartbeat with which this one keeps pace, if there is one.
-    fn keep_pace(&mut self, now: Uptime, heard_ms: i64) -> Option<i64> {
-        let (earlier_ms, at) = *self.pacer.get_or_insert((heard_ms, now));
-        let (apart_ms, gap_ms) = (millis(now) - millis(at), (heard_ms - earlier_ms).abs());
-        if apart_ms >= PACE_MS || gap_ms > JITTER_MS {
-            self.pacer = Some((heard_ms, now));
-        }
-        (apart_ms >= PACE_MS && gap_ms <= SKEW_MS.min(apart_ms / 4)).then_some(earlier_ms)
-    }
-
     /// Whether a statement that is dated `time`, and was first heard at that uptime, was signed after the node started.
     /// One that came before its own date may be of any age.
     pub fn is_fresh(&self, time: Timestamp, heard_ms: i64) -> bool {
@@ -256,8 +245,9 @@ impl Clock {
     }
 
     /// As [`Self::is_fresh`], by a time that heartbeats may have set, and for a signer whose clock is not the issuer's.
-    pub fn is_recent(&self, time: Timestamp, heard_ms: i64) -> bool {
-        self.is_after_start(time) && time.unix_ms() <= self.latest_ms() + heard_ms + SKEW_MS
+    pub fn is_recent(&self, time: Timestamp, heard_ms: i64, keeps_pace: bool) -> bool {
+        let lead_ms = time.unix_ms() - self.latest_ms() - heard_ms;
+        self.is_after_start(time) && lead_ms <= if keeps_pace { WILD_MS } else { SKEW_MS }
     }
 
     /// Whether a date lies after the start of the node, as far as the clock can tell.

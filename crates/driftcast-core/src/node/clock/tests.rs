@@ -248,3 +248,13 @@ fn a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_b
     assert!(live.heard_ms > live.started_ms && replayed.heard_ms < replayed.started_ms);
     assert!(!replayed.clock.is_after_start(Timestamp::from_unix_ms(replayed.heard_ms)));
 }
+
+#[test]
+fn heartbeats_keep_pace_although_a_second_issuer_with_another_clock_signs_between_them() {
+    let mut world = after(World::new(true, -90 * SECOND), &[Pass(60 * SECOND)]);
+    let mut is_fresh = |behind_ms| {
+        world.pass(30 * SECOND);
+        world.undergo(Hear(behind_ms)).is_some()
+    };
+    assert_eq!([0, 20 * SECOND, 0].map(&mut is_fresh), [false, false, true]);
+}
