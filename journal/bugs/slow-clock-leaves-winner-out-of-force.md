@@ -10,11 +10,12 @@ Scripts: `slow_clock_leaves_winner_out_of_force`, now replaced by the test below
   So `History::renewal` found an obstacle that it could not outrank, and gave up.
 - **Fix.** Who wins is unchanged. The winner is signed again with such rivals added to its `replaces`, and a device does not go by the date of a release that is
   named there. They are higher than the winner's own first version, so no history takes them for parents. With a bucket, signed statements must show
-  that each is no heir. After an upgrade, a settled winner is signed once more, with the same bundle.
+  that each is no heir, so the state keeps those of rivals that were only heard. After an upgrade, a settled winner is signed once more, with the same bundle.
 - **Test.** `a_winner_displaces_a_loser_that_a_slow_clock_makes_look_like_its_heir`, and both scripts, which failed before. The exhaustive check has lost
   its excuse for devices that disagree after a wrong clock.
 - **Tried, and undone.** In 94f0684 a head gave way if a known release passed for its heir. The earlier decision could then win, against the manual,
   and an upgrade sent trucks to a bundle that the operator had rejected.
 - **What else lost.** Dating each side by its latest decision fails the other way round, with two slow clocks.
 - **A wrong guess.** That devices could not be told to take the winner, since earlier programs apply the same rule. No released one has it.
-- **Cost.** About five bytes of the release for each rival named.
+- **Cost.** About five bytes of the release for each rival named, and up to 8 more statements in the state until the class is published. If a bucket's
+  issuer has no statement of a rival, as of one over 16 versions back, it cannot rule out a forged mark. `issuer status` then fails until the class is published.

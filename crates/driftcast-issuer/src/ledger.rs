@@ -81,6 +81,11 @@ impl Ledger {
         move |mark| verified.is_some_and(|verified| is_trusted(&self.state, &self.trust, verified, mark))
     }
 
+    /// The releases of a class whose statements the state has, and the roots bear out.
+    pub fn verified(&self, class: &ClassName) -> impl Iterator<Item = &Mark> {
+        self.classes.get(class).into_iter().flat_map(|verdict| verdict.verified.keys())
+    }
+
     /// The blind spots that a release's statement gives.
     pub fn blind_spots(&self, class: &ClassName, mark: &Mark) -> &[BlindSpot] {
         let release = self.classes.get(class).and_then(|verdict| verdict.verified.get(mark));

@@ -83,8 +83,8 @@ impl<'a> Repeater<'a> {
         Ok(records)
     }
 
-    /// As much of a class's history as the statements on its shelves bear out. Only this machine writes to a directory,
-    /// and it has verified all that it heard.
+    /// As much of a class's history as the statements on its shelves and in the state bear out. Only this machine
+    /// writes to a directory, and it has verified all that it heard.
     fn signed_history(&self, ledger: &Ledger, class: &ClassName) -> History {
         if self.machine.stores.remote.is_none() {
             return ledger.state.history(class).clone();
@@ -93,6 +93,7 @@ impl<'a> Repeater<'a> {
         let entries = ledger.state.classes.get(class).into_iter().flat_map(|class| &class.entries);
         let shelves = entries.filter_map(|entry| Shelf::open(stores, &ledger.trust, class, Some(entry)).ok());
         shelves.flat_map(|shelf| shelf.releases).for_each(|release| history.add(Mark::from(&*release), Source::Log));
+        ledger.verified(class).for_each(|mark| history.add(mark.clone(), Source::Colleague));
         history
     }
 }

@@ -61,7 +61,7 @@ fn a_revocation_from_an_outage_beats_a_routine_release_whatever_the_clocks_and_r
 
 #[test]
 fn a_winner_displaces_a_loser_that_a_slow_clock_makes_look_like_its_heir() {
-    for is_shared in [true, false] {
+    for (has_bucket, is_shared) in [(true, true), (false, false), (true, false)] {
         let [v1, own, early, late] = versions();
         let (first, second) = if is_shared {
             pair(&v1).0.into()
@@ -70,7 +70,7 @@ fn a_winner_displaces_a_loser_that_a_slow_clock_makes_look_like_its_heir() {
             rig.publish("list", &v1);
             let copy = rig.stolen();
             copy.issuer.resume().unwrap();
-            (rig, copy)
+            (if has_bucket { rig.share(&FakeDisk::new(2)).into_iter().next().unwrap() } else { rig }, copy)
         };
         let winner = in_outage(&first, &own, false, 0);
         second.clock.set(first.tick());
@@ -81,7 +81,7 @@ fn a_winner_displaces_a_loser_that_a_slow_clock_makes_look_like_its_heir() {
         let loser = second.issuer.publish(&class("list"), late, false, slow).unwrap().release;
         first.issuer.adopt(&first.trust(), &[parent.clone(), loser.clone()], None).unwrap();
 
-        assert!(conflict(&first).unwrap().is_in_force, "{is_shared}");
+        assert!(conflict(&first).unwrap().is_in_force, "{has_bucket} {is_shared}");
         assert_eq!(truck.import(first.issuer.export().unwrap()).refused, [""; 0]);
         let (sent, bundle) = first.exported("list").unwrap();
         assert!(truck.active("list") == Some(own.clone()) && bundle == own && sent.may_follow(&loser));

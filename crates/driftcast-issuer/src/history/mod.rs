@@ -146,7 +146,15 @@ impl History {
         let (graph, logged) = (self.graph(), self.ids(|_, source| source == Source::Log));
         let heads = [graph.walk(|_| true).0, graph.walk(|id| logged.contains(id)).0].concat();
         let highest_decision = self.marks.keys().max_by_key(|mark| mark.rank.decision);
-        heads.into_iter().chain(highest_decision).chain(self.marks.keys().next_back()).cloned().collect()
+        let highest = highest_decision.into_iter().chain(self.marks.keys().next_back());
+        heads.into_iter().chain(highest).chain(self.heard_above_winner()).cloned().collect()
+    }
+
+    /// What was only heard, and is higher than a winner from the log. No shelf has the statements that show it to be apart.
+    fn heard_above_winner(&self) -> impl Iterator<Item = &Mark> {
+        let winner = self.outcome(&|_| true).winner.filter(|(_, source)| *source == Source::Log);
+        let heard = self.marks.iter().filter(|(_, source)| **source != Source::Log).map(|(mark, _)| mark);
+        heard.filter(move |mark| winner.as_ref().is_some_and(|(winner, _)| mark.id().version > winner.id().version))
     }
 
     /// Whether the release is in the set, or is of a decision that one in the set has replaced.
