@@ -1,7 +1,10 @@
 //! The statements that a node has accepted, and what follows from them together.
 
+mod orphans;
+
 use std::collections::BTreeMap;
 
+use self::orphans::Orphans;
 use super::Config;
 pub use super::class::Class;
 use super::clock::Clock;
@@ -36,8 +39,8 @@ pub struct Catalog {
     pub digest: [u8; 4],
     /// A root that others hold in place of one of this chain's. They refuse every statement of the newest keys.
     pub twin_root: Option<Statement>,
-    /// On the issuer's node, a release of replaced keys for each class that has none as high.
-    pub orphans: BTreeMap<ClassId, Release>,
+    /// On the issuer's node, releases of replaced keys in classes that have none as high.
+    pub orphans: Orphans,
     /// Whether the node takes no class, as the issuer's does.
     is_issuers: bool,
 }
@@ -63,7 +66,7 @@ impl Catalog {
             unreadable: None,
             digest: [0; 4],
             twin_root: None,
-            orphans: BTreeMap::new(),
+            orphans: Orphans::default(),
             is_issuers: config.classes.as_ref().is_some_and(|classes| classes.is_empty()),
         };
         for (name, version) in &floor.versions {
@@ -179,16 +182,12 @@ impl Catalog {
         }))
     }
 
-    /// Whether a release of replaced keys is above all that the issuer's node has of its class. Only the highest is kept.
+    /// Whether a release of replaced keys is above the newest that the issuer's node has of its class, and may tell it
+    /// something that the orphans do not.
     pub fn may_be_orphan(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
-        let is_unknown = |id| {
-            let newest = self.classes.get(&id).map_or(Version::NONE, Class::newest_version);
-            head.version > newest && self.orphans.get(&id).is_none_or(|held| held.version < head.version)
-        };
-        self.is_issuers
-            && self.orphans.len() < MAX_NAMES
-            && !self.upholds(head, lead)
-            && is_unknown(ClassId::of(lead.class))
+        let id = ClassId::of(lead.class);
+        let newest = self.classes.get(&id).map_or(Version::NONE, Class::newest_version);
+        self.is_issuers && head.version > newest && !self.upholds(head, lead) && self.orphans.would_keep(head, lead)
     }
 
     /// The active releases that a root has left behind, in classes of which the issuer has said nothing since.

@@ -185,7 +185,7 @@ impl Admission {
         if head.kind == Kind::Release && ReleaseLead::peek(&head).is_some_and(|it| cx.catalog.may_be_orphan(&head, it))
         {
             let release = Release::open(&cx.catalog.trust, &statement)?;
-            cx.catalog.orphans.insert(release.class.id(), release);
+            cx.catalog.orphans.keep(release);
             cx.agenda.events.push_back(Event::Contradicted);
             return Ok(());
         }
