@@ -12,4 +12,4 @@ Script: `two_signers_hide_a_revocation`.
 - **Rejected.** A blind spot in every urgent release. A release has room for eight, so they would crowd out those of a restore.
 - **Test.** `two_signers_of_a_class_cannot_hide_...` in the issuer's `tests/forgotten.rs`, and the script.
 - **Cost.** 3 to 9 bytes in each release of a delegated class.
-- **Limit.** Both signers need this release. With three, having heard a later decision of the third passes for having heard the revocation.
+- **Limit.** Both signers need this release. Three have [a bug of their own](third-signer-hid-a-revocation.md).

@@ -133,7 +133,7 @@ pub struct Lineage {
     /// More distant ancestors that a wrong clock has dated after this decision. Only the statement keeps them.
     #[serde(skip)]
     pub postdated: Vec<DecisionId>,
-    /// In a delegated class, the highest decision that the signer had heard of and not made itself, or
+    /// In a delegated class, the highest urgent version of what the signer had heard of and not made itself, or
     /// [`Version::NONE`]. Only the statement keeps this.
     #[serde(skip)]
     pub heard: Option<Version>,

@@ -296,10 +296,11 @@ impl History {
         by_date.into_iter().rev().take(MAX_POSTDATED).map(|(_, id)| id).collect()
     }
 
-    /// The highest decision that is not from the log, or that `others` logged. Without one, [`Version::NONE`].
+    /// The highest urgent version of a decision that is not from the log, or that `others` logged. Without one, [`Version::NONE`].
     pub fn highest_heard(&self, others: &BTreeSet<Version>) -> Version {
-        let heard = self.ids(|mark, source| source != Source::Log || others.contains(&mark.id().version));
-        heard.last().map_or(Version::NONE, |id| id.version)
+        let heard =
+            self.marks.iter().filter(|(it, source)| **source != Source::Log || others.contains(&it.id().version));
+        heard.map(|(mark, _)| mark.urgent()).max().unwrap_or(Version::NONE)
     }
 
     fn logged(&self) -> impl Iterator<Item = &Mark> {
