@@ -9,5 +9,4 @@ Script: `relays_beam_drops_held_revocation`.
 - **Fix.** `Class::stand_in` takes the active release's place: the latest former release that is whole, while the newest is not.
 - **Test.** `stand_ins::its_beam_sends_the_revocation`, which failed without the fix.
 - **Cost.** The beam carries the older release too, as that of a unit that takes the class does. The simulator's gate was not run.
-- **Not tried.** The fix does not change what the history keeps. By the code, it forgets a release that is a checkpoint alone once a
-  later urgent release names the same checkpoint, and there is then no stand-in.
+- **Left.** The history could still forget that release. See [the later fix](relay-takes-no-overtaken-revocation.md).

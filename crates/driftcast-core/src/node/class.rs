@@ -2,7 +2,7 @@
 
 use super::Config;
 use super::dates::Dates;
-use super::history::{History, is_shortcut};
+use super::history::{History, is_deliverable, is_shortcut};
 use super::holding::Holdings;
 use super::waypoint::Waypoint;
 use crate::payload::PayloadId;
@@ -34,6 +34,8 @@ pub struct Class {
     pub newest: Option<Release>,
     /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
     pub fallback: Option<(Release, Uptime)>,
+    /// The latest decision that a device which only relays the class has been able to pass on. It is `None` on the issuer's node.
+    pub carried: Option<Version>,
     pub history: History,
     /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
     pub rival: Option<Release>,
@@ -84,8 +86,10 @@ pub struct Work {
 
 impl Class {
     pub fn new(name: ClassName, config: &Config) -> Self {
+        let is_relayed = config.classes.as_ref().is_some_and(|taken| !taken.is_empty() && !taken.contains(&name));
         Self {
             takes: config.classes.as_ref().is_none_or(|taken| taken.contains(&name)),
+            carried: is_relayed.then_some(Version::NONE),
             name,
             floor: None,
             bounds: Vec::new(),
@@ -164,7 +168,7 @@ impl Class {
         let is_left_out = (lead.urgent > newest.urgent || is_overlooked)
             && head.version < newest.version
             && head.version.epoch() >= if self.takes { newest.version } else { newest.decision() }.epoch()
-            && !self.lacks_urgent(lead.urgent)
+            && !(self.takes && self.lacks_urgent(lead.urgent))
             && self.active_version() != head.version;
         let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());
         let is_forgotten = head.version > newest.decision() && head.version.epoch() < newest.version.epoch();
@@ -200,14 +204,17 @@ impl Class {
         self.history.shortcut().chain(&self.active).filter(is_shortcut).min_by_key(|release| release.version)
     }
 
-    /// What a device that only relays the class passes on where others have their active release: the latest former
-    /// one that it holds whole, while it lacks the newest.
+    /// The best former release that a device can pass on while it lacks the newest, and that is not active: the class is
+    /// only relayed, or the release brings an urgent version and has failed its check, say.
     pub fn stand_in(&self, trust: &Trust, holdings: &Holdings) -> Option<&Release> {
         let is_held = |id| holdings.get(&id).is_some_and(|holding| holding.partial().is_none());
         let is_whole = |release: &Release| release.len == 0 || release.whole().all(|spec| is_held(spec.id));
-        let newest = self.newest.as_ref().filter(|newest| !self.takes && !is_whole(newest))?;
-        let former = self.history.releases().filter(|it| it.version < newest.version && !it.retires);
-        former.filter(|it| trust.upholds(it) && is_whole(it)).max_by_key(|it| it.version)
+        let newest = self.newest.as_ref().filter(|newest| !is_whole(newest))?;
+        let adds = |it: &Release| is_whole(it) || (is_deliverable(it, holdings) && !is_deliverable(newest, holdings));
+        let former = self.fallback().into_iter().chain(self.history.releases());
+        let former = former.filter(|it| it.version < newest.version && !it.retires);
+        let former = former.filter(|it| !self.takes || self.is_in_between(it.version, it.urgent));
+        former.filter(|it| trust.upholds(it) && adds(it)).max_by_key(|it| (it.urgent, is_whole(it), it.version))
     }
 
     /// What a device offers in place of a `checkpoint` that it could not make: the latest former release whose own it
@@ -231,7 +238,18 @@ impl Class {
     }
 
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
-        self.takes && urgent > self.active.as_ref().map_or(Version::NONE, |active| active.decision())
+        let active = self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.decision()));
+        active.or(self.carried).is_some_and(|had| urgent > had)
+    }
+
+    /// Raises [`Self::carried`] to what is held. An in-between release is done with once that includes its urgent version.
+    pub fn note_carried(&mut self, holdings: &Holdings) {
+        let Some(carried) = self.carried else { return };
+        let held = self.known_releases().filter(|release| is_deliverable(release, holdings));
+        self.carried = Some(held.map(|release| release.decision()).fold(carried, Version::max));
+        if self.fallback().is_some_and(|fallback| !self.lacks_urgent(fallback.urgent)) {
+            self.set_fallback_aside();
+        }
     }
 
     /// Whether a release is below the newest, and would bring an urgent version that the device lacks.

@@ -103,6 +103,9 @@ impl History {
         let shortcuts = releases.iter().filter(|it| newest.is_some_and(|newest| is_shortcut(it, newest)));
         let can_give = |release: &&Release| trust.upholds(release) && !whole(&cover, release).is_empty();
         self.shortcut = shortcuts.filter(can_give).map(|release| release.version).min();
+        let can_deliver = |release: &&Release| is_deliverable(release, holdings);
+        let stand_in = releases.iter().find(can_deliver).filter(|_| !self.current.iter().any(|it| can_deliver(&it)));
+        let offered = [self.shortcut, stand_in.map(|release| release.version)];
         let mut checkpoints = 0;
         for release in releases {
             let (mut kept, mut depth) = (cover.add(&release), checkpoints);
@@ -114,13 +117,19 @@ impl History {
                 (kept, depth) = (whole(&cover, &release), 0);
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
                 continue;
-            } else if self.shortcut == Some(release.version) {
+            } else if offered.contains(&Some(release.version)) {
                 kept = whole(&cover, &release);
             }
             let is_kept = !kept.is_empty() || self.is_donor(&release);
             self.former.extend(is_kept.then_some(Former { release, kept, depth }));
         }
     }
+}
+
+/// Whether what holders of the version before `release` would need is whole here.
+pub fn is_deliverable(release: &Release, holdings: &Holdings) -> bool {
+    let is_whole = |spec: &PayloadSpec| holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none());
+    release.len == 0 || release.recent_bytes == Some(0) || release.payloads().take(1).all(is_whole)
 }
 
 /// Whether `release` is an earlier way to the urgent version of `newest`.

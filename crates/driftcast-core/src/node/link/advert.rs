@@ -2,7 +2,7 @@
 
 use super::View;
 use crate::node::catalog::{Catalog, Class};
-use crate::statement::{Head, Kind, ReleaseLead, Statement};
+use crate::statement::{Head, Kind, Release, ReleaseLead, Statement};
 use crate::wire::{Advert, Inventory, Lacking, Priority, Request, Standing};
 use crate::{ClassId, Version, encoding, hash};
 
@@ -19,17 +19,18 @@ const OFFERED_FRAMES: usize = 4;
 pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     let lacks = |(id, class): (&ClassId, &Class)| {
         let fallback = class.fallback().map_or(Version::NONE, |release| release.version);
-        let lacking = Lacking { class: *id, active: class.active_version(), fallback };
+        let lacking = Lacking { class: *id, active: class.carried.unwrap_or(class.active_version()), fallback };
         class.lacks_urgent(class.newest.as_ref()?.urgent).then_some(lacking)
     };
-    let mut lacking: Vec<_> = catalog.classes.iter().filter_map(lacks).collect();
+    let in_turn = |takes| {
+        let mut lacking: Vec<_> = catalog.classes.iter().filter(|it| it.1.takes == takes).filter_map(lacks).collect();
+        let first = draw as usize % lacking.len().max(1);
+        lacking.rotate_left(first);
+        lacking
+    };
     // What is awaited takes the room of one.
     let (awaited, most) = (catalog.awaited, MAX_LACKING - usize::from(catalog.awaited.is_some()));
-    if lacking.len() > most {
-        let first = draw as usize % lacking.len();
-        lacking.rotate_left(first);
-        lacking.truncate(most);
-    }
+    let lacking = [true, false].into_iter().flat_map(in_turn).take(most).collect();
     let is_current = catalog.classes.values().all(|class| class.targets().next().is_none());
     let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
     Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking, crowd: 0, awaited }
@@ -146,15 +147,17 @@ pub fn lacked<'a>(view: View<'a>, advert: &Advert, mut answer: impl FnMut(&'a St
         }
     }
     for lacking in advert.lacking.iter().take(MAX_LACKING) {
-        if let Some(class) = catalog.classes.get(&lacking.class)
-            && let Some(held) = class.active.as_ref().or(view.stand_in(class)).or(class.history.releases().next())
-            && catalog.trust.upholds(held)
-            && held.version < class.newest_version()
-            && held.urgent > lacking.active
-            && held.version != lacking.fallback
-        {
-            answer(held.statement());
-        }
+        let Some(class) = catalog.classes.get(&lacking.class) else { continue };
+        // The asker may reject a stand-in as this device has, so the active release is offered too.
+        let stand_in = view.stand_in(class);
+        let other = class.active.as_ref().or(class.history.releases().next().filter(|_| stand_in.is_none()));
+        let is_lacked = |held: &&Release| {
+            catalog.trust.upholds(held)
+                && held.version < class.newest_version()
+                && held.urgent > lacking.active
+                && held.version != lacking.fallback
+        };
+        stand_in.into_iter().chain(other).filter(is_lacked).for_each(|held| answer(held.statement()));
     }
     if catalog.heartbeat_counter() > advert.heartbeat {
         catalog.heartbeats().for_each(answer);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Allowance;
 use crate::node::Counters;
 use crate::node::catalog::{Catalog, Class};
+use crate::node::history::is_deliverable;
 use crate::node::holding::{Holding, tagged};
 use crate::node::mints::Mints;
 use crate::node::partial::PartialPayload;
@@ -80,11 +81,8 @@ impl<'a> View<'a> {
 
     /// The release's urgent version, once what its holders would need next is whole here.
     pub fn deliverable_urgent(&self, statement: &Statement) -> Version {
-        let needs_none = |release: &Release| release.len == 0 || release.recent_bytes == Some(0);
-        let is_here =
-            |release: &Release| needs_none(release) || release.payloads().take(1).all(|it| self.is_whole(it.id));
         let release = self.releases().find(|release| release.statement() == statement);
-        release.filter(|release| is_here(release)).map_or(Version::NONE, |release| release.urgent)
+        release.filter(|release| is_deliverable(release, self.holdings)).map_or(Version::NONE, |release| release.urgent)
     }
 
     /// See [`Class::stand_in`].

@@ -175,6 +175,11 @@ impl Inputs<'_> {
                 }
             }
         }
+        for (id, class) in &self.catalog.classes {
+            let standing_in = class.stand_in(&self.catalog.trust, self.holdings).into_iter();
+            standing_in.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
+            room.admit_relayed_between(*id, class);
+        }
         // No class's distant past may crowd out another's recent one.
         let mut former = Vec::new();
         for (id, class) in &self.catalog.classes {

@@ -258,7 +258,9 @@ impl<'a> Room<'a> {
         let checkpoints = matches!(service, Service::HeldCheckpoint | Service::LackedCheckpoint);
         // The retirement may need the room that this frees.
         let is_ending = is_behind && class.targets().next().is_some_and(|target| target.retires);
-        for release in class.releases().filter(|_| !is_ending) {
+        // That one gets only the room that the newest releases leave.
+        let is_relayed_between = |release: &Release| !class.takes && class.fallback() == Some(release);
+        for release in class.releases().filter(|release| !is_ending && !is_relayed_between(release)) {
             let (is_newest, is_active) =
                 (class.newest.as_ref() == Some(release), class.active.as_ref() == Some(release));
             // Once it is up to date it may be able to make the newest release's other payloads by itself.
@@ -289,6 +291,23 @@ impl<'a> Room<'a> {
                     self.keep_sources(id, class, release, spec);
                 }
             }
+        }
+    }
+
+    /// Asks for what the in-between release of a relayed class adds, before all of that class that lacks more.
+    pub fn admit_relayed_between(&mut self, id: ClassId, class: &Class) {
+        let Some(release) = class.fallback().filter(|_| !class.takes) else { return };
+        release.payloads().skip(1).for_each(|spec| self.admit_former(id, class, spec));
+        let Some(spec) = release.payloads().next().filter(|spec| !self.setbacks.is_barred(spec.id)) else { return };
+        if self.admit(id, &[*spec], (0, 0)).is_ok() {
+            let (library, count) = (&self.libraries[&id], self.wanted.len());
+            let is_dearer = |(other, of): &(PayloadSpec, ClassId)| {
+                *of == id && library.lacked_bytes(other) > library.lacked_bytes(spec)
+            };
+            let place = self.wanted.iter().position(|wanted| self.admitted.get(&wanted.id).is_some_and(is_dearer));
+            self.want(id, class, release, Wanted { id: spec.id, urgent: false, taken: false, instead_of: None });
+            let added = self.wanted.len() - count;
+            self.wanted[place.unwrap_or(count)..].rotate_right(added);
         }
     }
 

@@ -31,10 +31,12 @@ struct Choice {
 
 impl State {
     pub(super) fn choose_in_between(&mut self, now: Uptime) {
+        self.catalog.classes.values_mut().for_each(|class| class.note_carried(&self.payloads.holdings));
         let choices: Vec<_> = self.catalog.classes.values().map(|class| self.choice(class, now)).collect();
         for (class, Choice { promoted, reserved, is_in_hand }) in self.catalog.classes.values_mut().zip(choices) {
             class.history.reserved = reserved.map(|(_, version)| version);
-            class.history.is_reserve_wanted = reserved.is_some_and(|(prospect, _)| prospect == Prospect::Heard);
+            class.history.is_reserve_wanted =
+                class.takes && reserved.is_some_and(|(prospect, _)| prospect == Prospect::Heard);
             class.work.is_fallback_in_hand = is_in_hand;
             promoted.into_iter().for_each(|release| class.promote(release, now));
         }

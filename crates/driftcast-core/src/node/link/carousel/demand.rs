@@ -117,7 +117,7 @@ pub fn schedule(view: View<'_>, config: &LinkConfig, holds_back: bool, lull_end:
     items
 }
 
-/// Each class's newest release, and the active one or the stand-in of a relay that does not have the newest yet.
+/// Each class's newest release, and the active one and the stand-in of a relay that does not have the newest yet.
 fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
     view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(move |class| {
         let is_in_force =
