@@ -179,7 +179,7 @@ class Faults:
             content = bytearray(file.read())
             if not content:
                 return
-            is_budget = path.parent.name == "budgets"
+            is_budget = path.match("budgets/*.json")
             # A budget's file is mostly padding.
             text = [at for at, byte in enumerate(content) if byte != ord(" ")] if is_budget else []
             at = self.rng.choice(text or range(len(content)))

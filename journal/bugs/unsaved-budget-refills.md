@@ -1,6 +1,6 @@
 # A budget that could not be saved refilled at each restart
 
-Script of what is still open: `unsaved_reserve_refills_at_each_restart`.
+Script: `unsaved_reserve_refills_at_each_restart`, which a Rust test now covers. Of what is still open: `read_only_disk_refills_reserve`.
 
 - **Found by** a model that read the budget's code.
 - **How it showed.** A gateway with `budget=1MB`, on a full tmpfs with no budget file, sent 150 kB after each of four restarts in 20 s.
@@ -8,9 +8,11 @@ Script of what is still open: `unsaved_reserve_refills_at_each_restart`.
 - **Cause.** A failed save only raised a warning, and each start believed the missing or stale file.
 - **Fix.** While saves fail, the general bucket's level is set aside, and ordinary data has only what comes in meanwhile. The level
   returns with the first save that succeeds. A link waits for its first save, since a fast one could spend the bucket before that failed.
-- **What remains.** The reserve and upkeep still start where the file left them, or full. Nothing tells one restart from the last, and
-  emptying them would let a full disk keep a revocation out. So each such restart can add 8% of the budget, of which 7% is urgent data.
-  Eight starts in 26 s sent 552 kB of a budget of 1 MB, against 215 kB on a disk with room.
+  That left the reserve: eight starts in 26 s sent 552 kB of a budget of 1 MB. So `device init` and each start keep two blank files, and a
+  budget that has no file takes one over by renaming it. The same starts now send 215 kB, as on a disk with room.
+- **What remains.** Where nothing can be overwritten, as on a read-only disk or a full copy-on-write one, or the blank files are used up, the
+  reserve and upkeep start where the file left them, or full. Each such restart can add 8% of the budget. No fix keeps both promises: every start
+  finds the same disk, so whatever one may send at once, all may. Starting empty would give a revocation 5 KB in ten minutes on a budget of 1 MB.
 - **Test.** `restarts_that_find_nothing_saved_...` in `driftcast-core/src/budget.rs`, and `spending_that_could_not_be_saved_...` in
-  `driftcast/src/link/budget/mod.rs`.
-- **Cost.** On a full or read-only disk ordinary data goes at the pace of the refill. A start waits for one sync for each budget.
+  `driftcast/src/link/budget/mod.rs`, with `a_first_save_needs_no_new_file_...` in `file.rs` beside it.
+- **Cost.** 16 KiB on each device. On a read-only disk ordinary data goes at the pace of the refill. A start waits for one sync for each budget.

@@ -92,6 +92,7 @@ impl Daemon {
             config.storage_cap_bytes,
         )?;
         store.repairs().iter().for_each(|repair| warn!("{repair}"));
+        let _ = store.lock_data().map(|()| crate::link::keep_spares(&paths.data));
         let store = Arc::new(store);
         let risks = risk::Risks::new(&paths.data, config.memory_bytes);
         let fatal = risks.fatal();

@@ -136,6 +136,7 @@ fn init(args: &InitArgs) -> Result<()> {
         let enrolment = Store::enrol_from(&RealDisk, reached, &file)?;
         settings::remember(&reached.data, &paths, &args.keep.config(), args.place.floor.is_some())?;
         args.checks.remember(&reached.data)?;
+        crate::link::keep_spares(&reached.data);
         Ok(enrolment)
     })?;
     let (data, floor, fleet) = (paths.data.display(), paths.floor.display(), file.trust.fleet());

@@ -30,6 +30,7 @@ use driftcast_core::node::{LinkId, Node, Traffic};
 use driftcast_core::{Now, Uptime};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use budget::keep_spares;
 pub use datagram::Inbox;
 pub use spec::{Direction, Line, LinkArgs, LinkSpec, Medium};
 use wiring::{Accounts, Wiring};

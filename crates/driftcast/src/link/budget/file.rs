@@ -1,6 +1,7 @@
 //! A budget's file. It has the state twice, on lines of their own: with one copy, damage would refill the budget.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -11,6 +12,9 @@ use driftcast_store::disk::{self, Access};
 use driftcast_store::{Disk, RealDisk, StoreError, Summed};
 use serde::{Deserialize, Serialize};
 
+const DIR: &str = "budgets";
+/// How many links can be given their first budget while the disk is full.
+const SPARES: usize = 2;
 const FORMAT: u32 = 2;
 const MAX_FILE_BYTES: u64 = 128_000;
 /// Each copy is padded to whole pages, so that a torn write cannot reach the other.
@@ -34,7 +38,7 @@ struct Ledger {
 }
 
 pub fn path(data: &Path, link: &str) -> PathBuf {
-    data.join("budgets").join(hex::encode(&sha256(link.as_bytes())[..8]) + ".json")
+    data.join(DIR).join(hex::encode(&sha256(link.as_bytes())[..8]) + ".json")
 }
 
 /// `None` if the file is absent or damaged. Fails only on a newer format.
@@ -62,13 +66,37 @@ fn parse(line: &[u8], path: &Path, bytes_per_day: u64) -> Result<Option<Saved>> 
     }))
 }
 
-/// Writes over the old copies, one at a time, because that needs no free space.
+fn spares(dir: &Path) -> impl Iterator<Item = PathBuf> {
+    (1..=SPARES).map(move |number| dir.join(format!("spare-{number}")))
+}
+
+/// Makes blank files, which budgets take over if they are first used on a full disk. If the disk refuses one, the next
+/// start tries again.
+pub fn keep_spares(data: &Path) {
+    let dir = data.join(DIR);
+    for spare in spares(&dir).filter(|spare| !spare.exists()) {
+        let _ = create(&spare, vec![b' '; 2 * PAGE_BYTES]);
+    }
+}
+
+fn create(path: &Path, bytes: Vec<u8>) -> io::Result<()> {
+    if !disk::parent(path).exists() {
+        RealDisk.create_dir_all(disk::parent(path), Access::Public)?;
+    }
+    RealDisk.replace(path, bytes.into(), Access::Public)
+}
+
+/// Writes over the old copies or a spare, one copy at a time, because that needs no free space.
 pub fn write(path: &Path, link: &str, meter: Saved) -> Result<()> {
     let record = Record { format: FORMAT, link: link.to_owned(), meter };
     // Each copy has its own line breaks, so that no damage to the other can join them.
     let mut copy = [b"\n", &serde_json::to_vec(&Summed::new(record))?[..]].concat();
     copy.resize((copy.len() + 1).next_multiple_of(PAGE_BYTES) - 1, b' ');
     copy.push(b'\n');
+    let dir = disk::parent(path);
+    if !path.exists() && spares(dir).any(|spare| RealDisk.rename(&spare, path).is_ok()) {
+        RealDisk.sync_dir(dir)?;
+    }
     let (old, len) = (crate::files::read(path, MAX_FILE_BYTES).unwrap_or_default(), copy.len());
     if old.len() == 2 * len
         && let Ok(file) = File::options().write(true).open(path)
@@ -81,10 +109,7 @@ pub fn write(path: &Path, link: &str, meter: Saved) -> Result<()> {
             return Ok(());
         }
     }
-    if !disk::parent(path).exists() {
-        RealDisk.create_dir_all(disk::parent(path), Access::Public)?;
-    }
-    Ok(RealDisk.replace(path, copy.repeat(2).into(), Access::Public)?)
+    Ok(create(path, copy.repeat(2))?)
 }
 
 #[cfg(test)]
@@ -115,6 +140,17 @@ mod tests {
         write(&path, "beam", spent(i64::MAX)).unwrap();
         assert_eq!(read(&path, 0).unwrap(), Some(spent(i64::MAX)));
         assert_eq!(path.metadata().unwrap().len(), 2 * PAGE_BYTES as u64);
+    }
+
+    #[test]
+    fn a_first_save_needs_no_new_file_where_spares_are_kept() {
+        let data = tempfile::tempdir().unwrap();
+        for link in ["beam", "modem", "radio", "wire"].chunks(SPARES).inspect(|_| keep_spares(data.path())).flatten() {
+            let path = path(data.path(), link);
+            std::fs::create_dir_all(disk::temp_path(&path)).unwrap();
+            write(&path, link, spent(3_000)).unwrap();
+            assert_eq!(read(&path, 0).unwrap(), Some(spent(3_000)));
+        }
     }
 
     #[test]

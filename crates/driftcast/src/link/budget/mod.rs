@@ -15,6 +15,7 @@ use driftcast_core::budget::{Meter, Saved};
 use driftcast_core::node::{Allowance, Node};
 use tracing::warn;
 
+pub use self::file::keep_spares;
 use super::LinkSpec;
 
 /// IPv6 and UDP headers: the most that a medium of the daemon's own adds to a frame, escapes aside.

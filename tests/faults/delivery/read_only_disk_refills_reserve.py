@@ -1,10 +1,9 @@
-"""A gateway beams a large urgent release with `budget=1MB`. Its disk is full and has no budget file yet, and it starts eight times.
-Right: it sends no more than its buckets hold, which is 30% of the budget, and their refill. In the control the disk has room.
+"""A gateway beams a large urgent release with `budget=1MB`. Its disk has turned read-only, and it starts eight times.
+Right: it sends no more than its buckets hold, which is 30% of the budget, and their refill. In the control the disk can be written.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 import socket
-import subprocess
 import time
 
 from rigs.disks import CONTROL, done, fleet, must, need, private_mounts, publish, start, stop, tmpfs, up
@@ -18,7 +17,7 @@ must("issuer export iss parcel")
 must("device init disk/gw --trust trust.json")
 must("device import disk/gw parcel")
 if not CONTROL:
-    subprocess.run("cat /dev/zero >disk/filler", shell=True, capture_output=True)
+    need(os.system("mount -o remount,ro disk") == 0, "the disk stays writable")
 ear = socket.socket(type=socket.SOCK_DGRAM)
 ear.bind(("127.0.0.1", 7401))
 ear.settimeout(0.2)
