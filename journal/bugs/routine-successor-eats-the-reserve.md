@@ -1,6 +1,6 @@
 # A routine successor used up the reserve that a revocation needed
 
-Script: `routine_successor_eats_revocations_reserve`. Of what is still open: `holder_that_missed_revocation_spends_reserve`.
+Script: `routine_successor_eats_revocations_reserve`. Of what is still open: `holder_that_missed_revocation_cannot_offer_it`.
 
 - **Found by** a model that tested the fixes to links. c62db97 has it too.
 - **How it showed.** A revocation of 7 bytes was followed by a routine release of 200 KB. A truck on a spent budget spent its
@@ -13,7 +13,7 @@ Script: `routine_successor_eats_revocations_reserve`. Of what is still open: `ho
   newest only if nobody gives that. One whose general bucket is not yet empty asks for no more of the newest than that holds.
 - **Tried.** Sending the shortcut in place of the newest was rejected without being built: a truck that cannot use it would hear of nothing else.
 - **What remains.** A holder that never had the revocation's own release, or has no room for it, cannot offer it. Nor does an earlier program.
-  It shows with a gateway that caught up from the issuer's parcel. It did not with one that caught up over a wire from the running issuer.
+  See [parcel-lacks-replaced-revocation.md](parcel-lacks-replaced-revocation.md).
 - **Test.** `a_large_routine_release_leaves_...` and `a_shortcut_that_is_withheld_...` in `driftcast-core/tests/core/wires/budgets.rs`.
   The property in `wires/mod.rs` now draws such successors.
 - **Cost.** One more release's payloads for each class, in room that is left. On such links, a statement more, and an activation between.

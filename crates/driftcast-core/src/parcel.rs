@@ -7,7 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
-use crate::statement::Statement;
+use crate::statement::{Release, Statement};
 use crate::{Blob, encoding, memo};
 
 /// How a parcel of any format starts.
@@ -16,6 +16,8 @@ const FORMAT: u8 = 1;
 /// Room for every class's releases and thousands of rotations.
 const MAX_STATEMENT_BYTES: u64 = 4_000_000;
 const MAX_NUMBER_BYTES: u64 = 10;
+/// The reserve of a budget of 100 kB a day pays for this much, and any link carries it in seconds.
+const CHEAP_BYTES: u64 = 5_000;
 
 /// Nothing in a parcel is trusted: a node checks it as it would check frames.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -172,6 +174,12 @@ impl OpenParcel {
 }
 
 /// Reads a value of at most `max_bytes` from the front of `rest`.
+/// Whether a parcel should have an urgent release beside the routine one that has replaced it, for whoever imports it to
+/// pass on over a slow link or a spent budget.
+pub fn is_worth_carrying(urgent: &Release, newest: &Release) -> bool {
+    urgent.version.epoch() == newest.version.epoch() && !newest.retires && urgent.is_shorter_than(newest, CHEAP_BYTES)
+}
+
 fn take<T: DeserializeOwned>(rest: &mut Blob, max_bytes: u64) -> Result<T, ParcelError> {
     let front = rest.slice(0..max_bytes).to_bytes()?;
     let mut unread = &front[..];

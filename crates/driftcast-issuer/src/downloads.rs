@@ -27,7 +27,10 @@ type Outcome = Result<Option<ParcelPayload>>;
 
 /// Reads a payload of the entry's release, from the directory or else from the shared store.
 pub(crate) fn read(stores: &Stores, class: &ClassName, entry: &Entry, spec: &PayloadSpec) -> Outcome {
-    let shelf = Shelf::of_newest(stores, class, Some(entry));
+    read_from(&Shelf::of_newest(stores, class, Some(entry)), spec)
+}
+
+pub(crate) fn read_from(shelf: &Shelf<'_>, spec: &PayloadSpec) -> Outcome {
     // The cap only spares the receiver some work.
     let merkle_cap = || shelf.read(&shelf::payload_names(spec)[1], |_| true).ok().flatten();
     Ok(shelf.need_payload(spec)?.map(|bytes| ParcelPayload { bytes, merkle_cap: merkle_cap() }))

@@ -3,13 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use driftcast_core::parcel::Parcel;
+use driftcast_core::parcel::{self, Parcel};
 use driftcast_core::statement::Release;
-use driftcast_core::{Bytes, ClassName};
+use driftcast_core::{Bytes, ClassName, Version};
 
 use crate::downloads::{self, Downloads};
 use crate::ledger::Ledger;
 use crate::machine::Machine;
+use crate::shelf::Shelf;
 use crate::state::Entry;
 use crate::store::Head;
 use crate::stores::Stores;
@@ -56,8 +57,38 @@ pub(crate) fn export(machine: &Machine) -> Result<Export> {
     let read = if machine.only_looks { Machine::read } else { signing::renewed_ledger };
     until_steady(machine, read, |ledger| match pack(&machine.stores, ledger, &mut Cursor::default(), None, true) {
         (_, Some(outage @ IssuerError::Unavailable { .. })) => Err(outage),
-        (export, _) => Ok((export.lacking.clone(), export)),
+        (mut export, _) => {
+            for (class, (entry, newest)) in ledger.offers().filter(|(class, _)| !export.lacking.contains(class)) {
+                // No device needs it to be up to date, so a failure to read it stops nothing.
+                let _ = add_shortcut(&machine.stores, ledger, (class, entry, newest), &mut export.parcel);
+            }
+            Ok((export.lacking.clone(), export))
+        }
     })
+}
+
+/// Adds the urgent release that routine ones have replaced, with the payloads that bring it to a device which had the
+/// one before, if those are the shorter way. A gateway can then pass it on where the newest would cost too much.
+fn add_shortcut(
+    stores: &Stores,
+    ledger: &Ledger,
+    (class, entry, newest): (&ClassName, &Entry, &Release),
+    parcel: &mut Parcel,
+) -> Result<()> {
+    if [Version::NONE, newest.decision()].contains(&newest.urgent) {
+        return Ok(());
+    }
+    let shelf = Shelf::open(stores, &ledger.trust, class, Some(entry))?;
+    let is_shortcut = |it: &&Release| it.decision() == newest.urgent && parcel::is_worth_carrying(it, newest);
+    let Some(urgent) = shelf.releases.iter().find(is_shortcut) else { return Ok(()) };
+    let steps = urgent.payloads().take(urgent.segments.len().max(1));
+    let extra = steps.filter(|spec| newest.payloads().all(|own| own != *spec));
+    let payloads = extra.map(|spec| downloads::read_from(&shelf, spec)).collect::<Result<Vec<_>>>()?;
+    if let Some(payloads) = payloads.into_iter().collect::<Option<Vec<_>>>() {
+        parcel.statements.push(urgent.statement().clone());
+        parcel.payloads.extend(payloads);
+    }
+    Ok(())
 }
 
 /// Repeats `work` while a class whose files it missed has been published since, which may have removed them.

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::catalog::Catalog;
+use super::catalog::{Catalog, Class};
 use super::holding::Holding;
 use crate::Blob;
-use crate::parcel::{Candidate, OpenParcel};
+use crate::parcel::{Candidate, OpenParcel, is_worth_carrying};
 use crate::payload::{PayloadId, PayloadSpec};
-use crate::statement::Statement;
+use crate::statement::{Release, Statement};
 use crate::storage::{Key, Storage};
 
 /// A list of the statements and whole payloads that a node has. Making it reads nothing, so the node never waits.
@@ -21,14 +21,17 @@ impl Export {
         let mut statements = catalog.trust.roots()[1..].to_vec();
         for class in catalog.classes.values() {
             let older = class.active.iter().filter(|active| active.version < class.newest_version());
-            let older = older.chain(class.stand_in(&catalog.trust, holdings));
-            statements.extend(older.chain(&class.newest).map(|release| release.statement().clone()));
+            let mut releases =
+                Vec::from_iter(older.chain(class.stand_in(&catalog.trust, holdings)).chain(&class.newest));
+            releases.extend(carried_shortcut(catalog, class).filter(|shortcut| !releases.contains(shortcut)));
+            statements.extend(releases.into_iter().map(|release| release.statement().clone()));
         }
         let kept = catalog.kept().chain(catalog.displaced()).map(|kept| kept.statement().clone());
         statements.extend(kept.filter(|kept| !statements.contains(kept)).collect::<Vec<_>>());
         statements.extend(catalog.heartbeat.iter().map(|heartbeat| heartbeat.statement().clone()));
         let classes = catalog.classes.values();
         let releases = classes.flat_map(|class| class.releases().chain(class.stand_in(&catalog.trust, holdings)));
+        let releases = releases.chain(catalog.classes.values().filter_map(|class| carried_shortcut(catalog, class)));
         let named: BTreeSet<_> = releases.flat_map(|release| release.payloads()).map(|spec| spec.id).collect();
         let whole = holdings.values().filter(|holding| holding.partial().is_none() && named.contains(&holding.spec.id));
         Self { statements, payloads: whole.map(|holding| holding.spec).collect() }
@@ -50,4 +53,9 @@ impl Export {
         };
         OpenParcel { payloads: self.payloads.iter().filter_map(open).collect(), statements: self.statements }
     }
+}
+
+fn carried_shortcut<'a>(catalog: &Catalog, class: &'a Class) -> Option<&'a Release> {
+    let newest = class.newest.as_ref()?;
+    class.shortcut().filter(|shortcut| catalog.trust.upholds(shortcut) && is_worth_carrying(shortcut, newest))
 }

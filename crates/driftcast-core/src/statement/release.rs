@@ -168,6 +168,16 @@ impl Release {
     pub fn statement(&self) -> &Statement {
         &self.0.1
     }
+
+    /// Whether what follows this release up to `later` costs more than it does itself, and more than `cheap_bytes`.
+    pub(crate) fn is_shorter_than(&self, later: &Self, cheap_bytes: u64) -> bool {
+        let whole_bytes = |release: &Self| release.whole().map(|spec| spec.len).sum::<u64>();
+        let later_bytes = later.offset_of(self.tip()).map_or(whole_bytes(later), |from| later.log_len() - from);
+        // Only the asker knows how many steps it lacks.
+        let own_bytes = if self.log_len() == 0 { whole_bytes(self) } else { 0 };
+        let statement_bytes = self.statement().pieces().iter().map(|piece| piece.len() as u64).sum::<u64>();
+        later_bytes > cheap_bytes.max(own_bytes + statement_bytes)
+    }
 }
 
 impl Deref for Release {

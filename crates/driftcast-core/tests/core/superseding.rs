@@ -209,3 +209,18 @@ fn a_newcomer_gives_up_a_release_that_nobody_has_for_one_that_is_coming() {
     }
     assert!(truck.status("policy").version.is_some());
 }
+
+#[test]
+fn a_parcel_with_an_in_between_release_gives_the_room_to_the_newest() {
+    let (mut signer, between, newest, mut device) = cramped_device(90_000, 100_000);
+    // Without its floor, it may activate only what the heartbeat vouches for.
+    device.is_enrolled = false;
+    device.restart();
+    device.pass(600 * SECOND);
+    let mut parcel = newest.parcel();
+    parcel.statements.extend([between.release.statement().clone(), signer.heartbeat(device.now.wall_ms)]);
+    parcel.payloads.extend(between.parcel().payloads);
+    device.node.import(device.now, parcel);
+    device.work();
+    assert!(device.has(&newest), "{:?}", device.status("policy"));
+}

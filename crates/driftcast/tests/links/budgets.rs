@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use crate::rigs::{Road, Shape};
-use crate::support::{Device, Fleet, Tap, address, group, noise, udp, udp_at, wait_until};
+use crate::support::{Device, Fleet, Tap, address, group, noise, succeeds, udp, udp_at, wait_until};
 use crate::{earn_cookie, pair, wait_for_problem};
 
 const HOLDING_BACK: &str = "budget is holding back";
@@ -113,4 +113,25 @@ fn a_daily_budget_holds_across_crashes() {
     }
     // At most three tenths of a day's budget can go at once.
     assert!((45_000..=90_000).contains(&carried.load(Ordering::SeqCst)), "{carried:?}");
+}
+
+#[test]
+fn parcels_bring_a_gateway_the_revocation_that_a_spent_truck_can_pay_for() {
+    let (fleet, gateway_at, first) = (Fleet::new(), address(), noise(20_000, 1));
+    let (parcel, revoked) = (fleet.path("parcel"), [&first[..], b"deny 17"].concat());
+    let [depot, gateway, truck] = ["depot", "gateway", "truck"].map(|name| fleet.device(name));
+    fleet.publish("list", &first);
+    succeeds(fleet.issuer("export").arg(&parcel));
+    [&gateway, &truck].into_iter().for_each(|device| _ = succeeds(device.command("import").arg(&parcel)));
+    fleet.publish_with("list", &revoked, &["--urgent"]);
+    let newest = [revoked.clone(), noise(200_000, 2)].concat();
+    fleet.publish("list", &newest);
+    succeeds(fleet.issuer("export").arg(&parcel));
+    succeeds(depot.command("import").arg(&parcel));
+    succeeds(depot.command("export").arg(&parcel));
+    succeeds(gateway.command("import").arg(&parcel));
+    assert!([&depot, &gateway].iter().all(|device| device.active("list").as_ref() == Some(&newest)));
+    let _gateway = gateway.start(&[udp(gateway_at, &[])]);
+    let _truck = truck.start(&[udp(address(), &[gateway_at]) + "&budget=400kB"]);
+    truck.wait_for("list", &revoked);
 }

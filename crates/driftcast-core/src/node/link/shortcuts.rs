@@ -115,12 +115,7 @@ fn trusted(config: LinkConfig) -> LinkConfig {
 /// The class's shortcut, if what follows it costs more than it does itself, and more than `cheap_bytes`.
 pub fn worth_offering<'a>(catalog: &Catalog, class: &'a Class, cheap_bytes: u64) -> Option<&'a Release> {
     let (shortcut, newest) = (class.shortcut().filter(|it| catalog.trust.upholds(it))?, class.newest.as_ref()?);
-    let whole_bytes = |release: &Release| release.whole().map(|spec| spec.len).sum::<u64>();
-    let later_bytes = newest.offset_of(shortcut.tip()).map_or(whole_bytes(newest), |from| newest.log_len() - from);
-    // Only the asker knows how many steps it lacks.
-    let own_bytes = if shortcut.log_len() == 0 { whole_bytes(shortcut) } else { 0 };
-    let statement_bytes = shortcut.statement().pieces().iter().map(|piece| piece.len() as u64).sum::<u64>();
-    (later_bytes > cheap_bytes.max(own_bytes + statement_bytes)).then_some(shortcut)
+    shortcut.is_shorter_than(newest, cheap_bytes).then_some(shortcut)
 }
 
 /// Whether the payload is a routine release's, which is urgent only for the earlier decision that it includes.

@@ -28,6 +28,8 @@ pub struct Claim<'a> {
     /// Set while no routine claim may take the room of its symbols: when that ends, unless another comes.
     pub guarded_until: Option<Uptime>,
     pub standing: Standing,
+    /// Whether a later release of its class is in hand.
+    is_overtaken: bool,
 }
 
 /// How likely a claim is to finish, best first.
@@ -51,10 +53,11 @@ impl Claim<'_> {
     }
 
     /// The order among claims of one standing. Every neighbour may have dropped a former release, so one that must be
-    /// fetched gets only what is left.
+    /// fetched gets only what is left. So does one that has been overtaken.
     pub fn worth(&self) -> impl Ord + use<> {
         let Route { release, is_in_hand, transfer_bytes, .. } = &self.route;
-        (self.class.is_repair(release) && !is_in_hand, !self.is_urgent(), !is_in_hand, *transfer_bytes)
+        let comes_last = self.is_overtaken || (self.class.is_repair(release) && !is_in_hand);
+        (comes_last, !self.is_urgent(), !is_in_hand, *transfer_bytes)
     }
 }
 
@@ -67,7 +70,7 @@ impl<'a> Inputs<'a> {
     ) -> (Vec<Claim<'a>>, BTreeMap<ClassId, u64>) {
         let (mut claims, mut short_of_memory) = (Vec::new(), BTreeMap::new());
         for (&id, class) in &self.catalog.classes {
-            let library = &libraries[&id];
+            let (library, mut is_overtaken) = (&libraries[&id], false);
             for release in class.targets().filter(|release| release.version != class.work.broken) {
                 let mut routes = routes::routes(library, class, release);
                 let over_bytes = |route: &Route| self.setbacks.over_memory(library, route, self.config.memory_bytes);
@@ -76,6 +79,7 @@ impl<'a> Inputs<'a> {
                 }
                 routes.retain(|route| over_bytes(route) == 0);
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
+                let overtakes = self.setbacks.rejection(release).is_none() && routes.iter().any(|it| it.is_in_hand);
                 claims.extend(routes.into_iter().flat_map(|route| self.with_scratch(route)).map(
                     |(route, scratch_bytes)| {
                         let progress_at = library.progress_at(&route.payloads);
@@ -89,9 +93,10 @@ impl<'a> Inputs<'a> {
                         };
                         let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
                         let guarded_until = after(GUARDED_US).filter(|_| is_guarded && standing != Standing::Rejected);
-                        Claim { id, class, route, scratch_bytes, stalls_at, guarded_until, standing }
+                        Claim { id, class, route, scratch_bytes, stalls_at, guarded_until, standing, is_overtaken }
                     },
                 ));
+                is_overtaken |= overtakes;
             }
         }
         claims.sort_by_cached_key(Claim::worth);

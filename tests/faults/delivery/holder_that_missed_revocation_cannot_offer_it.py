@@ -1,5 +1,5 @@
-"""A truck with `budget=1MB` has spent its general bucket, and is off. So is its gateway, while a revocation adds a line to a list and a routine
-release then adds 200 KB to it. The gateway catches up from a parcel, and the truck comes back on a loss-free wire, with a full reserve of 70 KB.
+"""A truck with `budget=1MB` has spent its general bucket, and is off. So is its gateway, while a revocation adds a line to a list and 16 routine
+releases then add 200 KB to it. The gateway catches up from a parcel, and the truck comes back on a loss-free wire, with a full reserve of 70 KB.
 Right: it takes the revocation, which is a few bytes, within a minute. In the control the gateway stays on, and gets each release in turn.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -24,7 +24,8 @@ if not CONTROL:
     stop(gateway)
 publish("rev", revoked, "--urgent")
 need(not CONTROL or until(lambda: has("gw", "rev", revoked), 20), "the gateway lacks the revocation")
-publish("rev", later)
+for lacked in reversed(range(16)):
+    publish("rev", later[: len(later) - lacked])
 if not CONTROL:
     run("issuer export iss parcel")
     run("device import gw parcel")
