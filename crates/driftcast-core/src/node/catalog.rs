@@ -236,6 +236,13 @@ impl Catalog {
             || class.newest.iter().all(|newest| is_delegates(&self.trust, newest))
     }
 
+    /// The same for a former release. The issuer's node cannot tell its own from a thief's, but its newest says which
+    /// urgent version the issuer stands by.
+    pub fn may_beam_former(&self, class: &Class, former: &Release) -> bool {
+        let is_included = class.is_newest_imported && class.newest.iter().any(|it| it.urgent == former.version);
+        !self.is_issuers || is_included || is_delegates(&self.trust, former)
+    }
+
     /// The releases that the device keeps against the issuer's word, even if it has lost their bundles. The issuer may
     /// have forgotten them.
     pub fn kept(&self) -> impl Iterator<Item = &Release> {

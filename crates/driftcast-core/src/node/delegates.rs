@@ -1,10 +1,10 @@
-//! The heartbeats of delegates. They serve only a device that has lost its floor: the issuer may have missed a
-//! delegate's revocation, so its own heartbeat never gives a delegated class's newest version.
+//! The heartbeats of delegates. They serve a device that has lost its floor: the issuer may have missed a delegate's
+//! revocation, so its own heartbeat never gives a delegated class's newest version. They also show a beam a slow clock.
 
 use std::collections::BTreeMap;
 
 use super::clock::{Clock, Pace, millis};
-use crate::statement::{Head, Heartbeat, Statement, Trust};
+use crate::statement::{Head, Heartbeat, Release, Statement, Trust};
 use crate::wire::Awaited;
 use crate::{ClassName, Timestamp, Uptime, Version};
 
@@ -17,6 +17,8 @@ struct Heard {
     at: Uptime,
     keeps_pace: bool,
     pace: Pace,
+    /// How far it was dated behind the issuer's time when it came.
+    lag_ms: i64,
 }
 
 impl Delegates {
@@ -24,11 +26,19 @@ impl Delegates {
         self.0.get(&head.signer).is_some_and(|held| head.version <= held.heartbeat.counter)
     }
 
-    pub fn take(&mut self, heartbeat: Heartbeat, now: Uptime) {
+    pub fn take(&mut self, heartbeat: Heartbeat, now: Uptime, signed_time: Timestamp) {
         let signer = heartbeat.statement().head().signer;
         let mut pace = self.0.get(&signer).map_or_else(Pace::default, |last| last.pace);
         let keeps_pace = pace.hear(now, heartbeat.time).is_some();
-        self.0.insert(signer, Heard { heartbeat, at: now, keeps_pace, pace });
+        let lag_ms = (signed_time.unix_ms() - heartbeat.time.unix_ms()).max(0);
+        self.0.insert(signer, Heard { heartbeat, at: now, keeps_pace, pace, lag_ms });
+    }
+
+    /// How slow the clock that dated a release may be, if it is a delegate's.
+    pub fn lag_ms(&self, release: &Release, trust: &Trust) -> i64 {
+        let key = trust.signer_of(release).map(|signer| signer.key);
+        let mut listed = (1..=u8::MAX).zip(&trust.root().release_keys).filter(|(_, it)| Some(it.key) == key);
+        listed.find_map(|(signer, _)| self.0.get(&signer)).map_or(0, |heard| heard.lag_ms)
     }
 
     pub fn statements(&self) -> impl Iterator<Item = &Statement> {

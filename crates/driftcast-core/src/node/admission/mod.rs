@@ -211,7 +211,7 @@ impl Admission {
             Kind::Release => self.accept_release(cx, now, &statement),
             Kind::Unknown => Err(StatementError::Unknown("a kind")),
             Kind::Heartbeat if statement.head().signer != 0 => Heartbeat::open(&statement).map(|heartbeat| {
-                cx.catalog.delegates.take(heartbeat, now);
+                cx.catalog.delegates.take(heartbeat, now, cx.catalog.signed_time());
                 if !cx.catalog.enrolled {
                     cx.catalog.vouch(cx.clock);
                     cx.agenda.plan_is_stale = true;

@@ -122,8 +122,22 @@ fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
     view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(move |class| {
         let is_in_force =
             |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
-        class.newest.iter().chain(class.active.iter().filter(is_in_force)).chain(view.stand_in(class))
+        let stand_in = view.stand_in(class).filter(|it| view.catalog.may_beam_former(class, it));
+        class.newest.iter().chain(class.active.iter().filter(is_in_force)).chain(stand_in)
     })
+}
+
+fn last_bytes(release: &Release) -> u64 {
+    release.segments.last().unwrap_or(&release.checkpoint.payload).len
+}
+
+fn recent_bytes(release: &Release) -> u64 {
+    release.recent_bytes.unwrap_or(last_bytes(release))
+}
+
+/// What most listeners lack. A checkpoint that steps follow is lacked by few, even if the issuer counts it as recent.
+fn typical_bytes(release: &Release) -> u64 {
+    recent_bytes(release).min(if release.log_len() == 0 { last_bytes(release) } else { release.log_len() })
 }
 
 fn urgent_weight(age_s: f64) -> f64 {
@@ -139,9 +153,15 @@ impl<'a> Plan<'a> {
         (self.now.unix_ms() - time.unix_ms()).max(0) as f64 / 1e3
     }
 
+    /// The age of one of a release's dates, by its signer's clock.
+    fn signed_age_s(&self, release: &Release, time: Timestamp) -> f64 {
+        let catalog = self.view.catalog;
+        (self.age_s(time) - catalog.delegates.lag_ms(release, &catalog.trust) as f64 / 1e3).max(0.0)
+    }
+
     fn urgent_age_s(&self, release: &Release) -> f64 {
         // A release that is signed again keeps its issue time, but not its counter.
-        let age_s = self.age_s(Timestamp(release.urgent.counter()).min(release.issued));
+        let age_s = self.signed_age_s(release, Timestamp(release.urgent.counter()).min(release.issued));
         if release.urgent == Version::NONE { f64::INFINITY } else { age_s }
     }
 
@@ -150,7 +170,13 @@ impl<'a> Plan<'a> {
         let catalog = self.view.catalog;
         let classes = catalog.classes.values().filter(|class| catalog.may_beam(class));
         let cheap_bytes = if self.holds_back { 0 } else { self.config.bytes_in(DEAR_US) };
-        let offered = classes.filter_map(|it| shortcuts::worth_offering(catalog, it, cheap_bytes));
+        let offered = classes.filter_map(|class| {
+            let shortcut = class.shortcut().filter(|it| catalog.may_beam_former(class, it))?;
+            // No listener can say that it lacks less of the shortcut than most do.
+            let is_on_the_way = class.newest.as_ref()?.offset_of(shortcut.tip()).is_some();
+            let own_bytes = if is_on_the_way { 0 } else { typical_bytes(shortcut) };
+            shortcuts::worth_offering(catalog, class, cheap_bytes.max(own_bytes))
+        });
         let can_give = |release: &Release| {
             // The later release then stops altogether, so an old checkpoint is not enough.
             let may_go_alone = || self.view.deliverable_urgent(release.statement()) != Version::NONE;
@@ -167,7 +193,7 @@ impl<'a> Plan<'a> {
         for release in shortcuts.iter().copied().chain(others) {
             let is_passed = shortcuts.iter().any(|it| it.class == release.class && *it != release);
             let count = self.needs.len();
-            self.add_release(release, is_passed, self.age_s(release.issued) >= since_lull_s + LULL_S);
+            self.add_release(release, is_passed, self.signed_age_s(release, release.issued) >= since_lull_s + LULL_S);
             // What a shortcut left of a reserve would go to its own checkpoint.
             if shortcuts.contains(&release) && !self.holds_back {
                 let is_old = self.urgent_age_s(release) >= GIVE_WAY_S;
@@ -201,7 +227,7 @@ impl<'a> Plan<'a> {
     }
 
     fn add_release(&mut self, release: &Release, is_passed: bool, has_had_lull: bool) {
-        let (age_s, urgent_s) = (self.age_s(release.issued), self.urgent_age_s(release));
+        let (age_s, urgent_s) = (self.signed_age_s(release, release.issued), self.urgent_age_s(release));
         let traffic = Traffic::of(urgent_s < URGENT_S && !is_passed);
         let (statement, count) = (release.statement(), self.items.len());
         let ordinary_weight = (1.0 + age_s / FADING_S).recip().max(LEAST_WEIGHT);
@@ -209,10 +235,8 @@ impl<'a> Plan<'a> {
         let typical = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: false };
         let far = Group { weight: LEAST_WEIGHT, least_wait_s: FAR_WAIT_S, are_stragglers: true, ..typical };
 
-        let last = release.segments.last().unwrap_or(&release.checkpoint.payload);
-        let (recent_bytes, log_bytes) = (release.recent_bytes.unwrap_or(last.len), release.log_len());
-        // A checkpoint that steps follow is lacked by few, even if the issuer counts it as recent.
-        let typical_bytes = recent_bytes.min(if log_bytes == 0 { last.len } else { log_bytes });
+        let (recent_bytes, typical_bytes, log_bytes) =
+            (recent_bytes(release), typical_bytes(release), release.log_len());
         // The number of those who lack more falls with the square of what they lack.
         let lag_bytes = typical_bytes.max(LEAST_LAG_BYTES);
         let lagging = |bytes: u64| weight * (lag_bytes as f64 / (lag_bytes + bytes) as f64).powi(2);
