@@ -1,6 +1,6 @@
 //! A flow on a modelled path, from 4 kbit/s to 1 Gbit/s: alone, and beside a TCP flow.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use driftcast_core::Uptime;
 
@@ -438,5 +438,32 @@ fn a_transfer_goes_on_at_its_pace_after_either_host_was_paused() {
         check([100_000, 1_000_000, 3_000_000].map(paused), |_, outcome| {
             outcome.seconds < pause_s as f64 + 1.5 * unpaused_s + 1.0
         });
+    }
+}
+
+#[test]
+fn a_receiver_that_restarts_between_transfers_does_not_slow_the_next() {
+    for mtu in [200, 1_400] {
+        let (mut sender, mut now) = (Flow::new(Uptime(0), mtu, Some(1_000), 0), Uptime(0));
+        // A first long transfer opens the window beyond what each later run of the receiver counts.
+        for frames in [1_000, 100, 100, 100] {
+            let (mut receiver, began) = (Flow::new(now, mtu, None, 0), now + 5_000_000);
+            let mut reports = VecDeque::new();
+            now = began;
+            for _ in 0..frames {
+                while let Some((at, Control::Report { id, received_bytes })) =
+                    reports.pop_front_if(|(at, _)| sender.ready_at().is_none_or(|ready_at| *at <= ready_at.max(now)))
+                {
+                    now = now.max(at);
+                    sender.take_report(now, id, received_bytes);
+                }
+                now = now.max(sender.ready_at().unwrap());
+                receiver.receive(mtu);
+                if let Some(Control::Poll { id, .. }) = sender.send(now, mtu) {
+                    reports.push_back((now + 1_000, receiver.report(id)));
+                }
+            }
+            assert!(now.since(began) < 20_000, "{frames} frames of {mtu} bytes took {} us", now.since(began));
+        }
     }
 }

@@ -31,7 +31,8 @@ impl Tally {
         let counted = reported_bytes.wrapping_sub(std::mem::replace(&mut self.reported_bytes, reported_bytes)) as i32;
         self.largest_window_bytes = self.largest_window_bytes.max(window_bytes);
         let (counted, sent, window) = (i64::from(counted), sent_bytes as i64, self.largest_window_bytes as i64);
-        if !(-window..=sent + window).contains(&counted) {
+        // Reordered polls can also make a count fall a little. But if a restart did, its fall would pass for later loss.
+        if !(0..=sent + window).contains(&counted) {
             (self.missing_bytes, self.most_missing_bytes) = (0, 0);
             return None;
         }
