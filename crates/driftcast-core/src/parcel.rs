@@ -173,13 +173,13 @@ impl OpenParcel {
     }
 }
 
-/// Reads a value of at most `max_bytes` from the front of `rest`.
 /// Whether a parcel should have an urgent release beside the routine one that has replaced it, for whoever imports it to
 /// pass on over a slow link or a spent budget.
 pub fn is_worth_carrying(urgent: &Release, newest: &Release) -> bool {
     urgent.version.epoch() == newest.version.epoch() && !newest.retires && urgent.is_shorter_than(newest, CHEAP_BYTES)
 }
 
+/// Reads a value of at most `max_bytes` from the front of `rest`.
 fn take<T: DeserializeOwned>(rest: &mut Blob, max_bytes: u64) -> Result<T, ParcelError> {
     let front = rest.slice(0..max_bytes).to_bytes()?;
     let mut unread = &front[..];
