@@ -37,3 +37,17 @@ fn an_embedded_daemon_leaves_signals_alone_and_can_be_stopped_and_started_again(
         relay.join().unwrap().unwrap();
     }
 }
+
+#[test]
+fn an_idle_daemons_directory_can_be_opened_as_soon_as_it_has_stopped() {
+    let fleet = Fleet::new();
+    let (paths, trust) = (Paths::beside(&fleet.device("truck").data), read_trust(&fleet.trust()).unwrap());
+    for _ in 0..200 {
+        let setup = Setup { paths: paths.clone(), trust: trust.clone(), config: Config::default(), links: Vec::new() };
+        let daemon = Daemon::open(setup).unwrap();
+        let (handle, relay) = (daemon.handle(), std::thread::spawn(|| daemon.run()));
+        handle.wait_until_idle();
+        handle.stop();
+        relay.join().unwrap().unwrap();
+    }
+}

@@ -13,7 +13,7 @@ use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
+use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -53,6 +53,8 @@ pub enum Request {
     Status = b's',
     /// Has the daemon hash its active bundles.
     Scrub = b'c',
+    /// As [`Self::Scrub`], but answered only once the daemon has acted on what it found.
+    ScrubAndWait = b'w',
     /// Comes with a parcel's file. Answered with the import's report in JSON, once it has been saved.
     Import = b'i',
     /// Answered with a parcel.
@@ -86,13 +88,16 @@ fn identity(file: &File) -> io::Result<String> {
 pub(super) struct Served {
     address: Address,
     listener: Arc<Socket>,
+    acceptor: Option<JoinHandle<()>>,
 }
 
 impl Drop for Served {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.address.path);
         // This ends the thread that accepts, which holds the store and so its lock.
-        let _ = self.listener.shutdown(Shutdown::Both);
+        if self.listener.shutdown(Shutdown::Both).is_ok() {
+            let _ = self.acceptor.take().map(JoinHandle::join);
+        }
     }
 }
 
@@ -123,8 +128,8 @@ fn listen(data: &Path, name: &'static str, mode: Option<u32>, handle: Handle) ->
     // Nobody can connect until it listens, and by then it has its mode.
     mode.map(|mode| fs::set_permissions(&address.path, Permissions::from_mode(mode))).transpose()?;
     listener.listen(BACKLOG)?;
-    let (served, handle) = (Served { address, listener: listener.clone() }, Arc::new(handle));
-    super::thread("control").spawn(move || {
+    let (mut served, handle) = (Served { address, listener: listener.clone(), acceptor: None }, Arc::new(handle));
+    let acceptor = super::thread("control").spawn(move || {
         loop {
             match listener.accept() {
                 // Each client's thread holds one reference. One that is turned away reads the disk.
@@ -138,6 +143,7 @@ fn listen(data: &Path, name: &'static str, mode: Option<u32>, handle: Handle) ->
             }
         }
     })?;
+    served.acceptor = Some(acceptor);
     Ok(served)
 }
 
@@ -168,13 +174,18 @@ enum Body {
 fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Handle) -> Result<Body> {
     let (code, file) = receive(client)?;
     ensure!(proof.is_none() || proof == file.as_ref().and_then(|file| identity(file).ok()), "send the data directory");
-    let requests = [Request::Status, Request::Scrub, Request::Import, Request::Export];
+    let requests = [Request::Status, Request::Scrub, Request::ScrubAndWait, Request::Import, Request::Export];
     let request = requests.into_iter().find(|&request| request as u8 == code).context("unknown request")?;
     ensure!(request == Request::Status || socket == OWNERS_SOCKET, "only root and the daemon's own user may do this");
     Ok(Body::Bytes(match request {
         Request::Status => serde_json::to_vec(&handle.report()?)?,
         Request::Scrub => {
             handle.scrub();
+            Vec::new()
+        }
+        Request::ScrubAndWait => {
+            handle.scrub();
+            handle.wait_until_idle();
             Vec::new()
         }
         Request::Import => {

@@ -22,28 +22,35 @@ const PARCEL_LIMIT: Duration = Duration::from_secs(120);
 /// Reaches a running daemon from any thread.
 #[derive(Clone)]
 pub struct Handle {
-    requests: Sender<Request>,
-    waker: Waker,
+    pub(super) caller: Caller,
     storage: Arc<Store>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
     hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
     retired_in_opa: Arc<Mutex<Option<BTreeSet<ClassName>>>>,
 }
 
+/// The part of a [`Handle`] that does not keep the directory locked.
+#[derive(Clone)]
+pub(super) struct Caller {
+    requests: Sender<Request>,
+    waker: Waker,
+}
+
 impl Handle {
     pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
-        Self { requests, waker, storage, issuer: Arc::default(), hooks: Arc::default(), retired_in_opa: Arc::default() }
+        let caller = Caller { requests, waker };
+        Self { caller, storage, issuer: Arc::default(), hooks: Arc::default(), retired_in_opa: Arc::default() }
     }
 
     /// Runs `action` on the node's thread, between two frames. Fails if the daemon has stopped or
     /// is stuck, so it also serves as a probe of health.
     pub fn with_node<T: Send + 'static>(&self, action: impl FnOnce(&mut Node, Now) -> T + Send + 'static) -> Result<T> {
-        self.ask(ANSWER_LIMIT, |relay, now| action(&mut relay.node, now))
+        self.caller.ask(ANSWER_LIMIT, |relay, now| action(&mut relay.node, now))
     }
 
     /// What `device status` shows. Unlike the command, it does not hash the active bundles.
     pub fn report(&self) -> Result<Report> {
-        let report = self.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
+        let report = self.caller.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
         let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
         let retired_in_opa = locked(&self.retired_in_opa).clone();
         Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, retired_in_opa, ..report })
@@ -68,7 +75,7 @@ impl Handle {
     /// for it to be saved and activated.
     pub fn import(&self, parcel: impl Into<OpenParcel>) -> Result<ImportReport> {
         let parcel = parcel.into();
-        self.ask(PARCEL_LIMIT, |relay, now| relay.node.import(now, parcel))
+        self.caller.ask(PARCEL_LIMIT, |relay, now| relay.node.import(now, parcel))
     }
 
     /// Everything that the node could pass on. The payloads are hashed on the caller's thread.
@@ -80,14 +87,14 @@ impl Handle {
     /// there, so this gives up quietly after two minutes.
     pub fn wait_until_idle(&self) {
         let (told, idle) = channel();
-        self.tell(|relay, _| relay.awaiting_idle.push(told));
+        self.caller.tell(|relay, _| relay.awaiting_idle.push(told));
         let _ = idle.recv_timeout(PARCEL_LIMIT);
     }
 
     /// Every event from now on. The channel closes when the daemon begins to stop.
     pub fn subscribe(&self) -> Receiver<Arc<Event>> {
         let (subscriber, events) = channel();
-        self.tell(|relay, _| relay.subscribers.push(subscriber));
+        self.caller.tell(|relay, _| relay.subscribers.push(subscriber));
         events
     }
 
@@ -102,15 +109,17 @@ impl Handle {
 
     /// Has the node hash its active bundles, and withdraw any that are damaged.
     pub fn scrub(&self) {
-        self.tell(|relay, now| relay.node.scrub(now));
+        self.caller.tell(|relay, now| relay.node.scrub(now));
     }
 
     /// Has [`super::Daemon::run`] save what it has fetched, and return.
     pub fn stop(&self) {
-        self.waker.ask_to_stop();
+        self.caller.waker.ask_to_stop();
     }
+}
 
-    fn tell(&self, action: impl FnOnce(&mut Relay, Now) + Send + 'static) {
+impl Caller {
+    pub fn tell(&self, action: impl FnOnce(&mut Relay, Now) + Send + 'static) {
         // If the daemon has stopped the action is dropped, which closes any channel that it holds.
         let _ = self.requests.send(Box::new(action));
         self.waker.wake();

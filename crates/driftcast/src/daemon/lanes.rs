@@ -28,12 +28,16 @@ const LARGE_JOB_BYTES: u64 = 4_000_000;
 
 type Outcome = (Lane, JobKind, thread::Result<Done>);
 
+/// The store goes with each job, so that an idle thread does not keep it locked.
+type Order = (Job, Arc<dyn Storage>);
+
 pub struct Lanes {
-    disk: Sender<Job>,
-    compute: Sender<Job>,
+    storage: Arc<dyn Storage>,
+    disk: Sender<Order>,
+    compute: Sender<Order>,
     /// Has threads of its own, so that only two heaps ever grow to hold a large block's scratch space.
-    small_compute: Sender<Job>,
-    background: Sender<Job>,
+    small_compute: Sender<Order>,
+    background: Sender<Order>,
     worker: Worker,
     outcomes: Receiver<Outcome>,
     /// Disk and compute jobs that have not come back. A stop waits for these.
@@ -44,7 +48,6 @@ pub struct Lanes {
 
 #[derive(Clone)]
 struct Worker {
-    storage: Arc<dyn Storage>,
     risks: Risks,
     done: Sender<Outcome>,
     waker: Waker,
@@ -54,7 +57,7 @@ impl Lanes {
     /// If memory `is_tight`, no thread keeps scratch space between jobs.
     pub fn start(storage: Arc<dyn Storage>, risks: Risks, is_tight: bool, waker: &Waker) -> io::Result<Self> {
         let (done, outcomes) = channel();
-        let worker = Worker { storage, risks, done, waker: waker.clone() };
+        let worker = Worker { risks, done, waker: waker.clone() };
         let lane = |lane: Lane, name: &str, threads: usize| {
             let (jobs, queue) = channel();
             let queue = Arc::new(Mutex::new(queue));
@@ -70,6 +73,7 @@ impl Lanes {
         };
         let cores = thread::available_parallelism().map_or(1, usize::from);
         Ok(Self {
+            storage,
             disk: lane(Lane::Disk, "disk", 1)?,
             compute: lane(Lane::Compute, "compute", COMPUTE_WORKERS)?,
             small_compute: lane(Lane::Compute, "compute", cores.min(MAX_SMALL_THREADS))?,
@@ -95,11 +99,11 @@ impl Lanes {
             Lane::Background => &self.background,
             Lane::Outside => &self.thread_for_one_job("check", false),
         };
-        lane.send(job).expect("a lane's threads outlive its sender");
+        lane.send((job, self.storage.clone())).expect("a lane's threads outlive its sender");
     }
 
     /// Falls back on the background lane if the system has no thread to spare.
-    fn thread_for_one_job(&self, name: &str, gives_way: bool) -> Sender<Job> {
+    fn thread_for_one_job(&self, name: &str, gives_way: bool) -> Sender<Order> {
         let ((jobs, queue), worker) = (channel(), self.worker.clone());
         let serve = move || worker.serve(gives_way, &Mutex::new(queue));
         super::thread(name).spawn(serve).map_or_else(|_| self.background.clone(), |_| jobs)
@@ -124,18 +128,19 @@ fn is_foreground(lane: Lane) -> bool {
 }
 
 impl Worker {
-    fn serve(&self, gives_way: bool, queue: &Mutex<Receiver<Job>>) {
+    fn serve(&self, gives_way: bool, queue: &Mutex<Receiver<Order>>) {
         if gives_way {
             // On Linux this lowers the one thread. If it is refused, the work only competes as an equal.
             let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), BACKGROUND_NICENESS);
         }
         let next = || queue.lock().ok()?.recv().ok();
-        while let Some(job) = next() {
+        while let Some((job, storage)) = next() {
             let (lane, kind, bytes, started) = (job.lane(), job.kind(), job.bytes(), Instant::now());
             if job.made_bytes() >= LARGE_JOB_BYTES {
                 sys::release_free_memory();
             }
-            let outcome = catch_unwind(AssertUnwindSafe(|| self.risks.run(job, &*self.storage)));
+            let outcome = catch_unwind(AssertUnwindSafe(|| self.risks.run(job, &*storage)));
+            drop(storage);
             debug!("{kind:?} of {bytes} bytes took {:.1?}", started.elapsed());
             if self.done.send((lane, kind, outcome)).is_err() {
                 break;

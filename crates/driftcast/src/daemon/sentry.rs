@@ -30,7 +30,7 @@ type Marks = BTreeMap<OsString, Mark>;
 
 pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
     let events = handle.subscribe();
-    let floor = handle.store().paths().floor.clone();
+    let (floor, caller) = (handle.store().paths().floor.clone(), handle.caller);
     // Whatever came between the store's opening and now counts as new.
     let (mut known, mut known_names) = (marks(&active), Default::default());
     let watch = move || {
@@ -45,11 +45,11 @@ pub fn start(active: PathBuf, handle: Handle) -> io::Result<()> {
             let place = std::fs::metadata(&floor).map(|dir| (dir.dev(), dir.ino())).ok();
             let has_other_names = std::mem::replace(&mut known_names, (names, place)) != known_names;
             if is_suspect(&mut known, seen, event.as_deref().ok()) {
-                handle.scrub();
+                caller.tell(|relay, now| relay.node.scrub(now));
             } else if has_other_names || matches!(event.as_deref(), Ok(Event::Withdrawn { .. } | Event::Retired { .. }))
             {
                 // A file that has just been removed may be back already.
-                let _ = handle.with_node(|node, _| node.tidy());
+                caller.tell(|relay, _| relay.node.tidy());
             }
         }
     };
