@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, Status};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::statement::{Kind, Release, ReleaseBody};
@@ -27,11 +28,11 @@ pub fn import(args: &CarryArgs) -> Result<()> {
     let named = || format!("cannot import {}", args.file.display());
     let file = File::open(&args.file).map_err(Into::into).and_then(seekable).with_context(named)?;
     let parcel = OpenParcel::read(RealDisk::blob(file.try_clone()?)?).with_context(named)?;
-    let (report, status) = take_in(&args.place, &file, parcel.clone()).with_context(named)?;
+    let brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
+    let (report, status) = take_all(&args.place, &file, &parcel, &brought).with_context(named)?;
     println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
     // Only the disk can say what has happened. The node knows why something has not.
     let saved = args.place.inspect()?.state;
-    let brought: BTreeMap<_, _> = releases(&parcel).into_iter().map(|it| (it.class.clone(), it)).collect();
     let mut faults = Vec::new();
     for (name, class) in &status.classes {
         let is_missed = |release: &&ReleaseBody| {
@@ -81,7 +82,34 @@ fn stands_for(active: &Release, release: &ReleaseBody) -> bool {
     active.class == release.class && (is_same || is_later)
 }
 
-/// Returns the node's status once it has done all that it can.
+/// A node reads each payload at most once, and may want one only later: when it has found damage, or another class has
+/// left room. So the parcel is offered again for as long as that helps. The report is that of the first time.
+fn take_all(
+    place: &Place,
+    file: &File,
+    parcel: &OpenParcel,
+    brought: &BTreeMap<ClassName, ReleaseBody>,
+) -> Result<(ImportReport, Status)> {
+    let is_wanted = |(name, class): &(&ClassName, &ClassStatus)| {
+        let is_behind = |it: &ReleaseBody| class.version < Some(it.version) && class.newest_version >= Some(it.version);
+        matches!(class.state, ClassState::Fetching | ClassState::Recovering | ClassState::NoRoom | ClassState::Disputed)
+            && brought.get(*name).is_some_and(is_behind)
+    };
+    let (report, mut status) = take_in(place, file, parcel.clone())?;
+    let mut wanted_before = usize::MAX;
+    loop {
+        let wanted = status.classes.iter().filter(is_wanted).count();
+        if wanted == 0 || wanted >= wanted_before || status.storage_trouble.is_some() {
+            return Ok((report, status));
+        }
+        wanted_before = wanted;
+        // The daemon of an earlier release does not know this request.
+        let _ = control::call(&place.data, Request::ScrubAndWait, PATIENCE);
+        status = take_in(place, file, parcel.clone())?.1;
+    }
+}
+
+/// Offers the parcel once. Returns the node's status when it has done all that it can.
 fn take_in(place: &Place, file: &File, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
     probe(place)?;
     if let Some(answer) = control::open(&place.data, Request::Import, Some(file), PATIENCE)? {
