@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::ValueParser;
+use clap::parser::ValueSource;
 use clap::{Arg, ArgAction, ArgMatches, Command, ValueHint};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
@@ -63,7 +64,8 @@ fn name(arg: &Arg) -> String {
 }
 
 fn read(path: &Path, known: &[&Arg]) -> Result<Vec<Setting>> {
-    let text = crate::files::read_text(path, MAX_CONFIG_BYTES)?;
+    // The parser would keep Windows line ends inside a string that spans lines.
+    let text = crate::files::read_text(path, MAX_CONFIG_BYTES)?.replace("\r\n", "\n");
     let table = DeTable::parse(&text)?;
     let folder = path.parent().unwrap_or(Path::new(""));
     let setting = |(key, value): (&Spanned<_>, &Spanned<DeValue>)| {
@@ -143,8 +145,11 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
 fn with_defaults(command: Command, typed: &ArgMatches, settings: &[Setting]) -> Command {
     let is_missing = |arg: &&Arg| !typed.contains_id(arg.get_id().as_str());
     let mut missing_positionals = command.get_positionals().filter(is_missing).count();
+    let is_typed = |arg: &&Arg| typed.value_source(arg.get_id().as_str()) == Some(ValueSource::CommandLine);
+    let is_overruled = |arg: &&Arg| command.get_arg_conflicts_with(arg).iter().any(is_typed);
+    let overruled: Vec<_> = command.get_arguments().filter(is_overruled).map(name).collect();
     let command = command.mut_args(|arg| {
-        let Some(setting) = settings.iter().find(|setting| setting.key == name(&arg)) else {
+        let Some(setting) = settings.iter().find(|it| it.key == name(&arg) && !overruled.contains(&it.key)) else {
             return arg;
         };
         if setting.values.is_empty() || (arg.is_positional() && missing_positionals == 0) {

@@ -6,8 +6,8 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftcast_core::parcel;
 use driftcast_core::statement::{Trust, TrustFile};
+use driftcast_core::{ClassName, parcel};
 use driftcast_store::disk::parent;
 use driftcast_store::{Disk, RealDisk};
 
@@ -93,4 +93,9 @@ pub fn write_parcel_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result
         ensure!(is_export, "{} exists and is not an earlier export; give another name, or remove it", path.display());
     }
     write_with(path, fill)
+}
+
+/// The classes that have a file named after them in `dir`. None if that cannot be read.
+pub(crate) fn classes_in(dir: &Path) -> impl Iterator<Item = ClassName> + use<> {
+    fs::read_dir(dir).into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }

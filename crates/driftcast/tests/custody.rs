@@ -169,3 +169,13 @@ fn another_card_neither_stops_signing_nor_is_given_the_pin() {
         softhsm2-util --init-token --free --label 'our fleet' --pin 111111 --so-pin 135791; delivers 'deny 18'"#;
     holds(&[TOKEN, script].concat());
 }
+
+#[test]
+fn a_passphrase_on_the_command_line_wins_over_a_config_files_token() {
+    holds(
+        r#"echo 'token = "pkcs11:token=fleet?module-path=/no/such/module.so"' >issuer.toml
+        refused /no/such/module.so dc issuer keygen first.key --config issuer.toml
+        DRIFTCAST_PASSPHRASE=safe dc issuer keygen second.key --config issuer.toml --passphrase
+        grep ENCRYPTED second.key"#,
+    );
+}

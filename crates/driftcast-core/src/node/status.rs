@@ -236,8 +236,8 @@ impl Sources<'_> {
         let state = match active {
             _ if !class.takes => ClassState::Relaying,
             None if class.floor.is_some() && class.active.is_none() => ClassState::Recovering,
-            _ if dispute.is_some() => ClassState::Disputed,
             _ if rejection.is_some() => ClassState::Rejected,
+            _ if dispute.is_some() => ClassState::Disputed,
             _ if class.work.short_bytes > 0 || class.work.short_memory_bytes > 0 => ClassState::NoRoom,
             _ if is_unvouched => ClassState::Waiting,
             _ if newest > class.active_version() => ClassState::Fetching,

@@ -1,6 +1,7 @@
 //! Everything that a device says about itself: `device status --json`, and the API's status.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 
 use driftcast_core::node::{Counters, Node, Status};
 use driftcast_core::{ClassName, Now, Version};
@@ -48,6 +49,9 @@ pub struct HookRecord {
     pub failures: u32,
     /// Why the hook is in doubt: its last failure, or that it has never been seen to succeed.
     pub error: Option<String>,
+    /// Where it ran. Left out, also of the checksum, if that is not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub dir: Option<PathBuf>,
 }
 
 /// How far a hook's last run got.

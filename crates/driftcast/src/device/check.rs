@@ -2,9 +2,10 @@
 //!
 //! It keeps no port, takes no lock and writes nothing, so it can be run beside the daemon before a restart.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{File, Metadata};
 use std::io::ErrorKind;
-use std::net::SocketAddr;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::Path;
 
@@ -13,13 +14,13 @@ use driftcast_core::statement::Trust;
 use driftcast_store::disk::parent;
 use driftcast_store::sealed::{self, Sealed};
 use driftcast_store::{RealDisk, StoreError, inspect};
-use rustix::fs::{Access, access};
+use rustix::fs::{Access, access, major, minor};
 use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use super::RunArgs;
 use super::owner::{MakesFloor, as_owner, is_roots_daemon};
-use super::ports::{Ports, Protocol, check_privilege, clash, reaches};
+use super::ports::{Ports, Protocol, check_is_local, check_privilege, clash, reaches};
 use crate::daemon::Setup;
 use crate::link::{self, Line, LinkSpec, Medium};
 use crate::services::hooks;
@@ -34,7 +35,8 @@ pub fn check(args: &RunArgs) -> Result<()> {
         check_store(&setup)?;
         check_links(&setup.links, &ports)?;
         if let Some(api) = args.api.api {
-            ports.check(Protocol::Tcp, api).with_context(|| format!("the API cannot listen on {api}"))?;
+            let checked = check_is_local(api).and_then(|()| ports.check(Protocol::Tcp, api));
+            checked.with_context(|| format!("the API cannot listen on {api}"))?;
         }
         args.checks.find_programs()?;
         args.hooks.find_programs()?;
@@ -85,11 +87,18 @@ fn check_directory(dir: &Path) -> Result<()> {
 
 /// What can be told without opening them. A medium that is not there yet is opened when it comes.
 fn check_links(links: &[LinkSpec], ports: &Ports) -> Result<()> {
-    let mut bound: Vec<SocketAddr> = Vec::new();
+    let (mut bound, mut files) = (Vec::<SocketAddr>::new(), BTreeSet::new());
+    let mut claim = |file: &Path| {
+        let by_its_directory = || Some(parent(file).canonicalize().ok()?.join(file.file_name()?));
+        let file = file.canonicalize().ok().or_else(by_its_directory).unwrap_or(file.into());
+        ensure!(files.insert(file), "another link has its file");
+        Ok(())
+    };
     let mut check = |link: &LinkSpec| {
         match &link.medium {
             Medium::Udp { bind, peers } => {
-                let Ok(local) = bind.parse::<SocketAddr>() else { return Ok(()) };
+                let addresses = bind.to_socket_addrs().into_iter().flatten();
+                let Some(local) = addresses.min_by_key(SocketAddr::is_ipv6) else { return Ok(()) };
                 ensure!(!bound.iter().any(|other| clash(other, &local)), "another link has its port");
                 bound.push(local);
                 ports.check(Protocol::Udp, local)?;
@@ -99,12 +108,15 @@ fn check_links(links: &[LinkSpec], ports: &Ports) -> Result<()> {
             // Its port is shared.
             Medium::Multicast { group, .. } => check_privilege(group.port())?,
             Medium::Kiss { line: Line::Serial { port, .. }, .. } => {
-                ensure!(port.metadata().map_or(true, |it| it.file_type().is_char_device()), "it is not a serial port");
+                ensure!(port.metadata().map_or(true, |it| may_be_terminal(&it)), "it is not a serial port");
+                claim(port)?;
             }
             Medium::Program { socket } => {
                 std::os::unix::net::SocketAddr::from_pathname(socket)?;
                 let is_free = socket.symlink_metadata().map_or(true, |it| it.file_type().is_socket());
                 ensure!(is_free, "another file has its name");
+                claim(socket)?;
+                ports.check_socket(socket)?;
                 parent(socket).exists().then(|| check_directory(parent(socket))).transpose()?;
             }
             _ => {}
@@ -112,4 +124,10 @@ fn check_links(links: &[LinkSpec], ports: &Ports) -> Result<()> {
         Ok(())
     };
     links.iter().try_for_each(|link| check(link).with_context(|| format!("cannot open link {link}")))
+}
+
+/// To open a port could reset its modem, so the kernel is asked what kind of device it is. It lists no pseudo-terminal.
+fn may_be_terminal(file: &Metadata) -> bool {
+    let kind = std::fs::read_link(format!("/sys/dev/char/{}:{}/subsystem", major(file.rdev()), minor(file.rdev())));
+    file.file_type().is_char_device() && kind.map_or(true, |kind| kind.ends_with("tty"))
 }

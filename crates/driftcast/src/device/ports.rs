@@ -3,9 +3,11 @@
 use std::fs;
 use std::io::ErrorKind;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use rustix::io::Errno;
 use rustix::process::Pid;
 use rustix::thread::{CapabilitySet, capabilities};
 use socket2::{Domain, Socket, Type};
@@ -53,6 +55,21 @@ impl Ports {
         // Whatever starts the daemon may lend it a right that this command lacks.
         if own.is_empty() { check_privilege(address.port()) } else { Ok(()) }
     }
+
+    /// Beside a running daemon, a socket in use is taken to be its own.
+    pub fn check_socket(&self, path: &Path) -> Result<()> {
+        // A datagram socket opens no connection. Only a file that is in use can be of the wrong type for it.
+        let answer = UnixDatagram::unbound()?.connect(path);
+        let is_used = answer.map_or_else(|error| Errno::from_io_error(&error) == Some(Errno::PROTOTYPE), |()| true);
+        ensure!(!is_used || !self.daemons_files.as_ref().is_some_and(Vec::is_empty), "another program listens there");
+        Ok(())
+    }
+}
+
+/// Fails if the machine lacks the address. Its port is left alone.
+pub fn check_is_local(mut address: SocketAddr) -> Result<()> {
+    address.set_port(0);
+    Ok(Socket::new(Domain::for_address(address), Type::STREAM, None)?.bind(&address.into())?)
 }
 
 /// Binds the port for a moment. With TCP that keeps no daemon from it, since this socket never listens.

@@ -68,14 +68,15 @@ impl CheckArgs {
 
     /// Saves the checks, and forgets what other checks have rejected.
     pub fn remember(&self, data: &Path) -> Result<()> {
-        if Self::recall(data).is_ok_and(|last| last == *self || last.check.is_empty() && self.check.is_empty()) {
+        let pinned = Self { check: self.check.iter().map(Program::pinned).collect(), ..*self };
+        if Self::recall(data).is_ok_and(|last| last == pinned || last.check.is_empty() && self.check.is_empty()) {
             return Ok(());
         }
         for class in rejections(data).keys() {
             fs::remove_file(folder(data).join(class.as_str()))?;
         }
         fs::create_dir_all(folder(data))?;
-        files::write(&settings_path(data), serde_json::to_vec_pretty(&Summed::new(self))?)
+        files::write(&settings_path(data), serde_json::to_vec_pretty(&Summed::new(pinned))?)
     }
 }
 

@@ -27,6 +27,12 @@ pub struct Active {
     pub file: String,
 }
 
+impl Active {
+    fn removed(version: Version, path: PathBuf) -> Self {
+        Self { version, sha256: None, bytes: 0, path, file: String::new() }
+    }
+}
+
 #[derive(Clone)]
 pub struct Device {
     /// First changes when the node first answers, and closes when the daemon begins to stop.
@@ -38,7 +44,10 @@ pub struct Device {
 impl Device {
     /// Starts the thread that keeps [`Self::active`] current. It also feeds systemd's watchdog, each
     /// time that the node answers: so a stuck node is restarted, and no API client can cause that.
-    pub fn follow(handle: Handle, paths: Paths) -> io::Result<Self> {
+    ///
+    /// `dropped` are classes that a hook or OPA has had, and that are no longer taken. A node that has lost its floor does not
+    /// know that it had them, so they are removed with no version.
+    pub fn follow(handle: Handle, paths: Paths, dropped: Vec<ClassName>) -> io::Result<Self> {
         let (publish, active) = watch::channel(BTreeMap::new());
         let device = Self { active, data: paths.data.clone(), handle: handle.clone() };
         let (events, watchdog) = (handle.subscribe(), systemd::Watchdog::new());
@@ -50,6 +59,11 @@ impl Device {
                 if let Ok(status) = answer {
                     watchdog.feed();
                     known = active_bundles(status, &known, &paths);
+                    for class in &dropped {
+                        known
+                            .entry(class.clone())
+                            .or_insert_with(|| Active::removed(Version::NONE, paths.active(class)));
+                    }
                     publish.send_replace(known.clone());
                 }
                 match events.recv_timeout(pause).as_deref() {
@@ -70,9 +84,9 @@ fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &P
         let version = status.version.or(status.removed_version)?;
         let (sha256, bytes, path) = (status.sha256, status.bytes.unwrap_or_default(), paths.active(&class));
         let same = known.get(&class).filter(|active| active.version == version && active.sha256 == sha256).cloned();
-        let new = || {
-            let file = if sha256.is_some() { identity(&path) } else { String::new() };
-            Active { version, sha256, bytes, path, file }
+        let new = || match sha256 {
+            Some(_) => Active { version, sha256, bytes, file: identity(&path), path },
+            None => Active::removed(version, path),
         };
         Some((class, same.unwrap_or_else(new)))
     });

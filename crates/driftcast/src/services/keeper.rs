@@ -70,7 +70,8 @@ fn keep(args: ArgsOs) -> Result<()> {
 
 fn run(mut args: ArgsOs, daemon: &UnixStream, input: &File, output: PipeWriter) -> Result<()> {
     let (dir, program) = args.next().zip(args.next()).context("no program is given")?;
-    if !dir.is_empty() {
+    // This user may be unable to reach by its path the directory that it is in.
+    if !dir.is_empty() && !std::env::current_dir().is_ok_and(|here| here == dir) {
         // A command with whole paths does not need its directory.
         std::env::set_current_dir(dir).or_else(|_| std::env::set_current_dir("/"))?;
     }

@@ -68,13 +68,15 @@ impl Served {
         let paths = Paths { data: std::path::absolute(&setup.paths.data)?, ..setup.paths.clone() };
         hooks::check_formats(&paths.data)?;
         let signals = StopSignals::claim_process().context("cannot watch for signals")?;
-        let memory_bytes = setup.config.memory_bytes;
+        let (memory_bytes, taken) = (setup.config.memory_bytes, setup.config.classes.clone());
         let daemon = Daemon::open_from(setup, newest)?;
         signals.forward_to(daemon.handle())?;
         hooks.announce(&paths.data, &daemon.handle());
         let mut threads = Vec::new();
         if listener.is_some() || !hooks.is_empty() || systemd::is_listening() {
-            let device = Device::follow(daemon.handle(), paths)?;
+            let used = hooks::recorded_classes(&paths.data).chain(api::retirement::claimed_classes(&paths.data));
+            let dropped = used.filter(|class| taken.as_ref().is_some_and(|taken| !taken.contains(class))).collect();
+            let device = Device::follow(daemon.handle(), paths, dropped)?;
             threads.extend((!hooks.is_empty()).then(|| hooks.start(device.clone())).transpose()?);
             threads.push(start(listener, device, memory_bytes)?);
         }

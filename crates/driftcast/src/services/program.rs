@@ -41,9 +41,6 @@ impl FromStr for Program {
         let (class, command) = text.split_once('=').context("it must be CLASS=COMMAND")?;
         let words = shlex::split(command).context("the command has an unclosed quote")?;
         ensure!(!words.is_empty(), "the command is empty");
-        // A later import must run the same check, wherever it is started.
-        let is_relative = words[0].contains('/') && !words[0].starts_with('/');
-        let dir = dir.or_else(|| std::env::current_dir().ok().filter(|_| is_relative));
         Ok(Self { class: class.trim().parse()?, words, dir })
     }
 }
@@ -59,6 +56,17 @@ pub fn check_classes(role: &str, programs: &[Program], may_run: impl Fn(&ClassNa
 }
 
 impl Program {
+    /// Where it runs. Any of its words may be a path from there, so the same words elsewhere are another program.
+    pub fn dir(&self) -> Option<PathBuf> {
+        // It is saved as text.
+        self.dir.clone().or_else(|| std::env::current_dir().ok().filter(|dir| dir.to_str().is_some()))
+    }
+
+    /// The form to save, which means the same to a process in any directory.
+    pub fn pinned(&self) -> Self {
+        Self { dir: self.dir(), ..self.clone() }
+    }
+
     /// Fails if the kernel could not start it.
     pub fn find(&self, role: &str) -> Result<()> {
         let dir = self.dir.clone().map_or_else(std::env::current_dir, Ok)?;

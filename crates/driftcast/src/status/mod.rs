@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use clap::Args;
-use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, ClassStatus};
+use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
 use crate::daemon::{HookRecord, HookState, Report};
@@ -60,9 +60,10 @@ impl Overview {
         // A node that has just started, or stands in for a stopped one, has not run the check itself.
         for (name, rejection) in checks::rejections(data) {
             let is_it = |class: &&mut ClassStatus| class.newest_version == Some(rejection.version);
-            if let Some(class) =
-                report.status.classes.get_mut(&name).filter(is_it).filter(|class| class.state == ClassState::Fetching)
-            {
+            let is_awaited = |class: &&mut ClassStatus| {
+                class.state == ClassState::Fetching || (class.state == ClassState::Disputed && class.progress.is_some())
+            };
+            if let Some(class) = report.status.classes.get_mut(&name).filter(is_it).filter(is_awaited) {
                 (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
             }
         }
@@ -76,7 +77,10 @@ impl Overview {
         let (hook, class) = (self.hooks.get(name)?, self.report.status.classes.get(name));
         // The version, and whether it has no file.
         let due = class.and_then(|class| Some((class.version.or(class.removed_version)?, class.version.is_none())));
+        // It is told with no version of a class that was dropped when the floor was lost.
+        let is_dropped = hook.state == HookState::Succeeded && class.is_none_or(|it| it.state == ClassState::Relaying);
         match (hook.state, due) {
+            (_, None) if is_dropped && hook.version == Version::NONE => None,
             (HookState::Failed, _) => Some("its hook has failed"),
             (_, None) => Some("it has a hook, but no bundle to run that for"),
             _ if hook.error.is_some() => Some("its hook is not known to work"),

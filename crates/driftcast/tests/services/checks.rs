@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::Value;
 
 use crate::rig::Rig;
-use crate::support::{Device, Fleet, address, fails, noise, succeeds, udp, wait_until};
+use crate::support::{Device, Fleet, address, driftcast, fails, noise, succeeds, udp, wait_until};
 
 /// Returns the note.
 fn rejection(device: &Device, version: u64) -> String {
@@ -178,6 +178,10 @@ fn device_check_fails_on_scripts_places_and_links_that_cannot_work() {
         (&["--link=udp://0.0.0.0:7400", "--link=udp://127.0.0.1:7400"], "another link has its port"),
         (&["--link=udp://127.0.0.1:0?peer=[::1]:7400"], "different IP versions"),
         (&["--link=serial://script"], "not a serial port"),
+        (&["--link=serial:///dev/null"], "not a serial port"),
+        (&["--link=serial:///dev/ttyS9", "--link=serial:///dev/./ttyS9"], "another link has its file"),
+        (&["--link=unix://modem", "--link=unix://truck/../modem"], "another link has its file"),
+        (&["--link=udp://localhost:7400", "--link=udp://[::]:7400"], "another link has its port"),
         (&["--link=unix://script"], "another file has its name"),
     ] {
         fails(&mut check(flags), cause);
@@ -191,7 +195,8 @@ fn a_check_ends_with_the_import_that_began_it() {
     let fleet = Fleet::new();
     let device = fleet.unenrolled("truck");
     let hang = "--check=policy=sh -c 'echo $$ >pid; exec sleep 300'";
-    succeeds(device.command("init").arg("--trust").arg(&device.trust).args([hang, "--check-timeout=1h"]));
+    let mut init = device.command("init");
+    succeeds(init.arg("--trust").arg(&device.trust).args([hang, "--check-timeout=1h"]).current_dir(fleet.path("")));
     fleet.publish("policy", b"one");
     succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
     let mut import = device.command("import");
@@ -212,7 +217,12 @@ fn device_check_fails_on_a_port_that_any_but_its_own_daemon_has() {
     };
     let (own, other) = (address(), address());
     let _taken = (std::net::UdpSocket::bind(other).unwrap(), std::net::TcpListener::bind(other).unwrap());
-    let own = [format!("--link=udp://{own}"), format!("--api={}", rig.api)];
+    let socket = |name| format!("--link=unix://{}", rig.fleet.path(name).display());
+    let own = [format!("--link=udp://{own}"), format!("--api={}", rig.api), socket("own")];
+    let _listener = std::os::unix::net::UnixListener::bind(rig.fleet.path("other")).unwrap();
+    fails(&mut check(&[socket("other")]), "another program listens there");
+    // No machine has this reserved address, and binding it sends nothing.
+    fails(&mut check(&["--api=[::2]:7401".into()]), "the API cannot listen");
     let port = other.port();
     let clashes = [format!("--link=udp://{other}"), format!("--link=udp://[::]:{port}"), format!("--api={other}")];
     let only_its_own_pass = || {
@@ -220,7 +230,9 @@ fn device_check_fails_on_a_port_that_any_but_its_own_daemon_has() {
         clashes.chunks(1).for_each(|flag| fails(&mut check(flag), "another program has"));
     };
     only_its_own_pass();
-    let _daemon = rig.start(&[&own[0]]);
+    let daemon = rig.start(&[&own[0], &own[2]]);
+    only_its_own_pass();
+    daemon.kill();
     only_its_own_pass();
 }
 
@@ -258,4 +270,26 @@ fn a_genuine_parcel_from_before_a_rotation_is_not_called_damaged() {
     println!("{said}");
     assert!(!said.contains("damage"), "{said}");
     assert_eq!(device.active("policy").unwrap(), b"two");
+}
+
+#[test]
+fn a_dispute_does_not_hide_a_rejection() {
+    let rig = Rig::new();
+    let issuer = |words: &[&str]| succeeds(driftcast().arg("issuer").args(words).current_dir(rig.fleet.path("")));
+    let [old, new] = ["old", "new"].map(|name| issuer(&["keygen", &format!("{name}.key")]).trim().to_owned());
+    let publish_as = |name: &str, bundle: &str| {
+        issuer(&["join", name, "--trust=issuer/trust.json", &format!("--key={name}.key")]);
+        fs::write(rig.fleet.path("bundle"), bundle).unwrap();
+        issuer(&["publish", name, "policy", "bundle", "--urgent"]);
+        issuer(&["export", name, "parcel"]);
+        rig.device.command("import").arg(rig.fleet.path("parcel")).output().unwrap().status.success()
+    };
+    let daemon = rig.start(&["--check=policy=grep -q good"]);
+    issuer(&["rotate", "issuer", &format!("--delegate={old}=policy")]);
+    assert!(publish_as("old", "good one"));
+    issuer(&["rotate", "issuer", &format!("--remove={old}"), &format!("--delegate={new}=policy")]);
+    assert!(!publish_as("new", "bad one!"));
+    assert_eq!(rig.metric("driftcast_bundle_rejected{class=\"policy\"}"), Some(1.0));
+    daemon.stop();
+    fails(rig.device.command("status").args(["--max-age", "1d"]), "policy: the newest version is rejected: grep ended");
 }

@@ -409,3 +409,61 @@ fn a_config_files_links_start_at_its_directory_whatever_that_is_called() {
     let _daemon = device.start_as(&mut with_config(device.run_command(&[""; 0]), "link = ['unix://m.sock?mtu=300']"));
     wait_until("the socket is there", || folder.join("m.sock").exists());
 }
+
+#[test]
+fn a_command_that_spans_lines_means_the_same_with_windows_line_ends() {
+    let rig = Rig::new();
+    let config = "hook = ['''\r\ncrl=cp device/active/crl\r\n  copy\r\n''']\r\n";
+    fs::write(rig.fleet.path("device.toml"), config).unwrap();
+    let _daemon = rig.start(&["--config=device.toml"]);
+    let version = rig.deliver("crl", b"one");
+    assert_eq!(rig.status()["hooks"]["crl"]["command"], serde_json::json!(["cp", "device/active/crl", "copy"]));
+    hook_when(&rig, version, "succeeded");
+    assert_eq!(read(&rig, "copy"), "one");
+}
+
+#[test]
+fn the_same_words_in_another_directory_are_another_hook() {
+    let rig = Rig::new();
+    let words = "crl=sh -c 'cat $DRIFTCAST_FILE >>seen'";
+    let (version, flag) = (rig.fleet.publish("crl", b"one"), format!("--hook={words}"));
+    for (dir, is_in_config) in [("a", true), ("b", true), ("c", false), ("d", false)] {
+        fs::create_dir(rig.fleet.path(dir)).unwrap();
+        fs::write(rig.fleet.path(dir).join("device.toml"), format!("hook = [\"{words}\"]")).unwrap();
+        let mut command = rig.command(&[]);
+        match is_in_config {
+            true => command.arg(format!("--config={dir}/device.toml")),
+            false => command.arg(&flag).current_dir(rig.fleet.path(dir)),
+        };
+        let daemon = rig.device.start_as(&mut command);
+        hook_when(&rig, version, "succeeded");
+        assert_eq!(read(&rig, &format!("{dir}/seen")), "one", "in {dir}");
+        daemon.stop();
+        succeeds(rig.device.command("status").args(["--max-age", "1d"]));
+    }
+}
+
+#[test]
+fn a_hook_and_opa_are_told_of_a_dropped_class_though_the_floor_is_lost() {
+    let rig = Rig::new();
+    let hook = script(&rig, r#"echo "retired=$DRIFTCAST_RETIRED" >>runs"#);
+    let ask_as_opa = |class: &str| rig.get(&format!("/bundles/{class}"), &[("prefer", "modes=snapshot,delta")]);
+    let daemon = rig.start(&[hook]);
+    hook_when(&rig, rig.deliver("crl", b"one"), "succeeded");
+    fs::write(rig.fleet.path("data.json"), "{}").unwrap();
+    succeeds(std::process::Command::new("tar").args(["-czf", "door", "data.json"]).current_dir(rig.fleet.path("")));
+    rig.deliver("door", &fs::read(rig.fleet.path("door")).unwrap());
+    wait_until("OPA has its bundle", || ask_as_opa("door").status() == 200);
+    wait_until("that is noted", || rig.device.data.join("opa/door").exists());
+    daemon.stop();
+    fs::remove_dir_all(rig.fleet.path("device.floor")).unwrap();
+
+    let _daemon = rig.start(&[hook, "--class=maps"]);
+    let reply = ask_as_opa("door");
+    assert_eq!(reply.status(), 200);
+    assert_eq!(reply.headers()["etag"], "\"unloaded\"");
+    assert_eq!(rig.get("/bundles/door", &[]).status(), 404);
+    assert_eq!(ask_as_opa("never-served").status(), 404);
+    wait_until("the hook is sound", || rig.metric("driftcast_hook_failing{class=\"crl\"}") == Some(0.0));
+    assert_eq!(read(&rig, "runs"), "retired=\nretired=1\n");
+}

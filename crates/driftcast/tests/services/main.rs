@@ -4,6 +4,7 @@ mod api;
 mod checks;
 mod hooks;
 mod host;
+mod imports;
 mod outside;
 mod rig;
 mod status;

@@ -158,7 +158,9 @@ fn preferences(headers: &HeaderMap) -> impl Iterator<Item = &str> {
 }
 
 fn preferred_wait(headers: &HeaderMap) -> Duration {
-    let wait_s = preferences(headers).find_map(|preference| preference.strip_prefix("wait=")?.parse::<u64>().ok());
+    let waits = preferences(headers).filter_map(|it| it.split_once('='));
+    let mut waits = waits.filter(|(name, _)| name.trim().eq_ignore_ascii_case("wait"));
+    let wait_s = waits.find_map(|(_, value)| value.trim().trim_matches('"').parse::<u64>().ok());
     Duration::from_secs(wait_s.unwrap_or(0).min(MAX_WAIT_S))
 }
 
@@ -170,4 +172,17 @@ fn open_checked(path: &Path, sha256: &str) -> Result<(Box<dyn Read + Send>, Opti
         true => (Box::new(file), Some(len)),
         false => (Box::new(GzEncoder::new(file, Compression::fast())), None),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_is_understood_in_every_spelling_that_the_standard_allows() {
+        for text in ["wait=2", "Wait=2", "wait = 2", "wait=\"2\"", "modes=snapshot,delta;wait=2"] {
+            let headers = HeaderMap::from_iter([("prefer".parse().unwrap(), text.parse().unwrap())]);
+            assert_eq!(preferred_wait(&headers), Duration::from_secs(2), "{text}");
+        }
+    }
 }

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use driftcast_store::disk::if_present;
 use driftcast_store::locked;
 use tokio::time::{Instant, sleep};
 
-use super::retirement::Step;
+use super::retirement::{Step, folder};
 use super::workers::Workers;
 use crate::services::Device;
 
@@ -108,10 +108,6 @@ impl Holdouts {
         saved.difference(&classes).try_for_each(|class| if_present(fs::remove_file(path(class))).map(drop))?;
         classes.difference(&saved).try_for_each(|class| File::create_new(path(class)).map(drop))
     }
-}
-
-fn folder(data: &Path) -> PathBuf {
-    data.join("opa")
 }
 
 /// What the disk says.

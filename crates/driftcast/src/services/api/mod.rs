@@ -8,7 +8,7 @@ mod contents;
 pub mod holdouts;
 mod metrics;
 mod places;
-mod retirement;
+pub(super) mod retirement;
 mod workers;
 
 use std::convert::Infallible;

@@ -66,7 +66,7 @@ pub struct Claims {
 
 impl Claims {
     pub fn new(data: &Path) -> Arc<Self> {
-        Arc::new(Self { folder: data.join("opa"), known: Mutex::default(), saving: Mutex::default() })
+        Arc::new(Self { folder: folder(data), known: Mutex::default(), saving: Mutex::default() })
     }
 
     pub fn has_seen(&self, class: &ClassName, sha256: &str) -> bool {
@@ -207,6 +207,15 @@ impl Step {
             Self::Loaded
         }
     }
+}
+
+pub(super) fn folder(data: &Path) -> PathBuf {
+    data.join("opa")
+}
+
+/// The classes that OPA is known to have had a bundle of.
+pub fn claimed_classes(data: &Path) -> impl Iterator<Item = ClassName> {
+    files::classes_in(&folder(data))
 }
 
 pub fn empty_bundle(roots: &[String]) -> io::Result<Vec<u8>> {

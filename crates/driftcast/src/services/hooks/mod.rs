@@ -6,7 +6,7 @@
 mod record;
 mod turn;
 
-pub(crate) use self::record::list_path;
+pub(crate) use self::record::{list_path, recorded_classes};
 use std::io;
 use std::path::Path;
 use std::thread::{self, JoinHandle};
@@ -88,7 +88,7 @@ async fn follow(hook: Program, time_limit: Duration, device: Device) -> Option<(
     let mut last = record::last(&device.data, &hook);
     loop {
         let active = changes.wait_for(|all| all.contains_key(class)).await.ok()?[class].clone();
-        let mut record = HookRecord::following(last, &hook.words, active.version, &active.file);
+        let mut record = HookRecord::following(last, &hook, active.version, &active.file);
         if record.state != HookState::Succeeded {
             attempt(&hook, &active, time_limit, &device, &mut record).await;
         }

@@ -26,13 +26,13 @@ struct List {
 
 impl HookRecord {
     fn new(command: Vec<String>, version: Version, file: String) -> Self {
-        Self { command, version, file, state: HookState::Started, failures: 0, error: None }
+        Self { command, version, file, state: HookState::Started, failures: 0, error: None, dir: None }
     }
 
     /// The record for a run on `file`, given the same command's `last` one. Only a success ends a failure, so a hook
     /// that always hangs is seen to fail however often new versions or restarts cut it short.
-    pub(super) fn following(last: Option<Self>, command: &[String], version: Version, file: &str) -> Self {
-        let fresh = Self::new(command.to_vec(), version, file.into());
+    pub(super) fn following(last: Option<Self>, hook: &Program, version: Version, file: &str) -> Self {
+        let fresh = Self { dir: hook.dir(), ..Self::new(hook.words.clone(), version, file.into()) };
         let doubted = |why: &str| Self { error: Some(why.into()), ..fresh.clone() };
         match last {
             None => doubted("it has not succeeded yet"),
@@ -58,8 +58,9 @@ pub(super) fn lock_path(data: &Path, class: &ClassName) -> PathBuf {
     folder(data).join(format!("{class}@lock"))
 }
 
-fn recorded_classes(data: &Path) -> impl Iterator<Item = ClassName> {
-    fs::read_dir(folder(data)).into_iter().flatten().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+/// The classes whose hooks have run.
+pub fn recorded_classes(data: &Path) -> impl Iterator<Item = ClassName> {
+    files::classes_in(&folder(data))
 }
 
 pub(super) fn read(data: &Path, class: &ClassName) -> Option<HookRecord> {
@@ -92,13 +93,15 @@ pub fn read_all(data: &Path) -> BTreeMap<ClassName, HookRecord> {
 
 /// The record of this very command.
 pub(super) fn last(data: &Path, hook: &Program) -> Option<HookRecord> {
-    read(data, &hook.class).filter(|record| record.command == hook.words)
+    read(data, &hook.class).filter(|record| record.command == hook.words && record.dir == hook.dir())
 }
 
-/// As [`last`], or else a record that says why there is none.
+/// As [`last`], or else a record that says why there is none. One that does not say where it ran stands until the next run.
 pub(super) fn shown(data: &Path, hook: &Program) -> HookRecord {
-    let known = read(data, &hook.class).filter(|record| record.command.is_empty() || record.command == hook.words);
-    known.unwrap_or_else(|| HookRecord::following(None, &hook.words, Version::NONE, ""))
+    let is_its =
+        |record: &HookRecord| record.command == hook.words && (record.dir.is_none() || record.dir == hook.dir());
+    let known = read(data, &hook.class).filter(|record| record.command.is_empty() || is_its(record));
+    known.unwrap_or_else(|| HookRecord::following(None, hook, Version::NONE, ""))
 }
 
 fn read_list(data: &Path) -> Option<List> {
@@ -111,7 +114,7 @@ pub fn list_path(data: &Path) -> PathBuf {
 }
 
 pub(super) fn write_list(data: &Path, hooks: &[Program]) -> Result<()> {
-    let (path, list) = (list_path(data), List { hooks: hooks.to_vec() });
+    let (path, list) = (list_path(data), List { hooks: hooks.iter().map(Program::pinned).collect() });
     if read_list(data).as_ref() == Some(&list) || (hooks.is_empty() && !path.exists()) {
         return Ok(());
     }
