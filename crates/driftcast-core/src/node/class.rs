@@ -1,6 +1,7 @@
 //! One class as a node knows it, and the rules for which of its releases the node would take next.
 
 use super::Config;
+use super::carried::Carried;
 use super::dates::Dates;
 use super::history::{History, is_deliverable, is_shortcut};
 use super::holding::Holdings;
@@ -34,8 +35,8 @@ pub struct Class {
     pub newest: Option<Release>,
     /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
     pub fallback: Option<(Release, Uptime)>,
-    /// The latest decision that a device which only relays the class has been able to pass on. It is `None` on the issuer's node.
-    pub carried: Option<Version>,
+    /// Set if the device only relays the class, but not on the issuer's node.
+    pub carried: Option<Carried>,
     pub history: History,
     /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
     pub rival: Option<Release>,
@@ -89,7 +90,7 @@ impl Class {
         let is_relayed = config.classes.as_ref().is_some_and(|taken| !taken.is_empty() && !taken.contains(&name));
         Self {
             takes: config.classes.as_ref().is_none_or(|taken| taken.contains(&name)),
-            carried: is_relayed.then_some(Version::NONE),
+            carried: is_relayed.then(Carried::default),
             name,
             floor: None,
             bounds: Vec::new(),
@@ -239,14 +240,13 @@ impl Class {
 
     pub fn lacks_urgent(&self, urgent: Version) -> bool {
         let active = self.takes.then(|| self.active.as_ref().map_or(Version::NONE, |active| active.decision()));
-        active.or(self.carried).is_some_and(|had| urgent > had)
+        active.or(self.carried.map(|carried| carried.decision)).is_some_and(|had| urgent > had)
     }
 
     /// Raises [`Self::carried`] to what is held. An in-between release is done with once that includes its urgent version.
     pub fn note_carried(&mut self, holdings: &Holdings) {
         let Some(carried) = self.carried else { return };
-        let held = self.known_releases().filter(|release| is_deliverable(release, holdings));
-        self.carried = Some(held.map(|release| release.decision()).fold(carried, Version::max));
+        self.carried = Some(carried.advanced(self.known_releases(), holdings));
         if self.fallback().is_some_and(|fallback| !self.lacks_urgent(fallback.urgent)) {
             self.set_fallback_aside();
         }

@@ -137,12 +137,21 @@ impl<'a> Library<'a> {
 
     /// What has to cross a link before a payload is whole.
     pub fn lacked_bytes(&self, spec: &PayloadSpec) -> u64 {
-        let unknown = || spec.len - self.known(spec).map_or(0, |(known, _)| known.len());
+        let unknown = || self.unknown_bytes(spec);
         match self.holdings.get(&spec.id).map(Holding::partial) {
             Some(None) => 0,
             Some(Some(partial)) => unknown().min(partial.needed_bytes()),
             None => unknown(),
         }
+    }
+
+    /// How much of a partial payload has crossed a link.
+    pub fn fetched_bytes(&self, spec: &PayloadSpec) -> u64 {
+        self.unknown_bytes(spec) - self.lacked_bytes(spec)
+    }
+
+    fn unknown_bytes(&self, spec: &PayloadSpec) -> u64 {
+        spec.len - self.known(spec).map_or(0, |(known, _)| known.len())
     }
 
     /// All that other payloads say about a partial one.

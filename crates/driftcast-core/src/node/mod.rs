@@ -5,6 +5,7 @@
 
 mod admission;
 mod agenda;
+mod carried;
 mod carry;
 mod catalog;
 mod class;

@@ -11,6 +11,7 @@ mod history;
 mod jobs;
 mod liars;
 mod memory;
+mod mere_relays;
 mod radios;
 mod relaying;
 mod reserves;

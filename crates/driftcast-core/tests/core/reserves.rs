@@ -11,21 +11,29 @@ use crate::rig::*;
 const BUDGET: u64 = 1_000_000;
 
 /// A device with its budget, if it has one.
-struct Station {
-    device: Device,
+pub struct Station {
+    pub device: Device,
     link: LinkConfig,
     meter: Option<Meter>,
     sent_bytes: usize,
 }
 
 impl Station {
-    fn new<'a>(signer: &Signer, seed: u64, link: LinkConfig, held: impl IntoIterator<Item = &'a Published>) -> Self {
-        let device = held.into_iter().fold(Device::new(signer, seed, link), Device::holding);
+    pub fn new<'a>(
+        signer: &Signer,
+        seed: u64,
+        link: LinkConfig,
+        held: impl IntoIterator<Item = &'a Published>,
+    ) -> Self {
+        Self::of(held.into_iter().fold(Device::new(signer, seed, link), Device::holding), link)
+    }
+
+    pub fn of(device: Device, link: LinkConfig) -> Self {
         Self { device, link, meter: None, sent_bytes: 0 }
     }
 
     /// Gives it a budget whose general bucket will not refill for hours.
-    fn spent(mut self, bytes_per_day: u64) -> Self {
+    pub fn spent(mut self, bytes_per_day: u64) -> Self {
         let frame_bytes = self.link.mtu + self.link.frame_overhead;
         let meter = self.meter.insert(Meter::new(bytes_per_day, frame_bytes, Saved::default(), self.device.now));
         meter.receive(bytes_per_day as usize, Traffic::Ordinary);
@@ -33,7 +41,7 @@ impl Station {
         self
     }
 
-    fn take(&mut self, parcel: Parcel) {
+    pub fn take(&mut self, parcel: Parcel) {
         self.device.node.import(self.device.now, parcel);
         self.device.work();
     }
@@ -56,7 +64,7 @@ impl Station {
 }
 
 /// Keeps the stations in range of each other for `seconds`, or until the last one has `awaited`. Returns whether it has.
-fn run(stations: &mut [&mut Station], latency_us: u64, seconds: u64, awaited: Option<&Published>) -> bool {
+pub fn run(stations: &mut [&mut Station], latency_us: u64, seconds: u64, awaited: Option<&Published>) -> bool {
     let (mut now_us, mut coming) = (0, VecDeque::<(u64, usize, Vec<u8>)>::new());
     while now_us < seconds * SECOND {
         let arrived = Vec::from_iter(std::iter::from_fn(|| coming.pop_front_if(|(at_us, ..)| *at_us <= now_us)));
@@ -85,7 +93,7 @@ fn lists(signer: &mut Signer, count: u64, urgent: bool) -> Vec<Published> {
     (0..count).map(|n| signer.whole(&format!("zone{n}"), &noise(n, 2_000), urgent)).collect()
 }
 
-fn extend(signer: &mut Signer, old: &Published, len: usize, urgent: bool) -> Published {
+pub fn extend(signer: &mut Signer, old: &Published, len: usize, urgent: bool) -> Published {
     signer.step(old.release.class.as_str(), &[old.bundle.clone(), noise(signer.time.0, len)].concat(), urgent)
 }
 

@@ -19,7 +19,8 @@ const OFFERED_FRAMES: usize = 4;
 pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     let lacks = |(id, class): (&ClassId, &Class)| {
         let fallback = class.fallback().map_or(Version::NONE, |release| release.version);
-        let lacking = Lacking { class: *id, active: class.carried.unwrap_or(class.active_version()), fallback };
+        let active = class.carried.map_or(class.active_version(), |carried| carried.decision);
+        let lacking = Lacking { class: *id, active, fallback };
         class.lacks_urgent(class.newest.as_ref()?.urgent).then_some(lacking)
     };
     let in_turn = |takes| {

@@ -4,6 +4,7 @@
 //! another.
 
 mod claims;
+mod relayed;
 mod room;
 pub mod routes;
 mod setbacks;
@@ -16,6 +17,7 @@ pub use self::room::{Wanted, remaking};
 use self::routes::Route;
 pub use self::setbacks::{Setbacks, UNREADABLE_LIMIT_US};
 use super::Config;
+use super::carried::BRIEF_BYTES;
 use super::catalog::{Catalog, Class};
 use super::holding::Holdings;
 use super::library::Library;
@@ -164,6 +166,11 @@ impl Inputs<'_> {
     fn admit_the_rest(&self, room: &mut Room<'_>, short_of_memory: &BTreeMap<ClassId, u64>) {
         let classes = |takes| self.catalog.classes.iter().filter(move |(_, class)| class.takes == takes);
         for takes in [true, false] {
+            // Every neighbour may have dropped an in-between release, so a long one gets only what the newest ones leave.
+            for (id, class) in classes(takes) {
+                room.admit_relayed(*id, class, class.fallback(), BRIEF_BYTES);
+                room.admit_relayed(*id, class, class.newest.as_ref(), u64::MAX);
+            }
             for service in Service::ALL {
                 for (id, class) in classes(takes) {
                     // A device that may not activate would stay behind for ever, and never carry a neighbour's patch.
@@ -177,9 +184,11 @@ impl Inputs<'_> {
         }
         for (id, class) in &self.catalog.classes {
             let standing_in = class.stand_in(&self.catalog.trust, self.holdings).into_iter();
-            standing_in.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
-            room.admit_relayed_between(*id, class);
+            let held = standing_in.chain(class.fallback().filter(|_| !class.takes));
+            held.flat_map(|release| release.payloads()).for_each(|spec| room.admit_former(*id, class, spec));
+            room.admit_relayed(*id, class, class.fallback(), u64::MAX);
         }
+        room.hasten_relayed(self.catalog);
         // No class's distant past may crowd out another's recent one.
         let mut former = Vec::new();
         for (id, class) in &self.catalog.classes {

@@ -19,7 +19,7 @@ use crate::{ClassId, memory};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Wanted {
     pub id: PayloadId,
-    /// It leads to an urgent version that the device lacks.
+    /// It leads to an urgent version that the device lacks, for itself or for others.
     pub urgent: bool,
     /// It leads to a version that the device will activate. If not, it is only carried for others.
     pub taken: bool,
@@ -54,8 +54,8 @@ impl Service {
 /// The payloads admitted so far, and the room that they take.
 #[derive(Clone)]
 pub struct Room<'a> {
-    libraries: &'a BTreeMap<ClassId, Library<'a>>,
-    setbacks: &'a Setbacks,
+    pub(super) libraries: &'a BTreeMap<ClassId, Library<'a>>,
+    pub(super) setbacks: &'a Setbacks,
     cap_bytes: u64,
     memory_bytes: u64,
     /// Those that are whole or have room to become so.
@@ -294,23 +294,6 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// Asks for what the in-between release of a relayed class adds, before all of that class that lacks more.
-    pub fn admit_relayed_between(&mut self, id: ClassId, class: &Class) {
-        let Some(release) = class.fallback().filter(|_| !class.takes) else { return };
-        release.payloads().skip(1).for_each(|spec| self.admit_former(id, class, spec));
-        let Some(spec) = release.payloads().next().filter(|spec| !self.setbacks.is_barred(spec.id)) else { return };
-        if self.admit(id, &[*spec], (0, 0)).is_ok() {
-            let (library, count) = (&self.libraries[&id], self.wanted.len());
-            let is_dearer = |(other, of): &(PayloadSpec, ClassId)| {
-                *of == id && library.lacked_bytes(other) > library.lacked_bytes(spec)
-            };
-            let place = self.wanted.iter().position(|wanted| self.admitted.get(&wanted.id).is_some_and(is_dearer));
-            self.want(id, class, release, Wanted { id: spec.id, urgent: false, taken: false, instead_of: None });
-            let added = self.wanted.len() - count;
-            self.wanted[place.unwrap_or(count)..].rotate_right(added);
-        }
-    }
-
     /// Keeps a payload of one of a class's former releases, if room is left.
     pub fn admit_former(&mut self, id: ClassId, class: &Class, spec: &PayloadSpec) {
         let library = &self.libraries[&id];
@@ -328,7 +311,12 @@ impl<'a> Room<'a> {
 
     /// Admits all of `payloads` and a bundle of `new_len` that replaces one of `old_len`, or says by how many
     /// bytes they do not fit.
-    fn admit(&mut self, class: ClassId, payloads: &[PayloadSpec], (old_len, new_len): (u64, u64)) -> Result<(), u64> {
+    pub(super) fn admit(
+        &mut self,
+        class: ClassId,
+        payloads: &[PayloadSpec],
+        (old_len, new_len): (u64, u64),
+    ) -> Result<(), u64> {
         let mut lasting = self.lasting_bytes + new_len.saturating_sub(old_len);
         let (mut passing, mut staged) = (self.passing_bytes, new_len.min(old_len));
         let (library, mut due, mut outgrown) = (&self.libraries[&class], self.due_bytes, 0);
@@ -403,7 +391,7 @@ impl<'a> Room<'a> {
         is_remade
     }
 
-    fn want(&mut self, id: ClassId, class: &Class, release: &Release, wanted: Wanted) {
+    pub(super) fn want(&mut self, id: ClassId, class: &Class, release: &Release, wanted: Wanted) {
         let spec = self.admitted[&wanted.id].0;
         let is_new = !self.libraries[&id].is_whole(&spec) && self.wanted.iter().all(|other| other.id != wanted.id);
         if is_new && !self.keep_sources(id, class, release, &spec) {

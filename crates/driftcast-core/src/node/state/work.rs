@@ -20,8 +20,9 @@ pub struct Urgent<'a> {
 }
 
 impl Urgency for Urgent<'_> {
+    /// What is only relayed takes neither disk nor memory from the device's own work.
     fn of_payload(&self, id: PayloadId) -> bool {
-        self.wanted.iter().any(|wanted| wanted.urgent && wanted.id == id)
+        self.wanted.iter().any(|wanted| wanted.urgent && wanted.taken && wanted.id == id)
     }
 
     /// Priority inheritance: a class builds one bundle at a time, so an urgent release waits for any other of its class.
