@@ -35,7 +35,7 @@ pub struct Class {
     pub newest: Option<Release>,
     /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
     pub fallback: Option<(Release, Uptime)>,
-    /// Set if the device only relays the class, but not on the issuer's node.
+    /// Set if the node only relays the class.
     pub carried: Option<Carried>,
     pub history: History,
     /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
@@ -87,10 +87,10 @@ pub struct Work {
 
 impl Class {
     pub fn new(name: ClassName, config: &Config) -> Self {
-        let is_relayed = config.classes.as_ref().is_some_and(|taken| !taken.is_empty() && !taken.contains(&name));
+        let takes = config.classes.as_ref().is_none_or(|taken| taken.contains(&name));
         Self {
-            takes: config.classes.as_ref().is_none_or(|taken| taken.contains(&name)),
-            carried: is_relayed.then(Carried::default),
+            takes,
+            carried: (!takes).then(Carried::default),
             name,
             floor: None,
             bounds: Vec::new(),

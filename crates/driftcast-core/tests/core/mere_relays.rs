@@ -111,11 +111,29 @@ fn a_small_routine_step_does_not_pass_for_the_revocation_before_it() {
 #[test]
 fn it_takes_no_room_from_the_units_own_update() {
     let (mut signer, link) = (Signer::new(256, 0), radio(256));
-    let (revoked, own) =
-        (signer.whole("bans", &noise(0, 400_000), true), signer.whole("own", &noise(1, 400_000), false));
-    let mut gateway = Station::new(&signer, 1, link, [&own]);
-    let mut unit = unit(&signer, link, &[], 1_400_000);
-    unit.device.hear_statement(revoked.release.statement());
-    revoked.frames(0..1_000).iter().for_each(|frame| unit.device.hear(frame));
-    assert!(run(&mut [&mut gateway, &mut unit], 0, 30, Some(&own)));
+    let revoked = signer.whole("bans", &noise(0, 400_000), true);
+    let own = signer.whole("own", &noise(1, 400_000), false);
+    let fits = |cap_bytes, has_revocation| {
+        let mut unit = unit(&signer, link, &[], cap_bytes);
+        if has_revocation {
+            unit.device.hear_statement(revoked.release.statement());
+            revoked.frames(0..1_000).iter().for_each(|frame| unit.device.hear(frame));
+        }
+        run(&mut [&mut Station::new(&signer, 1, link, [&own]), &mut unit], 0, 30, Some(&own))
+    };
+    let least_bytes = (10..20).map(|n| n * 100_000).find(|cap_bytes| fits(*cap_bytes, false)).unwrap();
+    assert!(fits(least_bytes, true), "{least_bytes}");
+}
+
+#[test]
+fn the_issuers_node_is_such_a_unit_too() {
+    let (mut signer, link) = (Signer::new(256, 0), slow(LinkKind::Wire));
+    let old = signer.whole("bans", &noise(0, 20_000), false);
+    let revoked = extend(&mut signer, &old, 800, true);
+    let later = signer.whole("bans", &noise(1, 500_000), false);
+    let mut gateway = Station::new(&signer, 1, link, [&old, &revoked, &later]);
+    let config = Config { classes: Some([].into()), ..Config::default() };
+    let mut issuer = Station::of(Device::with_config(&signer, 2, link, config).holding(&old), link);
+    run(&mut [&mut gateway, &mut issuer], 0, 90, None);
+    assert!(can_give(&signer, &issuer, &old, &revoked));
 }
