@@ -3,6 +3,7 @@
 //! The buckets' depths and a day's refill add up to the budget, so no 24 hours carry more. Each kind of traffic has a
 //! bucket of its own to fall back on, so no amount of one kind can stop another.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
@@ -21,6 +22,8 @@ const SAVED_AHEAD: f64 = 0.01;
 const SMALL_SAVED_AHEAD: f64 = 0.05;
 /// The most time that steps of the wall clock are credited with, from one start to the next.
 const MOST_STOPPED_MS: i64 = 2 * 86_400_000;
+/// The urgent versions of this many classes are saved, so that the state fits a page of its file.
+const SAVED_CLASSES: usize = 64;
 
 /// Pays for everything while it lasts. Only this bucket is ever deep in debt.
 const GENERAL: usize = 0;
@@ -67,8 +70,10 @@ pub struct Meter {
     /// The least room that each bucket has had since the start. The time before it could have refilled no more.
     stop_room_bytes: [f64; 4],
     urgent_versions: u64,
-    /// The highest urgent version of each class since the start, and that of the roots.
-    known: Option<BTreeMap<Option<ClassId>, Version>>,
+    /// The highest urgent version of each class since the start, and that of the roots. Until the node has been
+    /// followed, it is what was saved.
+    known: BTreeMap<Option<ClassId>, Version>,
+    has_followed: bool,
     shares: [Share; 2],
     /// The part of a byte that the recent share has yet to lose.
     lapsed_bytes: f64,
@@ -80,7 +85,7 @@ pub struct Meter {
 }
 
 /// A meter as it is kept across restarts.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Saved {
     /// When it was saved, if the wall clock had been set.
     pub wall_ms: Option<i64>,
@@ -94,6 +99,9 @@ pub struct Saved {
     /// What they have left of it.
     #[serde(default, skip_serializing_if = "are_empty")]
     pub shares: [Share; 2],
+    /// The highest of those versions, each with its class unless it is the roots'.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub highest: Vec<(Option<ClassId>, Version)>,
 }
 
 /// Urgent bytes that are kept from old versions.
@@ -148,7 +156,8 @@ impl Meter {
             stop_credit_ms: MOST_STOPPED_MS,
             stop_room_bytes: saved.deficits.map(|deficit| deficit as f64),
             urgent_versions: saved.urgent_versions,
-            known: None,
+            known: saved.highest.into_iter().collect(),
+            has_followed: false,
             lapsed_bytes: 0.0,
             shares: saved.shares,
             unsaved_bytes: f64::INFINITY,
@@ -211,25 +220,24 @@ impl Meter {
 
     fn note_urgent<'a, I: Iterator<Item = (Option<&'a ClassName>, Version)>>(&mut self, all: impl Fn() -> I) {
         let sum = all().fold(0, |sum: u64, (_, version)| sum.wrapping_add(version.0));
-        let (old_sum, is_first) = (std::mem::replace(&mut self.urgent_versions, sum), self.known.is_none());
+        let old_sum = std::mem::replace(&mut self.urgent_versions, sum);
+        let is_first = !std::mem::replace(&mut self.has_followed, true);
         if sum == old_sum && !is_first {
             return;
         }
+        let saved = is_first.then(|| std::mem::take(&mut self.known));
         // A new root takes each class away until it is signed again, which is no news.
-        let (known, mut news) = (self.known.get_or_insert_default(), Vec::new());
+        let mut news = Vec::new();
         for (class, version) in all() {
-            let highest = known.entry(class.map(ClassName::id)).or_default();
+            let highest = self.known.entry(class.map(ClassName::id)).or_default();
             news.extend((version > *highest).then_some(version));
             *highest = version.max(*highest);
         }
-        news.sort_unstable();
-        // After a start, the sum tells only whether there is any news. A link that has never been used has none. It is
-        // taken to be the highest version, and all others above the last that had a share.
-        if is_first {
-            let (highest, last) = (news.last().copied(), self.shares[NEWEST].from);
-            let is_new = |version: &Version| Some(*version) == highest || (last != Version::NONE && *version > last);
-            news.retain(|version| is_new(version) && ![0, sum].contains(&old_sum));
+        if let Some(saved) = saved {
+            // A link that has never been used has no news.
+            news = if [0, sum].contains(&old_sum) { Vec::new() } else { self.news_since(&saved) };
         }
+        news.sort_unstable();
         if let Some(from) = news.pop_if(|version| *version > self.shares[NEWEST].from) {
             let last = std::mem::replace(&mut self.shares[NEWEST], Share::NONE);
             self.pour(last);
@@ -239,6 +247,18 @@ impl Meter {
             self.pour(Share { from, bytes: self.half_of_sealed() });
         }
         self.unsaved_bytes = f64::INFINITY;
+    }
+
+    /// The known versions that came while the link was stopped.
+    fn news_since(&self, saved: &BTreeMap<Option<ClassId>, Version>) -> Vec<Version> {
+        // The most that a class which is not listed can have had. An earlier program listed none.
+        let unlisted = match saved.values().min() {
+            None => self.shares[NEWEST].from,
+            Some(lowest) if saved.len() == SAVED_CLASSES => *lowest,
+            Some(_) => Version::NONE,
+        };
+        let news = self.known.iter().filter(|(class, version)| *version > saved.get(class).unwrap_or(&unlisted));
+        news.map(|(_, version)| *version).collect()
     }
 
     fn half_of_sealed(&self) -> u64 {
@@ -367,12 +387,16 @@ impl Meter {
     pub fn save(&self) -> Saved {
         let mut deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
         deficits[GENERAL] -= self.set_aside_bytes.unwrap_or(0.0).min(self.room(GENERAL)) as i64;
+        let mut highest = Vec::from_iter(self.known.clone().into_iter().filter(|(_, it)| *it != Version::NONE));
+        highest.sort_by_key(|(_, version)| Reverse(*version));
+        highest.truncate(SAVED_CLASSES);
         Saved {
             wall_ms: self.wall_ms,
             behind_ms: self.behind_ms,
             deficits,
             urgent_versions: self.urgent_versions,
             shares: self.shares,
+            highest,
         }
     }
 
@@ -439,22 +463,47 @@ mod tests {
         meter.note_urgent(|| [(None, Version(version))].into_iter());
     }
 
+    fn note(meter: &mut Meter, versions: &[u64]) {
+        let classes: Vec<ClassName> = (0..versions.len()).map(|n| format!("zone{n}").parse().unwrap()).collect();
+        meter.note_urgent(|| classes.iter().map(Some).zip(versions.iter().copied().map(Version)));
+    }
+
     #[test]
-    fn each_of_two_revocations_that_came_while_the_link_was_stopped_gets_a_share() {
-        let classes: [ClassName; 2] = ["keys", "drivers"].map(|name| name.parse().unwrap());
-        let note = |meter: &mut Meter, versions: [u64; 2]| {
-            meter.note_urgent(|| classes.iter().map(Some).zip(versions.map(Version)));
-        };
+    fn revocations_that_came_while_the_link_was_stopped_get_the_shares_that_they_would_have_had() {
+        // What the link first held, what it held when it stopped, and what it holds at its start.
+        let cases =
+            [[[1, 2], [3, 2], [4, 5]], [[1, 2], [1, 2], [3, 4]], [[1, 2], [1, 4], [3, 4]], [[0, 2], [0, 4], [3, 4]]];
+        for (versions, others) in cases.into_iter().flat_map(|case| [(case, 0), (case, 2 * SAVED_CLASSES as u64)]) {
+            let [first, last, new] = versions.map(|two| {
+                Vec::from_iter((1..=others).chain(two.map(|version| if version == 0 { 0 } else { others + version })))
+            });
+            let mut running = fresh();
+            note(&mut running, &first);
+            note(&mut running, &last);
+            drain(&mut running, Traffic::Ordinary);
+            drain(&mut running, Traffic::Urgent);
+            let stopped_at_once = Meter::new(BUDGET, FRAME, running.save(), after(0));
+            let mut started = Meter::new(BUDGET, FRAME, stopped_at_once.save(), after(0));
+            note(&mut running, &new);
+            note(&mut started, &new);
+            assert_eq!(started.shares, running.shares, "{versions:?}, {others}");
+            assert!(started.shares[RECENT].bytes > 8_000, "{:?}", started.shares);
+        }
+    }
+
+    #[test]
+    fn a_state_that_lists_no_versions_takes_those_above_the_last_share_for_news() {
         let mut meter = fresh();
-        note(&mut meter, [1, 2]);
-        note(&mut meter, [3, 2]);
+        note(&mut meter, &[1, 2, 3]);
+        note(&mut meter, &[1, 2, 4]);
         drain(&mut meter, Traffic::Ordinary);
         drain(&mut meter, Traffic::Urgent);
-        // As after a start.
-        meter.known = None;
-        note(&mut meter, [4, 5]);
-        assert_eq!((meter.shares[RECENT].from, meter.shares[NEWEST].from), (Version(4), Version(5)));
-        assert!(meter.shares.iter().all(|share| share.bytes > 1_000), "{:?}", meter.shares);
+        let mut meter = Meter::new(BUDGET, FRAME, Saved { highest: Vec::new(), ..meter.save() }, after(0));
+        note(&mut meter, &[5, 6, 4]);
+        assert_eq!(
+            meter.shares.map(|share| (share.from, share.bytes > 4_000)),
+            [(Version(5), true), (Version(6), true)]
+        );
     }
 
     /// Sends for as long as the meter allows, and returns the bytes.
@@ -571,7 +620,7 @@ mod tests {
             meter.receive(200_000, Traffic::Ordinary);
             let mut on_disk = meter.save();
             for _crash in 0..400 {
-                meter = Meter::new(BUDGET, FRAME, on_disk, after(0));
+                meter = Meter::new(BUDGET, FRAME, on_disk.clone(), after(0));
                 on_disk = meter.take_save().unwrap();
                 sent_bytes += if meter.send(FRAME, traffic) { FRAME } else { 0 };
                 on_disk = meter.take_save().unwrap_or(on_disk);
@@ -615,7 +664,7 @@ mod tests {
                 let traffic = Traffic::of(is_urgent);
                 clock_s += pause_s;
                 match event {
-                    0 => meter = Meter::new(BUDGET, FRAME, on_disk, after(clock_s)),
+                    0 => meter = Meter::new(BUDGET, FRAME, on_disk.clone(), after(clock_s)),
                     1 => revoke(&mut meter, clock_s),
                     _ => {}
                 }

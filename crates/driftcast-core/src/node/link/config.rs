@@ -171,15 +171,6 @@ impl LinkConfig {
         [Traffic::Ordinary, Traffic::Urgent].into_iter().find(|traffic| self.permits(allowance, *traffic))
     }
 
-    /// The lowest urgent version for which it has.
-    pub(super) fn least_urgent(&self, allowance: Allowance) -> Version {
-        let versions = allowance.shares.iter().map(|share| share.from).chain([Version::NONE]);
-        versions
-            .filter(|urgent| self.permits(allowance.for_version(*urgent), Traffic::Urgent))
-            .min()
-            .unwrap_or_default()
-    }
-
     /// Whether the allowance has room for a full frame of this traffic.
     pub(super) fn permits(&self, allowance: Allowance, traffic: Traffic) -> bool {
         allowance.bytes(traffic) >= (self.mtu + self.frame_overhead) as u64

@@ -81,7 +81,7 @@ pub struct Link {
 enum Driver {
     Shared(Box<Shared>),
     Peer(Box<Peer>),
-    Carousel(Carousel),
+    Carousel(Box<Carousel>),
     Listen,
 }
 
@@ -104,7 +104,7 @@ impl Link {
         let driver = match config.kind {
             LinkKind::Shared => Driver::Shared(Shared::new(id, config, rng, now).into()),
             LinkKind::Wire => Driver::Peer(Peer::new(id, config, seed, rng, now).into()),
-            LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed)),
+            LinkKind::SendOnly => Driver::Carousel(Carousel::new(id, config, seed).into()),
             LinkKind::ReceiveOnly => Driver::Listen,
         };
         let (shortcuts, pacer, heard_at, sent, received) = Default::default();

@@ -114,6 +114,8 @@ pub fn write(path: &Path, link: &str, meter: Saved) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use driftcast_core::{ClassId, Version};
+
     use super::*;
 
     fn spent(bytes: i64) -> Saved {
@@ -123,6 +125,7 @@ mod tests {
             deficits: [bytes, 1, 2, 3],
             urgent_versions: u64::MAX,
             shares: Default::default(),
+            highest: vec![(Some(ClassId([255; 4])), Version(1 << 50))],
         }
     }
 

@@ -115,7 +115,7 @@ impl Budget {
 fn save(path: PathBuf, link: String, requests: Receiver<Saved>, is_unsaved: &AtomicBool, trying: Sender<()>) {
     let (mut pending, mut trying) = (requests.recv().ok(), Some(trying));
     while let Some(saved) = requests.try_iter().last().or(pending) {
-        let written = file::write(&path, &link, saved);
+        let written = file::write(&path, &link, saved.clone());
         let was_unsaved = is_unsaved.swap(written.is_err(), Ordering::Relaxed);
         drop(trying.take());
         let Err(error) = written else {

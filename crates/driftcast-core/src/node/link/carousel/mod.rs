@@ -2,6 +2,7 @@
 //!
 //! It guesses the [demand] for each payload and root, and gives each its [share](shares) of the airtime, a [cycle] at a time.
 
+mod claims;
 mod cycle;
 mod demand;
 mod rotation;
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use self::claims::Claim;
 use self::cycle::{Audience, Rhythm};
 use self::demand::Item;
 use self::rotation::Rotation;
@@ -44,13 +46,18 @@ struct Programme {
     rests_until: Uptime,
     /// The urgent version whose share of a spent budget it may use.
     urgent: Version,
+    claim: Claim,
 }
 
 impl Programme {
+    fn is_root(&self) -> bool {
+        self.item.statement.head().kind == Kind::Root
+    }
+
     /// When it next has something to send.
-    fn due_at(&self, allowed: Traffic, least_urgent: Version) -> Option<Uptime> {
+    fn due_at(&self, allowed: Traffic, is_paid_for: impl Fn(&Self) -> bool) -> Option<Uptime> {
         let is_minted = self.symbols.as_ref().is_none_or(|(rotation, _)| rotation.is_ready());
-        (self.item.traffic >= allowed && self.urgent >= least_urgent && is_minted).then_some(self.rests_until)
+        (self.item.traffic >= allowed && is_paid_for(self) && is_minted).then_some(self.rests_until)
     }
 
     /// Puts it at a random point of its schedule, as if it had been on the beam for some time. Otherwise all that join
@@ -80,10 +87,7 @@ pub struct Carousel {
     /// The statement that has just gone out by itself, so that the next cycle need not repeat it.
     announced: Option<Statement>,
     heartbeat_at: Option<Uptime>,
-    /// The lowest urgent version that the link's budget has room for.
-    least_urgent: Version,
-    /// Whether that budget holds ordinary data back.
-    holds_back: bool,
+    allowance: Allowance,
 }
 
 impl Carousel {
@@ -103,15 +107,19 @@ impl Carousel {
             ordinary_frames,
             announced: None,
             heartbeat_at,
-            least_urgent: Version::NONE,
-            holds_back: false,
+            allowance: Allowance::UNLIMITED,
         }
     }
 
     pub fn allow(&mut self, allowance: Allowance) {
-        let holds_back = allowance.upkeep_bytes.is_some();
-        self.is_stale |= std::mem::replace(&mut self.holds_back, holds_back) != holds_back;
-        self.least_urgent = self.config.least_urgent(allowance);
+        let held_back = self.holds_back();
+        self.allowance = allowance;
+        self.is_stale |= self.holds_back() != held_back;
+    }
+
+    /// Whether the link's budget holds ordinary data back.
+    fn holds_back(&self) -> bool {
+        self.allowance.upkeep_bytes.is_some()
     }
 
     pub fn stir(&mut self) {
@@ -128,7 +136,8 @@ impl Carousel {
         if self.is_stale || self.queued(allowed).is_some() {
             return Some(Uptime(0));
         }
-        let programmes = self.programmes.iter().filter_map(|programme| programme.due_at(allowed, self.least_urgent));
+        let is_paid_for = claims::judge(&self.programmes, self.allowance, self.config);
+        let programmes = self.programmes.iter().filter_map(|programme| programme.due_at(allowed, &is_paid_for));
         programmes.chain(self.heartbeat_at.filter(|_| allowed == Traffic::Ordinary)).min()
     }
 
@@ -177,15 +186,16 @@ impl Carousel {
     }
 
     fn next_cycle(&mut self, view: View<'_>, effects: &mut Effects<'_>, now: Uptime, allowed: Traffic) {
-        let is_due = |(_, programme): &(usize, &Programme)| {
-            programme.due_at(allowed, self.least_urgent).is_some_and(|at| at <= now)
-        };
+        claims::grant(&mut self.programmes, self.allowance, &self.config);
+        let is_paid_for = claims::judge(&self.programmes, self.allowance, self.config);
+        let is_due =
+            |(_, programme): &(usize, &Programme)| programme.due_at(allowed, &is_paid_for).is_some_and(|at| at <= now);
         let due = self.programmes.iter().enumerate().filter(is_due);
         let Some(place) = self.queue.next(due.map(|(place, programme)| (place, programme.flow, programme.item.share)))
         else {
             return;
         };
-        let Programme { item, symbols, flow, cycles, next_root, rests_until, .. } = &mut self.programmes[place];
+        let Programme { item, symbols, flow, cycles, next_root, rests_until, claim, .. } = &mut self.programmes[place];
         let mut frames = VecDeque::new();
         let is_said = self.announced.take().is_some_and(|said| said == item.statement);
         if symbols.as_ref().is_none_or(|(_, rhythm)| *cycles % rhythm.cycles_per_statement == 0 && !is_said) {
@@ -205,6 +215,7 @@ impl Carousel {
             None => *rests_until = now + STATEMENT_US,
         }
         *cycles = cycles.wrapping_add(1);
+        claim.spend(frames.iter().map(|frame| (frame.len() + self.config.frame_overhead) as u64).sum());
         self.queue.charge(flow, item.share, airtime_us(&self.config, &frames).max(1) as f64);
         let traffic = item.traffic;
         *self.frames(traffic) = frames;
@@ -212,7 +223,7 @@ impl Carousel {
 
     fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
         let mut old = std::mem::take(&mut self.programmes);
-        let items = demand::schedule(view, &self.config, self.holds_back, &mut self.lull_end);
+        let items = demand::schedule(view, &self.config, self.holds_back(), &mut self.lull_end);
         if !self.is_new {
             self.announce(&items, &old, effects.counters);
         }
@@ -236,7 +247,7 @@ impl Carousel {
         // Nothing is of use without the roots.
         let root = Version::new(view.catalog.trust.epoch(), 0);
         let newest = self.programmes.iter().map(|programme| programme.urgent).fold(root, Version::max);
-        let roots = self.programmes.iter_mut().filter(|programme| programme.item.statement.head().kind == Kind::Root);
+        let roots = self.programmes.iter_mut().filter(|programme| programme.is_root());
         roots.for_each(|programme| programme.urgent = newest);
     }
 
@@ -290,8 +301,10 @@ impl Carousel {
             None => Default::default(),
         };
         let urgent = view.deliverable_urgent(&item.statement);
+        let is_same_need = |kept: &&Programme| kept.urgent == urgent && kept.item.traffic == item.traffic;
+        let claim = kept.as_ref().filter(is_same_need).map_or_else(Claim::default, |kept| kept.claim);
         let Some(spec) = &item.payload else {
-            return Some(Programme { item, symbols: None, flow, cycles, next_root, rests_until, urgent });
+            return Some(Programme { item, symbols: None, flow, cycles, next_root, rests_until, urgent, claim });
         };
         let audience =
             Audience { need_bytes: item.need_bytes, share: item.share, is_tight: item.is_tight, statement_frames };
@@ -299,7 +312,7 @@ impl Carousel {
         let new = || Rotation::new(spec, self.link, &self.config, &mut self.rng);
         let mut rotation = kept.and_then(|kept| kept.symbols).map_or_else(new, |(rotation, _)| rotation);
         rotation.refill(view.holdings.get(&spec.id)?, effects);
-        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, next_root, rests_until, urgent })
+        Some(Programme { item, symbols: Some((rotation, rhythm)), flow, cycles, next_root, rests_until, urgent, claim })
     }
 }
 
