@@ -1,6 +1,6 @@
 # A full disk hid a theft
 
-Script: `full_disk_hides_theft`, now replaced by the tests below.
+Script: `full_disk_hides_theft`.
 
 - **Found by** a model that tested the operator's tools.
 - **How it showed.** With the issuer's directory or floor full, the daemon heard a thief's release. `issuer status` exited with 0, and the theft metric was 0.

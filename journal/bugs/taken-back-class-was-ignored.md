@@ -1,6 +1,6 @@
 # An issuer ignored a class that it had taken back unheard
 
-Script: `taken_back_class_is_ignored`, now replaced by the tests below.
+Script: `taken_back_class_is_ignored`.
 
 - **Found by** a model that tested the operator's tools. Its lead about a delegate that was *replaced* before it was heard proved to be the same bug.
 - **How it showed.** Only a delegate had published a class. The issuer dropped its key, and then heard its revocation from a gateway. Neither
