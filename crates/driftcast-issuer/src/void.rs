@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::statement::{Release, Trust};
+use driftcast_core::statement::{PublicKey, Release, Trust};
 use driftcast_core::{ClassName, MAX_CLASSES, Version};
 
 use crate::history::{History, Mark, Source};
@@ -15,17 +15,23 @@ use crate::status;
 /// With more retirements than this, devices have no room for all the live classes that a fleet may have.
 const MAX_RETIREMENTS: usize = MAX_NAMES - MAX_CLASSES;
 
-/// Whether a revocation has followed a release, and has not kept its key.
+/// Whether a revocation has followed a release, and has not spared its key.
 pub(crate) fn is_revoked(state: &State, trust: &Trust, release: &Release) -> bool {
     state.has_revoked(release.version) && !is_spared(state, trust, release)
 }
 
-/// Whether the last revocation kept a release's key, as it does a delegate's. A later rotation may have dropped it.
+/// Whether a release is a delegate's whose key no revocation has dropped. A plain rotation may have, before or after one.
 fn is_spared(state: &State, trust: &Trust, release: &Release) -> bool {
-    let root = state.revocations.last().and_then(|epoch| trust.root_at(*epoch).ok());
-    let kept = root.into_iter().flat_map(|root| &root.release_keys).filter(|kept| kept.allows(&release.class));
-    let signer = trust.signer_of(release).filter(|signer| !signer.classes.is_empty());
-    signer.is_some_and(|signer| kept.map(|kept| kept.key).any(|key| key == signer.key))
+    trust.signer_of(release).filter(|signer| !signer.classes.is_empty()).is_some_and(|signer| {
+        let mut later = release.version.epoch() + 1..=trust.epoch();
+        let dropped = later.find(|epoch| !lists(trust, *epoch, signer.key, &release.class));
+        dropped.is_none_or(|epoch| !state.revocations.contains(&epoch))
+    })
+}
+
+/// Whether the root of `epoch` lets `key` sign `class`.
+pub(crate) fn lists(trust: &Trust, epoch: u32, key: PublicKey, class: &ClassName) -> bool {
+    trust.root_at(epoch).is_ok_and(|root| root.release_keys.iter().any(|it| it.key == key && it.allows(class)))
 }
 
 /// For a release that the newest root does not uphold.

@@ -123,6 +123,19 @@ fn a_delegates_revocation_that_is_heard_after_its_key_was_dropped_stops_a_routin
 }
 
 #[test]
+fn a_delegates_key_counts_as_revoked_only_if_a_revocation_dropped_it() {
+    for is_stolen in [false, true] {
+        let (rig, [deny]) = (Rig::new(1), versions());
+        let (office, change) = delegate_maps(&rig);
+        let release = office.publish_urgent("maps", &deny);
+        rig.rotate(&Change { revocation: revocation().revocation.filter(|_| is_stolen), ..change });
+        rig.rotate(&revocation());
+        rig.hear(&release);
+        assert_eq!(rig.issuer.classes().unwrap().iter().any(|report| report.lapsed), !is_stolen);
+    }
+}
+
+#[test]
 fn a_job_that_undid_a_dropped_delegates_revocation_is_a_conflict_even_if_other_keys_were_revoked() {
     let (rig, [deny, routine]) = (Rig::new(1), versions());
     let (office, change) = delegate_maps(&rig);
