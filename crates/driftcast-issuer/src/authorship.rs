@@ -3,13 +3,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody, Trust};
-use driftcast_core::{ClassName, Version};
+use driftcast_core::ClassName;
+use driftcast_core::statement::{RootBody, Trust};
 use driftcast_store::Access;
 use serde::{Deserialize, Serialize};
 
 use crate::history::{Fingerprint, Mark};
-use crate::ledger::Ledger;
 use crate::machine::Machine;
 use crate::{Result, files};
 
@@ -50,22 +49,6 @@ fn change(machine: &Machine, change: impl FnOnce(&mut Authored)) -> Result<()> {
 /// Only this machine writes to a log that is in its directory.
 pub(crate) fn is_made_here(machine: &Machine, class: &ClassName, mark: &Mark) -> bool {
     machine.stores.remote.is_none() || read(machine).decisions.get(class) == Some(&mark.fingerprint())
-}
-
-/// The recent versions of a class that others than `signer` wrote to a shared log. The issuer's keys are one signer.
-pub(crate) fn logged_by_others(
-    machine: &Machine,
-    ledger: &Ledger,
-    class: &ClassName,
-    signer: PublicKey,
-) -> BTreeSet<Version> {
-    let Ledger { state, trust, .. } = ledger;
-    let listed = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
-    let is_issuer = listed().any(|it| it.key == signer && it.classes.is_empty());
-    let is_own = |it: &ReleaseKey| it.key == signer || (is_issuer && it.classes.is_empty());
-    let others: BTreeSet<_> = listed().filter(|it| !is_own(it)).map(|it| Some(hex::encode(it.key.0))).collect();
-    let shared = state.log.recent().iter().filter(|_| machine.stores.remote.is_some());
-    shared.filter(|it| it.class == *class && others.contains(&it.key)).map(|it| it.version).collect()
 }
 
 /// Whether this machine knows, without the store's word, that a decision is not one of a revoked key's thief.

@@ -7,7 +7,7 @@ use crate::keys::Keyring;
 use crate::ledger::Ledger;
 use crate::machine::Machine;
 use crate::state::{Class, Entry, Files, Signed, State, signed_roots};
-use crate::{IssuerError, Paths, Result, suspicion, void};
+use crate::{IssuerError, Paths, Result, awareness, suspicion, void};
 
 /// Loads the machine's keys, which few reads of the state need.
 type Keys<'a> = &'a dyn Fn() -> Result<Keyring>;
@@ -73,7 +73,7 @@ pub(crate) fn learn_from_fleet(
             state.suspicions.late_classes.insert(release.class.clone());
         }
         let hidden = hidden_since_restore(state, release).filter(|_| source == Source::Forgotten);
-        add(state, release, source);
+        add(state, trust, release, source);
         state.classes.entry(release.class.clone()).or_default().history.strays.extend(hidden.as_ref().map(Mark::id));
     }
     if has_raised {
@@ -111,10 +111,11 @@ fn note_stray(class: &mut Class, release: &Release) {
 
 /// Keeps a gap from hiding the log's own revocation, if the other signers of a delegated class say that they had not
 /// heard of it.
-fn note_unheard(class: &mut Class, own: &Mark) {
+fn note_unheard(class: &mut Class, trust: &Trust, own: &Mark) {
+    let signed = |mark: &Mark| trust.verify_release(&class.entry(mark)?.release.0).ok();
     let overlooks = |head: &Mark| {
-        let heard = class.entry(head).and_then(|it| ReleaseBody::unverified(&it.release.0).ok()?.lineage.heard);
-        class.history.marks[head] == Source::Colleague && heard.is_some_and(|heard| heard < own.urgent())
+        class.history.marks[head] == Source::Colleague
+            && signed(head).zip(signed(own)).is_some_and(|(head, own)| awareness::is_unaware(trust, &head, &own))
     };
     let shares_urgent = |(mark, source): (&Mark, &Source)| *source != Source::Log && mark.urgent() == own.urgent();
     if class.history.hides_stray(own, overlooks) && !class.history.marks.iter().any(shares_urgent) {
@@ -168,18 +169,18 @@ pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_
     for release in &file.newest {
         if !state.history(&release.class).knows(&Mark::from(&**release)) {
             let is_own = own_key(state, &file.trust, release, &keys()?).is_some();
-            add(state, release, if is_own { Source::Forgotten } else { Source::Colleague });
+            add(state, &file.trust, release, if is_own { Source::Forgotten } else { Source::Colleague });
         }
     }
     Ok(())
 }
 
-fn add(state: &mut State, release: &Release, source: Source) {
+fn add(state: &mut State, trust: &Trust, release: &Release, source: Source) {
     let class = state.classes.entry(release.class.clone()).or_default();
     // Only the first release to replace it can tell. Its successors may be by a signer that came later.
     let own = class.history.last_logged().filter(|own| class.history.heads().iter().any(|head| head.id() == own.id()));
     class.add(Entry::new(release, Files::new()), source);
-    own.into_iter().for_each(|own| note_unheard(class, &own));
+    own.into_iter().for_each(|own| note_unheard(class, trust, &own));
 }
 
 /// The key that signed a release, if all that it signs belongs in this state's log.

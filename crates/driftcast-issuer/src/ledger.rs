@@ -86,16 +86,19 @@ impl Ledger {
         self.classes.get(class).into_iter().flat_map(|verdict| verdict.verified.keys())
     }
 
+    /// A release's statement, if it is one of those.
+    pub fn release(&self, class: &ClassName, mark: &Mark) -> Option<&Release> {
+        self.classes.get(class)?.verified.get(mark)
+    }
+
     /// The blind spots that a release's statement gives.
     pub fn blind_spots(&self, class: &ClassName, mark: &Mark) -> &[BlindSpot] {
-        let release = self.classes.get(class).and_then(|verdict| verdict.verified.get(mark));
-        release.map_or(&[], |release| &release.lineage.blind_spots)
+        self.release(class, mark).map_or(&[], |release| &release.lineage.blind_spots)
     }
 
     /// The winner's statement, wherever it was signed.
     pub fn winner(&self, class: &ClassName) -> Option<&Release> {
-        let verdict = self.classes.get(class)?;
-        verdict.verified.get(&verdict.outcome.winner.as_ref()?.0)
+        self.release(class, &self.classes.get(class)?.outcome.winner.as_ref()?.0)
     }
 
     /// The release that the next one is built on.

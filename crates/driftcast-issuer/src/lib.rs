@@ -48,6 +48,7 @@
 pub mod advice;
 mod arrivals;
 mod authorship;
+mod awareness;
 mod build;
 mod clock;
 mod downloads;

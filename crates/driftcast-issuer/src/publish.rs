@@ -16,7 +16,7 @@ use crate::shelf::Shelf;
 use crate::stage::Stage;
 use crate::state::{Entry, Files};
 use crate::status::{self, Conflict};
-use crate::{IssuerError, Result, authorship, signing, upkeep, void};
+use crate::{IssuerError, Result, authorship, awareness, signing, upkeep, void};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
 pub(crate) const MAX_NAMES: usize = 256;
@@ -372,8 +372,8 @@ fn plan(
     };
     lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
     lineage.postdated = history.postdated(now);
-    lineage.heard = ledger::is_delegated(ledger.trust.root(), class)
-        .then(|| history.highest_heard(&authorship::logged_by_others(machine, ledger, class, key.public())));
+    lineage.awareness =
+        ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
     let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
     lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {

@@ -70,8 +70,8 @@ impl<'a> Repeater<'a> {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal.mark;
-            let Lineage { blind_spots, postdated, heard, .. } = own.lineage.clone();
-            let lineage = Lineage { blind_spots, postdated, heard, ..lineage };
+            let Lineage { blind_spots, postdated, awareness, .. } = own.lineage.clone();
+            let lineage = Lineage { blind_spots, postdated, awareness, ..lineage };
             let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };

@@ -253,3 +253,49 @@ fn a_delegates_successor_revives_no_revocation_that_was_knowingly_replaced() {
         assert!(conflict.iter().flat_map(|it| &it.losers).all(|it| it.version != revocation.version), "{conflict:?}");
     }
 }
+
+/// An issuer, and two delegates of `maps` with directories of their own, who all know the same first release.
+fn three_signers() -> [Rig; 3] {
+    let rig = Rig::new(1);
+    let keys = [rig.key(), rig.key()];
+    let delegate = keys.iter().map(|key| ReleaseKey { key: key.into(), classes: vec![class("maps")] }).collect();
+    rig.rotate(&Change { delegate, ..Change::default() });
+    let ([one, two], first) = (keys.map(|key| rig.delegate(&key)), rig.publish_urgent("maps", &noise(0, 100)));
+    for delegate in [&one, &two] {
+        delegate.hear(&first);
+        let own = revoke(delegate, &rig, 1);
+        [&rig, &one, &two].iter().for_each(|signer| _ = signer.hear(&own));
+    }
+    [rig, one, two]
+}
+
+/// The last of `count` urgent releases, dated by the clock of `timekeeper`.
+fn revoke(signer: &Rig, timekeeper: &Rig, count: usize) -> Release {
+    let publish = |now: Timestamp| signer.issuer.publish(&class("maps"), noise(now.0, 100), true, now).unwrap().release;
+    (0..count).map(|_| publish(timekeeper.tick())).last().unwrap()
+}
+
+#[test]
+fn a_third_signers_revocations_hide_no_other_and_hand_on_word_of_it() {
+    for [revoker, third, last] in [[0, 1, 2], [1, 2, 0], [1, 0, 2]] {
+        for (count, is_heard) in [(1, false), (1, true), (12, false), (12, true)] {
+            let signers = three_signers();
+            let publish = |signer: usize, count| revoke(&signers[signer], &signers[0], count);
+            let revocation = publish(revoker, 1);
+            if is_heard {
+                signers[third].hear(&revocation);
+            }
+            for _ in 0..count {
+                signers[last].hear(&publish(third, 2));
+                signers[third].hear(&publish(last, 2));
+            }
+            signers[revoker].hear(&publish(last, 1));
+            let losers = |signer: &Rig| {
+                let conflict = signer.issuer.classes().unwrap().remove(0).conflict;
+                Vec::from_iter(conflict.into_iter().flat_map(|it| it.losers).map(|it| it.version))
+            };
+            let overlooked = Vec::from_iter((!is_heard).then_some(revocation.version));
+            assert_eq!([revoker, third, last].map(|it| losers(&signers[it])), [overlooked, vec![], vec![]]);
+        }
+    }
+}

@@ -12,7 +12,7 @@ const RESTATES: u32 = 4;
 const BLIND_SPOTS: u32 = 6;
 const PRECAUTION: u32 = 8;
 const POSTDATED: u32 = 10;
-const HEARD: u32 = 12;
+const AWARENESS: u32 = 14;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -115,6 +115,18 @@ pub struct BlindSpot {
     pub after: Version,
 }
 
+/// The start of a delegate's public key, or zeros for any key of the issuer's.
+pub type SignerId = [u8; 2];
+
+/// The urgent versions that a decision, or one that it includes, was made knowing of.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Awareness {
+    /// Any up to this one may have been known, whoever signed it.
+    pub through: Version,
+    /// The highest in each other signer's known releases, if that is above `through`.
+    pub signers: Vec<(SignerId, Version)>,
+}
+
 /// What a release says of the issuer's history.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Lineage {
@@ -133,10 +145,9 @@ pub struct Lineage {
     /// More distant ancestors that a wrong clock has dated after this decision. Only the statement keeps them.
     #[serde(skip)]
     pub postdated: Vec<DecisionId>,
-    /// In a delegated class, the highest urgent version of what the signer had heard of and not made itself, or
-    /// [`Version::NONE`]. Only the statement keeps this.
+    /// In a delegated class, which of the other signers' revocations the signer knew of. Only the statement keeps this.
     #[serde(skip)]
-    pub heard: Option<Version>,
+    pub awareness: Option<Awareness>,
 }
 
 impl Lineage {
@@ -160,7 +171,9 @@ impl Lineage {
         fields.put(BLIND_SPOTS, Some(spans).filter(|spans| !spans.is_empty()));
         fields.put(PRECAUTION, self.is_precaution.then_some(()));
         fields.put(POSTDATED, Some(list(&self.postdated)).filter(|ids| !ids.is_empty()));
-        fields.put(HEARD, self.heard);
+        let entry = |(signer, urgent): &(SignerId, Version)| (*signer, decision.0.wrapping_sub(urgent.0));
+        let vector = |it: &Awareness| (it.through, it.signers.iter().map(entry).collect::<Vec<_>>());
+        fields.put(AWARENESS, self.awareness.as_ref().map(vector));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -173,7 +186,10 @@ impl Lineage {
         let blind_spots = fields.take::<Vec<_>>(BLIND_SPOTS)?.into_iter().flatten().map(spot).collect();
         let is_precaution = fields.take::<()>(PRECAUTION)?.is_some();
         let postdated = fields.take::<Vec<_>>(POSTDATED)?.into_iter().flatten().map(id).collect();
-        let (restates, heard) = (fields.take(RESTATES)?, fields.take(HEARD)?);
-        Ok(Self { replaces, restates, blind_spots, is_precaution, postdated, heard })
+        let entry = |(signer, back)| (signer, Version(decision.0.wrapping_sub(back)));
+        let vector =
+            |(through, signers): (_, Vec<_>)| Awareness { through, signers: signers.into_iter().map(entry).collect() };
+        let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
+        Ok(Self { replaces, restates, blind_spots, is_precaution, postdated, awareness })
     }
 }

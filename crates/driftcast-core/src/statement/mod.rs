@@ -20,7 +20,7 @@ pub(crate) use envelope::meets;
 pub use envelope::{Assembly, Head, Kind, Signer, Statement, Unstamped};
 pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
 pub use key::{PublicKey, SecretKey};
-pub use lineage::{BlindSpot, DecisionId, Lineage, Place, Rank};
+pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};
 pub use release::{Release, ReleaseBody, ReleaseLead};
 pub use root::{MAX_STAMP_BITS, ReleaseKey, RootBody, RootDraft};
 pub use trust::{FleetId, Trust};

@@ -296,13 +296,6 @@ impl History {
         by_date.into_iter().rev().take(MAX_POSTDATED).map(|(_, id)| id).collect()
     }
 
-    /// The highest urgent version of a decision that is not from the log, or that `others` logged. Without one, [`Version::NONE`].
-    pub fn highest_heard(&self, others: &BTreeSet<Version>) -> Version {
-        let heard =
-            self.marks.iter().filter(|(it, source)| **source != Source::Log || others.contains(&it.id().version));
-        heard.map(|(mark, _)| mark.urgent()).max().unwrap_or(Version::NONE)
-    }
-
     fn logged(&self) -> impl Iterator<Item = &Mark> {
         self.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark)
     }
