@@ -5,6 +5,7 @@
 //! or sent before that, since only the floor would outlive a restored backup, so its files get their room first. A
 //! machine that is cut off from its shared store swaps its floor instead.
 
+use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -78,7 +79,17 @@ impl Machine {
 
     /// Applies `change` to the state and commits it. `change` runs again after every write that was not certainly
     /// made, so it must change nothing once it finds its own work.
-    pub fn transact<T>(&self, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+    pub fn transact<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        self.commit(false, change)
+    }
+
+    /// As [`Self::transact`], for a change that must outlive a restore of a shared store, so that a full floor refuses it.
+    /// A runner need not be able to keep a floor at all.
+    pub fn transact_with_floor<T>(&self, change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
+        self.commit(true, change)
+    }
+
+    fn commit<T>(&self, needs_room: bool, mut change: impl FnMut(&mut State) -> Result<T>) -> Result<T> {
         let (mut failed_writes, mut has_written, mut turn) = (0, false, None);
         for _ in 0..MAX_LOST_RACES {
             let unfinished =
@@ -89,6 +100,13 @@ impl Machine {
                 Err(error) if self.has_rotated_past(&error) => continue,
                 outcome => outcome?,
             };
+            if needs_room
+                && self.stores.shared().is_some()
+                && state != reading.state
+                && let Some(error) = self.check_floor(&state).err().filter(is_full_disk)
+            {
+                return Err(unfinished(error, failed_writes > 0));
+            }
             has_written |= state != reading.state;
             let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);
             match self.write(&reading, &mut state, &mut turn) {
@@ -106,8 +124,10 @@ impl Machine {
                 Err(error) => return Err(unfinished(error, has_written)),
             }
             let is_recorded = self.stores.is_cut_off || (reading.is_floor_whole && is_recorded(&state));
-            return match (if is_recorded { Ok(()) } else { self.record(&state) }, self.stores.shared()) {
-                (Err(error), None) => Err(unfinished(error, has_written)),
+            return match if is_recorded { Ok(()) } else { self.record(&state) } {
+                Err(error) if self.stores.shared().is_none() || (needs_room && is_full_disk(&error)) => {
+                    Err(unfinished(error, has_written))
+                }
                 _ => Ok(outcome),
             };
         }
@@ -376,6 +396,12 @@ impl Machine {
         cache.upload(store, known.log.page_names().filter(|page| !pages.contains(page)))
     }
 
+    /// Fails if the floor has no room for `state`. The room cannot be held, since that takes the lock.
+    fn check_floor(&self, state: &State) -> Result<()> {
+        let _lock = self.lock()?;
+        floor::Draft::save(&*self.disk, &self.paths, state, self.shared_address()).map(drop)
+    }
+
     /// Brings the floor up to `state`.
     pub fn record(&self, state: &State) -> Result<()> {
         let _lock = self.lock()?;
@@ -428,6 +454,10 @@ impl Machine {
     fn other_fleet(&self) -> IssuerError {
         IssuerError::OtherFleet(self.paths.floor.clone())
     }
+}
+
+fn is_full_disk(error: &IssuerError) -> bool {
+    matches!(error, IssuerError::Io { cause, .. } if matches!(cause.kind(), StorageFull | QuotaExceeded))
 }
 
 pub(crate) fn read_head(head: Option<&Head>, store: &dyn Store) -> Result<Found<State>> {

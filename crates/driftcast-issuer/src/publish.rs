@@ -156,7 +156,7 @@ pub(crate) fn decide(
     // A slow clock would give the next version again after the store was restored.
     let past = machine.surely_past(now);
     let seen = start.evidence.seen(machine, decision.urgent)?;
-    let publication = machine.transact(|state| {
+    let publication = machine.transact_with_floor(|state| {
         if let Some(Draft { publication, .. }) = &draft
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
         {

@@ -218,3 +218,31 @@ fn a_change_during_which_the_floor_fills_is_either_refused_or_acknowledged_and_s
         }
     }
 }
+
+#[test]
+fn what_is_acknowledged_through_a_bucket_outlives_its_restore_whenever_the_floor_fills() {
+    for operations in 0.. {
+        let (bucket, [v1]) = (FakeDisk::new(2), versions());
+        let [mut rig, other] = Rig::new(1).share(&bucket);
+        rig.publish("list", &v1);
+        let (disk, floor, backup) = (rig.disk.clone(), rig.paths.floor.clone(), bucket.snapshot("/bucket".as_ref()));
+        let (is_full_at_first, operations) = (operations == 0, disk.operations() + operations);
+        let store = support::bucket::at(&bucket, "/bucket");
+        let filling = Issuer::open_with(Arc::new(Filling { disk, floor, operations }), &rig.paths.dir, |_| Ok(store));
+        let issuer = std::mem::replace(&mut rig.issuer, filling.unwrap());
+        let result = publish_second(&rig);
+        let has_filled = rig.disk.operations() >= operations;
+        rig.disk.set_full_under(None);
+        match result {
+            Ok(()) => {
+                bucket.restore(&backup);
+                assert_eq!(issuer.history().unwrap().len(), 2);
+            }
+            Err(IssuerError::Unfinished(_)) => assert!(has_filled && !is_full_at_first),
+            Err(_) => assert!(has_filled && other.issuer.history().unwrap().len() == 1),
+        }
+        if !has_filled {
+            break;
+        }
+    }
+}
