@@ -174,7 +174,7 @@ fn page_name(hash: &str) -> String {
     format!("{PAGES}/{hash}")
 }
 
-fn is_intact(page: &Bytes) -> bool {
+pub(crate) fn is_intact(page: &Bytes) -> bool {
     sealed::unseal(page).is_some()
 }
 

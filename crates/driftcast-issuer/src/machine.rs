@@ -24,7 +24,7 @@ use crate::state::{State, statements};
 use crate::store::{Head, Store};
 use crate::stores::Stores;
 use crate::turn::Turn;
-use crate::{IssuerError, Paths, Result, arrivals, floor, format1, format2, hearing, lock, trust_file, upkeep};
+use crate::{IssuerError, Paths, Result, arrivals, floor, format1, format2, hearing, lock, log, trust_file, upkeep};
 
 /// A write may fail for want of a reply, so it is tried again, after a look at whether it was made.
 const MAX_FAILED_WRITES: u32 = 3;
@@ -393,7 +393,7 @@ impl Machine {
             }
         }
         let pages: Vec<_> = stored.log.page_names().collect();
-        cache.upload(store, known.log.page_names().filter(|page| !pages.contains(page)))
+        cache.upload(store, known.log.page_names().filter(|page| !pages.contains(page)), |_, page| log::is_intact(page))
     }
 
     /// Fails if the floor has no room for `state`. The room cannot be held, since that takes the lock.

@@ -32,6 +32,7 @@ const PAYLOADS: &str = "payloads";
 /// How the name of the list of earlier releases ends.
 const EARLIER: &str = ".earlier";
 const BUNDLE: &str = ".bundle";
+const CROWN: &str = ".crown";
 
 /// The releases before an entry's, newest first, and their files.
 #[derive(Default, Serialize, Deserialize)]
@@ -57,9 +58,15 @@ pub(crate) fn number_of(stored: &str) -> Option<u64> {
     stored.rsplit('/').next()?.split_once('-')?.0.parse().ok()
 }
 
+/// A file's name on its shelf, by its name in the store.
+fn name_of(stored: &str) -> &str {
+    let file = stored.rsplit('/').next().unwrap_or(stored);
+    file.split_once('-').map_or(file, |(_number, name)| name)
+}
+
 /// The names of a payload's bytes and of its Merkle cap.
 pub(crate) fn payload_names(spec: &PayloadSpec) -> [String; 2] {
-    ["payload", "crown"].map(|kind| format!("{}.{kind}", spec.id))
+    [".payload", CROWN].map(|kind| format!("{}{kind}", spec.id))
 }
 
 fn bundle_name(sha256: &[u8; 32]) -> String {
@@ -203,8 +210,11 @@ impl<'a> Shelf<'a> {
     /// Saves again under `number` each file that `is_garbage` by its name in the store, and returns those.
     pub fn renumber(&self, is_garbage: impl Fn(&str) -> bool, number: u64) -> Result<Files> {
         let names = self.files.keys().filter(|name| self.locate(name).is_some_and(|stored| is_garbage(&stored)));
-        let found =
-            names.filter_map(|name| Some((name.clone(), self.or_missing(self.read(name, |_| true))?))).collect();
+        let found = names
+            .filter_map(|name| {
+                Some((name.clone(), self.or_missing(self.read(name, |bytes| self.is_intact(name, bytes)))?))
+            })
+            .collect();
         self.check()?;
         self.save(found, number)
     }
@@ -231,9 +241,7 @@ impl<'a> Shelf<'a> {
     /// Whether the file `stored`, or the one that it asks for, is known to belong to this shelf.
     pub fn names(&self, stored: &str) -> bool {
         let stored = stored.strip_suffix(WANTED).unwrap_or(stored);
-        let file = stored.rsplit('/').next().unwrap_or(stored);
-        let name = file.split_once('-').map_or(file, |(_number, name)| name);
-        self.locate(name).is_some_and(|located| located == stored)
+        self.locate(name_of(stored)).is_some_and(|located| located == stored)
     }
 
     /// The files that `store` has of the class, on this shelf or not.
@@ -241,22 +249,26 @@ impl<'a> Shelf<'a> {
         store.list(&dir_of(self.class))
     }
 
-    /// Gives `store` each file of this shelf that the directory has, unless it is `listed` there and not asked for.
+    /// Gives `store` each file of this shelf that the directory has intact, unless it is `listed` there and not asked for.
     pub fn restock(&self, store: &dyn Store, listed: &[String], with_bundles: bool) -> Result<()> {
         let has_format_1 = self.files.values().any(|number| *number == FORMAT_1_NUMBER);
         let listed = &[listed, &if has_format_1 { store.list(PAYLOADS)? } else { Vec::new() }].concat();
         let is_wanted = |name: &String| !listed.contains(name) && (with_bundles || !name.ends_with(BUNDLE));
-        self.stores.upload(store, self.stored_names().filter(is_wanted))?;
-        self.stores.answer_requests(listed, |stored| self.sound_copy(stored))
+        let is_intact = |stored: &str, bytes: &Bytes| self.is_intact(name_of(stored), bytes);
+        self.stores.upload(store, self.stored_names().filter(is_wanted), is_intact)?;
+        let sound_copy = |stored: &str| self.stores.local.get(stored).ok()?.filter(|bytes| is_intact(stored, bytes));
+        self.stores.answer_requests(listed, |stored| self.names(stored).then(|| sound_copy(stored))?)
     }
 
-    /// The directory's copy of the file `stored`, if it is intact.
-    fn sound_copy(&self, stored: &str) -> Option<Bytes> {
-        let bytes = self.stores.local.get(stored).ok()??;
-        let hash = sha256(&bytes);
-        let specs = self.releases.iter().flat_map(|release| release.payloads()).filter(|spec| spec.matches(&hash));
-        let mut names = specs.map(|spec| payload_names(spec)[0].clone()).chain([bundle_name(&hash), list_name(&hash)]);
-        names.any(|name| self.locate(&name).as_deref() == Some(stored)).then_some(bytes)
+    /// Whether `bytes` are the file `name`. A Merkle cap passes unchecked, since a receiver can do without it.
+    fn is_intact(&self, name: &str, bytes: &Bytes) -> bool {
+        let mut specs = self.releases.iter().flat_map(|release| release.payloads());
+        match specs.find(|spec| payload_names(spec)[0] == name) {
+            Some(spec) => spec.matches(&sha256(bytes)),
+            None if name.ends_with(BUNDLE) => name == bundle_name(&sha256(bytes)),
+            None if name.ends_with(EARLIER) => sealed::unseal(bytes).is_some(),
+            None => name.ends_with(CROWN),
+        }
     }
 }
 

@@ -90,9 +90,16 @@ impl Stores {
         self.save(&page, &[]).inspect(|()| drop(self.floor.put(&page)))
     }
 
-    /// Copies to `store` those of the files that the directory has.
-    pub fn upload(&self, store: &dyn Store, names: impl Iterator<Item = String>) -> Result<()> {
-        let read = |name: String| Ok(self.local.get(&name)?.map(|bytes| (name, bytes)));
+    /// Copies to `store` those of the files that the directory has intact.
+    pub fn upload(
+        &self,
+        store: &dyn Store,
+        names: impl Iterator<Item = String>,
+        is_intact: impl Fn(&str, &Bytes) -> bool,
+    ) -> Result<()> {
+        let read = |name: String| {
+            Ok(self.local.get(&name)?.filter(|bytes| is_intact(&name, bytes)).map(|bytes| (name, bytes)))
+        };
         store.put(&names.filter_map(|name| read(name).transpose()).collect::<Result<Vec<_>>>()?)
     }
 }

@@ -225,3 +225,29 @@ fn a_rollback_in_an_outage_says_if_only_the_bucket_has_its_bundle() {
     assert!(is_told(), "it has the list");
     roll_back(&rig.issuer).unwrap();
 }
+
+#[test]
+fn a_damaged_copy_replaces_no_sound_one_when_a_restored_catalog_is_mended() {
+    for (fails_listing, is_passed) in [(true, false), (false, true)] {
+        let (bucket, [v1, routine]) = (FakeDisk::new(2), versions());
+        let [first, second] = Rig::new(1).share(&bucket);
+        let catalog = bucket.peek("/bucket/catalog".as_ref()).unwrap();
+        first.publish_urgent("list", &v1);
+        let files: Vec<_> =
+            files_of(&bucket, "/bucket", ".payload").into_iter().map(|it| (bucket.peek(&it), it)).collect();
+        bucket.write("/bucket/catalog".as_ref(), catalog, Access::Public).unwrap();
+        if is_passed {
+            // Its sweep is undone, as if it were still to come.
+            second.clock.set(first.tick());
+            second.publish("list", &routine);
+            files.into_iter().for_each(|(bytes, path)| bucket.write(&path, bytes.unwrap(), Access::Public).unwrap());
+        }
+        damage_payloads(&first.disk, "/");
+        let refusing = watched(&first, &bucket, move |request, name| match fails_listing && request == Request::List {
+            true => Err(IssuerError::Unavailable { address: name.into(), cause: "it lists nothing".into() }),
+            false => Ok(()),
+        });
+        refusing.history().unwrap();
+        assert_eq!(second.exported("list").map(|(_, bundle)| bundle), Some(v1), "fails listing: {fails_listing}");
+    }
+}
