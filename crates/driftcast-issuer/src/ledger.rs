@@ -145,7 +145,7 @@ impl Ledger {
         let lowest = Version::new(self.trust.epoch(), self.trust.root().issued.0);
         let renewal = (is_obstructed || is_carried).then(|| self.state.history(class).renewal(&trusts, lowest))??;
         // Whoever can write to the store can make up a mark, and must not have an old bundle signed above it.
-        let is_checked = |rival| verdict.verified.contains_key(rival) || renewal.unproven.contains(rival);
+        let is_checked = |rival| verdict.verified.contains_key(rival) || renewal.is_unproven;
         renewal.outranks.iter().all(is_checked).then_some(renewal)
     }
 

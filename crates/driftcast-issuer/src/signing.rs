@@ -1,7 +1,5 @@
 //! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
 
-use std::cell::LazyCell;
-
 use driftcast_core::statement::{
     HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
 };
@@ -65,8 +63,8 @@ impl<'a> Repeater<'a> {
             if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, class, &entry.mark) {
                 continue;
             }
-            let signed = LazyCell::new(|| self.signed_history(&ledger, class));
-            if !renewal.unproven.iter().all(|rival| signed.are_apart(&entry.mark, rival)) {
+            let is_apart = |rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival);
+            if renewal.is_unproven && !renewal.outranks.iter().all(is_apart) {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal.mark;

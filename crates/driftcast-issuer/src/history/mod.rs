@@ -71,9 +71,10 @@ pub struct Renewal {
     pub mark: Mark,
     /// The highest rival, if the release outranks one. Without one it only repeats its decision.
     pub outranks: Option<Mark>,
-    /// The rivals that look like the winner's heirs. The rest of a shared store is not signed, so there the release is
-    /// made only if signed statements show that they [did not replace](History::are_apart) the winner.
-    pub unproven: Vec<Mark>,
+    /// Whether that rival looks like the winner's heir. The rest of a shared store is not signed, so there the release is
+    /// made only if signed statements show that it [did not replace](History::are_apart) the winner. Lower rivals need no
+    /// proof: a device that holds one would come to the release by way of the highest.
+    pub is_unproven: bool,
 }
 
 impl History {
@@ -235,7 +236,7 @@ impl History {
         let mut mark = Mark { rank: Rank { version, ..winner.rank }, ..winner.clone() };
         obstacles.retain(|obstacle| trusts(obstacle) && !mark.may_follow(obstacle));
         let outranks = obstacles.iter().max_by_key(|obstacle| obstacle.rank.decision).cloned();
-        let mut unproven = Vec::new();
+        let mut is_unproven = false;
         if let Some(highest) = &outranks {
             let is_later = highest.id().version > winner.id().version
                 && highest.urgent() >= winner.urgent()
@@ -248,15 +249,15 @@ impl History {
             mark.rank.urgent = obstacles.iter().map(|obstacle| obstacle.rank.urgent).fold(winner.rank.urgent, Ord::max);
             mark.lineage.restates = Some((winner.id().version, winner.urgent()));
             // Their holders take the winner only if it names them.
-            unproven.extend(obstacles.iter().filter(|obstacle| obstacle.place().succeeds(&mark.place())).cloned());
-            let ids: BTreeSet<_> = unproven.iter().map(Mark::id).collect();
+            let passes_for_heir = |obstacle: &&Mark| obstacle.place().succeeds(&mark.place());
+            is_unproven = is_later || passes_for_heir(&highest);
+            let ids: BTreeSet<_> = obstacles.iter().filter(passes_for_heir).map(Mark::id).collect();
             mark.lineage.replaces.iter_mut().for_each(|named| named.extend(&ids));
-            unproven.extend(is_later.then(|| highest.clone()));
             if is_outbidding || !obstacles.iter().all(|obstacle| mark.may_follow(obstacle)) {
                 return None;
             }
         }
-        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks, unproven })
+        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks, is_unproven })
     }
 
     /// Whether `rival` was made without knowing of `winner`. A decision that is missing here can only hide the winner.

@@ -106,7 +106,7 @@ fn a_writer_of_the_store_cannot_have_an_old_release_signed_above_a_later_one() {
         forged.add(mark, Source::Log);
     }
     assert_eq!(winner(&forged), old);
-    assert!(!forged.renewal(&|_| true, Version::new(1, 0)).unwrap().unproven.is_empty());
+    assert!(forged.renewal(&|_| true, Version::new(1, 0)).unwrap().is_unproven);
     // Nor does it help to withhold any of the signed statements.
     for withheld in genuine.marks.keys() {
         let mut signed = genuine.clone();
