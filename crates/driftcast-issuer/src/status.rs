@@ -40,6 +40,9 @@ pub struct ClassReport {
     pub class: ClassName,
     /// The version that the class holds, wherever it was signed.
     pub version: Version,
+    /// Whether that version ends the class.
+    #[serde(skip)]
+    pub retires: bool,
     /// The newest version that this issuer has, if any.
     pub own_version: Option<Version>,
     /// The size of that version's bundle, unless it ended the class.
@@ -123,6 +126,7 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
         classes.push(ClassReport {
             class: class.clone(),
             version,
+            retires: ledger.classes.get(class).is_some_and(|verdict| verdict.newest.0.retires()),
             own_version: own.map(|release| release.version),
             bundle_bytes: own.filter(|release| !release.retires).map(|release| release.len),
             urgent: ledger.own(class).is_some_and(|(entry, _)| entry.mark.is_urgent()),

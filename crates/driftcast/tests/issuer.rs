@@ -284,6 +284,21 @@ fn a_floor_kept_elsewhere_is_remembered_and_shows_up_a_restored_backup() {
     assert!(!fleet.path("issuer.floor").exists());
 }
 
+#[test]
+fn a_lost_retirement_is_to_be_made_again_and_not_published() {
+    let fleet = Fleet::with(&["--stamp-bits", "8"]);
+    fleet.publish("list", b"first");
+    copy(&fleet.path("issuer"), &fleet.path("backup"));
+    succeeds(fleet.issuer("retire").arg("list"));
+    fs::remove_dir_all(fleet.path("issuer")).unwrap();
+    copy(&fleet.path("backup"), &fleet.path("issuer"));
+    fails(&mut fleet.issuer("status"), "Retire it again");
+    let status = String::from_utf8(fleet.issuer("status").output().unwrap().stdout).unwrap();
+    assert!(status.contains("retire the class again"), "{status}");
+    succeeds(fleet.issuer("retire").arg("list"));
+    succeeds(&mut fleet.issuer("status"));
+}
+
 /// Loses everything, and starts again from the keys and the trust file in `backup`.
 fn rebuild_from(fleet: &Fleet, backup: &Path) {
     ["issuer", "issuer.floor"].iter().for_each(|name| fs::remove_dir_all(fleet.path(name)).unwrap());

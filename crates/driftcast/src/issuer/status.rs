@@ -168,11 +168,11 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
     let classes = status.classes.iter().filter_map(|report| match (&report.class, &report.conflict) {
         (class, Some(conflict)) => Some(describe_conflict(class, conflict)),
         (class, None) if report.lapsed => {
-            Some(format!("new devices cannot get {class}, since its keys were replaced. Publish it again"))
+            Some(format!("new devices cannot get {class}, since its keys were replaced. {} it again", remedy(report).0))
         }
         (class, None) => is_lost(report).then(|| {
             let urgent = if report.urgent { "urgent " } else { "" };
-            format!("the {urgent}release of {class} is lost, and may not have been sent. Publish it again")
+            format!("the {urgent}release of {class} is lost, and may not have been sent. {} it again", remedy(report).0)
         }),
     });
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
@@ -199,7 +199,7 @@ pub(super) fn describe_stranded(epoch: u32) -> String {
 }
 
 fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {
-    let remedy = match conflict.winner.as_ref().filter(|_| conflict.is_in_force) {
+    let advice = match conflict.winner.as_ref().filter(|_| conflict.is_in_force) {
         Some(Contender { version, .. }) => {
             let over = conflict.losers.iter().map(|loser| loser.version.to_string()).collect::<Vec<_>>().join(",");
             format!(
@@ -211,7 +211,7 @@ fn describe_conflict(class: &ClassName, conflict: &Conflict) -> String {
             "Devices may disagree until you publish the class again, roll it back or retire it, with --urgent".into()
         }
     };
-    format!("conflict in {class}: {}. {remedy}", contenders(conflict))
+    format!("conflict in {class}: {}. {advice}", contenders(conflict))
 }
 
 pub(super) fn contenders(Conflict { winner, losers, .. }: &Conflict) -> String {
@@ -235,7 +235,7 @@ pub(super) fn describe_losses(issuer: &Issuer, losses: &Losses) -> impl Iterator
     let classes = losses.classes.iter().filter(|_| issuer.shared_address().is_some()).map(|class| {
         format!(
             "the bucket has lost the files of {class}, perhaps to a lifecycle rule, or does not give them. Run `driftcast \
-             issuer status` on a machine that has them, which puts them back, or publish the class again"
+             issuer status` on a machine that has them, which puts them back, or publish or retire the class again"
         )
     });
     classes.chain(describe_lost_pages(losses.log_pages))
@@ -297,25 +297,34 @@ fn describe_leftovers(status: &Status) -> Option<String> {
     })
 }
 
+/// The verb for making a class's last decision again, with and without a capital. Publishing would revive a retired one.
+fn remedy(report: &ClassReport) -> (&'static str, &'static str) {
+    if report.retires { ("Retire", "retire") } else { ("Publish", "publish") }
+}
+
 fn describe_class(report: &ClassReport) -> String {
+    let (_, repeat) = remedy(report);
     let standing = match (report.standing, report.own_version) {
         (Standing::Current, _) if report.vouched => "current".into(),
         (Standing::Current, _) => "the last published here; another key for the class may have published since".into(),
         (Standing::Ended, _) => "retired".into(),
         (Standing::Delegated, _) => "published by another key that the root lists".into(),
         (Standing::Behind, _) => {
-            "this issuer has lost that release, and cannot send it; publish the class again".into()
+            format!("this issuer has lost that release, and cannot send it; {repeat} the class again")
         }
         (Standing::Overtaken, Some(own)) => format!(
             "signed elsewhere, so devices refuse version {own}, the last published here; publish the class again or \
              roll it back"
         ),
         (Standing::Overtaken, None) => "signed elsewhere; publish the class or retire it".into(),
-        (Standing::Retired, _) => "signed with keys that a later root has replaced, so devices with that root refuse \
-                                   it; publish the class again, after a rotation if the new keys are not here"
-            .into(),
+        (Standing::Retired, _) => format!(
+            "signed with keys that a later root has replaced, so devices with that root refuse it; {repeat} the class \
+             again, after a rotation if the new keys are not here"
+        ),
         (Standing::Unsent, _) => "signed, but not sent until the floor can record it; make room".into(),
-        (Standing::Unknown, _) => "a later version may exist, so it is not confirmed; publish the class again".into(),
+        (Standing::Unknown, _) => {
+            format!("a later version may exist, so it is not confirmed; {repeat} the class again")
+        }
     };
     format!("{} version {}: {standing}", report.class, report.version)
 }
