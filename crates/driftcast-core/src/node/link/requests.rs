@@ -250,6 +250,7 @@ impl Requests {
                 && !(others.is_none() && partial.is_full)
                 // Its peer would send both at once, where on a shared link the better payload takes the air.
                 && !(others.is_none() && shortcuts::is_needless(view, wanted.id, now, is_unanswered))
+                && !(others.is_none() && shortcuts::is_behind(view, wanted.id, now, is_unanswered))
                 && wanted.instead_of.is_none_or(|better| {
                     !is_flowing(better) && (fruitless.max(self.unanswered(better)) >= PATIENT_TRIES || is_flowing(wanted.id))
                 })

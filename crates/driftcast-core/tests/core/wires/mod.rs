@@ -236,3 +236,16 @@ fn a_wire_that_may_be_slower_than_its_ceiling_brings_a_revocation_before_its_lar
         assert!(line.sent_bytes[GATEWAY] < 100_000, "{rate_bps} bit/s: {:?}", line.sent_bytes);
     }
 }
+
+#[test]
+fn a_cheaper_shortcut_has_the_wire_to_itself_and_its_successor_follows() {
+    let mut signer = Signer::new(1400, 0);
+    let mut line = Line::new(&signer, 1, wire(64_000, 1400), SECOND / 10);
+    stock(&mut line, &mut signer, 1);
+    let [revoked, routine] =
+        [(100_000, true), (400_000, false)].map(|it| publish(&mut line, &mut signer, 0, it.0, it.1));
+    line.meet();
+    assert!(line.deliver(&[revoked], 2 * MINUTE));
+    assert!(line.sent_bytes[GATEWAY] < 140_000, "{:?}", line.sent_bytes);
+    assert!(line.deliver(&[routine], 2 * MINUTE));
+}
