@@ -8,4 +8,4 @@ Script: `full_disk_rewrites_checkpoint_for_ever`, which the Rust test replaces.
 - **Fix.** Once the disk has refused a payload that no update waits for, each further try first asks how much room is free, and writes nothing if that is too little.
 - **Not chosen.** A back-off, which would leave the checkpoint unserved for long after room has come back.
 - **Test.** `a_checkpoint_that_no_longer_fits_...` in `driftcast-core/tests/core/jobs.rs`.
-- **Since then.** [One rule](refused-update-is-written-for-ever.md) covers every refused file.
+- **Limits.** What an update waits for is still tried by writing, since a disk may take more than it reports. A user's quota does not show in the free room, so under one the tries still write.

@@ -1,7 +1,7 @@
-# A small device needed more room than is stated
+# A small device needed more room than is stated (fixed for steps up to 1 MB)
 
 Scripts: `small_device_needs_more_room_than_stated` holds, and a Rust test has replaced it.
-`small_device_lacks_room_after_a_large_step` holds.
+`small_device_lacks_room_after_a_large_step` still fails.
 
 - **Found by** a model that tested large bundles.
 - **How it showed.** A device with 32 MB and a cap of 3.4 times a 10 MB list was `no-room` for a checkpoint and one step.
@@ -9,13 +9,13 @@ Scripts: `small_device_needs_more_room_than_stated` holds, and a Rust test has r
 - **Fix.** The route makes a second claim, without that file, which gets room if the first does not. The steps then read the
   checkpoint as it is expanded. Each read of a chain of steps goes through its base once, forwards, and the bundle is read 3 MiB at a
   time, so a shuffled bundle costs one expansion for each 3 MiB at worst.
-- **Second fix.** The decoder's window of 8 MiB is held beside the decoded steps, and with over about 1.3 MB of steps after the
-  checkpoint that passes 20 MB. The issuer promised only that the way with a scratch file fits. It now also moves the checkpoint
-  if that file would pass the stated room and the smallest device cannot do without it. A release of an earlier issuer needs the room as before.
+- **Still open.** The decoder's window of 8 MiB is now held beside the decoded steps. With over about 1.3 MB of steps after the
+  checkpoint that passes 20 MB, and the device needs the scratch file as before.
+- **Tried, and undone.** In 00f73ba the issuer moved the checkpoint before that could happen. A small device cannot make the new one, so after a
+  revocation that changed 30% of a 10 MB list it had no parcel to give (`moved_checkpoint_leaves_small_truck_nothing_to_give`). That is worse.
 - **Not chosen.** Removing the checkpoint once it is expanded would lose it in a crash, and leave nothing for newcomers. A
-  compressed scratch file is too large for a bundle that compresses little. Smaller buffers would only have moved the limit.
+  compressed scratch file is too large for a bundle that compresses little.
 - **Test.** `the_smallest_device_needs_no_more_room_than_any_other_...` in `crates/driftcast-core/tests/core/memory.rs`, and
-  `a_chain_with_thousands_of_close_literal_runs_...` in `patch/tests.rs`. For the second fix, `the_checkpoint_moves_when_...` in the issuer's `publishing.rs`.
+  `a_chain_with_thousands_of_close_literal_runs_...` in `patch/tests.rs`.
 - **Cost.** Without the room, the checkpoint is expanded twice, and up to twice more for each small step. One step of writing a shuffled
-  bundle can hold the disk's lane for a whole expansion. The checkpoint of a large bundle that compresses to between a quarter and nearly all of
-  its size moves sooner after large changes.
+  bundle can hold the disk's lane for a whole expansion.

@@ -105,10 +105,8 @@ pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -
         let patches: Vec<_> = log::patches(&start.step).flatten().collect();
         limit(Needs::of(Base::Version(start.old.len() as u64), &patches, bundle.len() as u64).least_bytes())
     };
-    let memory = Memory {
-        whole_bytes: limit(material.needs(bundle.len() as u64).least_bytes()),
-        patch_bytes: start.map(patching),
-    };
+    let memory =
+        Memory { whole_bytes: limit(material.memory_bytes(bundle.len() as u64)), patch_bytes: start.map(patching) };
     arrives.then(|| Built { delivery, added, patch_bytes: start.map(|start| start.step.len() as u64), memory })
 }
 

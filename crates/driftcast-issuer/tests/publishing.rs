@@ -274,16 +274,3 @@ fn the_trust_file_keeps_a_release_that_the_issuer_has_forgotten() {
     let text = String::from_utf8(rig.disk.peek(&rig.paths.trust()).unwrap().into()).unwrap();
     assert_eq!(TrustFile::from_json(&text).unwrap().newest, newest);
 }
-
-#[test]
-fn the_checkpoint_moves_when_the_smallest_device_would_need_more_room_than_others_to_follow_its_steps() {
-    let text = |seed, len| noise(seed, len).iter().map(|byte| b'a' + byte % 16).collect::<Vec<_>>();
-    for (changed, moves) in [(500_000, false), (3_000_000, true)] {
-        let (rig, mut bundle) = (Rig::new(1), text(1, 11_000_000));
-        let first = rig.publish("list", &bundle.clone().into());
-        bundle.splice(..changed, text(2, changed));
-        let second = rig.publish("list", &bundle.into());
-        assert_eq!(second.checkpoint != first.checkpoint, moves);
-        assert!(second.offset_of(first.tip()).is_some(), "a device that has the first still patches");
-    }
-}

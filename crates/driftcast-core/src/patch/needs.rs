@@ -3,7 +3,7 @@
 use super::{FORM_BULK_SCRIPT, FORM_FIXES, FORM_PREFIXED, FORM_SCRIPT, FORM_STORED, FORM_WRAPPED};
 use super::{PatchError, Tables, chain, codec, fixes, script, stream, whole, wrap};
 use crate::MAX_BUNDLE_BYTES;
-use crate::memory::{SAFE_JOB_BYTES, STEP_BYTES, WHOLE_ALLOWANCE_BYTES};
+use crate::memory::STEP_BYTES;
 
 /// This much of a checkpoint's start says what expanding it takes.
 pub const HEAD_BYTES: u64 = 32;
@@ -136,12 +136,5 @@ impl Needs {
     /// What the more frugal way takes.
     pub fn least_bytes(&self) -> u64 {
         self.in_memory_bytes.min(self.streamed_bytes.unwrap_or(u64::MAX))
-    }
-
-    /// Whether the smallest device can go this way from a checkpoint, with `spare_bytes` of room for a scratch file.
-    pub fn suits_smallest_device(&self, spare_bytes: u64) -> bool {
-        let without_scratch_bytes = self.in_memory_bytes.min(self.reexpanding_bytes.unwrap_or(u64::MAX));
-        self.least_bytes() <= WHOLE_ALLOWANCE_BYTES
-            && (self.scratch_bytes <= spare_bytes || without_scratch_bytes <= SAFE_JOB_BYTES)
     }
 }

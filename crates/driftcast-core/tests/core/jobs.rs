@@ -228,57 +228,6 @@ fn a_checkpoint_that_no_longer_fits_is_not_written_again_until_there_is_room() {
 }
 
 #[test]
-fn an_update_that_cannot_fit_is_not_written_again_until_there_is_room() {
-    let text = |len| noise(1, len).iter().map(|byte| b'a' + byte % 2).collect::<Vec<_>>();
-    // The journal and the payload are refused, or the bundle, or a later step of the bundle.
-    for (bundle, free_bytes) in [(noise(1, 500_000), 30_000), (text(500_000), 300_000), (text(9_000_000), 2_500_000)] {
-        for is_urgent in [false, true] {
-            let mut signer = Signer::new(1400, 0);
-            let maps = signer.whole("maps", &bundle, is_urgent);
-            let mut holder = Device::new(&signer, 1, radio(1400)).holding(&maps);
-            let mut device = Device::new(&signer, 2, radio(1400));
-            device.files().size_bytes = Some(free_bytes);
-            meet(&mut [&mut holder, &mut device], 0.0, 20.0, |_| false);
-            let vain_writes = device.files().vain_writes;
-            (0..60).for_each(|_| device.pass(SECOND));
-            assert!(vain_writes > 0 && !device.has(&maps));
-            assert_eq!(device.files().vain_writes, vain_writes);
-
-            device.files().size_bytes = Some(3 * bundle.len());
-            (0..3).for_each(|_| device.pass(SECOND));
-            assert!(device.has(&maps), "{:?}", device.status("maps"));
-        }
-    }
-}
-
-#[test]
-fn a_routine_release_gets_the_room_of_the_checkpoint_that_it_replaces_only_if_neighbours_lose_nothing_by_that() {
-    // The new bundle's length, whether the old one is a revocation, whether there is a check, and whether it is replaced.
-    let cases = [
-        (150_000, false, false, true),
-        (400_000, false, false, false),
-        (150_000, true, false, false),
-        (150_000, false, true, false),
-    ];
-    for (len, is_urgent, has_checks, is_replaced) in cases {
-        for free_bytes in [10_000, 200_000] {
-            let mut signer = Signer::new(1400, 0);
-            let (old, new) =
-                (signer.whole("maps", &noise(1, 500_000), is_urgent), signer.whole("maps", &noise(2, len), false));
-            let mut device = Device::new(&signer, 1, radio(1400)).holding(&old);
-            let used_bytes = device.files().used_bytes();
-            device.files().size_bytes = Some(used_bytes + free_bytes);
-            device.files().has_checks = has_checks;
-            let mut holder = Device::new(&signer, 2, radio(1400)).holding(&new);
-            meet(&mut [&mut holder, &mut device], 0.0, 10.0, |_| false);
-            let active = if is_replaced { &new } else { &old };
-            assert!(device.has(active), "{:?}", device.status("maps"));
-            assert!(device.files().objects.contains_key(&Key::Payload(active.payloads[0].0.id)));
-        }
-    }
-}
-
-#[test]
 fn a_release_that_is_rejected_or_withheld_keeps_no_evicted_checkpoint_from_neighbours() {
     for (is_rejected, is_urgent) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut signer = Signer::new(1400, 0);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use driftcast_core::memory::WHOLE_ALLOWANCE_BYTES;
 use driftcast_core::patch::{Base, Needs};
 use driftcast_core::payload::{CODEC_LINEAR, Coder, Geometry, PayloadSpec};
 use driftcast_core::statement::{Checkpoint, Delivery};
@@ -87,21 +88,18 @@ impl Material {
         Self { layout, checkpoint, steps }
     }
 
-    /// What a new device needs to arrive at the bundle, which is `bundle_bytes` long.
-    pub fn needs(&self, bundle_bytes: u64) -> Needs {
+    /// The memory that a new device needs to arrive at the bundle, which is `bundle_bytes` long.
+    pub fn memory_bytes(&self, bundle_bytes: u64) -> u64 {
         let steps = self.between(self.layout.checkpoint_position, self.layout.position);
         let patches: Vec<_> = log::patches(&steps).flatten().collect();
         Needs::of(Base::Checkpoint(&self.checkpoint, self.checkpoint.len() as u64), &patches, bundle_bytes)
+            .least_bytes()
     }
 
-    /// Makes `bundle` the checkpoint if the smallest device could not get there from the present one, or only with
-    /// more room than any other. The steps stay, for the devices that can apply them.
+    /// Makes `bundle` the checkpoint if the smallest device could not get there from the present one. The steps stay,
+    /// for the devices that can apply them.
     pub fn within_small_memory(self, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Self {
-        let len = bundle.len() as u64;
-        let steps = self.between(self.layout.checkpoint_position, self.layout.position);
-        // Beside the old bundle and the new one, this is the room that noise takes while it arrives.
-        let spare_bytes = (len + len / 4).saturating_sub((self.checkpoint.len() + steps.len()) as u64);
-        if self.needs(len).suits_smallest_device(spare_bytes) {
+        if self.memory_bytes(bundle.len() as u64) <= WHOLE_ALLOWANCE_BYTES {
             return self;
         }
         let (whole, checkpoint) = compress(bundle, progress);

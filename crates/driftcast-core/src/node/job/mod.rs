@@ -7,7 +7,6 @@ mod payload;
 mod queue;
 mod recipe;
 mod seal;
-mod vain;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -22,8 +21,6 @@ pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::recipe::{Need, Recipe, Start};
 pub use self::seal::{Seal, Sealed, Stretch};
-use self::vain::Attempt;
-pub use self::vain::VainWrites;
 use super::files::key_of;
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
@@ -80,7 +77,6 @@ pub struct Job {
     task: Task,
     load: Load,
     is_cancelled: Arc<AtomicBool>,
-    attempt: Option<Attempt>,
 }
 
 /// The result of a job, for [`super::Node::finish`].
@@ -89,7 +85,6 @@ pub struct Done {
     /// The subtree that links are waiting for, whatever became of it.
     pub(super) mint: Option<(PayloadId, u32)>,
     pub(super) load: Load,
-    attempt: Option<Attempt>,
 }
 
 pub enum Task {
@@ -135,8 +130,6 @@ pub enum Task {
     CheckReleases(Vec<Release>),
     /// Finds out whether a payload that gave wrong bytes is damaged.
     Diagnose(PayloadSpec),
-    /// Asks the store what a release that it has refused would find.
-    Survey(Release),
 }
 
 /// Makes a release's checkpoint, so that it need not be fetched.
@@ -193,11 +186,6 @@ pub enum Outcome {
     ReleasesDamaged(Vec<Key>),
     ActiveChecked(Release, Result<(), Fault>),
     PayloadFailed(PayloadId, Fault),
-    Surveyed {
-        release: Release,
-        free_bytes: Option<u64>,
-        has_check: bool,
-    },
 }
 
 impl Outcome {
@@ -270,12 +258,7 @@ impl Job {
             Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
-        let Self { task, load, mut attempt, .. } = self;
-        let outcome = match attempt.as_mut().map(|attempt| attempt.begin(&task, storage)) {
-            Some(Err(error)) => task.refuse(error),
-            _ => task.run(storage, load),
-        };
-        Done { outcome, mint, load, attempt }
+        Done { outcome: self.task.run(storage, self.load), mint, load: self.load }
     }
 
     pub(super) fn supply_shown_classes(&mut self, shown: impl FnOnce() -> Vec<ClassName>) {
@@ -312,7 +295,7 @@ impl Task {
             }
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
-            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) | Self::Survey(_) => (JobKind::Remove, 0),
+            Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
@@ -430,11 +413,6 @@ impl Task {
             Self::CheckPayload(spec) => payload::examine(&spec, storage)
                 .map_or_else(|fault| Outcome::PayloadFailed(spec.id, fault), |()| Outcome::Nothing),
             Self::Diagnose(spec) => Outcome::PayloadFailed(spec.id, payload::diagnose(&spec, storage)),
-            Self::Survey(release) => Outcome::Surveyed {
-                free_bytes: storage.free_bytes(),
-                has_check: storage.has_check(&release.class),
-                release,
-            },
         }
     }
 }

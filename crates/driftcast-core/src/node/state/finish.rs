@@ -30,7 +30,6 @@ impl State {
     /// Takes a job's result. If it minted a sound subtree, that is returned with the links that wait for it.
     pub fn finish(&mut self, now: Now, done: Done) -> Option<Minted> {
         self.agenda.jobs.finish(done.load);
-        self.vain_writes.note(now.uptime, &done);
         let frees_memory = matches!(
             done.outcome,
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
@@ -89,10 +88,6 @@ impl State {
             Outcome::ReleasesDamaged(keys) => self.files.forget_damaged(&keys, &mut self.agenda),
             Outcome::ActiveChecked(release, result) => self.bundle_read(uptime, &release, result),
             Outcome::PayloadFailed(id, fault) => self.payload_failed(uptime, id, fault),
-            Outcome::Surveyed { release, free_bytes: Some(free_bytes), has_check: false } => {
-                self.evict_replaced_checkpoint(uptime, &release, free_bytes)
-            }
-            Outcome::Surveyed { .. } => {}
         }
         None
     }
@@ -206,8 +201,9 @@ impl State {
                 if is_full && partial.shed_journal() {
                     self.agenda.queue(Task::Remove(Key::Journal(spec.id)));
                 } else if !(is_full && self.make_room(now, Blocked::Payload(&spec))) {
+                    let is_needed = self.wanted.iter().any(|wanted| wanted.id == spec.id && wanted.taken);
                     if let Some(partial) = self.payloads.partial_mut(spec.id) {
-                        partial.stage = Stage::Refused(now + RETRY_US);
+                        (partial.stage, partial.awaits_room) = (Stage::Refused(now + RETRY_US), is_full && !is_needed);
                     }
                     self.files.failed(now, &error, &mut self.agenda);
                 }

@@ -12,7 +12,7 @@ use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::Release;
 
 /// Room for the floor's copies, and for a file system's rounding, beside the file that did not fit.
-pub(super) const MARGIN_BYTES: u64 = 64_000;
+const MARGIN_BYTES: u64 = 64_000;
 
 pub struct Urgent<'a> {
     pub catalog: &'a Catalog,
@@ -44,7 +44,6 @@ impl State {
         let mut job = self.agenda.jobs.pop(&Urgent { catalog: &self.catalog, wanted: &self.wanted })?;
         job.supply_solved_block(|id, block| self.payloads.partial(id)?.solved(block).cloned());
         job.supply_shown_classes(|| self.shown_classes());
-        self.vain_writes.warn(&mut job);
         Some(job)
     }
 
@@ -130,21 +129,14 @@ impl State {
         for (id, victim_bytes) in &victims {
             if freed_bytes < bytes + MARGIN_BYTES {
                 freed_bytes += victim_bytes;
-                self.evict(now, *id, is_urgent);
+                self.agenda.counters.evictions += 1;
+                self.payloads.remove(*id, &mut self.agenda);
+                self.payloads.losses += 1;
+                self.setbacks.bar(now, *id, is_urgent);
             }
-        }
-        if victims.is_empty() {
-            self.survey_for(is_blocked);
         }
         self.agenda.timers.set_by(Timer::Soon, now);
         !victims.is_empty()
             || matches!(blocked, Blocked::Bundle(release) if release.retires && self.free_retired(release))
-    }
-
-    pub(super) fn evict(&mut self, now: Uptime, id: PayloadId, is_for_urgent_work: bool) {
-        self.agenda.counters.evictions += 1;
-        self.payloads.remove(id, &mut self.agenda);
-        self.payloads.losses += 1;
-        self.setbacks.bar(now, id, is_for_urgent_work);
     }
 }
