@@ -374,9 +374,11 @@ impl Meter {
         let mut saved = self.save();
         saved.deficits[GENERAL] += ahead as i64;
         // A debt in the general bucket stops neither of these.
-        for bucket in [UPKEEP, RESERVE] {
+        for (bucket, opened_bytes) in [(UPKEEP, 0), (RESERVE, self.shares[NEWEST].bytes)] {
             let lead = self.paid_bytes[bucket].min(SMALL_SAVED_AHEAD * DEPTHS[bucket] * self.bytes_per_day);
             self.saved_to_bytes[bucket] = self.paid_bytes[bucket] + lead / 2.0;
+            // More would be a debt after a crash, which the next revocation's share would pay. The general bucket bears it.
+            let lead = lead.min((self.levels[bucket] + opened_bytes as f64).max(0.0));
             saved.deficits[bucket] += lead as i64;
             saved.deficits[GENERAL] -= lead as i64;
         }
