@@ -229,3 +229,29 @@ fn beacons_leave_the_smallest_budget_enough_upkeep_for_a_short_pass() {
         assert!(run(&mut [&mut holder, &mut truck], 1_000, 5, Some(&revoked)), "seed {seed}");
     }
 }
+
+#[test]
+fn a_beam_keeps_each_of_several_revocations_its_share() {
+    // The order in which the beam gets them, and whether each has had its share before the next comes.
+    for (order, pause_s) in [(&[0, 1][..], 0), (&[1, 0], 0), (&[1, 0], 10), (&[0, 1, 2], 0)] {
+        let (mut signer, old, mut beam, mut listener) = spent_beam();
+        let len = if order.len() == 2 { 10_000 } else { 4_000 };
+        let revoked = Vec::from_iter(old[..order.len()].iter().map(|old| extend(&mut signer, old, len, true)));
+        for place in order {
+            beam.take(revoked[*place].parcel());
+            run(&mut [&mut beam, &mut listener], 0, pause_s, None);
+        }
+        run(&mut [&mut beam, &mut listener], 0, 10, None);
+        assert!(revoked.iter().all(|it| listener.device.has(it)), "{order:?}, {pause_s} s");
+    }
+}
+
+#[test]
+fn a_beam_lends_a_revocation_what_a_short_one_before_it_can_spare() {
+    let (mut signer, old, mut beam, mut listener) = spent_beam();
+    let [short, long] = [(0, 100), (1, 20_000)].map(|(place, len)| extend(&mut signer, &old[place], len, true));
+    beam.take(short.parcel());
+    beam.allow();
+    beam.take(long.parcel());
+    assert!(run(&mut [&mut beam, &mut listener], 0, 10, Some(&long)) && listener.device.has(&short));
+}
