@@ -225,3 +225,28 @@ fn units_that_forward_to_each_other_get_a_large_bundle_about_once() {
     let (cost, took_ms) = spread(2_000_000, 1, &mesh.collect::<Vec<_>>());
     assert!(cost < 1.3 && took_ms < 1_200, "{cost} times, in {took_ms} ms");
 }
+
+#[test]
+fn requests_that_come_between_the_frames_of_a_slow_path_do_not_turn_them_all_into_anchors() {
+    for mtu in [200, 500] {
+        let (mut signer, config) = (Signer::new(mtu, 0), LinkConfig { mtu, ..wire() });
+        let revoked = signer.whole("bans", &noise(0, 20_000), true);
+        let (mut gateway, mut truck) =
+            (Device::new(&signer, 1, config).holding(&revoked), Device::new(&signer, 2, config));
+        let mut frame = Vec::new();
+        // Neither end knows that the path takes a frame only every second.
+        for tick in 0..100 * 2 * 20_000 / mtu {
+            if tick % 100 == 0 && gateway.node.poll_frame(gateway.now, gateway.link, &mut frame).is_some() {
+                truck.hear(&frame);
+            }
+            if truck.node.poll_frame(truck.now, truck.link, &mut frame).is_some() {
+                gateway.hear(&frame);
+            }
+            for device in [&mut gateway, &mut truck] {
+                device.work();
+                device.pass(SECOND / 100);
+            }
+        }
+        assert!(truck.has(&revoked), "{mtu}: {:?}", gateway.node.counters());
+    }
+}

@@ -65,6 +65,11 @@ impl ProofPlanner {
         (self.anchored, self.since_whole) = (0..0, WHOLE_PATH_EVERY);
     }
 
+    /// Whether upper nodes have gone ahead in frames of their own since the last restart.
+    pub fn uses_anchors(&self) -> bool {
+        !self.anchored.is_empty()
+    }
+
     /// Makes the next frame carry its whole path, if that fits beside a symbol.
     pub fn forget_recent(&mut self) {
         self.recent.clear();

@@ -410,8 +410,11 @@ impl Stream {
         if self.shortest.left == 0 || (1..self.shortest.left).contains(&asked) {
             self.shortest = Shortest { asked, left: asked };
         }
-        // After a pause, the asker may have none of the nodes that recent proofs ended at.
-        if !self.can_send() {
+        // After a pause, the asker may have none of the nodes that recent proofs ended at. A wire's report that only
+        // interrupts the stream may come between any two frames, so it starts nothing again that takes whole frames.
+        let is_interrupted = self.cancelled.values().any(|owed| *owed > 0);
+        let keeps_anchors = is_interrupted && self.supply.proofs().uses_anchors();
+        if !self.can_send() && !keeps_anchors {
             self.supply.proofs().restart();
             self.sent_frames = 0;
         }
