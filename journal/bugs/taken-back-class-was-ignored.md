@@ -10,5 +10,5 @@ Script: `taken_back_class_is_ignored`.
 - **Fix.** A delegate can sign only classes that a root names, so its release is recorded. `void::is_revoked` spares a key that the last revocation
   kept. A rotation lists each class whose delegate it silences, and any class that was ever delegated can be retired.
 - **Test.** Three at the end of the issuer's `tests/keys.rs`. The script, and a variant that replaces the delegate, failed before and hold now.
-- **Left.** A publication that comes before the issuer has heard the delegate still replaces its revocation, and the issuer cannot know of that.
+- **Left.** A publication that came before the issuer had heard the delegate: see `job-undid-a-dropped-delegates-revocation.md`.
 - **Cost.** `issuer status` fails for such a class until it is published or retired, also on another delegate that hears of it.

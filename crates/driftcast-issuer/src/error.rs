@@ -100,6 +100,11 @@ pub enum IssuerError {
     )]
     Unreviewed { class: ClassName, version: Version, winner: Option<Version> },
     #[error(
+        "{0} was not published: a delegate of it was dropped, and this could undo a revocation of theirs that was never \
+         heard here. Publish a bundle that includes their changes with --urgent, once"
+    )]
+    TakenBack(ClassName),
+    #[error(
         "the fleet's issuer keeps its state in a bucket, and this directory was restored without knowing of it, so \
          the other machines take its releases for a thief's. Stop its daemon, and run `driftcast issuer move ISSUER \
          --state s3://BUCKET/PREFIX` with that bucket. If no machine uses it any more, run `driftcast issuer rotate`"

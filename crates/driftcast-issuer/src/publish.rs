@@ -16,7 +16,7 @@ use crate::shelf::Shelf;
 use crate::stage::Stage;
 use crate::state::{Entry, Files};
 use crate::status::{self, Conflict};
-use crate::{IssuerError, Result, authorship, awareness, signing, upkeep, void};
+use crate::{IssuerError, Result, authorship, awareness, rotate, signing, upkeep, void};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.
 pub(crate) const MAX_NAMES: usize = 256;
@@ -342,6 +342,9 @@ fn plan(
         let is_logged = ledger.classes.get(class).is_some_and(|verdict| verdict.newest.1 == Source::Log);
         let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
         return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
+    }
+    if !is_urgent && rotate::is_newly_taken_back(ledger, class) {
+        return Err(IssuerError::TakenBack(class.clone()));
     }
     let (epoch, lane) = (ledger.trust.epoch(), machine.lane(&ledger.state));
     let least = Version::new(epoch, past.unwrap_or(now).0);

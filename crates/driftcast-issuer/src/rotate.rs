@@ -7,6 +7,7 @@ use driftcast_core::{ClassName, Timestamp};
 
 use crate::epoch_note::EpochNote;
 use crate::error::At;
+use crate::history::Source;
 use crate::keys::{Custody, Key, NewKeys, Role};
 use crate::ledger::{Ledger, Standing, is_delegated};
 use crate::log::Record;
@@ -244,6 +245,17 @@ fn silenced_classes(trust: &Trust) -> impl Iterator<Item = &ClassName> {
     let keys = trust.root_at(before).into_iter().flat_map(|root| &root.release_keys).zip(0..=u8::MAX);
     keys.flat_map(move |(key, signer)| {
         key.classes.iter().filter(move |class| !trust.upholds_signer(before, signer, class.as_str()))
+    })
+}
+
+/// Whether a root has dropped a delegate of `class`, and nothing has been decided since. Any decision under a later root
+/// overrules that delegate's revocations, so no device would keep one, or send it back to be a conflict.
+pub(crate) fn is_newly_taken_back(Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> bool {
+    let decided = state.history(class).marks.iter().filter(|(_, source)| **source != Source::Stranger);
+    let last = decided.map(|(mark, _)| mark.id().version.epoch()).max().unwrap_or(1);
+    (last..trust.epoch()).any(|epoch| {
+        let listed = trust.root_at(epoch).into_iter().flat_map(|root| &root.release_keys);
+        listed.filter(|it| it.classes.contains(class)).any(|it| !void::lists(trust, epoch + 1, it.key, class))
     })
 }
 

@@ -89,7 +89,7 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
     );
     assert_eq!(rig.vouched("maps"), None, "taking the class back does not make the old release the newest");
     assert_eq!(rig.rotate(&Change::default()).left_behind, [class("maps")]);
-    let own = rig.publish("maps", &v1);
+    let own = rig.publish_urgent("maps", &v1);
     assert!(rig.vouched("maps") == Some(own.version) && own.may_follow(&delegated));
 }
 
@@ -136,15 +136,34 @@ fn a_delegates_key_counts_as_revoked_only_if_a_revocation_dropped_it() {
 }
 
 #[test]
-fn a_job_that_undid_a_dropped_delegates_revocation_is_a_conflict_even_if_other_keys_were_revoked() {
+fn a_publication_that_undid_a_dropped_delegates_revocation_is_a_conflict_even_if_other_keys_were_revoked() {
     let (rig, [deny, routine]) = (Rig::new(1), versions());
     let (office, change) = delegate_maps(&rig);
     let release = office.publish_urgent("maps", &deny);
     rig.rotate(&revocation());
     rig.rotate(&change);
-    rig.publish("maps", &routine);
+    rig.publish_urgent("maps", &routine);
     rig.hear(&release);
     assert!(rig.issuer.classes().unwrap()[0].conflict.is_some());
+}
+
+#[test]
+fn no_signers_job_is_the_first_to_publish_a_class_whose_delegate_was_dropped() {
+    for is_replaced in [false, true] {
+        let (rig, [first, routine]) = (Rig::new(1), versions());
+        rig.publish("maps", &first);
+        let ((_, mut change), key) = (delegate_maps(&rig), rig.key());
+        rig.rotate(&Change { stamp_bits: Some(7), ..Change::default() });
+        rig.publish("maps", &routine);
+        change.delegate.extend(is_replaced.then(|| ReleaseKey { key: key.public(), classes: vec![class("maps")] }));
+        rig.rotate(&change);
+        rig.rotate(&Change::default());
+        let signer = if is_replaced { rig.delegate(&key) } else { rig };
+        let job = signer.issuer.publish(&class("maps"), routine.clone(), false, signer.tick());
+        assert!(matches!(job, Err(IssuerError::TakenBack(_))), "{job:?}");
+        signer.publish_urgent("maps", &first);
+        signer.publish("maps", &routine);
+    }
 }
 
 #[test]
