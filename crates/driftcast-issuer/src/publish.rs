@@ -377,6 +377,8 @@ fn plan(
     lineage.postdated = history.postdated(now);
     lineage.awareness =
         ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
+    let urgent = if is_urgent || takes_over { version } else { included.min(version) };
+    lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
     let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
     lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
     Ok(Plan {
@@ -391,7 +393,7 @@ fn plan(
             || ledger.state.suspicions.may_be_leftover(class),
         version,
         issued: now,
-        urgent: if is_urgent || takes_over { version } else { included.min(version) },
+        urgent,
         lineage,
         follows: match (status::conflict(ledger, class), newest) {
             (Some(conflict), _) => Follows::Conflict(conflict),

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use driftcast_core::statement::{Release, Statement, Trust};
+use driftcast_core::statement::{Release, ReleaseBody, Statement, Trust};
 use driftcast_core::{ClassName, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -57,11 +57,27 @@ pub(crate) struct State {
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredClass")]
 pub(crate) struct Class {
-    #[serde(with = "packed")]
+    #[serde(serialize_with = "packed::serialize")]
     pub history: History,
     /// The statements of the history's [live](History::live) releases, in order.
     pub entries: Vec<Entry>,
+}
+
+#[derive(Deserialize)]
+struct StoredClass {
+    #[serde(with = "packed")]
+    history: History,
+    entries: Vec<Entry>,
+}
+
+impl From<StoredClass> for Class {
+    fn from(StoredClass { history, entries }: StoredClass) -> Self {
+        let mut class = Self { history, entries };
+        class.read_urgent_dates();
+        class
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,13 +108,21 @@ impl Class {
     fn merge(&mut self, other: Self) {
         self.history.merge(&other.history);
         self.history.resolve_hashless();
-        self.history.compact();
         self.entries.extend(other.entries);
+        self.read_urgent_dates();
+        self.history.compact();
         // Of two entries for one release, the one with files comes first and stays.
         self.entries.sort_by(|one, other| one.mark.cmp(&other.mark).then_with(|| other.files.cmp(&one.files)));
         self.entries.dedup_by(|later, first| later.mark == first.mark);
         let live = self.history.live();
         self.entries.retain(|entry| live.contains(&entry.mark));
+        self.read_urgent_dates();
+    }
+
+    fn read_urgent_dates(&mut self) {
+        let stated = |entry: &Entry| ReleaseBody::unverified(&entry.release.0).ok()?.lineage.urgent_issued;
+        self.history.urgent_dates =
+            self.entries.iter().filter_map(|entry| Some((entry.mark.clone(), stated(entry)?))).collect();
     }
 }
 
@@ -202,7 +226,12 @@ impl State {
 
     /// The history of a class, which is empty if it has none.
     pub fn history(&self, class: &ClassName) -> &History {
-        static EMPTY: History = History { marks: BTreeMap::new(), accepted: BTreeSet::new(), strays: BTreeSet::new() };
+        static EMPTY: History = History {
+            marks: BTreeMap::new(),
+            accepted: BTreeSet::new(),
+            strays: BTreeSet::new(),
+            urgent_dates: BTreeMap::new(),
+        };
         self.classes.get(class).map_or(&EMPTY, |class| &class.history)
     }
 }

@@ -3,7 +3,7 @@
 mod support;
 
 use driftcast_core::statement::{PublicKey, ReleaseBody, ReleaseKey, StatementError};
-use driftcast_core::{Timestamp, Version};
+use driftcast_core::{Bytes, Timestamp, Version};
 use driftcast_issuer::{Change, Content, Decision, IssuerError, Proposal, Setup, Standing};
 use support::{Rig, class, noise, quick, revocation, versions};
 
@@ -173,4 +173,27 @@ fn a_class_that_was_taken_back_unheard_can_be_retired() {
     let decision = Decision { content: Content::Nothing, urgent: true, now: rig.tick() };
     rig.issuer.decide(rig.issuer.begin(&class("maps")).unwrap(), &decision, &|_| ()).unwrap();
     assert_eq!(rig.standing("maps"), Standing::Ended);
+}
+
+#[test]
+fn the_later_revocation_wins_although_the_other_has_a_higher_version_and_is_known_only_by_its_heir() {
+    // The second job runs while the counter is still ahead, or after the clock has caught up.
+    for (issuers_cs, job_cs, issuer_wins) in [(300, 500, true), (300, 90_000, true), (100, 500, false)] {
+        let (rig, [first, deny, other, routine]) = (Rig::new(1), versions());
+        let (office, _) = delegate_maps(&rig);
+        let start = rig.tick().0;
+        let publish = |rig: &Rig, bundle: &Bytes, urgent, after_cs| {
+            rig.issuer.publish(&class("maps"), bundle.clone(), urgent, Timestamp(start + after_cs)).unwrap().release
+        };
+        publish(&office, &first, true, 20_000);
+        publish(&office, &other, true, 200);
+        let own = publish(&rig, &deny, true, issuers_cs);
+        publish(&office, &first, false, 400);
+        let heir = publish(&office, &routine, false, job_cs);
+        rig.hear(&heir);
+        rig.issuer.finish().unwrap();
+        let conflict = rig.issuer.classes().unwrap().remove(0).conflict.unwrap();
+        assert_eq!(conflict.winner.unwrap().version, if issuer_wins { own.version } else { heir.version });
+        assert!(!issuer_wins || rig.exported("maps").unwrap().0.may_follow(&heir));
+    }
 }

@@ -13,6 +13,7 @@ const BLIND_SPOTS: u32 = 6;
 const PRECAUTION: u32 = 8;
 const POSTDATED: u32 = 10;
 const AWARENESS: u32 = 14;
+const URGENT_ISSUED: u32 = 64;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -148,6 +149,10 @@ pub struct Lineage {
     /// In a delegated class, which of the other signers' revocations the signer knew of. Only the statement keeps this.
     #[serde(skip)]
     pub awareness: Option<Awareness>,
+    /// When the urgent decision that this one includes was made, unless that is the earlier of its version's counter and
+    /// this one's date. Only the statement keeps this.
+    #[serde(skip)]
+    pub urgent_issued: Option<Timestamp>,
 }
 
 impl Lineage {
@@ -174,6 +179,7 @@ impl Lineage {
         let entry = |(signer, urgent): &(SignerId, Version)| (*signer, decision.0.wrapping_sub(urgent.0));
         let vector = |it: &Awareness| (it.through, it.signers.iter().map(entry).collect::<Vec<_>>());
         fields.put(AWARENESS, self.awareness.as_ref().map(vector));
+        fields.put(URGENT_ISSUED, self.urgent_issued.map(|issued| decision.counter().wrapping_sub(issued.0)));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -190,6 +196,7 @@ impl Lineage {
         let vector =
             |(through, signers): (_, Vec<_>)| Awareness { through, signers: signers.into_iter().map(entry).collect() };
         let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
-        Ok(Self { replaces, restates, blind_spots, is_precaution, postdated, awareness })
+        let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
+        Ok(Self { replaces, restates, blind_spots, is_precaution, postdated, awareness, urgent_issued })
     }
 }

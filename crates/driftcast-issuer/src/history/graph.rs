@@ -12,6 +12,8 @@ pub struct Graph<'a> {
     pub marks: BTreeMap<DecisionId, &'a Mark>,
     /// As [`super::History::strays`].
     pub strays: &'a BTreeSet<DecisionId>,
+    /// As [`super::History::urgent_dates`].
+    pub urgent_dates: &'a BTreeMap<Mark, Timestamp>,
 }
 
 /// All that some decisions replace, directly or through others.
@@ -85,17 +87,29 @@ impl<'a> Graph<'a> {
         let mut found: Vec<_> =
             urgent().filter(|mark| is_included(mark)).map(|mark| (mark.issued, mark.id())).collect();
 
-        // An urgent decision that is known only by its version was made no later than any that includes it.
         let missing = trusted().map(Mark::urgent).filter(|version| !urgent().any(|it| it.id().version == *version));
         for version in missing.filter(|version| *version != Version::NONE).collect::<BTreeSet<_>>() {
             let heirs = || trusted().filter(|mark| mark.urgent() == version);
             let is_named = ancestry.named.iter().any(|id| id.version == version);
             if is_named || heirs().any(is_included) || ancestry.hides(version, version) {
-                let issued = heirs().map(|heir| heir.issued).fold(Timestamp(version.counter()), Ord::min);
-                found.push((issued, DecisionId { version, content: [0; 2] }));
+                found.push((
+                    self.date_of(version, Timestamp(version.counter()), &is_trusted),
+                    DecisionId { version, content: [0; 2] },
+                ));
             }
         }
         found.sort_unstable_by(|one, other| other.cmp(one));
         found
+    }
+
+    /// When the decision with the `urgent` version was made. If it is known only by that version, and no release that
+    /// includes it says when, it was no later than any of them, nor than `at_most`.
+    pub fn date_of(&self, urgent: Version, at_most: Timestamp, is_trusted: impl Fn(&DecisionId) -> bool) -> Timestamp {
+        let trusted = self.marks.iter().filter(|(id, _)| is_trusted(id)).map(|(_, mark)| *mark);
+        let line: Vec<_> = trusted.filter(|mark| mark.urgent() == urgent).collect();
+        let own = line.iter().find(|mark| mark.is_urgent()).map(|mark| mark.issued);
+        let stated = || line.iter().filter_map(|heir| self.urgent_dates.get(*heir).copied()).min();
+        let bound = || line.iter().map(|heir| heir.issued).fold(at_most, Ord::min);
+        own.or_else(stated).unwrap_or_else(bound)
     }
 }

@@ -44,6 +44,9 @@ pub struct History {
     pub accepted: BTreeSet<DecisionId>,
     /// The decisions that a log or a blind spot shows to have been made apart from the rest. No gap hides them.
     pub strays: BTreeSet<DecisionId>,
+    /// The [`Lineage::urgent_issued`] of those releases whose statements are kept. It is read from them, and not stored.
+    #[serde(skip)]
+    pub urgent_dates: BTreeMap<Mark, Timestamp>,
 }
 
 /// What a class holds, and what is in conflict with that.
@@ -297,6 +300,13 @@ impl History {
         by_date.into_iter().rev().take(MAX_POSTDATED).map(|(_, id)| id).collect()
     }
 
+    /// The [`Lineage::urgent_issued`] of a new decision that includes the `urgent` version.
+    pub fn urgent_issued(&self, trusts: Trusts<'_>, urgent: Version, issued: Timestamp) -> Option<Timestamp> {
+        let (trusted, implied) = (self.ids(|mark, _| trusts(mark)), issued.min(Timestamp(urgent.counter())));
+        let date = self.graph().date_of(urgent, implied, |id| trusted.contains(id));
+        (urgent != Version::NONE && date != implied).then_some(date)
+    }
+
     fn logged(&self) -> impl Iterator<Item = &Mark> {
         self.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark)
     }
@@ -309,6 +319,6 @@ impl History {
     fn graph(&self) -> Graph<'_> {
         let from = |is_logged| self.marks.iter().filter(move |(_, source)| (**source == Source::Log) == is_logged);
         let marks = from(false).chain(from(true)).map(|(mark, _)| (mark.id(), mark)).collect();
-        Graph { marks, strays: &self.strays }
+        Graph { marks, strays: &self.strays, urgent_dates: &self.urgent_dates }
     }
 }
