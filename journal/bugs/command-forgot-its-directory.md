@@ -6,8 +6,8 @@
   An import into a stopped device ran `sh check.sh` in its own directory, and rejected a sound revocation.
 - **Cause:** A hook's record had only the words. A check from the command line was saved with its directory only if the first word was a
   relative path.
-- **Fix:** Every command is saved with its directory, and a hook's record has the one that it ran in. The daemon's own runs still inherit
-  its directory, which may have been renamed or be out of its user's reach by path.
+- **Fix:** Every command is saved with its directory, and a hook's record has the one that it ran in. Its first form caused three bugs:
+  `directory-of-a-command-was-not-pinned.md`, `another-directory-forgot-a-rejection.md` and `check-of-a-moved-tree-ran-in-root.md`.
 - **Test:** `crates/driftcast/tests/services/hooks.rs`: `the_same_words_in_another_directory_are_another_hook`, and `imports.rs` beside it:
   `a_check_runs_in_the_directory_that_it_was_given_in`.
 - **Cost:** Each hook runs once more after the upgrade, and whenever its daemon is started in another directory. An earlier program takes

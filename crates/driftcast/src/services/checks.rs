@@ -66,17 +66,24 @@ impl CheckArgs {
         saved.with_context(|| format!("{} is damaged; start the daemon once, to have it written again", path.display()))
     }
 
-    /// Saves the checks, and forgets what other checks have rejected.
+    /// Saves the checks, and forgets what other commands have rejected.
+    /// The same words in another directory may be the same check, so their rejections stand until they pass.
     pub fn remember(&self, data: &Path) -> Result<()> {
-        let pinned = Self { check: self.check.iter().map(Program::pinned).collect(), ..*self };
-        if Self::recall(data).is_ok_and(|last| last == pinned || last.check.is_empty() && self.check.is_empty()) {
+        let last = Self::recall(data).ok();
+        if last.as_ref().is_some_and(|last| last == self || last.check.is_empty() && self.check.is_empty()) {
             return Ok(());
         }
-        for class in rejections(data).keys() {
-            fs::remove_file(folder(data).join(class.as_str()))?;
+        if !last.is_some_and(|last| last.check_timeout == self.check_timeout && last.commands().eq(self.commands())) {
+            for class in rejections(data).keys() {
+                fs::remove_file(folder(data).join(class.as_str()))?;
+            }
         }
         fs::create_dir_all(folder(data))?;
-        files::write(&settings_path(data), serde_json::to_vec_pretty(&Summed::new(pinned))?)
+        files::write(&settings_path(data), serde_json::to_vec_pretty(&Summed::new(self))?)
+    }
+
+    fn commands(&self) -> impl Iterator<Item = (&ClassName, &Vec<String>)> {
+        self.check.iter().map(|check| (&check.class, &check.words))
     }
 }
 

@@ -70,11 +70,8 @@ fn keep(args: ArgsOs) -> Result<()> {
 
 fn run(mut args: ArgsOs, daemon: &UnixStream, input: &File, output: PipeWriter) -> Result<()> {
     let (dir, program) = args.next().zip(args.next()).context("no program is given")?;
-    // This user may be unable to reach by its path the directory that it is in.
-    if !dir.is_empty() && !std::env::current_dir().is_ok_and(|here| here == dir) {
-        // A command with whole paths does not need its directory.
-        std::env::set_current_dir(dir).or_else(|_| std::env::set_current_dir("/"))?;
-    }
+    // If that has moved or is out of this user's reach, the caller is likely to be in it. Whole paths do not need it.
+    let _ = std::env::set_current_dir(dir);
     set_child_subreaper(Some(getpid()))?;
     let mut signals = Signals::new([SIGCHLD, SIGTERM, SIGINT, SIGHUP])?;
     let (mut daemon, giving_up) = (daemon.try_clone()?, signals.handle());

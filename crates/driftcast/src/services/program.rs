@@ -28,9 +28,10 @@ pub struct Program {
     pub class: ClassName,
     /// The program and its arguments; never empty.
     pub words: Vec<String>,
-    /// Where it runs, if not where its caller does. Left out, also of a checksum, if there is none.
+    /// Where it was given, and so where it runs: any of its words may be a path from there.
+    /// Left out, also of a checksum, if that is not known.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    dir: Option<PathBuf>,
+    pub dir: Option<PathBuf>,
 }
 
 impl FromStr for Program {
@@ -41,6 +42,8 @@ impl FromStr for Program {
         let (class, command) = text.split_once('=').context("it must be CLASS=COMMAND")?;
         let words = shlex::split(command).context("the command has an unclosed quote")?;
         ensure!(!words.is_empty(), "the command is empty");
+        // It is saved as text.
+        let dir = dir.or_else(|| std::env::current_dir().ok().filter(|dir| dir.to_str().is_some()));
         Ok(Self { class: class.trim().parse()?, words, dir })
     }
 }
@@ -56,17 +59,6 @@ pub fn check_classes(role: &str, programs: &[Program], may_run: impl Fn(&ClassNa
 }
 
 impl Program {
-    /// Where it runs. Any of its words may be a path from there, so the same words elsewhere are another program.
-    pub fn dir(&self) -> Option<PathBuf> {
-        // It is saved as text.
-        self.dir.clone().or_else(|| std::env::current_dir().ok().filter(|dir| dir.to_str().is_some()))
-    }
-
-    /// The form to save, which means the same to a process in any directory.
-    pub fn pinned(&self) -> Self {
-        Self { dir: self.dir(), ..self.clone() }
-    }
-
     /// Fails if the kernel could not start it.
     pub fn find(&self, role: &str) -> Result<()> {
         let dir = self.dir.clone().map_or_else(std::env::current_dir, Ok)?;

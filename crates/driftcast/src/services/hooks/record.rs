@@ -32,7 +32,7 @@ impl HookRecord {
     /// The record for a run on `file`, given the same command's `last` one. Only a success ends a failure, so a hook
     /// that always hangs is seen to fail however often new versions or restarts cut it short.
     pub(super) fn following(last: Option<Self>, hook: &Program, version: Version, file: &str) -> Self {
-        let fresh = Self { dir: hook.dir(), ..Self::new(hook.words.clone(), version, file.into()) };
+        let fresh = Self { dir: hook.dir.clone(), ..Self::new(hook.words.clone(), version, file.into()) };
         let doubted = |why: &str| Self { error: Some(why.into()), ..fresh.clone() };
         match last {
             None => doubted("it has not succeeded yet"),
@@ -93,13 +93,12 @@ pub fn read_all(data: &Path) -> BTreeMap<ClassName, HookRecord> {
 
 /// The record of this very command.
 pub(super) fn last(data: &Path, hook: &Program) -> Option<HookRecord> {
-    read(data, &hook.class).filter(|record| record.command == hook.words && record.dir == hook.dir())
+    read(data, &hook.class).filter(|record| record.command == hook.words && record.dir == hook.dir)
 }
 
 /// As [`last`], or else a record that says why there is none. One that does not say where it ran stands until the next run.
 pub(super) fn shown(data: &Path, hook: &Program) -> HookRecord {
-    let is_its =
-        |record: &HookRecord| record.command == hook.words && (record.dir.is_none() || record.dir == hook.dir());
+    let is_its = |record: &HookRecord| record.command == hook.words && (record.dir.is_none() || record.dir == hook.dir);
     let known = read(data, &hook.class).filter(|record| record.command.is_empty() || is_its(record));
     known.unwrap_or_else(|| HookRecord::following(None, hook, Version::NONE, ""))
 }
@@ -114,7 +113,7 @@ pub fn list_path(data: &Path) -> PathBuf {
 }
 
 pub(super) fn write_list(data: &Path, hooks: &[Program]) -> Result<()> {
-    let (path, list) = (list_path(data), List { hooks: hooks.iter().map(Program::pinned).collect() });
+    let (path, list) = (list_path(data), List { hooks: hooks.to_vec() });
     if read_list(data).as_ref() == Some(&list) || (hooks.is_empty() && !path.exists()) {
         return Ok(());
     }
