@@ -9,5 +9,7 @@ Script: `issuers_beam_sends_thiefs_stand_in`, `issuers_full_relay_beams_thiefs_r
   issuer. A shortcut had the same gap.
 - **Fix.** The issuer's beam sends a former release only if a delegate signed it, or the issuer's own newest names it as its urgent version.
 - **Test.** The two scripts, which failed before.
+- **What the fix broke.** A revocation that a rotation has signed again has a new version, and so was no shortcut (`issuers_beam_has_no_shortcut_after_rotation`).
+  The node now remembers the last urgent decision that the issuer handed it, until a restart.
 - **Cost.** That beam has no shortcut if its node holds only routine releases after a revocation, or if a delegate's release has followed
   the issuer's.

@@ -10,5 +10,7 @@ Script: `slow_delegates_revocation_is_not_urgent_on_a_beam`.
 - **Not built.** Counting from when the beam first heard of a release. Every old revocation would then be new on a new gateway, and bury a
   true one.
 - **Test.** The script, which failed before.
-- **Cost.** A delegate's heartbeat that comes late makes its releases look younger until the next. A delegate that runs no daemon sends
-  none, and so needs a right clock.
+- **What the fix broke.** A stopped delegate's old heartbeat passed for a slow clock, and its old revocations crowded the beam
+  (`old_delegate_heartbeat_buries_revocation`). Now only a heartbeat that keeps pace with an earlier one counts.
+- **Cost.** Heartbeats that are replayed at their pace make a delegate's releases look younger until a new one comes. A delegate that runs no daemon
+  sends none, and so needs a right clock.

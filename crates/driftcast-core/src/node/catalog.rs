@@ -224,7 +224,11 @@ impl Catalog {
     /// Notes that the driver has handed over this statement.
     pub fn note_imported(&mut self, statement: &Statement) {
         for class in self.classes.values_mut() {
-            class.is_newest_imported |= class.newest.as_ref().is_some_and(|newest| newest.statement() == statement);
+            let Some(newest) = class.newest.as_ref().filter(|newest| newest.statement() == statement) else { continue };
+            class.is_newest_imported = true;
+            if newest.decision() == newest.urgent {
+                class.imported_urgent = newest.version;
+            }
         }
     }
 
@@ -240,7 +244,7 @@ impl Catalog {
     /// urgent version the issuer stands by.
     pub fn may_beam_former(&self, class: &Class, former: &Release) -> bool {
         let is_included = class.is_newest_imported && class.newest.iter().any(|it| it.urgent == former.version);
-        !self.is_issuers || is_included || is_delegates(&self.trust, former)
+        !self.is_issuers || is_included || former.version == class.imported_urgent || is_delegates(&self.trust, former)
     }
 
     /// The releases that the device keeps against the issuer's word, even if it has lost their bundles. The issuer may

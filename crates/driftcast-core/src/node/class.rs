@@ -44,6 +44,8 @@ pub struct Class {
     pub displaced: Option<Release>,
     /// Whether the driver has imported the newest release, wherever the node first heard it.
     pub is_newest_imported: bool,
+    /// The last such release that was itself the urgent decision, or signed it again.
+    pub imported_urgent: Version,
     /// The last version that a heartbeat gave for this class while it was active here, and that heartbeat's time.
     pub confirmed: Option<(Version, Timestamp)>,
     pub dates: Dates,
@@ -103,6 +105,7 @@ impl Class {
             rival: None,
             displaced: None,
             is_newest_imported: false,
+            imported_urgent: Version::NONE,
             confirmed: None,
             dates: Dates::default(),
             work: Work::default(),

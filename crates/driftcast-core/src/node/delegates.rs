@@ -17,7 +17,7 @@ struct Heard {
     at: Uptime,
     keeps_pace: bool,
     pace: Pace,
-    /// How far it was dated behind the issuer's time when it came.
+    /// How far behind the issuer's time the last that kept pace was dated. One that did not may only be old.
     lag_ms: i64,
 }
 
@@ -28,9 +28,9 @@ impl Delegates {
 
     pub fn take(&mut self, heartbeat: Heartbeat, now: Uptime, signed_time: Timestamp) {
         let signer = heartbeat.statement().head().signer;
-        let mut pace = self.0.get(&signer).map_or_else(Pace::default, |last| last.pace);
+        let (mut pace, last_lag_ms) = self.0.get(&signer).map(|last| (last.pace, last.lag_ms)).unwrap_or_default();
         let keeps_pace = pace.hear(now, heartbeat.time).is_some();
-        let lag_ms = (signed_time.unix_ms() - heartbeat.time.unix_ms()).max(0);
+        let lag_ms = if keeps_pace { (signed_time.unix_ms() - heartbeat.time.unix_ms()).max(0) } else { last_lag_ms };
         self.0.insert(signer, Heard { heartbeat, at: now, keeps_pace, pace, lag_ms });
     }
 
