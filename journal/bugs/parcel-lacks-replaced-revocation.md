@@ -1,6 +1,6 @@
 # A gateway that caught up from a parcel could not offer a replaced revocation
 
-Script: `holder_that_missed_revocation_spends_reserve`, which a Rust test now covers. Of what is still open: `holder_that_missed_revocation_cannot_offer_it`.
+Script: `holder_that_missed_revocation_spends_reserve`. Of what is still open: `holder_that_missed_revocation_cannot_offer_it`.
 
 - **Found by** a model that tested the fixes to links.
 - **How it showed.** A revocation of 7 bytes and then a routine release of 200 KB came out while a gateway was off. It caught up from a parcel.

@@ -1,6 +1,6 @@
 # A budget that could not be saved refilled at each restart
 
-Script: `unsaved_reserve_refills_at_each_restart`, which a Rust test now covers. Of what is still open: `read_only_disk_refills_reserve`.
+Script: `unsaved_reserve_refills_at_each_restart`. Of what is still open: `read_only_disk_refills_reserve`.
 
 - **Found by** a model that read the budget's code.
 - **How it showed.** A gateway with `budget=1MB`, on a full tmpfs with no budget file, sent 150 kB after each of four restarts in 20 s.
