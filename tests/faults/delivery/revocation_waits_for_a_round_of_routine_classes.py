@@ -3,6 +3,7 @@
 The beam has a list of 400 KB and 45 day-old classes of 1.5 KB. The revocation is published 3 s after `issuer run` starts.
 With --control it is published 150 s after. Needs faketime, to publish a day ago."""
 
+import glob
 import os
 import random
 import shutil
@@ -20,7 +21,11 @@ LOSSES = [0, 0.1, 0.1, 0.2, 0.3]
 
 def yesterday(line, data=b""):
     open("in", "wb").write(data)
-    r = subprocess.run(["faketime", "-f", "-1d", BIN, *line.split()], env=dict(os.environ, FAKETIME_DONT_FAKE_MONOTONIC="1"), capture_output=True)
+    # The `faketime` command fails if a killed process with its id has left a semaphore behind.
+    library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")
+    need(library, "no libfaketime")
+    env = dict(os.environ, LD_PRELOAD=library[0], FAKETIME="-1d", FAKETIME_DONT_FAKE_MONOTONIC="1")
+    r = subprocess.run([BIN, *line.split()], env=env, capture_output=True)
     need(r.returncode == 0, r.stderr)
 
 
