@@ -31,6 +31,8 @@ pub struct Wish {
     pub traffic: Traffic,
     /// False if it seems to be withheld. It is then asked for a frame at a time, and keeps nothing from the others.
     pub is_hopeful: bool,
+    /// Whether it is urgent and has yet to bring anything. It then gets a frame even if others have taken the allowance.
+    pub is_untested: bool,
 }
 
 impl Order {
@@ -70,8 +72,9 @@ impl Orders {
         let mut ahead: Vec<(Need, u64)> = Vec::new();
         for wish in wishes {
             let own_bytes = allowance.for_need(wish.need).bytes(wish.traffic);
+            let probe_bytes = if own_bytes < frame_bytes { 0 } else { frame_bytes };
             if !wish.is_hopeful {
-                placed.insert(wish.id, if own_bytes < frame_bytes { 0 } else { frame_bytes });
+                placed.insert(wish.id, probe_bytes);
                 continue;
             }
             let spares = ahead.iter().map(|&(shorter, until_bytes)| {
@@ -85,7 +88,7 @@ impl Orders {
             let due_bytes = wish.cost_bytes.min(most_bytes);
             let bytes = due_bytes.min(own_bytes.saturating_sub(coming_bytes)) / frame_bytes * frame_bytes;
             self.0.entry(wish.id).or_default().stand_at(bytes, now, timing);
-            placed.insert(wish.id, bytes);
+            placed.insert(wish.id, if wish.is_untested { bytes.max(probe_bytes) } else { bytes });
             allotted_bytes += due_bytes;
             ahead.extend((wish.traffic == Traffic::Urgent).then_some((wish.need, allotted_bytes)));
         }

@@ -273,9 +273,18 @@ impl Requests {
             let lesser = payloads.split_off(place + 1);
             payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room));
         }
-        let places = self.choose(&payloads, flowing, (room / (2 * FIXED_BYTES)).clamp(LEAST_REQUESTS, MAX_REQUESTS));
         // What is overheard on a shared link is not billed.
         let is_billed = others.is_none() && allowance.urgent_bytes < u64::MAX;
+        let (mut leading, mut first_turn) = (flowing, None);
+        if is_billed && self.seems_to_withhold(now, timing) {
+            // A payload stops flowing when its part of the budget has come.
+            let given = payloads.iter().position(|(wanted, _)| wanted.urgent && self.is_given(wanted.id));
+            // Each contact starts the turns afresh, and may be too short for all.
+            (leading, first_turn) =
+                (given.into_iter().chain(flowing).min(), (occasion.draw as usize).checked_rem(payloads.len()));
+        }
+        let count = (room / (2 * FIXED_BYTES)).clamp(LEAST_REQUESTS, MAX_REQUESTS);
+        let places = self.choose(&payloads, leading, first_turn, count);
         let budgets = is_billed.then(|| {
             let wishes = self.wishes(view, occasion, places.iter().map(|place| payloads[*place]));
             self.orders.place(&wishes, allowance, now, timing)
@@ -303,9 +312,10 @@ impl Requests {
         requests
     }
 
-    /// The payloads in the order of their call on a budget: the urgent first, and of those the shortest.
+    /// The payloads in the order of their call on a budget: the urgent first, and of those the shortest. If the peer
+    /// does not give all, those that it gives go before the other urgent ones.
     fn wishes<'a>(&self, view: View<'_>, occasion: &Occasion<'_>, all: impl Iterator<Item = Needy<'a>>) -> Vec<Wish> {
-        let Occasion { timing, allowance, .. } = *occasion;
+        let Occasion { now, timing, allowance, .. } = *occasion;
         let wish = |(wanted, partial): Needy<'_>| {
             let (id, geometry) = (wanted.id, partial.geometry);
             let needs = (0..geometry.blocks).map(|block| u64::from(partial.need(block))).filter(|need| *need > 0);
@@ -319,11 +329,28 @@ impl Requests {
                 cost_bytes: frames * (timing.config.mtu + timing.config.frame_overhead) as u64,
                 traffic: Traffic::of(wanted.urgent && !spares_reserve),
                 is_hopeful: self.unanswered(id) < HOPEFUL_TRIES,
+                is_untested: wanted.urgent && !self.has_brought(id),
             }
         };
         let mut wishes = Vec::from_iter(all.map(|payload| (payload.0.urgent, wish(payload))));
-        wishes.sort_by_key(|(is_urgent, wish)| (!is_urgent, is_urgent.then_some(wish.need.bytes)));
+        let withholds = self.seems_to_withhold(now, timing);
+        wishes.sort_by_key(|(is_urgent, wish)| {
+            (!is_urgent, is_urgent.then_some((withholds && wish.is_untested, wish.need.bytes)))
+        });
         wishes.into_iter().map(|(_, wish)| wish).collect()
+    }
+
+    fn has_brought(&self, id: PayloadId) -> bool {
+        self.get(id).is_some_and(|transfer| transfer.useful_at.is_some())
+    }
+
+    fn is_given(&self, id: PayloadId) -> bool {
+        self.has_brought(id) && self.unanswered(id) < PATIENT_TRIES
+    }
+
+    /// Whether some payload has been asked for in vain, and has never brought anything.
+    fn seems_to_withhold(&self, now: Uptime, timing: &Timing) -> bool {
+        self.transfers.values().any(|transfer| transfer.useful_at.is_none() && transfer.is_unanswered(now, timing))
     }
 
     fn unanswered(&self, id: PayloadId) -> u8 {
@@ -338,16 +365,26 @@ impl Requests {
 
     /// The places of the `count` payloads that a frame asks for, in order. The one that is flowing is in every frame. The
     /// best keep their places while they may yet be answered, and the rest take turns, of which each frame has one.
-    fn choose(&self, payloads: &[Needy<'_>], flowing: Option<usize>, count: usize) -> Vec<usize> {
+    /// With a `first_turn`, all take turns from that place.
+    fn choose(
+        &self,
+        payloads: &[Needy<'_>],
+        flowing: Option<usize>,
+        first_turn: Option<usize>,
+        count: usize,
+    ) -> Vec<usize> {
         let mut chosen = Vec::from_iter(flowing);
         let is_pressing = |place: &usize| payloads[*place].0.urgent || flowing.is_none_or(|flowing| *place < flowing);
         let (pressing, others): (Vec<_>, Vec<_>) =
             (0..payloads.len()).filter(|place| Some(*place) != flowing).partition(is_pressing);
         for mut places in [pressing, others] {
             let is_kept = |place: &&usize| **place == 0 || self.unanswered(payloads[**place].0.id) < PATIENT_TRIES;
-            chosen.extend(places.iter().filter(is_kept).take(count.saturating_sub(chosen.len() + 1)));
+            let kept_count = if first_turn.is_some() { 0 } else { count.saturating_sub(chosen.len() + 1) };
+            chosen.extend(places.iter().filter(is_kept).take(kept_count));
             places.retain(|place| !chosen.contains(place));
-            places.sort_by_cached_key(|place| Reverse(self.claim_to_turn(payloads[*place].0)));
+            places.sort_by_cached_key(|place| {
+                (Reverse(self.claim_to_turn(payloads[*place].0)), Some(*place) < first_turn)
+            });
             chosen.extend(places.iter().take(count - chosen.len()));
         }
         chosen.sort_unstable();

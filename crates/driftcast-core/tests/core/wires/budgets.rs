@@ -414,7 +414,8 @@ fn an_urgent_release_that_is_longer_than_the_reserve_comes_with_its_refill() {
 fn a_withheld_revocation_does_not_keep_the_reserve_from_a_longer_one() {
     let (mut line, mut signer) = line_of(2, 1400, 1);
     let withheld = signer.whole("zone0", &noise(1, 40_000), true);
-    line.ends[TRUCK].hear_statement(withheld.release.statement());
+    let truck = &mut line.ends[TRUCK];
+    truck.node.import(truck.now, Parcel { payloads: vec![], ..withheld.parcel() });
     let all = [publish(&mut line, &mut signer, 1, 45_000, true)];
     line.spend(TRUCK, 1_000_000);
     line.meet();
@@ -449,4 +450,29 @@ fn a_spent_radio_serves_a_truck_that_lacks_one_step_and_not_the_newcomer_beside_
         let sent_bytes = devices[0].node.counters().sent_symbol_bytes;
         assert!(devices[1].has(&revoked) && sent_bytes < 35_000, "{first_bytes}: {sent_bytes} bytes were sent");
     }
+}
+
+#[test]
+fn many_withheld_revocations_do_not_keep_the_budget_from_a_longer_one_in_short_contacts() {
+    let (shapes, mut late) = ([(2, 20_000, 15), (6, 20_000, 30), (12, 5_000, 30), (24, 20_000, 15)], Vec::new());
+    let cases = shapes.into_iter().flat_map(|it| [(it, 256, true), (it, 256, false), (it, 1400, true)]);
+    for (seed, case @ ((classes, len, contact_s), mtu, is_spent)) in (0..).zip(cases) {
+        let (mut line, mut signer) = line_of(classes + 1, mtu, seed);
+        let all = [publish(&mut line, &mut signer, 0, 30_000, true)];
+        for class in 1..=classes {
+            let withheld = signer.whole(&format!("zone{class}"), &noise(class as u64, len), true);
+            let gateway = &mut line.ends[GATEWAY];
+            gateway.node.import(gateway.now, Parcel { payloads: vec![], ..withheld.parcel() });
+        }
+        if is_spent {
+            line.spend(TRUCK, 1_000_000)
+        } else {
+            _ = line.meter(TRUCK, 300_000)
+        }
+        line.round_trip_us = 2 * SECOND;
+        if !(0..300 / contact_s).any(|_| (line.meet(), line.deliver(&all, contact_s * SECOND)).1) {
+            late.push(case);
+        }
+    }
+    assert_eq!(late, []);
 }
