@@ -100,12 +100,14 @@ impl Machine {
                 Err(error) if self.has_rotated_past(&error) => continue,
                 outcome => outcome?,
             };
+            // Only before the first swap: on a slow disk the check takes long enough to lose every race.
             if needs_room
+                && !has_written
                 && self.stores.shared().is_some()
                 && state != reading.state
                 && let Some(error) = self.check_floor(&state).err().filter(is_full_disk)
             {
-                return Err(unfinished(error, failed_writes > 0));
+                return Err(error);
             }
             has_written |= state != reading.state;
             let is_recorded = |state: &State| reading.is_floor_sound && reading.kept.as_ref() == Some(state);

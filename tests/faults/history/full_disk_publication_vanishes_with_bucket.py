@@ -2,18 +2,12 @@
 With --control the disk has room.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
-import atexit
-import ctypes
 import os
 import shutil
-import subprocess
 
-from rigs.bucket import CONTROL, Door, done, last, log_of, must, need, publish, rules, run, write
+from rigs.bucket import CONTROL, Door, done, last, log_of, mount_small_disk, must, publish, rules, run, write
 
-need(ctypes.CDLL(None).unshare(0x20000) == 0, "no mount namespace")
-os.mkdir("disk")
-subprocess.run("mount --make-rprivate / && mount -t tmpfs -o size=2m tmpfs disk", shell=True, check=True)
-atexit.register(subprocess.run, ["umount", "-l", os.path.abspath("disk")])
+mount_small_disk()
 Door("disk/A")
 must("issuer init disk/A --stamp-bits 8 --state s3://fleet/i")
 publish("disk/A", rules())
