@@ -262,16 +262,33 @@ fn a_large_routine_release_leaves_the_reserve_to_the_revocation_before_it() {
     }
 }
 
-#[test]
-fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release() {
+/// A spent truck that has a revocation's statement, and a gateway that has only the routine release after it.
+fn withhold_shortcut() -> (Line, [Published; 1]) {
     let (mut line, mut signer) = line_of(1, 1400, 1);
     let withheld = signer.step("zone0", &noise(1, 4_000), true);
     let all = [signer.step("zone0", &[noise(1, 4_000), noise(2, 20_000)].concat(), false)];
-    line.ends[TRUCK].hear_statement(withheld.release.statement());
+    let truck = &mut line.ends[TRUCK];
+    truck.node.import(truck.now, Parcel { payloads: vec![], ..withheld.parcel() });
     line.give(GATEWAY, &all[0]);
     line.spend(TRUCK, 1_000_000);
+    (line, all)
+}
+
+#[test]
+fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release() {
+    let (mut line, all) = withhold_shortcut();
+    let truck = &mut line.ends[TRUCK];
+    truck.node.import(truck.now, Parcel { payloads: vec![], ..all[0].parcel() });
     let contact_us = 3 * line.round_trip_us + 10 * line.airtime_us(1400);
     assert!((0..100).any(|_| (line.meet(), line.deliver(&all, contact_us)).1));
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_spent_truck_that_waits_for_a_withheld_revocation_hears_of_its_successor() {
+    let (mut line, all) = withhold_shortcut();
+    line.meet();
+    assert!(line.deliver(&all, 10 * MINUTE), "an open bug");
 }
 
 /// A revocation that costs a newcomer 500 KB, and a routine release of `len` bytes that replaces it.
@@ -303,7 +320,8 @@ fn a_dear_shortcut_leaves_the_budget_to_a_cheaper_newest_release() {
 fn a_dear_shortcut_is_fetched_if_the_newest_release_is_withheld() {
     let (mut line, mut signer) = line_of(0, 1400, 1);
     let [revoked, withheld] = revoke_and_shrink(&mut line, &mut signer, 60_000);
-    line.ends[TRUCK].hear_statement(withheld.release.statement());
+    let truck = &mut line.ends[TRUCK];
+    truck.node.import(truck.now, Parcel { payloads: vec![], ..withheld.parcel() });
     line.meet();
     assert!(line.deliver(&[revoked], MINUTE / 2));
 }
