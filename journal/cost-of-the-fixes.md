@@ -81,3 +81,21 @@ the files and the untimed steps.
 | The machine's processor time for it, s | 92.2 | 100.8 | 94.8 | 86.7 | 89.1 | 105.1 | 94.8 | 89.1 |
 
 In *Before 2* the machine's processors waited 3.7 s for the shared host, against 0.3 to 1.1 s in the other runs.
+
+## The third group of fixes
+
+No step's new median is outside the old range. *Before* is `6aa41d3` and *after* is `7991f0d`, built and run as above, alternately, four
+times each. The *edit* removes 20 lines of the text, and the 20 *small* publications are urgent and have one line each. None used a bucket,
+where a publication now syncs two more files. Each run ended at its first transfer, since the script then compared the wrong file, so that copy
+was not checked. Times are in milliseconds.
+
+| What | Before | After | Median before | Median after |
+|---|---|---|---|---|
+| Publish the text | 616, 540, 682, 727 | 615, 641, 666, 660 | 649 | 651 |
+| Publish the edit | 278, 247, 404, 385 | 246, 337, 334, 404 | 332 | 336 |
+| Publish 20 small | 573, 593, 606, 722 | 548, 731, 682, 726 | 600 | 704 |
+| Export | 36, 34, 41, 56 | 34, 44, 43, 39 | 39 | 41 |
+| Import | 84, 91, 101, 140 | 70, 101, 103, 113 | 96 | 102 |
+| Transfer 8 MB | 134, 146, 215, 151 | 131, 176, 164, 153 | 149 | 159 |
+
+In the simulator, `day` on seed 3 went from 5.72 s to 7.78 s, and `day-real` on seed 4 from 4.29 s to 5.76 s.

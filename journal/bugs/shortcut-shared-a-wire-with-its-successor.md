@@ -11,4 +11,6 @@ Script: `shortcut_shares_a_wire_with_its_successor`.
   served.
 - **Test.** `a_cheaper_shortcut_has_the_wire_to_itself_and_its_successor_follows`, which failed before. The script takes five minutes, and
   was not kept.
+- **What the fix broke.** A shortcut that trickled in over a slow link kept the truck from asking a fast one for the successor
+  (`trickling_shortcut_mutes_fast_wire`). Each wire now goes by its own peer's answers.
 - **Cost.** Where the class travels whole, the newest release comes later by the time that the shortcut takes, which is less than its own.

@@ -20,6 +20,8 @@ use crate::wire::{Advert, LeafMap, Priority, Request};
 /// A lease is for at most this many times the airtime of what is needed, taken to lie between these numbers of slots.
 const LEASE_MARGIN: f64 = 1.5;
 const LEASE_SLOTS: [u64; 2] = [24, 64];
+/// A relayed payload is asked for on a spent budget only while that has this many times what it lacks.
+const RELAYED_PARTS: u64 = 3;
 /// A request without its needs and map, at most.
 const FIXED_BYTES: usize = 32;
 /// Even the smallest frame has this many requests.
@@ -241,16 +243,22 @@ impl Requests {
         // A reserve pays for a routine release only if no shortcut brings the revocation in it.
         let is_unanswered = |id| self.get(id).is_some_and(|transfer| transfer.is_unanswered(now, timing));
         let is_for_reserve = |id| !shortcuts::waits(view, id, now, is_unanswered);
+        // The device's own next revocation needs the reserve too, so one that it only relays may take just a part.
+        let leaves_reserve = |wanted: &Wanted, partial: &PartialPayload| {
+            let may_draw_shortcut = || shortcuts::is_roundabout(view, wanted.id);
+            wanted.taken || RELAYED_PARTS * partial.needed_bytes() <= allowance.urgent_bytes || may_draw_shortcut()
+        };
         // A dearer route is worth asking for once the cheaper one has had its chance.
         let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
-                && (allowance.ordinary_bytes > 0 || is_for_reserve(wanted.id))
+                && (allowance.ordinary_bytes > 0 || (is_for_reserve(wanted.id) && leaves_reserve(wanted, partial)))
                 && !(occasion.awaits_news && partial.needed_bytes() > timing.config.brief_bytes())
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
                 // Its peer would send both at once, where on a shared link the better payload takes the air.
                 && !(others.is_none() && shortcuts::is_needless(view, wanted.id, now, is_unanswered))
-                && !(others.is_none() && shortcuts::is_behind(view, wanted.id, now, is_unanswered))
+                // What comes of the shortcut over another link says nothing of this peer.
+                && !(others.is_none() && shortcuts::is_behind(view, wanted.id, |it, _| is_unanswered(it)))
                 && wanted.instead_of.is_none_or(|better| {
                     !is_flowing(better) && (fruitless.max(self.unanswered(better)) >= PATIENT_TRIES || is_flowing(wanted.id))
                 })

@@ -126,16 +126,16 @@ pub fn is_roundabout(view: View<'_>, id: PayloadId) -> bool {
 /// Whether such a payload should wait for a shortcut that is in hand, or is [ahead of it](is_behind).
 pub fn waits(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
     let is_in_hand = |class: &Class| class.work.is_fallback_in_hand && taken(class).is_some_and(|it| !names(&it.0, id));
-    passing_class(view.catalog, id).is_some_and(is_in_hand) || is_behind(view, id, now, is_unanswered)
+    passing_class(view.catalog, id).is_some_and(is_in_hand)
+        || is_behind(view, id, |other, since| is_unanswered(other) && is_quiet(view, other, since, now))
 }
 
-/// Whether a shortcut is wanted before such a payload, and has yet to have its chance.
-pub fn is_behind(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
+/// Whether a shortcut is wanted before such a payload, and has not stalled since it was taken.
+pub fn is_behind(view: View<'_>, id: PayloadId, has_stalled: impl Fn(PayloadId, Uptime) -> bool) -> bool {
     let shortcut = passing_class(view.catalog, id).and_then(taken);
     let Some((shortcut, since)) = shortcut.filter(|(held, _)| !names(held, id)) else { return false };
-    let has_stalled = |other| is_unanswered(other) && is_quiet(view, other, *since, now);
     let mut better = view.wanted.iter().map(|wanted| wanted.id).take_while(|other| *other != id);
-    better.find(|other| names(shortcut, *other)).is_some_and(|it| !has_stalled(it))
+    better.find(|other| names(shortcut, *other)).is_some_and(|it| !has_stalled(it, *since))
 }
 
 /// Whether the payload is only a shortcut's, and the newest release is being made, or is cheaper and has yet to have its

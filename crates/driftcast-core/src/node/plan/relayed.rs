@@ -38,7 +38,14 @@ impl Room<'_> {
         let lacked_bytes = |id: &PayloadId| self.admitted.get(id).map(|(it, of)| self.libraries[of].lacked_bytes(it));
         let own = self.wanted.iter().filter(|wanted| wanted.taken && wanted.instead_of.is_none());
         let own_bytes = own.filter_map(|wanted| lacked_bytes(&wanted.id)).filter(|bytes| *bytes > 0).min();
-        let most_bytes = own_bytes.map_or(u64::MAX, |bytes| bytes.max(BRIEF_BYTES));
+        let is_lacking = |(id, class): &(&ClassId, &Class)| {
+            let mut releases = class.newest.iter().chain(class.fallback());
+            releases.any(|release| self.relayed_way(**id, class, release).is_some_and(|(_, bytes)| bytes > 0))
+        };
+        // The classes share what may go ahead of the device's own, or many short ones would add up.
+        let count = catalog.classes.iter().filter(is_lacking).count().max(1) as u64;
+        let most_bytes = own_bytes.map_or(u64::MAX, |bytes| bytes.max(BRIEF_BYTES) / count);
+        let may_sound = count == 1 || own_bytes.is_none();
         let mut hastened = Vec::new();
         for (id, class) in &catalog.classes {
             for release in class.newest.iter().chain(class.fallback()) {
@@ -51,7 +58,7 @@ impl Room<'_> {
                 for spec in way {
                     let (bytes, unsounded_bytes) =
                         (library.lacked_bytes(spec), SOUNDING_BYTES.saturating_sub(library.fetched_bytes(spec)));
-                    let is_sounded = is_routine && unsounded_bytes > 0;
+                    let is_sounded = may_sound && is_routine && unsounded_bytes > 0;
                     if bytes > most_bytes {
                         let until_bytes = if is_sounded { bytes - unsounded_bytes } else { most_bytes };
                         self.watched.entry(spec.id).or_insert(until_bytes);
