@@ -11,3 +11,5 @@ Script: `relayed_classes_hold_up_own_release`, `relayed_revocations_spend_own_re
 - **Test.** The two scripts, which failed before.
 - **Cost.** A relay with a spent budget does not fetch a revocation of over a third of its reserve until that refills. Several that come at
   the same moment can still take more than a third together.
+- **Still open.** That cost leaves part of the first bug: `spent_relay_leaves_a_large_revocation`. A second reader added that an update of the device's
+  own which the budget holds back still limits the relayed classes, so two revocations of 20 KB both wait.

@@ -264,3 +264,23 @@ fn a_payload_that_a_power_cut_tore_before_its_sync_is_discarded_and_fetched_agai
         assert_eq!(device.files().objects.get(&key), Some(whole));
     }
 }
+
+#[test]
+fn a_routine_release_leaves_the_checkpoint_that_it_replaces_where_neighbours_could_lose_by_that() {
+    // The new bundle's length, whether the old one is a revocation, and whether there is a check.
+    for (len, is_urgent, has_checks) in [(400_000, false, false), (150_000, true, false), (150_000, false, true)] {
+        for free_bytes in [10_000, 200_000] {
+            let mut signer = Signer::new(1400, 0);
+            let old = signer.whole("maps", &noise(1, 500_000), is_urgent);
+            let new = signer.whole("maps", &noise(2, len), false);
+            let mut device = Device::new(&signer, 1, radio(1400)).holding(&old);
+            let used_bytes = device.files().used_bytes();
+            device.files().size_bytes = Some(used_bytes + free_bytes);
+            device.files().has_checks = has_checks;
+            let mut holder = Device::new(&signer, 2, radio(1400)).holding(&new);
+            meet(&mut [&mut holder, &mut device], 0.0, 10.0, |_| false);
+            assert!(device.has(&old), "{:?}", device.status("maps"));
+            assert!(device.files().objects.contains_key(&Key::Payload(old.payloads[0].0.id)));
+        }
+    }
+}
