@@ -8,3 +8,5 @@ Seeds: `driftcast-lab explore --histories --seed 11000001`, and `--seed 11000451
   that heard it has a conflict in that class, and its `settle` is refused.
 - **Cause.** Not traced.
 - **Test.** `a_conflict_outlasts_its_remedy` in `driftcast-lab/tests/open_bugs.rs`.
+- **More.** Of 5,000 further seeds, 12001541 and 12001655 end the same way. In 12002656 a device differs from the issuer with no alarm, after a
+  theft, a rebuild and a copy. That is not traced either.

@@ -11,3 +11,4 @@ Script: `fast_clock_lets_earlier_revocation_win`.
 - **Not chosen.** The date can be worked out from how slowly a counter runs while it is ahead, but not once the clock has caught up.
 - **Test.** `the_later_revocation_wins_although_the_other_has_a_higher_version_and_is_known_only_by_its_heir`, and the script.
 - **Cost.** Up to 7 bytes in a routine release whose urgent version is not its date, as after a fast clock or with a bucket's lanes. A release of an earlier program is still dated by the guess.
+- **What failed.** The field first had the id 64, which the fuzz checks keep for later programs, and CI failed. It has the id 12.

@@ -4,9 +4,10 @@
 mod weed;
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, TcpListener};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -134,13 +135,11 @@ fn wait_for(what: &str, mut condition: impl FnMut() -> bool) {
     }
 }
 
+/// The ports are below those that the system hands out, so no other socket gets one while its host is down.
 fn free_addresses(count: usize) -> String {
-    let bind = || {
-        let tcp = TcpListener::bind("127.0.0.1:0").ok()?;
-        Some((UdpSocket::bind(tcp.local_addr().ok()?).ok()?, tcp))
-    };
-    let held: Vec<_> = std::iter::repeat_with(bind).flatten().take(count).collect();
-    held.iter().map(|(udp, _)| format!("{}\n", udp.local_addr().unwrap())).collect()
+    static TAKEN: AtomicUsize = AtomicUsize::new(0);
+    let first = 20_000 + std::process::id() as usize % 300 * 32 + TAKEN.fetch_add(count, Ordering::Relaxed);
+    (first..first + count).map(|port| format!("127.0.0.1:{port}\n")).collect()
 }
 
 fn run_every_fault_and_behaviour() -> Yard {

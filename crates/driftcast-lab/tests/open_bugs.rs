@@ -35,8 +35,13 @@ fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
 
 #[test]
 fn a_conflict_outlasts_its_remedy() {
-    for seed in [11_000_001, 11_000_451] {
+    for seed in [11_000_001, 11_000_451, 12_002_656] {
         let failure = histories(seed..seed + 1, 1, &|_, _| {}).pop().map(|(_, failure)| failure.to_string());
         expect_failure(&format!("explore --histories --seed {seed}"), failure);
     }
+}
+
+#[test]
+fn a_random_fleet_leaves_a_truck_behind() {
+    [12_000_112, 12_000_328].into_iter().for_each(expect_explorer_failure);
 }

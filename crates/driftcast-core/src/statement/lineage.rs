@@ -12,8 +12,8 @@ const RESTATES: u32 = 4;
 const BLIND_SPOTS: u32 = 6;
 const PRECAUTION: u32 = 8;
 const POSTDATED: u32 = 10;
+const URGENT_ISSUED: u32 = 12;
 const AWARENESS: u32 = 14;
-const URGENT_ISSUED: u32 = 64;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
