@@ -1,5 +1,5 @@
 //! What must hold for any input to each parser. The fuzz targets call these, and so do the property tests in
-//! `crates/driftcast/tests/parsers.rs`, which need no nightly compiler.
+//! `crates/driftcast/tests/program/parsers.rs`, which need no nightly compiler.
 //!
 //! Random bytes seldom get past a hash, so most inputs are read as edits to something genuine.
 

@@ -2,13 +2,17 @@
 
 use std::io;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use driftcast_core::statement::StatementError;
 use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
+use crate::MAX_NAMES;
 use crate::naming::DecisionName;
-use crate::publish::MAX_NAMES;
+
+/// The lock is held for a few writes, so only a stopped process or a stalled disk keeps it for this long.
+pub(crate) const LOCK_LIMIT: Duration = Duration::from_secs(40);
 
 /// Why the issuer refused or failed. Each message names the cause, and the remedy if there is one.
 #[derive(Debug, thiserror::Error)]
@@ -18,7 +22,7 @@ pub enum IssuerError {
     Io { path: PathBuf, cause: io::Error },
     #[error(
         "another process has kept {} locked for {} s; if `driftcast issuer run` is paused, resume or end it",
-        .0.display(), crate::lock::LIMIT.as_secs()
+        .0.display(), LOCK_LIMIT.as_secs()
     )]
     Locked(PathBuf),
     #[error("{} is not an issuer's directory; `driftcast issuer init` makes one", .0.display())]

@@ -8,24 +8,25 @@ use driftcast_core::statement::{HeartbeatBody, Release, Statement, Trust, TrustF
 use driftcast_core::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
+use crate::build::stage::Stage;
 use crate::history::{Mark, Outcome};
 use crate::keys::Key;
-use crate::ledger::Ledger;
-use crate::log::Record;
-use crate::machine::Machine;
 use crate::naming::DecisionName;
 use crate::outbox::{self, Cursor, Export};
-use crate::proposal::Proposal;
 use crate::publish::{self, Content, Decision, Publication, Start};
-use crate::revocation::{self, Candidate, Revocation};
-use crate::rotate::{self, Change, Rotation};
+use crate::replica::ledger::Ledger;
+use crate::replica::log::Record;
+use crate::replica::machine::Machine;
+use crate::replica::state::State;
+use crate::replica::status::{self, ClassReport, Contender, Status};
+use crate::replica::upkeep::{self, Losses};
+use crate::replica::{arrivals, hearing, signing};
+use crate::roots::proposal::Proposal;
+use crate::roots::revocation::{self, Candidate, Revocation};
+use crate::roots::rotate::{self, Change, Rotation};
 use crate::setup::{self, Joining, Setup};
-use crate::stage::Stage;
-use crate::state::State;
-use crate::status::{self, ClassReport, Contender, Status};
 use crate::store::{self, Store};
-use crate::upkeep::Losses;
-use crate::{Entropy, Heard, IssuerError, Moment, Paths, Result, arrivals, hearing, signing, upkeep};
+use crate::{Entropy, Heard, IssuerError, Moment, Paths, Result};
 
 /// A handle on an issuer's directory and its store. It caches no state, so any number may be in use at once.
 #[derive(Clone)]

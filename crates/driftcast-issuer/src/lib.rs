@@ -45,73 +45,47 @@
 
 #![deny(missing_docs)]
 
-pub mod advice;
-mod arrivals;
-mod authorship;
-mod awareness;
 mod build;
 mod clock;
-mod downloads;
-mod epoch_note;
 mod error;
 mod feed;
 mod files;
-mod floor;
-mod format1;
-mod format2;
-pub mod guard;
-mod hearing;
 mod history;
 mod issuer;
 pub mod keys;
-pub mod layout;
-mod ledger;
 mod lock;
-mod log;
-mod machine;
 mod naming;
 mod outbox;
-mod proposal;
 mod publish;
-mod restores;
-mod revocation;
-mod rotate;
+mod replica;
+mod roots;
 mod setup;
-mod shelf;
-mod signing;
-mod stage;
 mod stamp;
-mod state;
-mod status;
 pub mod store;
-mod stores;
-mod suspicion;
-mod trust_file;
-mod turn;
-mod twins;
-mod upkeep;
-mod void;
 
-pub use build::Memory;
+pub use build::stage::Stage;
+pub use build::{Memory, layout};
 pub use clock::Moment;
-pub use epoch_note::EpochNote;
 pub use error::IssuerError;
 pub use feed::{Feed, HEARTBEAT_PERIOD_US, Heard, RETRY_US, relay_config};
 pub use files::{Paths, STATE_FORMAT};
 pub use issuer::Issuer;
-pub use ledger::Standing;
-pub use log::Record;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};
-pub use proposal::Proposal;
-pub use publish::{Content, Decision, Follows, Publication, Start};
-pub use revocation::{Candidate, Fate, Revocation};
-pub use rotate::{Change, Rotation};
+pub use publish::{Content, Decision, Follows, Publication, Start, advice, guard};
+pub use replica::ledger::Standing;
+pub use replica::log::Record;
+pub use replica::shelf::KEPT_VERSIONS;
+pub use replica::status::{ClassReport, Conflict, Contender, Status};
+pub use replica::upkeep::Losses;
+pub use roots::epoch_note::EpochNote;
+pub use roots::proposal::Proposal;
+pub use roots::revocation::{Candidate, Fate, Revocation};
+pub use roots::rotate::{Change, Rotation};
 pub use setup::{Joining, Setup};
-pub use shelf::KEPT_VERSIONS;
-pub use stage::Stage;
-pub use status::{ClassReport, Conflict, Contender, Status};
-pub use upkeep::Losses;
+
+/// How many classes devices keep track of in one epoch, counting those that have ended.
+const MAX_NAMES: usize = 256;
 
 /// A source of 32 secret random bytes at a time.
 pub type Entropy<'a> = &'a mut dyn FnMut() -> [u8; 32];

@@ -7,11 +7,9 @@ use std::time::{Duration, Instant};
 
 use driftcast_store::{Disk, Lock, Wait};
 
-use crate::error::At;
+use crate::error::{At, LOCK_LIMIT};
 use crate::{IssuerError, Result};
 
-/// The lock is held for a few writes, so only a stopped process or a stalled disk keeps it for this long.
-pub(crate) const LIMIT: Duration = Duration::from_secs(40);
 const SILENT_WAIT: Duration = Duration::from_secs(2);
 const RETRY_PERIOD: Duration = Duration::from_millis(1);
 
@@ -22,7 +20,7 @@ pub(crate) fn take(disk: &dyn Disk, dir: &Path) -> Result<Lock> {
             Err(error) if error.kind() == ErrorKind::WouldBlock => thread::sleep(RETRY_PERIOD),
             lock => return lock.at(dir),
         }
-        if began.elapsed() > LIMIT {
+        if began.elapsed() > LOCK_LIMIT {
             return Err(IssuerError::Locked(dir.into()));
         }
         if began.elapsed() > SILENT_WAIT && !std::mem::replace(&mut is_told, true) {

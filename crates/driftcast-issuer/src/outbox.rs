@@ -7,14 +7,15 @@ use driftcast_core::parcel::{self, Parcel};
 use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, ClassName, Version};
 
-use crate::downloads::{self, Downloads};
-use crate::ledger::Ledger;
-use crate::machine::Machine;
-use crate::shelf::Shelf;
-use crate::state::Entry;
+use crate::replica::downloads::{self, Downloads};
+use crate::replica::ledger::Ledger;
+use crate::replica::machine::Machine;
+use crate::replica::shelf::Shelf;
+use crate::replica::state::Entry;
+use crate::replica::stores::Stores;
+use crate::replica::{signing, upkeep};
 use crate::store::Head;
-use crate::stores::Stores;
-use crate::{IssuerError, Result, signing, upkeep};
+use crate::{IssuerError, Result};
 
 /// All that the issuer can hand over.
 #[derive(Clone, Debug, Default)]

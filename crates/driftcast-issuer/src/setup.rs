@@ -12,13 +12,15 @@ use serde::{Deserialize, Serialize};
 use crate::error::At;
 use crate::files::{self, Found};
 use crate::keys::{Custody, Key, Keyring, NewKeys};
-use crate::ledger::Ledger;
-use crate::machine::{Machine, read_head};
-use crate::proposal::Proposal;
-use crate::state::{Signed, State, signed_roots};
+use crate::replica::ledger::Ledger;
+use crate::replica::machine::{Machine, read_head};
+use crate::replica::state::{Signed, State, signed_roots};
+use crate::replica::stores::Stores;
+use crate::replica::{authorship, floor, format1, hearing, trust_file};
+use crate::roots::proposal::Proposal;
+use crate::roots::rotate;
 use crate::store::{Directory, Store};
-use crate::stores::Stores;
-use crate::{Entropy, IssuerError, Paths, Result, authorship, floor, format1, hearing, rotate, trust_file};
+use crate::{Entropy, IssuerError, Paths, Result};
 
 /// The choices made once for a fleet.
 #[derive(Clone)]

@@ -9,9 +9,9 @@ use driftcast_core::statement::{Checkpoint, Delivery};
 use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, log, patch, sha256};
 use rayon::prelude::*;
 
+use super::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
 use super::{Added, Shelf};
 use crate::Stage;
-use crate::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};
 
 /// A checkpoint under this size is a few frames, so a listener loses little if it has to start again.
 const TINY_CHECKPOINT_BYTES: u64 = 4 * 1024;

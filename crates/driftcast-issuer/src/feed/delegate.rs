@@ -4,8 +4,8 @@ use driftcast_core::statement::{HeartbeatBody, Listing, Statement, Unstamped};
 use driftcast_core::{MAX_CLASSES, Timestamp, Version};
 
 use crate::Result;
-use crate::ledger::{Ledger, Standing};
-use crate::machine::Machine;
+use crate::replica::ledger::{Ledger, Standing};
+use crate::replica::machine::Machine;
 use crate::stamp::stamp;
 
 /// A delegate counts in seconds where the issuer counts in hundredths. So a program that knows only the issuer's

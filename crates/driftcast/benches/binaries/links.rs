@@ -1,6 +1,6 @@
 //! Links with default settings, on slow, long, shared and crowded paths. It needs root and iproute2.
 
-#[path = "../../tests/links/rigs/mod.rs"]
+#[path = "../../tests/program/links/rigs/mod.rs"]
 mod rigs;
 
 use std::io::{Read, Write};

@@ -1,59 +1,47 @@
 //! One link's share of the protocol: what to send next, and what each frame heard means for that.
 //!
-//! A link sees the node through a read-only [`View`]. A two-way link has one of two drivers, `shared` or `peer`, over
+//! A link sees the node through a read-only [`View`]. A two-way link has one of two drivers, `radio` or `wire`, over
 //! the same parts: `advert` and `requests` say what this device knows and needs, `statements` and `serve` hold what it
-//! owes, and `outbox` decides which goes next. Their constants are all in `tuning`.
+//! owes, and `outbox` decides which goes next. Their constants are all in `tuning`. A one-way link's driver is
+//! `beam`, and `budget` has what a metered link of any kind may send and ask for.
 
 mod advert;
-mod asker;
-mod carousel;
-mod choice;
+mod beam;
+mod budget;
 mod config;
 mod fair;
 mod forward;
-mod governor;
-mod group;
 mod leaves;
-mod newcomer;
-mod orders;
 mod outbox;
-mod pages;
-mod peer;
-mod portion;
 mod proofs;
 mod radio;
-mod ration;
 mod requests;
 mod serve;
-mod shared;
-mod shortcuts;
 mod silence;
 mod source;
 mod statements;
-mod tenure;
-mod thrift;
 mod timers;
 mod trickle;
 mod tuning;
-mod upkeep;
 mod view;
+mod wire;
 
 use std::sync::Arc;
 
 use fastrand::Rng;
 
 pub use self::advert::is_pressing;
-use self::carousel::Carousel;
+use self::beam::Carousel;
+use self::budget::shortcuts::Shortcuts;
+use self::budget::upkeep::{Detail, Upkeep};
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
-use self::peer::Peer;
+use self::radio::Shared;
 pub use self::requests::Arrival;
-use self::shared::Shared;
-use self::shortcuts::Shortcuts;
 pub use self::silence::Silence;
 use self::tuning::Timing;
-use self::upkeep::{Detail, Upkeep};
 use self::view::Context;
 pub use self::view::{Effects, View};
+use self::wire::Peer;
 use super::LinkStatus;
 use super::agenda::News;
 use crate::Uptime;

@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 
 use super::config::Need;
 use super::fair::{FairQueue, Flow};
+use super::radio::tenure::{Offer, Tenure};
 use super::serve::{Stream, Streams};
 use super::statements::Statements;
-use super::tenure::{Offer, Tenure};
 use super::timers::Timers;
 use super::tuning::{Timing, weight};
 use super::{Allowance, Context, LinkId, Silence, Traffic};

@@ -3,14 +3,15 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::choice::Choice;
+use super::budget::orders::{Orders, Wish};
+use super::budget::shortcuts;
 use super::config::Need;
-use super::orders::{Orders, Wish};
+use super::radio::choice::Choice;
 use super::tuning::{
     MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
     WINDOW_SLOTS,
 };
-use super::{Allowance, Context, Traffic, View, advert, shortcuts};
+use super::{Allowance, Context, Traffic, View, advert};
 use crate::Uptime;
 use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::Wanted;

@@ -8,10 +8,10 @@ use fastrand::Rng;
 
 use super::fair::Flow;
 use super::forward::Forwarder;
-use super::newcomer::Newcomer;
 use super::proofs::ProofPlanner;
+use super::radio::newcomer::Newcomer;
+use super::radio::tenure::Tenure;
 use super::source::SymbolSource;
-use super::tenure::Tenure;
 use super::tuning::{ANCHOR_FRAMES, DEFERRED_AIRTIMES, LONGEST_SILENCE_US, MAX_STREAMS, Timing, WORN_REPEATS, weight};
 use super::{Context, LinkId, Traffic, View};
 use crate::Uptime;

@@ -3,14 +3,14 @@
 use std::cmp::Reverse;
 
 use super::advert::{is_pressing, is_pressing_for, lead_of};
-use super::governor::Talk;
+use super::radio::governor::Talk;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle};
 use super::tuning::{LEISURE, LONGEST_SILENCE_US, MAX_STATEMENTS, REPEATS, Timing};
+use crate::Uptime;
 use crate::node::Counters;
 use crate::statement::{Kind, Statement};
-use crate::wire::Advert;
-use crate::{Uptime, wire};
+use crate::wire::{self, Advert};
 
 /// Somebody counts as still asking for this many of the longest pauses between rounds, since most asks may be lost.
 const LULL_PAUSES: u64 = 8;

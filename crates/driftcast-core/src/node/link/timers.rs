@@ -4,8 +4,8 @@ use std::ops::Range;
 
 use fastrand::Rng;
 
-use super::governor::{Backoff, Talk};
-use super::group::{Group, backoff_us};
+use super::radio::governor::{Backoff, Talk};
+use super::radio::group::{Group, backoff_us};
 use super::trickle::Limits;
 use super::tuning::Timing;
 use crate::Uptime;

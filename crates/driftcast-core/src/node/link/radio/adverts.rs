@@ -1,0 +1,197 @@
+//! When a device on a shared link says what it knows: beacons while it is alone, and Trickle in company.
+
+use fastrand::Rng;
+
+use super::super::timers::Timers;
+use super::super::trickle::{Limits, Trickle};
+use super::super::tuning::{LINE_NEIGHBOURS, NONCE_US, REPEATS};
+use super::super::{View, advert};
+use super::turns::PageTurns;
+use crate::Uptime;
+use crate::node::link::budget::upkeep::Detail;
+use crate::wire::Advert;
+
+pub struct Adverts {
+    nonce: [u8; 2],
+    nonce_until: Uptime,
+    /// From then on the device is alone, and only sends a beacon now and then.
+    alone_at: Uptime,
+    /// When the next beacon is due, while it is alone.
+    beacon_at: Option<Uptime>,
+    /// Prompted by a neighbour that knows something else. Its deadline is the regular advert.
+    timer: Trickle,
+    repeats: u8,
+    /// Whether the next advert is due although nobody has prompted it.
+    is_shown: bool,
+    inconsistent_at: Uptime,
+    pages: PageTurns,
+}
+
+/// A device that has just come into company, or brings news, speaks soon whatever it hears. Its deadline then doubles
+/// until the whole group sends about one advert in each beacon, as in RTCP (RFC 3550).
+#[inline]
+fn limits(timers: &Timers) -> Limits {
+    let (pressing, group_us) = (timers.pressing, 2 * u64::from(timers.others() + 1) * timers.timing.beacon_us);
+    Limits {
+        floor_us: pressing.floor_us.max(2 * pressing.max_us),
+        max_floor_us: group_us.min(timers.routine.max_floor_us),
+        ..pressing
+    }
+}
+
+impl Adverts {
+    pub fn new(now: Uptime, rng: &mut Rng) -> Self {
+        Self {
+            nonce: [0; 2],
+            nonce_until: now,
+            alone_at: now,
+            beacon_at: Some(now),
+            timer: Trickle::new(now, rng),
+            repeats: 0,
+            is_shown: false,
+            inconsistent_at: now,
+            pages: PageTurns::new(rng.clone().u32(..)),
+        }
+    }
+
+    pub fn is_in_company(&self, now: Uptime) -> bool {
+        now < self.alone_at
+    }
+
+    pub fn is_beaconing(&self) -> bool {
+        self.beacon_at.is_some()
+    }
+
+    pub fn start_beaconing(&mut self, now: Uptime) {
+        self.beacon_at.get_or_insert(now);
+    }
+
+    /// Some frame has been heard. Returns whether the device has been alone until now.
+    #[inline]
+    pub fn hear_frame(&mut self, now: Uptime, timers: &Timers) -> bool {
+        self.alone_at = now + timers.timing.patience_us();
+        self.beacon_at.take().inspect(|_| self.timer.reset(now)).is_some()
+    }
+
+    pub fn hear(&mut self, now: Uptime, view: View<'_>, heard: &Advert, timers: &mut Timers) {
+        if !advert::is_consistent(view.catalog, heard) {
+            if let Some(mut page) = heard.inventory.clone() {
+                // Another fleet's classes would always seem to be news.
+                page.newest.retain(|(id, _)| view.catalog.classes.contains_key(id));
+                advert::pages_behind(view.catalog, &page, timers.timing.config.mtu)
+                    .for_each(|it| self.pages.note_behind(it));
+            }
+            // One that is only behind gets its answers, and in a crowd it will soon hear whether it has had them all.
+            if timers.others() <= LINE_NEIGHBOURS || !advert::is_only_behind(view.catalog, heard) {
+                self.prompt(now, timers);
+            }
+            return;
+        }
+        if heard.is_current {
+            timers.hear_equal(now, heard.nonce);
+        }
+        let stands_in = || advert::stands_in(view, heard, timers.timing.config.mtu, self.pages.next());
+        if self.timer.due_at().is_none() || !stands_in() {
+            return;
+        }
+        // The deadline is for the whole inventory.
+        let (pages, whole) = (advert::pages(view.catalog, timers.timing.config.mtu), limits(timers));
+        let limits = Limits { floor_us: whole.floor_us / pages, max_floor_us: whole.max_floor_us / pages, ..whole };
+        if self.timer.suppress(now, limits) {
+            self.pages.pass();
+            self.repeat(now, timers);
+        }
+    }
+
+    /// The device has news. It is the source if the news came by another link.
+    pub fn announce(&mut self, now: Uptime, is_pressing: bool, timers: &mut Timers) {
+        self.pages.forget_behind();
+        if timers.is_source {
+            self.timer.reset(now);
+        } else if is_pressing {
+            self.timer.relax();
+        }
+        self.timer.hurry(now, timers.backoff_us(0));
+        self.prompt(now, timers);
+    }
+
+    /// Symbols are coming, so the regular advert can wait.
+    pub fn relax(&mut self) {
+        self.timer.relax();
+    }
+
+    /// Sends an advert now, for a passer-by that this device cannot hear above the traffic.
+    pub fn show(&mut self) {
+        self.is_shown = true;
+    }
+
+    /// Sends another advert now, alone or in company.
+    pub fn say_more(&mut self, now: Uptime) {
+        (self.is_shown, self.beacon_at) = (true, self.beacon_at.map(|_| now));
+    }
+
+    fn prompt(&mut self, now: Uptime, timers: &mut Timers) {
+        if now.since(std::mem::replace(&mut self.inconsistent_at, now)) > 2 * timers.pressing.max_us {
+            self.timer.hurry(now, timers.backoff_us(0));
+        }
+        self.repeats = REPEATS;
+        self.timer.prompt(now, |rounds| timers.backoff_us(rounds));
+    }
+
+    fn repeat(&mut self, now: Uptime, timers: &mut Timers) {
+        self.repeats = self.repeats.saturating_sub(1);
+        if self.repeats > 0 {
+            self.timer.prompt(now, |rounds| timers.backoff_us(rounds));
+        }
+    }
+
+    #[inline]
+    pub fn due_at(&self, timers: &Timers) -> Uptime {
+        let in_company = || self.timer.due_at().into_iter().fold(self.timer.deadline(limits(timers)), Uptime::min);
+        self.beacon_at.unwrap_or_else(|| if self.is_shown { Uptime(0) } else { in_company().min(self.alone_at) })
+    }
+
+    /// Writes the advert that begins a report. Unless `is_due`, it only introduces the requests that follow.
+    pub fn write(
+        &mut self,
+        now: Uptime,
+        view: View<'_>,
+        is_due: bool,
+        detail: Detail,
+        timers: &mut Timers,
+        out: &mut Vec<u8>,
+    ) {
+        let (timing, draw) = (timers.timing, timers.rng.u64(..));
+        if self.nonce_until <= now {
+            self.nonce = Advert::nonce_of(timers.rng.u16(..), self.beacon_at.is_none() && self.nonce != [0; 2]);
+            self.nonce_until = now + NONCE_US.max(2 * timing.longest_floor_us());
+        }
+        let mut advert = advert::compose(view.catalog, self.nonce, draw);
+        if self.beacon_at.is_none() && timers.others() > 1 {
+            advert.crowd = timers.others().try_into().unwrap_or(u8::MAX);
+        }
+        if is_due {
+            // In a group that has long agreed, the digest is enough.
+            let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
+            let is_worthwhile =
+                !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some();
+            if detail == Detail::Page || (detail == Detail::Usual && is_worthwhile) {
+                let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
+                advert.inventory = Some(advert::page(view, timing.config.mtu, number));
+            }
+            self.is_shown = false;
+            self.timer.fire(now, limits(timers));
+            self.repeat(now, timers);
+        }
+        advert.write(out);
+        if self.beacon_at.is_some() {
+            // The inventory saves a round trip when somebody comes, but a slow link cannot spare the airtime.
+            if timing.lone_gap_us(out.len()) > timing.beacon_us && detail != Detail::Page {
+                out.clear();
+                Advert { inventory: None, ..advert }.write(out);
+            }
+            let gap_us = timing.lone_gap_us(out.len());
+            self.beacon_at = Some(now + timers.rng.u64(gap_us * 3 / 4..=gap_us * 5 / 4));
+        }
+    }
+}

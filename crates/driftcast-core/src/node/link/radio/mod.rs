@@ -1,0 +1,365 @@
+//! A broadcast medium. There is no session: devices report what they know and need, and whoever can help does.
+//!
+//! Every frame that the device sends in company passes the [`Governor`], and every frame that it hears is counted there.
+
+mod adverts;
+mod answers;
+mod asker;
+pub mod choice;
+pub mod governor;
+pub mod group;
+mod meter;
+pub mod newcomer;
+mod serving;
+pub mod tenure;
+mod turns;
+
+use fastrand::Rng;
+
+use self::adverts::Adverts;
+use self::answers::Answers;
+use self::asker::Asker;
+use self::governor::{Governor, Talk};
+use self::meter::Radio;
+use self::serving::gate;
+use self::tenure::Offer;
+use super::budget::upkeep::Detail;
+use super::outbox::{Next, Outbox};
+use super::requests::Arrival;
+use super::timers::Timers;
+use super::tuning::{LINE_NEIGHBOURS, MAX_REQUESTS, REPEATS, Timing};
+use super::{Allowance, Context, LinkConfig, LinkId, Path, Silence, Traffic, advert};
+use crate::Uptime;
+use crate::node::agenda::News;
+use crate::statement::{Kind, Statement};
+use crate::wire::{self, Advert, Priority, Request};
+
+/// A device that has come into company needs this many rounds to tell whether the link is quiet.
+const LISTENED_ROUNDS: u64 = 2;
+
+pub struct Shared {
+    pub outbox: Outbox,
+    pub timers: Timers,
+    adverts: Adverts,
+    answers: Answers,
+    asker: Asker,
+    radio: Radio,
+    governor: Governor,
+    config: LinkConfig,
+    path: Path,
+    /// The frame that the driver has yet to send, with its airtime. What it costs depends on how long it waits.
+    leaving: Option<(Charge, u64)>,
+    /// The time of the latest frame or poll.
+    seen_at: Uptime,
+    /// From then on it has been in this company for long enough to tell whether the link is quiet.
+    listened_at: Uptime,
+    frame: Frame,
+}
+
+/// Which of the governor's shares a frame is set against, beside the ceiling.
+#[derive(Clone, Copy)]
+enum Charge {
+    Chatter(Talk),
+    Symbols,
+}
+
+/// What the parts of a frame so far say about the rest.
+#[derive(Default)]
+struct Frame {
+    len: usize,
+    label: Option<u8>,
+    has_advert: bool,
+    requests: usize,
+    has_foreign_request: bool,
+    is_served: bool,
+}
+
+impl Shared {
+    pub fn new(link: LinkId, config: LinkConfig, mut rng: Rng, now: Uptime) -> Self {
+        Self {
+            outbox: Outbox::new(link, rng.u64(..)),
+            asker: Asker::new(now, &mut rng),
+            adverts: Adverts::new(now, &mut rng),
+            answers: Answers::default(),
+            timers: Timers::new(Timing::new(config, Path::default()), rng),
+            radio: Radio::new(config),
+            governor: Governor::default(),
+            config,
+            path: Path::default(),
+            leaving: None,
+            seen_at: now,
+            listened_at: now,
+            frame: Frame::default(),
+        }
+    }
+
+    pub fn measure(&mut self, config: LinkConfig, path: Path) {
+        (self.config, self.path) = (config, path);
+        // Neighbours keep to the pace of the medium, however little this device may send.
+        let medium = LinkConfig { rate_bps: config.rate_bps.max(path.rate_bps.unwrap_or(0)), ..config };
+        self.radio.configure(medium, path.rate_bps);
+        let timing = Timing::new(medium, Path { rate_bps: Some(self.radio.rate_bps()), ..path });
+        self.timers.set_timing(Timing { ceiling_bps: timing.ceiling_bps.min(config.rate_bps), ..timing });
+    }
+
+    pub fn neighbours(&self, now: Uptime) -> u32 {
+        if self.adverts.is_in_company(now) { self.timers.others() } else { 0 }
+    }
+
+    pub fn silence(&self, now: Uptime, allowance: Allowance) -> Option<Silence> {
+        self.outbox.silence(now, &self.timers.timing, allowance, gate(&self.governor, &self.timers, now))
+    }
+
+    /// Counts the airtime of a frame that has arrived.
+    #[inline]
+    pub fn count_airtime(&mut self, now: Uptime, frame: &[u8]) {
+        let (airtime_us, is_symbols) =
+            (self.timers.timing.config.airtime_us(frame.len()), wire::starts_with_symbols(frame));
+        self.seen_at = now;
+        if !self.radio.heard(now, frame.len(), airtime_us) {
+            return;
+        }
+        self.count_carried(now, airtime_us, is_symbols);
+        if !is_symbols {
+            let airtime_us = (airtime_us as f64 * self.radio.deafness()) as u64;
+            self.governor.chatter.carried(now, airtime_us, &self.timers.timing, &mut self.timers.rng);
+        }
+    }
+
+    /// While symbols fill the air, a holder may be heard by a passer-by that it cannot hear. So it shows what it has.
+    fn count_carried(&mut self, now: Uptime, airtime_us: u64, is_symbols: bool) {
+        let is_unheard = self.timers.backoff.holds_answers(now, &self.timers.timing);
+        let unheard = if is_unheard { self.timers.others() } else { 0 };
+        let Timers { timing, rng, .. } = &mut self.timers;
+        self.governor.carried(now, airtime_us, is_symbols, timing, rng);
+        let lacks_urgent = self.asker.waits().is_some_and(|(priority, _)| priority == Priority::Urgent);
+        if is_symbols && !lacks_urgent && self.governor.chatter.takes_turn_to_show(now, unheard, timing, rng) {
+            self.adverts.show();
+        }
+    }
+
+    #[inline]
+    pub fn start_frame(&mut self, cx: &Context<'_>, len: usize) {
+        if self.adverts.hear_frame(cx.now, &self.timers) {
+            self.timers.forget_group();
+            self.asker.start_afresh(cx, &mut self.timers);
+            self.listened_at = cx.now + LISTENED_ROUNDS * self.timers.timing.round_us();
+        }
+        self.timers.is_quiet = self.governor.chatter.quiet_at() <= cx.now;
+        // The draw is then holding the crowd back, and backing off too would only help a liar.
+        if self.governor.chatter.is_busy() {
+            self.timers.backoff.reset();
+        }
+        self.frame = Frame { len, ..Frame::default() };
+    }
+
+    pub fn hear_label(&mut self, label: u8) {
+        self.frame.label = Some(label);
+        self.timers.labels_heard |= 1 << label;
+    }
+
+    pub fn hear_piece(&mut self, now: Uptime, is_head: bool, piece: &[u8]) {
+        self.outbox.statements.overhear(now, is_head, piece, &mut self.timers);
+    }
+
+    /// Symbols have come that passed their check and were new.
+    pub fn hear_symbols(&mut self, cx: &Context<'_>, arrival: Arrival) {
+        // Padding a frame must not make its sender seem better.
+        let len = self.frame.len.min(2 * arrival.bytes as usize);
+        self.make_room_for_symbols(cx.now, &arrival, len);
+        self.adverts.relax();
+        self.timers.is_source = false;
+        self.timers.backoff.relieve(self.timers.timing.config.airtime_us(len));
+        let bytes = (len + self.config.frame_overhead) as u64;
+        self.asker.hear_symbols(cx, Arrival { label: self.frame.label, bytes, ..arrival }, &mut self.timers);
+    }
+
+    pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
+        if std::mem::replace(&mut self.frame.has_advert, true) {
+            return;
+        }
+        let (now, timing) = (cx.now, self.timers.timing);
+        let is_new = self.timers.hear_nonce(now, heard.nonce);
+        if is_new {
+            cx.effects.met(cx.view, heard);
+        }
+        self.timers.backoff.hear_crowd(now, heard.crowd.into(), &timing);
+        if is_new && heard.is_arrival() {
+            self.timers.backoff.meet(heard.nonce);
+        }
+        // In a pair, a holder that keeps advertising and does not answer has lost the requests in a fade.
+        if (is_new || self.timers.others() <= 1) && advert::gives_wanted(cx.view, heard) {
+            self.asker.hurry(now, &mut self.timers);
+            if is_new && heard.is_arrival() {
+                self.asker.meet_holder();
+            }
+        }
+        self.asker.hear_advert(cx, heard);
+        let as_of = now.earlier_by(2 * timing.slot_us);
+        let mut lacked = Vec::new();
+        advert::lacked(cx.view, heard, |statement| lacked.push(statement));
+        let holds_back = cx.allowance.upkeep_bytes.is_some();
+        if holds_back {
+            self.answers.ration(cx, &timing, heard, &mut lacked);
+        }
+        self.outbox.statements.owe_all(now, as_of, (heard, &lacked), &mut self.timers, cx.effects.counters);
+        // A spent budget pays for no guesses, and for no repeats that nobody has asked for.
+        if holds_back {
+            self.outbox.statements.forgo_repeats();
+        } else if self.timers.is_quiet
+            && let Some(request) = advert::implied_request(cx.view, heard, timing.config.mtu)
+        {
+            self.serve(cx, &request);
+        }
+        self.adverts.hear(now, cx.view, heard, &mut self.timers);
+    }
+
+    pub fn hear_request(&mut self, cx: &mut Context<'_>, request: &Request) {
+        self.frame.requests += 1;
+        if self.frame.requests > MAX_REQUESTS {
+            return;
+        }
+        // A holder may pass over a request that follows another, so it stands in only if this device needs that one too.
+        // On a quiet link there is room for both, and the holder may not hear that neighbour. A crowd that arrives all
+        // at once only sounds quiet, since its frames collide.
+        let is_room = self.timers.is_quiet && self.listened_at <= cx.now && request.priority == Priority::Urgent;
+        if !self.frame.has_foreign_request && !is_room {
+            self.frame.has_foreign_request = !self.asker.overhear(cx, request, &mut self.timers);
+        }
+        // An asker gets the best that this device has for it, and asks again when that is done.
+        self.frame.is_served = self.frame.is_served || self.serve(cx, request);
+    }
+
+    /// Reacts to a change in what the device knows, holds or wants.
+    pub fn on_change(&mut self, cx: &mut Context<'_>, news: &News) {
+        let now = cx.now;
+        self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
+        self.asker.on_change(cx, &mut self.timers);
+        if !self.adverts.is_in_company(now) || !news.changes_inventory() {
+            return;
+        }
+        // What came by this link has probably reached the neighbours too, and many of them would speak at once.
+        let is_source = news.link != Some(self.outbox.streams.link());
+        self.timers.is_source = is_source;
+        self.timers.forget_equals();
+        self.timers.backoff.reset();
+        let is_pressing = |statement: &Statement| advert::is_pressing(&statement.head());
+        self.adverts.announce(now, news.statements.iter().any(is_pressing), &mut self.timers);
+        let times = if is_source { REPEATS } else { (2..=LINE_NEIGHBOURS).contains(&self.timers.others()).into() };
+        let is_pushed =
+            |statement: &Statement| is_pressing(statement) || (is_source && statement.head().kind == Kind::Release);
+        for statement in news.statements.iter().filter(|statement| times > 0 && is_pushed(statement)) {
+            self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
+        }
+    }
+
+    /// When the advert is next due, and when the requests are.
+    #[inline]
+    fn report_at(&self, allowance: Allowance) -> [Option<Uptime>; 2] {
+        let (timing, chatter) = (&self.timers.timing, &self.governor.chatter);
+        let advert_at = timing.permits_report(allowance).then(|| self.adverts.due_at(&self.timers));
+        if self.adverts.is_beaconing() {
+            return [advert_at, None];
+        }
+        let asks_at = self.asker.due_at(timing, allowance).map(|at| {
+            let (priority, is_coming) = (self.asker.waits().map(|(priority, _)| priority), self.asker.is_receiving());
+            // What would only be carried is asked for when the link is quiet.
+            let is_spare = priority == Some(Priority::Carried) && !is_coming;
+            let at = if is_spare { chatter.quiet_at().clamp(at, at + timing.longest_floor_us()) } else { at };
+            at.max(chatter.opens_at(Talk::Question, is_coming || priority == Some(Priority::Urgent), false))
+        });
+        let advert_at = advert_at.map(|at| at.max(chatter.opens_at(Talk::Question, false, false)));
+        let backoff = &self.timers.backoff;
+        [advert_at.map(|at| at.max(backoff.advert_at())), asks_at.map(|at| at.max(backoff.opens_at(Talk::Question)))]
+    }
+
+    #[inline]
+    pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
+        let gate = gate(&self.governor, &self.timers, self.seen_at);
+        let outbox_at = self.outbox.send_at(&self.timers.timing, allowance, gate);
+        self.report_at(allowance).into_iter().chain([outbox_at]).flatten().min()
+    }
+
+    /// When to be polled, even with nothing to send.
+    pub fn poll_at(&self) -> Option<Uptime> {
+        self.radio.poll_at()
+    }
+
+    /// The driver can take a frame, so the last one has left.
+    pub fn polled(&mut self, now: Uptime) {
+        self.seen_at = now;
+        let (Some(unheard), Some((charge, airtime_us))) = (self.radio.polled(now), self.leaving.take()) else { return };
+        if self.radio.rate_bps() != self.timers.timing.config.rate_bps {
+            self.measure(self.config, self.path);
+        }
+        let (others, is_source, chatter) =
+            (self.timers.others(), self.timers.is_lone_source(), &mut self.governor.chatter);
+        let Timers { timing, rng, backoff, .. } = &mut self.timers;
+        chatter.waited(now, unheard, timing);
+        match charge {
+            Charge::Chatter(talk) => {
+                let gap_us = chatter.gap_us(now, airtime_us, others, is_source && matches!(talk, Talk::Answer), timing);
+                chatter.spend(now, talk, gap_us, timing);
+                chatter.carried(now, airtime_us, timing, rng);
+                backoff.spend(now, talk, timing, rng);
+            }
+            Charge::Symbols => chatter.spend_on_symbols(now, airtime_us, others, timing),
+        }
+    }
+
+    pub fn say_next_page(&mut self, now: Uptime) {
+        self.adverts.say_more(now);
+    }
+
+    pub fn poll(&mut self, cx: &mut Context<'_>, detail: Detail, out: &mut Vec<u8>) -> Traffic {
+        let now = cx.now;
+        if self.adverts.is_in_company(now) {
+            self.asker.poll(cx, &mut self.timers);
+        } else {
+            self.asker.rest();
+            self.outbox.statements.forget_all_but_those_sent_since(now);
+            self.adverts.start_beaconing(now);
+        }
+        self.make_room_for_answer(now);
+        let [is_advert, has_requests] = self.report_at(cx.allowance).map(|at| at.is_some_and(|at| at <= now));
+        let (timing, gate) = (self.timers.timing, gate(&self.governor, &self.timers, now));
+        let next = self.outbox.poll(cx, &mut self.timers, is_advert || has_requests, gate, out);
+        let (traffic, charge) = match next {
+            Next::Nothing => return Traffic::Ordinary,
+            Next::Statements(traffic) => (traffic, Charge::Chatter(Talk::Answer)),
+            Next::Report => (self.write_report(cx, is_advert, detail, out), Charge::Chatter(Talk::Question)),
+            Next::Symbols { traffic, place, offer } => (traffic, self.count_own_symbols(now, place, offer, out.len())),
+        };
+        if !out.is_empty() && !self.adverts.is_beaconing() {
+            let airtime_us = timing.config.airtime_us(out.len());
+            self.radio.sent(now, out.len());
+            self.count_carried(now, airtime_us, wire::starts_with_symbols(out));
+            self.leaving = Some((charge, airtime_us));
+        }
+        traffic
+    }
+
+    fn count_own_symbols(&mut self, now: Uptime, place: usize, offer: Offer, len: usize) -> Charge {
+        let timing = self.timers.timing;
+        let airtime_us = timing.config.airtime_us(len);
+        self.count_service(now, place, len, airtime_us, true);
+        let stream = &mut self.outbox.streams.all[place];
+        self.governor.sent(now, stream.priority, airtime_us, &timing);
+        // A hidden queue may drop most frames, so until an asker confirms them, each is of use by itself.
+        if self.radio.is_blind() && !stream.is_preferred(now) {
+            stream.prove_in_full();
+        }
+        match offer {
+            Offer::First | Offer::Overdue => Charge::Chatter(Talk::Answer),
+            Offer::None => Charge::Symbols,
+        }
+    }
+
+    fn write_report(&mut self, cx: &mut Context<'_>, is_advert: bool, detail: Detail, out: &mut Vec<u8>) -> Traffic {
+        let (now, timing) = (cx.now, self.timers.timing);
+        self.adverts.write(now, cx.view, is_advert || self.asker.is_retrying(now), detail, &mut self.timers, out);
+        let traffic = self.asker.write(cx, &mut self.timers, self.adverts.is_in_company(now), out);
+        self.outbox.charge_report(cx, &timing, out.len());
+        traffic
+    }
+}

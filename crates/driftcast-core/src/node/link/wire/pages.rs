@@ -1,0 +1,89 @@
+//! Which page of its inventory a wire sends next. No contact may start in the same way as the last.
+
+use std::collections::BTreeSet;
+use std::hash::BuildHasher;
+
+use fastrand::Rng;
+use rustc_hash::FxBuildHasher;
+
+use crate::node::catalog::Catalog;
+use crate::node::link::{View, advert};
+use crate::wire::{Advert, Inventory};
+
+/// A peer state, the rest of an advert and one request take at most about this much.
+const OTHER_PARTS_BYTES: usize = 140;
+
+pub struct Pages {
+    /// The last that went in turn.
+    last: u64,
+    /// Pages on which the peer has shown newer releases. They go first.
+    behind: BTreeSet<u64>,
+    /// How many are still to go without a pause.
+    unswept: u64,
+    has_met: bool,
+    /// A hash of the peer's releases, while they differ from this end's, and the one that the last sweep was for.
+    differing: Option<u64>,
+    swept_for: Option<u64>,
+}
+
+/// What [`advert::page`] may take half of.
+fn room(mtu: usize) -> usize {
+    (mtu * 3 / 4).min(2 * (mtu - OTHER_PARTS_BYTES))
+}
+
+impl Pages {
+    pub fn new(rng: &mut Rng) -> Self {
+        Self {
+            last: rng.u32(..).into(),
+            behind: BTreeSet::new(),
+            unswept: 0,
+            has_met: false,
+            differing: None,
+            swept_for: None,
+        }
+    }
+
+    /// A contact may last only a few round trips, so ends that meet and disagree send all their pages, if they may.
+    pub fn hear(&mut self, catalog: &Catalog, heard: &Advert, mtu: usize, may_sweep: bool) {
+        let is_first = !std::mem::replace(&mut self.has_met, true);
+        self.differing = (heard.digest != catalog.digest).then(|| FxBuildHasher.hash_one(heard.digest));
+        if self.differing.is_none() {
+            self.behind.clear();
+            return self.stop();
+        }
+        self.behind.extend(heard.inventory.iter().flat_map(|page| advert::pages_behind(catalog, page, room(mtu))));
+        if is_first && may_sweep {
+            // One has gone with the greeting, or goes with the reply.
+            self.unswept = advert::pages(catalog, room(mtu)) - 1;
+        }
+    }
+
+    /// Has every page sent without a pause.
+    pub fn sweep(&mut self, catalog: &Catalog, mtu: usize) {
+        (self.unswept, self.swept_for) = (advert::pages(catalog, room(mtu)), self.differing);
+    }
+
+    pub fn stop(&mut self) {
+        self.unswept = 0;
+    }
+
+    pub fn is_sweeping(&self) -> bool {
+        self.unswept > 0
+    }
+
+    /// Whether the peer has shown newer releases, or differs in a way that no sweep has looked into.
+    pub fn may_be_behind(&self) -> bool {
+        !self.behind.is_empty() || (self.differing.is_some() && self.differing != self.swept_for)
+    }
+
+    pub fn take(&mut self, view: View<'_>, mtu: usize) -> Inventory {
+        let count = advert::pages(view.catalog, room(mtu));
+        // A sweep comes to them soon enough.
+        let number = self.behind.first().copied().filter(|_| !self.is_sweeping()).unwrap_or_else(|| {
+            (self.last, self.unswept) = (self.last + 1, self.unswept.saturating_sub(1));
+            self.last % count
+        });
+        self.behind.remove(&number);
+        advert::page(view, room(mtu), number)
+    }
+}

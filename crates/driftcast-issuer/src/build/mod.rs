@@ -1,0 +1,182 @@
+//! From a bundle and a class's recent releases to the next release's payloads. Nothing here signs or writes.
+
+pub mod layout;
+mod material;
+pub(crate) mod stage;
+
+use driftcast_core::log::{self, FORMER_CHECKPOINTS};
+use driftcast_core::memory::{self, SMALLEST_LIMIT_BYTES};
+use driftcast_core::patch::{Base, Needs};
+use driftcast_core::payload::PayloadSpec;
+use driftcast_core::statement::{Delivery, Release};
+use driftcast_core::{Bytes, Timestamp, patch, sha256};
+
+use serde::{Deserialize, Serialize};
+
+use self::material::Material;
+use crate::Stage;
+
+/// A device needs an earlier version's files to start from it, and one with little room may not have kept them. So a
+/// change that costs no more than this, even for a device that missed what it undoes, is an ordinary step.
+const CHEAP_BYTES: u64 = 700;
+/// Most devices have had this many former checkpoints, and kept them. An older one is used only to undo a large change.
+const NEAR_CHECKPOINTS: usize = 2;
+/// A step up to this size goes inside the release's statement.
+const TAIL_MAX_BYTES: usize = 128;
+/// A typical device lacks the steps of this long before a release, or else one step of the usual size.
+const RECENT_MS: i64 = 1_800_000;
+const USUAL_STEPS: usize = 4;
+
+/// A payload with its bytes and its Merkle cap's.
+pub(crate) type Added = (PayloadSpec, [Bytes; 2]);
+
+/// The files of a class's recent releases. Any may be missing or damaged.
+pub(crate) trait Shelf: Sync {
+    fn payload(&self, spec: &PayloadSpec) -> Option<Bytes>;
+    fn bundle(&self, sha256: &[u8; 32]) -> Option<Bytes>;
+}
+
+/// What a release is built on.
+pub(crate) struct Site<'a> {
+    /// Newest first. It is empty if the log must restart.
+    pub recent: &'a [Release],
+    /// Where the log restarts if it must, or if the newest release's payloads are lost.
+    pub restart_position: u64,
+    pub shelf: &'a dyn Shelf,
+    pub mtu: usize,
+    pub now: Timestamp,
+}
+
+/// The payloads of a release, ready to be signed for.
+pub(crate) struct Built {
+    pub delivery: Delivery,
+    /// The payloads that the release which it starts from did not have.
+    pub added: Vec<Added>,
+    /// What a device with the previous version fetches, if it can patch.
+    pub patch_bytes: Option<u64>,
+    pub memory: Memory,
+}
+
+/// The least `--memory-mb`, in bytes, with which a device takes a release.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Memory {
+    /// If it fetches the whole.
+    pub whole_bytes: u64,
+    /// If it patches the version before, where it can.
+    pub patch_bytes: Option<u64>,
+}
+
+/// A recent release, and the step from it to the new bundle. The step is empty if they are the same.
+struct Start<'a> {
+    release: &'a Release,
+    material: Material,
+    old: Bytes,
+    step: Bytes,
+}
+
+/// The payloads that lead to `bundle`, or `None` if a device would not arrive at it.
+pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<Built> {
+    progress(Stage::Comparing);
+    let start = site.choose_start(bundle);
+    let material = match &start {
+        Some(start) if start.step.is_empty() => start.material.clone(),
+        Some(start) => start.material.advance(start.step.clone(), bundle, progress),
+        None => Material::whole(bundle, site.restart_position, progress),
+    };
+    let material = material.within_small_memory(bundle, progress);
+    let earlier = start.as_ref().map(|start| &start.release.delivery);
+    let start = start.as_ref().filter(|start| start.step.is_empty() || !material.layout.segments.is_empty());
+    // The earlier steps were replayed before they were signed, and cost milliseconds each.
+    let arrives = || {
+        let patches = |start: &Start<'_>| {
+            log::replay(start.old.clone(), &start.step, bundle.len() as u64).is_ok_and(|patched| patched == bundle)
+        };
+        start.is_none_or(patches)
+            && (start.is_some_and(|start| material.extends(&start.material))
+                || material.rebuild().as_ref() == Some(bundle))
+    };
+    progress(Stage::Coding);
+    let ((mut delivery, added), arrives) = rayon::join(|| material.code(earlier, site.mtu), arrives);
+    if let Some(Start { step, .. }) = start {
+        delivery.tail = if step.len() <= TAIL_MAX_BYTES { step.to_vec() } else { Vec::new() };
+        delivery.recent_bytes = Some(if step.is_empty() { 0 } else { site.recent_bytes(&material) });
+    }
+    let limit = |job_bytes| memory::limit_for(job_bytes).max(SMALLEST_LIMIT_BYTES).next_multiple_of(1_000_000);
+    let patching = |start: &Start<'_>| {
+        let patches: Vec<_> = log::patches(&start.step).flatten().collect();
+        limit(Needs::of(Base::Version(start.old.len() as u64), &patches, bundle.len() as u64).least_bytes())
+    };
+    let memory =
+        Memory { whole_bytes: limit(material.memory_bytes(bundle.len() as u64)), patch_bytes: start.map(patching) };
+    arrives.then(|| Built { delivery, added, patch_bytes: start.map(|start| start.step.len() as u64), memory })
+}
+
+/// A release's bundle: the saved one, or else what its payloads give.
+pub(crate) fn bundle_of(release: &Release, shelf: &dyn Shelf) -> Option<Bytes> {
+    let is_intact = |bundle: &Bytes| sha256(bundle) == release.sha256;
+    let rebuilt = || Material::of(release, release.len, shelf)?.rebuild().filter(is_intact);
+    shelf.bundle(&release.sha256).filter(is_intact).or_else(rebuilt)
+}
+
+impl<'a> Site<'a> {
+    /// The previous release, unless starting from an earlier one costs the fleet much less.
+    fn choose_start(&self, bundle: &Bytes) -> Option<Start<'a>> {
+        let (previous, hash) = (self.recent.first()?, sha256(bundle));
+        // What a device at an earlier release lacks of the previous one.
+        let missed = |earlier: &Release| match previous.offset_of(earlier.tip()) {
+            Some(offset) => previous.log_len() - offset,
+            None => previous.whole().map(|spec| spec.len).sum::<u64>().max(CHEAP_BYTES + 1),
+        };
+        let is_same = |release: &&Release| release.sha256 == hash && previous.sha256 != hash;
+        let go_back = |same: Option<&'a Release>| self.start(same.filter(|same| missed(same) > CHEAP_BYTES)?, bundle);
+        let earlier = &self.within(NEAR_CHECKPOINTS)[1..];
+        let same = earlier.iter().find(is_same);
+        if let Some(start) = go_back(same) {
+            return Some(start);
+        }
+        let forward = self.start(previous, bundle)?;
+        let step_bytes = forward.step.len() as u64;
+        let distant = self.within(FORMER_CHECKPOINTS).iter().find(is_same);
+        if let Some(start) = go_back(distant.filter(|_| step_bytes > CHEAP_BYTES)) {
+            return Some(start);
+        }
+        // Comparing takes time, so only one other is tried: one of much the same size, or the last but one.
+        let distance = |release: &&Release| release.len.abs_diff(bundle.len() as u64);
+        let nearest = earlier.iter().min_by_key(distance).filter(|near| 2 * distance(near) < distance(&previous));
+        let before = earlier.first().filter(|_| step_bytes > previous.checkpoint.payload.len / 8);
+        let is_dear = |other: &&Release| step_bytes > 0 && step_bytes + missed(other) > CHEAP_BYTES;
+        let other = same.or(nearest).or(before).filter(is_dear).and_then(|other| self.start(other, bundle));
+        // If half of the fleet has missed the versions in between, the forward step must cost twice as much.
+        let saves = |other: &Start<'_>| 2 * other.step.len() as u64 <= step_bytes + missed(other.release) / 2;
+        let is_patch = |other: &Start<'_>| 2 * other.step.len() as u64 <= other.release.checkpoint.payload.len;
+        Some(other.filter(saves).filter(is_patch).unwrap_or(forward))
+    }
+
+    /// The recent releases that have the newest checkpoint, or one of so many before it.
+    fn within(&self, former_checkpoints: usize) -> &'a [Release] {
+        let runs = self.recent.chunk_by(|a, b| a.checkpoint == b.checkpoint);
+        &self.recent[..runs.take(1 + former_checkpoints).map(<[Release]>::len).sum()]
+    }
+
+    fn start(&self, release: &'a Release, bundle: &Bytes) -> Option<Start<'a>> {
+        // No release says how long its checkpoint's version is, but those that share it were made from that version.
+        let sharing = self.recent.iter().filter(|other| other.checkpoint == release.checkpoint);
+        let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
+        material.layout.position = self.recent.iter().map(|other| other.position()).max()?;
+        let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };
+        let step = if old == bundle { Bytes::new() } else { log::encode_step(&patch::diff(&old, bundle)).into() };
+        Some(Start { release, material, old, step })
+    }
+
+    fn recent_bytes(&self, material: &Material) -> u64 {
+        let steps = material.layout.steps().rev();
+        let is_old = |release: &&Release| self.now.unix_ms() - release.issued.unix_ms() > RECENT_MS;
+        let held = self.recent.iter().find(is_old).map(|release| release.tip());
+        let usual = steps.clone().take(USUAL_STEPS);
+        let usual_bytes = layout::bytes(usual.clone()) / usual.count().max(1) as u64;
+        // If the log itself is as young, the checkpoint may still be on its way.
+        let whole_bytes =
+            if held < Some(material.layout.log_start) { material.layout.checkpoint.compressed_bytes } else { 0 };
+        layout::bytes(steps.take_while(|step| Some(step.end) > held)).max(usual_bytes) + whole_bytes
+    }
+}

@@ -1,0 +1,259 @@
+//! The glue between an issuer and its relay node, shared by the daemon, the simulator and the fleet emulator.
+//!
+//! The driver gives every parcel from [`Feed::poll`] to the node. It gives [`Feed::hear`] a [`Heard::of`] the node at
+//! the start, with each heartbeat, and after the events that [`Heard::changes_with`]. The node is not passed in, so
+//! that stamping and disk work can be kept off its thread.
+
+mod delegate;
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
+
+use driftcast_core::node::{Config, Event, Node};
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{Heartbeat, Release, Statement, Trust};
+use driftcast_core::{ClassName, Now, Timestamp, Uptime};
+use driftcast_store::locked;
+
+use crate::issuer::Issuer;
+use crate::outbox::{self, Cursor};
+use crate::replica::downloads::Downloads;
+use crate::replica::machine::Machine;
+use crate::replica::state::State;
+use crate::replica::{arrivals, hearing, turn};
+use crate::{IssuerError, Result};
+
+/// How often a running issuer signs a heartbeat.
+pub const HEARTBEAT_PERIOD_US: u64 = 60_000_000;
+/// A device that has lost its floor waits for a heartbeat, so one that the store refused is not put off for a period.
+pub const RETRY_US: u64 = 2_000_000;
+
+/// The issuer's node activates nothing. It needs no cap, as it holds only each class's newest release.
+pub fn relay_config() -> Config {
+    Config { classes: Some(BTreeSet::new()), storage_cap_bytes: 1 << 40, ..Config::default() }
+}
+
+/// What the relay node knows that the issuer may not.
+#[derive(Clone, Debug)]
+pub struct Heard {
+    trust: Trust,
+    releases: Vec<Release>,
+    heartbeat: Option<Heartbeat>,
+    twin_root: Option<Statement>,
+    payload_losses: u64,
+}
+
+impl Heard {
+    /// Cheap enough for the node's own thread.
+    pub fn of(node: &Node) -> Self {
+        let (trust, releases) =
+            (node.trust().clone(), node.newest_releases().chain(node.rival_releases()).cloned().collect());
+        let (heartbeat, twin_root) = (node.heartbeat().cloned(), node.twin_root().cloned());
+        Self { trust, releases, heartbeat, twin_root, payload_losses: node.payload_losses() }
+    }
+
+    /// Whether the issuer should hear of the node again after `event`.
+    pub fn changes_with(event: &Event) -> bool {
+        matches!(event, Event::Learned { .. } | Event::Rotated { .. } | Event::Contradicted)
+    }
+
+    /// [`Self::of`] the node, if `event` changed it.
+    pub fn after(event: &Event, node: &Node) -> Option<Self> {
+        Self::changes_with(event).then(|| Self::of(node))
+    }
+
+    /// Adds it all to `state`.
+    pub(crate) fn enter(&self, machine: &Machine, state: &mut State) -> Result<()> {
+        hearing::learn_from_fleet(machine, state, &self.trust, &self.releases, self.heartbeat.as_deref())?;
+        self.twin_root.iter().for_each(|root| hearing::learn_of_twin(state, root));
+        let mut shared = self.heartbeat.iter().filter(|it| it.is_shared() && machine.stores.remote.is_none());
+        shared.try_for_each(|heartbeat| hearing::learn_of_store(machine, state, heartbeat.counter.epoch()))
+    }
+}
+
+/// One for each start of the relay node.
+pub struct Feed {
+    issuer: Issuer,
+    cursor: Mutex<Cursor>,
+    cache_cursor: Mutex<Cursor>,
+    is_starting_over: AtomicBool,
+    downloads: Mutex<Downloads>,
+    /// A copy of the cursor's, whose lock a silent store may hold.
+    withheld: Mutex<Vec<ClassName>>,
+    heartbeat_at: Mutex<Uptime>,
+    /// Since when a heartbeat has waited for a slow writer.
+    yields_since: Mutex<Option<Uptime>>,
+    is_heartbeat_refused: AtomicBool,
+    /// 0 until the node is first heard.
+    heard_epoch: AtomicU32,
+    payload_losses: AtomicU64,
+}
+
+impl Feed {
+    /// A feed that has handed over nothing yet.
+    pub fn new(issuer: Issuer) -> Self {
+        Self {
+            issuer,
+            cursor: Mutex::default(),
+            cache_cursor: Mutex::default(),
+            is_starting_over: false.into(),
+            downloads: Mutex::default(),
+            withheld: Mutex::default(),
+            heartbeat_at: Mutex::default(),
+            yields_since: Mutex::default(),
+            is_heartbeat_refused: false.into(),
+            heard_epoch: 0.into(),
+            payload_losses: 0.into(),
+        }
+    }
+
+    /// The issuer that it reads.
+    pub fn issuer(&self) -> &Issuer {
+        &self.issuer
+    }
+
+    /// When the next heartbeat is due: at once at first, after news, and when the node has a new root.
+    pub fn due_at(&self) -> Uptime {
+        *locked(&self.heartbeat_at)
+    }
+
+    /// [`Self::news`] if there is any, and otherwise [`Self::heartbeat`]. Call it until it returns `None`: at the
+    /// start, after each publication, and at [`Self::due_at`].
+    pub fn poll(&self, now: Now) -> Result<Option<Parcel>> {
+        match self.news() {
+            Ok(None) => self.heartbeat(now),
+            Err(error) => {
+                // Otherwise a driver that waits for `due_at` would spin on a broken disk.
+                if self.take_turn(now) {
+                    self.retry_soon(now, &error);
+                }
+                Err(error)
+            }
+            news => news,
+        }
+    }
+
+    /// Roots, releases and payloads that the node has not been given.
+    pub fn news(&self) -> Result<Option<Parcel>> {
+        self.take_news(None)
+    }
+
+    /// As [`Self::news`], for a driver that calls it often. It waits for no payload of a shared store: each is fetched on
+    /// a thread of its own, and a later call gives its release.
+    pub fn news_at_hand(&self) -> Result<Option<Parcel>> {
+        self.take_news(Some(&mut locked(&self.downloads)))
+    }
+
+    /// The classes whose release the node was not given, since a payload is missing, damaged or unreadable.
+    pub fn withheld(&self) -> Vec<ClassName> {
+        locked(&self.withheld).clone()
+    }
+
+    /// Whether the disk or the store failed when a heartbeat was last due.
+    pub fn is_heartbeat_refused(&self) -> bool {
+        self.is_heartbeat_refused.load(Ordering::Relaxed)
+    }
+
+    /// Forgets what the node was given, so that it is given everything again.
+    pub fn start_over(&self) {
+        *locked(&self.cache_cursor) = Cursor::default();
+        // A silent store may be holding the other's lock.
+        self.is_starting_over.store(true, Ordering::Relaxed);
+    }
+
+    fn take_news(&self, downloads: Option<&mut Downloads>) -> Result<Option<Parcel>> {
+        let mut cursor = locked(&self.cursor);
+        if self.is_starting_over.swap(false, Ordering::Relaxed) {
+            *cursor = Cursor::default();
+        }
+        let news = outbox::news(&self.issuer.0, &mut cursor, downloads);
+        *locked(&self.withheld) = cursor.withheld();
+        let news = news?;
+        if news.is_some() {
+            // Until the next heartbeat nothing confirms the new release, and a device without its floor cannot use it.
+            *locked(&self.heartbeat_at) = Uptime::default();
+        }
+        Ok(news)
+    }
+
+    /// What this machine has of a shared store, and what it has published without it. A store that is out may take
+    /// seconds to fail, so a driver with one calls this on a thread of its own. It may repeat [`Self::news`].
+    pub fn cached_news(&self) -> Option<Parcel> {
+        outbox::cached_news(&self.issuer.0, &mut locked(&self.cache_cursor))
+    }
+
+    /// A heartbeat, the issuer's or a delegate's, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
+    pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
+        if !self.take_turn(now) {
+            return Ok(None);
+        }
+        let mut yields_since = locked(&self.yields_since);
+        if self.issuer.0.stores.shared().is_some_and(turn::is_asked)
+            && now.uptime.since(*yields_since.get_or_insert(now.uptime)) < turn::LONGEST_US
+        {
+            *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
+            return Ok(None);
+        }
+        *yields_since = None;
+        drop(yields_since);
+        let time = Timestamp::from_unix_ms(now.wall_ms);
+        let heartbeat = match self.issuer.heartbeat(time) {
+            Err(no_key @ IssuerError::NoKey { .. }) => {
+                delegate::heartbeats(&self.issuer.0, time).and_then(|made| made.ok_or(no_key))
+            }
+            own => own.map(|own| vec![own]),
+        };
+        self.is_heartbeat_refused.store(heartbeat.as_ref().is_err_and(may_pass), Ordering::Relaxed);
+        match heartbeat.inspect_err(|error| self.retry_soon(now, error)) {
+            Err(IssuerError::NothingToConfirm) => Ok(None),
+            heartbeat => Ok(Some(Parcel { statements: heartbeat?, payloads: Vec::new() })),
+        }
+    }
+
+    /// Records what the node knows, as [`Issuer::adopt`] does. With a shared store, news makes it wait up to two seconds.
+    pub fn hear(&self, heard: &Heard) -> Result<()> {
+        if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
+            // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
+            *locked(&self.heartbeat_at) = Uptime::default();
+        }
+        if self.payload_losses.swap(heard.payload_losses, Ordering::Relaxed) != heard.payload_losses {
+            // The node has dropped a payload, and may have no neighbour to fetch it from.
+            self.start_over();
+        }
+        // The lock is held for as long as a silent store takes to fail, and the next call will do as well.
+        if let Ok(mut cursor) = self.cursor.try_lock() {
+            cursor.note_heard(&heard.releases);
+        }
+        let adopt = |Issuer(machine): &Issuer| machine.note(|state| heard.enter(machine, state));
+        if self.issuer.shared_address().is_none() {
+            return adopt(&self.issuer);
+        }
+        // The floor learns first, since a publication during an outage goes by it, and a store takes long to fail.
+        let alone = self.issuer.without_store();
+        let _ = adopt(&alone);
+        adopt(&self.issuer).inspect_err(|_| drop(alone.finish()))?;
+        // Until a decision is dated, a publication that begins long after it cannot tell that, and is refused.
+        arrivals::conclude(&self.issuer.0, &arrivals::undated(&self.issuer.0.cached()?), || Ok(()))
+    }
+
+    fn retry_soon(&self, now: Now, error: &IssuerError) {
+        if may_pass(error) {
+            *locked(&self.heartbeat_at) = now.uptime + RETRY_US;
+        }
+    }
+
+    fn take_turn(&self, now: Now) -> bool {
+        let mut due_at = locked(&self.heartbeat_at);
+        let is_due = *due_at <= now.uptime;
+        if is_due {
+            *due_at = now.uptime + HEARTBEAT_PERIOD_US;
+        }
+        is_due
+    }
+}
+
+/// Whether it is a failure of the disk or the store, which may be over at the next try.
+fn may_pass(error: &IssuerError) -> bool {
+    matches!(error, IssuerError::Io { .. } | IssuerError::Locked(_) | IssuerError::Unavailable { .. })
+}

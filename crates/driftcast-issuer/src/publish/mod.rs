@@ -1,0 +1,471 @@
+//! Deciding what a class holds: note what it holds now, build the payloads, sign, and commit by one swap of the head.
+
+pub mod advice;
+pub mod guard;
+
+use driftcast_core::statement::{Lineage, Release, ReleaseBody, Trust};
+use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
+
+use crate::build::stage::Stage;
+use crate::build::{self, Built, Site};
+use crate::clock::Moment;
+use crate::history::{Digest, Mark, Sight, Source};
+use crate::keys::Key;
+use crate::naming::DecisionName;
+use crate::replica::arrivals::{self, Evidence};
+use crate::replica::ledger::{self, Ledger, Standing};
+use crate::replica::log::Record;
+use crate::replica::machine::Machine;
+use crate::replica::shelf::Shelf;
+use crate::replica::state::{Entry, Files};
+use crate::replica::status::{self, Conflict};
+use crate::replica::{authorship, awareness, signing, upkeep, void};
+use crate::roots::rotate;
+use crate::{IssuerError, MAX_NAMES, Result};
+
+/// What a class held when a publication was asked for. The publication replaces that, and nothing later.
+#[derive(Debug)]
+pub struct Start {
+    class: ClassName,
+    evidence: Evidence,
+    /// The latest time that a shared store's clock showed.
+    store_time: Option<Timestamp>,
+    is_blind: bool,
+    may_have_leapt: bool,
+}
+
+impl Start {
+    /// Whether the issuer was restored since it last published the class. A device that has an urgent release which the
+    /// issuer has forgotten then gives way only to another urgent one.
+    pub fn is_blind(&self) -> bool {
+        self.is_blind
+    }
+
+    /// Whether the restored state dates from the program of format 2. That one may since have signed a century ahead,
+    /// and devices would then take nothing more before a rotation.
+    pub fn may_have_leapt(&self) -> bool {
+        self.may_have_leapt
+    }
+}
+
+/// What a class is to hold.
+#[derive(Clone, Debug)]
+pub enum Content {
+    /// These bytes.
+    Bundle(Bytes),
+    /// The bundle of one of the class's last [`crate::KEPT_VERSIONS`] versions.
+    Earlier(Version),
+    /// The same, for a version that a thief may have used too.
+    Named(DecisionName),
+    /// Nothing: the class ends, and devices free its storage.
+    Nothing,
+}
+
+/// An operator's decision.
+#[derive(Clone, Debug)]
+pub struct Decision {
+    /// What the class is to hold.
+    pub content: Content,
+    /// Whether it goes ahead of other traffic.
+    pub urgent: bool,
+    /// When it was asked for.
+    pub now: Timestamp,
+}
+
+/// A release that is signed and durable.
+#[derive(Clone, Debug)]
+pub struct Publication {
+    /// The signed statement.
+    pub release: Release,
+    /// Its line of the log.
+    pub record: Record,
+    /// What the issuer knew of the version before.
+    pub follows: Follows,
+    /// Why the stores could not be tidied afterwards. The release stands all the same.
+    pub trouble: Option<String>,
+}
+
+/// What the issuer knew of the version before a publication.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Follows {
+    /// It was this issuer's own or a delegate's, or there was none.
+    Own,
+    /// The relay heard it, and this issuer has no record of signing it.
+    Heard(Version),
+    /// There were several, and the publication settles their conflict.
+    Conflict(Conflict),
+    /// The issuer was restored, and may have forgotten it.
+    Unknown,
+}
+
+/// All that a release takes from the state. While this stays the same, a signed release is still the right one.
+#[derive(PartialEq, Eq)]
+struct Plan {
+    trust: Trust,
+    /// The class's own release, whose files are kept in any case.
+    entry: Option<Entry>,
+    /// The other sides of a conflict, whose files are kept too.
+    rivals: Vec<Entry>,
+    /// Where the log starts again, if it does. It must not fork, so it goes on only from a release that is the last.
+    restart_position: u64,
+    continues_log: bool,
+    may_exist: bool,
+    version: Version,
+    issued: Timestamp,
+    urgent: Version,
+    lineage: Lineage,
+    follows: Follows,
+}
+
+/// A release that waits for its commit, with its files saved.
+struct Draft {
+    plan: Plan,
+    publication: Publication,
+    files: Files,
+}
+
+/// However late the replicas are read, their dates show what they held when the command `began`.
+pub(crate) fn begin(machine: &Machine, class: &ClassName, began: Moment) -> Result<Start> {
+    let cached = machine.stores.shared().map(|_| machine.cached()).transpose()?;
+    let (state, stored) = machine.first_read()?;
+    let evidence = Evidence::new(machine, class, began, cached.as_ref().unwrap_or(&state), stored.as_ref());
+    let (is_blind, ledger) = (state.restores.may_lack_release(class), machine.verify(state)?);
+    let (ledger, _) = admit_now(machine, ledger, class)?;
+    let may_have_leapt = is_blind && may_have_leapt(&ledger, class);
+    Ok(Start { class: class.clone(), evidence, store_time: machine.store_time(), is_blind, may_have_leapt })
+}
+
+/// Only the program of format 2 signed statements of that format with no lineage.
+fn may_have_leapt(ledger: &Ledger, class: &ClassName) -> bool {
+    ledger.state.classes.get(class).and_then(|class| class.entries.last()).is_some_and(
+        |Entry { mark, release, .. }| {
+            mark.lineage.replaces.is_none()
+                && release.0.head().format > 1
+                && mark.rank.version.epoch() == ledger.trust.epoch()
+        },
+    )
+}
+
+pub(crate) fn decide(
+    machine: &Machine,
+    start: &Start,
+    decision: &Decision,
+    progress: &dyn Fn(Stage),
+) -> Result<Publication> {
+    let (class, mut draft) = (&start.class, None::<Draft>);
+    // Devices would take a release that is dated ahead of its time to be younger than it is.
+    let now = start.store_time.map_or(decision.now, |latest| decision.now.min(latest));
+    // A slow clock would give the next version again after the store was restored.
+    let past = machine.surely_past(now);
+    let seen = start.evidence.seen(machine, decision.urgent)?;
+    let publication = machine.transact_with_floor(|state| {
+        if let Some(Draft { publication, .. }) = &draft
+            && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
+        {
+            return Ok(publication.clone());
+        }
+        let ledger = machine.verify(state.clone())?;
+        let history = if decision.urgent { &void::history_without(&ledger, class) } else { state.history(class) };
+        if history.unseen(&seen, decision.urgent).is_some() {
+            // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
+            let (digest, mut others) = (digest(machine, &ledger, class, &decision.content), history.clone());
+            others.marks.retain(|mark, _| Some(mark.rank.content) != digest);
+            if let Some(unseen) = others.unseen(&seen, decision.urgent) {
+                return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
+            }
+        }
+        let key = admit(machine, &ledger, class)?;
+        let plan = plan(machine, &ledger, class, &key, decision, now, past)?;
+        let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
+            Some(same) => draft.insert(same),
+            None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
+        };
+        let entry = Entry::new(&publication.release, files.clone());
+        state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
+        state.restores.note_publication(class);
+        state.log.add(publication.record.clone());
+        Ok(publication.clone())
+    });
+    if let Err(IssuerError::Superseded { .. }) = publication {
+        // Its writer may not have dated the other decision, and this command must work when it is run again.
+        let _ = machine.ledger().and_then(|_| arrivals::conclude(machine, std::slice::from_ref(class), || Ok(())));
+    }
+    let publication = publication?;
+    let tidy = || {
+        if machine.stores.remote.is_some() {
+            authorship::note(machine, class, &Mark::from(&*publication.release))?;
+        }
+        arrivals::conclude(machine, std::slice::from_ref(class), || upkeep::tidy(machine, class))
+    };
+    Ok(Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication })
+}
+
+/// `None` if the content is an earlier bundle that cannot be had.
+fn digest(machine: &Machine, ledger: &Ledger, class: &ClassName, content: &Content) -> Option<Digest> {
+    let shelf = Shelf::open(&machine.stores, &ledger.trust, class, ledger.own(class).map(|(entry, _)| entry)).ok()?;
+    let (bundle, retires) = resolve(machine, &shelf, content).ok()?;
+    Some((*sha256(&bundle).first_chunk()?, retires))
+}
+
+/// The bundle that a release of `content` has, and whether it retires the class.
+fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -> Result<(Bytes, bool)> {
+    Ok(match content {
+        Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
+        Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
+        Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
+        Content::Nothing => (Bytes::new(), true),
+    })
+}
+
+pub(crate) fn rehearse(
+    machine: &Machine,
+    class: &ClassName,
+    decision: &Decision,
+    progress: &dyn Fn(Stage),
+) -> Result<Record> {
+    let (ledger, key) = admit_now(machine, machine.read()?, class)?;
+    let plan = plan(machine, &ledger, class, &key, decision, decision.now, None)?;
+    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
+    let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
+    Ok(record(machine, &body, &built, &key))
+}
+
+pub(crate) fn bundle(machine: &Machine, class: &ClassName, version: Option<Version>) -> Result<Bytes> {
+    let ledger = machine.read()?;
+    let (entry, own) = ledger.own(class).ok_or_else(|| IssuerError::NoClass(class.clone()))?;
+    let shelf = Shelf::open(&machine.stores, &ledger.trust, class, Some(entry))?;
+    earlier_bundle(
+        machine,
+        &shelf,
+        &version.map_or_else(|| DecisionName::new(None, own.version, &own.sha256), Into::into),
+    )
+}
+
+/// A decision that lost a conflict is on a shelf of its own, and the operator may prefer it.
+fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> Result<Bytes> {
+    let (class, Ledger { state, trust, .. }) = (shelf.class, machine.read()?);
+    let entries = state.classes.get(class).into_iter().flat_map(|class| &class.entries);
+    let others = entries.filter(|entry| !entry.files.is_empty());
+    let others =
+        others.map(|entry| Shelf::open(&machine.stores, &trust, class, Some(entry))).collect::<Result<Vec<_>>>()?;
+    let kept = || {
+        let releases = [shelf].into_iter().chain(&others).flat_map(|it| it.releases.iter().map(move |own| (own, it)));
+        releases.filter(|(release, _)| !release.retires)
+    };
+    let (version, log) = (name.version(), state.log.clone().read(&machine.stores)?);
+    let name = name.within(class).pinned(&state, &log)?;
+    let named = || kept().filter(|(release, _)| name.allows(class, &release.sha256));
+    let first_version = |release: &Release| Mark::from(&**release).id().version;
+    // A release that was signed again, or overruled to, has left its place on the shelf, and only the log has it.
+    let logged = log.iter().find(|it| it.version == version && !it.retires && name.allows(&it.class, &it.sha256));
+    let found = named().find(|(release, _)| {
+        [release.version, first_version(release)].contains(&version)
+            || logged.is_some_and(|record| record.sha256 == release.sha256)
+    });
+    let bundle = found.map(|(release, shelf)| (build::bundle_of(release, shelf), shelf));
+    bundle.iter().try_for_each(|(_, shelf)| shelf.check())?;
+    bundle.and_then(|(bundle, _)| bundle).ok_or_else(|| {
+        if machine.stores.is_cut_off && (found.is_some() || (logged.is_some() && !shelf.has_every_list())) {
+            return IssuerError::NoCopy { class: class.clone(), version };
+        }
+        let kept: std::collections::BTreeSet<_> = kept().map(|(release, _)| release.version).collect();
+        let kept = kept.into_iter().rev().filter(|kept| *kept != version).collect();
+        IssuerError::NoVersion { class: class.clone(), version, kept }
+    })
+}
+
+/// As [`admit`], by this machine's own replica if a rotation has overtaken `ledger`.
+fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Ledger, Key)> {
+    match admit(machine, &ledger, class) {
+        Err(error) if machine.has_rotated_past(&error) => {
+            let ledger = machine.verify(machine.cached()?)?;
+            admit(machine, &ledger, class).map(|key| (ledger, key))
+        }
+        admitted => Ok((ledger, admitted?)),
+    }
+}
+
+/// Checks that `class` can be published, and finds the key to sign it with.
+fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
+    let key = signing::release_key(machine, ledger.trust.root(), class)?;
+    // What a revoked key made up does not use up the fleet's classes.
+    let in_use = ledger.classes.iter().filter(|(known, verdict)| {
+        *known != class && (verdict.newest.0.rank.version.epoch() == ledger.trust.epoch() || verdict.own.is_some())
+    });
+    let others = || in_use.clone().map(|(known, verdict)| (known, verdict.newest.0.retires()));
+    if ledger.classes.get(class).is_none_or(|verdict| verdict.newest.0.retires()) {
+        if others().filter(|(_, is_retired)| !is_retired).count() >= MAX_CLASSES {
+            return Err(IssuerError::TooManyClasses(class.clone()));
+        }
+        if others().count() >= MAX_NAMES {
+            return Err(IssuerError::TooManyNames(class.clone()));
+        }
+        if let Some((twin, _)) = others().find(|(known, _)| known.id() == class.id()) {
+            return Err(IssuerError::ClassCollision(class.clone(), twin.clone()));
+        }
+    }
+    Ok(key)
+}
+
+/// Whether a routine publication undoes no revocation by starting the log of a class, after a rebuild or a handover:
+/// it has the very bundle that the class holds, or nobody asked for that to be urgent.
+fn is_safe_start(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
+    let is_kept = |winner: &Release| match content {
+        Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
+        Content::Nothing => winner.retires,
+        Content::Earlier(_) | Content::Named(_) => false,
+    };
+    ledger.state.history(class).last_logged().is_none()
+        && ledger.standing(class) != Standing::Overtaken
+        && status::conflict(ledger, class).is_none()
+        && ledger.winner(class).is_some_and(|winner| winner.lineage.is_precaution || is_kept(winner))
+}
+
+/// It is dated `now`, and its version is no lower than that of the time `past`.
+fn plan(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    key: &Key,
+    decision: &Decision,
+    now: Timestamp,
+    past: Option<Timestamp>,
+) -> Result<Plan> {
+    let is_urgent = decision.urgent;
+    if !is_urgent && status::is_apart(machine, ledger) {
+        return Err(IssuerError::Apart);
+    }
+    let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
+    if !is_urgent
+        && let Some(version) = history.unreviewed(&ledger.trusts(class))
+        && !is_safe_start(ledger, class, &decision.content)
+    {
+        let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
+        let is_logged = ledger.classes.get(class).is_some_and(|verdict| verdict.newest.1 == Source::Log);
+        let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
+        return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
+    }
+    if !is_urgent && rotate::is_newly_taken_back(ledger, class) {
+        return Err(IssuerError::TakenBack(class.clone()));
+    }
+    let (epoch, lane) = (ledger.trust.epoch(), machine.lane(&ledger.state));
+    let least = Version::new(epoch, past.unwrap_or(now).0);
+    let version = history.next_version(epoch, now).and_then(|next| lane.from(next.max(least)));
+    let version = version.ok_or_else(|| IssuerError::VersionsUsedUp(class.clone()))?;
+    let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
+    let is_last = |(_, own): &(Entry, Release)| {
+        newest.is_some_and(|(_, source)| *source == Source::Log)
+            && !restores.may_lack_release(class)
+            && (ledger.trust.upholds(own) || !ledger.may_be_superseded(class, own))
+    };
+    let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
+    let was_delegated = roots.any(|root| ledger::is_delegated(root, class));
+    let is_new = newest.is_none()
+        && !ledger.state.suspicions.may_be_leftover(class)
+        && restores.found.is_empty()
+        && !machine.stores.is_cut_off
+        && !was_delegated;
+    let is_certain = is_new || own.is_some_and(is_last);
+    // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
+    let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
+    let takes_over = is_handed_over && newest.is_none();
+    let (mut lineage, included) = history.succession();
+    let sight = match (restores.may_lack_release(class) || is_handed_over, restores.is_unheard()) {
+        (true, _) => Sight::Blind,
+        (false, true) => Sight::Unheard,
+        (false, false) => Sight::Clear,
+    };
+    lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
+    lineage.postdated = history.postdated(now);
+    lineage.awareness =
+        ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
+    let urgent = if is_urgent || takes_over { version } else { included.min(version) };
+    lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
+    let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
+    lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
+    Ok(Plan {
+        trust: ledger.trust.clone(),
+        entry: own.map(|(entry, _)| entry.clone()),
+        rivals: ledger.state.stocked(class).filter(|entry| own.is_none_or(|(own, _)| own != *entry)).cloned().collect(),
+        restart_position: history.restart_position((!is_certain).then_some(version)),
+        continues_log: is_certain && own.is_some_and(|(_, own)| !own.retires),
+        may_exist: newest.is_some()
+            || restores.may_lack_release(class)
+            || was_delegated
+            || ledger.state.suspicions.may_be_leftover(class),
+        version,
+        issued: now,
+        urgent,
+        lineage,
+        follows: match (status::conflict(ledger, class), newest) {
+            (Some(conflict), _) => Follows::Conflict(conflict),
+            (None, Some((mark, Source::Stranger))) => Follows::Heard(mark.rank.version),
+            (None, _) if restores.may_lack_release(class) => Follows::Unknown,
+            (None, _) => Follows::Own,
+        },
+    })
+}
+
+fn sign_draft(
+    machine: &Machine,
+    class: &ClassName,
+    plan: Plan,
+    content: &Content,
+    key: &Key,
+    progress: &dyn Fn(Stage),
+) -> Result<Draft> {
+    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
+    let (body, bundle, built) = build(machine, &plan, &shelf, content, progress)?;
+    progress(Stage::Signing);
+    let release = signing::sign(machine, &body, &plan.trust, key)?;
+    let shelf = shelf.with_all_of(&plan.trust, &plan.rivals)?;
+    let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key));
+    let publication = Publication { release, record, follows: plan.follows.clone(), trouble: None };
+    Ok(Draft { publication, plan, files })
+}
+
+fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: &Key) -> Record {
+    Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key.public(), machine.name.as_deref()) }
+}
+
+fn build(
+    machine: &Machine,
+    plan: &Plan,
+    shelf: &Shelf<'_>,
+    content: &Content,
+    progress: &dyn Fn(Stage),
+) -> Result<(ReleaseBody, Bytes, Built)> {
+    let class = shelf.class;
+    let has_class = match content {
+        Content::Bundle(_) => true,
+        Content::Earlier(_) | Content::Named(_) => plan.entry.is_some(),
+        Content::Nothing => plan.may_exist,
+    };
+    if !has_class {
+        return Err(IssuerError::NoClass(class.clone()));
+    }
+    let (bundle, retires) = resolve(machine, shelf, content)?;
+    let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
+    let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };
+    let built = build::build(&site, &bundle, progress);
+    shelf.check()?;
+    let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;
+    let body = ReleaseBody {
+        class: class.clone(),
+        version: plan.version,
+        urgent: plan.urgent,
+        issued: plan.issued,
+        len: bundle.len() as u64,
+        sha256: sha256(&bundle),
+        repeats: None,
+        retires,
+        lineage: plan.lineage.clone(),
+        delivery: built.delivery.clone(),
+    };
+    Ok((body, bundle, built))
+}
+
+pub(crate) fn check_size(bundle: &Bytes) -> Result<()> {
+    let len = bundle.len() as u64;
+    if len > MAX_BUNDLE_BYTES { Err(IssuerError::TooLarge(len)) } else { Ok(()) }
+}

@@ -1,0 +1,57 @@
+//! Which revocations the signers of a delegated class have heard of. Each release hands that on to the next as a version
+//! vector, so a signer can tell that its own was replaced unheard, however many releases it has missed.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use driftcast_core::statement::{Awareness, Release, ReleaseKey, SignerId, Trust};
+use driftcast_core::{ClassName, Version};
+
+use super::ledger::Ledger;
+use crate::history::Mark;
+use crate::keys::Key;
+
+/// Each takes about six bytes of a release, which may be a revocation.
+const MAX_SIGNERS: usize = 8;
+
+/// What a new decision that `key` signs has heard of: all that the class's latest releases had, and those themselves.
+pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: &Key) -> Awareness {
+    let (mut through, mut latest) = (Version::NONE, BTreeMap::new());
+    for mark in ledger.state.history(class).live() {
+        let told = ledger.release(class, &mark).and_then(|release| told_by(&ledger.trust, release));
+        // A release that does not say what its signer knew may have replaced any revocation below its own.
+        let told = told.unwrap_or(Awareness { through: mark.urgent(), signers: Vec::new() });
+        // A thief must not answer for revocations that are still to come.
+        let bounded = |urgent: Version| urgent.min(mark.urgent());
+        through = through.max(bounded(told.through));
+        for (signer, urgent) in told.signers {
+            let known = latest.entry(signer).or_insert(Version::NONE);
+            *known = bounded(urgent).max(*known);
+        }
+    }
+    let own = ledger.trust.root().release_keys.iter().find(|listed| listed.key == key.public()).map(id);
+    let mut signers: Vec<_> = latest.into_iter().filter(|(signer, _)| Some(*signer) != own).collect();
+    signers.sort_by_key(|(_, urgent)| Reverse(*urgent));
+    through = signers.get(MAX_SIGNERS).map_or(through, |(_, urgent)| through.max(*urgent));
+    signers.retain(|(_, urgent)| *urgent > through);
+    Awareness { through, signers }
+}
+
+/// Whether `later` shows that it was made with no word of the revocation that `earlier` is or includes.
+pub(crate) fn is_unaware(trust: &Trust, later: &Release, earlier: &Release) -> bool {
+    let (signer, urgent) = (trust.signer_of(earlier).map(id), Mark::from(&**earlier).urgent());
+    let covers = |(other, known): &(SignerId, Version)| *known == urgent || (Some(*other) == signer && *known > urgent);
+    told_by(trust, later).is_some_and(|told| told.through < urgent && !told.signers.iter().any(covers))
+}
+
+/// A release's awareness, with the entry for its own signer that it leaves out.
+fn told_by(trust: &Trust, release: &Release) -> Option<Awareness> {
+    let mut told = release.lineage.awareness.clone()?;
+    told.signers.push((id(trust.signer_of(release)?), Mark::from(&**release).urgent()));
+    Some(told)
+}
+
+/// The issuer's successive keys are one signer.
+fn id(listed: &ReleaseKey) -> SignerId {
+    std::array::from_fn(|place| if listed.classes.is_empty() { 0 } else { listed.key.0[place] })
+}

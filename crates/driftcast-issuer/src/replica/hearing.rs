@@ -1,0 +1,206 @@
+//! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
+
+use driftcast_core::statement::{HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile};
+
+use super::ledger::Ledger;
+use super::machine::Machine;
+use super::state::{Class, Entry, Files, Signed, State, signed_roots};
+use super::{awareness, suspicion, void};
+use crate::history::{Mark, Source};
+use crate::keys::Keyring;
+use crate::{IssuerError, Paths, Result};
+
+/// Loads the machine's keys, which few reads of the state need.
+type Keys<'a> = &'a dyn Fn() -> Result<Keyring>;
+
+/// Takes in what a node of this fleet has verified.
+pub(crate) fn learn_from_fleet(
+    machine: &Machine,
+    state: &mut State,
+    trust: &Trust,
+    releases: &[Release],
+    heartbeat: Option<&HeartbeatBody>,
+) -> Result<()> {
+    state.heartbeat = heartbeat.map_or(state.heartbeat, |heartbeat| heartbeat.counter.max(state.heartbeat));
+    state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(machine.paths.relay().data))?;
+    let mut has_raised = false;
+    for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
+        state.classes.get_mut(&release.class).into_iter().for_each(|class| note_stray(class, release));
+        let (history, mark) = (state.history(&release.class), Mark::from(&**release));
+        let (is_upheld, is_revoked) = (trust.upholds(release), void::is_revoked(state, trust, release));
+        let is_spent = || {
+            void::is_retired_invention(history)
+                && !Ledger::new(state.clone(), trust.clone()).classes.contains_key(&release.class)
+        };
+        if !is_upheld && is_revoked && (history.is_empty_or_ended_by_stranger() || is_spent()) {
+            if !release.retires {
+                state.suspicions.note_leftover(&release.class);
+            }
+            continue;
+        }
+        // Only a delegate or a restore explains a class that the issuer never knew. A replaced key must not make one up.
+        let is_delegates = trust.signer_of(release).is_some_and(|key| !key.classes.is_empty());
+        if history.marks.is_empty() && !is_upheld && !is_delegates && !state.restores.may_lack_anything() {
+            continue;
+        }
+        let known = history.marks.get(&mark).copied();
+        if matches!(known, Some(Source::Log | Source::Forgotten)) {
+            continue;
+        }
+        let is_news = !history.knows(&mark);
+        let is_above_all = history.marks.last_key_value().is_some_and(|(it, _)| it.rank.version < release.version);
+        // A floor of format 1 records only the version of what it has signed.
+        let is_in_floor = history
+            .marks
+            .iter()
+            .any(|(it, source)| it.is_hashless() && it.rank.version == release.version && *source == Source::Forgotten);
+        let keyring = machine.keyring()?;
+        let source = match own_key(state, trust, release, &keyring) {
+            // A delegate cannot tell a revocation from a rotation, and a replaced key must not take its class from it.
+            None if !is_upheld && is_above_all && is_delegates_log(state, trust, &keyring) => continue,
+            None => Source::Colleague,
+            Some(_) if is_in_floor => Source::Forgotten,
+            Some(key) if known != Some(Source::Stranger) && may_be_forgotten(state, release, key) => Source::Forgotten,
+            Some(key) => {
+                // Also if later decisions hide it, since the key is stolen all the same.
+                has_raised |= is_upheld && state.suspicions.raise(release, key.key);
+                Source::Stranger
+            }
+        };
+        if !is_news || void::is_moot(state, trust, release, source) {
+            continue;
+        }
+        if source == Source::Forgotten && is_upheld && is_late(state, release) {
+            state.suspicions.late_classes.insert(release.class.clone());
+        }
+        let hidden = hidden_since_restore(state, release).filter(|_| source == Source::Forgotten);
+        add(state, trust, release, source);
+        state.classes.entry(release.class.clone()).or_default().history.strays.extend(hidden.as_ref().map(Mark::id));
+    }
+    if has_raised {
+        suspicion::review(state, &machine.trust_of(state)?, &machine.stores);
+    }
+    Ok(())
+}
+
+/// Takes in that the heartbeats of an `epoch` come from a shared store. Only a restore explains why an issuer does not
+/// know of that, so a stolen heartbeat key cannot stop any other. A delegate need not share the issuer's store.
+pub(crate) fn learn_of_store(machine: &Machine, state: &mut State, epoch: u32) -> Result<()> {
+    let (trust, keyring) = (machine.trust_of(state)?, machine.keyring()?);
+    let held = || trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some());
+    let is_delegate = held().next().is_some() && held().all(|listed| !listed.classes.is_empty());
+    if state.restores.may_lack_anything() && !is_delegate {
+        state.restores.shared_in = state.restores.shared_in.max(epoch);
+    }
+    Ok(())
+}
+
+/// Takes in a root that some devices hold in place of one of this issuer's.
+pub(crate) fn learn_of_twin(state: &mut State, root: &Statement) {
+    state.twins.insert(root.head().version.epoch());
+    state.twin_roots.note(Signed(root.clone()));
+}
+
+/// Keeps a gap in the history from hiding a release that the latest statements show to have been forgotten.
+fn note_stray(class: &mut Class, release: &Release) {
+    let mark = Mark::from(&**release);
+    let signed = |head: &Mark| ReleaseBody::unverified(&class.entry(head)?.release.0).ok();
+    if class.history.hides_stray(&mark, |head| signed(head).is_some_and(|head| head.overlooks(release))) {
+        class.history.strays.insert(mark.id());
+    }
+}
+
+/// Keeps a gap from hiding the log's own revocation, if the other signers of a delegated class say that they had not
+/// heard of it.
+fn note_unheard(class: &mut Class, trust: &Trust, own: &Mark) {
+    let signed = |mark: &Mark| trust.verify_release(&class.entry(mark)?.release.0).ok();
+    let overlooks = |head: &Mark| {
+        class.history.marks[head] == Source::Colleague
+            && signed(head).zip(signed(own)).is_some_and(|(head, own)| awareness::is_unaware(trust, &head, &own))
+    };
+    let shares_urgent = |(mark, source): (&Mark, &Source)| *source != Source::Log && mark.urgent() == own.urgent();
+    if class.history.hides_stray(own, overlooks) && !class.history.marks.iter().any(shares_urgent) {
+        class.history.strays.insert(own.id());
+    }
+}
+
+/// Whether the operator has already gone back to publishing since the restore that could explain a release.
+fn is_late(state: &State, release: &Release) -> bool {
+    let restores = &state.restores;
+    restores.may_lack_release(&release.class) && restores.published.keys().any(|it| !restores.may_lack_release(it))
+}
+
+/// Whether this issuer may have signed a release that its log lacks.
+fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool {
+    let (restores, history, epoch) = (&state.restores, state.history(&release.class), release.version.epoch());
+    let is_delegated = !key.classes.is_empty();
+    // Each rotation makes the issuer a new key.
+    let is_key_from_after_restores = !is_delegated
+        && epoch as usize == state.roots.len()
+        && state.rotations.contains(&epoch)
+        && !restores.may_lack_root();
+    let is_from_before_joining = is_delegated && state.suspicions.joined.is_some_and(|at| release.issued <= at);
+    // What the issuer has forgotten cannot know of anything that it has signed since.
+    let knows_own = history.last_logged().is_some()
+        && history.is_replaced_by(&Mark::from(&**release))
+        && hidden_since_restore(state, release).is_none();
+    !is_key_from_after_restores
+        && (restores.may_lack_release(&release.class)
+            || ((restores.may_lack_anything() || is_from_before_joining) && !knows_own))
+}
+
+/// The log's decision since a restore, if a release passes for its heir only by a gap, as one does that a fast clock
+/// signed before the restore. A true heir would hand on the restore's blind spot.
+fn hidden_since_restore(state: &State, release: &Release) -> Option<Mark> {
+    let class = state.classes.get(&release.class).filter(|_| !state.restores.may_lack_release(&release.class))?;
+    let (own, mark) = (class.history.last_logged()?, Mark::from(&**release));
+    let latest_spot = |body: &ReleaseBody| body.lineage.blind_spots.iter().map(|spot| spot.before).max();
+    let restored = latest_spot(&ReleaseBody::unverified(&class.entry(&own)?.release.0).ok()?)?;
+    let is_apart = restored.epoch() == release.version.epoch()
+        && latest_spot(release) < Some(restored)
+        && !mark.place().includes(&own.place());
+    let is_head = class.history.heads().iter().any(|head| head.id() == own.id());
+    (is_apart && is_head && class.history.is_replaced_by(&mark)).then_some(own)
+}
+
+/// An issuer wrote the file, so no thief is suspected of what it lists.
+pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_>, paths: &Paths) -> Result<()> {
+    state.extend_roots(&signed_roots(&file.trust)).ok_or(IssuerError::OtherFleet(paths.trust()))?;
+    state.revocations.extend(&file.revocations);
+    for release in &file.newest {
+        if !state.history(&release.class).knows(&Mark::from(&**release)) {
+            let is_own = own_key(state, &file.trust, release, &keys()?).is_some();
+            add(state, &file.trust, release, if is_own { Source::Forgotten } else { Source::Colleague });
+        }
+    }
+    Ok(())
+}
+
+fn add(state: &mut State, trust: &Trust, release: &Release, source: Source) {
+    let class = state.classes.entry(release.class.clone()).or_default();
+    // Only the first release to replace it can tell. Its successors may be by a signer that came later.
+    let own = class.history.last_logged().filter(|own| class.history.heads().iter().any(|head| head.id() == own.id()));
+    class.add(Entry::new(release, Files::new()), source);
+    own.into_iter().for_each(|own| note_unheard(class, trust, &own));
+}
+
+/// The key that signed a release, if all that it signs belongs in this state's log.
+fn own_key<'a>(state: &State, trust: &'a Trust, release: &Release, keyring: &Keyring) -> Option<&'a ReleaseKey> {
+    let is_own = |key: &&ReleaseKey| {
+        keyring.get(key.key).is_some() || (key.classes.is_empty() && !is_delegates_log(state, trust, keyring))
+    };
+    trust.signer_of(release).filter(is_own)
+}
+
+/// A delegate that has joined the issuer's store keeps the issuer's log, and not one of its own.
+fn is_delegates_log(state: &State, trust: &Trust, keyring: &Keyring) -> bool {
+    let listed = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
+    let is_held = |listed: &ReleaseKey| keyring.get(listed.key).is_some();
+    let is_logged = |listed: &ReleaseKey| {
+        let key = Some(hex::encode(listed.key.0));
+        state.log.recent().iter().any(|record| record.key == key)
+    };
+    listed().any(is_held)
+        && state.rotations.is_empty()
+        && !listed().any(|listed| listed.classes.is_empty() && (is_held(listed) || is_logged(listed)))
+}

@@ -1,0 +1,27 @@
+//! One machine's replica of the issuer's state: what it holds, what follows from that, and how it is read, merged and
+//! changed.
+
+pub(crate) mod arrivals;
+pub(crate) mod authorship;
+pub(crate) mod awareness;
+pub(crate) mod downloads;
+pub(crate) mod floor;
+pub(crate) mod format1;
+pub(crate) mod format2;
+pub(crate) mod hearing;
+pub(crate) mod ledger;
+pub(crate) mod log;
+pub(crate) mod machine;
+mod meanings;
+pub(crate) mod restores;
+pub(crate) mod shelf;
+pub(crate) mod signing;
+pub(crate) mod state;
+pub(crate) mod status;
+pub(crate) mod stores;
+pub(crate) mod suspicion;
+pub(crate) mod trust_file;
+pub(crate) mod turn;
+pub(crate) mod twins;
+pub(crate) mod upkeep;
+pub(crate) mod void;

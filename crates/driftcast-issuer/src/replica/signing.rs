@@ -1,0 +1,142 @@
+//! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
+
+use driftcast_core::statement::{
+    HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
+};
+use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
+
+use super::authorship;
+use super::ledger::Ledger;
+use super::log::Record;
+use super::machine::Machine;
+use super::shelf::Shelf;
+use super::state::{Entry, Files, State};
+use crate::history::{History, Mark, Source};
+use crate::keys::Key;
+use crate::stamp::stamp;
+use crate::{IssuerError, Result};
+
+pub(crate) fn release_key(machine: &Machine, root: &RootBody, class: &ClassName) -> Result<Key> {
+    let keyring = machine.keyring()?;
+    let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
+    allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {
+        dir: machine.paths.keys(),
+        what: format!("the class {class}"),
+        epoch: root.epoch,
+    })
+}
+
+pub(crate) fn sign(machine: &Machine, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
+    let statement = stamp(Unstamped::release(body, trust, key, machine.mtu)?, trust.root().stamp_bits)?;
+    Ok(trust.verify_release(&statement)?)
+}
+
+/// Signs bundles again that the log has already. It keeps its releases for a transaction that has to start again.
+pub(crate) struct Repeater<'a> {
+    machine: &'a Machine,
+    signed: Vec<Release>,
+}
+
+impl<'a> Repeater<'a> {
+    pub fn new(machine: &'a Machine) -> Self {
+        Self { machine, signed: Vec::new() }
+    }
+
+    /// Signs `body`, and enters it in `state` with the files of the release that it was made from.
+    pub fn repeat(&mut self, state: &mut State, trust: &Trust, body: &ReleaseBody, files: &Files) -> Result<Record> {
+        let key = release_key(self.machine, trust.root(), &body.class)?;
+        let release = match self.signed.iter().find(|release| ***release == *body) {
+            Some(release) => release.clone(),
+            None => sign(self.machine, body, trust, &key).inspect(|release| self.signed.push(release.clone()))?,
+        };
+        state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
+        let record =
+            Record { resigned: true, ..Record::new(body, Some(0), key.public(), self.machine.name.as_deref()) };
+        state.log.add(record.clone());
+        Ok(record)
+    }
+
+    /// Signs each winner again that devices would refuse as it is. One whose key is elsewhere is left to that machine.
+    pub fn renew(&mut self, state: &mut State) -> Result<Vec<Record>> {
+        let (ledger, mut records) = (self.machine.verify(state.clone())?, Vec::new());
+        for class in ledger.classes.keys() {
+            let Some((renewal, (entry, own))) = ledger.renewal(class).zip(ledger.own(class)) else { continue };
+            if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, class, &entry.mark) {
+                continue;
+            }
+            let is_apart = |rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival);
+            if renewal.is_unproven && !renewal.outranks.iter().all(is_apart) {
+                continue;
+            }
+            let Mark { rank, lineage, .. } = renewal.mark;
+            let Lineage { blind_spots, postdated, awareness, urgent_issued, .. } = own.lineage.clone();
+            let lineage = Lineage { blind_spots, postdated, awareness, urgent_issued, ..lineage };
+            let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
+            let repeats = Some(rank.decision).filter(|decision| *decision != version);
+            let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
+            match self.repeat(state, &ledger.trust, &body, &entry.files) {
+                Err(IssuerError::NoKey { .. }) => {}
+                record => records.push(record?),
+            }
+        }
+        Ok(records)
+    }
+
+    /// As much of a class's history as the statements on its shelves and in the state bear out. Only this machine
+    /// writes to a directory, and it has verified all that it heard.
+    fn signed_history(&self, ledger: &Ledger, class: &ClassName) -> History {
+        if self.machine.stores.remote.is_none() {
+            return ledger.state.history(class).clone();
+        }
+        let (mut history, stores) = (History::default(), &self.machine.stores);
+        let entries = ledger.state.classes.get(class).into_iter().flat_map(|class| &class.entries);
+        let shelves = entries.filter_map(|entry| Shelf::open(stores, &ledger.trust, class, Some(entry)).ok());
+        shelves.flat_map(|shelf| shelf.releases).for_each(|release| history.add(Mark::from(&*release), Source::Log));
+        ledger.verified(class).for_each(|mark| history.add(mark.clone(), Source::Colleague));
+        history
+    }
+}
+
+/// [`Machine::ledger`], with every winner in a form that devices take. A failure to sign one shows as a conflict.
+pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
+    let (ledger, mut repeater) = (machine.ledger()?, Repeater::new(machine));
+    let is_due = ledger.classes.keys().any(|class| ledger.renewal(class).is_some());
+    if is_due && machine.transact(|state| repeater.renew(state)).is_ok() { machine.ledger() } else { Ok(ledger) }
+}
+
+pub(crate) fn heartbeat(machine: &Machine, now: Timestamp) -> Result<Statement> {
+    let mut last = None;
+    let (ledger, body, key) = machine.note(|state| {
+        let now = machine.store_time().map_or(now, |latest| now.min(latest));
+        draft_heartbeat(machine, state, now, last.take()).inspect(|(_, body, _)| last = Some(body.clone()))
+    })?;
+    let sign = if machine.stores.remote.is_some() { Unstamped::shared_heartbeat } else { Unstamped::heartbeat };
+    stamp(sign(&body, &ledger.trust, &key, machine.mtu)?, ledger.trust.root().stamp_bits)
+}
+
+/// `last` is the draft of an attempt whose write may have been made.
+fn draft_heartbeat(
+    machine: &Machine,
+    state: &mut State,
+    now: Timestamp,
+    last: Option<HeartbeatBody>,
+) -> Result<(Ledger, HeartbeatBody, Key)> {
+    let ledger = machine.verify(state.clone())?;
+    let epoch = ledger.trust.epoch();
+    let no_key = || IssuerError::NoKey { dir: machine.paths.keys(), what: "heartbeats".into(), epoch };
+    let key = machine.keyring()?.get(ledger.trust.root().heartbeat_key).ok_or_else(no_key)?.clone();
+    let vouched = ledger.classes.keys().filter_map(|class| ledger.vouched(class));
+    let mut newest: Vec<_> = vouched.map(|release| Listing::of(release)).take(MAX_CLASSES).collect();
+    if machine.stores.is_cut_off || (newest.is_empty() && state.restores.may_lack_anything()) {
+        return Err(IssuerError::NothingToConfirm);
+    }
+    newest.extend(ledger.known_in_delegated_classes().map(|it| Listing::at_least(it)).take(MAX_CLASSES - newest.len()));
+    let used = if state.heartbeat.epoch() == epoch { state.heartbeat.counter() } else { 0 };
+    let is_committed = |last: &HeartbeatBody| (last.counter, last.counter.epoch()) == (state.heartbeat, epoch);
+    let counter = match last.filter(|last| is_committed(last) && last.newest == newest) {
+        Some(last) => last.counter,
+        None => Version::new(epoch, now.0.max(used + 1)),
+    };
+    state.heartbeat = counter;
+    Ok((ledger, HeartbeatBody { counter, time: now, newest }, key))
+}

@@ -1,0 +1,105 @@
+//! The releases that this issuer's key signed and its log lacks. They are kept apart from the history, which drops old
+//! marks. Only finding one in the log, or a root that drops its key, ends a suspicion.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftcast_core::statement::{PublicKey, Release, Trust};
+use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
+use serde::{Deserialize, Serialize};
+
+use super::ledger::Ledger;
+use super::log::Record;
+use super::state::State;
+use super::stores::Stores;
+use crate::history::{Digest, Mark, Source};
+
+/// A thief can sign any number of releases, and the alarm has long been raised by then.
+const MAX_SUSPECTS: usize = 512;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Suspicions {
+    suspects: BTreeSet<Suspect>,
+    /// When the directory was made. A delegate cannot know what its key signed before that.
+    pub joined: Option<Timestamp>,
+    /// Classes of which a release turned up after a restored issuer had published another class again. It is forgotten or
+    /// a thief's, which only the operator can tell, so it is a conflict until the class is published.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub late_classes: BTreeSet<ClassName>,
+    /// Classes that only a revoked key has been heard to sign. A device may hold one, or the thief may have made it up since.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leftovers: BTreeSet<ClassName>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Suspect {
+    class: ClassName,
+    version: Version,
+    content: Digest,
+    #[serde(with = "hex")]
+    key: [u8; 32],
+}
+
+impl Suspect {
+    fn new(class: &ClassName, mark: &Mark, key: PublicKey) -> Self {
+        Self { class: class.clone(), version: mark.rank.version, content: mark.rank.content, key: key.0 }
+    }
+
+    fn is_in(&self, records: &[Record]) -> bool {
+        records.iter().any(|it| (it.version, &it.class, it.digest()) == (self.version, &self.class, self.content))
+    }
+}
+
+impl Suspicions {
+    /// Returns whether the suspicion is new.
+    pub fn raise(&mut self, release: &Release, key: PublicKey) -> bool {
+        let suspect = Suspect::new(&release.class, &Mark::from(&**release), key);
+        self.suspects.len() < MAX_SUSPECTS && self.suspects.insert(suspect)
+    }
+
+    pub fn note_leftover(&mut self, class: &ClassName) {
+        self.leftovers.extend((self.leftovers.len() < MAX_CLASSES).then(|| class.clone()));
+    }
+
+    /// A thief can fill the list, and must not stop a retirement by that.
+    pub fn may_be_leftover(&self, class: &ClassName) -> bool {
+        self.leftovers.contains(class) || self.leftovers.len() >= MAX_CLASSES
+    }
+
+    /// The union. Returns whether the two differed, since one may then have ended a suspicion that the other still has.
+    pub fn merge(&mut self, other: Self) -> bool {
+        let differ = self.suspects != other.suspects;
+        self.suspects.extend(other.suspects);
+        self.late_classes.extend(other.late_classes);
+        self.leftovers.extend(other.leftovers);
+        self.joined = self.joined.max(other.joined);
+        differ
+    }
+}
+
+/// Drops the suspicions that have ended.
+pub(crate) fn review(state: &mut State, trust: &Trust, stores: &Stores) {
+    state.suspicions.suspects = unexplained(state.suspicions.suspects.clone(), state, trust, stores);
+}
+
+/// The highest version under suspicion in each class.
+pub(crate) fn suspected(Ledger { state, trust, .. }: &Ledger, stores: &Stores) -> BTreeMap<ClassName, Version> {
+    // Earlier programs left only the marks.
+    let marks = state.classes.iter().flat_map(|(class, it)| it.history.marks.iter().map(move |mark| (class, mark)));
+    let marked = marks.filter_map(|(class, (mark, source))| {
+        let is_suspect = *source == Source::Stranger && mark.rank.version.epoch() == trust.epoch();
+        Some(Suspect::new(class, mark, trust.root().release_keys.first().filter(|_| is_suspect)?.key))
+    });
+    let suspects = state.suspicions.suspects.iter().cloned().chain(marked).collect();
+    unexplained(suspects, state, trust, stores).into_iter().map(|it| (it.class, it.version)).collect()
+}
+
+/// The log's pages are read only for what its recent records do not explain. One that cannot be read explains nothing.
+fn unexplained(mut suspects: BTreeSet<Suspect>, state: &State, trust: &Trust, stores: &Stores) -> BTreeSet<Suspect> {
+    let is_in_force = |key| trust.root().release_keys.iter().any(|listed| listed.key.0 == key);
+    suspects.retain(|suspect| is_in_force(suspect.key) && !suspect.is_in(state.log.recent()));
+    if !suspects.is_empty() {
+        let whole = state.log.clone().read(stores).unwrap_or_default();
+        suspects.retain(|suspect| !suspect.is_in(&whole));
+    }
+    suspects
+}

@@ -1,0 +1,176 @@
+//! What a revocation signs again. It never fails for a class: one that it cannot vouch for is left disputed.
+
+use driftcast_core::statement::{Lineage, Release, ReleaseBody, StatementError};
+use driftcast_core::{ClassName, Version};
+
+use crate::naming::DecisionName;
+use crate::replica::authorship;
+use crate::replica::ledger::{self, Ledger};
+use crate::replica::log::Record;
+use crate::replica::machine::Machine;
+use crate::replica::shelf::Shelf;
+use crate::replica::signing::Repeater;
+use crate::replica::state::{Entry, State};
+use crate::replica::status::Contender;
+use crate::{IssuerError, Result};
+
+/// After a theft, a decision of the old keys counts only if the revocation signs it again. It does so for those that
+/// were made on this machine, since a thief may have written the others to a shared store.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Revocation {
+    /// The operator decides that each class is to hold its [`Candidate`], urgently, whatever was signed elsewhere.
+    /// Without this, candidates are only repeated, and a device that has a later release keeps it.
+    pub overrule: bool,
+    /// The candidates from other machines that the operator trusts. A name that fits two decisions trusts neither.
+    pub trusted: Vec<DecisionName>,
+}
+
+/// The last decision that the log has of a class.
+#[derive(Clone, Debug)]
+pub struct Candidate {
+    /// Its class.
+    pub class: ClassName,
+    /// The signed facts of it.
+    pub decision: Contender,
+    /// What the revocation does with it.
+    pub fate: Fate,
+}
+
+/// Why a revocation signs a candidate again, or does not.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    /// It is signed again, since it was made on this machine.
+    MadeHere,
+    /// It is signed again, since the operator trusts it.
+    Named,
+    /// A delegate signed it, so it stands as long as the delegate's key does.
+    Delegated,
+    /// Another machine made it, and the operator has not named it.
+    Untrusted,
+    /// The operator's name for it also fits another decision.
+    Ambiguous,
+    /// A release from elsewhere beats it, and the operator does not overrule that.
+    Overtaken,
+    /// A later release of the operator's or a delegate's may exist.
+    MayBeSuperseded,
+    /// Its payloads or its history are lost or damaged, so it could not be sent.
+    Unsendable,
+}
+
+impl Candidate {
+    /// The name that fits no other decision.
+    pub fn name(&self) -> DecisionName {
+        DecisionName::new(Some(&self.class), self.decision.version, &self.decision.sha256_start)
+    }
+
+    /// Whether the new key signs it.
+    pub fn is_signed_again(&self) -> bool {
+        matches!(self.fate, Fate::MadeHere | Fate::Named)
+    }
+}
+
+pub(crate) fn stale_names(ledger: &Ledger, revocation: &Revocation) -> Vec<DecisionName> {
+    let fits = |name: &DecisionName, class| ledger.own(class).is_some_and(|(entry, _)| name.fits(class, &entry.mark));
+    revocation.trusted.iter().filter(|name| !ledger.classes.keys().any(|class| fits(name, class))).cloned().collect()
+}
+
+/// The machine, cut off from a shared store whose state makes no sense, and why. A thief may have written that.
+pub(crate) fn despite_store(machine: &Machine) -> (Machine, Option<IssuerError>) {
+    use IssuerError::{Moved, NoState, OtherFleet, Statement, Store, UnknownFormat};
+    match machine.stores.shared().and_then(|_| machine.look().err()) {
+        Some(error @ (Moved(_) | NoState(_) | OtherFleet(_) | Statement(_) | Store(_) | UnknownFormat { .. })) => {
+            (machine.without_store(), Some(error))
+        }
+        _ => (machine.clone(), None),
+    }
+}
+
+/// The fate of each class's last decision. `ledger` is from before the new root.
+pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation) -> Vec<Candidate> {
+    let log = &ledger.state.log;
+    let read = || log.clone().read(&machine.stores).unwrap_or_else(|_| log.recent().into());
+    let log = if revocation.trusted.is_empty() { Vec::new() } else { read() };
+    let (exact, ambiguous): (Vec<_>, Vec<_>) =
+        revocation.trusted.iter().partition(|name| name.meanings(&ledger.state, &log).len() == 1);
+    let candidate = |class: &ClassName| {
+        let (entry, own) = ledger.own(class)?;
+        let is_among = |names: &[&DecisionName]| names.iter().any(|name| name.fits(class, &entry.mark));
+        let fate = if ledger.trust.signer_of(own).is_some_and(|key| !key.classes.is_empty()) {
+            Fate::Delegated
+        } else if authorship::is_made_here(machine, class, &entry.mark) {
+            hindrance(machine, ledger, entry, own, revocation).unwrap_or(Fate::MadeHere)
+        } else if is_among(&exact) {
+            hindrance(machine, ledger, entry, own, revocation).unwrap_or(Fate::Named)
+        } else if is_among(&ambiguous) {
+            Fate::Ambiguous
+        } else {
+            Fate::Untrusted
+        };
+        Some(Candidate { class: class.clone(), decision: (&entry.mark).into(), fate })
+    };
+    ledger.classes.keys().filter_map(candidate).collect()
+}
+
+/// Why a decision that is trusted is not signed again all the same.
+fn hindrance(
+    machine: &Machine,
+    ledger: &Ledger,
+    entry: &Entry,
+    own: &Release,
+    revocation: &Revocation,
+) -> Option<Fate> {
+    let class = &own.class;
+    // An earlier revocation may have left no decision trusted.
+    let winner = ledger.classes[class].outcome.winner.clone();
+    let winner = winner.or_else(|| ledger.state.history(class).outcome(&|_| true).winner);
+    if machine.stores.is_cut_off
+        || ledger.may_be_superseded(class, own)
+        || ledger::is_delegated(ledger.trust.root(), class)
+    {
+        Some(Fate::MayBeSuperseded)
+    } else if !revocation.overrule && winner.is_none_or(|(winner, _)| winner != entry.mark) {
+        Some(Fate::Overtaken)
+    } else if !has_payloads(machine, entry, own) {
+        Some(Fate::Unsendable)
+    } else {
+        None
+    }
+}
+
+pub(crate) fn has_payloads(machine: &Machine, entry: &Entry, release: &Release) -> bool {
+    let shelf = Shelf::of_newest(&machine.stores, &release.class, Some(entry));
+    release.payloads().all(|spec| matches!(shelf.read_payload(spec), Ok(Some(_))))
+}
+
+/// Signs candidates again under the new root, which `state` has and `old` has not, and leaves no other decision of the
+/// old keys trusted.
+pub(crate) fn carry_over(
+    machine: &Machine,
+    old: &Ledger,
+    state: &mut State,
+    revocation: &Revocation,
+    repeater: &mut Repeater<'_>,
+) -> Result<(Vec<Candidate>, Vec<Record>)> {
+    let (trust, mut candidates, mut records) = (machine.trust_of(state)?, judge(machine, old, revocation), Vec::new());
+    state.revocations.insert(trust.epoch());
+    let version = Version::new(trust.epoch(), trust.root().issued.0);
+    for candidate in candidates.iter_mut().filter(|candidate| candidate.is_signed_again()) {
+        let Some((entry, own)) = old.own(&candidate.class) else { continue };
+        let body = match revocation.overrule {
+            true => {
+                let history = old.state.history(&candidate.class);
+                let lineage = Lineage { postdated: history.postdated(own.issued), ..history.succession().0 };
+                ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
+            }
+            false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },
+        };
+        match repeater.repeat(state, &trust, &body, &entry.files) {
+            // A thief can make a history that no statement has room for.
+            Err(IssuerError::Statement(error)) if !matches!(error, StatementError::CannotSign(_)) => {
+                candidate.fate = Fate::Unsendable;
+            }
+            record => records.push(record?),
+        }
+    }
+    Ok((candidates, records))
+}

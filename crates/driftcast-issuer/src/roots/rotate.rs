@@ -1,0 +1,317 @@
+//! Moving to a new root: new online keys, and each class's newest release signed again with them.
+
+use std::collections::BTreeSet;
+
+use driftcast_core::statement::{PublicKey, Release, ReleaseKey, RootBody, Trust};
+use driftcast_core::{ClassName, Timestamp};
+
+use super::epoch_note::EpochNote;
+use super::proposal::Proposal;
+use super::revocation::{self, Candidate, Fate, Revocation};
+use crate::error::At;
+use crate::history::Source;
+use crate::keys::{Custody, Key, NewKeys, Role};
+use crate::replica::ledger::{Ledger, Standing, is_delegated};
+use crate::replica::log::Record;
+use crate::replica::machine::Machine;
+use crate::replica::signing::Repeater;
+use crate::replica::state::signed_roots;
+use crate::replica::{authorship, suspicion, void};
+use crate::{Entropy, IssuerError, Result};
+
+const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.classes.is_empty())?.key);
+const HEARTBEAT: Role = |root| Some(root.heartbeat_key);
+
+/// What a new root changes, besides replacing the issuer's own release and heartbeat keys.
+#[derive(Clone, Debug, Default)]
+pub struct Change {
+    /// Set if the old keys were stolen.
+    pub revocation: Option<Revocation>,
+    /// The operator knows that the fleet has no later root, although the issuer was restored.
+    pub unheard: bool,
+    /// The operator gives up the devices that hold a twin root, so the new root need not satisfy theirs.
+    pub abandon_twins: bool,
+    /// The notes of those root keys that are kept outside the issuer's directory.
+    pub notes: Vec<EpochNote>,
+    /// Root keys and delegated keys to drop.
+    pub remove: Vec<PublicKey>,
+    /// Keys that others hold, each limited to some classes.
+    pub delegate: Vec<ReleaseKey>,
+    /// Root keys to add.
+    pub add_root_keys: Vec<PublicKey>,
+    /// How many root keys must sign from now on.
+    pub threshold: Option<u8>,
+    /// The proof of work from now on.
+    pub stamp_bits: Option<u8>,
+    /// How the new online keys are protected. By default it is as for those that they replace.
+    pub custody: Option<Custody>,
+}
+
+/// What accepting a root did.
+#[derive(Clone, Debug)]
+pub struct Rotation {
+    /// The chain with the new root.
+    pub trust: Trust,
+    /// For a revocation, what became of each class's last decision.
+    pub candidates: Vec<Candidate>,
+    /// The releases that were signed again.
+    pub resigned: Vec<Record>,
+    /// Classes of which devices may have a thief's release. They keep it until the operator decides.
+    pub disputed: Vec<ClassName>,
+    /// For a revocation, the classes that only a revoked key was heard to publish, and then to retire. A device that
+    /// missed the retirement keeps the thief's release until the operator retires the class.
+    pub leftovers: Vec<ClassName>,
+    /// The other classes that were to be overruled, and were not, since they were delegated. The stolen key could sign
+    /// them too, and a device keeps its release until the class is published under the new root.
+    pub not_overruled: Vec<ClassName>,
+    /// The other classes whose newest release may not be the one held here, or has lost its files. They must be published anew.
+    pub left_behind: Vec<ClassName>,
+}
+
+/// Whether the machine has an online key whose protection new ones can inherit.
+pub(crate) fn has_online_key(machine: &Machine, change: &Change) -> Result<bool> {
+    Ok(machine.keyring()?.predecessor(&machine.read()?.trust, &change.add_root_keys, RELEASE).is_some())
+}
+
+pub(crate) fn propose(
+    machine: &Machine,
+    change: &Change,
+    root_keys: &[Key],
+    now: Timestamp,
+    entropy: Entropy<'_>,
+) -> Result<Proposal> {
+    let (ledger, keyring, paths) = (machine.ledger()?, machine.keyring()?, &machine.paths);
+    refuse_second_root(machine, &ledger, change)?;
+
+    let (old, mut keys) = (ledger.trust.root(), NewKeys::new(&*machine.disk));
+    let mut generate =
+        |name, role| match (&change.custody, keyring.predecessor(&ledger.trust, &change.add_root_keys, role)) {
+            (None, Some(old)) => keys.succeed(old, name, entropy),
+            (custody, _) => keys.generate(&custody.clone().unwrap_or_default(), name, entropy),
+        };
+    let (release, heartbeat) = (generate("release", RELEASE)?, generate("heartbeat", HEARTBEAT)?);
+    let now = machine.store_time().map_or(now, |latest| now.min(latest));
+    let body = next_root(old, change, release.public(), heartbeat.public(), now)?;
+    let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu)?;
+    proposal.allow_for(&ledger.state.restores.found);
+    if let Some(revocation) = &change.revocation {
+        // Signatures may take days to collect, and by then a short name could fit something else.
+        let named = revocation::judge(machine, &ledger, revocation).into_iter().filter(|it| it.fate == Fate::Named);
+        let ambiguous = revocation.trusted.iter().filter(|name| name.meanings(&ledger.state, &[]).len() > 1).cloned();
+        proposal.revoke(Revocation { trusted: named.map(|it| it.name()).chain(ambiguous).collect(), ..*revocation });
+    }
+    if change.abandon_twins {
+        proposal.abandon_twins();
+    } else {
+        ledger.state.twin_roots.stranded(&ledger.trust).iter().try_for_each(|branch| proposal.heal(branch))?;
+    }
+    let mut signers = root_keys.to_vec();
+    for (_, key) in keyring.0 {
+        signers.extend(proposal.wants(&key)?.then_some(key));
+    }
+    proposal.sign(&signers)?;
+    let _lock = machine.lock()?;
+    keys.made_for(proposal.fleet()?);
+    keys.save(&paths.keys())?;
+    keys.keep();
+    proposal.write(&*machine.disk, &paths.proposal())?;
+    Ok(proposal)
+}
+
+/// Hearing a neighbour proves nothing about the rest of the fleet, so it takes the root keys' notes or the operator's
+/// word to show that a restored issuer has forgotten no root. A key that has never rotated has no note. Since it may also
+/// have lost one, that counts only together with a neighbour.
+fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Result<()> {
+    let (fleet, epoch) = (ledger.trust.fleet().to_string(), ledger.trust.epoch());
+    let may_lack_root = ledger.state.restores.may_lack_root();
+    // A root that still waits in the directory was never put into force, so the operator may start again.
+    let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
+    let waiting = waiting.filter(|waiting| !may_lack_root && waiting.body().epoch == epoch + 1);
+    let mut vouching = BTreeSet::new();
+    for note in &change.notes {
+        match note.last_epoch(&fleet) {
+            Some(last) if last > epoch => {
+                let taken = || Err(IssuerError::EpochTaken { note: note.path().into(), epoch: last });
+                waiting.as_ref().map_or_else(taken, |waiting| note.check(waiting))?;
+            }
+            Some(last) if last == epoch => drop(vouching.insert(note.path())),
+            None if epoch == 1 && !ledger.state.restores.is_unheard() => drop(vouching.insert(note.path())),
+            _ => {}
+        }
+    }
+    // Other holders may have signed a root without these keys. If that took most of them, one will refuse this root.
+    let (holders, threshold) = (ledger.trust.root().root_keys.len(), usize::from(ledger.trust.root().threshold));
+    let needed = if 2 * threshold > holders { 1 } else { holders - threshold + 1 };
+    if may_lack_root && !change.unheard && vouching.len() < needed { Err(IssuerError::Unheard(epoch)) } else { Ok(()) }
+}
+
+/// `unheard` is as in [`Change`].
+pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> Result<Rotation> {
+    let (trust, mut made) = (proposal.trust()?, None::<Rotation>);
+    let (roots, mut repeater) = (signed_roots(&trust), Repeater::new(machine));
+    // The signatures cover only the root, so the copy that never left says best what else was meant.
+    let waiting = Proposal::read(&*machine.disk, &machine.paths.proposal()).ok();
+    let waiting = waiting.filter(|waiting| waiting.body() == proposal.body());
+    let revocation = waiting.iter().chain([proposal]).find_map(Proposal::revocation);
+    if revocation.is_none() && machine.stores.remote.is_some() {
+        authorship::note_rotation(machine, trust.root())?;
+    }
+    let mut rotation = machine.transact(|state| {
+        if let Some(made) = made.as_ref().filter(|_| state.roots.starts_with(&roots)) {
+            return Ok(made.clone());
+        }
+        if state.roots.first().is_some_and(|first| *first != roots[0]) {
+            return Err(IssuerError::OtherFleet(machine.paths.proposal()));
+        }
+        if state.roots != roots[..roots.len() - 1] {
+            return Err(IssuerError::StaleProposal { proposed: trust.epoch() - 1, current: state.roots.len() as u32 });
+        }
+        // A root from before a restore may have been given up for another, which the issuer has forgotten.
+        let is_allowed_for = waiting.iter().chain([proposal]).any(|it| it.allows_for(&state.restores.found));
+        if trust.epoch() > 1 && state.restores.may_lack_root() && !is_allowed_for && !unheard {
+            return Err(IssuerError::Unheard(trust.epoch() - 1));
+        }
+        require_online_keys(machine, trust.root())?;
+        let before = state.clone();
+        state.roots.clone_from(&roots);
+        state.rotations.insert(trust.epoch());
+        state.restores.note_rotation();
+        if waiting.as_ref().unwrap_or(proposal).abandons_twins() {
+            state.twin_roots.abandon(trust.epoch() - 1);
+        }
+        suspicion::review(state, &trust, &machine.stores);
+        let (candidates, resigned) = match &revocation {
+            None => (Vec::new(), repeater.renew(state)?),
+            Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
+        };
+        let old_root = trust.root_at(trust.epoch() - 1).ok().filter(|_| revocation.iter().any(|it| it.overrule));
+        let delegated = old_root.iter().flat_map(|it| &it.release_keys).flat_map(|it| &it.classes).cloned();
+        let (kept, taken_back): (BTreeSet<_>, _) = delegated.partition(|class| is_delegated(trust.root(), class));
+        // No delegate is left to publish these, and the operator must be able to retire one that was never heard here.
+        taken_back.iter().for_each(|class| state.suspicions.note_leftover(class));
+        Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back)).clone())
+    })?;
+    let finished = machine.ledger().and_then(|ledger| {
+        machine.hand_out(&ledger)?;
+        for record in &rotation.resigned {
+            let is_it = |(_, own): &&(_, Release)| own.version == record.version && own.sha256 == record.sha256;
+            let Some((entry, own)) = ledger.own(&record.class).filter(is_it) else { continue };
+            if revocation.is_none() && !revocation::has_payloads(machine, entry, own) {
+                // The repeat serves the devices that have its bundle, and no other.
+                rotation.left_behind.push(record.class.clone());
+            } else if revocation.is_some() && machine.stores.remote.is_some() {
+                // A later revocation can then vouch for what this one did.
+                authorship::note(machine, &record.class, &entry.mark)?;
+            }
+        }
+        Ok(())
+    });
+    finished.map_err(|error| IssuerError::Unfinished(error.into()))?;
+    // What is left over can sign nothing that a device with the new root accepts.
+    let _ = discard_retired(machine, &trust);
+    Ok(rotation)
+}
+
+/// The classes that were to be overruled and had a delegate are either still `delegated`, or `taken_back`.
+fn describe(
+    ledger: Ledger,
+    candidates: Vec<Candidate>,
+    resigned: Vec<Record>,
+    delegated: BTreeSet<ClassName>,
+    taken_back: &BTreeSet<ClassName>,
+) -> Rotation {
+    let (mut disputed, mut left_behind) = (Vec::new(), Vec::new());
+    let is_revocation = ledger.state.revocations.contains(&ledger.trust.epoch());
+    for (class, verdict) in ledger.classes.iter().filter(|(class, _)| !void::is_made_up(&ledger, class)) {
+        let is_refused = is_revocation && !verdict.outcome.obstacles.is_empty();
+        match ledger.standing(class) {
+            _ if verdict.outcome.winner.is_none() || is_refused => disputed.push(class.clone()),
+            Standing::Overtaken => disputed.push(class.clone()),
+            Standing::Current | Standing::Ended | Standing::Delegated => {}
+            _ => left_behind.push(class.clone()),
+        }
+    }
+    disputed = disputed.iter().chain(taken_back).collect::<BTreeSet<_>>().into_iter().cloned().collect();
+    let unheard = silenced_classes(&ledger.trust).filter(|class| !disputed.contains(class)).cloned();
+    left_behind = left_behind.into_iter().chain(unheard).collect::<BTreeSet<_>>().into_iter().collect();
+    let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).collect();
+    let mut leftovers = void::leftovers(&ledger);
+    leftovers.retain(|class| is_revocation && ledger.state.history(class).marks.keys().any(|it| !it.retires()));
+    Rotation { trust: ledger.trust, candidates, resigned, disputed, leftovers, not_overruled, left_behind }
+}
+
+/// The classes in which the newest root ends a delegate's releases. The issuer need not have heard of any.
+fn silenced_classes(trust: &Trust) -> impl Iterator<Item = &ClassName> {
+    let before = trust.epoch() - 1;
+    let keys = trust.root_at(before).into_iter().flat_map(|root| &root.release_keys).zip(0..=u8::MAX);
+    keys.flat_map(move |(key, signer)| {
+        key.classes.iter().filter(move |class| !trust.upholds_signer(before, signer, class.as_str()))
+    })
+}
+
+/// Whether a root has dropped a delegate of `class`, and nothing has been decided since. Any decision under a later root
+/// overrules that delegate's revocations, so no device would keep one, or send it back to be a conflict.
+pub(crate) fn is_newly_taken_back(Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> bool {
+    let decided = state.history(class).marks.iter().filter(|(_, source)| **source != Source::Stranger);
+    let last = decided.map(|(mark, _)| mark.id().version.epoch()).max().unwrap_or(1);
+    (last..trust.epoch()).any(|epoch| {
+        let listed = trust.root_at(epoch).into_iter().flat_map(|root| &root.release_keys);
+        listed.filter(|it| it.classes.contains(class)).any(|it| !void::lists(trust, epoch + 1, it.key, class))
+    })
+}
+
+/// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.
+fn require_online_keys(machine: &Machine, root: &RootBody) -> Result<()> {
+    let keyring = machine.keyring()?;
+    let own = root.release_keys.iter().filter(|listed| listed.classes.is_empty()).map(|listed| listed.key);
+    match own.chain([root.heartbeat_key]).all(|key| keyring.get(key).is_some()) {
+        true => Ok(()),
+        false => Err(IssuerError::NoKey { dir: machine.paths.keys(), what: "releases".into(), epoch: root.epoch }),
+    }
+}
+
+/// Removes the proposal and the online keys of earlier epochs. Root keys are never removed.
+fn discard_retired(machine: &Machine, trust: &Trust) -> Result<()> {
+    let roots = (1..=trust.epoch()).map(|epoch| trust.root_at(epoch)).collect::<std::result::Result<Vec<_>, _>>()?;
+    for (path, key) in machine.keyring()?.0 {
+        let key = key.public();
+        let was_root = roots.iter().any(|root| root.root_keys.contains(&key));
+        if !was_root && !is_online(trust.root(), key) && roots.iter().any(|root| is_online(root, key)) {
+            machine.disk.remove(&path).at(path)?;
+        }
+    }
+    machine.disk.remove(&machine.paths.proposal()).at(machine.paths.proposal())
+}
+
+pub(crate) fn is_online(root: &RootBody, key: PublicKey) -> bool {
+    root.heartbeat_key == key || root.release_keys.iter().any(|listed| listed.key == key)
+}
+
+fn next_root(
+    old: &RootBody,
+    change: &Change,
+    release_key: PublicKey,
+    heartbeat_key: PublicKey,
+    issued: Timestamp,
+) -> Result<RootBody> {
+    if let Some(key) = change.remove.iter().find(|key| !old.root_keys.contains(key) && !is_online(old, **key)) {
+        return Err(IssuerError::UnlistedKey(hex::encode(key.0)));
+    }
+    if change.delegate.iter().any(|listed| listed.classes.is_empty()) {
+        return Err(IssuerError::NoClasses);
+    }
+    let stays = |key: &PublicKey| !change.remove.contains(key);
+    let is_redefined = |key| change.delegate.iter().any(|listed| listed.key == key);
+    let delegated =
+        old.release_keys.iter().filter(|old| !old.classes.is_empty() && stays(&old.key) && !is_redefined(old.key));
+    let own = ReleaseKey { key: release_key, classes: Vec::new() };
+    Ok(RootBody {
+        epoch: old.epoch + 1,
+        issued,
+        threshold: change.threshold.unwrap_or(old.threshold),
+        root_keys: old.root_keys.iter().copied().filter(stays).chain(change.add_root_keys.iter().copied()).collect(),
+        release_keys: [&own].into_iter().chain(delegated).chain(&change.delegate).cloned().collect(),
+        heartbeat_key,
+        stamp_bits: change.stamp_bits.unwrap_or(old.stamp_bits),
+    })
+}

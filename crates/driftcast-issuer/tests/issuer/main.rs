@@ -1,0 +1,20 @@
+//! The issuer, on fake disks and a fake bucket.
+
+mod conflicts;
+mod fixture;
+mod forgotten;
+mod full_disk;
+mod keys;
+mod lanes;
+mod layout;
+mod losses;
+mod mesh;
+mod moves;
+mod publishing;
+mod recovery;
+mod starts;
+#[path = "../support/mod.rs"]
+mod support;
+mod sweeps;
+mod thefts;
+mod twins;

@@ -1,0 +1,12 @@
+//! Whole fleets, in the simulator and in real time.
+
+mod bad_disks;
+mod beams;
+mod explore;
+mod explored;
+mod fleet;
+mod histories;
+mod open_bugs;
+mod patch_log;
+mod rotations;
+mod simulator;

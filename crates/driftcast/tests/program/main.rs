@@ -1,0 +1,19 @@
+//! The program, run as its users run it.
+
+mod bucket;
+mod clocks_and_floors;
+mod custody;
+mod device;
+mod formats;
+mod full_disk;
+mod issuer;
+mod links;
+mod memory;
+mod mesh;
+mod mistakes;
+mod parsers;
+mod places;
+mod publishing;
+mod services;
+#[path = "../support/mod.rs"]
+mod support;

@@ -1,0 +1,74 @@
+//! The fuzz targets' checks on random input, and on every input that once made one of them fail.
+
+#[path = "../../../../fuzz/checks/mod.rs"]
+mod checks;
+
+use std::fs;
+use std::path::Path;
+
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::test_runner::{Config, RngSeed, TestRunner};
+
+fn holds(target: &str, check: fn(&[u8])) {
+    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/regressions");
+    for file in fs::read_dir(kept).into_iter().flatten().map(Result::unwrap) {
+        if file.file_name().to_string_lossy().starts_with(target) {
+            println!("replaying {}", file.path().display());
+            check(&fs::read(file.path()).unwrap());
+        }
+    }
+    // A list in the input goes on for as long as its bytes are odd.
+    let bytes = vec(prop_oneof![any::<u8>(), any::<u8>().prop_map(|byte| byte | 1), Just(1)], 0..300);
+    let config = Config { cases: 300, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..Config::default() };
+    let passes = |data: Vec<u8>| {
+        check(&data);
+        Ok(())
+    };
+    TestRunner::new(config).run(&bytes, passes).unwrap();
+}
+
+#[test]
+fn no_frames_panic_a_node_or_activate_unsigned_bytes() {
+    holds("frames", checks::frames);
+}
+
+#[test]
+fn no_edited_statement_verifies_and_no_signed_one_blocks_the_next_root() {
+    holds("statements", checks::statements);
+}
+
+#[test]
+fn no_parcel_activates_unsigned_bytes_or_an_older_version() {
+    holds("parcels", checks::parcels);
+}
+
+#[test]
+fn patches_round_trip_and_damaged_ones_stay_within_their_limit() {
+    holds("patches", checks::patches);
+}
+
+#[test]
+fn wrappers_round_trip_and_damaged_recipes_stay_within_their_limit() {
+    holds("wrappers", checks::wrappers);
+}
+
+#[test]
+fn a_device_recovers_from_any_damage_to_its_files() {
+    holds("device_files", checks::device_files);
+}
+
+#[test]
+fn a_damaged_issuer_refuses_or_publishes_a_higher_version() {
+    holds("issuer_files", checks::issuer_files);
+}
+
+#[test]
+fn link_parsers_survive_any_bytes() {
+    holds("links", checks::links);
+}
+
+#[test]
+fn only_the_cookie_that_an_address_was_just_sent_admits_it() {
+    holds("cookies", checks::cookies);
+}

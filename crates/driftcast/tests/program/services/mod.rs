@@ -1,0 +1,12 @@
+//! What programs and people on a device see of the real daemon: the API, hooks, status and systemd.
+
+mod api;
+mod checks;
+mod hooks;
+mod host;
+mod imports;
+mod outside;
+mod rig;
+mod status;
+mod stopping;
+mod systemd;
