@@ -6,7 +6,7 @@ use super::{Edit, edited, input, pick};
 
 macro_rules! sample {
     ($name:literal) => {
-        include_bytes!(concat!("../../crates/driftcast-core/src/patch/wrap/samples/", $name))
+        include_bytes!(concat!("../../crates/driftcast-patch/src/wrap/samples/", $name))
     };
 }
 

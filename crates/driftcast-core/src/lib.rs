@@ -71,35 +71,17 @@
 
 #![deny(missing_docs)]
 
-mod blob;
 pub mod budget;
-mod cancel;
-mod encoding;
-mod hash;
-mod ids;
-pub mod log;
-mod memo;
-pub mod memory;
+#[cfg(feature = "lab")]
+pub mod lab;
 pub mod node;
 pub mod pace;
-pub mod parcel;
-pub mod patch;
-pub mod payload;
-pub mod statement;
-pub mod storage;
-pub mod wire;
 
-pub use blob::{Blob, ReadAt};
 pub use bytes::Bytes;
-pub use cancel::is_cancelled;
-pub use hash::sha256;
-pub use ids::{BadClassName, Boot, ClassId, ClassName, Now, Timestamp, Uptime, Version};
-#[cfg(feature = "lab")]
-pub use memo::lab;
-
-/// The largest bundle that may be published.
-pub const MAX_BUNDLE_BYTES: u64 = 100_000_000;
-/// The smallest frame size that a link may have.
-pub const MIN_MTU: usize = 200;
-/// The most classes that may be live in one fleet.
-pub const MAX_CLASSES: usize = 64;
+pub use driftcast_base::{
+    BadClassName, Blob, Boot, ClassId, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Now, ReadAt, Timestamp,
+    Uptime, Version, is_cancelled, memory, sha256,
+};
+use driftcast_base::{cancel, encoding, hash, memo};
+pub use driftcast_format::{parcel, payload, statement, storage, wire};
+pub use driftcast_patch::{self as patch, log};

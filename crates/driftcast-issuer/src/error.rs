@@ -4,8 +4,8 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use driftcast_core::statement::StatementError;
-use driftcast_core::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
+use driftcast_format::statement::StatementError;
+use driftcast_format::{ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, MIN_MTU, Version};
 use driftcast_store::StoreError;
 
 use crate::MAX_NAMES;

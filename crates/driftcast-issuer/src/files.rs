@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::Bytes;
+use driftcast_format::Bytes;
 use driftcast_store::{Access, Disk, StoreError, sealed};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

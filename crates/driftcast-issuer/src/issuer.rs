@@ -3,9 +3,9 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{HeartbeatBody, Release, Statement, Trust, TrustFile};
-use driftcast_core::{Bytes, ClassName, Timestamp, Version};
+use driftcast_format::parcel::Parcel;
+use driftcast_format::statement::{HeartbeatBody, Release, Statement, Trust, TrustFile};
+use driftcast_format::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
 use crate::build::stage::Stage;

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use driftcast_core::{ClassName, Version};
+use driftcast_format::{ClassName, Version};
 use serde::{Deserialize, Serialize};
 
 /// A decision, written as `[CLASS=]VERSION[:SHA256]`.

@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::task::Poll;
 
-use driftcast_core::parcel::{self, Parcel};
-use driftcast_core::statement::Release;
-use driftcast_core::{Bytes, ClassName, Version};
+use driftcast_format::parcel::{self, Parcel};
+use driftcast_format::statement::Release;
+use driftcast_format::{Bytes, ClassName, Version};
 
 use crate::replica::downloads::{self, Downloads};
 use crate::replica::ledger::Ledger;

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody, TrustFile};
-use driftcast_core::{MIN_MTU, Timestamp};
+use driftcast_format::statement::{PublicKey, ReleaseKey, RootBody, TrustFile};
+use driftcast_format::{MIN_MTU, Timestamp};
 use driftcast_store::disk::if_present;
 use driftcast_store::{Access, Disk, Lock};
 use serde::{Deserialize, Serialize};

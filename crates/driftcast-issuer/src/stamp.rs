@@ -1,6 +1,6 @@
 //! The search for a statement's proof of work, on every core.
 
-use driftcast_core::statement::{Statement, Unstamped};
+use driftcast_format::statement::{Statement, Unstamped};
 use rayon::prelude::*;
 
 use crate::{IssuerError, Result};

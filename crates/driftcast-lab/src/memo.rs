@@ -10,7 +10,6 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use driftcast_core::lab::{Memo, Remembered, share_journal};
-use driftcast_core::statement::Head;
 use driftcast_store::Paths;
 use driftcast_store::disk::Splitter;
 use rustc_hash::{FxBuildHasher, FxHashSet};
@@ -83,15 +82,15 @@ impl SharedMemo {
 }
 
 impl Memo for SharedMemo {
-    fn work(&self, head: &Head<'_>) -> [u8; 32] {
+    fn work(&self, head: &[u8], compute: &dyn Fn() -> [u8; 32]) -> [u8; 32] {
         STAMPS.with_borrow_mut(|Stamps { index, ring, next }| {
-            let hash = FxBuildHasher.hash_one(head.bytes.first_chunk::<32>());
+            let hash = FxBuildHasher.hash_one(head.first_chunk::<32>());
             let (print, entry) = ((hash >> 48) as u16, &mut index[hash as usize % (4 * STAMPS_KEPT)]);
-            if entry.0 != print || ring[usize::from(entry.1)].0 != head.bytes {
+            if entry.0 != print || ring[usize::from(entry.1)].0 != head {
                 *next = (*next + 1) % STAMPS_KEPT;
                 *entry = (print, *next as u16);
-                ring[*next].1 = head.work();
-                head.bytes.clone_into(&mut ring[*next].0);
+                ring[*next].1 = compute();
+                head.clone_into(&mut ring[*next].0);
             }
             ring[usize::from(entry.1)].1
         })

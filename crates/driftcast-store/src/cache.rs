@@ -6,9 +6,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use driftcast_core::payload::PayloadId;
-use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Cached, Key, Recovered};
+use driftcast_format::payload::PayloadId;
+use driftcast_format::statement::{Release, Statement, Trust};
+use driftcast_format::storage::{Cached, Key, Recovered};
 
 use crate::disk::{Disk, Entry, if_present, parent};
 use crate::floor::FloorRecord;

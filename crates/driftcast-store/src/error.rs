@@ -3,7 +3,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use driftcast_core::statement::FleetId;
+use driftcast_format::statement::FleetId;
 
 use crate::sealed::FORMAT;
 

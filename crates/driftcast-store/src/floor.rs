@@ -4,9 +4,9 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use driftcast_core::statement::{Release, ReleaseBody, Statement, Trust};
-use driftcast_core::storage::Floor;
-use driftcast_core::{ClassName, Version};
+use driftcast_format::statement::{Release, ReleaseBody, Statement, Trust};
+use driftcast_format::storage::Floor;
+use driftcast_format::{ClassName, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::disk::{Access, Disk, temp_path};

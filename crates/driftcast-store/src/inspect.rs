@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use driftcast_core::statement::Trust;
-use driftcast_core::storage::Recovered;
+use driftcast_format::statement::Trust;
+use driftcast_format::storage::Recovered;
 
 use crate::cache::read_cache;
 use crate::disk::Disk;

@@ -1,6 +1,6 @@
 //! A Driftcast device's files, kept safe across crashes, power cuts, full disks and restored backups.
 //!
-//! A [`Store`] is the [`Storage`](driftcast_core::storage::Storage) on which a node's jobs run. It makes a bundle
+//! A [`Store`] is the [`Storage`](driftcast_format::storage::Storage) on which a node's jobs run. It makes a bundle
 //! active atomically and durably, and keeps the *floor*: the highest version that was ever active in each class,
 //! below which it refuses to go. [`inspect`] reads a store without changing it, even while its daemon runs. All file
 //! access goes through the small [`Disk`] trait. The `fake-disks` feature adds disks that lose power and fail.

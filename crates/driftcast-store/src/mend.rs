@@ -116,7 +116,7 @@ impl Store {
         let probe = temp_path(&self.paths.staged_dir().join("@probe"));
         let mut noise = Vec::with_capacity(PROBE_BYTES);
         while noise.len() < PROBE_BYTES {
-            noise.extend(driftcast_core::sha256(&noise.len().to_le_bytes()));
+            noise.extend(driftcast_format::sha256(&noise.len().to_le_bytes()));
         }
         let written = self.disk.write(&probe, noise.into(), Access::Public);
         let _ = self.disk.remove(&probe);

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use driftcast_core::Blob;
+use driftcast_format::Blob;
 use serde::Serialize;
 
 use crate::disk::{Access, Disk, Entry, Lock, Site, Wait, parent};

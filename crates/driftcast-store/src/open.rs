@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use driftcast_core::statement::{Statement, Trust, TrustFile};
-use driftcast_core::storage::Recovered;
+use driftcast_format::statement::{Statement, Trust, TrustFile};
+use driftcast_format::storage::Recovered;
 
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};

@@ -6,8 +6,8 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io, iter};
 
-use driftcast_core::storage::{Draft, Key};
-use driftcast_core::{ClassName, Version};
+use driftcast_format::storage::{Draft, Key};
+use driftcast_format::{ClassName, Version};
 
 use crate::StoreError;
 use crate::disk::{Access, Disk, RealDisk, parent, temp_path};

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftcast_core::{Blob, ReadAt};
+use driftcast_format::{Blob, ReadAt};
 
 use crate::disk::Disk;
 use crate::sealed::patiently;

@@ -5,9 +5,9 @@
 use std::io;
 use std::path::{Path, PathBuf};
 
-use driftcast_core::ClassName;
-use driftcast_core::statement::{Release, Trust};
-use driftcast_core::storage::{Key, Recovered, Storage};
+use driftcast_format::ClassName;
+use driftcast_format::statement::{Release, Trust};
+use driftcast_format::storage::{Key, Recovered, Storage};
 
 use crate::cache::read_cache;
 use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};

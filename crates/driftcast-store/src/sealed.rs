@@ -6,7 +6,7 @@
 use std::path::Path;
 
 use bytes::Bytes;
-use driftcast_core::sha256;
+use driftcast_format::sha256;
 use serde::de::DeserializeOwned;
 
 use crate::disk::Disk;

@@ -6,10 +6,10 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
-use driftcast_core::payload::PayloadId;
-use driftcast_core::statement::{Release, Statement, Trust};
-use driftcast_core::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
-use driftcast_core::{Blob, ClassName};
+use driftcast_format::payload::PayloadId;
+use driftcast_format::statement::{Release, Statement, Trust};
+use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
+use driftcast_format::{Blob, ClassName};
 
 use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
@@ -42,7 +42,7 @@ pub trait BundleCheck: Send + Sync {
     fn covers(&self, class: &ClassName) -> bool;
 
     /// Tests the bundle in `file`, whose signature and hash are right, and gives the reason if it must not be used.
-    /// It should give up once [`driftcast_core::is_cancelled`].
+    /// It should give up once [`driftcast_format::is_cancelled`].
     fn run(&self, release: &Release, file: &Path) -> Result<(), String>;
 }
 

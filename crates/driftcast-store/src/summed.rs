@@ -4,7 +4,7 @@
 
 use std::path::Path;
 
-use driftcast_core::sha256;
+use driftcast_format::sha256;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 

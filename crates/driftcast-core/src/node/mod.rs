@@ -28,6 +28,7 @@ mod payloads;
 mod plan;
 mod prefix;
 mod receive;
+mod relay;
 mod spill;
 mod state;
 mod status;
@@ -40,6 +41,7 @@ pub use admission::ImportReport;
 pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Coverage, Refusals};
+pub use driftcast_format::relay::{Config, Event};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
@@ -54,65 +56,7 @@ use self::state::State;
 use crate::parcel::OpenParcel;
 use crate::statement::{Heartbeat, Release, Trust};
 use crate::storage::Recovered;
-use crate::{ClassName, Now, Uptime, Version};
-
-/// What an operator chooses for a node.
-#[derive(Clone, Debug)]
-pub struct Config {
-    /// The classes to activate, or `None` for all. Others are relayed if they fit. A node that takes no class is an
-    /// issuer's: on a one-way link it sends only the releases that were imported into it, and those of delegates.
-    pub classes: Option<BTreeSet<ClassName>>,
-    /// The most that the node may have on disk.
-    pub storage_cap_bytes: u64,
-    /// The memory that the program may use. Work that would need more is reported and left out.
-    pub memory_bytes: u64,
-}
-
-impl Default for Config {
-    /// Takes every class, with no limit on storage or memory.
-    fn default() -> Self {
-        Self { classes: None, storage_cap_bytes: u64::MAX, memory_bytes: u64::MAX }
-    }
-}
-
-/// Something that a driver may want to log or act on.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Event {
-    /// The bundle is active, and will be after a power cut.
-    Activated {
-        /// Its class.
-        class: ClassName,
-        /// Its version.
-        version: Version,
-    },
-    /// The node has heard a [rival release](Node::rival_releases) or a [twin root](Node::twin_root).
-    Contradicted,
-    /// The active bundle was damaged or has long been unreadable, and is out of use until it has been rebuilt.
-    Withdrawn {
-        /// Its class.
-        class: ClassName,
-    },
-    /// The issuer has ended the class, or the device no longer takes it, and its bundle is gone.
-    Retired {
-        /// The class that has ended.
-        class: ClassName,
-    },
-    /// A release has been accepted. Its bundle may not be here yet.
-    Learned {
-        /// The verified release.
-        release: Release,
-    },
-    /// A new root has been accepted.
-    Rotated {
-        /// The epoch that it begins.
-        epoch: u32,
-    },
-    /// Something that an operator should know. It is not repeated while the trouble lasts.
-    Trouble {
-        /// A sentence for the operator.
-        message: String,
-    },
-}
+use crate::{Now, Uptime};
 
 /// One device's relay. The [front page](crate) shows how to drive it.
 pub struct Node {

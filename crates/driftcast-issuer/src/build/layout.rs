@@ -5,8 +5,8 @@
 
 use std::ops::Range;
 
-use driftcast_core::payload::MIN_LINEAR_SYMBOL_BYTES;
-use driftcast_core::statement::{Gap, MAX_GAPS, MAX_SEGMENTS};
+use driftcast_format::payload::MIN_LINEAR_SYMBOL_BYTES;
+use driftcast_format::statement::{Gap, MAX_GAPS, MAX_SEGMENTS};
 
 /// One block of the smallest symbols. Every device stores the stream again and builds its tree at each publication.
 const STREAM_MAX_BYTES: u64 = 1024 * MIN_LINEAR_SYMBOL_BYTES;

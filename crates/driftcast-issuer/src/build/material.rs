@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::memory::WHOLE_ALLOWANCE_BYTES;
-use driftcast_core::patch::{Base, Needs};
-use driftcast_core::payload::{CODEC_LINEAR, Coder, Geometry, PayloadSpec};
-use driftcast_core::statement::{Checkpoint, Delivery};
-use driftcast_core::{Bytes, MAX_BUNDLE_BYTES, log, patch, sha256};
+use driftcast_format::memory::WHOLE_ALLOWANCE_BYTES;
+use driftcast_format::payload::{CODEC_LINEAR, Coder, Geometry, PayloadSpec};
+use driftcast_format::statement::{Checkpoint, Delivery};
+use driftcast_format::{Bytes, MAX_BUNDLE_BYTES, sha256};
+use driftcast_patch::{self as patch, log};
+use driftcast_patch::{Base, Needs};
 use rayon::prelude::*;
 
 use super::layout::{self, Layout, SMALL_CHECKPOINT_BYTES, Step, Whole};

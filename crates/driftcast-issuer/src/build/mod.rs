@@ -4,12 +4,13 @@ pub mod layout;
 mod material;
 pub(crate) mod stage;
 
-use driftcast_core::log::{self, FORMER_CHECKPOINTS};
-use driftcast_core::memory::{self, SMALLEST_LIMIT_BYTES};
-use driftcast_core::patch::{Base, Needs};
-use driftcast_core::payload::PayloadSpec;
-use driftcast_core::statement::{Delivery, Release};
-use driftcast_core::{Bytes, Timestamp, patch, sha256};
+use driftcast_format::memory::{self, SMALLEST_LIMIT_BYTES};
+use driftcast_format::payload::PayloadSpec;
+use driftcast_format::statement::{Delivery, Release};
+use driftcast_format::{Bytes, Timestamp, sha256};
+use driftcast_patch as patch;
+use driftcast_patch::log::{self, FORMER_CHECKPOINTS};
+use driftcast_patch::{Base, Needs};
 
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,7 @@
 //! A delegate's heartbeat, from which a device that has lost its floor learns that the delegate's releases still stand.
 
-use driftcast_core::statement::{HeartbeatBody, Listing, Statement, Unstamped};
-use driftcast_core::{MAX_CLASSES, Timestamp, Version};
+use driftcast_format::statement::{HeartbeatBody, Listing, Statement, Unstamped};
+use driftcast_format::{MAX_CLASSES, Timestamp, Version};
 
 use crate::Result;
 use crate::replica::ledger::{Ledger, Standing};

@@ -10,10 +10,9 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 
-use driftcast_core::node::{Config, Event, Node};
-use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Heartbeat, Release, Statement, Trust};
-use driftcast_core::{ClassName, Now, Timestamp, Uptime};
+use driftcast_format::parcel::Parcel;
+use driftcast_format::relay::{Config, Event, Knowledge, Relay};
+use driftcast_format::{ClassName, Now, Timestamp, Uptime};
 use driftcast_store::locked;
 
 use crate::issuer::Issuer;
@@ -36,21 +35,12 @@ pub fn relay_config() -> Config {
 
 /// What the relay node knows that the issuer may not.
 #[derive(Clone, Debug)]
-pub struct Heard {
-    trust: Trust,
-    releases: Vec<Release>,
-    heartbeat: Option<Heartbeat>,
-    twin_root: Option<Statement>,
-    payload_losses: u64,
-}
+pub struct Heard(Knowledge);
 
 impl Heard {
     /// Cheap enough for the node's own thread.
-    pub fn of(node: &Node) -> Self {
-        let (trust, releases) =
-            (node.trust().clone(), node.newest_releases().chain(node.rival_releases()).cloned().collect());
-        let (heartbeat, twin_root) = (node.heartbeat().cloned(), node.twin_root().cloned());
-        Self { trust, releases, heartbeat, twin_root, payload_losses: node.payload_losses() }
+    pub fn of(node: &impl Relay) -> Self {
+        Self(node.knowledge())
     }
 
     /// Whether the issuer should hear of the node again after `event`.
@@ -59,15 +49,16 @@ impl Heard {
     }
 
     /// [`Self::of`] the node, if `event` changed it.
-    pub fn after(event: &Event, node: &Node) -> Option<Self> {
+    pub fn after(event: &Event, node: &impl Relay) -> Option<Self> {
         Self::changes_with(event).then(|| Self::of(node))
     }
 
     /// Adds it all to `state`.
     pub(crate) fn enter(&self, machine: &Machine, state: &mut State) -> Result<()> {
-        hearing::learn_from_fleet(machine, state, &self.trust, &self.releases, self.heartbeat.as_deref())?;
-        self.twin_root.iter().for_each(|root| hearing::learn_of_twin(state, root));
-        let mut shared = self.heartbeat.iter().filter(|it| it.is_shared() && machine.stores.remote.is_none());
+        let Knowledge { trust, releases, heartbeat, twin_root, .. } = &self.0;
+        hearing::learn_from_fleet(machine, state, trust, releases, heartbeat.as_deref())?;
+        twin_root.iter().for_each(|root| hearing::learn_of_twin(state, root));
+        let mut shared = heartbeat.iter().filter(|it| it.is_shared() && machine.stores.remote.is_none());
         shared.try_for_each(|heartbeat| hearing::learn_of_store(machine, state, heartbeat.counter.epoch()))
     }
 }
@@ -213,17 +204,17 @@ impl Feed {
 
     /// Records what the node knows, as [`Issuer::adopt`] does. With a shared store, news makes it wait up to two seconds.
     pub fn hear(&self, heard: &Heard) -> Result<()> {
-        if (1..heard.trust.epoch()).contains(&self.heard_epoch.swap(heard.trust.epoch(), Ordering::Relaxed)) {
+        if (1..heard.0.trust.epoch()).contains(&self.heard_epoch.swap(heard.0.trust.epoch(), Ordering::Relaxed)) {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
             *locked(&self.heartbeat_at) = Uptime::default();
         }
-        if self.payload_losses.swap(heard.payload_losses, Ordering::Relaxed) != heard.payload_losses {
+        if self.payload_losses.swap(heard.0.payload_losses, Ordering::Relaxed) != heard.0.payload_losses {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
             self.start_over();
         }
         // The lock is held for as long as a silent store takes to fail, and the next call will do as well.
         if let Ok(mut cursor) = self.cursor.try_lock() {
-            cursor.note_heard(&heard.releases);
+            cursor.note_heard(&heard.0.releases);
         }
         let adopt = |Issuer(machine): &Issuer| machine.note(|state| heard.enter(machine, state));
         if self.issuer.shared_address().is_none() {

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::Version;
-use driftcast_core::statement::BlindSpot;
+use driftcast_format::Version;
+use driftcast_format::statement::BlindSpot;
 
 use super::{History, Mark};
 

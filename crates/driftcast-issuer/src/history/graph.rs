@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftcast_core::statement::DecisionId;
-use driftcast_core::{Timestamp, Version};
+use driftcast_format::statement::DecisionId;
+use driftcast_format::{Timestamp, Version};
 
 use super::mark::Mark;
 

@@ -1,6 +1,6 @@
 //! Which versions each signer may use, and how the machines of a shared store divide them before an outage.
 
-use driftcast_core::Version;
+use driftcast_format::Version;
 use serde::{Deserialize, Serialize};
 
 /// A machine that is cut off waits for its lane's next version, so each lane more would slow a revocation.

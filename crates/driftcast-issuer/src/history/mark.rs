@@ -1,7 +1,7 @@
 //! What a history keeps of one release.
 
-use driftcast_core::statement::{DecisionId, Lineage, Place, Rank, ReleaseBody};
-use driftcast_core::{Timestamp, Version};
+use driftcast_format::statement::{DecisionId, Lineage, Place, Rank, ReleaseBody};
+use driftcast_format::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 /// The start of a bundle's SHA-256, and whether the release retires its class.

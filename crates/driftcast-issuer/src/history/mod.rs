@@ -17,8 +17,8 @@ mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftcast_core::statement::{DecisionId, Lineage, Rank};
-use driftcast_core::{Timestamp, Version};
+use driftcast_format::statement::{DecisionId, Lineage, Rank};
+use driftcast_format::{Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::blind_spots::Sight;

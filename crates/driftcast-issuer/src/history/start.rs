@@ -1,7 +1,7 @@
 //! What the operator of a publication could have seen, and whether the class has changed since.
 
-use driftcast_core::Version;
-use driftcast_core::statement::DecisionId;
+use driftcast_format::Version;
+use driftcast_format::statement::DecisionId;
 use serde::{Deserialize, Serialize};
 
 use super::{History, Mark};

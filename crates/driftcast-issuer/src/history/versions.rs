@@ -1,6 +1,6 @@
 //! How a new release gets a version and a log position above all that are known.
 
-use driftcast_core::{Timestamp, Version};
+use driftcast_format::{Timestamp, Version};
 
 use super::History;
 

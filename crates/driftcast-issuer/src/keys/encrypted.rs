@@ -2,7 +2,7 @@
 
 use std::sync::{Mutex, PoisonError};
 
-use driftcast_core::statement::FleetId;
+use driftcast_format::statement::FleetId;
 use ed25519_dalek::{SigningKey, VerifyingKey};
 use pem::{EncodeConfig, LineEnding, Pem};
 use pkcs8::pkcs5::{pbes2, scrypt};

@@ -11,7 +11,7 @@ mod uri;
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::statement::{FleetId, PublicKey, RootBody, SigningKey, Trust};
+use driftcast_format::statement::{FleetId, PublicKey, RootBody, SigningKey, Trust};
 use driftcast_store::{Access, Disk};
 use ed25519_dalek::ed25519::signature;
 use ed25519_dalek::{Signature, VerifyingKey};

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use driftcast_core::statement::FleetId;
+use driftcast_format::statement::FleetId;
 use driftcast_store::Disk;
 
 use super::{Custody, Key, Keyring, Secret, token};

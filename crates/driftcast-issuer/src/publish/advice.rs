@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use driftcast_core::patch::{self, Obstacle};
+use driftcast_patch::{self as patch, Obstacle};
 
 /// A patch up to this size crosses a 4 kbps beam in under half a minute, and needs no excuse.
 const SMALL_PATCH_BYTES: u64 = 10_000;

@@ -3,8 +3,8 @@
 pub mod advice;
 pub mod guard;
 
-use driftcast_core::statement::{Lineage, Release, ReleaseBody, Trust};
-use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
+use driftcast_format::statement::{Lineage, Release, ReleaseBody, Trust};
+use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
 use crate::build::stage::Stage;
 use crate::build::{self, Built, Site};

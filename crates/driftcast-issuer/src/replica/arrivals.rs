@@ -11,7 +11,7 @@ use std::mem::take;
 use std::thread::sleep;
 use std::time::{Duration, UNIX_EPOCH};
 
-use driftcast_core::ClassName;
+use driftcast_format::ClassName;
 use driftcast_store::Access;
 use driftcast_store::disk::temp_path;
 use serde::{Deserialize, Serialize};

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftcast_core::ClassName;
-use driftcast_core::statement::{RootBody, Trust};
+use driftcast_format::ClassName;
+use driftcast_format::statement::{RootBody, Trust};
 use driftcast_store::Access;
 use serde::{Deserialize, Serialize};
 

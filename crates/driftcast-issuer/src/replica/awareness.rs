@@ -4,8 +4,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use driftcast_core::statement::{Awareness, Release, ReleaseKey, SignerId, Trust};
-use driftcast_core::{ClassName, Version};
+use driftcast_format::statement::{Awareness, Release, ReleaseKey, SignerId, Trust};
+use driftcast_format::{ClassName, Version};
 
 use super::ledger::Ledger;
 use crate::history::Mark;

@@ -5,9 +5,9 @@ use std::task::Poll;
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use driftcast_core::ClassName;
-use driftcast_core::parcel::ParcelPayload;
-use driftcast_core::payload::{PayloadId, PayloadSpec};
+use driftcast_format::ClassName;
+use driftcast_format::parcel::ParcelPayload;
+use driftcast_format::payload::{PayloadId, PayloadSpec};
 
 use super::shelf::{self, Shelf};
 use super::state::Entry;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::statement::{Statement, Trust};
-use driftcast_core::{Bytes, ClassName, Timestamp, Version};
+use driftcast_format::statement::{Statement, Trust};
+use driftcast_format::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::{Disk, Summed, sealed};
 use serde::{Deserialize, Serialize};
 

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::statement::{Lineage, Rank, ReleaseBody};
-use driftcast_core::{ClassName, Timestamp, Version};
+use driftcast_format::statement::{Lineage, Rank, ReleaseBody};
+use driftcast_format::{ClassName, Timestamp, Version};
 use serde::Deserialize;
 
 use super::log::Log;

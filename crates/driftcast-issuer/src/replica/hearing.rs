@@ -1,6 +1,6 @@
 //! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
 
-use driftcast_core::statement::{HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile};
+use driftcast_format::statement::{HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile};
 
 use super::ledger::Ledger;
 use super::machine::Machine;

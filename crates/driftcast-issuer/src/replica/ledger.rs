@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::statement::{BlindSpot, Release, RootBody, Trust};
-use driftcast_core::{ClassName, Version};
+use driftcast_format::statement::{BlindSpot, Release, RootBody, Trust};
+use driftcast_format::{ClassName, Version};
 use serde::Serialize;
 
 use super::state::{Entry, State};

@@ -5,8 +5,8 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use driftcast_core::statement::{PublicKey, ReleaseBody};
-use driftcast_core::{Bytes, ClassName, Version, sha256};
+use driftcast_format::statement::{PublicKey, ReleaseBody};
+use driftcast_format::{Bytes, ClassName, Version, sha256};
 use driftcast_store::sealed;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};

@@ -9,8 +9,8 @@ use std::io::ErrorKind::{QuotaExceeded, StorageFull};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use driftcast_core::statement::Trust;
-use driftcast_core::{Timestamp, sha256};
+use driftcast_format::statement::Trust;
+use driftcast_format::{Timestamp, sha256};
 use driftcast_store::{Disk, Lock};
 
 use super::ledger::Ledger;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::ClassName;
+use driftcast_format::ClassName;
 
 use super::log::Record;
 use super::state::State;

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
 
-use driftcast_core::ClassName;
+use driftcast_format::ClassName;
 use serde::{Deserialize, Serialize};
 
 type Ids = BTreeSet<u64>;

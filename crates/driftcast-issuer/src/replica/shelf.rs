@@ -9,9 +9,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Mutex;
 
-use driftcast_core::payload::PayloadSpec;
-use driftcast_core::statement::{Release, ReleaseBody, Trust};
-use driftcast_core::{Bytes, ClassName, sha256};
+use driftcast_format::payload::PayloadSpec;
+use driftcast_format::statement::{Release, ReleaseBody, Trust};
+use driftcast_format::{Bytes, ClassName, sha256};
 use driftcast_store::{locked, sealed};
 use serde::{Deserialize, Serialize};
 

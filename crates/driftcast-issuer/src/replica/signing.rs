@@ -1,9 +1,9 @@
 //! Signing with the online keys: releases, winners that must be signed again, and heartbeats.
 
-use driftcast_core::statement::{
+use driftcast_format::statement::{
     HeartbeatBody, Lineage, Listing, Release, ReleaseBody, RootBody, Statement, Trust, Unstamped,
 };
-use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
+use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 
 use super::authorship;
 use super::ledger::Ledger;

@@ -5,8 +5,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use driftcast_core::statement::{Release, ReleaseBody, Statement, Trust};
-use driftcast_core::{ClassName, Version};
+use driftcast_format::statement::{Release, ReleaseBody, Statement, Trust};
+use driftcast_format::{ClassName, Version};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::arrivals::ByClass;

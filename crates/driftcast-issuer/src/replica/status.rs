@@ -1,7 +1,7 @@
 //! What the issuer reports of itself.
 
-use driftcast_core::statement::Trust;
-use driftcast_core::{ClassName, Version};
+use driftcast_format::statement::Trust;
+use driftcast_format::{ClassName, Version};
 use serde::Serialize;
 
 use crate::history::{Mark, Source};

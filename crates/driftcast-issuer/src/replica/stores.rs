@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use driftcast_core::Bytes;
+use driftcast_format::Bytes;
 
 use super::turn::Failure;
 use crate::Result;

@@ -3,8 +3,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use driftcast_core::statement::{PublicKey, Release, Trust};
-use driftcast_core::{ClassName, MAX_CLASSES, Timestamp, Version};
+use driftcast_format::statement::{PublicKey, Release, Trust};
+use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use driftcast_core::Bytes;
-use driftcast_core::statement::{TrustFile, TrustFileError};
+use driftcast_format::Bytes;
+use driftcast_format::statement::{TrustFile, TrustFileError};
 use driftcast_store::{Access, Disk};
 
 use super::ledger::Ledger;

@@ -1,7 +1,7 @@
 //! Roots that some devices hold in place of the issuer's own. Such devices refuse all that the issuer signs, until a
 //! root comes that theirs endorses too.
 
-use driftcast_core::statement::Trust;
+use driftcast_format::statement::Trust;
 use serde::{Deserialize, Serialize};
 
 use super::state::Signed;

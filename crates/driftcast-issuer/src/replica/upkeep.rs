@@ -1,6 +1,6 @@
 //! Keeping the stores' files in step with the state: removing those that nothing names, and putting back lost ones.
 
-use driftcast_core::ClassName;
+use driftcast_format::ClassName;
 
 use super::ledger::Ledger;
 use super::machine::Machine;

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::statement::{PublicKey, Release, Trust};
-use driftcast_core::{ClassName, MAX_CLASSES, Version};
+use driftcast_format::statement::{PublicKey, Release, Trust};
+use driftcast_format::{ClassName, MAX_CLASSES, Version};
 
 use super::ledger::Ledger;
 use super::state::State;

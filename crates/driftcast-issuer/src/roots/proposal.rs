@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use driftcast_core::statement::{FleetId, PublicKey, RootBody, RootDraft, Statement, StatementError, Trust, Unstamped};
+use driftcast_format::statement::{
+    FleetId, PublicKey, RootBody, RootDraft, Statement, StatementError, Trust, Unstamped,
+};
 use driftcast_store::{Access, Disk, sealed};
 use serde::{Deserialize, Serialize};
 

@@ -1,7 +1,7 @@
 //! What a revocation signs again. It never fails for a class: one that it cannot vouch for is left disputed.
 
-use driftcast_core::statement::{Lineage, Release, ReleaseBody, StatementError};
-use driftcast_core::{ClassName, Version};
+use driftcast_format::statement::{Lineage, Release, ReleaseBody, StatementError};
+use driftcast_format::{ClassName, Version};
 
 use crate::naming::DecisionName;
 use crate::replica::authorship;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::statement::{PublicKey, Release, ReleaseKey, RootBody, Trust};
-use driftcast_core::{ClassName, Timestamp};
+use driftcast_format::statement::{PublicKey, Release, ReleaseKey, RootBody, Trust};
+use driftcast_format::{ClassName, Timestamp};
 
 use super::epoch_note::EpochNote;
 use super::proposal::Proposal;

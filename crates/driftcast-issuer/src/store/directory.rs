@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::{io, process};
 
-use driftcast_core::Bytes;
+use driftcast_format::Bytes;
 use driftcast_store::disk::{if_present, parent};
 use driftcast_store::{Access, Disk};
 

@@ -9,7 +9,7 @@ mod directory;
 
 use std::sync::Arc;
 
-use driftcast_core::Bytes;
+use driftcast_format::Bytes;
 
 #[cfg(feature = "s3")]
 pub use bucket::Bucket;

@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftcast_core::Blob;
+use driftcast_format::Blob;
 
 #[cfg(feature = "fake-disks")]
 pub use cuttable::CuttableDisk;

@@ -7,7 +7,7 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 
 use bytes::Bytes;
-use driftcast_core::{Blob, ReadAt};
+use driftcast_format::{Blob, ReadAt};
 
 use super::{Access, Disk, Entry, Lock, Site, Wait, if_present, site};
 

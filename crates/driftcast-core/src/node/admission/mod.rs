@@ -77,7 +77,7 @@ impl Admission {
         let Some(mark) = self.screen_head(cx, now, head) else { return };
         if self.limiter.is_open(now) {
             self.check(cx, now, head, mark);
-        } else if meets(&crate::memo::work(head), cx.catalog.trust.root().stamp_bits) {
+        } else if meets(&crate::memo::work(head.bytes, || head.work()), cx.catalog.trust.root().stamp_bits) {
             // One with an earlier root's easier stamp gets only the checks that are to spare.
             self.limiter.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
             cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
@@ -118,7 +118,7 @@ impl Admission {
         if !self.is_donor(cx, now, head) {
             cx.is_news(now, head)?;
         }
-        let (trust, stamp) = (&cx.catalog.trust, crate::memo::work(head));
+        let (trust, stamp) = (&cx.catalog.trust, crate::memo::work(head.bytes, || head.work()));
         if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
             cx.agenda.counters.refused.bad_stamp += 1;
             self.objections.show_roots(now, cx.agenda);

@@ -3,8 +3,8 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_core::statement::{BlindSpot, Lineage, Place, Rank};
-use driftcast_core::{Timestamp, Version};
+use driftcast_format::statement::{BlindSpot, Lineage, Place, Rank};
+use driftcast_format::{Timestamp, Version};
 
 use crate::history::{Arrivals, History, Mark, Sight, Source};
 

@@ -14,7 +14,7 @@ const PIECE_BYTES: usize = 8 << 20;
 /// Pieces overlap by more than any key, or any header of a zip member.
 const OVERLAP_BYTES: usize = 256 << 10;
 /// A packed stream inside another is held whole. None that could be a bundle by itself is longer than this.
-pub(super) const MAX_NESTED_BYTES: usize = driftcast_core::MAX_BUNDLE_BYTES as usize;
+pub(super) const MAX_NESTED_BYTES: usize = driftcast_format::MAX_BUNDLE_BYTES as usize;
 /// Setting up a decoder takes about as long as unpacking this much, so a file of false starts is bounded too.
 const BYTES_PER_ATTEMPT: u64 = 4096;
 /// A file in a tar archive starts this far after the word `ustar` in its header.

@@ -11,7 +11,7 @@ mod streams;
 #[cfg(test)]
 mod tests;
 
-use driftcast_core::ClassName;
+use driftcast_format::ClassName;
 
 use containers::{MAX_DEPTH, MAX_NESTED_BYTES, MAX_UNPACKED_BYTES};
 

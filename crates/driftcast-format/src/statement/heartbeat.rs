@@ -1,0 +1,209 @@
+//! A heartbeat: at this time, these were the newest versions. It supersedes nothing.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use super::fields::Fields;
+use super::{
+    Head, Kind, ReleaseBody, ReleaseKey, RootBody, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+};
+use crate::{ClassId, ClassName, MAX_CLASSES, Timestamp, Version, encoding};
+
+/// The id of a heartbeat's only field, which is optional.
+const SHARED: u32 = 2;
+
+/// What a heartbeat says.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct HeartbeatBody {
+    /// Rises with every heartbeat, and has the epoch in it as a version does.
+    pub counter: Version,
+    /// The issuer's clock, which may go back from one heartbeat to the next.
+    pub time: Timestamp,
+    /// Only the classes that the issuer knows to be current.
+    pub newest: Vec<Listing>,
+}
+
+/// What a heartbeat says of one class.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Listing {
+    /// The class that is meant.
+    pub class: ClassId,
+    /// Its newest version.
+    pub version: Version,
+    /// The start of the bundle's SHA-256. Only format 1 has none.
+    content: Option<[u8; 8]>,
+}
+
+const NO_CONTENT: [u8; 8] = [0; 8];
+
+/// The class, the heartbeat's counter less the version, and the content.
+type Signed = (ClassId, i64, [u8; 8]);
+
+impl Listing {
+    /// Calls this release its class's newest.
+    pub fn of(release: &ReleaseBody) -> Self {
+        Self { class: release.class.id(), version: release.version, content: release.sha256.first_chunk().copied() }
+    }
+
+    /// Says that a version exists, when the issuer no longer has its release. It confirms no bundle.
+    pub fn announcing(class: ClassId, version: Version) -> Self {
+        Self { class, version, content: Some(NO_CONTENT) }
+    }
+
+    /// Says that a delegated class has reached this release, and may be further on. It has an id that is no class's, so
+    /// that no program takes it for the newest version.
+    pub fn at_least(release: &ReleaseBody) -> Self {
+        Self::announcing(bound_id(&release.class), release.version)
+    }
+
+    /// Whether it names this release's version and its bundle.
+    pub fn names(&self, release: &ReleaseBody) -> bool {
+        self.version == release.version && self.content.is_none_or(|start| release.sha256.starts_with(&start))
+    }
+
+    /// Whether it gives this release's version to another bundle.
+    pub fn disputes(&self, release: &ReleaseBody) -> bool {
+        self.version == release.version && self.content != Some(NO_CONTENT) && !self.names(release)
+    }
+}
+
+fn bound_id(class: &ClassName) -> ClassId {
+    ClassId::of(&format!("@{class}"))
+}
+
+impl HeartbeatBody {
+    /// The version that [`Listing::at_least`] gives a class, or [`Version::NONE`].
+    pub fn least_of(&self, class: &ClassName) -> Version {
+        self.version_of(bound_id(class)).unwrap_or_default()
+    }
+
+    /// What it says of a class, if anything.
+    pub fn listing(&self, class: ClassId) -> Option<&Listing> {
+        self.newest.iter().find(|listing| listing.class == class)
+    }
+
+    /// The version that it gives a class, if any.
+    pub fn version_of(&self, class: ClassId) -> Option<Version> {
+        self.listing(class).map(|listing| listing.version)
+    }
+
+    /// The body in the newest format.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let signed = |listing: &Listing| -> Signed {
+            (listing.class, self.counter.0.wrapping_sub(listing.version.0) as i64, listing.content.unwrap_or_default())
+        };
+        encoding::encode(&(self.counter, self.time, self.newest.iter().map(signed).collect::<Vec<_>>()))
+    }
+
+    fn take(format: u8, bytes: &mut &[u8]) -> Option<Self> {
+        let (counter, time): (Version, Timestamp) = encoding::take(bytes)?;
+        let newest = if format == 1 {
+            let listing = |(class, version)| Listing { class, version, content: None };
+            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+        } else {
+            let version = |back: i64| Version(counter.0.wrapping_sub(back as u64));
+            let listing =
+                |(class, back, content): Signed| Listing { class, version: version(back), content: Some(content) };
+            encoding::take::<Vec<_>>(bytes)?.into_iter().map(listing).collect()
+        };
+        Some(Self { counter, time, newest })
+    }
+
+    fn validate(&self) -> Result<(), StatementError> {
+        require(self.newest.len() <= MAX_CLASSES, "the heartbeat lists too many classes")
+    }
+}
+
+impl Unstamped {
+    /// Signs a heartbeat under the newest root of `trust`.
+    pub fn heartbeat(
+        body: &HeartbeatBody,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
+        Self::issuers_heartbeat(body, false, trust, key, mtu)
+    }
+
+    /// As [`Self::heartbeat`], for an issuer whose state is in a [shared](Heartbeat::is_shared) store.
+    pub fn shared_heartbeat(
+        body: &HeartbeatBody,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
+        Self::issuers_heartbeat(body, true, trust, key, mtu)
+    }
+
+    fn issuers_heartbeat(
+        body: &HeartbeatBody,
+        is_shared: bool,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
+        body.validate()?;
+        let (mut bytes, mut fields) = (body.to_bytes(), Fields::default());
+        fields.put(SHARED, is_shared.then_some(()));
+        fields.write(&mut bytes);
+        let index = (trust.root().heartbeat_key == key.public()).then_some(0);
+        Self::sign(Kind::Heartbeat, &bytes, trust.signer(key, index, body.counter)?, mtu)
+    }
+
+    /// As [`Self::heartbeat`], with a delegated key. It counts only for that key's classes.
+    pub fn delegates_heartbeat(
+        body: &HeartbeatBody,
+        trust: &Trust,
+        key: &dyn SecretKey,
+        mtu: usize,
+    ) -> Result<Self, StatementError> {
+        body.validate()?;
+        let mut keys = trust.root().release_keys.iter();
+        let index =
+            keys.position(|listed| listed.key == key.public() && !listed.classes.is_empty()).map(|place| place + 1);
+        Self::sign(Kind::Heartbeat, &body.to_bytes(), trust.signer(key, index, body.counter)?, mtu)
+    }
+}
+
+/// A heartbeat that the heartbeat key, or a delegate, has signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heartbeat(Arc<(HeartbeatBody, Statement, bool)>);
+
+impl Heartbeat {
+    /// `statement`'s head must have passed [`Trust::check_head`].
+    #[doc(hidden)]
+    pub fn open(statement: &Statement) -> Result<Self, StatementError> {
+        let (format, bytes) = (statement.head().format, statement.body());
+        let mut rest = &bytes[..];
+        let body = HeartbeatBody::take(format, &mut rest).ok_or(StatementError::Malformed)?;
+        let mut fields = Fields::read(format, rest)?;
+        let is_shared = fields.take::<()>(SHARED)?.is_some();
+        fields.refuse_critical()?;
+        body.validate()?;
+        Ok(Self(Arc::new((body, statement.clone(), is_shared))))
+    }
+
+    /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.
+    #[doc(hidden)]
+    pub fn delegate<'a>(root: &'a RootBody, head: &Head<'_>) -> Option<&'a ReleaseKey> {
+        root.release_keys.get(usize::from(head.signer).checked_sub(1)?).filter(|listed| !listed.classes.is_empty())
+    }
+
+    /// Whether its signer keeps the issuer's state in a store that other machines may share.
+    pub fn is_shared(&self) -> bool {
+        self.0.2
+    }
+
+    /// As it was signed, to be stored or passed on.
+    pub fn statement(&self) -> &Statement {
+        &self.0.1
+    }
+}
+
+impl Deref for Heartbeat {
+    type Target = HeartbeatBody;
+
+    fn deref(&self) -> &HeartbeatBody {
+        &self.0.0
+    }
+}

@@ -1,0 +1,70 @@
+//! The signed statements: roots, releases and heartbeats.
+//!
+//! A [`Statement`] is bytes that anyone could have made. Only a [`Trust`] turns one into a [`Release`] or a
+//! [`Heartbeat`].
+
+mod delivery;
+mod envelope;
+mod fields;
+mod heartbeat;
+mod key;
+mod lineage;
+mod release;
+mod root;
+mod trust;
+mod trust_file;
+
+pub use delivery::{Checkpoint, Delivery, Gap, MAX_GAPS, MAX_SEGMENTS};
+pub use ed25519_dalek::SigningKey;
+#[doc(hidden)]
+pub use envelope::meets;
+pub use envelope::{Assembly, Head, Kind, Signer, Statement, Unstamped};
+pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
+pub use key::{PublicKey, SecretKey};
+pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};
+pub use release::{Release, ReleaseBody, ReleaseLead};
+pub use root::{MAX_STAMP_BITS, ReleaseKey, RootBody, RootDraft};
+pub use trust::{FleetId, Trust};
+pub use trust_file::{TrustFile, TrustFileError};
+
+/// Why a statement is refused, or cannot be signed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "each variant's message describes it")]
+pub enum StatementError {
+    #[error("the statement is malformed")]
+    Malformed,
+    #[error("the statement has format {0}, which this program does not read; upgrade it")]
+    UnknownFormat(u8),
+    #[error("the statement has the critical field {0}, which this program does not know; upgrade it")]
+    UnknownField(u32),
+    /// A kind of statement, a codec or the like.
+    #[error("the statement has {0} that this program does not know; upgrade it")]
+    Unknown(&'static str),
+    #[error("the statement belongs to key epoch {0}, whose root is unknown here or not next in line")]
+    UnknownEpoch(u32),
+    #[error("the statement's proof of work is wrong")]
+    BadStamp,
+    #[error("the statement's signature is wrong, or is another fleet's")]
+    BadSignature,
+    #[error("the key is not allowed to sign this")]
+    KeyNotAllowed,
+    #[error("the root has {have} of the {need} signatures that it needs from the {whose} root keys")]
+    TooFewSignatures { have: usize, need: usize, whose: &'static str },
+    #[error("the device already knows 64 classes")]
+    TooManyClasses,
+    #[error("the key could not sign: {0}")]
+    CannotSign(String),
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+impl StatementError {
+    /// Whether a newer program might accept the statement.
+    pub fn needs_upgrade(&self) -> bool {
+        matches!(self, Self::UnknownFormat(_) | Self::UnknownField(_) | Self::Unknown(_))
+    }
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<(), StatementError> {
+    if holds { Ok(()) } else { Err(StatementError::Invalid(otherwise)) }
+}

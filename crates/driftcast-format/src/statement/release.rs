@@ -1,0 +1,191 @@
+//! A release: one version of one class, and the payloads from which it can be rebuilt.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use super::fields::Fields;
+use super::{
+    Delivery, Head, Kind, Lineage, Place, Rank, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+};
+use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
+
+/// The ids of a release's fields. Both are critical.
+const REPEATS: u32 = 1;
+const RETIRES: u32 = 3;
+
+/// What was decided for a class. It dereferences to how the bundle is delivered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ReleaseBody {
+    /// The class that it is for.
+    pub class: ClassName,
+    /// It rises with each release of the class, repeats included.
+    pub version: Version,
+    /// The newest urgent version that this one is or includes, or [`Version::NONE`].
+    pub urgent: Version,
+    /// When the decision was made, by the issuer's clock.
+    pub issued: Timestamp,
+    /// The bundle's length.
+    pub len: u64,
+    /// The bundle's hash.
+    pub sha256: [u8; 32],
+    /// Set if the release decides nothing, and only signs an earlier [`Self::decision`] again, as a rotation does.
+    pub repeats: Option<Version>,
+    /// The class ends: devices remove its bundle. The release's own bundle is empty.
+    pub retires: bool,
+    /// The decisions that it replaces.
+    pub lineage: Lineage,
+    /// How the bundle travels.
+    pub delivery: Delivery,
+}
+
+impl Deref for ReleaseBody {
+    type Target = Delivery;
+
+    fn deref(&self) -> &Delivery {
+        &self.delivery
+    }
+}
+
+/// What a node reads from a head to decide whether a signature check is worth making. It is not verified.
+#[derive(Clone, Copy, Debug)]
+pub struct ReleaseLead<'a> {
+    /// Not yet checked to be a class name.
+    pub class: &'a str,
+    /// As [`ReleaseBody::urgent`].
+    pub urgent: Version,
+}
+
+/// Version, how far back the urgent version is, and class.
+type Lead<'a> = (Version, Option<u64>, &'a str);
+/// The version's counter less the issue time, the bundle's length and its hash.
+type Bundle = (i64, u64, [u8; 32]);
+
+fn urgent_of(version: Version, back: Option<u64>) -> Option<Version> {
+    back.map_or(Some(0), |back| version.0.checked_sub(back)).map(Version)
+}
+
+impl<'a> ReleaseLead<'a> {
+    /// `None` if the head does not start as a release does.
+    pub fn peek(head: &Head<'a>) -> Option<Self> {
+        let (version, back, class): Lead<'_> = encoding::take(&mut &*head.chunk)?;
+        Some(Self { class, urgent: urgent_of(version, back)? })
+    }
+}
+
+impl ReleaseBody {
+    /// The version with which the operator chose this content. Signing it again does not change that.
+    pub fn decision(&self) -> Version {
+        self.repeats.unwrap_or(self.version)
+    }
+
+    /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`].
+    pub fn may_follow(&self, floor: &Self) -> bool {
+        self.place().may_follow(&floor.place())
+    }
+
+    /// Whether `lower` is or includes an urgent decision of which this release's signer cannot have known. An earlier
+    /// epoch's does not count, since a later root may be there to overrule it.
+    pub fn overlooks(&self, lower: &Self) -> bool {
+        lower.version < self.version
+            && lower.version.epoch() == self.version.epoch()
+            && self.place().overlooks(lower.urgent)
+    }
+
+    /// Where it stands in its class's history.
+    pub fn place(&self) -> Place<'_, 32> {
+        let content = (self.sha256, self.retires);
+        let rank = Rank { version: self.version, decision: self.decision(), urgent: self.urgent, content };
+        Place { rank, issued: self.issued, lineage: &self.lineage }
+    }
+
+    /// The body in the newest format.
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let back = (self.urgent != Version::NONE).then(|| self.version.0.wrapping_sub(self.urgent.0));
+        let lead: Lead<'_> = (self.version, back, self.class.as_str());
+        let early = self.version.counter().wrapping_sub(self.issued.0) as i64;
+        let (mut out, mut fields) = (encoding::encode(&(lead, (early, self.len, self.sha256))), Fields::default());
+        self.delivery.write(&mut out, &mut fields);
+        fields.put(REPEATS, self.repeats);
+        fields.put(RETIRES, self.retires.then_some(()));
+        self.lineage.write(self.decision(), &mut fields);
+        fields.write(&mut out);
+        out
+    }
+
+    /// Reads a statement without checking who signed it, as for one that was verified before it was stored.
+    pub fn unverified(statement: &Statement) -> Result<Self, StatementError> {
+        Self::from_bytes(statement.head().format, &statement.body())
+    }
+
+    fn from_bytes(format: u8, mut bytes: &[u8]) -> Result<Self, StatementError> {
+        let ((version, back, class), (early, len, sha256)): (Lead<'_>, Bundle) =
+            encoding::take(&mut bytes).ok_or(StatementError::Malformed)?;
+        let (delivery, mut fields) = Delivery::read(format, bytes)?;
+        let (repeats, retires) = (fields.take(REPEATS)?, fields.take::<()>(RETIRES)?.is_some());
+        let lineage = Lineage::read(repeats.unwrap_or(version), &mut fields)?;
+        fields.refuse_critical()?;
+        let issued = Timestamp(version.counter().wrapping_sub(early as u64));
+        let (class, urgent) = class.parse().ok().zip(urgent_of(version, back)).ok_or(StatementError::Malformed)?;
+        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, delivery })
+    }
+
+    fn validate(&self) -> Result<(), StatementError> {
+        require(self.repeats.is_none_or(|repeated| repeated < self.version), "the release repeats a later version")?;
+        require(self.urgent <= self.decision(), "the urgent version is newer than the release's decision")?;
+        require(self.len <= MAX_BUNDLE_BYTES, "the bundle is over the limit of 100 MB")?;
+        require(!self.retires || self.len == 0, "a release that retires its class has a bundle")?;
+        self.delivery.validate()
+    }
+}
+
+impl Unstamped {
+    /// Signs a release under the newest root of `trust`, in pieces that fit frames of `mtu` bytes.
+    pub fn release(body: &ReleaseBody, trust: &Trust, key: &dyn SecretKey, mtu: usize) -> Result<Self, StatementError> {
+        body.validate()?;
+        let mut keys = trust.root().release_keys.iter();
+        let index = keys.position(|listed| listed.key == key.public() && listed.allows(&body.class));
+        Self::sign(Kind::Release, &body.to_bytes(), trust.signer(key, index, body.version)?, mtu)
+    }
+}
+
+/// A release that a key which may sign its class has signed.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Release(Arc<(ReleaseBody, Statement)>);
+
+impl Release {
+    /// `statement`'s head must have passed [`Trust::check_head`].
+    #[doc(hidden)]
+    pub fn open(trust: &Trust, statement: &Statement) -> Result<Self, StatementError> {
+        let body = ReleaseBody::unverified(statement)?;
+        body.validate()?;
+        let key = trust.root_at(body.version.epoch())?.release_keys.get(usize::from(statement.head().signer));
+        if !key.is_some_and(|key| key.allows(&body.class)) {
+            return Err(StatementError::KeyNotAllowed);
+        }
+        Ok(Self(Arc::new((body, statement.clone()))))
+    }
+
+    /// As it was signed, to be stored or passed on.
+    pub fn statement(&self) -> &Statement {
+        &self.0.1
+    }
+
+    /// Whether what follows this release up to `later` costs more than it does itself, and more than `cheap_bytes`.
+    #[doc(hidden)]
+    pub fn is_shorter_than(&self, later: &Self, cheap_bytes: u64) -> bool {
+        let whole_bytes = |release: &Self| release.whole().map(|spec| spec.len).sum::<u64>();
+        let later_bytes = later.offset_of(self.tip()).map_or(whole_bytes(later), |from| later.log_len() - from);
+        // Only the asker knows how many steps it lacks.
+        let own_bytes = if self.log_len() == 0 { whole_bytes(self) } else { 0 };
+        let statement_bytes = self.statement().pieces().iter().map(|piece| piece.len() as u64).sum::<u64>();
+        later_bytes > cheap_bytes.max(own_bytes + statement_bytes)
+    }
+}
+
+impl Deref for Release {
+    type Target = ReleaseBody;
+
+    fn deref(&self) -> &ReleaseBody {
+        &self.0.0
+    }
+}

@@ -1,0 +1,226 @@
+//! Frames. A frame is one or more parts end to end, and a part's first byte says what it is.
+
+mod hints;
+
+use serde::Serialize;
+
+pub use self::hints::{Advert, Awaited, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Standing};
+use crate::encoding;
+use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
+use crate::statement::Statement;
+
+/// Zeros before or between parts mean nothing.
+const PADDING: u8 = 0x00;
+/// These, and the kinds that later formats add, are followed by their length.
+const ADVERT: u8 = 0x01;
+const REQUEST: u8 = 0x02;
+const HEAD: u8 = 0x03;
+const PIECE: u8 = 0x04;
+const PEER_STATE: u8 = 0x05;
+/// These three have the height at which the proof ends in their low five bits.
+const NODES: u8 = 0x20;
+const SYMBOL: u8 = 0x40;
+const SYMBOLS: u8 = 0x60;
+/// This has the label in its low six bits.
+const LABEL: u8 = 0x80;
+/// A link may use frames that start with this or more for itself.
+const RESERVED: u8 = 0xf0;
+
+/// How many labels there are for senders to choose from.
+pub const LABELS: u8 = 64;
+/// The most symbols in one part.
+pub const MAX_RUN: u32 = 255;
+
+/// One part of a frame. Nothing in it has been checked.
+#[derive(Clone, Debug)]
+pub enum Part<'a> {
+    /// What the sender knows.
+    Advert(Advert),
+    /// What the sender needs.
+    Request(Request),
+    /// What the two ends of a wire tell each other.
+    PeerState(PeerState),
+    /// The first piece of a statement.
+    Head(&'a [u8]),
+    /// A later piece of a statement.
+    Piece(&'a [u8]),
+    /// The name under which the symbols that follow are sent, so that a request can choose their sender.
+    Label(u8),
+    /// Symbols or tree nodes, with their proof.
+    Branch {
+        /// The first bytes of the payload's id.
+        tag: [u8; 2],
+        /// The content and its proof.
+        branch: Branch<'a>,
+    },
+    /// Padding, or a part of a later format.
+    Skipped,
+}
+
+impl<'a> Part<'a> {
+    /// Reads the part at the front of `frame`, and moves past it. `None` means that it is malformed.
+    #[inline(always)]
+    pub fn take(frame: &mut &'a [u8]) -> Option<Self> {
+        match *frame.split_off_first()? {
+            PADDING => {
+                frame.split_off(..frame.iter().take_while(|byte| **byte == PADDING).count()).map(|_| Self::Skipped)
+            }
+            kind @ NODES..LABEL => Self::take_branch(kind, frame),
+            kind @ LABEL.. if kind - LABEL < LABELS => Some(Self::Label(kind - LABEL)),
+            RESERVED.. => None,
+            kind => {
+                // Whatever follows the fields that this format knows is skipped too.
+                let mut body: &[u8] = encoding::take(frame)?;
+                match kind {
+                    ADVERT => encoding::take(&mut body).map(|advert| {
+                        let crowd = encoding::take(&mut body).unwrap_or(0);
+                        Self::Advert(Advert { crowd, awaited: encoding::take(&mut body).flatten(), ..advert })
+                    }),
+                    REQUEST => encoding::take(&mut body).map(Self::Request),
+                    PEER_STATE => encoding::take(&mut body)
+                        .map(|state| Self::PeerState(PeerState { standing: encoding::take(&mut body), ..state })),
+                    HEAD => Some(Self::Head(body)),
+                    PIECE => Some(Self::Piece(body)),
+                    _ => Some(Self::Skipped),
+                }
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn take_branch(kind: u8, frame: &mut &'a [u8]) -> Option<Self> {
+        let (kind, top) = (kind & 0xe0, kind & 0x1f);
+        let (tag, first): ([u8; 2], u32) = encoding::take(frame)?;
+        let count: u8 = if kind == SYMBOL { 1 } else { encoding::take(frame)? };
+        let height: u8 = if kind == NODES { encoding::take(frame)? } else { 0 };
+        if count == 0 || height > top || first >= 1 << 24 {
+            return None;
+        }
+        let span = Span { height, first, count: count.into(), top };
+        let proof = frame.split_off(..span.proof_bytes())?;
+        // Symbols fill the rest of the frame.
+        let content = frame.split_off(..if kind == NODES { usize::from(count) * NODE_BYTES } else { frame.len() })?;
+        Some(Self::Branch { tag, branch: Branch { span, proof, has_symbols: kind != NODES, content } })
+    }
+}
+
+/// Whether a frame seems to carry symbols or tree nodes, judged by its first byte alone.
+#[doc(hidden)]
+pub fn starts_with_symbols(frame: &[u8]) -> bool {
+    frame.first().is_some_and(|kind| (NODES..LABEL + LABELS).contains(kind))
+}
+
+/// The parts of a frame, up to the first that is malformed.
+pub fn parts(mut frame: &[u8]) -> impl Iterator<Item = Part<'_>> {
+    std::iter::from_fn(move || Part::take(&mut frame)).fuse()
+}
+
+impl Advert {
+    /// Appends the part to a frame.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        match (self.crowd, self.awaited) {
+            (0, None) => write_part(out, ADVERT, self),
+            (crowd, None) => write_part(out, ADVERT, &(self, crowd)),
+            (crowd, awaited) => write_part(out, ADVERT, &(self, crowd, awaited)),
+        }
+    }
+}
+
+impl Request {
+    /// Appends the part to a frame.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        write_part(out, REQUEST, self);
+    }
+
+    /// The length of the part.
+    pub fn size(&self) -> usize {
+        let size = encoding::size(self);
+        1 + encoding::size(&size) + size
+    }
+}
+
+impl PeerState {
+    /// Appends the part to a frame.
+    pub fn write(&self, out: &mut Vec<u8>) {
+        match &self.standing {
+            Some(standing) => write_part(out, PEER_STATE, &(self, standing)),
+            None => write_part(out, PEER_STATE, self),
+        }
+    }
+}
+
+fn write_part(out: &mut Vec<u8>, kind: u8, value: &impl Serialize) {
+    encoding::append(out, &(kind, encoding::size(value), value));
+}
+
+/// Names the sender of the symbols that follow.
+pub fn write_label(out: &mut Vec<u8>, label: u8) {
+    out.push(LABEL | (label % LABELS));
+}
+
+/// Writes a statement's head, or one of its later pieces.
+pub fn write_piece(out: &mut Vec<u8>, is_head: bool, piece: &[u8]) {
+    encoding::append(out, &(if is_head { HEAD } else { PIECE }, piece));
+}
+
+/// A statement in as few frames of at most `mtu` bytes as hold it. `None` if a piece is too large for any.
+pub fn statement_frames(statement: &Statement, mtu: usize) -> Option<Vec<Vec<u8>>> {
+    let mut frames: Vec<Vec<u8>> = Vec::new();
+    for (place, piece) in statement.pieces().iter().enumerate() {
+        let mut part = Vec::new();
+        write_piece(&mut part, place == 0, piece);
+        match frames.last_mut() {
+            _ if part.len() > mtu => return None,
+            Some(frame) if frame.len() + part.len() <= mtu => frame.extend(part),
+            _ => frames.push(part),
+        }
+    }
+    Some(frames)
+}
+
+/// The size of the part that [`write_symbols`] makes, without the symbols themselves.
+pub fn symbols_overhead(span: &Span) -> usize {
+    3 + encoding::size(&span.first) + usize::from(span.count > 1) + span.proof_bytes()
+}
+
+/// Writes all of a symbols part but the symbols, which the caller appends to end the frame.
+/// `None` if `tree` lacks a node of the proof.
+pub fn write_symbols(out: &mut Vec<u8>, id: PayloadId, span: &Span, tree: &impl Nodes) -> Option<()> {
+    let kind = if span.count == 1 { SYMBOL } else { SYMBOLS };
+    encoding::append(out, &(kind | span.top, id.tag::<2>(), span.first));
+    out.extend((kind == SYMBOLS).then_some(span.count as u8));
+    copy_nodes(out, tree, span.siblings())
+}
+
+/// The size of the part that [`write_nodes`] makes.
+pub fn nodes_size(span: &Span) -> usize {
+    5 + encoding::size(&span.first) + span.proof_bytes() + span.count as usize * NODE_BYTES
+}
+
+/// Writes an anchor: nodes that later frames' proofs can end at. `None` if `tree` lacks one.
+pub fn write_nodes(out: &mut Vec<u8>, id: PayloadId, span: &Span, tree: &impl Nodes) -> Option<()> {
+    encoding::append(out, &(NODES | span.top, id.tag::<2>(), span.first, span.count as u8, span.height));
+    copy_nodes(out, tree, span.siblings().chain(span.at(span.height).map(|index| (span.height, index))))
+}
+
+fn copy_nodes(out: &mut Vec<u8>, tree: &impl Nodes, mut places: impl Iterator<Item = (u8, u32)>) -> Option<()> {
+    places.try_for_each(|(height, index)| tree.node(height, index).map(|node| out.extend_from_slice(&node)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn parts_and_fields_of_a_later_format_are_skipped() {
+        let (advert, mut frame) = (Advert { epoch: 7, crowd: 3, ..Advert::default() }, Vec::new());
+        write_part(&mut frame, 0x1f, &"a part of a later format");
+        write_part(&mut frame, 0xc0, &"and another");
+        write_part(&mut frame, ADVERT, &(&advert, advert.crowd, advert.awaited, "a field of a later format"));
+        frame.extend([PADDING; 9]);
+        let found: Vec<_> = parts(&frame).collect();
+        assert!(
+            matches!(&found[..], [Part::Skipped, Part::Skipped, Part::Advert(read), Part::Skipped] if *read == advert)
+        );
+    }
+}
