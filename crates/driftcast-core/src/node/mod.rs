@@ -45,7 +45,7 @@ pub use driftcast_format::relay::{Config, Event};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
-pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Silence, Traffic};
+pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Silence, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;
 
@@ -131,6 +131,13 @@ impl Node {
     pub fn measure(&mut self, link: LinkId, path: Path) {
         if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
             link.measure(path);
+        }
+    }
+
+    /// Says what a wire need not send. Releases and roots are still sent at once.
+    pub fn quieten(&mut self, link: LinkId, quiet: Quiet) {
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
+            link.quieten(quiet);
         }
     }
 
@@ -284,6 +291,11 @@ impl Node {
     /// The newest heartbeat of the current epoch.
     pub fn heartbeat(&self) -> Option<&Heartbeat> {
         self.state.catalog.heartbeat.as_ref()
+    }
+
+    /// Equal on nodes that know the same root and the same newest releases.
+    pub fn digest(&self) -> u32 {
+        u32::from_be_bytes(self.state.catalog.digest) ^ self.trust().epoch()
     }
 
     /// The chain of roots, as far as the node has heard it.

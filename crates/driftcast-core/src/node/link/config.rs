@@ -52,6 +52,15 @@ pub struct Path {
     pub mtu: Option<usize>,
 }
 
+/// What a wire leaves unsent, since its driver has a cheaper way to do the same.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Quiet {
+    /// New heartbeats, unless the peer asks for one or has lost its floor.
+    pub heartbeats: bool,
+    /// The reports of an end that has no news and waits for nothing. The driver must know that the peer is still there.
+    pub reports: bool,
+}
+
 /// The bytes that a link's budget has left, to send and to ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Allowance {

@@ -34,7 +34,7 @@ pub use self::advert::is_pressing;
 use self::beam::Carousel;
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
-pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Traffic};
+pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
 use self::radio::Shared;
 pub use self::requests::Arrival;
 pub use self::silence::Silence;
@@ -110,6 +110,12 @@ impl Link {
             Driver::Peer(peer) => peer.hold_back(allowance.upkeep_bytes.is_some()),
             Driver::Carousel(carousel) => carousel.allow(allowance),
             Driver::Shared(_) | Driver::Listen => {}
+        }
+    }
+
+    pub fn quieten(&mut self, quiet: Quiet) {
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.quiet = quiet;
         }
     }
 

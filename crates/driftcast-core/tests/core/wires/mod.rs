@@ -2,6 +2,7 @@
 
 mod budgets;
 mod line;
+mod quiet;
 mod slow_solves;
 
 use driftcast_core::node::LinkConfig;

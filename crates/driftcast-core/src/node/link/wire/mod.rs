@@ -24,7 +24,7 @@ use super::tuning::{
     LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S,
     SPENT_BEACON_US, Timing,
 };
-use super::{Allowance, Context, LinkConfig, LinkId, Path, Traffic, View, advert};
+use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, advert};
 use crate::node::agenda::News;
 use crate::node::holding::Holding;
 use crate::payload::PayloadId;
@@ -38,6 +38,7 @@ const FULL_RETRIES: u8 = 3;
 pub struct Peer {
     pub timers: Timers,
     pub outbox: Outbox,
+    pub quiet: Quiet,
     config: LinkConfig,
     path: Path,
     /// The last state that the peer sent, and when it came.
@@ -84,6 +85,7 @@ impl Peer {
             pages: Pages::new(&mut rng),
             timers: Timers::new(Timing::new(config, Path::default()), rng),
             outbox: Outbox::new(link, origins),
+            quiet: Quiet::default(),
             config,
             path: Path::default(),
             theirs: None,
@@ -139,7 +141,8 @@ impl Peer {
     }
 
     pub fn neighbours(&self, now: Uptime) -> u32 {
-        self.theirs.is_some_and(|(_, at)| now.since(at) < 3 * LONGEST_SILENCE_US && self.unanswered < 8).into()
+        let is_recent = |at| self.quiet.reports || now.since(at) < 3 * LONGEST_SILENCE_US;
+        self.theirs.is_some_and(|(_, at)| is_recent(at) && self.unanswered < 8).into()
     }
 
     pub fn start_frame(&mut self) {
@@ -311,7 +314,9 @@ impl Peer {
             // Every later release of a class names its urgent version too.
             let is_routine = !has_urgent_news && advert::lead_of(&head).is_some_and(is_newest);
             let is_pressing = advert::is_pressing(&head);
-            if !self.thrift.is_on() || (is_pressing && !is_routine) || is_awaited(self.thrift.theirs, statement) {
+            let is_left_to_driver = self.quiet.heartbeats && head.kind == Kind::Heartbeat;
+            let is_due = !self.thrift.is_on() && !is_left_to_driver;
+            if is_due || (is_pressing && !is_routine) || is_awaited(self.thrift.theirs, statement) {
                 let times = if is_pressing { u8::MAX } else { 1 };
                 self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
                 if news.has_objections {
@@ -384,6 +389,7 @@ impl Peer {
                 notice_at.into_iter().chain(may_lack.then_some(self.reported_at + SPENT_BEACON_US)).min()
             }
             false if self.pages.is_sweeping() => Some(Uptime(0)),
+            false if self.quiet.reports && !self.is_waiting() => self.reply_at,
             false => self.report.due_at().into_iter().chain(self.reply_at).min(),
         };
         ordinary_at.into_iter().chain(self.urgent_report_at(allowance)).min()
