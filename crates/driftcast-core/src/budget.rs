@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::node::{Allowance, Node, Traffic};
+use crate::node::{Allowance, Node, Share, Traffic};
 use crate::{ClassId, ClassName, Now, Uptime, Version};
 
 const DAY_US: f64 = 86_400e6;
@@ -49,6 +49,15 @@ const REFILL_SHARE: f64 = 0.1;
 /// Upkeep may take this much, since a small budget must still keep a peer's lease.
 const UPKEEP_REFILL_SHARE: f64 = 0.3;
 
+/// Probes take at most this share of the budget in a day, and the second share in a burst: under a quarter in all.
+const PROBE_SHARES: (f64, f64) = (0.2, 0.02);
+/// A pause after a probe is at most this many times that of their lasting pace.
+const SLOWEST_PROBES: f64 = 16.0;
+/// The part of the general bucket's depth that is kept for statements, and for payloads which it can finish.
+const SHORT_SHARE: f64 = 1.0 / 3.0;
+/// The part of the reserve's depth that is kept for the device's own revocations.
+const OWN_SHARE: f64 = 0.5;
+
 /// What a link may still spend.
 #[derive(Clone, Debug)]
 pub struct Meter {
@@ -58,6 +67,10 @@ pub struct Meter {
     levels: [f64; 4],
     /// Whether ordinary data is held back until the general bucket has [`RESUME_BYTES`].
     is_holding_back: bool,
+    /// Whether long ordinary payloads wait until it has that much above its [`SHORT_SHARE`].
+    is_holding_long: bool,
+    /// What probes have lately taken. It is a limit, and the buckets still pay for them.
+    probed_bytes: f64,
     /// What the general bucket held when saves began to fail.
     set_aside_bytes: Option<f64>,
     refilled_to: Uptime,
@@ -102,20 +115,14 @@ pub struct Saved {
     /// The highest of those versions, each with its class unless it is the roots'.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub highest: Vec<(Option<ClassId>, Version)>,
+    /// What probes have lately taken.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub probed_bytes: u64,
 }
 
-/// Urgent bytes that are kept from old versions.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Share {
-    /// The lowest urgent version that may spend them.
-    pub from: Version,
-    /// What is left.
-    pub bytes: u64,
-}
-
-impl Share {
-    /// Nothing is kept.
-    pub const NONE: Self = Self { from: Version::NONE, bytes: 0 };
+/// A file's checksum covers the state as it is written again, so a field that it lacks must stay out.
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
 }
 
 fn are_empty(shares: &[Share; 2]) -> bool {
@@ -149,6 +156,8 @@ impl Meter {
             }),
             frame_bytes: 0.0,
             is_holding_back: true,
+            is_holding_long: true,
+            probed_bytes: (saved.probed_bytes as f64).min(PROBE_SHARES.1 * day),
             set_aside_bytes: None,
             refilled_to: now.uptime,
             wall_ms: saved.wall_ms,
@@ -291,7 +300,14 @@ impl Meter {
     /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
     #[must_use]
     pub fn send(&mut self, bytes: usize, traffic: Traffic) -> bool {
-        let fallback = if traffic == Traffic::Urgent { RESERVE } else { UPKEEP };
+        if traffic == Traffic::Probe {
+            if self.probe_bytes() <= 0.0 {
+                return false;
+            }
+            self.probed_bytes += bytes as f64;
+        }
+        let is_reserves = traffic == Traffic::Urgent || (traffic == Traffic::Probe && self.is_upkeep_scarce());
+        let fallback = if is_reserves { RESERVE } else { UPKEEP };
         let bucket = if self.is_holding_back { fallback } else { GENERAL };
         let is_covered = if bucket == RESERVE { self.draw(bytes) } else { self.levels[bucket] } > 0.0;
         if is_covered {
@@ -335,11 +351,44 @@ impl Meter {
         let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
         let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
         let reserve_bytes = bytes(self.levels[RESERVE] + self.shares[NEWEST].bytes as f64);
-        let kept = KEPT_SHARE * DEPTHS[RESERVE] * self.bytes_per_day + self.shares[RECENT].bytes as f64;
-        let kept_bytes = reserve_bytes.saturating_sub(bytes(self.levels[RESERVE] - kept));
+        let kept_bytes = reserve_bytes.saturating_sub(bytes(self.unkept_bytes()));
+        let long_bytes = if self.is_holding_long || self.is_holding_back { 0 } else { bytes(self.long_bytes()) };
+        let spare_bytes = reserve_bytes.saturating_sub((OWN_SHARE * self.depth(RESERVE)) as u64);
+        // Probes go at twice their lasting pace while their burst is whole, and ever more slowly as it is used.
+        let (lasting, burst) = (PROBE_SHARES.0 * self.bytes_per_day, PROBE_SHARES.1 * self.bytes_per_day);
+        let left_bytes = Some(self.probe_bytes()).filter(|bytes| *bytes > 0.0);
+        let probe_us_per_byte =
+            left_bytes.map(|left| (DAY_US / lasting * (burst / 2.0 / left).min(SLOWEST_PROBES)) as u64);
         let urgent_bytes = ordinary_bytes + reserve_bytes;
         let (is_upkeep_scarce, shares) = (self.is_upkeep_scarce(), self.shares);
-        Allowance { ordinary_bytes, urgent_bytes, upkeep_bytes, is_upkeep_scarce, shares, kept_bytes }
+        Allowance {
+            ordinary_bytes,
+            urgent_bytes,
+            upkeep_bytes,
+            is_upkeep_scarce,
+            shares,
+            kept_bytes,
+            long_bytes,
+            spare_bytes,
+            probe_us_per_byte,
+        }
+    }
+
+    /// What the reserve holds beyond what is kept for payloads which it can finish.
+    fn unkept_bytes(&self) -> f64 {
+        self.levels[RESERVE] - KEPT_SHARE * self.depth(RESERVE) - self.shares[RECENT].bytes as f64
+    }
+
+    fn long_bytes(&self) -> f64 {
+        self.levels[GENERAL] - SHORT_SHARE * self.depth(GENERAL)
+    }
+
+    /// What probes may take at once. They leave the last of the upkeep to handshakes, and the reserve what it keeps.
+    fn probe_bytes(&self) -> f64 {
+        let general_bytes = if self.is_holding_back { 0.0 } else { self.levels[GENERAL] };
+        let upkeep_bytes = self.levels[UPKEEP] - self.depth(UPKEEP) / 4.0;
+        let payable_bytes = general_bytes + upkeep_bytes.max(0.0) + self.unkept_bytes().max(0.0);
+        payable_bytes.min(PROBE_SHARES.1 * self.bytes_per_day - self.probed_bytes)
     }
 
     /// Whether handshakes should be rationed, so that no one stranger takes the last of them.
@@ -399,11 +448,16 @@ impl Meter {
             urgent_versions: self.urgent_versions,
             shares: self.shares,
             highest,
+            probed_bytes: self.probed_bytes as u64,
         }
     }
 
+    fn depth(&self, bucket: usize) -> f64 {
+        DEPTHS[bucket] * self.bytes_per_day
+    }
+
     fn room(&self, bucket: usize) -> f64 {
-        DEPTHS[bucket] * self.bytes_per_day - self.levels[bucket]
+        self.depth(bucket) - self.levels[bucket]
     }
 
     /// A debt stops growing at a day's refill, so that a flood's effect ends, and a flood does not wear the flash.
@@ -414,6 +468,7 @@ impl Meter {
         self.paid_bytes[bucket] += taken;
         self.shares[RECENT].bytes = self.shares[RECENT].bytes.min(self.levels[RESERVE] as u64);
         self.is_holding_back |= self.levels[GENERAL] <= 0.0;
+        self.is_holding_long |= self.long_bytes() < self.frame_bytes;
     }
 
     fn refill(&mut self, elapsed_us: f64, mut most_bytes: [f64; 4]) {
@@ -434,7 +489,10 @@ impl Meter {
             left -= added;
             self.unsaved_bytes += added;
         }
-        self.is_holding_back &= self.levels[GENERAL] < RESUME_BYTES.min(DEPTHS[GENERAL] * self.bytes_per_day / 4.0);
+        self.probed_bytes = (self.probed_bytes - PROBE_SHARES.0 * self.bytes_per_day * elapsed_us / DAY_US).max(0.0);
+        let resume_bytes = RESUME_BYTES.min(self.depth(GENERAL) / 4.0);
+        self.is_holding_back &= self.levels[GENERAL] < resume_bytes;
+        self.is_holding_long &= self.long_bytes() < resume_bytes.max(self.frame_bytes);
     }
 }
 
@@ -652,6 +710,37 @@ mod tests {
             drain(&mut meter, Traffic::Ordinary);
             meter.advance(at(hours * 3_600, after(3 * DAY_S).wall_ms));
             assert_eq!(meter.left_bytes(), 840_000);
+        }
+    }
+
+    /// The bytes of a day's probes to so many silent peers, each at the pace that the allowance gives, and the fewest to one.
+    fn probe_for_a_day(meter: &mut Meter, peers: usize) -> (u64, u64) {
+        let (mut probed_s, mut bytes) = (vec![0; peers], vec![0; peers]);
+        for now_s in 0..DAY_S {
+            meter.advance(after(now_s));
+            for peer in 0..peers {
+                let gap_us = meter.allowance().probe_gap_us(60);
+                if gap_us.is_some_and(|gap_us| (now_s - probed_s[peer]) * 1_000_000 >= gap_us) {
+                    assert!(meter.send(60, Traffic::Probe));
+                    (probed_s[peer], bytes[peer]) = (now_s, bytes[peer] + 60);
+                }
+            }
+        }
+        (bytes.iter().sum(), bytes.into_iter().min().unwrap())
+    }
+
+    #[test]
+    fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_reserve_what_it_keeps() {
+        for (peers, junk_bytes) in [(1, 0), (2, 0), (8, 0), (1, 900_000), (8, 900_000)] {
+            let mut meter = fresh();
+            meter.receive(junk_bytes, Traffic::Ordinary);
+            let (all_bytes, least_bytes) = probe_for_a_day(&mut meter, peers);
+            assert!((BUDGET / 6..BUDGET / 4).contains(&all_bytes), "{peers} peers: {all_bytes}");
+            assert!(least_bytes > all_bytes / peers as u64 * 9 / 10, "{peers} peers: {least_bytes}");
+            drain(&mut meter, Traffic::Probe);
+            assert!(meter.levels[RESERVE] > 52_000.0 && meter.levels[UPKEEP] > 2_000.0, "{meter:?}");
+            let mut started = Meter::new(BUDGET, FRAME, meter.save(), after(DAY_S));
+            assert!(drain(&mut started, Traffic::Probe) <= FRAME as u64, "a restart gives no new burst");
         }
     }
 

@@ -45,7 +45,7 @@ pub use driftcast_format::relay::{Config, Event};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
-pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Silence, Traffic};
+pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;
 
@@ -131,6 +131,13 @@ impl Node {
     pub fn measure(&mut self, link: LinkId, path: Path) {
         if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
             link.measure(path);
+        }
+    }
+
+    /// Says that a wire's peer can probably be reached again. If the wire is waiting for it, it reports at once.
+    pub fn note_path_back(&mut self, now: Now, link: LinkId) {
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
+            link.note_path_back(now.uptime);
         }
     }
 

@@ -32,9 +32,10 @@ impl Turns {
     pub fn queue(&mut self, link: LinkId, traffic: Traffic) {
         self.tickets += 1;
         match (traffic, self.places.get(&link)) {
-            (Traffic::Urgent, Some(Place::Urgent { .. })) | (Traffic::Ordinary, Some(Place::Ordinary { .. })) => {}
+            (Traffic::Urgent, Some(Place::Urgent { .. })) => {}
             (Traffic::Urgent, _) => self.put(link, Place::Urgent { ticket: self.tickets }),
-            (Traffic::Ordinary, _) => self.put(link, Place::Ordinary { ticket: self.tickets }),
+            (_, Some(Place::Ordinary { .. })) => {}
+            _ => self.put(link, Place::Ordinary { ticket: self.tickets }),
         }
     }
 
@@ -76,7 +77,7 @@ impl Turns {
         self.urgent_lead_bytes = match traffic {
             Traffic::Urgent if self.first_ordinary().is_some() => self.urgent_lead_bytes + bytes as i64,
             Traffic::Urgent => self.urgent_lead_bytes,
-            Traffic::Ordinary => -URGENT_WEIGHT * bytes as i64,
+            Traffic::Ordinary | Traffic::Probe => -URGENT_WEIGHT * bytes as i64,
         };
     }
 

@@ -26,7 +26,7 @@ pub struct Accounts {
     pacer: Pacer,
     budget: Option<Budget>,
     /// Whether ordinary data, urgent data and upkeep were allowed when the outlets were last told.
-    allowed: [bool; 3],
+    allowed: [bool; 5],
     /// What was last logged of each outlet.
     silences: BTreeMap<LinkId, Option<Silence>>,
     pub report: TransportReport,
@@ -278,6 +278,7 @@ impl Wiring<'_> {
     }
 }
 
-fn allowed(left: Allowance) -> [bool; 3] {
-    [left.ordinary_bytes > 0, left.urgent_bytes > 0, left.upkeep_bytes > Some(0)]
+fn allowed(left: Allowance) -> [bool; 5] {
+    let Allowance { ordinary_bytes, long_bytes, urgent_bytes, upkeep_bytes, probe_us_per_byte, .. } = left;
+    [ordinary_bytes > 0, long_bytes > 0, urgent_bytes > 0, upkeep_bytes > Some(0), probe_us_per_byte.is_some()]
 }

@@ -3,7 +3,6 @@
 use serde::{Deserialize, Serialize};
 
 use super::tuning::SHORT_FRAMES;
-use crate::budget::Share;
 use crate::{MIN_MTU, Version};
 
 /// Timers scale with the longest frame, so a frame over the usual size may take no longer than this.
@@ -76,6 +75,26 @@ pub struct Allowance {
     pub shares: [Share; 2],
     /// The part of `urgent_bytes` that is kept for payloads which they can finish. It includes the shares.
     pub kept_bytes: u64,
+    /// The part of `ordinary_bytes` that an ordinary payload may have if they cannot finish it.
+    pub long_bytes: u64,
+    /// What the revocations of classes that the device does not take may have in all.
+    pub spare_bytes: u64,
+    /// The pause after each byte of a [probe](Traffic::Probe), or `None` while none can be paid for.
+    pub probe_us_per_byte: Option<u64>,
+}
+
+/// Urgent bytes that are kept from old versions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    /// The lowest urgent version that may spend them.
+    pub from: Version,
+    /// What is left.
+    pub bytes: u64,
+}
+
+impl Share {
+    /// Nothing is kept.
+    pub const NONE: Self = Self { from: Version::NONE, bytes: 0 };
 }
 
 /// What an asker lacks of one payload.
@@ -90,6 +109,8 @@ pub(super) struct Need {
 /// What a frame is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Traffic {
+    /// A try to reach a silent peer, or one that has often been made in vain. These have a share of their own.
+    Probe,
     /// Anything else.
     Ordinary,
     /// A root, a release with an urgent version, that release's symbols, or a report that leads to them.
@@ -106,11 +127,24 @@ impl Allowance {
         is_upkeep_scarce: false,
         shares: [Share::NONE; 2],
         kept_bytes: 0,
+        long_bytes: u64::MAX,
+        spare_bytes: u64::MAX,
+        probe_us_per_byte: Some(0),
     };
+
+    /// The pause to keep after a probe that cost so many bytes. It grows as their share is used, so that any number of
+    /// peers share that evenly.
+    pub fn probe_gap_us(&self, bytes: usize) -> Option<u64> {
+        self.probe_us_per_byte.map(|each_us| each_us.saturating_mul(bytes as u64))
+    }
+
+    pub(super) fn is_metered(&self) -> bool {
+        self.urgent_bytes < u64::MAX
+    }
 
     /// The same, for a turn that only [`Traffic::Urgent`] may take.
     pub fn urgent_only(self) -> Self {
-        Self { ordinary_bytes: 0, urgent_bytes: self.bytes(Traffic::Urgent), ..self.without_upkeep() }
+        Self { ordinary_bytes: 0, long_bytes: 0, urgent_bytes: self.bytes(Traffic::Urgent), ..self.without_upkeep() }
     }
 
     /// The same, for what leads to this urgent version.
@@ -144,7 +178,7 @@ impl Allowance {
 
     pub(super) fn bytes(&self, traffic: Traffic) -> u64 {
         match traffic {
-            Traffic::Ordinary => self.ordinary_bytes,
+            Traffic::Probe | Traffic::Ordinary => self.ordinary_bytes,
             Traffic::Urgent => self.urgent_bytes.max(self.ordinary_bytes),
         }
     }

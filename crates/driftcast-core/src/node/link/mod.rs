@@ -34,7 +34,7 @@ pub use self::advert::is_pressing;
 use self::beam::Carousel;
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
-pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
+pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Traffic};
 use self::radio::Shared;
 pub use self::requests::Arrival;
 pub use self::silence::Silence;
@@ -116,6 +116,12 @@ impl Link {
     pub fn quieten(&mut self, quiet: Quiet) {
         if let Driver::Peer(peer) = &mut self.driver {
             peer.quiet = quiet;
+        }
+    }
+
+    pub fn note_path_back(&mut self, now: Uptime) {
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.note_path_back(now);
         }
     }
 

@@ -283,7 +283,7 @@ impl Requests {
             payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room));
         }
         // What is overheard on a shared link is not billed.
-        let is_billed = others.is_none() && allowance.urgent_bytes < u64::MAX;
+        let is_billed = others.is_none() && allowance.is_metered();
         let (mut leading, mut first_turn) = (flowing, None);
         if is_billed && self.seems_to_withhold(now, timing) {
             // A payload stops flowing when its part of the budget has come.

@@ -129,6 +129,12 @@ impl Peer {
         self.thrift.own.holds_back = holds_back;
     }
 
+    pub fn note_path_back(&mut self, now: Uptime) {
+        if self.is_waiting() {
+            self.report.hurry(now, 0);
+        }
+    }
+
     pub fn measure(&mut self, config: LinkConfig, path: Path) {
         (self.config, self.path) = (config, path);
         let round_trip_us = path.round_trip_us.or(self.round_trip_us);
