@@ -48,8 +48,6 @@ pub struct PartialPayload {
     /// Whether symbols are refused until the disk has caught up.
     pub is_full: bool,
     pub tried_recompressing: bool,
-    /// See [`Seal::awaits_room`].
-    pub awaits_room: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +187,6 @@ impl PartialPayload {
             grown_bytes: 0,
             is_full: false,
             tried_recompressing: false,
-            awaits_room: false,
         }
     }
 
@@ -347,12 +344,6 @@ impl PartialPayload {
 
     /// The job that stores the whole payload, once nothing is missing.
     pub fn start_seal(&self) -> Option<Box<Seal>> {
-        let mut seal = self.seal()?;
-        seal.awaits_room = self.awaits_room;
-        Some(seal)
-    }
-
-    fn seal(&self) -> Option<Box<Seal>> {
         if let Some(candidate) = &self.candidate {
             return Some(Seal::adopting(self.spec, candidate));
         }

@@ -228,6 +228,31 @@ fn a_checkpoint_that_no_longer_fits_is_not_written_again_until_there_is_room() {
 }
 
 #[test]
+fn an_update_that_cannot_fit_is_not_written_again_until_there_is_room() {
+    let text = |len| noise(1, len).iter().map(|byte| b'a' + byte % 2).collect::<Vec<_>>();
+    // The journal and the payload are refused, or the bundle, or a later step of the bundle.
+    for (bundle, free_bytes) in [(noise(1, 500_000), 30_000), (text(500_000), 300_000), (text(9_000_000), 2_500_000)] {
+        for is_urgent in [false, true] {
+            let mut signer = Signer::new(1400, 0);
+            let maps = signer.whole("maps", &bundle, is_urgent);
+            let mut holder = Device::new(&signer, 1, radio(1400)).holding(&maps);
+            let mut device = Device::new(&signer, 2, radio(1400));
+            device.files().size_bytes = Some(free_bytes);
+            meet(&mut [&mut holder, &mut device], 0.0, 20.0, |_| false);
+            let vain_writes = device.files().vain_writes;
+            // Urgent work is tried again each minute.
+            (0..if is_urgent { 30 } else { 600 }).for_each(|_| device.pass(SECOND));
+            assert!(vain_writes > 0 && !device.has(&maps));
+            assert_eq!(device.files().vain_writes, vain_writes);
+
+            device.files().size_bytes = Some(3 * bundle.len());
+            (0..3).for_each(|_| device.pass(SECOND));
+            assert!(device.has(&maps), "{:?}", device.status("maps"));
+        }
+    }
+}
+
+#[test]
 fn a_release_that_is_rejected_or_withheld_keeps_no_evicted_checkpoint_from_neighbours() {
     for (is_rejected, is_urgent) in [(true, false), (true, true), (false, false), (false, true)] {
         let mut signer = Signer::new(1400, 0);

@@ -4,6 +4,7 @@ mod airtime;
 mod beams;
 mod clocks;
 mod coding;
+mod coverage;
 mod floods;
 mod gateways;
 mod golden;

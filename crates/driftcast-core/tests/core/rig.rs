@@ -52,7 +52,11 @@ pub fn stamped(unstamped: Unstamped, bits: u8) -> Statement {
 
 impl Signer {
     pub fn new(mtu: usize, stamp_bits: u8) -> Self {
-        let (key, time) = (SigningKey::from_bytes(&[7; 32]), Timestamp::from_unix_ms(START_MS - 100_000));
+        Self::with_key(SigningKey::from_bytes(&[7; 32]), mtu, stamp_bits)
+    }
+
+    pub fn with_key(key: SigningKey, mtu: usize, stamp_bits: u8) -> Self {
+        let time = Timestamp::from_unix_ms(START_MS - 100_000);
         let public = PublicKey::from(&key);
         let mut draft = RootDraft::new(RootBody {
             epoch: 1,

@@ -72,6 +72,10 @@ impl Stage {
         self.drafting.left_bytes().min(STEP_BYTES)
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.drafting.left_bytes() < self.release.len
+    }
+
     pub fn memory(&self) -> Memory {
         Memory::Held(self.held_bytes)
     }

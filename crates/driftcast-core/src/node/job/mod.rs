@@ -7,6 +7,7 @@ mod payload;
 mod queue;
 mod recipe;
 mod seal;
+mod vain;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
@@ -21,6 +22,8 @@ pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::recipe::{Need, Recipe, Start};
 pub use self::seal::{Seal, Sealed, Stretch};
+use self::vain::Attempt;
+pub use self::vain::VainWrites;
 use super::files::key_of;
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
@@ -77,6 +80,7 @@ pub struct Job {
     task: Task,
     load: Load,
     is_cancelled: Arc<AtomicBool>,
+    attempt: Option<Attempt>,
 }
 
 /// The result of a job, for [`super::Node::finish`].
@@ -85,6 +89,7 @@ pub struct Done {
     /// The subtree that links are waiting for, whatever became of it.
     pub(super) mint: Option<(PayloadId, u32)>,
     pub(super) load: Load,
+    attempt: Option<Attempt>,
 }
 
 pub enum Task {
@@ -258,7 +263,12 @@ impl Job {
             Task::Mint { spec, subtree, .. } | Task::MintSolved { spec, subtree, .. } => Some((spec.id, *subtree)),
             _ => None,
         };
-        Done { outcome: self.task.run(storage, self.load), mint, load: self.load }
+        let Self { task, load, mut attempt, .. } = self;
+        let outcome = match attempt.as_mut().map(|attempt| attempt.begin(&task, storage)) {
+            Some(Err(error)) => task.refuse(error),
+            _ => task.run(storage, load),
+        };
+        Done { outcome, mint, load, attempt }
     }
 
     pub(super) fn supply_shown_classes(&mut self, shown: impl FnOnce() -> Vec<ClassName>) {

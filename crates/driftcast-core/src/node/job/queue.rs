@@ -209,7 +209,7 @@ impl Queue {
         let (release, is_recompressing) = (task.release().cloned(), matches!(task, Task::Recompress(_)));
         self.running.push(Running { load, release, is_recompressing, is_cancelled: is_cancelled.clone() });
         self.given += 1;
-        Some(Job { task, load, is_cancelled })
+        Some(Job { task, load, is_cancelled, attempt: None })
     }
 
     /// Cancels the ordinary work that holds memory, if urgent work is short of it. Returns whether it is.

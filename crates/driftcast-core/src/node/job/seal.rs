@@ -29,9 +29,6 @@ pub struct Seal {
     pub was_adopted: bool,
     /// Whether to sync the payload before its journal is removed, so that a power cut cannot lose both.
     pub outlasts_journal: bool,
-    /// Whether to write nothing until the disk reports room, since each vain try wears flash. A disk may take more
-    /// than it reports, so this is only for a payload that it has refused, and that no update waits for.
-    pub awaits_room: bool,
     prefix: Prefix,
     stretches: VecDeque<Stretch>,
     merkle_cap: Option<Blob>,
@@ -59,7 +56,6 @@ impl Seal {
             spec,
             was_adopted: false,
             outlasts_journal: false,
-            awaits_room: false,
             prefix,
             stretches,
             merkle_cap: None,
@@ -79,6 +75,10 @@ impl Seal {
         self.drafting.step_bytes()
     }
 
+    pub fn has_begun(&self) -> bool {
+        self.drafting.left_bytes() < self.spec.len
+    }
+
     pub fn run(mut self: Box<Self>, storage: &dyn Storage) -> Sealed {
         let draft = Draft::Payload(self.spec.id);
         match self.step(storage) {
@@ -93,10 +93,6 @@ impl Seal {
 
     /// `Some` after the last step, with the Merkle cap if there is one.
     fn step(&mut self, storage: &dyn Storage) -> Result<Option<Option<Arc<MerkleCap>>>, Sealed> {
-        if std::mem::take(&mut self.awaits_room) && storage.free_bytes().is_some_and(|free| free < self.spec.len) {
-            let message = format!("the disk has no room for a payload of {} bytes", self.spec.len);
-            return Err(Sealed::Refused(StorageError::NoRoom(message)));
-        }
         let (id, piece) = (self.spec.id, self.next_piece(storage)?);
         if !self.stretches.is_empty() {
             return self.drafting.add(piece, storage).map(|()| None).map_err(Sealed::Refused);

@@ -12,8 +12,8 @@ use crate::node::partial::PartialPayload;
 use crate::node::plan::Wanted;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Statement};
-use crate::wire::Advert;
-use crate::{Uptime, Version};
+use crate::wire::{Advert, Inventory};
+use crate::{ClassId, Uptime, Version};
 
 /// The node as a link sees it: read-only.
 #[derive(Clone, Copy)]
@@ -47,7 +47,7 @@ impl Effects<'_> {
         let gives_all = advert.inventory.as_ref().is_some_and(|page| page.given().count() == page.newest.len());
         self.counters.neighbours_met += 1;
         self.counters.neighbours_current += u64::from(advert.digest == view.catalog.digest && gives_all);
-        let Some(page) = &advert.inventory else { return };
+        let Some(page) = advert.inventory.as_ref().filter(|page| !view.may_be_of_other_fleet(page)) else { return };
         for (id, class) in view.catalog.classes.iter().filter(|(id, _)| page.covers(**id)) {
             if let Some(newest) = class.newest.as_ref().filter(|newest| !newest.retires) {
                 let coverage = self.counters.coverage.entry(class.name.clone()).or_default();
@@ -59,6 +59,19 @@ impl Effects<'_> {
 }
 
 impl<'a> View<'a> {
+    /// An advert does not name its fleet. One that lists a release which is known here is of this fleet, and one that
+    /// lists only older versions counts as behind. One that lists an unheard-of newer version and nothing known is left out.
+    fn may_be_of_other_fleet(&self, page: &Inventory) -> bool {
+        let is_known = |(id, version): &(ClassId, Version)| {
+            self.catalog.classes.get(id).is_some_and(|it| it.known_releases().any(|it| it.version == *version))
+        };
+        let before_epoch = Version::new(self.catalog.trust.epoch(), 0);
+        let is_ahead = |(id, version): &(ClassId, Version)| {
+            *version > self.catalog.classes.get(id).map_or(before_epoch, Class::newest_version)
+        };
+        page.newest.iter().any(is_ahead) && !page.newest.iter().any(is_known)
+    }
+
     /// The payload that a request names.
     pub fn tagged(&self, tag: [u8; 4]) -> Option<&'a Holding> {
         self.holdings.range(tagged(&tag)).next().map(|(_, holding)| holding)

@@ -30,6 +30,7 @@ impl State {
     /// Takes a job's result. If it minted a sound subtree, that is returned with the links that wait for it.
     pub fn finish(&mut self, now: Now, done: Done) -> Option<Minted> {
         self.agenda.jobs.finish(done.load);
+        self.vain_writes.note(now.uptime, &done);
         let frees_memory = matches!(
             done.outcome,
             Outcome::Journaled { .. } | Outcome::Solved { .. } | Outcome::Sealed { .. } | Outcome::Removed(..)
@@ -201,9 +202,8 @@ impl State {
                 if is_full && partial.shed_journal() {
                     self.agenda.queue(Task::Remove(Key::Journal(spec.id)));
                 } else if !(is_full && self.make_room(now, Blocked::Payload(&spec))) {
-                    let is_needed = self.wanted.iter().any(|wanted| wanted.id == spec.id && wanted.taken);
                     if let Some(partial) = self.payloads.partial_mut(spec.id) {
-                        (partial.stage, partial.awaits_room) = (Stage::Refused(now + RETRY_US), is_full && !is_needed);
+                        partial.stage = Stage::Refused(now + RETRY_US);
                     }
                     self.files.failed(now, &error, &mut self.agenda);
                 }

@@ -17,7 +17,7 @@ use super::catalog::{Catalog, Class};
 use super::clock::{Clock, SavedClock};
 use super::files::Files;
 use super::holding::{Holding, PayloadState};
-use super::job::Task;
+use super::job::{Task, VainWrites};
 use super::link::{Effects, View};
 use super::mints::Mints;
 use super::notes::Notes;
@@ -40,6 +40,7 @@ pub struct State {
     mints: Mints,
     files: Files,
     setbacks: Setbacks,
+    vain_writes: VainWrites,
     upkeep: Upkeep,
     /// The payloads of imported parcels that have had no room yet. They wait while other work may free some.
     offered: Vec<Candidate>,
@@ -86,7 +87,7 @@ impl State {
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
         let cached = Cached { payloads, journals, has_more, ..Cached::default() };
-        let (admission, payloads, mints, upkeep, offered, wanted, planned_bytes) = Default::default();
+        let (admission, payloads, mints, vain_writes, upkeep, offered, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
         let mut state = Self {
             config,
@@ -97,6 +98,7 @@ impl State {
             mints,
             files,
             setbacks,
+            vain_writes,
             upkeep,
             offered,
             wanted,

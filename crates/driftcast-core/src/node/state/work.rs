@@ -44,6 +44,7 @@ impl State {
         let mut job = self.agenda.jobs.pop(&Urgent { catalog: &self.catalog, wanted: &self.wanted })?;
         job.supply_solved_block(|id, block| self.payloads.partial(id)?.solved(block).cloned());
         job.supply_shown_classes(|| self.shown_classes());
+        self.vain_writes.warn(&mut job);
         Some(job)
     }
 

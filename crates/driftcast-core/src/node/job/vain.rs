@@ -1,0 +1,123 @@
+//! Keeps a full disk from being filled again every few seconds with a file that it has refused, which wears flash.
+//!
+//! A disk may take more than it reports. So a try is left out only if one has failed that was no further from fitting.
+
+use std::collections::BTreeMap;
+
+use super::{Assembled, Done, Installed, Job, Outcome, Sealed, Task};
+use crate::payload::PayloadId;
+use crate::storage::{Storage, StorageError};
+use crate::{ClassId, Uptime, Version};
+
+/// A refusal may have had a cause that the free room does not show, so it counts for only this long.
+const REMEMBERED_US: u64 = 3_600_000_000;
+/// The same for urgent work, which is worth some wear.
+const URGENT_REMEMBERED_US: u64 = 60_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum File {
+    Journal(PayloadId),
+    Payload(PayloadId),
+    /// Another release of the class may need less room, or none if it has the active bytes.
+    Bundle(ClassId, Version),
+}
+
+/// The files that the disk has had no room for.
+#[derive(Default)]
+pub struct VainWrites(BTreeMap<File, Refusal>);
+
+struct Refusal {
+    at: Uptime,
+    /// The least by which the reported room was too little, at a try that failed.
+    short_bytes: u64,
+}
+
+/// A job's part in writing a file.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    file: File,
+    /// As in the file's [`Refusal`], if it has one.
+    short_bytes: Option<u64>,
+}
+
+impl VainWrites {
+    pub fn warn(&self, job: &mut Job) {
+        let attempt = |file| Attempt { file, short_bytes: self.0.get(&file).map(|refusal| refusal.short_bytes) };
+        job.attempt = job.task.file().map(attempt);
+    }
+
+    pub fn note(&mut self, now: Uptime, done: &Done) {
+        let Some(Attempt { file, short_bytes }) = done.attempt else { return };
+        if let Some((refusal, short_bytes)) = self.0.get_mut(&file).zip(short_bytes) {
+            refusal.short_bytes = short_bytes;
+        }
+        match &done.outcome {
+            Outcome::Journaled { result: Err(StorageError::NoRoom(_)), .. }
+            | Outcome::Sealed { result: Sealed::Refused(StorageError::NoRoom(_)), .. }
+            | Outcome::Assembled(_, Assembled::NoScratch(StorageError::NoRoom(_)))
+            | Outcome::Installed(_, Installed::Refused(StorageError::NoRoom(_))) => {
+                self.0.entry(file).or_insert(Refusal { at: now, short_bytes: u64::MAX });
+            }
+            Outcome::Sealed { result: Sealed::Unfinished(_), .. }
+            | Outcome::Assembled(..)
+            | Outcome::Installed(_, Installed::Unfinished(_)) => {}
+            _ => drop(self.0.remove(&file)),
+        }
+        let urgent = done.load.is_urgent.then_some(file);
+        let remembered_us = |file: &File| if urgent == Some(*file) { URGENT_REMEMBERED_US } else { REMEMBERED_US };
+        self.0.retain(|file, refusal| now.since(refusal.at) < remembered_us(file));
+    }
+}
+
+impl Attempt {
+    /// Fails if `task` would begin the file in vain.
+    pub fn begin(&mut self, task: &Task, storage: &dyn Storage) -> Result<(), StorageError> {
+        let Some((least_bytes, len)) = self.short_bytes.as_mut().zip(task.room_to_begin()) else { return Ok(()) };
+        match storage.free_bytes().filter(|free_bytes| *free_bytes < len).map(|free| len - free) {
+            Some(short_bytes) if short_bytes >= *least_bytes => {
+                return Err(StorageError::NoRoom(format!("the disk has no room for {len} bytes")));
+            }
+            Some(short_bytes) => *least_bytes = short_bytes,
+            None => {}
+        }
+        Ok(())
+    }
+}
+
+impl Task {
+    fn file(&self) -> Option<File> {
+        match self {
+            Self::Journal { spec, .. } => Some(File::Journal(spec.id)),
+            Self::Seal(seal) => Some(File::Payload(seal.spec.id)),
+            Self::Recompress(_) => None,
+            _ => self.release().map(|release| File::Bundle(release.class.id(), release.version)),
+        }
+    }
+
+    /// The room that its whole file takes, if this is the first job that writes for it.
+    fn room_to_begin(&self) -> Option<u64> {
+        match self {
+            Self::Journal { bytes, afresh: false, .. } => Some(bytes.len() as u64),
+            Self::Seal(seal) if !seal.has_begun() => Some(seal.spec.len),
+            Self::Assemble(job) if job.need.scratch_bytes > 0 && !job.recipe.spares_scratch => {
+                Some(job.need.scratch_bytes + job.release.len)
+            }
+            Self::Stage(stage) if !stage.has_begun() => Some(stage.release.len),
+            Self::Activate(bundle) => Some(bundle.bytes().len() as u64),
+            _ => None,
+        }
+    }
+
+    /// What comes of it if the disk refuses its write.
+    pub(super) fn refuse(self, error: StorageError) -> Outcome {
+        match self {
+            Self::Journal { spec, began, .. } => Outcome::Journaled { id: spec.id, began, result: Err(error) },
+            Self::Seal(seal) => {
+                Outcome::Sealed { spec: seal.spec, was_adopted: seal.was_adopted, result: Sealed::Refused(error) }
+            }
+            _ => {
+                self.release().map_or(Outcome::Nothing, |it| Outcome::Installed(it.clone(), Installed::Refused(error)))
+            }
+        }
+    }
+}
