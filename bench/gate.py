@@ -12,6 +12,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import time
 import tomllib
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
@@ -28,6 +29,7 @@ def run(lab: Path, job: tuple[str, int, dict[str, Any]]) -> bool:
     name, seed, ceilings = job
     is_open_bug = ceilings.get("misses_ten_minutes", False)
     case = dataclasses.replace(cases.CASES[name], **{key: it for key, it in ceilings.items() if key != "misses_ten_minutes"})
+    began = time.monotonic()
     with tempfile.TemporaryDirectory() as work:
         scenario, out = cases.make(name, Path(work), seed), Path(work, "out")
         # Stopping once every device has every bundle changes no score, but a flood is judged by its totals.
@@ -39,7 +41,7 @@ def run(lab: Path, job: tuple[str, int, dict[str, Any]]) -> bool:
     if not has_run or "does not know" in done.stderr:
         missed.append(f"the simulator said: {(done.stderr + done.stdout).strip()[-2000:]}")
     verdict = f"FAILED: {'; '.join(missed)}" if missed else f"under the ceilings {ceilings}" if ceilings else "met"
-    print(f"{name}, seed {seed}: C99 {c99} s, {verdict}", flush=True)
+    print(f"{name}, seed {seed}: C99 {c99} s, {verdict}, in {time.monotonic() - began:.0f} s", flush=True)
     return not missed
 
 
@@ -48,6 +50,7 @@ def main() -> int:
     parser.add_argument("lab", type=Path, help="the driftcast-lab program")
     parser.add_argument("list", type=Path, help="a TOML file with a table for each case that has seeds or ceilings")
     parser.add_argument("only", nargs="*", help="the cases to run; the default is all")
+    parser.add_argument("--short", action="store_true", help="run one seed of each case, and none that the list marks `is_long`")
     args = parser.parse_args()
     listed = tomllib.loads(args.list.read_text())
     if unknown := {*listed, *args.only} - set(cases.CASES):
@@ -55,7 +58,10 @@ def main() -> int:
     jobs = []
     for name in args.only or listed | cases.CASES:
         ceilings = dict(listed.get(name, {}))
-        jobs += [(name, seed, ceilings) for seed in ceilings.pop("seeds", SEEDS)]
+        seeds, is_long = ceilings.pop("seeds", SEEDS), ceilings.pop("is_long", False)
+        if args.short:
+            seeds = [] if is_long else seeds[:1]
+        jobs += [(name, seed, ceilings) for seed in seeds]
     # The cases run in virtual time, so they give way to tests, which do not.
     os.nice(19)
     with ProcessPoolExecutor() as pool:
