@@ -297,7 +297,7 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
         return leave_directory(moved, Some(0));
     }
     // Only a move that was cut short may have put this fleet there.
-    if !known.roots.starts_with(&stored.roots) || stored.log.recent().iter().any(|r| !known.log.recent().contains(r)) {
+    if !known.roots.starts_with(&stored.roots) || !stored.log.recent().all(|r| known.log.recent().any(|it| it == r)) {
         return Err(IssuerError::Exists(store.address().into()));
     }
     store.check()?;

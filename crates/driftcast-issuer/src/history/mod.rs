@@ -68,18 +68,6 @@ impl Outcome {
     }
 }
 
-/// A release that signs the winning decision again.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Renewal {
-    pub mark: Mark,
-    /// The highest rival, if the release outranks one. Without one it only repeats its decision.
-    pub outranks: Option<Mark>,
-    /// Whether that rival looks like the winner's heir. The rest of a shared store is not signed, so there the release is
-    /// made only if signed statements show that it [did not replace](History::are_apart) the winner. Lower rivals need no
-    /// proof: a device that holds one would come to the release by way of the highest.
-    pub is_unproven: bool,
-}
-
 impl History {
     pub fn add(&mut self, mark: Mark, source: Source) {
         self.marks.entry(mark).and_modify(|known| *known = source.min(*known)).or_insert(source);
@@ -92,17 +80,17 @@ impl History {
         self.strays.extend(&other.strays);
     }
 
-    /// Notes those of `decisions` as strays that only a gap would hide, once `other` is merged in.
-    pub fn note_strays(&mut self, other: &Self, decisions: &[Mark]) {
+    /// Those of `decisions` that only a gap would hide, once `other` is merged in.
+    pub fn hidden_by_gaps(&self, other: &Self, mut decisions: Vec<Mark>) -> Vec<Mark> {
         let mut union = self.clone();
         union.merge(other);
-        let is_head = |history: &Self, mark| history.heads().contains(&mark);
-        for mark in decisions.iter().filter(|mark| !is_head(&union, mark)) {
+        decisions.retain(|mark| {
             let is_included = union.marks.keys().any(|it| it.id() != mark.id() && it.urgent() == mark.id().version);
             let mut apart = union.clone();
             apart.strays.insert(mark.id());
-            self.strays.extend((!is_included && is_head(&apart, mark)).then(|| mark.id()));
-        }
+            !is_included && !union.heads().contains(&mark) && apart.heads().contains(&mark)
+        });
+        decisions
     }
 
     /// The decisions that no other replaces.
@@ -230,42 +218,42 @@ impl History {
     }
 
     /// The winner again, with a version of at least `lowest` in its epoch, and just above whatever stands in its way.
-    /// `None` if it was only heard, since it may be a thief's.
-    pub fn renewal(&self, trusts: Trusts<'_>, lowest: Version) -> Option<Renewal> {
+    /// `None` if it was only heard, since it may be a thief's, or if the `signed` history does not bear out that it won.
+    pub fn renewal(&self, trusts: Trusts<'_>, lowest: Version, signed: &Self) -> Option<Mark> {
         let Outcome { winner: Some((winner, Source::Log)), mut obstacles, .. } = self.outcome(trusts) else {
             return None;
         };
         let version = Version(self.marks.keys().next_back()?.rank.version.0.checked_add(1)?).max(lowest);
         let mut mark = Mark { rank: Rank { version, ..winner.rank }, ..winner.clone() };
         obstacles.retain(|obstacle| trusts(obstacle) && !mark.may_follow(obstacle));
-        let outranks = obstacles.iter().max_by_key(|obstacle| obstacle.rank.decision).cloned();
-        let mut is_unproven = false;
-        if let Some(highest) = &outranks {
-            let is_later = highest.id().version > winner.id().version
-                && highest.urgent() >= winner.urgent()
-                && highest.issued > winner.issued;
+        if !obstacles.is_empty() {
+            // A mark without a statement may be made up, so it neither raises the release nor is named in it.
+            let (rivals, unsigned): (Vec<_>, Vec<_>) = obstacles.iter().partition(|it| signed.marks.contains_key(it));
+            let may_be_heir = |it: &&Mark| it.id().version > winner.id().version && it.urgent() >= winner.urgent();
+            let has_won = signed.outcome(trusts).winner.is_some_and(|(won, _)| won.id() == winner.id());
+            let highest = rivals.iter().max_by_key(|rival| rival.rank.decision)?;
             // Two issuers that share no store may know too little to agree, and must not outbid each other for ever.
             let is_outbidding = winner.lineage.restates.is_some()
                 && highest.lineage.restates.is_some()
-                && self.marks[highest] != Source::Log;
-            mark.rank.decision = Version(highest.rank.decision.max(winner.rank.decision).0 + 1);
-            mark.rank.urgent = obstacles.iter().map(|obstacle| obstacle.rank.urgent).fold(winner.rank.urgent, Ord::max);
-            mark.lineage.restates = Some((winner.id().version, winner.urgent()));
-            // Their holders take the winner only if it names them.
-            let passes_for_heir = |obstacle: &&Mark| obstacle.place().succeeds(&mark.place());
-            is_unproven = is_later || passes_for_heir(&highest);
-            let ids: BTreeSet<_> = obstacles.iter().filter(passes_for_heir).map(Mark::id).collect();
-            mark.lineage.replaces.iter_mut().for_each(|named| named.extend(&ids));
-            if is_outbidding || !obstacles.iter().all(|obstacle| mark.may_follow(obstacle)) {
+                && self.marks[*highest] != Source::Log;
+            if !has_won || unsigned.iter().any(may_be_heir) || is_outbidding {
                 return None;
             }
+            mark.rank.decision = Version(highest.rank.decision.max(winner.rank.decision).0 + 1);
+            mark.rank.urgent = rivals.iter().map(|rival| rival.rank.urgent).fold(winner.rank.urgent, Ord::max);
+            mark.lineage.restates = Some((winner.id().version, winner.urgent()));
+            // The holders of a rival that passes for an heir take the winner only if it names that rival.
+            let passing = rivals.iter().filter(|rival| rival.place().succeeds(&mark.place()));
+            let ids: BTreeSet<_> = passing.map(|rival| rival.id()).collect();
+            mark.lineage.replaces.iter_mut().for_each(|named| named.extend(&ids));
         }
-        (version.epoch() == lowest.epoch()).then_some(Renewal { mark, outranks, is_unproven })
+        let is_taken = obstacles.iter().all(|obstacle| mark.may_follow(obstacle));
+        (is_taken && version.epoch() == lowest.epoch()).then_some(mark)
     }
 
-    /// Whether `rival` was made without knowing of `winner`. A decision that is missing here can only hide the winner.
-    pub fn are_apart(&self, winner: &Mark, rival: &Mark) -> bool {
-        self.marks.contains_key(rival) && !self.graph().walk(|id| *id == rival.id()).1.has(winner)
+    /// Whether a release with this version could have been logged, and its mark dropped since.
+    pub fn may_have_dropped(&self, version: Version) -> bool {
+        self.logged().rev().take(KEPT_LOGGED).last().is_some_and(|oldest| version < oldest.rank.version)
     }
 
     /// The version of an urgent decision that nobody is known to have looked at, so that no routine publication may
@@ -307,7 +295,7 @@ impl History {
         (urgent != Version::NONE && date != implied).then_some(date)
     }
 
-    fn logged(&self) -> impl Iterator<Item = &Mark> {
+    fn logged(&self) -> impl DoubleEndedIterator<Item = &Mark> {
         self.marks.iter().filter(|(_, source)| **source == Source::Log).map(|(mark, _)| mark)
     }
 

@@ -66,7 +66,7 @@ fn a_flood_of_heard_releases_pushes_out_nothing_that_was_logged() {
         history.compact();
     }
     assert_eq!((history.marks.len(), history.last_logged()), (1 + KEPT_HEARD, Some(own)));
-    assert_eq!(history.renewal(&|_| true, Version::new(1, 0)), None);
+    assert_eq!(history.renewal(&|_| true, Version::new(1, 0), &history), None);
 }
 
 #[test]
@@ -106,13 +106,48 @@ fn a_writer_of_the_store_cannot_have_an_old_release_signed_above_a_later_one() {
         forged.add(mark, Source::Log);
     }
     assert_eq!(winner(&forged), old);
-    assert!(forged.renewal(&|_| true, Version::new(1, 0)).unwrap().is_unproven);
+    let renewal = |signed: &History| forged.renewal(&|_| true, Version::new(1, 0), signed);
+    assert!(renewal(&forged).is_some_and(|renewal| renewal.may_follow(&last)));
+    assert_eq!(renewal(&genuine), None);
     // Nor does it help to withhold any of the signed statements.
     for withheld in genuine.marks.keys() {
         let mut signed = genuine.clone();
         signed.marks.remove(withheld);
-        assert!(!signed.are_apart(&old, &last));
+        assert_eq!(renewal(&signed), None);
     }
+}
+
+#[test]
+fn a_made_up_mark_neither_unlinks_an_heir_below_a_true_rival_nor_makes_a_loser_win() {
+    let mut one = History::default();
+    decide(&mut one, 1, false, 100);
+    let mut other = one.clone();
+    let [_, old, _, heir] = [2, 3, 4, 5].map(|bundle| decide(&mut one, bundle, bundle == 2, u64::from(bundle) * 100));
+    decide(&mut other, 6, false, 600);
+    one.merge(&other);
+    let renewal = |history: &History, signed: &History| history.renewal(&|_| true, Version::new(1, 0), signed);
+    assert_eq!(renewal(&one, &one).map(|it| it.id()), Some(heir.id()));
+
+    let mut forged = one.clone();
+    forged.marks.retain(|mark, _| mark.rank.version <= old.rank.version || mark.rank.version > heir.rank.version);
+    forged.add(Mark { lineage: Lineage { replaces: Some(Vec::new()), ..Lineage::default() }, ..heir }, Source::Log);
+    assert_eq!((winner(&forged), renewal(&forged, &one)), (old.clone(), None));
+    let mut withheld = one.clone();
+    withheld.marks.retain(|mark, _| forged.marks.contains_key(mark));
+    assert_eq!(renewal(&forged, &withheld), None);
+
+    // A routine decision truly lost to a revocation, and is given a later urgent parent.
+    let (mut signed, mut rival) = (History::default(), History::default());
+    let mut routine = decide(&mut signed, 1, false, 300);
+    let parent = Mark { issued: Timestamp(900), ..decide(&mut History::default(), 2, true, 200) };
+    decide(&mut rival, 3, true, 400);
+    signed.marks.clear();
+    routine.lineage.replaces = Some(vec![parent.id()]);
+    signed.add(routine.clone(), Source::Log);
+    signed.merge(&rival);
+    let mut forged = signed.clone();
+    forged.add(parent, Source::Log);
+    assert_eq!((winner(&forged), renewal(&forged, &signed)), (routine, None));
 }
 
 #[test]

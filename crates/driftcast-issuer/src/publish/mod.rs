@@ -183,7 +183,7 @@ pub(crate) fn decide(
         let entry = Entry::new(&publication.release, files.clone());
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
         state.restores.note_publication(class);
-        state.log.add(publication.record.clone());
+        state.log.add(publication.record.clone(), Some(publication.release.statement()));
         Ok(publication.clone())
     });
     if let Err(IssuerError::Superseded { .. }) = publication {
@@ -252,7 +252,7 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> 
         let releases = [shelf].into_iter().chain(&others).flat_map(|it| it.releases.iter().map(move |own| (own, it)));
         releases.filter(|(release, _)| !release.retires)
     };
-    let (version, log) = (name.version(), state.log.clone().read(&machine.stores)?);
+    let (version, log) = (name.version(), state.log.read(&machine.stores)?);
     let name = name.within(class).pinned(&state, &log)?;
     let named = || kept().filter(|(release, _)| name.allows(class, &release.sha256));
     let first_version = |release: &Release| Mark::from(&**release).id().version;

@@ -18,9 +18,7 @@ const MAX_SIGNERS: usize = 8;
 pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: &Key) -> Awareness {
     let (mut through, mut latest) = (Version::NONE, BTreeMap::new());
     for mark in ledger.state.history(class).live() {
-        let told = ledger.release(class, &mark).and_then(|release| told_by(&ledger.trust, release));
-        // A release that does not say what its signer knew may have replaced any revocation below its own.
-        let told = told.unwrap_or(Awareness { through: mark.urgent(), signers: Vec::new() });
+        let Some(told) = ledger.release(class, &mark).map(|release| told_by(&ledger.trust, release)) else { continue };
         // A thief must not answer for revocations that are still to come.
         let bounded = |urgent: Version| urgent.min(mark.urgent());
         through = through.max(bounded(told.through));
@@ -37,18 +35,21 @@ pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: &Key) -> Awarenes
     Awareness { through, signers }
 }
 
-/// Whether `later` shows that it was made with no word of the revocation that `earlier` is or includes.
+/// Whether `later` shows no word of the revocation that `earlier` is or includes.
 pub(crate) fn is_unaware(trust: &Trust, later: &Release, earlier: &Release) -> bool {
     let (signer, urgent) = (trust.signer_of(earlier).map(id), Mark::from(&**earlier).urgent());
     let covers = |(other, known): &(SignerId, Version)| *known == urgent || (Some(*other) == signer && *known > urgent);
-    told_by(trust, later).is_some_and(|told| told.through < urgent && !told.signers.iter().any(covers))
+    let told = told_by(trust, later);
+    told.through < urgent && !told.signers.iter().any(covers)
 }
 
-/// A release's awareness, with the entry for its own signer that it leaves out.
-fn told_by(trust: &Trust, release: &Release) -> Option<Awareness> {
-    let mut told = release.lineage.awareness.clone()?;
-    told.signers.push((id(trust.signer_of(release)?), Mark::from(&**release).urgent()));
-    Some(told)
+/// A release's awareness, with the entry for its own signer that it leaves out. One that does not say what its signer had
+/// heard is taken to have heard nothing: a needless conflict can be settled, and a hidden one undoes a revocation.
+fn told_by(trust: &Trust, release: &Release) -> Awareness {
+    let nothing = Awareness { through: Version::NONE, signers: Vec::new() };
+    let mut told = release.lineage.awareness.clone().unwrap_or(nothing);
+    told.signers.extend(trust.signer_of(release).map(|signer| (id(signer), Mark::from(&**release).urgent())));
+    told
 }
 
 /// The issuer's successive keys are one signer.

@@ -94,11 +94,11 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
     }
     let mut state = format2::State { heartbeat: floor.heartbeat, roots: chain.roots, ..Default::default() };
     let path = paths.dir.join("log.jsonl");
-    let mut records = Vec::new();
     for line in disk.read_if_present(&path).at(&path)?.unwrap_or_default().split(|byte| *byte == b'\n') {
-        records.extend(Summed::<Line>::parse(line, &path)?.and_then(Summed::intact).map(Record::from));
+        if let Some(line) = Summed::<Line>::parse(line, &path)?.and_then(Summed::intact) {
+            state.log.add(line.into(), None);
+        }
     }
-    state.log = records.into_iter().collect();
     if state.roots.is_empty() {
         return Ok(state.into());
     }
@@ -116,8 +116,8 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
         let era = (is_unmarked || marks.published.is_some()).then_some(era);
         let files = shelf::names_of(&release).map(|name| (name, FORMAT_1_NUMBER)).collect();
         newest.insert(release.class.clone(), version);
+        state.log.add(line.into(), Some(&statement));
         state.entries.insert(release.class.clone(), Entry { release: Signed(statement), era, files });
-        state.log.add(line.into());
     }
     let mut held = trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some()).peekable();
     let is_delegate = held.peek().is_some() && held.all(|listed| !listed.classes.is_empty());

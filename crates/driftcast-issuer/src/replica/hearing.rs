@@ -198,7 +198,7 @@ fn is_delegates_log(state: &State, trust: &Trust, keyring: &Keyring) -> bool {
     let is_held = |listed: &ReleaseKey| keyring.get(listed.key).is_some();
     let is_logged = |listed: &ReleaseKey| {
         let key = Some(hex::encode(listed.key.0));
-        state.log.recent().iter().any(|record| record.key == key)
+        state.log.recent().any(|record| record.key == key)
     };
     listed().any(is_held)
         && state.rotations.is_empty()

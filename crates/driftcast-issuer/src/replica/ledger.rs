@@ -8,7 +8,7 @@ use serde::Serialize;
 
 use super::state::{Entry, State};
 use super::void;
-use crate::history::{Mark, Outcome, Renewal, Source};
+use crate::history::{History, Mark, Outcome, Source};
 
 /// How far the issuer's release of a class can be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -82,8 +82,8 @@ impl Ledger {
     }
 
     /// The releases of a class whose statements the state has, and the roots bear out.
-    pub fn verified(&self, class: &ClassName) -> impl Iterator<Item = &Mark> {
-        self.classes.get(class).into_iter().flat_map(|verdict| verdict.verified.keys())
+    pub fn verified(&self, class: &ClassName) -> impl Iterator<Item = &Release> {
+        self.classes.get(class).into_iter().flat_map(|verdict| verdict.verified.values())
     }
 
     /// A release's statement, if it is one of those.
@@ -131,8 +131,14 @@ impl Ledger {
         (own.version.epoch()..self.trust.epoch()).any(|epoch| !self.state.rotations.contains(&(epoch + 1)))
     }
 
-    /// The release by which the winner must be signed again, if devices would refuse it as it is.
-    pub fn renewal(&self, class: &ClassName) -> Option<Renewal> {
+    /// The [renewal](Self::renewal) that is due if every mark is true.
+    pub fn claimed_renewal(&self, class: &ClassName) -> Option<Mark> {
+        self.renewal(class, self.state.history(class))
+    }
+
+    /// The release by which the winner must be signed again, if devices would refuse it as it is. Only the `signed`
+    /// history can put it above a rival.
+    pub fn renewal(&self, class: &ClassName, signed: &History) -> Option<Mark> {
         let ((_, own), verdict) = (self.offered(class)?, &self.classes[class]);
         if !self.trust.upholds(own) && self.has_unseen_rotation_since(own) {
             // Its key may have been stolen, and the thief may have written it to the log.
@@ -143,10 +149,7 @@ impl Ledger {
         let is_contested = is_obstructed || verdict.outcome.losers.iter().any(&trusts);
         let is_carried = !self.trust.upholds(own) && (is_contested || !self.may_be_superseded(class, own));
         let lowest = Version::new(self.trust.epoch(), self.trust.root().issued.0);
-        let renewal = (is_obstructed || is_carried).then(|| self.state.history(class).renewal(&trusts, lowest))??;
-        // Whoever can write to the store can make up a mark, and must not have an old bundle signed above it.
-        let is_checked = |rival| verdict.verified.contains_key(rival) || renewal.is_unproven;
-        renewal.outranks.iter().all(is_checked).then_some(renewal)
+        (is_obstructed || is_carried).then(|| self.state.history(class).renewal(&trusts, lowest, signed))?
     }
 
     pub fn standing(&self, class: &ClassName) -> Standing {

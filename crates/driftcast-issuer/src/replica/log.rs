@@ -1,19 +1,20 @@
-//! The publication log: a record of each release ever signed.
+//! The publication log: a line for each release ever signed, with its statement.
 //!
-//! The latest records are in the state, so they are committed with their releases. Older ones move to pages.
+//! The latest lines are in the state, so they are committed with their releases. Older ones move to pages.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use driftcast_format::statement::{PublicKey, ReleaseBody};
+use driftcast_format::statement::{PublicKey, Release, ReleaseBody, Statement, Trust};
 use driftcast_format::{Bytes, ClassName, Version, sha256};
 use driftcast_store::sealed;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
+use super::packed;
 use super::stores::{Stores, WANTED};
 use crate::build::Memory;
-use crate::history::Digest;
+use crate::history::{Digest, Mark};
 use crate::store::Store;
 use crate::{Result, files};
 
@@ -23,7 +24,7 @@ const PAGE_RECORDS: usize = 64;
 /// The folder of the pages, in every replica.
 const PAGES: &str = "log";
 
-/// One line of the log.
+/// What a line of the log says of its release.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     /// The class that was published.
@@ -61,6 +62,11 @@ impl Record {
         (std::array::from_fn(|place| self.sha256[place]), self.retires)
     }
 
+    /// Whether it is of the release that first made the decision of `mark`.
+    pub(crate) fn made(&self, class: &ClassName, mark: &Mark) -> bool {
+        self.class == *class && self.version == mark.id().version && self.sha256.starts_with(&mark.rank.content.0)
+    }
+
     pub(crate) fn new(body: &ReleaseBody, patch_bytes: Option<u64>, key: PublicKey, machine: Option<&str>) -> Self {
         Self {
             class: body.class.clone(),
@@ -80,41 +86,63 @@ impl Record {
     }
 }
 
+/// Only the statement is signed, so nothing else may be taken for proof.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Line {
+    #[serde(flatten)]
+    record: Record,
+    /// Earlier programs kept none, and drop it from a line that they write again.
+    #[serde(default, with = "packed", skip_serializing_if = "Option::is_none")]
+    statement: Option<Statement>,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Log {
     /// The start of each page's hash, oldest first.
     pages: Vec<String>,
-    recent: Vec<Record>,
-}
-
-impl FromIterator<Record> for Log {
-    fn from_iter<I: IntoIterator<Item = Record>>(records: I) -> Self {
-        Self { pages: Vec::new(), recent: records.into_iter().collect() }
-    }
+    recent: Vec<Line>,
 }
 
 impl Log {
-    pub fn recent(&self) -> &[Record] {
-        &self.recent
+    pub fn recent(&self) -> impl Iterator<Item = &Record> {
+        self.recent.iter().map(|line| &line.record)
     }
 
-    pub fn add(&mut self, record: Record) {
-        if !self.recent.contains(&record) {
-            self.recent.push(record);
+    pub fn add(&mut self, record: Record, statement: Option<&Statement>) {
+        match self.recent.iter_mut().find(|line| line.record == record) {
+            Some(line) => line.statement = line.statement.take().or_else(|| statement.cloned()),
+            None => self.recent.push(Line { record, statement: statement.cloned() }),
         }
     }
 
     /// The union. What one replica has moved to a page, the other may still have among its recent records. Those are
-    /// dropped only once they have been seen in that page.
-    pub fn merge(&mut self, other: Self, stores: &Stores) {
-        let is_same = self.recent == other.recent;
+    /// dropped only once they have been seen in that page. Returns the pages that could not be searched for them.
+    pub fn merge(&mut self, other: Self, stores: &Stores) -> BTreeSet<String> {
+        let is_same = self.recent().eq(other.recent());
         let (own, others): (BTreeSet<_>, BTreeSet<_>) = (self.pages.iter().collect(), other.pages.iter().collect());
-        let turned = own.symmetric_difference(&others).filter(|_| !is_same && !other.recent.is_empty());
-        let paged: Vec<_> = turned.filter_map(|hash| read_page(stores, hash).ok()?).flatten().collect();
+        let (mut paged, mut unread) = (Vec::new(), BTreeSet::new());
+        for hash in own.symmetric_difference(&others).filter(|_| !is_same && !other.recent.is_empty()) {
+            match records_in(stores, hash) {
+                Some(records) => paged.extend(records),
+                None => drop(unread.insert((*hash).clone())),
+            }
+        }
         let added: Vec<_> = other.pages.iter().filter(|hash| !own.contains(hash)).cloned().collect();
         self.pages.extend(added);
-        other.recent.into_iter().for_each(|record| self.add(record));
-        self.recent.retain(|record| !paged.contains(record));
+        other.recent.into_iter().for_each(|line| self.add(line.record, line.statement.as_ref()));
+        self.recent.retain(|line| !paged.contains(&line.record));
+        unread
+    }
+
+    /// The releases of a class `from` a version on, as far as the recent lines have statements that verify.
+    pub fn recent_releases(&self, trust: &Trust, class: &ClassName, from: Version) -> Vec<Release> {
+        releases(&self.recent, trust, class, from)
+    }
+
+    /// The same, of the pages that can be read now.
+    pub fn paged_releases(&self, stores: &Stores, trust: &Trust, class: &ClassName, from: Version) -> Vec<Release> {
+        let pages = self.read_pages(stores).into_iter().flatten().flatten();
+        releases(&pages.flatten().collect::<Vec<_>>(), trust, class, from)
     }
 
     /// The files that hold the older records.
@@ -131,19 +159,31 @@ impl Log {
     }
 
     /// Every record, oldest first. A page that is lost or damaged is left out.
-    pub fn read(self, stores: &Stores) -> Result<Vec<Record>> {
-        let paged = self.read_pages(stores)?.into_iter().flatten().flatten();
-        let (mut records, mut seen) = (Vec::from_iter(paged.chain(self.recent)), BTreeSet::new());
+    pub fn read(&self, stores: &Stores) -> Result<Vec<Record>> {
+        Ok(self.after(self.read_pages(stores).into_iter().collect::<Result<Vec<_>>>()?))
+    }
+
+    /// The records that can be read now, and whether the rest is known to be lost rather than out of reach.
+    pub fn read_within_reach(&self, stores: &Stores) -> (Vec<Record>, bool) {
+        let pages = self.read_pages(stores);
+        let is_all = pages.iter().all(|page| page.as_ref().is_ok_and(|page| page.is_some() || !stores.is_cut_off));
+        (self.after(pages.into_iter().flatten().collect()), is_all)
+    }
+
+    /// The records of `pages` and then the recent ones, each once.
+    fn after(&self, pages: Vec<Option<Vec<Line>>>) -> Vec<Record> {
+        let paged = pages.into_iter().flatten().flatten().map(|line| line.record);
+        let (mut records, mut seen) = (Vec::from_iter(paged.chain(self.recent().cloned())), BTreeSet::new());
         records.retain(|record| seen.insert((record.class.clone(), record.version, record.sha256)));
-        Ok(records)
+        records
     }
 
     /// How many pages [`Self::read`] leaves out.
     pub fn lost_pages(&self, stores: &Stores) -> Result<usize> {
-        Ok(self.read_pages(stores)?.iter().filter(|page| page.is_none()).count())
+        self.read_pages(stores).into_iter().map(|page| Ok(usize::from(page?.is_none()))).sum()
     }
 
-    fn read_pages(&self, stores: &Stores) -> Result<Vec<Option<Vec<Record>>>> {
+    fn read_pages(&self, stores: &Stores) -> Vec<Result<Option<Vec<Line>>>> {
         self.pages.par_iter().map(|hash| read_page(stores, hash)).collect()
     }
 
@@ -170,6 +210,17 @@ impl Log {
     }
 }
 
+fn releases(lines: &[Line], trust: &Trust, class: &ClassName, from: Version) -> Vec<Release> {
+    let lines = lines.iter().filter(|line| line.record.class == *class && line.record.version >= from);
+    let releases = lines.filter_map(|line| trust.verify_release(line.statement.as_ref()?).ok());
+    releases.filter(|release| release.class == *class).collect()
+}
+
+/// The records of one page, or `None` if it cannot be had now.
+pub(crate) fn records_in(stores: &Stores, hash: &str) -> Option<Vec<Record>> {
+    Some(read_page(stores, hash).ok()??.into_iter().map(|line| line.record).collect())
+}
+
 fn page_name(hash: &str) -> String {
     format!("{PAGES}/{hash}")
 }
@@ -183,8 +234,8 @@ fn copy_in(store: &dyn Store, name: &str) -> Option<Bytes> {
 }
 
 /// `None` if no replica that this machine reaches has it intact.
-fn read_page(stores: &Stores, hash: &str) -> Result<Option<Vec<Record>>> {
+fn read_page(stores: &Stores, hash: &str) -> Result<Option<Vec<Line>>> {
     let name = page_name(hash);
     let page = copy_in(&stores.floor, &name).map_or_else(|| stores.fetch(&name, is_intact), |page| Ok(Some(page)))?;
-    Ok(files::decode::<_, Vec<Record>>(page.as_ref(), Path::new(&name))?.intact())
+    Ok(files::decode::<_, Vec<Line>>(page.as_ref(), Path::new(&name))?.intact())
 }

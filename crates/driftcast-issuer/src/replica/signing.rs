@@ -5,13 +5,12 @@ use driftcast_format::statement::{
 };
 use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 
-use super::authorship;
 use super::ledger::Ledger;
 use super::log::Record;
 use super::machine::Machine;
-use super::shelf::Shelf;
 use super::state::{Entry, Files, State};
-use crate::history::{History, Mark, Source};
+use super::{authorship, proof};
+use crate::history::{Mark, Source};
 use crate::keys::Key;
 use crate::stamp::stamp;
 use crate::{IssuerError, Result};
@@ -52,7 +51,7 @@ impl<'a> Repeater<'a> {
         state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
         let record =
             Record { resigned: true, ..Record::new(body, Some(0), key.public(), self.machine.name.as_deref()) };
-        state.log.add(record.clone());
+        state.log.add(record.clone(), Some(release.statement()));
         Ok(record)
     }
 
@@ -60,15 +59,12 @@ impl<'a> Repeater<'a> {
     pub fn renew(&mut self, state: &mut State) -> Result<Vec<Record>> {
         let (ledger, mut records) = (self.machine.verify(state.clone())?, Vec::new());
         for class in ledger.classes.keys() {
-            let Some((renewal, (entry, own))) = ledger.renewal(class).zip(ledger.own(class)) else { continue };
+            let renewal = proof::renewal(&self.machine.stores, &ledger, class);
+            let Some((renewal, (entry, own))) = renewal.zip(ledger.own(class)) else { continue };
             if !ledger.trust.upholds(own) && !authorship::may_carry(self.machine, &ledger.trust, class, &entry.mark) {
                 continue;
             }
-            let is_apart = |rival| self.signed_history(&ledger, class).are_apart(&entry.mark, rival);
-            if renewal.is_unproven && !renewal.outranks.iter().all(is_apart) {
-                continue;
-            }
-            let Mark { rank, lineage, .. } = renewal.mark;
+            let Mark { rank, lineage, .. } = renewal;
             let Lineage { blind_spots, postdated, awareness, urgent_issued, .. } = own.lineage.clone();
             let lineage = Lineage { blind_spots, postdated, awareness, urgent_issued, ..lineage };
             let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
@@ -81,26 +77,12 @@ impl<'a> Repeater<'a> {
         }
         Ok(records)
     }
-
-    /// As much of a class's history as the statements on its shelves and in the state bear out. Only this machine
-    /// writes to a directory, and it has verified all that it heard.
-    fn signed_history(&self, ledger: &Ledger, class: &ClassName) -> History {
-        if self.machine.stores.remote.is_none() {
-            return ledger.state.history(class).clone();
-        }
-        let (mut history, stores) = (History::default(), &self.machine.stores);
-        let entries = ledger.state.classes.get(class).into_iter().flat_map(|class| &class.entries);
-        let shelves = entries.filter_map(|entry| Shelf::open(stores, &ledger.trust, class, Some(entry)).ok());
-        shelves.flat_map(|shelf| shelf.releases).for_each(|release| history.add(Mark::from(&*release), Source::Log));
-        ledger.verified(class).for_each(|mark| history.add(mark.clone(), Source::Colleague));
-        history
-    }
 }
 
 /// [`Machine::ledger`], with every winner in a form that devices take. A failure to sign one shows as a conflict.
 pub(crate) fn renewed_ledger(machine: &Machine) -> Result<Ledger> {
     let (ledger, mut repeater) = (machine.ledger()?, Repeater::new(machine));
-    let is_due = ledger.classes.keys().any(|class| ledger.renewal(class).is_some());
+    let is_due = ledger.classes.keys().any(|class| ledger.claimed_renewal(class).is_some());
     if is_due && machine.transact(|state| repeater.renew(state)).is_ok() { machine.ledger() } else { Ok(ledger) }
 }
 

@@ -4,17 +4,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use base64::prelude::{BASE64_STANDARD, Engine};
 use driftcast_format::statement::{Release, ReleaseBody, Statement, Trust};
 use driftcast_format::{ClassName, Version};
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde::{Deserialize, Serialize};
 
 use super::arrivals::ByClass;
-use super::log::Log;
+use super::log::{self, Log};
+use super::packed;
 use super::restores::Restores;
 use super::stores::Stores;
 use super::suspicion::{self, Suspicions};
 use super::twins::TwinRoots;
+use super::unchecked::Unchecked;
 use crate::history::{History, Lanes, Mark, Source};
 
 /// The number under which each of a class's files was saved, by its name without the number.
@@ -52,6 +53,8 @@ pub(crate) struct State {
     #[serde(default, with = "packed")]
     pub lanes: Lanes,
     pub log: Log,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unchecked: Vec<Unchecked>,
     /// Where the state is kept now, if not here.
     pub moved_to: Option<String>,
 }
@@ -128,7 +131,7 @@ impl Class {
 
 impl State {
     /// The union of two replicas, or `None` if they belong to different fleets. `stores` is read only for the log's
-    /// pages, and a failure there costs no more than a record that is kept twice.
+    /// pages. After a failure there a record may be kept twice, and a decision may stay [`Unchecked`].
     pub fn merge(self, other: Self, stores: &Stores) -> Option<Self> {
         let is_ahead = other.generation > self.generation;
         let (mut merged, mut other) = if is_ahead { (other, self) } else { (self, other) };
@@ -144,20 +147,40 @@ impl State {
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
         merged.restores.merge(other.restores);
         let (own_log, other_log) = (merged.log.clone(), std::mem::take(&mut other.log));
-        merged.log.merge(other_log.clone(), stores);
+        let unread = merged.log.merge(other_log.clone(), stores);
+        // The store has answered the floor's other questions, or has them still.
+        other.unchecked.retain(|it| !is_ahead && is_unlogged(&it.class, &it.mark, &own_log, &merged.log));
+        other.unchecked.iter_mut().for_each(|it| it.pages.extend(unread.clone()));
         for (name, mut class) in other.classes {
             let known = merged.classes.entry(name.clone()).or_default();
             if *known != class {
                 // What replaced an older replica's strays may have been dropped since.
                 class.history.strays.retain(|_| other.generation == merged.generation);
-                let unknown = |history, log| unlogged(&name, history, log, &merged.log);
-                let apart = unknown(&class.history, &own_log);
+                let unlogged = |history: &History, log| -> Vec<Mark> {
+                    let heads = history.heads().into_iter();
+                    heads.filter(|head| is_unlogged(&name, head, log, &merged.log)).cloned().collect()
+                };
+                let apart = unlogged(&class.history, &own_log);
                 if !apart.is_empty() && !is_ahead && stores.shared().is_some() {
-                    let apart = [apart, unknown(&known.history, &other_log)].concat();
-                    known.history.note_strays(&class.history, &apart);
+                    let apart = [apart, unlogged(&known.history, &other_log)].concat();
+                    for mark in known.history.hidden_by_gaps(&class.history, apart) {
+                        if unread.is_empty() {
+                            known.history.strays.insert(mark.id());
+                        } else {
+                            other.unchecked.push(Unchecked { class: name.clone(), mark, pages: unread.clone() });
+                        }
+                    }
                 }
                 known.merge(class);
             }
+        }
+        merged
+            .unchecked
+            .retain(|own| other.unchecked.iter().all(|it| (&it.class, &it.mark) != (&own.class, &own.mark)));
+        merged.unchecked.extend(other.unchecked);
+        if stores.shared().is_some() {
+            // A page that goes on failing must not hold up every command, so only this machine's copies are searched.
+            merged.search_pages(&stores.without_shared());
         }
         if merged.suspicions.merge(other.suspicions)
             && let Ok(trust) = Trust::from_roots(statements(&merged.roots))
@@ -165,6 +188,25 @@ impl State {
             suspicion::review(&mut merged, &trust, stores);
         }
         Some(merged)
+    }
+
+    /// Drops each unchecked decision that one of its pages has, and makes a stray of each that none has.
+    fn search_pages(&mut self, stores: &Stores) {
+        for Unchecked { class, mark, mut pages } in std::mem::take(&mut self.unchecked) {
+            let mut is_logged = false;
+            pages.retain(|page| {
+                let records = log::records_in(stores, page);
+                is_logged |= records.iter().flatten().any(|record| record.made(&class, &mark));
+                records.is_none()
+            });
+            if !is_logged && pages.is_empty() {
+                let history = &mut self.classes.entry(class).or_default().history;
+                history.strays.insert(mark.id());
+                history.add(mark, Source::Log);
+            } else if !is_logged {
+                self.unchecked.push(Unchecked { class, mark, pages });
+            }
+        }
     }
 
     /// Takes a longer chain of roots, and notes an epoch for which the two differ. `None` if it is another fleet's.
@@ -236,13 +278,10 @@ impl State {
     }
 }
 
-/// The latest decisions of `history` that the other replica's `log` lacks. `merged` has dropped what is in its pages.
-fn unlogged(class: &ClassName, history: &History, log: &Log, merged: &Log) -> Vec<Mark> {
-    let has = |log: &Log, mark: &Mark| {
-        let mut records = log.recent().iter().filter(|record| record.class == *class);
-        records.any(|record| record.version == mark.id().version && record.sha256.starts_with(&mark.rank.content.0))
-    };
-    history.heads().into_iter().filter(|head| has(merged, head) && !has(log, head)).cloned().collect()
+/// Whether one replica's `log` lacks a decision that the other has logged. `merged` has dropped what is in its pages.
+fn is_unlogged(class: &ClassName, mark: &Mark, log: &Log, merged: &Log) -> bool {
+    let has = |log: &Log| log.recent().any(|record| record.made(class, mark));
+    has(merged) && !has(log)
 }
 
 /// A statement, written in hexadecimal.
@@ -270,22 +309,4 @@ pub(crate) fn signed_roots(trust: &Trust) -> Vec<Signed> {
 
 pub(crate) fn statements(signed: &[Signed]) -> impl Iterator<Item = Statement> {
     signed.iter().map(|signed| signed.0.clone())
-}
-
-/// Postcard in base64. The state is written with every heartbeat, and in JSON its marks would take four times the room.
-mod packed {
-    use serde::de::{DeserializeOwned, Error};
-
-    use super::*;
-
-    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
-        to.serialize_str(&BASE64_STANDARD.encode(postcard::to_stdvec(value).expect("our types always serialise")))
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>, T: DeserializeOwned>(from: D) -> Result<T, D::Error> {
-        let mut bytes = BASE64_STANDARD.decode(String::deserialize(from)?).map_err(Error::custom)?;
-        // A history of format 3 ends before its strays. This reads as an empty set there, and is ignored elsewhere.
-        bytes.push(0);
-        postcard::from_bytes(&bytes).map_err(Error::custom)
-    }
 }

@@ -44,8 +44,8 @@ impl Suspect {
         Self { class: class.clone(), version: mark.rank.version, content: mark.rank.content, key: key.0 }
     }
 
-    fn is_in(&self, records: &[Record]) -> bool {
-        records.iter().any(|it| (it.version, &it.class, it.digest()) == (self.version, &self.class, self.content))
+    fn is_in<'a>(&self, mut records: impl Iterator<Item = &'a Record>) -> bool {
+        records.any(|it| (it.version, &it.class, it.digest()) == (self.version, &self.class, self.content))
     }
 }
 
@@ -54,6 +54,10 @@ impl Suspicions {
     pub fn raise(&mut self, release: &Release, key: PublicKey) -> bool {
         let suspect = Suspect::new(&release.class, &Mark::from(&**release), key);
         self.suspects.len() < MAX_SUSPECTS && self.suspects.insert(suspect)
+    }
+
+    pub fn has_suspects(&self) -> bool {
+        !self.suspects.is_empty()
     }
 
     pub fn note_leftover(&mut self, class: &ClassName) {
@@ -78,10 +82,10 @@ impl Suspicions {
 
 /// Drops the suspicions that have ended.
 pub(crate) fn review(state: &mut State, trust: &Trust, stores: &Stores) {
-    state.suspicions.suspects = unexplained(state.suspicions.suspects.clone(), state, trust, stores);
+    state.suspicions.suspects = unexplained(state.suspicions.suspects.clone(), state, trust, stores).0;
 }
 
-/// The highest version under suspicion in each class.
+/// The highest version under suspicion in each class. A release that may be in a page which is out of reach does not count yet.
 pub(crate) fn suspected(Ledger { state, trust, .. }: &Ledger, stores: &Stores) -> BTreeMap<ClassName, Version> {
     // Earlier programs left only the marks.
     let marks = state.classes.iter().flat_map(|(class, it)| it.history.marks.iter().map(move |mark| (class, mark)));
@@ -90,16 +94,25 @@ pub(crate) fn suspected(Ledger { state, trust, .. }: &Ledger, stores: &Stores) -
         Some(Suspect::new(class, mark, trust.root().release_keys.first().filter(|_| is_suspect)?.key))
     });
     let suspects = state.suspicions.suspects.iter().cloned().chain(marked).collect();
-    unexplained(suspects, state, trust, stores).into_iter().map(|it| (it.class, it.version)).collect()
+    let (mut suspects, is_searched) = unexplained(suspects, state, trust, stores);
+    suspects.retain(|it| is_searched || !state.history(&it.class).may_have_dropped(it.version));
+    suspects.into_iter().map(|it| (it.class, it.version)).collect()
 }
 
-/// The log's pages are read only for what its recent records do not explain. One that cannot be read explains nothing.
-fn unexplained(mut suspects: BTreeSet<Suspect>, state: &State, trust: &Trust, stores: &Stores) -> BTreeSet<Suspect> {
+/// Also returns whether all that is left of the log was searched. Its pages are read only for what its recent records do
+/// not explain.
+fn unexplained(
+    mut suspects: BTreeSet<Suspect>,
+    state: &State,
+    trust: &Trust,
+    stores: &Stores,
+) -> (BTreeSet<Suspect>, bool) {
     let is_in_force = |key| trust.root().release_keys.iter().any(|listed| listed.key.0 == key);
     suspects.retain(|suspect| is_in_force(suspect.key) && !suspect.is_in(state.log.recent()));
-    if !suspects.is_empty() {
-        let whole = state.log.clone().read(stores).unwrap_or_default();
-        suspects.retain(|suspect| !suspect.is_in(&whole));
+    if suspects.is_empty() {
+        return (suspects, true);
     }
-    suspects
+    let (records, is_searched) = state.log.read_within_reach(stores);
+    suspects.retain(|suspect| !suspect.is_in(records.iter()));
+    (suspects, is_searched)
 }

@@ -109,6 +109,10 @@ pub(crate) fn mend(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
 /// As [`mend`], and then reads and hashes every payload that a new device needs.
 pub(crate) fn examine(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
     let mut losses = mend(stores, ledger)?;
+    if !ledger.state.unchecked.is_empty() || ledger.state.suspicions.has_suspects() {
+        // Only the pages can tell whether these are cause for alarm, so all is not well until they have been fetched.
+        ledger.state.log.read(stores)?;
+    }
     // What a machine that is cut off has not cached is not lost.
     for (class, (entry, release)) in ledger.offers().filter(|_| !stores.is_cut_off) {
         let shelf = Shelf::of_newest(stores, class, Some(entry));

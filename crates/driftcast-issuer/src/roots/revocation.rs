@@ -87,8 +87,7 @@ pub(crate) fn despite_store(machine: &Machine) -> (Machine, Option<IssuerError>)
 
 /// The fate of each class's last decision. `ledger` is from before the new root.
 pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation) -> Vec<Candidate> {
-    let log = &ledger.state.log;
-    let read = || log.clone().read(&machine.stores).unwrap_or_else(|_| log.recent().into());
+    let read = || ledger.state.log.read_within_reach(&machine.stores).0;
     let log = if revocation.trusted.is_empty() { Vec::new() } else { read() };
     let (exact, ambiguous): (Vec<_>, Vec<_>) =
         revocation.trusted.iter().partition(|name| name.meanings(&ledger.state, &log).len() == 1);

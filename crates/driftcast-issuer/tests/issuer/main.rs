@@ -1,5 +1,6 @@
 //! The issuer, on fake disks and a fake bucket.
 
+mod ancestry;
 mod conflicts;
 mod fixture;
 mod forgotten;

@@ -399,10 +399,10 @@ impl World {
         let is_lapsed = outcome.winner.is_some_and(|(winner, _)| winner.rank.version.epoch() < *epoch);
         let is_obstructed = !outcome.obstacles.is_empty()
             && !matches!(self.old_rule, Some(OldRule::HighestVersionWins | OldRule::LeapsACentury));
-        if let Some(renewal) = history.renewal(&|_| true, Version::new(*epoch, 0))
+        if let Some(renewal) = history.renewal(&|_| true, Version::new(*epoch, 0), history)
             && (is_lapsed || is_obstructed)
         {
-            history.add(renewal.mark, Source::Log);
+            history.add(renewal, Source::Log);
         }
     }
 
