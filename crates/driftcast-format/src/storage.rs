@@ -26,6 +26,13 @@ pub enum Key {
     Notes,
 }
 
+impl Key {
+    /// Where a release's statement is kept.
+    pub fn of_release(release: &Release) -> Self {
+        Self::Release(release.class.clone(), release.version)
+    }
+}
+
 /// Names a file that is being written in pieces. Nobody sees it until it is kept or activated.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Draft {

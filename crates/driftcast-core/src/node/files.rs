@@ -37,7 +37,7 @@ pub struct Files {
 
 impl Files {
     pub fn restore(releases: &[Release], saved_epoch: u32, spare_clock: Option<Clock>) -> Self {
-        Self { releases: releases.iter().map(key_of).collect(), saved_epoch, spare_clock, ..Self::default() }
+        Self { releases: releases.iter().map(Key::of_release).collect(), saved_epoch, spare_clock, ..Self::default() }
     }
 
     pub fn save_notes(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
@@ -57,7 +57,7 @@ impl Files {
     /// Brings the stored releases into line with the catalog.
     pub fn save_releases(&mut self, now: Uptime, catalog: &Catalog, agenda: &mut Agenda) {
         let releases = catalog.classes.values().flat_map(Class::known_releases);
-        let kept: BTreeMap<_, _> = releases.map(|release| (key_of(release), release)).collect();
+        let kept: BTreeMap<_, _> = releases.map(|release| (Key::of_release(release), release)).collect();
         let is_waiting_to_retry = agenda.timers.get(Timer::Retry).is_some_and(|at| at > now);
         if std::mem::take(&mut self.are_releases_lost) {
             self.releases.retain(|key| !kept.contains_key(key));
@@ -72,7 +72,7 @@ impl Files {
 
     /// Notes that the store has these releases.
     pub fn note_stored(&mut self, releases: &[Release]) {
-        self.releases.extend(releases.iter().map(key_of));
+        self.releases.extend(releases.iter().map(Key::of_release));
     }
 
     /// Has the next plan write these releases again, or remove them.
@@ -149,10 +149,6 @@ impl Files {
             self.save_notes(now, catalog, clock, agenda);
         }
     }
-}
-
-pub fn key_of(release: &Release) -> Key {
-    Key::Release(release.class.clone(), release.version)
 }
 
 /// A sync that is already coming covers this write too.

@@ -10,13 +10,13 @@ use std::ops::Range;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 
-use super::job::{Fault, Task};
+use super::job::{MAX_RECORD_BYTES, Task, first_record};
 use super::partial::PartialPayload;
 use super::spill::REVIEW_BYTES;
 use super::timers::RETRY_US;
-use crate::payload::{Branch, PayloadSpec, Span, Tree};
-use crate::storage::{Key, Storage, StorageError};
-use crate::wire::{self, Part};
+use crate::payload::{PayloadSpec, Span};
+use crate::storage::StorageError;
+use crate::wire;
 use crate::{Blob, Uptime, encoding};
 
 /// Symbols are written when the stream has paused this long, or the oldest has waited the longer time.
@@ -29,8 +29,6 @@ const FULL_BATCH_BYTES: usize = 64_000;
 const FULL_BATCH_WAIT_US: u64 = 200_000;
 /// One write takes at most this many bytes of symbols, which bounds its memory and its time on the disk.
 const LARGEST_BATCH_BYTES: usize = 1_000_000;
-/// No record is longer: a part's most symbols, of the largest size, with their path.
-const MAX_RECORD_BYTES: usize = 400_000;
 
 #[derive(Default)]
 pub struct Journal {
@@ -123,40 +121,6 @@ impl Journal {
     }
 }
 
-/// The symbols of the record at the front of `bytes`, unchecked, and the record's length.
-fn first_record<'a>(bytes: &'a [u8], spec: &PayloadSpec) -> Option<(Branch<'a>, usize)> {
-    let mut rest = bytes;
-    let mut record = encoding::take::<&[u8]>(&mut rest).filter(|record| record.len() < MAX_RECORD_BYTES - 4)?;
-    match Part::take(&mut record)? {
-        Part::Branch { tag, branch } if tag == spec.id.tag() && branch.has_symbols => {
-            Some((branch, bytes.len() - rest.len()))
-        }
-        _ => None,
-    }
-}
-
-/// Adds the symbols in some stretches of a journal to `symbols`, after the same check as a frame's.
-pub fn read_back(
-    spec: &PayloadSpec,
-    stretches: &[Range<u32>],
-    storage: &dyn Storage,
-    symbols: &mut BTreeMap<u32, Bytes>,
-) -> Result<(), Fault> {
-    let mut tree = Tree::new(spec);
-    for stretch in stretches {
-        let bytes = storage.read(&Key::Journal(spec.id), Some(stretch.start.into()..stretch.end.into()))?;
-        let mut at = 0;
-        while at < stretch.len() {
-            let (branch, len) = first_record(&bytes[at..], spec).ok_or(Fault::Damaged)?;
-            tree.verify(&branch).map_err(|_| Fault::Damaged)?;
-            let found = branch.content.chunks_exact(spec.symbol_size.into()).map(|symbol| bytes.slice_ref(symbol));
-            symbols.extend((branch.span.first..).zip(found));
-            at += len;
-        }
-    }
-    Ok(())
-}
-
 /// Consecutive leaves of one block, at most as many as one part can hold. `leaves` must be in order.
 pub fn runs(leaves: &[u32], block_leaves: u32) -> impl Iterator<Item = Range<u32>> {
     let runs = leaves.chunk_by(move |a, b| a + 1 == *b && b % block_leaves != 0);
@@ -169,7 +133,7 @@ pub fn share_journal(bytes: &[u8]) -> Vec<Bytes> {
     let share = |symbol| crate::memo::share_symbol(symbol).unwrap_or_else(|| Bytes::copy_from_slice(symbol));
     let (mut pieces, mut rest, mut done) = (Vec::new(), bytes, 0);
     while let Some(mut record) = encoding::take::<&[u8]>(&mut rest) {
-        if let Some(Part::Branch { branch, .. }) = Part::take(&mut record)
+        if let Some(wire::Part::Branch { branch, .. }) = wire::Part::take(&mut record)
             && branch.has_symbols
             && let size @ 1.. = branch.content.len() / branch.span.count as usize
         {

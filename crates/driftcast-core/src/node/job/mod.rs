@@ -6,6 +6,7 @@ mod install;
 mod payload;
 mod queue;
 mod recipe;
+mod records;
 mod seal;
 mod vain;
 
@@ -21,10 +22,10 @@ pub use self::payload::{Fault, Solve, Solved};
 pub use self::queue::{COMPUTE_WORKERS, Queue, Urgency};
 use self::queue::{Load, Memory, SMALL_BYTES};
 pub use self::recipe::{Need, Recipe, Start};
+pub use self::records::{MAX_RECORD_BYTES, first_record};
 pub use self::seal::{Seal, Sealed, Stretch};
 use self::vain::Attempt;
 pub use self::vain::VainWrites;
-use super::files::key_of;
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
     CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
@@ -469,9 +470,10 @@ fn tidy(shown: &[ClassName], storage: &dyn Storage) -> Result<bool, StorageError
 
 /// One that is missing is left to [`tidy`], since it may only be waiting for its write.
 fn examine_releases(releases: &[Release], storage: &dyn Storage) -> Outcome {
-    let is_damaged =
-        |release: &&Release| storage.read(&key_of(release), None).is_ok_and(|it| it != release.statement().to_bytes());
-    let damaged: Vec<_> = releases.iter().filter(is_damaged).map(key_of).collect();
+    let is_damaged = |release: &&Release| {
+        storage.read(&Key::of_release(release), None).is_ok_and(|it| it != release.statement().to_bytes())
+    };
+    let damaged: Vec<_> = releases.iter().filter(is_damaged).map(Key::of_release).collect();
     if damaged.is_empty() { Outcome::Nothing } else { Outcome::ReleasesDamaged(damaged) }
 }
 

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use super::Outcome;
+use super::records;
 use crate::encoding;
 use crate::memo;
-use crate::node::journal;
 use crate::node::prefix::Prefix;
 use crate::payload::rank::{RankTracker, Rows};
 use crate::payload::{self, MerkleCap, Node, PayloadSpec, SUBTREE_HEIGHT, Span, Subtree};
@@ -68,7 +68,7 @@ impl Solve {
             return Solved::PrefixUnreadable;
         }
         let mut symbols = self.symbols.clone();
-        match journal::read_back(&self.spec, &self.spilled, storage, &mut symbols) {
+        match records::read_back(&self.spec, &self.spilled, storage, &mut symbols) {
             Ok(()) => {}
             Err(Fault::Damaged) => return Solved::JournalDamaged,
             Err(Fault::Unreadable(error)) => return Solved::JournalUnreadable(error),
