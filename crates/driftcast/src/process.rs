@@ -2,6 +2,7 @@
 //!
 //! [`crate::daemon`] does none of this, so that another program can embed it.
 
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
@@ -31,6 +32,7 @@ pub struct StopSignals(Signals);
 impl StopSignals {
     /// Also sets the rest of the process up for a daemon.
     pub fn claim_process() -> io::Result<Self> {
+        exit_at_any_panic();
         // Past a limit on file size, a write must fail as on a full disk, and not kill the daemon.
         signal_hook::flag::register(SIGXFSZ, Arc::default())?;
         Signals::new([SIGTERM, SIGINT]).map(Self)
@@ -43,12 +45,30 @@ impl StopSignals {
             daemon.stop();
             drop(daemon);
             thread::sleep(STOP_LIMIT);
-            tracing::error!("stopped before the disk had finished; no active bundle is affected");
-            thread::sleep(LAST_WORDS);
-            std::process::exit(1);
+            give_up("stopped before the disk had finished; no active bundle is affected");
         };
         thread::Builder::new().name("signals".into()).spawn(watch).map(drop)
     }
+}
+
+/// A daemon that has lost a thread or a task would look healthy while part of its work is not done, so it ends, and its
+/// supervisor starts it again. Whatever it was doing is as safe to cut short as by a power cut.
+fn exit_at_any_panic() {
+    std::panic::set_hook(Box::new(|panic| {
+        let (thread, trace) = (thread::current(), Backtrace::capture());
+        let trace = if trace.status() == BacktraceStatus::Captured { format!("\n{trace}") } else { String::new() };
+        give_up(&format!(
+            "the daemon ends, since its thread {:?} has {panic}{trace}",
+            thread.name().unwrap_or_default()
+        ))
+    }));
+}
+
+/// Goes through the log's queue, since a write to standard error waits for as long as its reader does.
+fn give_up(why: &str) -> ! {
+    tracing::error!("{why}");
+    thread::sleep(LAST_WORDS);
+    std::process::exit(1)
 }
 
 /// Standard error behind a queue, so that a reader who stalls costs log lines and holds up no thread.
@@ -78,6 +98,34 @@ pub fn act_as_init() -> Result<ExitCode> {
                 let code = status.exit_status().or(status.terminating_signal().map(|signal| 128 + signal));
                 return Ok(ExitCode::from(code.unwrap_or(1) as u8));
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VICTIM: &str = "LOSE_A";
+
+    /// Runs itself again as the daemon, since that must end its whole process.
+    #[test]
+    fn a_daemon_that_loses_a_thread_or_a_task_exits_with_a_failure_and_says_why() {
+        if let Ok(victim) = std::env::var(VICTIM) {
+            tracing_subscriber::fmt().with_writer(io::stderr).init();
+            let _signals = StopSignals::claim_process().unwrap();
+            let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+            let _was_lost = match &*victim {
+                "thread" => thread::spawn(|| panic!("a bug")).join().is_err(),
+                _ => runtime.block_on(runtime.spawn(async { panic!("a bug") })).is_err(),
+            };
+            return;
+        }
+        for victim in ["thread", "task"] {
+            let mut daemon = Command::new(std::env::current_exe().unwrap());
+            let ended = daemon.args(["loses_a_thread", "--nocapture"]).env(VICTIM, victim).output().unwrap();
+            let said = String::from_utf8_lossy(&ended.stderr);
+            assert!(ended.status.code() == Some(1) && said.contains("a bug"), "{victim}: {}, {said}", ended.status);
         }
     }
 }
