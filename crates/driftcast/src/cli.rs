@@ -7,7 +7,9 @@ use std::sync::LazyLock;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use driftcast_issuer::Moment;
 use tracing::level_filters::LevelFilter;
+use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::prelude::*;
 
 use crate::{config, device, issuer, manual, process};
 
@@ -82,6 +84,9 @@ pub fn main() -> anyhow::Result<ExitCode> {
         .with_target(false)
         .with_writer(queue.map_or_else(|| BoxMakeWriter::new(std::io::stderr), BoxMakeWriter::new))
         .log_internal_errors(false)
+        .finish()
+        // The S3 library tells of each of its retries, which would bury the line that names an outage.
+        .with(filter_fn(move |it| cli.log >= LevelFilter::DEBUG || !it.target().starts_with("object_store")))
         .init();
     match cli.command {
         Command::Issuer(command) => command.run(),

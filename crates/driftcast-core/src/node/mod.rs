@@ -27,6 +27,7 @@ mod partial;
 mod payloads;
 mod plan;
 mod prefix;
+mod receipts;
 mod receive;
 mod relay;
 mod spill;
@@ -46,6 +47,7 @@ pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
 pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
+pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;
 
@@ -64,13 +66,14 @@ pub struct Node {
     links: Vec<Option<Link>>,
     listeners: BTreeMap<LinkId, Listener>,
     stirred: BTreeSet<LinkId>,
+    receipts: Option<Receipts>,
 }
 
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let (links, listeners, stirred) = Default::default();
-        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred }
+        let (links, listeners, stirred, receipts) = Default::default();
+        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred, receipts }
     }
 
     /// The id of a removed link may be given out again.
@@ -116,8 +119,21 @@ impl Node {
             None => receive::take_in(&mut self.state, link, now, frame),
         };
         self.state.agenda.news.iter_mut().for_each(|news| news.link = Some(link.id()));
+        if let Some(receipts) = self.receipts.as_mut().filter(|_| link.takes_requests()) {
+            receipts::note(receipts, &self.state.catalog, frame);
+        }
         self.settle(now);
         traffic
+    }
+
+    /// From now on, notes which releases some neighbour says that it holds. That reads each frame a second time.
+    pub fn keep_receipts(&mut self) {
+        self.receipts.get_or_insert_default();
+    }
+
+    /// What has been noted since [`Self::keep_receipts`]. Adverts are unsigned, so a neighbour can lie about this.
+    pub fn receipts(&self) -> Option<&Receipts> {
+        self.receipts.as_ref()
     }
 
     /// Says what is left of a link's budget. It is cheap enough to call before each frame.

@@ -35,6 +35,8 @@ pub(crate) type Added = (PayloadSpec, [Bytes; 2]);
 pub(crate) trait Shelf: Sync {
     fn payload(&self, spec: &PayloadSpec) -> Option<Bytes>;
     fn bundle(&self, sha256: &[u8; 32]) -> Option<Bytes>;
+    /// Whether every file that it did not give is really lost, and not just behind a store that is out.
+    fn has_answered(&self) -> bool;
 }
 
 /// What a release is built on.
@@ -75,10 +77,16 @@ struct Start<'a> {
     step: Bytes,
 }
 
-/// The payloads that lead to `bundle`, or `None` if a device would not arrive at it.
+/// The payloads that lead to `bundle`, or `None` if the shelf's store is out or a device would not arrive at it.
 pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -> Option<Built> {
-    progress(Stage::Comparing);
-    let start = site.choose_start(bundle);
+    let mut start = None;
+    if !site.recent.is_empty() {
+        progress(Stage::Comparing);
+        start = site.choose_start(bundle);
+        if start.is_none() {
+            site.shelf.has_answered().then(|| progress(Stage::Restarting))?;
+        }
+    }
     let material = match &start {
         Some(start) if start.step.is_empty() => start.material.clone(),
         Some(start) => start.material.advance(start.step.clone(), bundle, progress),

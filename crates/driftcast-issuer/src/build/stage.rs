@@ -5,6 +5,8 @@
 pub enum Stage {
     /// Finding the difference from an earlier version.
     Comparing,
+    /// Starting the patch log again, since a file of the previous version cannot be had.
+    Restarting,
     /// Compressing the whole bundle.
     Compressing,
     /// Coding the payloads, and checking that they give the bundle.

@@ -288,4 +288,8 @@ impl build::Shelf for Shelf<'_> {
     fn bundle(&self, hash: &[u8; 32]) -> Option<Bytes> {
         self.or_missing(self.read(&bundle_name(hash), |bytes| sha256(bytes) == *hash))
     }
+
+    fn has_answered(&self) -> bool {
+        locked(&self.failure).is_none()
+    }
 }

@@ -59,6 +59,15 @@ pub enum Request {
     Import = b'i',
     /// Answered with a parcel.
     Export = b'e',
+    /// Answered with the node's receipts in JSON, or with null if it keeps none.
+    Receipts = b'r',
+}
+
+impl Request {
+    /// Whether it tells only what anyone who may enter the directory, or listen on a link, could find out.
+    fn is_public(self) -> bool {
+        matches!(self, Self::Status | Self::Receipts)
+    }
 }
 
 /// A socket's file, by way of an open directory: a socket's path may have only 107 bytes, and
@@ -99,6 +108,11 @@ impl Drop for Served {
             let _ = self.acceptor.take().map(JoinHandle::join);
         }
     }
+}
+
+/// Call it before the daemon runs, so that no answer to [`Request::Receipts`] comes first.
+pub(crate) fn keep_receipts(handle: &Handle) {
+    handle.caller.tell(|relay, _| relay.node.keep_receipts());
 }
 
 /// The files that [`serve`] makes.
@@ -174,9 +188,10 @@ enum Body {
 fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Handle) -> Result<Body> {
     let (code, file) = receive(client)?;
     ensure!(proof.is_none() || proof == file.as_ref().and_then(|file| identity(file).ok()), "send the data directory");
-    let requests = [Request::Status, Request::Scrub, Request::ScrubAndWait, Request::Import, Request::Export];
+    let requests =
+        [Request::Status, Request::Scrub, Request::ScrubAndWait, Request::Import, Request::Export, Request::Receipts];
     let request = requests.into_iter().find(|&request| request as u8 == code).context("unknown request")?;
-    ensure!(request == Request::Status || socket == OWNERS_SOCKET, "only root and the daemon's own user may do this");
+    ensure!(request.is_public() || socket == OWNERS_SOCKET, "only root and the daemon's own user may do this");
     Ok(Body::Bytes(match request {
         Request::Status => serde_json::to_vec(&handle.report()?)?,
         Request::Scrub => {
@@ -195,6 +210,7 @@ fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Han
             handle.wait_until_idle();
             serde_json::to_vec(&report)?
         }
+        Request::Receipts => serde_json::to_vec(&handle.with_node(|node, _| node.receipts().cloned())?)?,
         Request::Export => return Ok(Body::Parcel(handle.export()?)),
     }))
 }
@@ -263,7 +279,7 @@ pub fn open(data: &Path, request: Request, file: Option<&File>, patience: Durati
     // Any user can crowd the public socket, so whoever may use the other one does.
     let answer = ask(data, OWNERS_SOCKET, request, file, patience);
     let is_silent = |error: &anyhow::Error| error.downcast_ref().map(io::Error::kind) == Some(ErrorKind::WouldBlock);
-    let is_final = request != Request::Status || answer.as_ref().map_or_else(is_silent, Option::is_some);
+    let is_final = !request.is_public() || answer.as_ref().map_or_else(is_silent, Option::is_some);
     if is_final {
         return answer;
     }

@@ -1,5 +1,6 @@
 //! The `driftcast issuer` commands.
 
+mod departure;
 mod export;
 mod init;
 mod log;

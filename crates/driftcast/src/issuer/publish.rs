@@ -1,5 +1,6 @@
 //! `issuer publish`, `rollback` and `retire`: the commands by which the operator decides what a class holds.
 
+use std::cell::Cell;
 use std::io::{IsTerminal, Read, Write, stderr, stdout};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -10,7 +11,7 @@ use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{Content, Decision, DecisionName, Follows, Issuer, Memory, Record, Stage, Start, advice};
 
-use super::{Reach, list, now, run, status};
+use super::{Reach, departure, list, now, run, status};
 use crate::cli::BEGAN;
 use crate::files;
 
@@ -45,6 +46,10 @@ struct DecisionArgs {
     /// Print JSON, for programs
     #[arg(long)]
     json: bool,
+
+    /// Whether the bundle was compared with the previous version, so that its content explains its cost.
+    #[arg(skip)]
+    was_compared: Cell<bool>,
 }
 
 impl DecisionArgs {
@@ -62,7 +67,12 @@ impl DecisionArgs {
         let urgent = self.urgent || (self.unheard && start.as_ref().is_some_and(Start::is_blind));
         let decision = Decision { content: content()?, urgent, now };
         let progress = |stage| {
-            if !self.json || stderr().is_terminal() {
+            if matches!(stage, Stage::Comparing | Stage::Restarting) {
+                self.was_compared.set(stage == Stage::Comparing);
+            }
+            if stage == Stage::Restarting {
+                eprintln!("warning: {}", doing(stage));
+            } else if !self.json || stderr().is_terminal() {
                 eprintln!("{}...", doing(stage));
             }
         };
@@ -85,23 +95,22 @@ impl DecisionArgs {
             eprintln!("warning: the release stands, but the issuer's files could not be tidied: {trouble}");
         }
         run::warn_if_outdated(issuer);
-        if self.reach.without_store && issuer.shared_address().is_some() {
-            eprintln!(
-                "note: only this machine has this release. Its `driftcast issuer run` sends it, and copies it to the \
-                 store once that is back. Without one, use `issuer export` now and `issuer status` then."
-            );
-        }
         Ok(publication.record)
     }
 
-    fn report(&self, record: &Record) -> Result<()> {
+    /// Prints the record even if the release then fails to leave this machine, since it is saved all the same.
+    fn report(&self, issuer: &Issuer, record: &Record) -> Result<()> {
         let text = if self.json { serde_json::to_string(record)? } else { summary(record, self.dry_run) };
         record.memory.and_then(memory_warning).inspect(|warning| eprintln!("warning: {warning}"));
-        Ok(writeln!(stdout(), "{text}")?)
+        writeln!(stdout(), "{text}")?;
+        if self.reach.without_store && !self.dry_run && issuer.shared_address().is_some() {
+            departure::wait_for_neighbour(issuer, record)?;
+        }
+        Ok(())
     }
 
     fn run(&self, content: Content) -> Result<()> {
-        self.with_issuer(|issuer| self.report(&self.decide(issuer, || Ok(content))?))
+        self.with_issuer(|issuer| self.report(issuer, &self.decide(issuer, || Ok(content))?))
     }
 
     fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
@@ -224,12 +233,13 @@ impl PublishArgs {
             eprintln!("note: {class} is a new class here; the others are {}", list(&classes));
         }
         // The release is out by now, so an earlier bundle that cannot be read is no failure.
-        if advice::is_large(record.patch_bytes.unwrap_or(record.whole_bytes))
+        if self.decision.was_compared.get()
+            && advice::is_large(record.patch_bytes.unwrap_or(record.whole_bytes))
             && let Some(Ok(old)) = previous.map(|version| issuer.bundle(class, Some(version)))
         {
             eprintln!("note: this change is large because {}", advice::why_large(&old, &bundle));
         }
-        self.decision.report(&record)
+        self.decision.report(issuer, &record)
     }
 
     fn read(&self) -> Result<Vec<u8>> {
@@ -249,6 +259,10 @@ impl PublishArgs {
 fn doing(stage: Stage) -> &'static str {
     match stage {
         Stage::Comparing => "comparing with the previous version",
+        Stage::Restarting => {
+            "this release goes out whole, because a file of the previous version is missing or damaged, or the store \
+             goes on refusing to give it"
+        }
         Stage::Compressing => "compressing",
         Stage::Coding => "coding and checking",
         Stage::Signing => "signing",

@@ -18,7 +18,7 @@ use super::Place;
 use super::status::{alarms, describe_losses, doubts, is_in_doubt, is_lost, is_suspect, note_lost};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{Clock, Handle, IssuerReport, Setup};
-use crate::link::LinkArgs;
+use crate::link::{Direction, LinkArgs};
 use crate::services::{ApiArgs, Served, hooks::HookArgs};
 
 /// Each look is one read of a small file.
@@ -56,12 +56,16 @@ impl RunArgs {
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let feed = Arc::new(Feed::new(issuer));
+        let has_two_way_link = links.iter().any(|link| link.direction == Direction::Both);
         let setup = Setup { paths, trust, config: relay_config(), links };
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
         // whatever they are doing is safe to cut short.
         let (is_shared, mut clock) = (feed.issuer().shared_address().is_some(), Clock::default());
+        if is_shared && has_two_way_link {
+            control::keep_receipts(&daemon.handle());
+        }
         let period = if is_shared { SHARED_NEWS_PERIOD } else { NEWS_PERIOD };
         supply("news", period, &feed, daemon.handle(), Feed::news_at_hand)?;
         if is_shared {

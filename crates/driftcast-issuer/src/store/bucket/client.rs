@@ -1,5 +1,6 @@
 //! Setting up the S3 client. It contacts only hosts that the operator has named.
 
+use std::ffi::OsString;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -10,9 +11,10 @@ use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::client::{HttpClient, HttpConnector, HttpRequestBody};
 use object_store::path::Path;
 use object_store::signer::Signer;
-use object_store::{ClientOptions, Error, RetryConfig};
+use object_store::{ClientConfigKey, ClientOptions, Error, RetryConfig};
 
 use super::clock::Clock;
+use super::patience::BEFORE_STATUS;
 use super::requests::Requests;
 
 /// A signed request must outlast any difference of clocks that the server allows.
@@ -34,16 +36,38 @@ impl Client {
         let answer = self.http.execute(request.map_err(|error| failed(&error))?).await;
         match answer.map_err(|error| failed(&error))?.status() {
             status if status.is_success() || status == StatusCode::NOT_FOUND => Ok(()),
-            status => Err(failed(&format!("{path} was not deleted: {status}"))),
+            status => Err(failed(&format!("{path} was not deleted: {BEFORE_STATUS}{status}"))),
         }
     }
 }
 
 /// The settings in the `AWS_*` variables, or what is wrong with them.
 pub fn from_env() -> Result<AmazonS3Builder, String> {
-    let builder = AmazonS3Builder::from_env();
+    let text =
+        |(name, value): (OsString, OsString)| Some((name.into_string().ok()?, value.to_string_lossy().into_owned()));
+    let builder = settings(std::env::vars_os().filter_map(text))?;
     let has_profile = std::env::var_os("AWS_PROFILE").is_some_and(|profile| !profile.is_empty());
     complaint(&builder, has_profile).map_or(Ok(builder), Err)
+}
+
+/// A secret that was saved by `echo` or by Notepad has a line end, and the library panics on a header that has one.
+fn settings(variables: impl Iterator<Item = (String, String)>) -> Result<AmazonS3Builder, String> {
+    let mut builder = AmazonS3Builder::new();
+    for (name, value) in variables.filter(|(name, _)| name.starts_with("AWS_")) {
+        let Ok(key) = name.to_ascii_lowercase().parse() else { continue };
+        let value = value.trim_start_matches('\u{feff}').trim();
+        let is_allowed = |letter: &char| match key {
+            Region | DefaultRegion => letter.is_ascii_alphanumeric() || "-_.".contains(*letter),
+            AccessKeyId | Token => letter.is_ascii_graphic(),
+            AmazonS3ConfigKey::Client(ClientConfigKey::ProxyCaCertificate) => true,
+            _ => !letter.is_control(),
+        };
+        if let Some(letter) = value.chars().find(|letter| !is_allowed(letter)) {
+            return Err(format!("{name} has the character {letter:?} inside it, which it cannot have"));
+        }
+        builder = builder.with_config(key, value);
+    }
+    Ok(builder)
 }
 
 /// Left to itself, the library would ask the instance metadata service for keys, and send them to `us-east-1`.
@@ -141,6 +165,24 @@ mod tests {
             assert!(complaint(&with(keys), true).unwrap().starts_with("AWS_PROFILE"));
         }
         assert_eq!(complaint(&with(&[AccessKeyId, SecretAccessKey, Endpoint]), true), None);
+    }
+
+    #[test]
+    fn a_variable_is_trimmed_and_one_with_a_line_end_inside_is_refused_by_name() {
+        let variables = [
+            ("AWS_ACCESS_KEY_ID", AccessKeyId),
+            ("AWS_SECRET_ACCESS_KEY", SecretAccessKey),
+            ("AWS_SESSION_TOKEN", Token),
+            ("AWS_REGION", Region),
+            ("AWS_ENDPOINT_URL", Endpoint),
+        ];
+        for (name, key) in variables {
+            let read = |value: &str| settings([(name.into(), value.into())].into_iter());
+            for value in ["x\n", "x\r\n", "\u{feff}x\r\n", " x "] {
+                assert_eq!(read(value).unwrap().get_config_value(&key).as_deref(), Some("x"));
+            }
+            assert!(read("x\ny").unwrap_err().starts_with(name));
+        }
     }
 
     #[test]

@@ -2,8 +2,10 @@
 
 mod client;
 mod clock;
+mod patience;
 mod requests;
 
+use std::collections::BTreeSet;
 use std::future::pending;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
@@ -12,6 +14,7 @@ use std::time::Duration;
 use driftcast_format::Bytes;
 use driftcast_store::locked;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use http::StatusCode;
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt, PutMode, UpdateVersion};
@@ -20,6 +23,7 @@ use tokio::time::{sleep, timeout};
 
 use self::client::Client;
 use self::clock::Clock;
+use self::patience::{Patience, status_of};
 use self::requests::{ANSWER_LIMIT, NO_ANSWER};
 use super::{ClockReading, Head, Store};
 use crate::{IssuerError, Result};
@@ -59,6 +63,7 @@ pub struct Bucket {
     client: std::result::Result<Client, String>,
     clock: Clock,
     runtime: Runtime,
+    patience: Patience,
     /// Spares the download of a head that has not changed. It is locked while one is read, so threads share a download.
     last_head: Mutex<Option<Head>>,
     /// Each transfer that is under way holds a clone.
@@ -94,6 +99,7 @@ impl Bucket {
             client: builder.and_then(|builder| client::build(builder, bucket, &clock)),
             clock,
             runtime: runtime.map_err(|error| bad(&error))?,
+            patience: Patience::default(),
             last_head: Mutex::default(),
             transfers: Arc::default(),
             is_probed: false.into(),
@@ -175,20 +181,19 @@ impl Bucket {
 
     /// Reads an object, without downloading it if it is still `known`.
     async fn read(&self, name: &str, known: Option<&Head>) -> Result<Option<Head>> {
-        // Without the right to list, S3 refuses to say that an object is missing.
-        self.try_read(name, known).await?.map_err(|error| self.failed(error, "s3:GetObject and s3:ListBucket"))
+        self.patience.persist(async || self.try_read(name, known).await).await
     }
 
-    /// The inner error is the library's, for a request that failed before its answer's body began.
-    async fn try_read(&self, name: &str, known: Option<&Head>) -> Result<object_store::Result<Option<Head>>> {
+    async fn try_read(&self, name: &str, known: Option<&Head>) -> Result<Option<Head>> {
         let options = GetOptions::new().with_if_none_match(known.and_then(|known| known.tag.clone()));
         // The library tries again after some failures, and each try has the whole limit for its answer.
         let found = timeout(SILENCE_LIMIT, self.client()?.s3.get_opts(&self.path(name), options)).await;
         let found = match found.map_err(|_| self.no_answer())? {
             Ok(found) => found,
-            Err(Error::NotModified { .. }) => return Ok(Ok(known.cloned())),
-            Err(Error::NotFound { .. }) => return Ok(Ok(None)),
-            Err(error) => return Ok(Err(error)),
+            Err(Error::NotModified { .. }) => return Ok(known.cloned()),
+            Err(Error::NotFound { .. }) => return Ok(None),
+            // Without the right to list, S3 refuses to say that an object is missing.
+            Err(error) => return Err(self.failed(error, "s3:GetObject and s3:ListBucket")),
         };
         let (tag, len) = (found.meta.e_tag.clone(), found.meta.size as usize);
         let download = async {
@@ -196,20 +201,33 @@ impl Bucket {
             while let Some(piece) = timeout(SILENCE_LIMIT, pieces.next()).await.map_err(|_| self.no_answer())? {
                 bytes.extend_from_slice(&piece.map_err(|error| self.unavailable(error))?);
             }
-            Ok(Ok(Some(Head { bytes: bytes.into(), tag })))
+            Ok(Some(Head { bytes: bytes.into(), tag }))
         };
         self.transfer(Kind::Other, len, download).await?.ok_or_else(|| self.no_answer())?
     }
 
     /// Writes an object if it has the tag `old`, or with `None` if it does not exist.
     async fn put_if(&self, name: &str, old: Option<&str>, bytes: &Bytes) -> Result<bool> {
+        self.patience.persist(async || self.try_put_if(name, old, bytes).await).await
+    }
+
+    async fn try_put_if(&self, name: &str, old: Option<&str>, bytes: &Bytes) -> Result<bool> {
         let update = |tag: &str| PutMode::Update(UpdateVersion { e_tag: Some(tag.into()), version: None });
         let (path, mode) = (self.path(name), old.map_or(PutMode::Create, update));
         let put = self.client()?.s3.put_opts(&path, bytes.clone().into(), mode.into());
-        match self.transfer(Kind::Upload, bytes.len(), put).await?.ok_or_else(|| self.no_answer())? {
-            Err(Error::Precondition { .. } | Error::AlreadyExists { .. }) => Ok(false),
-            put => put.map(|_| true).map_err(|error| self.failed(error, "s3:PutObject")),
+        let (is_refused, error) =
+            match self.transfer(Kind::Upload, bytes.len(), put).await?.ok_or_else(|| self.no_answer())? {
+                Ok(_) => return Ok(true),
+                Err(error) => (matches!(error, Error::Precondition { .. } | Error::AlreadyExists { .. }), error),
+            };
+        let error = self.failed(error, "s3:PutObject");
+        if status_of(&error) != Some(StatusCode::CONFLICT) {
+            return if is_refused { Ok(false) } else { Err(error) };
         }
+        // S3 answers 409 while another write is under way, which may yet fail. Only the object shows a false condition.
+        let found = self.try_read(name, None).await?.map(|found| found.tag.unwrap_or_default());
+        let [found, old] = [found.as_deref(), old].map(|tag| tag.map(|tag| tag.trim_matches('"')));
+        if found == old { Err(error) } else { Ok(false) }
     }
 
     /// Replaces an object if it is still `old`. A refusal while it is unchanged shows a fault of the server.
@@ -316,44 +334,57 @@ impl Store for Bucket {
     }
 
     fn get(&self, name: &str) -> Result<Option<Bytes>> {
-        match self.runtime.block_on(self.try_read(name, None))? {
-            Ok(found) => Ok(found.map(|found| found.bytes)),
-            // So a server answers for an object that is archived or damaged. While the head can be read, that is a loss.
-            Err(error) if is_denied(&error) || error.to_string().contains("500 Internal Server Error") => {
-                self.head().map(|_| None)
-            }
-            Err(error) => Err(self.unavailable(error)),
+        // So a server answers for an object that is archived or damaged.
+        let is_withheld = |read: &Result<_>| {
+            let status = read.as_ref().err().and_then(status_of);
+            matches!(status, Some(StatusCode::FORBIDDEN | StatusCode::INTERNAL_SERVER_ERROR))
+        };
+        let mut read = self.runtime.block_on(self.read(name, None));
+        if is_withheld(&read) {
+            // That is a loss only if it goes on after the head was read, since an outage may have ended just then.
+            self.head()?;
+            read = self.runtime.block_on(self.try_read(name, None));
         }
+        Ok(if is_withheld(&read) { None } else { read?.map(|found| found.bytes) })
     }
 
     fn put(&self, files: &[(String, Bytes)]) -> Result<()> {
-        let (client, total_bytes) = (self.client()?, files.iter().map(|(_, bytes)| bytes.len()).sum());
+        let (client, saved) = (self.client()?, Mutex::new(BTreeSet::new()));
+        let unsaved = || files.iter().filter(|(name, _)| !locked(&saved).contains(name));
         let put = async |(name, bytes): &(String, Bytes)| {
-            client.s3.put(&self.path(name), bytes.clone().into()).await.map(drop)
+            client.s3.put(&self.path(name), bytes.clone().into()).await?;
+            locked(&saved).insert(name.clone());
+            Ok(())
         };
-        let put_all = || stream::iter(files).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
-        self.runtime.block_on(async {
-            match self.transfer(Kind::Upload, total_bytes, put_all()).await? {
+        let put_all = || stream::iter(unsaved()).map(put).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
+        let unsaved_bytes = || unsaved().map(|(_, bytes)| bytes.len()).sum();
+        self.runtime.block_on(self.patience.persist(async || {
+            match self.transfer(Kind::Upload, unsaved_bytes(), put_all()).await? {
                 Some(done) => done.map_err(|error| self.failed(error, "s3:PutObject")),
                 // A connection may die without a word, so silence gets a second try.
-                None => self.complete(Kind::Upload, total_bytes, "s3:PutObject", put_all()).await,
+                None => self.complete(Kind::Upload, unsaved_bytes(), "s3:PutObject", put_all()).await,
             }
-        })
+        }))
     }
 
     fn list(&self, dir: &str) -> Result<Vec<String>> {
-        let path = self.path(dir);
-        let list = self.client()?.s3.list_with_delimiter(Some(&path));
-        let found =
-            self.runtime.block_on(self.complete(Kind::Other, MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list))?;
+        let (client, path) = (self.client()?, self.path(dir));
+        let found = self.runtime.block_on(self.patience.persist(async || {
+            let list = client.s3.list_with_delimiter(Some(&path));
+            self.complete(Kind::Other, MOST_LISTED * LISTED_BYTES, "s3:ListBucket", list).await
+        }))?;
         Ok(found.objects.iter().filter_map(|object| Some(format!("{dir}/{}", object.location.filename()?))).collect())
     }
 
     fn remove(&self, names: &[String]) -> Result<()> {
         let client = self.client()?;
-        let delete = async |name: &String| client.delete(&self.path(name)).await;
-        let delete_all = stream::iter(names).map(delete).buffer_unordered(REQUESTS_AT_ONCE).try_collect();
-        self.runtime.block_on(self.complete(Kind::Other, names.len() * LISTED_BYTES, "s3:DeleteObject", delete_all))
+        let delete = async |name: &String| {
+            let delete = async || {
+                self.complete(Kind::Other, LISTED_BYTES, "s3:DeleteObject", client.delete(&self.path(name))).await
+            };
+            self.patience.persist(delete).await
+        };
+        self.runtime.block_on(stream::iter(names).map(delete).buffer_unordered(REQUESTS_AT_ONCE).try_collect())
     }
 }
 

@@ -132,7 +132,10 @@ fn objects_that_the_bucket_refuses_to_give_count_as_lost_and_stop_no_revocation(
         let is_file = |request: &str| request.starts_with("GET /fleet/issuer/payloads/");
         runner.proxy.set(move |request| if is_file(request) { Fate::Refuse(status) } else { Fate::Pass });
         fails(&mut runner.command("status"), "the urgent release of list is lost");
-        assert!(runner.publish("list", b"deny 1, 17")["patch_bytes"].is_null());
+        let output = runner.publishing("list", &noise(100_000, 0)).output().unwrap();
+        let (record, said) = (String::from_utf8_lossy(&output.stdout), String::from_utf8_lossy(&output.stderr));
+        assert!(output.status.success() && record.contains(r#""patch_bytes":null"#), "{said}");
+        assert!(said.contains("refusing to give it") && !said.contains("is large because"), "{said}");
         succeeds(&mut runner.command("status"));
     }
 }

@@ -2,6 +2,8 @@
 #![cfg(feature = "s3")]
 
 mod client;
+mod departures;
+mod hiccups;
 mod incidents;
 mod machine;
 mod server;

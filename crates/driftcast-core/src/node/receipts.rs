@@ -1,0 +1,50 @@
+//! Which of a node's releases some neighbour has shown that it holds, so that an issuer can tell that one has left it.
+//!
+//! It goes by the adverts that neighbours send anyway, and keeps one version for each class and nothing of who sent it.
+
+use std::collections::BTreeMap;
+
+use super::catalog::Catalog;
+use crate::statement::Release;
+use crate::wire::{Advert, Part};
+use crate::{ClassName, Version};
+
+/// For each class, the last release that a neighbour held while it was the newest here.
+pub type Receipts = BTreeMap<ClassName, Version>;
+
+/// Adds what the advert in `frame` shows, if there is one.
+pub fn note(receipts: &mut Receipts, catalog: &Catalog, mut frame: &[u8]) {
+    let (mut advert, mut asked) = (None, Vec::new());
+    while let Some(part) = Part::take(&mut frame) {
+        match part {
+            Part::Advert(heard) => advert = Some(heard),
+            Part::Request(request) => asked.push(request.tag),
+            _ => {}
+        }
+    }
+    let Some(advert) = advert else { return };
+    for release in catalog.classes.values().filter_map(|class| class.newest.as_ref()) {
+        // A neighbour that only relays the class offers it as soon as it has any payload, even an old one.
+        let is_fetching = || release.payloads().any(|spec| asked.contains(&spec.id.tag()));
+        if shows_held(&advert, catalog, release) && !is_fetching() {
+            receipts.insert(release.class.clone(), release.version);
+        }
+    }
+}
+
+fn shows_held(advert: &Advert, catalog: &Catalog, release: &Release) -> bool {
+    let class = release.class.id();
+    if advert.lacking.iter().any(|lacking| lacking.class == class) {
+        return false;
+    }
+    match advert.inventory.as_ref().filter(|page| page.covers(class)) {
+        // Nothing but the statement is needed for a retirement, or for an empty bundle.
+        Some(page) if release.len == 0 => page.version_of(class) == release.version,
+        Some(page) => page.given().any(|given| given == (class, release.version)),
+        // Neighbours that agree fall silent, so the page that has the class may not come for minutes.
+        None => {
+            let has_if_urgent = advert.lacking.is_empty() && release.urgent == release.decision();
+            advert.digest == catalog.digest && (advert.is_current || has_if_urgent)
+        }
+    }
+}
