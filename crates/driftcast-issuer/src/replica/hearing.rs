@@ -23,6 +23,9 @@ pub(crate) fn learn_from_fleet(
 ) -> Result<()> {
     state.heartbeat = heartbeat.map_or(state.heartbeat, |heartbeat| heartbeat.counter.max(state.heartbeat));
     state.extend_roots(&signed_roots(trust)).ok_or(IssuerError::OtherFleet(machine.paths.relay().data))?;
+    // The node may not have been given the latest roots yet, and the decisions under them count all the same.
+    let later = (state.roots.len() > trust.roots().len()).then(|| machine.trust_of(state)).transpose()?;
+    let latest = later.as_ref().filter(|later| later.continues(trust)).unwrap_or(trust);
     let mut has_raised = false;
     for release in releases.iter().filter(|release| release.version.epoch() <= trust.epoch()) {
         state.classes.get_mut(&release.class).into_iter().for_each(|class| note_stray(class, release));
@@ -67,7 +70,7 @@ pub(crate) fn learn_from_fleet(
                 Source::Stranger
             }
         };
-        if !is_news || void::is_moot(state, trust, release, source) {
+        if !is_news || void::is_moot(state, latest, release, source) {
             continue;
         }
         if source == Source::Forgotten && is_upheld && is_late(state, release) {
@@ -193,7 +196,7 @@ fn own_key<'a>(state: &State, trust: &'a Trust, release: &Release, keyring: &Key
 }
 
 /// A delegate that has joined the issuer's store keeps the issuer's log, and not one of its own.
-fn is_delegates_log(state: &State, trust: &Trust, keyring: &Keyring) -> bool {
+pub(crate) fn is_delegates_log(state: &State, trust: &Trust, keyring: &Keyring) -> bool {
     let listed = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
     let is_held = |listed: &ReleaseKey| keyring.get(listed.key).is_some();
     let is_logged = |listed: &ReleaseKey| {

@@ -8,7 +8,7 @@ use crate::history::{Mark, Source};
 use crate::replica::ledger::{Ledger, Standing};
 use crate::replica::machine::Machine;
 use crate::replica::shelf::{self, Shelf};
-use crate::replica::{suspicion, void};
+use crate::replica::{hearing, suspicion, void};
 use crate::{Result, files};
 
 /// Everything that `issuer status` shows, read at one moment.
@@ -111,6 +111,17 @@ fn unlogged(ledger: &Ledger, class: &ClassName) -> Option<Conflict> {
     is_open.then(|| Conflict { winner: Some(winner.into()), losers: Vec::new(), is_in_force: false })
 }
 
+/// Whether this is a delegate that has no part in a class. It may have missed some of the class's decisions, and could end
+/// no conflict among the others, so they are left to the class's signers to judge.
+fn is_only_overheard(machine: &Machine, Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> bool {
+    machine.keyring().is_ok_and(|keyring| {
+        let mut held = trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some());
+        hearing::is_delegates_log(state, trust, &keyring)
+            && !held.any(|listed| listed.allows(class))
+            && state.history(class).last_logged().is_none()
+    })
+}
+
 pub(crate) fn is_apart(machine: &Machine, Ledger { state, trust, .. }: &Ledger) -> bool {
     machine.stores.remote.is_none() && state.restores.may_lack_anything() && state.restores.shared_in == trust.epoch()
 }
@@ -138,7 +149,10 @@ pub(crate) fn status(machine: &Machine, ledger: Ledger) -> Result<Status> {
             vouched: ledger.vouched(class).is_some(),
             lapsed: ledger.is_lapsed(class),
             suspected_theft: suspected.get(class).copied(),
-            conflict: conflict(&ledger, class).or_else(|| unlogged(&ledger, class)),
+            conflict: match conflict(&ledger, class).or_else(|| unlogged(&ledger, class)) {
+                Some(_) if is_only_overheard(machine, &ledger, class) => None,
+                conflict => conflict,
+            },
         });
     }
     let (restores, mut own) = (&ledger.state.restores, classes.iter().filter(|it| it.standing != Standing::Delegated));

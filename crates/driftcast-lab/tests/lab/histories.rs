@@ -2,7 +2,7 @@
 
 use driftcast_lab::explore::histories;
 use driftcast_lab::explore::history::Step::*;
-use driftcast_lab::explore::history::{Level, Parts, Reach, Step, Who, check};
+use driftcast_lab::explore::history::{DELEGATE, Level, Parts, Reach, Step, Who, check, draw};
 
 const ISSUER: Who = Who::Site(0);
 const TRUCK: Who = Who::Device(0);
@@ -128,4 +128,31 @@ fn a_winner_that_is_signed_again_unaware_of_its_successor_does_not_displace_that
                 .concat(),
         );
     }
+}
+
+#[test]
+fn no_conflict_outlasts_its_remedy() {
+    let failures = [11_000_001, 11_000_451, 12_001_541, 12_001_655, 12_002_656]
+        .into_iter()
+        .filter_map(|seed| check(&draw(seed)).map(|failure| format!("seed {seed}: {failure}")));
+    assert_eq!(Vec::from_iter(failures), [""; 0]);
+}
+
+#[test]
+fn a_node_that_lacks_the_newest_root_brings_up_nothing_that_was_overruled_under_it() {
+    let copy = Who::Site(1);
+    holds(&[
+        Copy(Level::Files),
+        Rotate { site: 0 },
+        Retire { site: 1, class: 1 },
+        Meet(copy, ISSUER),
+        Rotate { site: 1 },
+    ]);
+}
+
+#[test]
+fn a_delegate_is_left_with_no_conflict_in_a_class_that_it_cannot_sign() {
+    let leap = [Delegate, SetClock { of: ISSUER, error_ms: 1_555_200_000_000 }, PUBLISH, MEET];
+    let forget = [Meet(Who::Site(DELEGATE), TRUCK), Rebuild { site: 0, from_old_trust: true }, Rotate { site: 0 }];
+    holds(&[&leap[..], &forget].concat());
 }

@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use driftcast_lab::explore::{explore, histories};
+use driftcast_lab::explore::explore;
 use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec};
 
@@ -30,14 +30,6 @@ fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
     for arena in [Arena::Edge, Arena::Door] {
         let worst_s = (0..4).map(|seed| arena.race(Some(&liar), seed).unwrap()).fold(0.0, f64::max);
         expect_failure(&format!("{arena:?}"), (worst_s > 3.0).then(|| format!("The patch took {worst_s:.1} s")));
-    }
-}
-
-#[test]
-fn a_conflict_outlasts_its_remedy() {
-    for seed in [11_000_001, 11_000_451, 12_002_656] {
-        let failure = histories(seed..seed + 1, 1, &|_, _| {}).pop().map(|(_, failure)| failure.to_string());
-        expect_failure(&format!("explore --histories --seed {seed}"), failure);
     }
 }
 

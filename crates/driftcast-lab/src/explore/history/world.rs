@@ -6,7 +6,7 @@ use anyhow::Result;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{ReleaseKey, TrustFile};
 use driftcast_core::{Bytes, ClassName};
-use driftcast_issuer::{Change, EpochNote, Revocation, Standing, keys};
+use driftcast_issuer::{Change, ClassReport, EpochNote, Revocation, Standing, keys};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
 
@@ -303,11 +303,10 @@ impl World {
         status.classes.retain(|report| !lost.contains(&report.class));
         let is_split = self.devices.iter().any(|device| device.machine.node().trust().root() != status.trust.root());
         require(!is_split || status.has_twin_roots, "forked", || "the fleet is split, and no alarm says so".into())?;
-        for report in status
-            .classes
-            .iter()
-            .filter(|report| !is_split && report.standing == Standing::Current && report.conflict.is_none())
-        {
+        let is_quiet = |report: &&ClassReport| {
+            report.standing == Standing::Current && report.conflict.is_none() && report.suspected_theft.is_none()
+        };
+        for report in status.classes.iter().filter(|_| !is_split).filter(is_quiet) {
             self.devices.iter().try_for_each(|device| device.check_agrees(report))?;
         }
         if was_robbed || status.has_twin_roots || site.lacks_keys(&class(0)?, self.true_ms) {
@@ -337,13 +336,6 @@ impl World {
         }
         for _ in 0..2 {
             [Step::Pass { ms: 60 * SECOND_MS }].into_iter().chain(meet_all()).try_for_each(|step| self.take(step))?;
-        }
-        // A delegate may be the only one to have heard a release that the issuer forgot, and cannot publish that class.
-        if let Some(delegate) = self.sites[DELEGATE].as_ref().map(Site::issuer) {
-            for report in delegate.status()?.classes.iter().filter(|it| it.standing == Standing::Delegated) {
-                let mut winners = report.conflict.iter().flat_map(|conflict| &conflict.winner);
-                winners.try_for_each(|winner| delegate.settle(&report.class, winner.version))?;
-            }
         }
         for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
             let status = status?;
