@@ -1,12 +1,17 @@
-# A conflict outlasts its remedy (open)
+# A conflict outlasted its remedy
 
-Seeds: `driftcast-lab explore --histories --seed 11000001`, and `--seed 11000451`.
+Found by the history explorer, in five of 6,500 seeds. None was shown on the real programs. There were three causes.
 
-- **Found by** the history explorer, in 1,500 new seeds. Neither has been shown on the real programs.
-- **How it shows.** In the first, a copy of the issuer retires a class, and both rotate. After the twins are healed and the class is published, status
-  still has a conflict, whose winner is in force. In the second, an issuer with a clock decades fast publishes, is rebuilt and rotates. A delegate
-  that heard it has a conflict in that class, and its `settle` is refused.
-- **Cause.** Not traced.
-- **Test.** `a_conflict_outlasts_its_remedy` in `driftcast-lab/tests/open_bugs.rs`.
-- **More.** Of 5,000 further seeds, 12001541 and 12001655 end the same way. In 12002656 a device differs from the issuer with no alarm, after a
-  theft, a rebuild and a copy. That is not traced either.
+- **The relay's roots were behind** (11000001, 12001541, 12001655). The operator rotated and published, and the issuer then took in what its relay had heard,
+  before the relay had the new root. It judged by the relay's roots, under which the new decision did not verify, so an old key's release was not seen to be overruled.
+  It now asks that by its own roots.
+- **A delegate judged a class that it could not sign** (11000451). It had heard a release dated 49 years ahead, which the rebuilt issuer never heard. That one won
+  there, and only a publication could have ended the conflict. A delegate now reports conflicts only in classes that it may sign or has signed.
+- **The check was wrong** (12002656). It did not count a suspected theft as an alarm, although `issuer status` fails on one.
+
+**A wrong guess.** The first three were put down to the issuer's dropping a replaced key's release while a class has no history, and admitting it later. It does, but
+the release is then overruled, and should have changed nothing. Having the publication name such releases would have hidden the cause.
+
+**Test.** The seeds, and two short histories, in `driftcast-lab/tests/lab/histories.rs`. The explorer no longer settles for a delegate.
+
+**Cost.** A delegate that is the only one to hear both sides of a conflict in another's class raises no alarm. Its node passes them on as any other does.

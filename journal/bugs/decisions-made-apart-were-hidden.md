@@ -7,4 +7,4 @@ Script: `upgrade_drops_outage_revocation_in_silence`. The same held for a routin
 - **Cause.** A decision with no known parents is taken to replace every lower version.
 - **Fix.** When a floor brings a decision that the bucket's log lacks, the latest decisions that either log lacks are noted as strays. Only naming replaces those.
 - **Test.** `tests/fixture.rs` and `tests/conflicts.rs`.
-- **Cost.** A field in format 4. If a page of the log cannot be read in that merge, a conflict may be raised that needs only settling.
+- **Cost.** A field in format 4. At first, a page that could not be read in that merge [raised a false conflict](failed-read-passed-for-evidence.md).

@@ -18,4 +18,4 @@ Scripts: `slow_clock_leaves_winner_out_of_force`, now replaced by the test below
 - **What else lost.** Dating each side by its latest decision fails the other way round, with two slow clocks.
 - **A wrong guess.** That devices could not be told to take the winner, since earlier programs apply the same rule. No released one has it.
 - **Cost.** About five bytes of the release for each rival named, and up to 8 more statements in the state until the class is published.
-- **Since changed.** Only the highest rival needs the proof: see [long-loser-kept-winner-out-of-force.md](long-loser-kept-winner-out-of-force.md).
+- **Since changed.** The proof comes from the log: see [signed-ancestry.md](../signed-ancestry.md).
