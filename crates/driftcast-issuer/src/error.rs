@@ -18,6 +18,8 @@ pub(crate) const LOCK_LIMIT: Duration = Duration::from_secs(40);
 #[derive(Debug, thiserror::Error)]
 #[allow(missing_docs, reason = "each variant's message describes it")]
 pub enum IssuerError {
+    #[error(transparent)]
+    Opa(#[from] crate::guard::opa::Refusal),
     #[error("{}: {cause}", path.display())]
     Io { path: PathBuf, cause: io::Error },
     #[error(

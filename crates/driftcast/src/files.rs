@@ -15,8 +15,6 @@ use driftcast_store::{Disk, RealDisk};
 const MAX_TRUST_BYTES: u64 = 16_000_000;
 /// How the name of a file that is still being written starts.
 pub(crate) const TEMP_PREFIX: &str = ".driftcast-";
-/// The magic number, and the only compression method that gzip has.
-pub const GZIP_START: [u8; 3] = [0x1f, 0x8b, 8];
 
 /// A file's length, if it exists and is within `max_bytes`. A pipe's is 0.
 pub fn check_len(path: &Path, max_bytes: u64) -> Result<u64> {

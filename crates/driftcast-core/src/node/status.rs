@@ -12,7 +12,7 @@ use super::library::Library;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, routes};
 use super::{Config, LinkId, LinkKind};
-use crate::statement::Release;
+use crate::statement::{OpaClass, Release};
 use crate::{ClassName, Now, Timestamp, Version};
 
 /// One reading of a node's state.
@@ -94,6 +94,12 @@ pub struct ClassStatus {
     pub confirmed_age_s: Option<f64>,
     /// The newest version that a release or a heartbeat has named.
     pub newest_version: Option<Version>,
+    /// The newest urgent version that a release has named, if the active version does not include it.
+    #[serde(default)]
+    pub missing_urgent_version: Option<Version>,
+    /// What the release of [`Self::version`] or [`Self::removed_version`] says for Open Policy Agent.
+    #[serde(skip)]
+    pub opa: Option<OpaClass>,
     /// How far fetching a newer version has got.
     pub progress: Option<Progress>,
     /// Why the class is not current, where the state does not say it all.
@@ -277,6 +283,8 @@ impl Sources<'_> {
             age_s,
             confirmed_age_s: confirmed_s.into_iter().chain(age_s).reduce(f64::min),
             newest_version: (newest != Version::NONE).then_some(newest),
+            missing_urgent_version: class.targets().map(|it| it.urgent).max().filter(|it| class.lacks_urgent(*it)),
+            opa: class.active.iter().chain(&class.bounds).find_map(|release| release.opa.clone()),
             progress: target.map(|target| {
                 let library = Library::of(class, &self.payloads.holdings);
                 let routes = routes::routes(&library, class, target).into_iter();

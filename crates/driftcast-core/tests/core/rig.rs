@@ -151,6 +151,7 @@ impl Signer {
             sha256: sha256(bundle),
             repeats: None,
             lineage: Default::default(),
+            opa: None,
             retires: false,
             delivery: Delivery::new(
                 Checkpoint { position, payload: payloads[0].0 },

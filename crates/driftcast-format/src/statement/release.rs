@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use super::fields::Fields;
 use super::{
-    Delivery, Head, Kind, Lineage, Place, Rank, SecretKey, Statement, StatementError, Trust, Unstamped, require,
+    Delivery, Head, Kind, Lineage, OpaClass, Place, Rank, SecretKey, Statement, StatementError, Trust, Unstamped,
+    require,
 };
 use crate::{ClassName, MAX_BUNDLE_BYTES, Timestamp, Version, encoding};
 
@@ -34,6 +35,8 @@ pub struct ReleaseBody {
     pub retires: bool,
     /// The decisions that it replaces.
     pub lineage: Lineage,
+    /// Set if the class has had a bundle that Open Policy Agent can load.
+    pub opa: Option<OpaClass>,
     /// How the bundle travels.
     pub delivery: Delivery,
 }
@@ -108,6 +111,7 @@ impl ReleaseBody {
         fields.put(REPEATS, self.repeats);
         fields.put(RETIRES, self.retires.then_some(()));
         self.lineage.write(self.decision(), &mut fields);
+        self.opa.iter().for_each(|opa| opa.write(&mut fields));
         fields.write(&mut out);
         out
     }
@@ -123,10 +127,11 @@ impl ReleaseBody {
         let (delivery, mut fields) = Delivery::read(format, bytes)?;
         let (repeats, retires) = (fields.take(REPEATS)?, fields.take::<()>(RETIRES)?.is_some());
         let lineage = Lineage::read(repeats.unwrap_or(version), &mut fields)?;
+        let opa = OpaClass::read(&mut fields)?;
         fields.refuse_critical()?;
         let issued = Timestamp(version.counter().wrapping_sub(early as u64));
         let (class, urgent) = class.parse().ok().zip(urgent_of(version, back)).ok_or(StatementError::Malformed)?;
-        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, delivery })
+        Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, opa, delivery })
     }
 
     fn validate(&self) -> Result<(), StatementError> {

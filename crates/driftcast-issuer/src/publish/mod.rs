@@ -59,6 +59,8 @@ pub enum Content {
     Named(DecisionName),
     /// Nothing: the class ends, and devices free its storage.
     Nothing,
+    /// As [`Self::Nothing`], and devices give Open Policy Agent this empty bundle, which is signed for it.
+    EmptyForOpa(Bytes),
 }
 
 /// An operator's decision.
@@ -115,6 +117,7 @@ struct Plan {
     urgent: Version,
     lineage: Lineage,
     follows: Follows,
+    opa: guard::opa::Past,
 }
 
 /// A release that waits for its commit, with its files saved.
@@ -213,7 +216,7 @@ fn resolve(machine: &Machine, shelf: &Shelf<'_>, content: &Content) -> Result<(B
         Content::Bundle(bundle) => (check_size(bundle).map(|()| bundle.clone())?, false),
         Content::Earlier(version) => (earlier_bundle(machine, shelf, &(*version).into())?, false),
         Content::Named(name) => (earlier_bundle(machine, shelf, name)?, false),
-        Content::Nothing => (Bytes::new(), true),
+        Content::Nothing | Content::EmptyForOpa(_) => (Bytes::new(), true),
     })
 }
 
@@ -312,7 +315,7 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
 fn is_safe_start(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
     let is_kept = |winner: &Release| match content {
         Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
-        Content::Nothing => winner.retires,
+        Content::Nothing | Content::EmptyForOpa(_) => winner.retires,
         Content::Earlier(_) | Content::Named(_) => false,
     };
     ledger.state.history(class).last_logged().is_none()
@@ -397,6 +400,7 @@ fn plan(
         issued: now,
         urgent,
         lineage,
+        opa: guard::opa::Past::of(ledger, class),
         follows: match (status::conflict(ledger, class), newest) {
             (Some(conflict), _) => Follows::Conflict(conflict),
             (None, Some((mark, Source::Stranger))) => Follows::Heard(mark.rank.version),
@@ -439,12 +443,15 @@ fn build(
     let has_class = match content {
         Content::Bundle(_) => true,
         Content::Earlier(_) | Content::Named(_) => plan.entry.is_some(),
-        Content::Nothing => plan.may_exist,
+        Content::Nothing | Content::EmptyForOpa(_) => plan.may_exist,
     };
     if !has_class {
         return Err(IssuerError::NoClass(class.clone()));
     }
     let (bundle, retires) = resolve(machine, shelf, content)?;
+    let local = machine.stores.without_shared();
+    let opa =
+        plan.opa.check([shelf, &Shelf::open(&local, &plan.trust, class, plan.entry.as_ref())?], content, &bundle)?;
     let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
     let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };
     let built = build::build(&site, &bundle, progress);
@@ -460,6 +467,7 @@ fn build(
         repeats: None,
         retires,
         lineage: plan.lineage.clone(),
+        opa,
         delivery: built.delivery.clone(),
     };
     Ok((body, bundle, built))

@@ -52,6 +52,7 @@ pub fn signed_with(trust: &Trust, class: &str, counter: u64, bytes: Bytes, paylo
         sha256: sha256(&bytes),
         repeats: None,
         lineage: Default::default(),
+        opa: None,
         retires: false,
         delivery: Delivery::new(Checkpoint { position: 0, payload }, 0, vec![]),
     };

@@ -1,6 +1,6 @@
 //! How other threads reach the node.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -12,7 +12,7 @@ use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
 
 use super::relay::{Relay, Request};
-use super::{HookRecord, IssuerReport, Report, Waker};
+use super::{HookRecord, IssuerReport, OpaFault, Report, Waker};
 
 /// The node's thread does no long work, so this long a silence means that it is stuck.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ pub struct Handle {
     storage: Arc<Store>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
     hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
-    retired_in_opa: Arc<Mutex<Option<BTreeSet<ClassName>>>>,
+    opa_faults: Arc<Mutex<Option<BTreeMap<ClassName, OpaFault>>>>,
 }
 
 /// The part of a [`Handle`] that does not keep the directory locked.
@@ -39,7 +39,7 @@ pub(super) struct Caller {
 impl Handle {
     pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
         let caller = Caller { requests, waker };
-        Self { caller, storage, issuer: Arc::default(), hooks: Arc::default(), retired_in_opa: Arc::default() }
+        Self { caller, storage, issuer: Arc::default(), hooks: Arc::default(), opa_faults: Arc::default() }
     }
 
     /// Runs `action` on the node's thread, between two frames. Fails if the daemon has stopped or
@@ -52,8 +52,8 @@ impl Handle {
     pub fn report(&self) -> Result<Report> {
         let report = self.caller.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
         let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
-        let retired_in_opa = locked(&self.retired_in_opa).clone();
-        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, retired_in_opa, ..report })
+        let opa_faults = locked(&self.opa_faults).clone();
+        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, opa_faults, ..report })
     }
 
     /// Sets what reports say of these hooks from now on.
@@ -61,9 +61,9 @@ impl Handle {
         locked(&self.hooks).get_or_insert_default().extend(records);
     }
 
-    /// Sets which retired classes reports say that OPA has not unloaded.
-    pub(crate) fn tell_of_opa(&self, classes: BTreeSet<ClassName>) {
-        *locked(&self.retired_in_opa) = Some(classes);
+    /// Sets what reports say of OPA from now on.
+    pub(crate) fn tell_of_opa(&self, classes: BTreeMap<ClassName, OpaFault>) {
+        *locked(&self.opa_faults) = Some(classes);
     }
 
     /// Sets what reports say of the issuer from now on.

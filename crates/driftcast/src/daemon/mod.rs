@@ -29,7 +29,7 @@ pub use clock::Clock;
 pub use handle::Handle;
 pub(crate) use memory::enforced_limit_bytes;
 pub use memory::memory_limit_bytes;
-pub use report::{DaemonState, HookRecord, HookState, IssuerReport, Report};
+pub use report::{DaemonState, HookRecord, HookState, IssuerReport, OpaFault, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
 pub use wait::Waker;
 

@@ -1,6 +1,6 @@
 //! Everything that a device says about itself: `device status --json`, and the API's status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use driftcast_core::node::{Counters, Node, Status};
@@ -29,9 +29,19 @@ pub struct Report {
     /// Only a daemon that could have hooks says anything of them.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub hooks: Option<BTreeMap<ClassName, HookRecord>>,
-    /// The retired classes that OPA has not unloaded, once a daemon knows better than the disk.
+    /// Only a daemon that serves the API knows better than the disk where OPA differs from the device.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub retired_in_opa: Option<BTreeSet<ClassName>>,
+    pub opa_faults: Option<BTreeMap<ClassName, OpaFault>>,
+}
+
+/// Why what Open Policy Agent has in force of a class is not what the device has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum OpaFault {
+    /// It has not loaded the active bundle, or has not unloaded one that was removed.
+    Behind,
+    /// It may still have the data of an earlier bundle that named no roots.
+    Leftovers,
 }
 
 /// What a class's hook last did.
@@ -109,7 +119,7 @@ impl Report {
             counters: node.counters().clone(),
             issuer: None,
             hooks: None,
-            retired_in_opa: None,
+            opa_faults: None,
         }
     }
 }

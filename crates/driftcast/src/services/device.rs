@@ -8,6 +8,7 @@ use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 
 use driftcast_core::node::{Event, Status};
+use driftcast_core::statement::OpaClass;
 use driftcast_core::{ClassName, Version};
 use driftcast_store::Paths;
 use tokio::sync::watch;
@@ -25,11 +26,12 @@ pub struct Active {
     pub path: PathBuf,
     /// Tells a repaired or restored file from the one before, though their version is the same.
     pub file: String,
+    pub opa: Option<OpaClass>,
 }
 
 impl Active {
-    fn removed(version: Version, path: PathBuf) -> Self {
-        Self { version, sha256: None, bytes: 0, path, file: String::new() }
+    pub(super) fn removed(version: Version, path: PathBuf) -> Self {
+        Self { version, sha256: None, bytes: 0, path, file: String::new(), opa: None }
     }
 }
 
@@ -85,8 +87,8 @@ fn active_bundles(status: Status, known: &BTreeMap<ClassName, Active>, paths: &P
         let (sha256, bytes, path) = (status.sha256, status.bytes.unwrap_or_default(), paths.active(&class));
         let same = known.get(&class).filter(|active| active.version == version && active.sha256 == sha256).cloned();
         let new = || match sha256 {
-            Some(_) => Active { version, sha256, bytes, file: identity(&path), path },
-            None => Active::removed(version, path),
+            Some(_) => Active { version, sha256, bytes, file: identity(&path), path, opa: status.opa },
+            None => Active { opa: status.opa, ..Active::removed(version, path) },
         };
         Some((class, same.unwrap_or_else(new)))
     });

@@ -74,7 +74,7 @@ impl Served {
         hooks.announce(&paths.data, &daemon.handle());
         let mut threads = Vec::new();
         if listener.is_some() || !hooks.is_empty() || systemd::is_listening() {
-            let used = hooks::recorded_classes(&paths.data).chain(api::retirement::claimed_classes(&paths.data));
+            let used = hooks::recorded_classes(&paths.data).chain(api::opa::asked_classes(&paths.data));
             let dropped = used.filter(|class| taken.as_ref().is_some_and(|taken| !taken.contains(class))).collect();
             let device = Device::follow(daemon.handle(), paths, dropped)?;
             threads.extend((!hooks.is_empty()).then(|| hooks.start(device.clone())).transpose()?);

@@ -14,9 +14,9 @@ use driftcast_core::node::{ClassState, ClassStatus};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
-use crate::daemon::{HookRecord, HookState, Report};
+use crate::daemon::{HookRecord, HookState, OpaFault, Report};
 use crate::device::{self, Place};
-use crate::services::api::holdouts;
+use crate::services::api::opa;
 use crate::services::{checks, hooks};
 
 /// What Nagios and its kin call critical. Other errors exit with 1.
@@ -31,7 +31,7 @@ pub struct StatusArgs {
     #[arg(long)]
     json: bool,
 
-    /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and has no failing hook or check
+    /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and is not known to be out of force
     #[arg(long, value_name = "TIME", value_parser = crate::services::duration)]
     max_age: Option<Duration>,
 }
@@ -42,7 +42,8 @@ pub struct Overview {
     #[serde(flatten)]
     pub report: Report,
     pub hooks: BTreeMap<ClassName, HookRecord>,
-    /// The classes that are retired or no longer taken, and whose last bundle OPA still has.
+    pub opa_faults: BTreeMap<ClassName, OpaFault>,
+    /// Those of them that are retired or no longer taken.
     pub retired_in_opa: BTreeSet<ClassName>,
 }
 
@@ -67,9 +68,10 @@ impl Overview {
                 (class.state, class.note) = (ClassState::Rejected, Some(rejection.reason));
             }
         }
-        let mut retired_in_opa = report.retired_in_opa.take().unwrap_or_else(|| holdouts::saved(data));
+        let opa_faults = report.opa_faults.take().unwrap_or_else(|| opa::saved_faults(data, &report.status));
+        let mut retired_in_opa: BTreeSet<_> = opa_faults.keys().cloned().collect();
         retired_in_opa.retain(|name| report.status.classes.get(name).is_none_or(|class| class.version.is_none()));
-        Self { hooks: report.hooks.take().unwrap_or_else(|| hooks::read_all(data)), retired_in_opa, report }
+        Self { hooks: report.hooks.take().unwrap_or_else(|| hooks::read_all(data)), opa_faults, retired_in_opa, report }
     }
 
     /// Why the hook of `name` is not known to have succeeded for the active version, or for its retirement.
@@ -98,9 +100,30 @@ impl Overview {
             .filter(|(_, class)| !matches!(class.state, ClassState::Relaying | ClassState::Retired))
     }
 
-    fn opa_faults(&self) -> impl Iterator<Item = String> {
-        self.retired_in_opa.iter().map(|name| {
-            format!("{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it without that bundle")
+    /// Why the active version will not do, however lately it was confirmed: an urgent version has replaced it, or a
+    /// newer one cannot be taken. A routine version that is merely on its way is no reason.
+    pub fn why_outdated(&self, class: &ClassStatus) -> Option<String> {
+        let newest = class.newest_version.filter(|newest| class.version.is_some_and(|active| active < *newest))?;
+        let unreadable = self.report.status.needs_upgrade.as_ref().filter(|_| class.progress.is_none());
+        match (class.note.as_ref().or(unreadable), class.missing_urgent_version) {
+            (Some(obstacle), _) => Some(format!("version {newest} cannot be taken: {obstacle}")),
+            (None, urgent) => Some(format!("the urgent version {} has yet to become active", urgent?)),
+        }
+    }
+
+    fn opa_problems(&self) -> impl Iterator<Item = String> {
+        self.opa_faults.iter().map(|(name, fault)| match fault {
+            OpaFault::Behind if self.retired_in_opa.contains(name) => format!(
+                "{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it \
+                 without that bundle"
+            ),
+            OpaFault::Behind => format!(
+                "{name}: OPA has not loaded the active bundle; its log says why. If OPA no longer uses the class, stop \
+                 the daemon and remove opa/{name}@seen from its directory"
+            ),
+            OpaFault::Leftovers => {
+                format!("{name}: OPA may have kept the data of an earlier bundle, which named no roots; restart OPA")
+            }
         })
     }
 
@@ -122,6 +145,7 @@ impl Overview {
                 _ if class.state == ClassState::Disputed => {
                     format!("{name}: it is disputed: {}", class.note.as_deref().unwrap_or_default())
                 }
+                _ if let Some(reason) = self.why_outdated(class) => format!("{name}: {reason}"),
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
                     format!("{name}: last known to be the newest {} ago", text::span(age_s))
@@ -131,6 +155,6 @@ impl Overview {
         };
         let hook_fault = |name| Some(format!("{name}: {}", self.hook_doubt(name)?));
         let hook_faults = self.hooks.keys().filter_map(hook_fault);
-        self.taken_classes().filter_map(fault).chain(hook_faults).chain(self.opa_faults()).collect()
+        self.taken_classes().filter_map(fault).chain(hook_faults).chain(self.opa_problems()).collect()
     }
 }

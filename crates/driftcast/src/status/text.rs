@@ -58,6 +58,8 @@ impl Overview {
         problems.extend(status.storage_trouble.iter().map(|trouble| format!("storage: {trouble}")));
         for (name, class) in &status.classes {
             problems.extend(class.note.iter().map(|note| format!("{name}: {note}")));
+            problems
+                .extend(self.why_outdated(class).filter(|_| class.note.is_none()).map(|why| format!("{name}: {why}")));
         }
         for (name, hook) in &self.hooks {
             let failed = |error| match hook.failures {
@@ -70,7 +72,7 @@ impl Overview {
             let due = due.filter(is_unfinished).filter(|_| self.hook_doubt(name).is_some());
             problems.extend(due.map(|due| format!("{name}: the hook has yet to finish for {due}")));
         }
-        problems.extend(self.opa_faults());
+        problems.extend(self.opa_problems());
         for link in &self.report.transports {
             problems.extend(link.problem.iter().map(|problem| format!("{}: {problem}", link.name)));
         }

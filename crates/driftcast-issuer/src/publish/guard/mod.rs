@@ -1,11 +1,12 @@
 //! Checks that stop a publication which is probably a mistake.
 //!
 //! A bundle goes to everyone in range and cannot be called back, so each check refuses, and has a flag that
-//! says that the operator means it.
+//! says that the operator means it. Those in [`opa`] are part of every decision, and have none.
 
 mod containers;
 mod encodings;
 mod lines;
+pub mod opa;
 mod private_keys;
 mod streams;
 #[cfg(test)]

@@ -4,23 +4,22 @@ use std::fs::File;
 use std::io::{BufRead, Read};
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use driftcast_core::ClassName;
+use driftcast_issuer::guard::opa::GZIP_START;
 use flate2::{Compression, bufread::GzEncoder};
 use headers::{ETag, HeaderMapExt, IfNoneMatch};
 use hyper::{HeaderMap, StatusCode};
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{timeout, timeout_at};
 
 use super::body::{PIECE_BYTES, Source};
 use super::checked::Checked;
-use super::holdouts::Holdouts;
+use super::opa::{Opa, Request, wanted_tag};
 use super::places::Places;
-use super::retirement::{Claims, RETIRED, Step, empty_bundle};
 use super::workers::Workers;
 use super::{Body, Client, Reply, text};
-use crate::files::GZIP_START;
 use crate::services::{Active, Device};
 
 /// OPA goes on long polling only while replies carry this type.
@@ -36,15 +35,13 @@ pub struct Bundles {
     device: Device,
     workers: Workers,
     places: Places,
-    claims: Arc<Claims>,
-    holdouts: Arc<Holdouts>,
+    opa: Arc<Opa>,
 }
 
 impl Bundles {
     pub fn new(device: Device, memory_bytes: u64) -> Self {
         let (workers, places) = (Workers::new(WORKERS, DISK_LIMIT), Places::new(memory_bytes));
-        let holdouts = Holdouts::start(device.clone(), workers.clone());
-        Self { claims: Claims::new(&device.data), device, workers, places, holdouts }
+        Self { opa: Opa::start(device.clone(), workers.clone()), device, workers, places }
     }
 
     pub async fn reply(&self, class: &str, headers: &HeaderMap, client: &Client) -> Result<Reply> {
@@ -54,45 +51,45 @@ impl Bundles {
         };
         let held = headers.typed_get::<IfNoneMatch>();
         let holds = |tag: &str| held.as_ref().is_some_and(|held| !held.precondition_passes(&etag(tag)));
+        let wait = preferred_wait(headers);
+        let request = Request { holds: held.is_some().then_some(&holds), deadline: Instant::now() + wait };
         // Only OPA is given a retirement's empty bundle. Other clients would take that for content.
-        let is_opa = preferences(headers).any(|preference| preference.starts_with("modes="));
-        let is_served = |active: &Active| active.sha256.is_some() || is_opa;
-        let is_news = |active: &Active| is_served(active) && !holds(tag(active));
-        let deadline = Instant::now() + preferred_wait(headers);
-        let mut changes = self.device.active.clone();
+        let opa = preferences(headers).any(|preference| preference.starts_with("modes=")).then_some(&self.opa);
+        let is_served = |active: &Active| active.sha256.is_some() || opa.is_some();
+        let is_news = |active: &Active| is_served(active) && !request.has(active);
+        let (mut changes, mut unheard) = (self.device.active.clone(), opa);
         let current = changes.borrow().get(&class).cloned();
-        let at = Step::of(held.is_some(), holds);
-        if is_opa && (!at.may_have_rules() || current.as_ref().is_some_and(|active| !is_news(active))) {
-            self.holdouts.hear(&class, Step::Clear);
-        }
-        let was_in_force = current.as_ref().is_some_and(|active| active.sha256.is_some());
-        if let Some(held) = current.filter(|active| is_opa && !is_news(active)) {
-            let _ = self.note_claim(&class, &held, false).await;
+        if let Some(current) = current
+            && let Some(opa) = unheard.take()
+        {
+            opa.hear(&class, &request, &current).await;
         }
         loop {
             // OPA asks again the moment it has a 304, so a reply without news waits out the whole time.
             let news = async { drop(changes.wait_for(|all| all.get(&class).is_some_and(is_news)).await) };
             tokio::select! {
-                _ = timeout_at(deadline, news) => {}
+                _ = timeout_at(request.deadline.into(), news) => {}
                 () = client.must_give_way() => {}
             }
             let Some(active) = changes.borrow().get(&class).cloned().filter(is_served) else {
                 return Ok(text(StatusCode::NOT_FOUND, &format!("no bundle of class {class} is active")));
             };
-            if !is_news(&active) {
-                return Ok(tagged(StatusCode::NOT_MODIFIED, tag(&active), Body::default()));
+            if let Some(opa) = unheard.take() {
+                opa.hear(&class, &request, &active).await;
+            }
+            if let Some(tag) = request.held_tag(&active) {
+                opa.filter(|_| !wait.is_zero()).inspect(|opa| opa.end_long_poll(&class, &active));
+                return Ok(tagged(StatusCode::NOT_MODIFIED, &tag, Body::default()));
             }
             if active.sha256.is_none() {
-                match at {
-                    Step::Loaded if was_in_force => self.holdouts.hear_earlier(&class),
-                    _ if at.may_have_rules() => self.holdouts.hear(&class, at),
-                    _ => {}
-                }
-                return self.retire(class, at).await;
+                let empty = self.opa.offer_empty(&class, &request, &active);
+                return Ok(tagged(StatusCode::OK, &empty.tag(), Body::whole(empty.bundle()?)));
             }
-            let noted = if is_opa { self.note_claim(&class, &active, held.is_some()).await } else { Ok(()) };
-            let error = match noted.and(self.open(&active, client).await) {
-                Ok(body) => return Ok(tagged(StatusCode::OK, tag(&active), body)),
+            if let Some(opa) = opa {
+                opa.offer_bundle(&class, &active).await;
+            }
+            let error = match self.open(&active, client).await {
+                Ok(body) => return Ok(tagged(StatusCode::OK, wanted_tag(&active), body)),
                 Err(error) => error,
             };
             let replaced = changes.wait_for(|all| all.get(&class) != Some(&active));
@@ -102,24 +99,8 @@ impl Bundles {
         }
     }
 
-    async fn retire(&self, class: ClassName, at: Step) -> Result<Reply> {
-        let (claims, all) = (self.claims.clone(), self.device.active.borrow().clone());
-        let others = all.into_iter().filter_map(|(class, active)| active.sha256.map(|_| (class, active.path)));
-        let others: Vec<_> = others.collect();
-        let (tag, roots) = self.workers.run(move || Ok(claims.next(&class, at, &others))).await?;
-        Ok(tagged(StatusCode::OK, tag, Body::whole(empty_bundle(&roots)?)))
-    }
-
-    async fn note_claim(&self, class: &ClassName, active: &Active, holds_another: bool) -> Result<()> {
-        let Some(sha256) = active.sha256.clone().filter(|sha256| !self.claims.has_seen(class, sha256)) else {
-            return Ok(());
-        };
-        let (claims, class, path) = (self.claims.clone(), class.clone(), active.path.clone());
-        self.workers.run(move || claims.note(class, sha256, &path, holds_another)).await
-    }
-
     async fn open(&self, active: &Active, client: &Client) -> Result<Body> {
-        let (path, sha256) = (active.path.clone(), tag(active).to_owned());
+        let (path, sha256) = (active.path.clone(), wanted_tag(active).to_owned());
         let open = move || open_checked(&path, &sha256);
         // A bundle of one piece takes no place, and so waits for no other client.
         if active.bytes <= PIECE_BYTES {
@@ -130,15 +111,10 @@ impl Bundles {
             };
             return self.workers.run(read).await;
         }
-        let place = self.places.take(tag(active), client.cut_off.clone()).await?;
+        let place = self.places.take(wanted_tag(active), client.cut_off.clone()).await?;
         let (reader, len) = self.workers.run(open).await?;
         Ok(Body::new(Source { reader, workers: self.workers.clone(), place }, len))
     }
-}
-
-/// The bundle's hash rather than its version, so that a key rotation makes no client reload.
-fn tag(active: &Active) -> &str {
-    active.sha256.as_deref().unwrap_or(RETIRED)
 }
 
 fn etag(tag: &str) -> ETag {

@@ -87,6 +87,16 @@ pub fn render(overview: &Overview) -> Result<String> {
     }
     let hooks = overview.hooks.keys().map(|class| ([class.as_str()], overview.hook_doubt(class).is_some().into()));
     page.add("hook_failing", "1 unless the hook is known to have succeeded for the active version", ["class"], hooks)?;
+    let outdated =
+        overview.taken_classes().map(|(name, class)| ([name.as_str()], overview.why_outdated(class).is_some().into()));
+    page.add(
+        "bundle_outdated",
+        "1 if a newer version is known that is urgent or cannot be taken",
+        ["class"],
+        outdated,
+    )?;
+    let stale = overview.opa_faults.keys().map(|class| ([class.as_str()], 1.0));
+    page.add("stale_in_opa", "1 while OPA has something else in force than the device has", ["class"], stale)?;
     let retired = overview.retired_in_opa.iter().map(|class| ([class.as_str()], 1.0));
     page.add("retired_in_opa", "1 while OPA has not unloaded a bundle that was removed", ["class"], retired)?;
     for (name, help, count) in report.counters.iter() {

@@ -3,12 +3,9 @@
 mod body;
 mod bundles;
 mod checked;
-mod clipped;
-mod contents;
-pub mod holdouts;
 mod metrics;
+pub mod opa;
 mod places;
-pub(super) mod retirement;
 mod workers;
 
 use std::convert::Infallible;

@@ -1,0 +1,157 @@
+//! Follows which bundles Open Policy Agent (OPA) has in force, and says where those are not the active ones.
+
+mod dialogue;
+mod record;
+mod retirement;
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io::BufReader;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use driftcast_core::ClassName;
+use driftcast_core::node::{ClassState, Status};
+use driftcast_issuer::guard::opa::Archive;
+use driftcast_store::locked;
+use tokio::sync::Notify;
+
+use self::dialogue::Dialogue;
+pub(super) use self::dialogue::{Request, wanted_tag};
+use self::record::Record;
+use self::retirement::{Empty, RETIRED};
+use super::workers::Workers;
+use crate::daemon::OpaFault;
+use crate::services::{Active, Device};
+
+/// How often time limits are looked at, and a record that could not be saved is tried again.
+const REVIEW_PERIOD: Duration = Duration::from_secs(10);
+
+pub(super) struct Opa {
+    device: Device,
+    workers: Workers,
+    dialogues: Mutex<BTreeMap<ClassName, Dialogue>>,
+    /// The hash of each class's bundle that was last read, and whether it names roots.
+    read: Mutex<BTreeMap<ClassName, (String, bool)>>,
+    has_news: Notify,
+}
+
+impl Opa {
+    pub fn start(device: Device, workers: Workers) -> Arc<Self> {
+        let saved = record::read_all(&device.data);
+        let dialogues = saved.iter().map(|(class, it)| (class.clone(), Dialogue::new(it.clone(), Instant::now())));
+        let dialogues = Mutex::new(dialogues.collect());
+        let opa = Arc::new(Self { device, workers, dialogues, read: Mutex::default(), has_news: Notify::new() });
+        opa.review();
+        tokio::spawn(opa.clone().keep_up(saved));
+        opa
+    }
+
+    pub async fn hear(&self, class: &ClassName, request: &Request<'_>, active: &Active) {
+        let has_roots = self.has_roots(class, active).await;
+        self.with(class, active, |dialogue| dialogue.hear(request, active, has_roots, Instant::now()));
+    }
+
+    /// Notes that OPA is given the `active` bundle.
+    pub async fn offer_bundle(&self, class: &ClassName, active: &Active) {
+        let has_roots = self.has_roots(class, active).await;
+        self.with(class, active, |dialogue| dialogue.offer_bundle(wanted_tag(active), has_roots));
+    }
+
+    pub fn offer_empty(&self, class: &ClassName, request: &Request<'_>, removed: &Active) -> Empty {
+        self.with(class, removed, |dialogue| dialogue.offer_empty(request, removed))
+    }
+
+    pub fn end_long_poll(&self, class: &ClassName, active: &Active) {
+        self.with(class, active, |dialogue| dialogue.end_long_poll(Instant::now()));
+    }
+
+    /// Only a release of an earlier issuer does not say, and its bundle is read.
+    async fn has_roots(&self, class: &ClassName, active: &Active) -> Option<bool> {
+        if let Some(kinds) = &active.opa {
+            return Some(kinds.has_roots);
+        }
+        let sha256 = active.sha256.clone()?;
+        if let Some((_, has_roots)) = locked(&self.read).get(class).filter(|(read, _)| *read == sha256) {
+            return Some(*has_roots);
+        }
+        let path = active.path.clone();
+        let read = move || Ok(Archive::read(BufReader::new(File::open(path)?)));
+        let kinds = self.workers.run(read).await.ok()??.kind();
+        self.with(class, active, |dialogue| dialogue.record.learn(&kinds));
+        locked(&self.read).insert(class.clone(), (sha256, kinds.has_roots));
+        Some(kinds.has_roots)
+    }
+
+    fn with<T>(&self, class: &ClassName, active: &Active, change: impl FnOnce(&mut Dialogue) -> T) -> T {
+        let mut dialogues = locked(&self.dialogues);
+        let dialogue =
+            dialogues.entry(class.clone()).or_insert_with(|| Dialogue::new(Record::default(), Instant::now()));
+        active.opa.iter().for_each(|kinds| dialogue.record.learn(kinds));
+        let outcome = change(dialogue);
+        drop(dialogues);
+        self.review();
+        self.has_news.notify_one();
+        outcome
+    }
+
+    fn review(&self) {
+        let (active, mut dialogues) = (self.device.active.borrow(), locked(&self.dialogues));
+        let fault = |(class, dialogue): (&ClassName, &mut Dialogue)| {
+            Some((class.clone(), dialogue.review(active.get(class)?, Instant::now())?))
+        };
+        self.device.handle.tell_of_opa(dialogues.iter_mut().filter_map(fault).collect());
+    }
+
+    /// No reply waits for a record to be saved.
+    async fn keep_up(self: Arc<Self>, mut saved: BTreeMap<ClassName, Record>) {
+        let (mut active, mut has_failed) = (self.device.active.clone(), false);
+        loop {
+            let is_in_use = !locked(&self.dialogues).is_empty();
+            tokio::select! {
+                changed = active.changed() => if changed.is_err() { return },
+                () = self.has_news.notified() => {}
+                () = tokio::time::sleep(REVIEW_PERIOD), if is_in_use => {}
+            }
+            self.review();
+            let outcome = self.save(&mut saved).await;
+            if let (Err(error), false) = (&outcome, has_failed) {
+                tracing::warn!("cannot note which bundles OPA has: {error:#}");
+            }
+            has_failed = outcome.is_err();
+        }
+    }
+
+    async fn save(&self, saved: &mut BTreeMap<ClassName, Record>) -> Result<()> {
+        let records: Vec<_> =
+            locked(&self.dialogues).iter().map(|(class, it)| (class.clone(), it.record.clone())).collect();
+        for (class, record) in records {
+            if saved.get(&class) != Some(&record) {
+                let data = self.device.data.clone();
+                saved.extend([self.workers.run(move || record.save(&data, &class).map(|()| (class, record))).await?]);
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The classes that OPA has asked for.
+pub fn asked_classes(data: &Path) -> impl Iterator<Item = ClassName> {
+    record::read_all(data).into_keys()
+}
+
+/// The faults while no API runs, so that OPA cannot have had anything since the records were saved.
+pub fn saved_faults(data: &Path, status: &Status) -> BTreeMap<ClassName, OpaFault> {
+    let fault = |(name, record): (ClassName, Record)| {
+        let wanted_tag = match status.classes.get(&name) {
+            Some(class) if class.removed_version.is_none() && class.state != ClassState::Relaying => {
+                class.sha256.as_deref()?
+            }
+            _ => RETIRED,
+        };
+        Some((name, record.fault(record.is_behind(wanted_tag))?))
+    };
+    record::read_all(data).into_iter().filter_map(fault).collect()
+}
