@@ -5,6 +5,7 @@ mod checks;
 mod hooks;
 mod host;
 mod imports;
+mod opa;
 mod outside;
 mod rig;
 mod status;

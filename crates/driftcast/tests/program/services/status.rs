@@ -34,6 +34,21 @@ fn max_age_fails_while_policy_is_missing_old_or_damaged() {
 }
 
 #[test]
+fn max_age_fails_while_a_newer_version_has_no_room_whether_or_not_the_daemon_runs() {
+    let rig = Rig::new();
+    let daemon = rig.start(&["--storage-cap-mb=2"]);
+    rig.deliver("crl", b"one");
+    assert_eq!(rig.metric("driftcast_bundle_outdated{class=\"crl\"}"), Some(0.0));
+    rig.fleet.publish("crl", &noise(3_000_000, 1));
+    wait_until("it has no room", || row(&rig.device, "crl")[1] == "no-room");
+    assert_eq!(rig.metric("driftcast_bundle_outdated{class=\"crl\"}"), Some(1.0));
+    let fails = || crate::support::fails(rig.device.command("status").arg("--max-age=1h"), "more than the storage cap");
+    fails();
+    daemon.stop();
+    fails();
+}
+
+#[test]
 fn max_age_ignores_a_class_that_is_only_relayed() {
     let rig = Rig::new();
     let _daemon = rig.start(&["--class=crl"]);
@@ -58,6 +73,11 @@ fn the_text_shows_the_active_version_the_newest_known_and_progress() {
     assert_eq!([&cells[1], &cells[2], &cells[5]], ["fetching", &first, &second]);
     assert_eq!(row(&device, "udp://")[..3], [format!("udp://{device_at}"), "up".into(), "1".into()]);
     assert!(row(&device, "storage")[1].ends_with("B of 256.0 MB"));
+
+    assert_eq!(verdict(&device, "1h").0, Some(0), "a routine version is on its way");
+    let urgent = fleet.publish_with("crl", &noise(3_000_000, 2), &["--urgent"]);
+    let expected = (Some(2), format!("crl: the urgent version {urgent} has yet to become active\n"));
+    wait_until("the revocation is known to be missing", || verdict(&device, "1h") == expected);
 }
 
 #[test]
