@@ -1,4 +1,5 @@
-"""An OPA that verifies signatures and has `persist: true` refuses a retirement. The operator restarts it, as `device status` advises.
+"""An OPA that verifies signatures and has `persist: true` refuses a retirement, whose empty bundle has the wrong key.
+The operator restarts it, as `device status` advises.
 Right: --max-age fails for as long as OPA enforces the retired policy. In the control OPA does not persist.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -28,7 +29,8 @@ publish(b"other", "maps")
 publish(read("b.tar.gz"), "door")
 first = opa()
 need(until(is_open, 30), "OPA did not load the policy")
-must("issuer retire iss door")
+write("empty", build(ROOTS, "another key"))
+must("issuer retire iss door --empty-bundle empty")
 need(until(lambda: status()["classes"]["door"]["state"] == "retired", 30), "no retirement")
 time.sleep(5)
 before = run("device status t --max-age 1h")

@@ -281,7 +281,11 @@ fn manifests_are_read_as_opa_reads_them() {
         for (name, text) in *files {
             let mut header = tar::Header::new_gnu();
             header.set_size(text.len() as u64);
-            header.set_entry_type(if name.ends_with('/') { tar::EntryType::Directory } else { tar::EntryType::Regular });
+            header.set_entry_type(if name.ends_with('/') {
+                tar::EntryType::Directory
+            } else {
+                tar::EntryType::Regular
+            });
             archive.append_data(&mut header, name, text.as_bytes()).unwrap();
         }
         let bundle = archive.into_inner().unwrap().finish().unwrap();
@@ -290,6 +294,11 @@ fn manifests_are_read_as_opa_reads_them() {
         let roots_of = |json| serde_json::from_slice::<Value>(json).unwrap()["manifest"]["roots"].take();
         let opas = inspected.status.success().then(|| roots_of(&inspected.stdout));
         let ours = Archive::read(&bundle[..]).map(|archive| archive.roots.map_or(json!([""]), Value::from));
-        assert_eq!(ours, opas.map(|roots| if roots.is_null() { json!([""]) } else { roots }), "{:.99}", format!("{files:?}"));
+        assert_eq!(
+            ours,
+            opas.map(|roots| if roots.is_null() { json!([""]) } else { roots }),
+            "{:.99}",
+            format!("{files:?}")
+        );
     }
 }
