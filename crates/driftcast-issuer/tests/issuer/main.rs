@@ -11,6 +11,7 @@ mod layout;
 mod losses;
 mod mesh;
 mod moves;
+mod opa;
 mod publishing;
 mod recovery;
 mod starts;

@@ -454,14 +454,14 @@ fn a_hook_and_opa_are_told_of_a_dropped_class_though_the_floor_is_lost() {
     succeeds(std::process::Command::new("tar").args(["-czf", "door", "data.json"]).current_dir(rig.fleet.path("")));
     rig.deliver("door", &fs::read(rig.fleet.path("door")).unwrap());
     wait_until("OPA has its bundle", || ask_as_opa("door").status() == 200);
-    wait_until("that is noted", || rig.device.data.join("opa/door").exists());
+    wait_until("that is noted", || rig.device.data.join("opa/door@seen").exists());
     daemon.stop();
     fs::remove_dir_all(rig.fleet.path("device.floor")).unwrap();
 
     let _daemon = rig.start(&[hook, "--class=maps"]);
     let reply = ask_as_opa("door");
     assert_eq!(reply.status(), 200);
-    assert_eq!(reply.headers()["etag"], "\"unloaded\"");
+    assert_eq!(reply.headers()["etag"], "\"cleared\"");
     assert_eq!(rig.get("/bundles/door", &[]).status(), 404);
     assert_eq!(ask_as_opa("never-served").status(), 404);
     wait_until("the hook is sound", || rig.metric("driftcast_hook_failing{class=\"crl\"}") == Some(0.0));

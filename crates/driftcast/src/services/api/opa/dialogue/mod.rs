@@ -108,6 +108,8 @@ impl Dialogue {
             None => {
                 (self.misses, self.last_miss) = (self.misses.saturating_add(1), now);
                 self.is_overdue |= self.misses >= TRIES;
+                // An OPA that polls by the clock shows only at its next request that it has loaded the reply.
+                self.behind_since.take_if(|_| self.misses == 1);
                 if self.is_overdue || self.record.holds.is_none() {
                     self.record.holds = Some(String::new());
                 }
