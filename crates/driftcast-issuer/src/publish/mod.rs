@@ -450,8 +450,8 @@ fn build(
     }
     let (bundle, retires) = resolve(machine, shelf, content)?;
     let local = machine.stores.without_shared();
-    let opa =
-        plan.opa.check([shelf, &Shelf::open(&local, &plan.trust, class, plan.entry.as_ref())?], content, &bundle)?;
+    let local = Shelf::open(&local, &plan.trust, class, plan.entry.as_ref());
+    let opa = plan.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
     let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
     let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };
     let built = build::build(&site, &bundle, progress);

@@ -138,11 +138,17 @@ impl RollbackArgs {
 pub struct RetireArgs {
     #[command(flatten)]
     decision: DecisionArgs,
+
+    /// For a class of signed OPA bundles: an empty one with the same signer, which devices give OPA in their place
+    #[arg(long, value_name = "FILE")]
+    empty_bundle: Option<PathBuf>,
 }
 
 impl RetireArgs {
     pub fn run(self) -> Result<()> {
-        self.decision.run(Content::Nothing)
+        let Some(file) = &self.empty_bundle else { return self.decision.run(Content::Nothing) };
+        let empty = files::read(file, MAX_BUNDLE_BYTES).with_context(|| format!("empty bundle {}", file.display()))?;
+        self.decision.run(Content::EmptyForOpa(empty.into()))
     }
 }
 

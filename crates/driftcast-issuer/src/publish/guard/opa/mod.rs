@@ -11,6 +11,7 @@ use driftcast_format::statement::{MAX_EMPTY_BUNDLE_BYTES, OpaClass, Release};
 use driftcast_format::{Bytes, ClassName};
 
 use crate::build;
+use crate::history::Mark;
 use crate::publish::Content;
 use crate::replica::ledger::Ledger;
 use crate::replica::shelf::Shelf;
@@ -59,7 +60,7 @@ pub(crate) struct Past {
 impl Past {
     pub fn of(ledger: &Ledger, class: &ClassName) -> Self {
         let trusts = ledger.trusts(class);
-        let latest = ledger.verified(class).filter(|mark| trusts(mark)).filter_map(|mark| ledger.release(class, mark));
+        let latest = ledger.verified(class).filter(|release| trusts(&Mark::from(&***release)));
         let mut stated: Vec<_> = ledger.winner(class).into_iter().chain(latest).filter_map(stated).collect();
         stated.dedup();
         Self { stated, trusted_epoch: ledger.state.revocations.last().copied().unwrap_or_default() }
