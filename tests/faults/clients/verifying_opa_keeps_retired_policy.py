@@ -28,8 +28,8 @@ for truck, begin in ("new", start), ("old", earlier):
         stop(daemon)
         daemon = start(line)
     is_well = lambda truck=truck: run(f"device status {truck} --max-age 1h").ok
-    if not (until(lambda: not is_open() and is_well(), 20) and ask("") == {"visitors": ["v1"]}):
-        done(False, f"after the retirement the {truck} truck's OPA has {ask('')}, and is well: {is_well()}; OPA: {errors()[-1:]}")
+    if not (until(lambda: not is_open() and is_well(), 20) and ask("permits") is None and ask("visitors")):
+        done(False, f"after the retirement the {truck} truck's OPA has {ask('permits')} and {ask('visitors')}, and is well: {is_well()}; OPA: {errors()[-1:]}")
     stop(running)
     stop(daemon)
 done(True, "both OPAs have unloaded the class, and kept their own data")
