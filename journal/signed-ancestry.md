@@ -37,7 +37,7 @@ A line is the place to add a hash of the line before, or a signed note. The stat
 ## Cost
 
 - A line grows from 421 to 740 bytes, for a small bundle with one patch. The catalog has 64 to 127 lines, so it grows by 20 to 41 KB, and every
-  commit uploads it. With 123 lines it is 95 KB in place of 58. I had expected 200 bytes a line. A later format could derive most of a line from its statement.
+  commit uploads it. With about 120 lines it is 95 KB in place of 58. I had expected 200 bytes a line. A later format could derive most of a line from its statement.
 - A losing side of over 16 releases that an earlier program logged, with a slow clock in it, keeps the winner out of force until the class is published.
   So does a rival from a slow clock whose chain to the fork was never heard. `issuer status` fails in both cases. Without the statements, neither can be told from an edited catalog.
 - A directory still believes its own marks. Whoever can write there has the keys.

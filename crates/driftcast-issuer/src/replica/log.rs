@@ -163,10 +163,10 @@ impl Log {
         Ok(self.after(self.read_pages(stores).into_iter().collect::<Result<Vec<_>>>()?))
     }
 
-    /// The records that can be read now, and whether the rest is known to be lost rather than out of reach.
+    /// The records that can be read now, and whether those are all.
     pub fn read_within_reach(&self, stores: &Stores) -> (Vec<Record>, bool) {
         let pages = self.read_pages(stores);
-        let is_all = pages.iter().all(|page| page.as_ref().is_ok_and(|page| page.is_some() || !stores.is_cut_off));
+        let is_all = pages.iter().all(|page| matches!(page, Ok(Some(_))));
         (self.after(pages.into_iter().flatten().collect()), is_all)
     }
 

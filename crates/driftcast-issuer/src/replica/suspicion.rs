@@ -85,7 +85,7 @@ pub(crate) fn review(state: &mut State, trust: &Trust, stores: &Stores) {
     state.suspicions.suspects = unexplained(state.suspicions.suspects.clone(), state, trust, stores).0;
 }
 
-/// The highest version under suspicion in each class. A release that may be in a page which is out of reach does not count yet.
+/// The highest version under suspicion in each class. A release that may be in a page which cannot be read does not count yet.
 pub(crate) fn suspected(Ledger { state, trust, .. }: &Ledger, stores: &Stores) -> BTreeMap<ClassName, Version> {
     // Earlier programs left only the marks.
     let marks = state.classes.iter().flat_map(|(class, it)| it.history.marks.iter().map(move |mark| (class, mark)));
@@ -99,7 +99,7 @@ pub(crate) fn suspected(Ledger { state, trust, .. }: &Ledger, stores: &Stores) -
     suspects.into_iter().map(|it| (it.class, it.version)).collect()
 }
 
-/// Also returns whether all that is left of the log was searched. Its pages are read only for what its recent records do
+/// Also returns whether the whole log was searched. Its pages are read only for what its recent records do
 /// not explain.
 fn unexplained(
     mut suspects: BTreeSet<Suspect>,

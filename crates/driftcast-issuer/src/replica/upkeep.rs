@@ -110,8 +110,8 @@ pub(crate) fn mend(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
 pub(crate) fn examine(stores: &Stores, ledger: &Ledger) -> Result<Losses> {
     let mut losses = mend(stores, ledger)?;
     if !ledger.state.unchecked.is_empty() || ledger.state.suspicions.has_suspects() {
-        // Only the pages can tell whether these are cause for alarm, so all is not well until they have been fetched.
-        ledger.state.log.read(stores)?;
+        // Only the pages can tell whether these are cause for alarm, and one that is listed may still be withheld.
+        losses.log_pages = ledger.state.log.lost_pages(stores)?;
     }
     // What a machine that is cut off has not cached is not lost.
     for (class, (entry, release)) in ledger.offers().filter(|_| !stores.is_cut_off) {

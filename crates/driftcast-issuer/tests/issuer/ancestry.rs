@@ -93,6 +93,8 @@ fn an_old_release_is_no_sign_of_theft_while_its_page_is_out_of_reach_but_a_new_o
     let suspected = |issuer: &Issuer| issuer.classes().unwrap().remove(0).suspected_theft;
     returning.adopt(&trust, &[old], None).unwrap();
     assert_eq!([&returning, &returning.without_store(), &first.issuer].map(suspected), [None; 3]);
+    bucket.remove_tree("/bucket/log".as_ref());
+    assert_eq!(suspected(&second.issuer), None);
 
     let forged =
         first.issuer.without_store().publish(&class("list"), noise(0, 30), false, first.tick()).unwrap().release;
