@@ -13,7 +13,7 @@ use crate::services::Active;
 const TRIES: u32 = 3;
 /// By default OPA asks every two minutes at the least.
 const POLL_LIMIT: Duration = Duration::from_secs(150);
-/// An OPA that has not asked for a removed class for this long has stopped, or no longer names it.
+/// An OPA that refused a removal and has not asked for this long has stopped, or no longer names the class.
 const SILENCE: Duration = Duration::from_secs(900);
 /// A long poll that follows a 304 within this time comes from the same OPA.
 const RENEWAL_LIMIT: Duration = Duration::from_secs(5);
@@ -110,7 +110,7 @@ impl Dialogue {
                 self.is_overdue |= self.misses >= TRIES;
                 // An OPA that polls by the clock shows only at its next request that it has loaded the reply.
                 self.behind_since.take_if(|_| self.misses == 1);
-                if self.is_overdue || self.record.holds.is_none() {
+                if self.is_overdue || (self.record.holds.is_none() && request.holds.is_some()) {
                     self.record.holds = Some(String::new());
                 }
             }
@@ -170,7 +170,9 @@ impl Dialogue {
     /// OPA has [`POLL_LIMIT`] to fetch a new bundle. A removal is in doubt at once, since it may be OPA's last news.
     pub fn review(&mut self, active: &Active, now: Instant) -> Option<OpaFault> {
         let is_removed = active.sha256.is_none();
-        if is_removed && now.saturating_duration_since(self.last_deadline) >= SILENCE {
+        let is_suspect =
+            self.record.holds.as_deref() == Some("") || self.record.rootless_data == RootlessData::LeftOver;
+        if is_removed && now - self.last_deadline >= if is_suspect { SILENCE } else { POLL_LIMIT } {
             self.record.holds = Some(RETIRED.into());
             if self.record.rootless_data == RootlessData::LeftOver {
                 self.record.rootless_data = RootlessData::Gone;

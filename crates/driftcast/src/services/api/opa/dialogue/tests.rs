@@ -139,6 +139,24 @@ fn data_that_outlasts_a_change_of_roots_is_never_claimed_and_is_a_fault_until_op
 }
 
 #[test]
+fn an_opa_that_no_longer_asks_for_a_class_is_in_doubt_after_its_removal_for_longer_if_it_has_refused() {
+    for (refuses, limit_s) in [(false, 150), (true, 900)] {
+        let mut story = Story::with_loaded(true);
+        story.activate(None, true);
+        refuses.then(|| story.refuse("one"));
+        assert_eq!([story.fault_after(limit_s - 1), story.fault_after(1)], [BEHIND, None]);
+    }
+}
+
+#[test]
+fn a_client_that_asks_once_and_shows_no_bundle_is_no_fault() {
+    let mut story = Story::new();
+    story.activate(Some("one"), true);
+    story.ask("");
+    assert_eq!([story.fault_after(0), story.fault_after(10_000)], [None; 2]);
+}
+
+#[test]
 fn a_removal_of_which_nothing_is_known_is_in_doubt_until_opa_has_long_stopped_asking() {
     let mut story = Story::new();
     assert_eq!(story.ask("one"), RETIRED);
