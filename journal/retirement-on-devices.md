@@ -10,7 +10,7 @@ waits for a heartbeat to list the class, and heartbeats list only live classes.
 
 OPA unloads a bundle only by loading another, so it gets an empty one. Its manifest claims no roots, since a bundle
 without one claims all data, which would overlap any second bundle. Only a client that sends OPA's `Prefer: modes=` gets it. Any other
-would take a tar file for its revocation list, and still gets 404.
+would take a tar file for its revocation list, and still gets 404. [Bundles without roots, and signed ones](opa-retirements.md), need more.
 
 ## A device without its floor
 

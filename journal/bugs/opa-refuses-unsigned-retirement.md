@@ -1,15 +1,13 @@
-# An OPA that verifies signatures kept a retired policy, while all looked well
+# An OPA that verifies signatures kept a retired policy
 
-Script of what is still open: `verifying_opa_keeps_retired_policy`.
+Scripts: `verifying_opa_keeps_retired_policy`, `restart_of_persisting_opa_ends_alarm`, `restarted_opa_raises_false_alarm`.
 
-- **Found by** a model that read the code.
+- **Found by** a model that read the code, and then by two that tested the fixes.
 - **How it showed.** OPA 1.17 refused the empty bundle for want of `.signatures.json`, and kept its permits. `--max-age` exited with 0.
-- **Cause.** The API offered the empty bundle, and never looked whether OPA took it.
-- **Fix.** Only the silence is fixed. While OPA's `If-None-Match` shows a bundle that was removed, `--max-age` fails, status says why, and
-  `retired_in_opa` raises the manual's alert. That outlasts the daemon, and ends when OPA takes a bundle or has not asked for 15 minutes.
-- **Tried.** The device cannot take the policy out of force. OPA keeps its last bundle after any error, and accepts only a bundle
-  that is signed with a key which Driftcast never has. To get round that check would defeat it, and data that went without its rules
-  would open a door that has a list of revoked badges. A hook can restart OPA.
-- **Test.** `a_device_is_not_healthy_while_opa_refuses_...` in `driftcast/tests/services/`, with the real OPA. The 15 minutes have none.
-- **Cost.** The doubt also lasts from any retirement until OPA next asks. Requests do not say which OPA sent them, so beside several
-  that have unloaded the class it can lapse until the one that has not asks again.
+- **Cause.** A device has no key with which to sign for OPA, and never looked whether OPA took the empty bundle.
+- **First fix.** Only an alarm, from OPA's `If-None-Match`. It took a request without one to show that OPA had nothing, so the restart of a
+  persisting OPA ended it. The next version counted a stopped OPA's long poll as a refusal, and raised it falsely.
+- **Fix.** The retirement [carries an empty bundle that the operator signed](../opa-retirements.md). The alarm stays, for a wrong key or a class that
+  `--class` no longer names.
+- **Test.** The scripts, `a_signed_class_is_retired_only_with_...` in the issuer's tests, and `a_device_is_not_healthy_while_opa_refuses_a_retirement_...`.
+- **Cost.** `retire` needs `--empty-bundle` for such a class. A restarted OPA that does not persist keeps the alarm up while it refuses, though it has no policy.

@@ -255,6 +255,31 @@ fn a_device_is_not_healthy_while_opa_refuses_the_active_bundle() {
 
 #[test]
 #[ignore = "needs opa"]
+fn a_class_with_roots_takes_over_from_a_retired_one_without_and_outlasts_a_restart_of_opa() {
+    let rig = Rig::new();
+    let _daemon = rig.start(&[]);
+    let (old, new) = (json!({"permits": ["b17"]}), json!({"gate": ["b18"]}));
+    let mut config = config_for(&rig, &["door", "gate"]);
+    (config["persistence_directory"], config["bundles"]["gate"]["persist"]) = (json!("persisted"), json!(true));
+    deliver_built(&rig, "door", &[("data.json", old.clone())], "");
+    let opa = Opa::start(&rig, address(), &config);
+    opa.comes_to_hold(&old);
+    deliver_built(&rig, "gate", &[("data.json", new.clone()), (".manifest", json!({"roots": ["gate"]}))], "");
+    succeeds(rig.fleet.issuer("retire").arg("door"));
+    opa.comes_to_hold(&new);
+    wait_until("OPA has persisted it", || rig.fleet.path("persisted/bundles/gate/bundle.tar.gz").exists());
+
+    drop(opa);
+    let opa = Opa::start(&rig, address(), &config);
+    wait_until("OPA has every bundle", || {
+        client().get(format!("http://{}/health?bundles", opa.at)).call().is_ok_and(|reply| reply.status() == 200)
+    });
+    opa.comes_to_hold(&new);
+    wait_until("all is well", || verdict(&rig).output().unwrap().status.success());
+}
+
+#[test]
+#[ignore = "needs opa"]
 fn manifests_are_read_as_opa_reads_them() {
     let (a, b) = (r#"{"roots": ["a"]}"#, r#"{"roots": ["/b/c/"]}"#);
     let (long_name, rig) = (format!("{}/.manifest", "x".repeat(200)), Rig::new());

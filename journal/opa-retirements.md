@@ -1,0 +1,74 @@
+# What OPA has in force, and what a retirement removes
+
+## The problem
+
+A series of bugs came from one mechanism: the device guessed what OPA held, and swept it out at a retirement. It parsed each bundle's keys,
+claimed them, and then claimed everything. That [removed data which was not the class's](bugs/opa-retirement-guessed.md), and still
+missed some that was. An OPA that verifies signatures refused all of it. And only a refused retirement raised an alarm: a refused
+revocation [looked healthy](bugs/policy-out-of-force-looked-healthy.md).
+
+## What OPA does
+
+From `v1/bundle/` in its repository, and then OPA 1.17 behind a device's API. The first bundle had the data `a`.
+
+| First bundle | Second bundle | `a` afterwards | Data from OPA's own API |
+|---|---|---|---|
+| roots | other roots, wider or narrower | gone | stays, outside the new roots |
+| no roots | no roots, even with no data file or no file at all | gone | OPA takes none meanwhile |
+| no roots | roots, or an empty list of them | **stays** | OPA takes it from then on |
+| roots | no roots | gone | **gone** |
+
+So only a change between the two kinds is harmful, and no later bundle can mend it without harm. The last column is from the source, and
+the scripts bear out its first and third rows.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Sweep by keys, as before | 581 lines, which lost data in three scripts and left some in two. |
+| Refuse every bundle without roots | The simplest. But `opa build` names none by default, so the guide's own class could no longer be revoked. |
+| Compare with the bundles that the issuer keeps | It keeps 16, a retirement or another file hides the kind, and a rebuilt issuer has none. |
+| Keep the kind in the issuer's state | A rebuilt issuer and a delegate lose it, and a device that skipped versions never learns it. |
+| **Sign the kind into each release** | Chosen. Whoever hears the newest release knows the whole history, for 3 bytes in classes of tar files. |
+
+Dropping the roots is refused too, though OPA cleans up after it. It wipes OPA's own data, and the class could never go back.
+
+For signed bundles, publishing an empty one before `retire` is not enough, since a truck that skips it sees only the retirement. A retirement
+with a length of its own would be invalid to 3f2bd40, so the empty bundle is an optional field, which that release skips and stores. After its
+upgrade the truck serves it. One made by `opa build` has 571 bytes with HS256 and 1,077 with RSA-4096, and a beam repeats them with the statement.
+We meant to require an empty list of roots, but `opa build` refuses that, so it may keep the class's roots.
+
+The claim on all data now comes first, where it used to follow a plain empty bundle. While OPA has a bundle without roots it can have no other,
+so it always takes the claim. In the old order a waiting class could load in between, and the data then stayed. Three refusals show that OPA
+has no such bundle, and it gets the plain one.
+
+## When OPA is behind
+
+| Rule | What goes wrong |
+|---|---|
+| Behind from each activation until OPA confirms it | An OPA that polls by the clock is in fault for up to four minutes at every release. |
+| Behind only after a refusal | One that cannot reach the API, or a stopped device after an import, looks healthy. |
+| **Three requests without an acceptance, or 150 s without a request** | Chosen. OPA's first retries come within a second. |
+
+Our first version gave the 150 s once. A test showed that an OPA which polls every two minutes needs them twice: to fetch, and to confirm. A
+request that only renews a long poll is no acceptance, or one OPA's polls would hide another's refusals.
+
+## Two cases that no design can tell apart
+
+The device sees only OPA's requests, and has no access to its data.
+
+1. **A class that an earlier issuer changed from no roots to roots.** In one run `data.permits` is left from the first bundle. In the other a
+   program has since put its own `permits` there. The requests are the same, and the first must go while the second must stay. So nothing is
+   claimed, and `--max-age` fails until OPA restarts, which is right in both. This is no silent wrong answer, unless neither the issuer's last 16
+   versions nor the device's records reach back to the bundle without roots. The upgrade's one restart of OPA covers that.
+2. **An OPA that starts after a class without roots was retired.** In one run it has loaded the retired data from its disk. In the other it has
+   nothing of the class, and a program gave it data before its first request. Both send no ETag. The claim goes to both, since retired permits are worse,
+   and the class's own bundle did the same at every start. It ends when the class leaves OPA's config.
+
+## Cost
+
+- A class cannot gain or lose roots. That takes a new class, and OPA has neither policy from the retirement until its next try, within `max_delay_seconds`.
+- A class of mixed kinds from an earlier issuer keeps old data behind an alarm, where the sweep removed most of it by itself.
+- `publish` unpacks a tar file once more. For a class whose releases do not state their kind, it also reads the newest bundle, as does `retire`.
+  Of the older ones it reads only those on its own disk, so that no revocation waits for them.
+- A device writes a small file for each bundle that OPA loads. An OPA that is taken away leaves an alarm until that file is removed.
