@@ -50,6 +50,8 @@ at a sixteenth of the clock's speed: a snapshot still signs above what it forgot
 
 ## `revoke` no longer overrules by default
 
+`what-a-rebuilt-issuer-may-publish.md` has the later rule, by which it does wherever the log looks whole.
+
 The usual response to a break-in is to restore a clean snapshot and revoke. To that issuer, its own forgotten revocation
 looks exactly like a thief's release. With a bucket it could nearly always tell, but not after a publication without the
 store, and two behaviours would be hard to rely on in an incident. So `revoke` changes the keys, repeats each decision,

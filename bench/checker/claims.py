@@ -9,7 +9,7 @@ from typing import Any
 
 from .air import BUDGET_BYTES, STAMP_BITS
 from .knowledge import FOLLOW_S, Knowledge, is_urgent
-from .office import IN_DOUBT, NO_KEY, NO_STORE, OVERTAKEN, UNREVIEWED
+from .office import IN_DOUBT, MAY_LACK, NO_KEY, NO_STORE, OVERTAKEN, UNREVIEWED
 from .record import BUCKET, ISSUER, STANDBY, WITNESS, Event, group
 
 # Signed times are in centiseconds.
@@ -143,8 +143,9 @@ def urgent_stands(history: History) -> Faults:
     knowledge = history.knowledge
 
     def is_defenceless(held: Event, read: Event) -> bool:
-        """Only a device that remembers can refuse a conflict's loser, and none refuses a decision under a later root."""
-        is_overruled = min(history.versions(read), default=0) >> 40 > min(history.versions(held), default=0) >> 40
+        """Only a device that remembers can refuse a conflict's loser, and none keeps a release of a revoked key."""
+        held_in, read_in = (min(history.versions(one), default=0) >> 40 for one in (held, read))
+        is_overruled = any(held_in < revoked["epoch"] <= read_in for revoked in history.of["keys-revoked"])
         has_forgotten = history.suffered(read["node"], FORGET, held["t0"], read["t1"])
         return is_overruled or has_forgotten or history.is_earlier_build(read)
 
@@ -385,7 +386,7 @@ def no_version_signed_twice(history: History) -> Faults:
 
 def is_refused(publish: Event) -> bool:
     """Whether it surely committed nothing."""
-    return any(words in publish["error"] for words in (OVERTAKEN, UNREVIEWED, IN_DOUBT, NO_KEY))
+    return any(words in publish["error"] for words in (OVERTAKEN, UNREVIEWED, MAY_LACK, IN_DOUBT, NO_KEY))
 
 
 def publications_stand(history: History) -> Faults:
@@ -429,6 +430,14 @@ def publications_stand(history: History) -> Faults:
         is_revoked = any(history.suffered(node, ("revoke",), urgent["t0"], publish["t1"]) for node in ISSUERS)
         return is_revoked or not all(knowledge.are_in_order(urgent, one) for one in [publish, *others])
 
+    def may_have_forgotten(publish: Event) -> bool:
+        """Whether the issuer's records were damaged, and some machine has not published the class urgently since."""
+        knowledge = history.knowledge
+        losses = [one["t1"] for place in (*ISSUERS, BUCKET) for one in knowledge.damage[place] if one["t0"] < publish["t1"]]
+        since = (one for one in history.acked if max(losses, default=0) < one["t0"] and one["t1"] < publish["t0"])
+        reviewers = {one["node"] for one in since if one["cls"] == publish["cls"] and one["flags"] == ["--urgent"]}
+        return bool(losses) and len(reviewers) < (len(ISSUERS) if knowledge.has_bucket else 1)
+
     for publish in history.of["publish"]:
         during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]
         rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
@@ -454,6 +463,7 @@ def publications_stand(history: History) -> Faults:
             OVERTAKEN: overlaps
             or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
             UNREVIEWED: not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart),
+            MAY_LACK: not is_urgent(publish) and MAY_LACK in publish["error"] and may_have_forgotten(publish),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
             and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),

@@ -3,8 +3,8 @@
 from collections.abc import Iterator
 
 from . import claims
-from .claims import Claim, History
-from .office import OVERTAKEN, UNREVIEWED
+from .claims import ISSUERS, Claim, History
+from .office import MAY_LACK, OVERTAKEN, UNREVIEWED
 from .record import AIR, BUCKET, ISSUER, STANDBY, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
@@ -47,6 +47,11 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     urgent, routine = urgent | {"sha": NOBODYS}, at(2, accepted | {"flags": [], "sha": SOMEBODYS, "begun_by": last})
     early = [urgent, routine, release | {"sha": SOMEBODYS, "version": 1}]
     yield claims.urgent_stands, "gave way", [*early, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})]
+    # The routine one is made apart from the urgent one, and under a later root that revoked nothing.
+    rotated = [release | {"sha": NOBODYS, "version": 90 << 40}, release | {"sha": SOMEBODYS, "version": 91 << 40}]
+    rotated += [urgent, routine, at(1, {"kind": "damage", "node": urgent["node"], "cls": None, "sha": None})]
+    rotated += [rotated[-1] | {"node": BUCKET}]
+    yield claims.urgent_stands, "gave way", [*rotated, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})]
     merged = at(5, newest | {"kind": "merged", "version": 1, "code": 0})
     yield claims.merges_keep_urgent, "did not know", [*early, merged]
     yield claims.merges_keep_urgent, "had replaced", [early[-1], at(0, routine), urgent, merged]
@@ -95,6 +100,8 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     refused: Event = accepted | {"code": 1, "flags": [], "version": None, "sha": SOMEBODYS}
     unreviewed, overtaken = (refused | {"error": words.format(first["version"])} for words in REFUSALS)
     yield claims.publications_stand, "refused", [first, review, at(3, unreviewed)]
+    reviews = [review | {"node": node} for node in ISSUERS]
+    yield claims.publications_stand, "refused", [*reviews, at(3, refused | {"error": MAY_LACK})]
     killed = [first | {"code": -9}, {"kind": "log", "entries": [(first["cls"], first["version"], first["sha"])], "t1": last}]
     yield claims.publications_stand, "refused", [*killed, at(2, overtaken), at(3, overtaken)]
     yield claims.issuer_ignores_fleet, "files", [growth | {"t1": 0, "after": growth["after"] | {"guest": 9}}]

@@ -151,6 +151,8 @@ class OfficeFaults(Faults):
 
     def drill(self, play: Callable[[str], None], cls: str) -> None:
         """Plays one, and notes what each machine says of its class once they agree, or have had the time to."""
+        if self.machine.standing(self.machine.status(), cls)["is_doubted"]:
+            self.deliver(self.machine, cls)
         self.deliver(self.machine, cls, urgent=False)
         began = time.time()
         play(cls)

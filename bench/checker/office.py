@@ -19,7 +19,7 @@ from .record import STANDBY, Event
 
 # From the refusals that a sound issuer may give.
 IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = "--unheard", "began later", "is unavailable", "no intact key"
-UNREVIEWED = "could undo the urgent version"
+UNREVIEWED, MAY_LACK = "could undo the urgent version", "so the fleet may have a revocation"
 
 
 @dataclass(frozen=True)
@@ -80,12 +80,17 @@ class Office(Machine):
     def publish(self, cls: str, rng: random.Random, urgent: bool | None = None) -> None:
         """Does as the manual says: an urgent publication goes on without a bucket that is out."""
         flags = ["--urgent"] * (rng.random() < STREAMS[cls].urgent_share if urgent is None else urgent)
-        if NO_STORE in self.try_publishing(cls, rng, flags)["error"] and flags:
+        error = self.try_publishing(cls, rng, flags)["error"]
+        if NO_STORE in error and flags:
             self.try_publishing(cls, rng, [*flags, "--without-store"])
+        # Otherwise the first restore would end the load of a class that is never urgent.
+        if MAY_LACK in error and urgent is None and not flags:
+            self.publish(cls, rng, urgent=True)
 
     def publish_again(self, cls: str, rng: random.Random) -> None:
         """An operator who has read `issuer status` does as a refusal says. A scheduled job never does."""
-        if UNREVIEWED in self.try_publishing(cls, rng, [])["error"]:
+        error = self.try_publishing(cls, rng, [])["error"]
+        if UNREVIEWED in error or MAY_LACK in error:
             self.publish(cls, rng, urgent=True)
 
     def try_publishing(self, cls: str, rng: random.Random, flags: list[str]) -> Event:
@@ -141,6 +146,8 @@ class Office(Machine):
         # The command also fails if it has changed the keys, and a class needs the operator.
         if self.status()["epoch"] != before + 1:
             self.record.add("trouble", node=self.name, what=f"{verb} made no root: {done.stderr}")
+        if verb == "revoke":
+            self.record.add("keys-revoked", node=self.name, epoch=before + 1)
 
     def can_list(self) -> bool:
         """An earlier build's `revoke` has no dry run."""

@@ -9,4 +9,4 @@ Script: `forgotten_revocation_undone_in_silence`.
   up, and sends it after heartbeats. Any node takes it as a rival and passes it on.
 - **Test.** The script, `tests/mesh.rs`, and a promise of the exhaustive check.
 - **Cost.** A few statements on the air. The report ended with the class's [next publication](second-publication-hides-forgotten-revocation.md). A release under a later root
-  is not reported against, or a revoked key could raise alarms for ever.
+  was not reported against, until releases [named the last revocation of keys](../what-a-rebuilt-issuer-may-publish.md).

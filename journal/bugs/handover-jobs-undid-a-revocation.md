@@ -12,4 +12,4 @@ Scripts: `handover_jobs_undo_issuers_revocation` and `rebuilt_delegates_jobs_und
   release and a routine one.
 - **Test.** `a_new_delegates_jobs_do_not_hide_...` in the issuer's `tests/forgotten.rs`, and the scripts.
 - **Cost.** About ten bytes in each release of such a class, until the next rotation.
-- **Limit.** The gateway still takes the delegate's bundle. The issuer reports the conflict, and the operator ends it. The model check has no takeover.
+- **Limit.** The gateway still took the delegate's bundle, until the [precaution was removed](../what-a-rebuilt-issuer-may-publish.md). The model check has no takeover.

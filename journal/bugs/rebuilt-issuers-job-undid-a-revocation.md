@@ -9,3 +9,5 @@
 - **Test.** The issuer's `tests/forgotten.rs`, and a rebuild in the exhaustive check.
 - **Cost.** After a rebuild, a changed bundle needs `--urgent` once if its class has ever had an urgent release, or an earlier program's delegate started it.
   A delegate's releases are two bytes longer until its first urgent one.
+- **It was half a fix.** A revocation that the issuer had not heard of was still undone, by the runbook itself. Now a rebuilt issuer
+  [refuses every routine job](../what-a-rebuilt-issuer-may-publish.md), and the delegate's precaution and its field are gone.

@@ -111,6 +111,17 @@ pub enum IssuerError {
     )]
     TakenBack(ClassName),
     #[error(
+        "{0} was not published: this issuer was rebuilt, restored or copied, so the fleet may have a revocation of {0} \
+         that it has forgotten. Publish a bundle that includes every revocation with --urgent, once. If it was only \
+         moved, and lacks nothing, run `driftcast issuer resume`"
+    )]
+    Restored(ClassName),
+    #[error(
+        "{class} was not published: this log has no record of how epoch {epoch} ended, so the fleet may have a \
+         revocation of {class} that it lacks. Publish a bundle that includes every revocation with --urgent, once"
+    )]
+    MissedEpoch { class: ClassName, epoch: u32 },
+    #[error(
         "the fleet's issuer keeps its state in a bucket, and this directory was restored without knowing of it, so \
          the other machines take its releases for a thief's. Stop its daemon, and run `driftcast issuer move ISSUER \
          --state s3://BUCKET/PREFIX` with that bucket. If no machine uses it any more, run `driftcast issuer rotate`"

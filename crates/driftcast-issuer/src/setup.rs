@@ -194,6 +194,10 @@ pub(crate) fn join(
         public if machine.stores.remote.is_none() && !was_listed(public) => Ok("unlisted"),
         public => Err(IssuerError::UnlistedKey(hex::encode(public.0))),
     };
+    // A rotation that was killed leaves keys which are not in force beside those that are, and a pattern matches both.
+    let has_listed = keys.iter().any(|key| role(key).is_ok_and(|role| role != "unlisted"));
+    let is_spare = |key: &&Key| has_listed && matches!(role(key), Err(IssuerError::UnlistedKey(_)));
+    let keys = &keys.iter().filter(|key| !is_spare(key)).cloned().collect::<Vec<_>>();
     let roles = keys.iter().map(role).collect::<Result<Vec<_>>>()?;
     if has_joined(&machine, file, keys)? {
         return machine.hand_out(&machine.ledger()?).map(|()| machine);

@@ -21,7 +21,7 @@ for name, flags in ("stale", ""), ("fresh", "--urgent"):
     must(f"device init {name} --trust trust.json"), must("issuer export A parcel"), must(f"device import {name} parcel")
 shutil.rmtree("A"), shutil.rmtree("A.floor")
 must("issuer join A --trust trust.json"), must("issuer rotate A --key root.key")
-publish("A", rules(), cls="other")
+publish("A", rules(), "--urgent", cls="other")
 start(f"issuer run A {link(7000, 7001, 7002)}")
 for port, name in enumerate(("fresh", "stale") if CONTROL else ("stale", "fresh"), 7001):
     device(name, port, 7000)
@@ -32,4 +32,6 @@ job = run(f"issuer publish A rev {write(rules('routine'))}")
 is_undone = until(lambda: active("fresh") != rules("fresh"), 10)
 time.sleep(12)
 status = run("issuer status A")
-done(not is_undone, f"the routine job exits {job.returncode}; the revocation is {'undone' if is_undone else 'kept'}; status exits {status.returncode} {last(status)}")
+# A restored issuer refuses the job in any case, so only these words show that it has heard the revocation.
+has_heard = "could undo the urgent version" in job.stderr
+done(has_heard and not is_undone, f"the routine job exits {job.returncode}; the revocation is {'undone' if is_undone else 'kept'}; status exits {status.returncode} {last(status)}")

@@ -54,7 +54,7 @@ remove("issuer", "issuer.floor")
 
 must("issuer join issuer --trust saved.json")
 said = must("issuer rotate issuer --key root.key").stdout
-publish("issuer", "routes", "ban 1")
+publish("issuer", "routes", "ban 1", "--urgent")
 start("issuer run issuer " + link(7001, 7002))
 need(until(lambda: shown("gateway").get("epoch") == 3, 30), "the gateway did not get the new root")
 device("truck", 7003, 7002)

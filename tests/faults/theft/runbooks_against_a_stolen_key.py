@@ -138,9 +138,15 @@ if not CONTROL:
 stop(away)
 
 
+def new_root(line):
+    """A restored issuer that has never rotated asks for the operator's word."""
+    r = do(line)
+    return do(f"{line} --unheard") if "pass --unheard" in r.stderr else r
+
+
 def revoke(flags=""):
     if book != "holders":
-        return do(f"issuer revoke A {KEY} {flags}")
+        return new_root(f"issuer revoke A {KEY} {flags}")
     do(f"issuer revoke A {flags}"), step("issuer sign A/next-root --key b.key"), step("issuer sign A/next-root --key c.key")
     return do("issuer accept A A/next-root")
 
@@ -176,7 +182,7 @@ elif book == "restore-unheard":
 elif book.startswith("rebuild"):
     lose("A", "A.floor"), step("issuer join A --trust trust.json " + KEYS * (book == "rebuild-keys")), hear()
     if book == "rebuild":
-        do(f"issuer rotate A {KEY}")
+        new_root(f"issuer rotate A {KEY}")
     if book != "rebuild-revoke":
         [publish(c, how=do).returncode and publish(c, "--urgent", how=do) for c in OWN]
 elif book == "outage":

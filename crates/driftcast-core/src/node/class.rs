@@ -168,10 +168,10 @@ impl Class {
     /// also takes the newest's version on another statement, and an older epoch's that is above what the newest repeats.
     pub fn may_be_rival(&self, head: &Head<'_>, lead: ReleaseLead<'_>) -> bool {
         let Some(newest) = &self.newest else { return false };
-        let is_overlooked = head.version.epoch() == newest.version.epoch() && newest.place().overlooks(lead.urgent);
-        let is_left_out = (lead.urgent > newest.urgent || is_overlooked)
+        let is_above = lead.urgent > newest.urgent
             && head.version < newest.version
-            && head.version.epoch() >= if self.takes { newest.version } else { newest.decision() }.epoch()
+            && head.version.epoch() >= if self.takes { newest.version } else { newest.decision() }.epoch();
+        let is_left_out = (is_above || newest.overlooks_version(head.version, lead.urgent))
             && !(self.takes && self.lacks_urgent(lead.urgent))
             && self.active_version() != head.version;
         let is_twin = || head.version == newest.version && !head.is_like(&newest.statement().head());

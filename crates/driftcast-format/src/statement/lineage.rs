@@ -7,10 +7,11 @@ use super::fields::Fields;
 use crate::{Timestamp, Version};
 
 /// The ids of these fields. All are optional, since a device that skips them still never goes back in version.
+/// Id 8 must stay unused, since stored releases have it with another meaning.
+const REVOKED_BEFORE: u32 = 0;
 const REPLACES: u32 = 2;
 const RESTATES: u32 = 4;
 const BLIND_SPOTS: u32 = 6;
-const PRECAUTION: u32 = 8;
 const POSTDATED: u32 = 10;
 const URGENT_ISSUED: u32 = 12;
 const AWARENESS: u32 = 14;
@@ -139,10 +140,10 @@ pub struct Lineage {
     /// What this decision, or one that it includes, may have left out. Only the statement keeps them.
     #[serde(skip)]
     pub blind_spots: Vec<BlindSpot>,
-    /// Whether nobody asked for its urgent version: a delegate that knew nothing of the class made its first release
-    /// urgent, so that every device would take it. Only the statement keeps this.
+    /// The keys of the epochs before this one were revoked, and later ones only replaced. So devices keep and report a later
+    /// one's urgent release as they would one of the signer's own epoch. Only the statement keeps this.
     #[serde(skip)]
-    pub is_precaution: bool,
+    pub revoked_before: Option<u32>,
     /// More distant ancestors that a wrong clock has dated after this decision. Only the statement keeps them.
     #[serde(skip)]
     pub postdated: Vec<DecisionId>,
@@ -174,7 +175,7 @@ impl Lineage {
         let span = |it: &BlindSpot| (decision.0.wrapping_sub(it.before.0), it.before.0.wrapping_sub(it.after.0));
         let spans: Vec<_> = self.blind_spots.iter().map(span).collect();
         fields.put(BLIND_SPOTS, Some(spans).filter(|spans| !spans.is_empty()));
-        fields.put(PRECAUTION, self.is_precaution.then_some(()));
+        fields.put(REVOKED_BEFORE, self.revoked_before);
         fields.put(POSTDATED, Some(list(&self.postdated)).filter(|ids| !ids.is_empty()));
         let entry = |(signer, urgent): &(SignerId, Version)| (*signer, decision.0.wrapping_sub(urgent.0));
         let vector = |it: &Awareness| (it.through, it.signers.iter().map(entry).collect::<Vec<_>>());
@@ -190,13 +191,13 @@ impl Lineage {
             BlindSpot { before, after: Version(before.0.wrapping_sub(width)) }
         };
         let blind_spots = fields.take::<Vec<_>>(BLIND_SPOTS)?.into_iter().flatten().map(spot).collect();
-        let is_precaution = fields.take::<()>(PRECAUTION)?.is_some();
+        let revoked_before = fields.take(REVOKED_BEFORE)?;
         let postdated = fields.take::<Vec<_>>(POSTDATED)?.into_iter().flatten().map(id).collect();
         let entry = |(signer, back)| (signer, Version(decision.0.wrapping_sub(back)));
         let vector =
             |(through, signers): (_, Vec<_>)| Awareness { through, signers: signers.into_iter().map(entry).collect() };
         let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
         let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
-        Ok(Self { replaces, restates, blind_spots, is_precaution, postdated, awareness, urgent_issued })
+        Ok(Self { replaces, restates, blind_spots, revoked_before, postdated, awareness, urgent_issued })
     }
 }

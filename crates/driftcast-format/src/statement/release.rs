@@ -81,17 +81,25 @@ impl ReleaseBody {
         self.repeats.unwrap_or(self.version)
     }
 
-    /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`].
+    /// Whether a device that has had `floor` may move to this release, by [`Place::may_follow`]. A later root is no leave
+    /// to go back in the urgent version, if the signer says that it has not revoked the floor's key.
     pub fn may_follow(&self, floor: &Self) -> bool {
-        self.place().may_follow(&floor.place())
+        let is_unrevoked = self.lineage.revoked_before.is_some_and(|epoch| floor.version.epoch() >= epoch);
+        self.place().may_follow(&floor.place()) && (self.urgent >= floor.urgent || !is_unrevoked)
     }
 
-    /// Whether `lower` is or includes an urgent decision of which this release's signer cannot have known. An earlier
-    /// epoch's does not count, since a later root may be there to overrule it.
+    /// Whether `lower` is or includes an urgent decision of which this release's signer cannot have known.
     pub fn overlooks(&self, lower: &Self) -> bool {
-        lower.version < self.version
-            && lower.version.epoch() == self.version.epoch()
-            && self.place().overlooks(lower.urgent)
+        self.overlooks_version(lower.version, lower.urgent)
+    }
+
+    /// [`Self::overlooks`], for a release of which only the `version` and the `urgent` version are known. One of a revoked
+    /// key does not count, or its thief could raise alarms for ever.
+    pub fn overlooks_version(&self, version: Version, urgent: Version) -> bool {
+        let goes_back_across_roots = version.epoch() < self.decision().epoch() && urgent > self.urgent;
+        version < self.version
+            && self.lineage.revoked_before.is_none_or(|epoch| version.epoch() >= epoch.min(self.version.epoch()))
+            && (goes_back_across_roots || self.place().overlooks(urgent))
     }
 
     /// Where it stands in its class's history.

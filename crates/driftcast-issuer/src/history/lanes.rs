@@ -45,6 +45,11 @@ impl Lanes {
         self.held_or_free(machine).unwrap_or_else(|| self.0[usize::from(machine[0] % (APART_LANES / 2))].1)
     }
 
+    /// The machines that have joined the store or written to it lately.
+    pub fn holders(&self) -> impl Iterator<Item = MachineId> {
+        self.0.iter().map(|(holder, _)| *holder)
+    }
+
     fn held_or_free(&self, machine: MachineId) -> Option<u8> {
         let held = self.0.iter().find(|(holder, _)| *holder == machine);
         let lanes = (0..APART_LANES).map(|step| machine[0].wrapping_add(step) % APART_LANES);

@@ -2,6 +2,7 @@
 
 pub mod advice;
 pub mod guard;
+mod routine;
 
 use driftcast_format::statement::{Lineage, Release, ReleaseBody, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
@@ -13,14 +14,13 @@ use crate::history::{Digest, Mark, Sight, Source};
 use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::replica::arrivals::{self, Evidence};
-use crate::replica::ledger::{self, Ledger, Standing};
+use crate::replica::ledger::{self, Ledger};
 use crate::replica::log::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
 use crate::replica::state::{Entry, Files};
 use crate::replica::status::{self, Conflict};
 use crate::replica::{authorship, awareness, signing, upkeep, void};
-use crate::roots::rotate;
 use crate::{IssuerError, MAX_NAMES, Result};
 
 /// What a class held when a publication was asked for. The publication replaces that, and nothing later.
@@ -35,8 +35,8 @@ pub struct Start {
 }
 
 impl Start {
-    /// Whether the issuer was restored since it last published the class. A device that has an urgent release which the
-    /// issuer has forgotten then gives way only to another urgent one.
+    /// Whether the issuer was restored since it last published the class. Only an urgent publication is
+    /// allowed then.
     pub fn is_blind(&self) -> bool {
         self.is_blind
     }
@@ -310,20 +310,6 @@ fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
     Ok(key)
 }
 
-/// Whether a routine publication undoes no revocation by starting the log of a class, after a rebuild or a handover:
-/// it has the very bundle that the class holds, or nobody asked for that to be urgent.
-fn is_safe_start(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
-    let is_kept = |winner: &Release| match content {
-        Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
-        Content::Nothing | Content::EmptyForOpa(_) => winner.retires,
-        Content::Earlier(_) | Content::Named(_) => false,
-    };
-    ledger.state.history(class).last_logged().is_none()
-        && ledger.standing(class) != Standing::Overtaken
-        && status::conflict(ledger, class).is_none()
-        && ledger.winner(class).is_some_and(|winner| winner.lineage.is_precaution || is_kept(winner))
-}
-
 /// It is dated `now`, and its version is no lower than that of the time `past`.
 fn plan(
     machine: &Machine,
@@ -335,22 +321,10 @@ fn plan(
     past: Option<Timestamp>,
 ) -> Result<Plan> {
     let is_urgent = decision.urgent;
-    if !is_urgent && status::is_apart(machine, ledger) {
-        return Err(IssuerError::Apart);
+    if !is_urgent {
+        routine::check(machine, ledger, class, key, &decision.content)?;
     }
     let (history, restores, own) = (ledger.state.history(class), &ledger.state.restores, ledger.own(class));
-    if !is_urgent
-        && let Some(version) = history.unreviewed(&ledger.trusts(class))
-        && !is_safe_start(ledger, class, &decision.content)
-    {
-        let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
-        let is_logged = ledger.classes.get(class).is_some_and(|verdict| verdict.newest.1 == Source::Log);
-        let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
-        return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
-    }
-    if !is_urgent && rotate::is_newly_taken_back(ledger, class) {
-        return Err(IssuerError::TakenBack(class.clone()));
-    }
     let (epoch, lane) = (ledger.trust.epoch(), machine.lane(&ledger.state));
     let least = Version::new(epoch, past.unwrap_or(now).0);
     let version = history.next_version(epoch, now).and_then(|next| lane.from(next.max(least)));
@@ -371,7 +345,6 @@ fn plan(
     let is_certain = is_new || own.is_some_and(is_last);
     // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
     let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
-    let takes_over = is_handed_over && newest.is_none();
     let (mut lineage, included) = history.succession();
     let sight = match (restores.may_lack_release(class) || is_handed_over, restores.is_unheard()) {
         (true, _) => Sight::Blind,
@@ -382,10 +355,13 @@ fn plan(
     lineage.postdated = history.postdated(now);
     lineage.awareness =
         ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
-    let urgent = if is_urgent || takes_over { version } else { included.min(version) };
+    let urgent = if is_urgent { version } else { included.min(version) };
     lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
-    let hands_on = |winner: &Release| winner.lineage.is_precaution && winner.urgent == included;
-    lineage.is_precaution = !is_urgent && (takes_over || ledger.winner(class).is_some_and(hands_on));
+    // A delegate does not know of every revocation. Without any, it matters only if an earlier epoch could have a higher
+    // urgent version, so it costs an urgent release nothing.
+    let crosses_roots = urgent.epoch().max(1) < epoch;
+    let revoked_before = ledger.state.revocations.last().copied().or(crosses_roots.then_some(1));
+    lineage.revoked_before = revoked_before.filter(|_| !routine::is_delegates(&ledger.trust, key));
     Ok(Plan {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),

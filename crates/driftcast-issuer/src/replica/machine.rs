@@ -229,6 +229,11 @@ impl Machine {
         }
     }
 
+    /// Whether no other machine is known to use the shared store.
+    pub fn is_only_one(&self, state: &State) -> bool {
+        state.lanes.holders().eq([self.id()])
+    }
+
     /// Containers may have one name, and cloned machines one directory.
     fn id(&self) -> MachineId {
         let directory = self.disk.identity(&self.paths.dir).ok().flatten();

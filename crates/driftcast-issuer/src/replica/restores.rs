@@ -1,7 +1,7 @@
 //! The times that the issuer found itself restored, rebuilt or copied, and what the operator has said since.
 //!
-//! After a restore the history may lack decisions and roots. That blocks no publication. But no heartbeat confirms a
-//! class, and no rotation repeats it, until the operator has published it again. Every set here only grows.
+//! After a restore the history may lack decisions and roots. So no heartbeat confirms a class, no rotation repeats it
+//! and no routine publication replaces it, until the operator has published it urgently. Every set here only grows.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};

@@ -65,8 +65,7 @@ impl<'a> Repeater<'a> {
                 continue;
             }
             let Mark { rank, lineage, .. } = renewal;
-            let Lineage { blind_spots, postdated, awareness, urgent_issued, .. } = own.lineage.clone();
-            let lineage = Lineage { blind_spots, postdated, awareness, urgent_issued, ..lineage };
+            let lineage = Lineage { replaces: lineage.replaces, restates: lineage.restates, ..own.lineage.clone() };
             let Some(version) = self.machine.lane(state).from(rank.version) else { continue };
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };

@@ -18,7 +18,7 @@ pub struct Status {
     pub trust: Trust,
     /// Whether the issuer was restored, rebuilt or copied, and some class has not been published since.
     pub is_restored: bool,
-    /// Whether its relay has had no neighbour since. That blocks no publication, only some rotations.
+    /// Whether its relay has had no neighbour since. Until it has, it may not know the newest root.
     pub is_unheard: bool,
     /// Whether it was restored without a shared store, and has heard that the fleet's issuer has one.
     pub is_apart: bool,

@@ -51,22 +51,36 @@ pub(crate) fn history_without(Ledger { state, trust, .. }: &Ledger, class: &Clas
     history
 }
 
-/// Whether a release is void and changes nothing: a decision under a later root has overruled it, or only one can settle
-/// its class already. To record each would make a publication start again for as long as the thief signs.
+/// Whether a release is void and changes nothing: a decision under a later root has overruled it on purpose, or only one can
+/// settle its class already. To record each would make a publication start again for as long as the thief signs.
 pub(crate) fn is_moot(state: &State, trust: &Trust, release: &Release, source: Source) -> bool {
-    let is_colleagues = source == Source::Colleague && is_spared(state, trust, release);
-    if trust.upholds(release) || is_colleagues || !is_void(state, release.version, source) {
+    if trust.upholds(release) {
         return false;
     }
-    let (ledger, class, mark) = (Ledger::new(state.clone(), trust.clone()), &release.class, Mark::from(&**release));
-    let overrules = |winner: &Mark| winner.id().version.epoch() > release.version.epoch() && winner.may_follow(&mark);
+    let (class, mark) = (&release.class, Mark::from(&**release));
+    let overrules = |later: &Mark| later.id().version.epoch() > release.version.epoch() && later.may_follow(&mark);
+    // A delegate makes no rotation, so it cannot tell which of the keys that they have replaced were stolen.
+    if source == Source::Colleague && state.rotations.is_empty() && state.history(class).marks.keys().any(overrules) {
+        return true;
+    }
+    if (source == Source::Colleague && is_spared(state, trust, release)) || !is_void(state, release.version, source) {
+        return false;
+    }
+    let ledger = Ledger::new(state.clone(), trust.clone());
+    let conflict = status::conflict(&ledger, class);
+    // For the same reason a delegate's release may overlook a revoked key's, which is no sign of a lost revocation.
+    let raises_alarm = |winner: &Release| {
+        conflict.is_none()
+            && winner.overlooks(release)
+            && (ledger.offered(class).is_some() || !is_revoked(state, trust, release))
+    };
     let history = state.history(class);
     // It must still stop a routine publication that would undo it.
     let is_first_urgent = mark.urgent() != Version::NONE
         && history.marks.keys().all(|known| known.urgent() != mark.urgent())
         && history.unreviewed(&ledger.trusts(class)).is_none();
-    ledger.winner(class).is_some_and(|winner| overrules(&Mark::from(&**winner)))
-        || (status::conflict(&ledger, class).is_some_and(|conflict| !conflict.is_in_force) && !is_first_urgent)
+    ledger.winner(class).is_some_and(|winner| overrules(&Mark::from(&**winner)) && !raises_alarm(winner))
+        || (conflict.as_ref().is_some_and(|conflict| !conflict.is_in_force) && !is_first_urgent)
 }
 
 /// Whether a class is at most a name that a revoked key has made up, and that has ended or is [spent](spent_names).

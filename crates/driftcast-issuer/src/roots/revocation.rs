@@ -19,7 +19,7 @@ use crate::{IssuerError, Result};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Revocation {
     /// The operator decides that each class is to hold its [`Candidate`], urgently, whatever was signed elsewhere.
-    /// Without this, candidates are only repeated, and a device that has a later release keeps it.
+    /// Without this, that happens only where nothing suggests that the log lacks a release of the operator's.
     pub overrule: bool,
     /// The candidates from other machines that the operator trusts. A name that fits two decisions trusts neither.
     pub trusted: Vec<DecisionName>,
@@ -153,12 +153,18 @@ pub(crate) fn carry_over(
     let (trust, mut candidates, mut records) = (machine.trust_of(state)?, judge(machine, old, revocation), Vec::new());
     state.revocations.insert(trust.epoch());
     let version = Version::new(trust.epoch(), trust.root().issued.0);
+    // What another machine has published without the store looks just like a thief's release.
+    let is_log_whole = machine.stores.remote.is_none() || machine.is_only_one(&old.state);
+    // Without the operator's word, devices go on reporting an urgent release that this displaces. A restored snapshot
+    // looks intact, so that may be one of the operator's own.
+    let revoked_before = if revocation.overrule { Some(trust.epoch()) } else { old.state.revocations.last().copied() };
     for candidate in candidates.iter_mut().filter(|candidate| candidate.is_signed_again()) {
         let Some((entry, own)) = old.own(&candidate.class) else { continue };
-        let body = match revocation.overrule {
+        let body = match revocation.overrule || is_log_whole {
             true => {
                 let history = old.state.history(&candidate.class);
-                let lineage = Lineage { postdated: history.postdated(own.issued), ..history.succession().0 };
+                let postdated = history.postdated(own.issued);
+                let lineage = Lineage { postdated, revoked_before, ..history.succession().0 };
                 ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
             }
             false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },

@@ -61,11 +61,16 @@ pub struct Rotation {
     /// For a revocation, the classes that only a revoked key was heard to publish, and then to retire. A device that
     /// missed the retirement keeps the thief's release until the operator retires the class.
     pub leftovers: Vec<ClassName>,
-    /// The other classes that were to be overruled, and were not, since they were delegated. The stolen key could sign
-    /// them too, and a device keeps its release until the class is published under the new root.
+    /// For a revocation, the other classes that it could not overrule, since they are delegated. The stolen key could
+    /// sign them too, and a device keeps its release until the class is published under the new root.
     pub not_overruled: Vec<ClassName>,
     /// The other classes whose newest release may not be the one held here, or has lost its files. They must be published anew.
     pub left_behind: Vec<ClassName>,
+    /// For a revocation, the classes that were only repeated, since another machine may have published them without the
+    /// shared store. A device keeps any later release of the old keys until the operator decides.
+    pub only_repeated: Vec<ClassName>,
+    /// Why the floor has no record of it. Until it has, a restore of the shared store would lose what was signed.
+    pub unrecorded: Option<String>,
 }
 
 /// Whether the machine has an online key whose protection new ones can inherit.
@@ -119,8 +124,8 @@ pub(crate) fn propose(
 }
 
 /// Hearing a neighbour proves nothing about the rest of the fleet, so it takes the root keys' notes or the operator's
-/// word to show that a restored issuer has forgotten no root. A key that has never rotated has no note. Since it may also
-/// have lost one, that counts only together with a neighbour.
+/// word to show that a restored issuer has forgotten no root. A key that has never rotated has no note, but nor has a
+/// copy of one that has.
 fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Result<()> {
     let (fleet, epoch) = (ledger.trust.fleet().to_string(), ledger.trust.epoch());
     let may_lack_root = ledger.state.restores.may_lack_root();
@@ -135,7 +140,6 @@ fn refuse_second_root(machine: &Machine, ledger: &Ledger, change: &Change) -> Re
                 waiting.as_ref().map_or_else(taken, |waiting| note.check(waiting))?;
             }
             Some(last) if last == epoch => drop(vouching.insert(note.path())),
-            None if epoch == 1 && !ledger.state.restores.is_unheard() => drop(vouching.insert(note.path())),
             _ => {}
         }
     }
@@ -184,7 +188,7 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
             None => (Vec::new(), repeater.renew(state)?),
             Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
-        let old_root = trust.root_at(trust.epoch() - 1).ok().filter(|_| revocation.iter().any(|it| it.overrule));
+        let old_root = trust.root_at(trust.epoch() - 1).ok().filter(|_| revocation.is_some());
         let delegated = old_root.iter().flat_map(|it| &it.release_keys).flat_map(|it| &it.classes).cloned();
         let (kept, taken_back): (BTreeSet<_>, _) = delegated.partition(|class| is_delegated(trust.root(), class));
         // No delegate is left to publish these, and the operator must be able to retire one that was never heard here.
@@ -192,6 +196,10 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
         Ok(made.insert(describe(machine.verify(state.clone())?, candidates, resigned, kept, &taken_back)).clone())
     })?;
     let finished = machine.ledger().and_then(|ledger| {
+        // A full floor must not stop the revocation of a stolen key, so the commit went on without it.
+        if machine.stores.shared().is_some() {
+            rotation.unrecorded = machine.record(&ledger.state).err().map(|error| error.to_string());
+        }
         machine.hand_out(&ledger)?;
         for record in &rotation.resigned {
             let is_it = |(_, own): &&(_, Release)| own.version == record.version && own.sha256 == record.sha256;
@@ -237,7 +245,21 @@ fn describe(
     let not_overruled = delegated.into_iter().filter(|class| !disputed.contains(class)).collect();
     let mut leftovers = void::leftovers(&ledger);
     leftovers.retain(|class| is_revocation && ledger.state.history(class).marks.keys().any(|it| !it.retires()));
-    Rotation { trust: ledger.trust, candidates, resigned, disputed, leftovers, not_overruled, left_behind }
+    let is_repeated = |class: &&ClassName| ledger.own(class).is_some_and(|(_, own)| own.repeats.is_some());
+    let only_repeated =
+        resigned.iter().map(|it| &it.class).filter(|it| is_revocation && is_repeated(it)).cloned().collect();
+    let trust = ledger.trust;
+    Rotation {
+        trust,
+        candidates,
+        resigned,
+        disputed,
+        leftovers,
+        not_overruled,
+        left_behind,
+        only_repeated,
+        unrecorded: None,
+    }
 }
 
 /// The classes in which the newest root ends a delegate's releases. The issuer need not have heard of any.

@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use crate::support::station::{Contact, RADIO, Station};
-use crate::support::{Rig, bucket, class, noise, versions};
+use crate::support::{Rig, bucket, class, noise, revocation, versions};
 use driftcast_core::statement::{Release, ReleaseKey};
 use driftcast_core::{Bytes, Timestamp, Version};
-use driftcast_issuer::{Change, Issuer, IssuerError, Joining};
+use driftcast_issuer::{Change, Content, Decision, Issuer, IssuerError, Joining, Revocation};
 use driftcast_store::{Access, Disk, FakeDisk};
 
 struct Scene {
@@ -37,7 +37,7 @@ impl Scene {
         self.rig.disk.replace(&self.rig.paths.trust(), self.trust_file.clone(), Access::Public).unwrap();
     }
 
-    /// One publication for each letter: `U` is urgent. After a `.` the truck has the newest.
+    /// One publication for each letter: `U` is urgent. `X` restores the issuer, and `K` rotates its keys. After a `.` the truck has the newest.
     fn play(&mut self, steps: &str) {
         for step in steps.chars() {
             let bundle = noise(self.rig.clock.get().0, 100);
@@ -45,6 +45,7 @@ impl Scene {
                 'U' => drop(self.rig.publish_urgent("list", &bundle)),
                 'r' => drop(self.rig.publish("list", &bundle)),
                 'X' => self.restore(),
+                'K' => drop(self.rig.rotate(&Change { unheard: true, ..Change::default() })),
                 _ => {
                     self.truck.import(self.rig.issuer.export().unwrap());
                     assert_eq!(self.truck.active("list"), Some(self.rig.exported("list").unwrap().1));
@@ -68,12 +69,62 @@ impl Scene {
 
 #[test]
 fn the_issuer_hears_of_it_whatever_was_published_since_and_whichever_of_that_the_truck_got() {
-    for steps in ["U.", "Ur.", "U.r.", "Ur", "UU.", "U.U.r.", "rrUr.", "UrXUr.", "UUUUUUUUUUr."] {
+    for steps in ["U.", "Ur.", "U.r.", "Ur", "UU.", "U.U.r.", "UrXUr.", "UUUUUUUUUUr."] {
         let mut scene = Scene::new(0);
         scene.play(steps);
         let (scene, losers) = scene.meet();
         assert!(losers.contains(&scene.forgotten.version), "{steps}");
     }
+}
+
+#[test]
+fn the_issuer_hears_of_it_although_a_rotation_came_between() {
+    for steps in ["KU.", "KUr.", "KU.r.", "KKU.", "UK.", "KUK.", "KU.K."] {
+        let mut scene = Scene::new(0);
+        scene.play(steps);
+        let (mut scene, losers) = scene.meet();
+        assert_eq!(losers, [scene.forgotten.version], "{steps}");
+        scene.play("U.");
+        assert_eq!(scene.meet().1, [], "{steps}");
+    }
+}
+
+/// A snapshot that looks intact makes `change` and a publication for each of `urgent`. Returns whether a truck keeps the
+/// revocation that the snapshot lacks, and whether word of that makes a conflict by way of a gateway which never had it.
+fn after_snapshot(change: &Change, urgent: &[bool]) -> (bool, bool) {
+    let (rig, [allow, deny]) = (Rig::new(1), versions());
+    rig.publish("list", &allow);
+    let (snapshot, [mut truck, mut gateway]) = (rig.stolen(), [(); 2].map(|()| Station::device(&rig.trust())));
+    rig.publish_urgent("list", &deny);
+    truck.import(rig.issuer.export().unwrap());
+    snapshot.clock.set(rig.tick());
+    snapshot.rotate(change);
+    for is_urgent in urgent {
+        snapshot.issuer.publish(&class("list"), allow.clone(), *is_urgent, snapshot.tick()).unwrap();
+    }
+    let ((mut relay, feed), contact) = (Station::relay(&snapshot), Contact { loss: 0.0, ..RADIO });
+    truck.import(snapshot.issuer.export().unwrap());
+    relay.meet(&mut gateway, contact);
+    let [_, passed_on] = truck.meet(&mut gateway, contact);
+    let link = relay.node.add_link(relay.now, contact.link(0));
+    passed_on.iter().for_each(|frame| _ = relay.node.receive(relay.now, link, frame));
+    relay.tend(&feed);
+    (truck.active("list") == Some(deny), snapshot.issuer.classes().unwrap()[0].conflict.is_some())
+}
+
+#[test]
+fn a_plain_rotation_lets_no_routine_job_undo_a_revocation_and_no_urgent_one_in_silence() {
+    assert_eq!(after_snapshot(&Change::default(), &[false]), (true, true));
+    assert_eq!(after_snapshot(&Change::default(), &[false; 3]), (true, true));
+    assert_eq!(after_snapshot(&Change::default(), &[true]), (false, true));
+}
+
+#[test]
+fn a_truck_reports_what_a_revocation_of_keys_displaced_unless_the_operator_overruled_them() {
+    let plain = Change { revocation: Some(Revocation::default()), ..Change::default() };
+    assert_eq!(after_snapshot(&plain, &[]), (false, true));
+    assert_eq!(after_snapshot(&revocation(), &[]), (false, false));
+    assert_eq!(after_snapshot(&revocation(), &[false]), (false, false));
 }
 
 #[test]
@@ -110,24 +161,49 @@ fn only_a_restore_gives_releases_blind_spots_and_a_rotation_ends_them() {
 /// Whether a routine publication of `bundle` goes through.
 fn job_passes(rig: &Rig, name: &str, bundle: &Bytes) -> bool {
     match rig.issuer.publish(&class(name), bundle.clone(), false, rig.tick()) {
-        Err(IssuerError::Unreviewed { .. }) => false,
+        Err(IssuerError::Unreviewed { .. } | IssuerError::Restored(_) | IssuerError::MissedEpoch { .. }) => false,
         outcome => outcome.map(|_| true).unwrap(),
     }
 }
 
 #[test]
-fn a_routine_job_on_a_rebuilt_issuer_may_only_repeat_a_revocation_that_it_has_heard_of() {
-    for is_in_trust_file in [false, true] {
-        let (rig, [allow, deny]) = (Rig::new(1), versions());
-        let empty = rig.disk.peek(&rig.paths.trust()).unwrap();
-        rig.publish("list", &allow);
-        let revocation = rig.publish_urgent("list", &deny);
-        rig.wipe();
-        if !is_in_trust_file {
-            rig.disk.replace(&rig.paths.trust(), empty, Access::Public).unwrap();
-            rig.hear(&revocation);
+fn a_rebuilt_issuer_refuses_every_routine_job_of_a_class_until_that_has_been_published_urgently() {
+    for (is_heard, is_rotated) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (Scene { rig, forgotten, .. }, [allow, deny]) = (Scene::new(0), [0, 1].map(|seed| noise(seed, 100)));
+        if is_heard {
+            rig.hear(&forgotten);
         }
-        assert!(!job_passes(&rig, "list", &allow) && job_passes(&rig, "list", &deny));
+        if is_rotated {
+            rig.rotate(&Change { unheard: true, ..Change::default() });
+        }
+        assert!([&allow, &deny].iter().all(|bundle| !job_passes(&rig, "list", bundle)));
+        let retirement = Decision { content: Content::Nothing, urgent: false, now: rig.tick() };
+        assert!(rig.issuer.decide(rig.issuer.begin(&class("list")).unwrap(), &retirement, &|_| ()).is_err());
+        rig.publish_urgent("list", &deny);
+        assert!(job_passes(&rig, "list", &allow) && !job_passes(&rig, "unknown", &allow));
+        rig.issuer.resume().unwrap();
+        assert!(job_passes(&rig, "unknown", &allow));
+    }
+}
+
+#[test]
+fn a_rebuilt_delegates_routine_job_leaves_a_truck_its_revocation() {
+    for is_rotated in [false, true] {
+        let (rig, [allow, deny]) = (Rig::new(1), versions());
+        let key = rig.key();
+        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
+        let (delegate, mut truck) = (rig.delegate(&key), Station::device(&rig.trust()));
+        delegate.publish_urgent("maps", &deny);
+        truck.import(delegate.issuer.export().unwrap());
+        if is_rotated {
+            rig.rotate(&Change::default());
+        }
+        let rebuilt = rig.delegate(&key);
+        rebuilt.clock.set(delegate.tick());
+        assert_eq!(job_passes(&rebuilt, "maps", &allow), !is_rotated);
+        truck.import(rebuilt.issuer.export().unwrap());
+        assert_eq!(truck.active("maps"), Some(deny));
     }
 }
 

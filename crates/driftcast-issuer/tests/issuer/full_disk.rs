@@ -115,10 +115,13 @@ fn an_issuer_that_has_no_room_to_repair_its_floor_or_its_trust_file_starts_and_s
         rig.disk.remove_tree(&if loses_floor { rig.paths.floor.clone() } else { rig.paths.trust() });
         rig.disk.set_full(true);
         assert_eq!(offered(&start(&rig).0, "list"), release);
-        assert!(publish_second(&rig).is_err() && rig.issuer.heartbeat(rig.tick()).is_err());
+        assert!(
+            rig.issuer.publish(&class("list"), v1.clone(), true, rig.tick()).is_err()
+                && rig.issuer.heartbeat(rig.tick()).is_err()
+        );
 
         rig.disk.set_full(false);
-        publish_second(&rig).unwrap();
+        rig.publish_urgent("list", &v1);
         assert_eq!(rig.handed_out(), trust);
     }
 }

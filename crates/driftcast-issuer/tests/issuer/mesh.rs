@@ -178,7 +178,7 @@ fn a_device_follows_an_issuer_that_was_restored_and_then_wiped() {
 
     drop(relay);
     rig.wipe();
-    rig.publish("list", &v4);
+    rig.publish_urgent("list", &v4);
     Station::relay(&rig).0.meet(&mut device, BEAM);
     assert_eq!(device.active("list"), Some(v4));
 }
@@ -193,7 +193,7 @@ fn a_wiped_issuer_that_has_heard_the_fleet_outranks_the_heartbeats_that_it_signe
     let (mut relay, feed) = Station::relay(&rig);
     relay.meet(&mut device, RADIO);
     relay.tend(&feed);
-    rig.publish("list", &v1);
+    rig.publish_urgent("list", &v1);
     relay.tend(&feed);
     relay.meet(&mut device, RADIO);
     assert_eq!(device.node.heartbeat().unwrap().time.0 / YEAR, START.0 / YEAR);

@@ -143,5 +143,6 @@ fn a_shared_heartbeat_stops_neither_a_delegate_nor_an_intact_issuer_nor_one_that
     let [sharer, _] = rig.share(&FakeDisk::new(2));
     assert_eq!([&delegate, &intact, &restored].map(|rig| hears_of_bucket(rig, &sharer)), [false, false, true]);
     restored.rotate(&Change { unheard: true, ..Change::default() });
+    restored.publish_urgent("list", &v1);
     restored.publish("list", &v1);
 }

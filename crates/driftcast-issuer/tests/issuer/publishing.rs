@@ -268,7 +268,7 @@ fn the_trust_file_keeps_a_release_that_the_issuer_has_forgotten() {
     let (rig, [v1]) = (Rig::new(1), versions());
     let forgotten = rig.publish("list", &v1);
     rig.wipe();
-    let newest = [forgotten, rig.publish("maps", &v1)];
+    let newest = [forgotten, rig.publish_urgent("maps", &v1)];
     let text = String::from_utf8(rig.disk.peek(&rig.paths.trust()).unwrap().into()).unwrap();
     assert_eq!(TrustFile::from_json(&text).unwrap().newest, newest);
 }

@@ -249,7 +249,7 @@ fn hearing_the_fleet_shows_a_wiped_issuer_what_to_outrank_but_not_that_it_knows_
     rig.issuer.adopt(&trust, std::slice::from_ref(&ahead), Some(&heartbeat)).unwrap();
     let report = &rig.issuer.classes().unwrap()[0];
     assert_eq!((report.standing, report.suspected_theft, report.vouched), (Standing::Behind, None, false));
-    let next = rig.publish("list", &v2).version;
+    let next = rig.publish_urgent("list", &v2).version;
     assert!(next > ahead.version && next.counter() < ahead.version.counter() + 100);
 
     let proposed = rig.issuer.propose(&Change::default(), &[], rig.tick(), &mut || rig.secret());
@@ -336,7 +336,11 @@ fn a_snapshot_from_before_a_rotation_does_not_carry_its_old_policy_into_the_next
     let rotation = restored.rotate(&Change::default());
     assert_eq!((rotation.resigned.len(), rotation.left_behind), (0, vec![class("list")]));
     assert_eq!((restored.standing("list"), restored.vouched("list")), (Standing::Retired, None));
-    let next = restored.publish("list", &v3);
+    for name in ["list", "unknown"] {
+        let routine = restored.issuer.publish(&class(name), v3.clone(), false, restored.tick());
+        assert!(matches!(routine, Err(IssuerError::MissedEpoch { epoch: 1, .. })));
+    }
+    let next = restored.publish_urgent("list", &v3);
     assert!(next.may_follow(&lost) && restored.vouched("list") == Some(next.version));
 }
 

@@ -42,6 +42,7 @@ fn delegate_maps(rig: &Rig) -> Key {
 /// A machine with the keys that `rig` has now, and none of its state.
 fn thief_of(rig: &Rig) -> Rig {
     let thief = rig.delegate(&rig.key_of_releases());
+    thief.issuer.resume().unwrap();
     thief.clock.set(Timestamp(rig.clock.get().0 + 50));
     thief
 }
@@ -311,10 +312,10 @@ fn a_revoked_key_makes_up_no_class_on_a_restored_issuer() {
 }
 
 #[test]
-fn an_overruling_names_the_delegated_classes_that_it_cannot_put_back() {
+fn a_revocation_names_the_delegated_classes_that_it_cannot_put_back() {
     let rig = Rig::new(1);
     delegate_maps(&rig);
-    assert_eq!(revoke(&rig, false, &[]).not_overruled, []);
+    assert_eq!(revoke(&rig, false, &[]).not_overruled, [class("maps")]);
     assert_eq!(revoke(&rig, true, &[]).not_overruled, [class("maps")]);
 }
 
@@ -355,6 +356,8 @@ fn what_a_replaced_key_goes_on_signing_neither_refuses_nor_holds_up_an_urgent_pu
         let (rig, [v1, v2]) = (Rig::new(1), versions());
         rig.publish("list", &v1);
         let (thief, builds) = (rig.stolen(), Cell::new(0));
+        // A key that was only replaced may have signed a revocation which a restored snapshot lacks.
+        let may_be_forgotten = revocation.is_none();
         rig.rotate(&Change { revocation, ..Change::default() });
         let steal = || _ = rig.hear(&thief.publish_urgent("list", &noise(thief.tick().0, 10)));
         let start = rig.issuer.begin(&class("list")).unwrap();
@@ -366,7 +369,7 @@ fn what_a_replaced_key_goes_on_signing_neither_refuses_nor_holds_up_an_urgent_pu
         let decision = Decision { content: Content::Bundle(v2), urgent: true, now: rig.tick() };
         rig.issuer.decide(start, &decision, &meanwhile).unwrap();
         steal();
-        assert_eq!((builds.get(), has_conflict(&rig)), (1, false));
+        assert_eq!((builds.get(), has_conflict(&rig)), (1, may_be_forgotten));
     }
 }
 
@@ -544,7 +547,7 @@ fn what_a_fast_clock_signed_before_a_restore_is_a_conflict_and_what_follows_the_
         let earlier = rig.stolen();
         earlier.issuer.resume().unwrap();
         rig.disk.remove_tree(&rig.paths.floor);
-        rig.publish("list", &own);
+        rig.publish_urgent("list", &own);
         let signer = if is_stolen { rig.stolen() } else { earlier };
         signer.clock.set(Timestamp(rig.tick().0 + 360_000));
         signer.publish("list", &v2);
@@ -566,4 +569,38 @@ fn a_parcel_that_a_fast_clock_dated_is_only_old_after_an_overruling() {
     revoke(&rig, true, &[]);
     device.import(rig.issuer.export().unwrap());
     assert_eq!((device.import(old).refused, device.active("list")), (vec![], Some(v3)));
+}
+
+#[test]
+fn a_plain_revocation_takes_back_a_thiefs_unheard_release_only_where_the_log_can_lack_none_of_the_operators() {
+    for (machines, is_restored, is_urgent) in
+        [(0, false, false), (0, false, true), (0, true, true), (1, false, true), (2, false, true)]
+    {
+        let (mut rig, [own, unheard]) = (Rig::new(1), versions());
+        let mut signer = rig.stolen();
+        if machines > 0 {
+            let [first, second] = rig.share(&FakeDisk::new(2));
+            rig = first;
+            rig.issuer = rig.issuer.clone().on_machine("first");
+            if machines == 2 {
+                signer = second;
+                signer.issuer = signer.issuer.clone().on_machine("second");
+                signer.issuer.claim_lane().unwrap();
+                signer.issuer = signer.issuer.without_store();
+            }
+        }
+        rig.publish("list", &own);
+        signer.issuer.publish(&class("list"), unheard.clone(), is_urgent, rig.tick()).unwrap();
+        let mut truck = Station::device(&rig.trust());
+        truck.import(signer.issuer.export().unwrap());
+        if is_restored {
+            rig.disk.remove_tree(&rig.paths.floor);
+        }
+        let rotation = revoke(&rig, false, &[]);
+        truck.import(rig.issuer.export().unwrap());
+        let may_be_own = is_restored || machines == 2;
+        assert_eq!(truck.active("list"), Some(if may_be_own { unheard } else { own }), "{machines} machines");
+        let named = [rotation.disputed, rotation.only_repeated].concat();
+        assert_eq!(named, Vec::from_iter(may_be_own.then(|| class("list"))), "{machines} machines");
+    }
 }

@@ -113,10 +113,15 @@ pub struct JoinArgs {
     /// One of the issuer's secret keys, to copy into ISSUER/keys; may be repeated
     #[arg(long, value_name = "FILE")]
     key: Vec<PathBuf>,
+
+    /// The rest of the files that a pattern after --key has matched
+    #[arg(hide = true, requires = "key")]
+    more_keys: Vec<PathBuf>,
 }
 
 impl JoinArgs {
-    pub fn run(self) -> Result<()> {
+    pub fn run(mut self) -> Result<()> {
+        self.key.append(&mut self.more_keys);
         let (file, keys) = (files::read_trust_file(&self.trust)?, read_keys(&self.key)?);
         let joining = match &self.place.state {
             Some(address) => Joining::Sharing(store::connect(address)?),
@@ -140,7 +145,11 @@ impl JoinArgs {
         writeln!(stdout(), "joined fleet {} at epoch {}", status.trust.fleet(), status.trust.epoch())?;
         let root = status.trust.root();
         let listed = || root.release_keys.iter().map(|it| &it.key).chain(&root.root_keys).chain([&root.heartbeat_key]);
-        for (path, _) in self.key.iter().zip(&given).filter(|(_, key)| listed().all(|it| *it != key.public())) {
+        for (path, key) in self.key.iter().zip(&given).filter(|(_, key)| listed().all(|it| *it != key.public())) {
+            if keys.iter().all(|held| held.public() != key.public()) {
+                eprintln!("note: {} is not in force, so it was left out", driftcast_issuer::keys::shown(path));
+                continue;
+            }
             eprintln!(
                 "warning: the trust file does not list {}. It is kept as unlisted-*.key in {}, in case a later root \
                  does. If it is another fleet's key, delete that copy",
@@ -149,7 +158,9 @@ impl JoinArgs {
             );
         }
         if status.is_restored {
-            eprintln!("note: no class is confirmed until it has been published again");
+            eprintln!(
+                "note: no class is confirmed, or takes a routine publication, until it has been published with --urgent"
+            );
         }
         if !can_publish(status.trust.root(), &keys) {
             eprintln!("note: nothing can be published here until a release key is added, or made by a rotation");

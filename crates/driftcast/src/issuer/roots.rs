@@ -122,7 +122,7 @@ pub struct RevokeArgs {
     #[command(flatten)]
     rotation: RotateArgs,
 
-    /// Put every class back to its last line in `issuer log`, urgently, where that is trusted
+    /// Put every class back to its last trusted line in `issuer log`, even if a release from elsewhere may be your own
     #[arg(long)]
     overrule: bool,
 
@@ -158,14 +158,7 @@ impl RevokeArgs {
         if !proposal.is_sealed() {
             show(&issuer.candidates(&revocation)?)?;
         }
-        self.rotation.conclude(&issuer, &proposal, "nothing is revoked, and the stolen key still works")?;
-        if !self.overrule {
-            eprintln!(
-                "note: the old keys are revoked, but a device that has a later release from them keeps it. If the \
-                 thief may have signed one that was not heard here, publish each class again or roll it back."
-            );
-        }
-        Ok(())
+        self.rotation.conclude(&issuer, &proposal, "nothing is revoked, and the stolen key still works")
     }
 
     /// A restored issuer cannot know that a root which it has signed never went out, so it builds on that root.
@@ -358,9 +351,24 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
             list(&rotation.leftovers)
         )
     });
-    let left: Vec<_> = disputed.into_iter().chain(ended).chain(delegated).collect();
+    let repeated = (!rotation.only_repeated.is_empty()).then(|| {
+        format!(
+            "a device keeps any later release that the old key has signed of these classes: {}. Another machine may have \
+             published one with --without-store. Run `driftcast issuer status` on each, which brings that into the log, and \
+             then publish each class again with --urgent, or run this again with --overrule",
+            list(&rotation.only_repeated)
+        )
+    });
+    let unrecorded = rotation.unrecorded.as_ref().map(|cause| {
+        format!(
+            "this machine's floor has no record of that, so a restore of the bucket would lose what was signed: {cause}. \
+             Make room or mend the disk, and run `driftcast issuer status`"
+        )
+    });
+    let left: Vec<_> = disputed.into_iter().chain(ended).chain(delegated).chain(repeated).chain(unrecorded).collect();
     // A plain rotation has done all that it was asked to, and `issuer status` goes on failing for these classes.
-    ensure!(left.is_empty() || !proposal.revokes(), "the keys have changed, but {}", left.join(".\nAlso, "));
+    let is_done = left.is_empty() || (!proposal.revokes() && rotation.unrecorded.is_none());
+    ensure!(is_done, "the keys have changed, but {}", left.join(".\nAlso, "));
     left.iter().for_each(|left| eprintln!("warning: {left}"));
     Ok(())
 }

@@ -282,7 +282,7 @@ fn describe_theft(status: &Status) -> Option<String> {
 
 fn describe_restore(status: &Status) -> Option<String> {
     let text = "this issuer was rebuilt, restored or copied, so it confirms a class only once that has been published \
-                again. If it was only moved, run `driftcast issuer resume`";
+                again with --urgent, and refuses routine publications until then. If it was only moved, run `driftcast issuer resume`";
     status.is_restored.then(|| text.into())
 }
 
@@ -323,7 +323,7 @@ fn describe_class(report: &ClassReport) -> String {
         ),
         (Standing::Unsent, _) => "signed, but not sent until the floor can record it; make room".into(),
         (Standing::Unknown, _) => {
-            format!("a later version may exist, so it is not confirmed; {repeat} the class again")
+            format!("a later version may exist, so it is not confirmed; {repeat} the class again, with --urgent")
         }
     };
     format!("{} version {}: {standing}", report.class, report.version)

@@ -329,7 +329,7 @@ fn a_rebuilt_issuer_outranks_a_release_from_a_fast_clock() {
         let _running = (fleet.start_issuer(&[udp(at, &[])]), device.start(&[udp(address(), &[at])]));
         if waits {
             wait_until_it_has_heard(&fleet, "behind");
-            fleet.publish("list", b"wanted");
+            fleet.publish_with("list", b"wanted", &["--urgent"]);
         }
         device.wait_for("list", b"wanted");
         if !waits {
@@ -357,12 +357,12 @@ fn an_issuer_rebuilt_from_before_a_rotation_makes_no_second_root() {
     wait_until_it_has_heard(&fleet, r#""epoch":2"#);
     fails(&mut fleet.issuer("rotate"), "an epoch after 2");
     assert!(succeeds(fleet.issuer("rotate").arg("--unheard")).contains("epoch 3"));
-    fleet.publish("list", b"wanted");
+    fleet.publish_with("list", b"wanted", &["--urgent"]);
     device.wait_for("list", b"wanted");
 }
 
 #[test]
-fn a_restored_copy_warns_and_publishes_without_having_heard_anyone() {
+fn a_restored_copy_warns_and_publishes_only_urgently_without_having_heard_anyone() {
     let (fleet, at) = (Fleet::new(), address());
     fleet.publish("list", b"first");
     let device = fleet.device("device");
@@ -378,7 +378,8 @@ fn a_restored_copy_warns_and_publishes_without_having_heard_anyone() {
     let issuer = fleet.start_issuer(&[udp(at, &[])]);
     wait_until("the issuer warns", || issuer.log().contains("rebuilt, restored or copied"));
     assert!(succeeds(fleet.issuer("status").arg("--json")).contains(r#""doubt":"open""#));
-    fleet.publish("list", b"second");
+    fails(fleet.issuer("publish").arg("list").arg(file(&fleet, b"second")), "every revocation with --urgent, once");
+    fleet.publish_with("list", b"second", &["--urgent"]);
     let _daemon = device.start(&[udp(address(), &[at])]);
     wait_until_it_has_heard(&fleet, r#""doubt":"none""#);
     device.wait_for("list", b"second");

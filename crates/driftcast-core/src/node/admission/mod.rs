@@ -175,7 +175,8 @@ impl Admission {
     fn accept(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), StatementError> {
         if let Some(outcome) = cx.catalog.take_rival(&statement) {
             let release = outcome?;
-            if cx.catalog.trust.upholds(&release) {
+            let newest = cx.catalog.classes.get(&release.class.id()).and_then(|class| class.newest.as_ref());
+            if cx.catalog.trust.upholds(&release) || newest.is_some_and(|newest| newest.overlooks(&release)) {
                 self.objections.raise(&statement, now, cx.agenda);
             }
             cx.agenda.events.push_back(Event::Contradicted);

@@ -36,6 +36,8 @@ pub(super) struct Oracle {
     pub publications: Vec<Publication>,
     /// Every release that a site has sent, including those that it signed again.
     signed: Vec<Release>,
+    /// The epochs that began with a revocation of keys.
+    pub revocations: BTreeSet<u32>,
 }
 
 pub(super) fn require(holds: bool, kind: &str, detail: impl FnOnce() -> String) -> Result<()> {
@@ -135,10 +137,10 @@ impl Oracle {
         let (had, has) = (includes(from.1), includes(to.1));
         let is_urgent =
             |place: &usize| self.publications[*place].release.urgent == self.publications[*place].release.version;
-        // Only a decision under a later root overrules an urgent one without being or including another.
+        // Only a revocation of its key overrules an urgent one without being or including another.
         let is_rivalled = |lacked: &usize| has.difference(&includes(*lacked)).any(is_urgent);
         let is_answered = had.difference(&has).filter(|it| is_urgent(it)).all(is_rivalled)
-            || release.decision().epoch() > from.0.epoch();
+            || self.revocations.iter().any(|epoch| from.0.epoch() < *epoch && *epoch <= release.decision().epoch());
         // A device knows its release's parents. It tells a more distant forebear that was signed again only by dates.
         let is_parent =
             self.publications[from.1].release.lineage.replaces.iter().flatten().any(|id| *id == release.place().id());

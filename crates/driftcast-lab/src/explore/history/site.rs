@@ -250,11 +250,15 @@ impl Site {
         let decision = Decision { content, urgent, now: self.date(true_ms) };
         let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
             Err(IssuerError::Unreviewed { class, version, .. }) if !urgent && oracle.is_urgent(&class, version) => None,
+            Err(IssuerError::Restored(_) | IssuerError::MissedEpoch { .. }) if !urgent => None,
             Err(IssuerError::Apart) if !urgent && !self.is_shared() && self.port.bucket.is_in_use() => None,
             outcome => unless_refused(outcome)?,
         };
         let Some(made) = outcome else { return Ok(false) };
         let class = made.release.class.clone();
+        require(urgent || !self.is_unsure(class.as_str()), "unheard", || {
+            format!("an issuer that had forgotten takes a routine publication of {class}")
+        })?;
         let place = oracle.publish(made.release, bundle, true_ms, &self.known())?;
         self.update(|records| {
             records.known.insert(place);
@@ -265,7 +269,7 @@ impl Site {
 
     /// A revocation that overrules makes each decision anew, with its bundle and its date.
     pub fn note_overruling(&mut self, resigned: &[Record], oracle: &mut Oracle) -> Result<()> {
-        for release in self.trust_file()?.newest {
+        for release in self.trust_file()?.newest.into_iter().filter(|release| release.repeats.is_none()) {
             let is_resigned = resigned.iter().any(|it| (&it.class, it.version) == (&release.class, release.version));
             let key = |it: &Release| (it.class.clone(), it.sha256, it.issued);
             let first = oracle.publications.iter().find(|it| is_resigned && key(&it.release) == key(&release));

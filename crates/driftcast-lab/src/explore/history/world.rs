@@ -249,7 +249,8 @@ impl World {
             let is_forged = forged().any(|it| !it.retires && it.sha256.starts_with(&candidate.decision.sha256_start));
             require(!is_forged, "laundered", || format!("a revocation signs the thief's {candidate:?}"))?;
         }
-        if proposal.overrules() {
+        if proposal.revokes() {
+            self.oracle.revocations.insert(rotation.trust.epoch());
             site.note_overruling(&rotation.resigned, &mut self.oracle)?;
         }
         let epoch = rotation.trust.epoch();

@@ -1,0 +1,68 @@
+//! When a routine publication is refused. Nobody may be watching one, so it must not replace a revocation unseen.
+
+use driftcast_format::statement::{Release, Trust};
+use driftcast_format::{ClassName, sha256};
+
+use super::Content;
+use crate::history::Source;
+use crate::keys::Key;
+use crate::replica::ledger::{Ledger, Standing};
+use crate::replica::machine::Machine;
+use crate::replica::{status, void};
+use crate::roots::rotate;
+use crate::{IssuerError, Result};
+
+/// Fails if a routine release of `content`, signed by `key`, could undo an urgent one.
+pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, key: &Key, content: &Content) -> Result<()> {
+    if status::is_apart(machine, ledger) {
+        return Err(IssuerError::Apart);
+    }
+    if let Some(version) = ledger.state.history(class).unreviewed(&ledger.trusts(class))
+        && !repeats_what_was_heard(ledger, class, content)
+    {
+        let conflict = status::conflict(ledger, class).filter(|conflict| conflict.is_in_force);
+        let is_logged = ledger.classes.get(class).is_some_and(|verdict| verdict.newest.1 == Source::Log);
+        let winner = conflict.and_then(|conflict| conflict.winner).filter(|_| is_logged).map(|winner| winner.version);
+        return Err(IssuerError::Unreviewed { class: class.clone(), version, winner });
+    }
+    if ledger.state.restores.may_lack_release(class) {
+        return Err(IssuerError::Restored(class.clone()));
+    }
+    if rotate::is_newly_taken_back(ledger, class) {
+        return Err(IssuerError::TakenBack(class.clone()));
+    }
+    match missed_epoch(ledger, class, key) {
+        Some(epoch) => Err(IssuerError::MissedEpoch { class: class.clone(), epoch }),
+        None => Ok(()),
+    }
+}
+
+/// Whether the publication starts the log of a class, as after a handover, with the very bundle that the class holds.
+fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
+    let is_kept = |winner: &Release| match content {
+        Content::Bundle(bundle) => !winner.retires && winner.sha256 == sha256(bundle),
+        Content::Nothing | Content::EmptyForOpa(_) => winner.retires,
+        Content::Earlier(_) | Content::Named(_) => false,
+    };
+    ledger.state.history(class).last_logged().is_none()
+        && ledger.standing(class) != Standing::Overtaken
+        && status::conflict(ledger, class).is_none()
+        && ledger.winner(class).is_some_and(is_kept)
+}
+
+/// An epoch that ended without this log, in which its signer may have published the class.
+fn missed_epoch(ledger: &Ledger, class: &ClassName, key: &Key) -> Option<u32> {
+    let (trust, rotations) = (&ledger.trust, &ledger.state.rotations);
+    let published_in = ledger.own(class).map(|(_, own)| own.version.epoch());
+    if is_delegates(trust, key) {
+        // A delegate makes no rotation, and one that joins cannot tell whether its key has had another directory.
+        (1..trust.epoch()).find(|epoch| published_in.is_none() && void::lists(trust, *epoch, key.public(), class))
+    } else {
+        let since = published_in.or(rotations.first().copied())?;
+        (since..trust.epoch()).find(|epoch| !rotations.contains(&(epoch + 1)))
+    }
+}
+
+pub(super) fn is_delegates(trust: &Trust, key: &Key) -> bool {
+    trust.root().release_keys.iter().any(|listed| listed.key == key.public() && !listed.classes.is_empty())
+}
