@@ -175,6 +175,11 @@ impl Node {
         self.link(link).is_some_and(|link| link.is_urgent_due(now.uptime))
     }
 
+    /// The largest frame that the link would make, given what its path carries and its peer has asked for.
+    pub fn largest_frame(&self, link: LinkId) -> Option<usize> {
+        self.link(link).map(Link::largest_frame)
+    }
+
     /// Why the link is sending no symbols, if it is sending none.
     pub fn silence(&self, now: Now, link: LinkId) -> Option<Silence> {
         self.link(link)?.silence(now.uptime)

@@ -57,6 +57,8 @@ pub struct TransportReport {
     pub up: bool,
     /// Why the link, or one of its peers, cannot be used just now, or what its budget holds back.
     pub problem: Option<String>,
+    /// Whether any of the peers that the operator named is answering. `None` if it names none.
+    pub named_peer_answers: Option<bool>,
     /// The places that frames can be sent to.
     pub peers: usize,
     /// The largest frame, in bytes.
@@ -92,6 +94,11 @@ trait Transport: Send {
 
     fn is_up(&self) -> bool {
         self.descriptor().is_some()
+    }
+
+    /// Whether any of the peers that the operator named is answering. `None` if it names none.
+    fn named_peer_answers(&self, _now: Uptime) -> Option<bool> {
+        None
     }
 
     /// Hands a batch of waiting frames to the node.
@@ -200,7 +207,8 @@ impl Link {
 
     /// The link's counts and problem.
     pub fn report(&self, now: Now) -> TransportReport {
-        TransportReport { up: self.transport.is_up(), ..self.accounts.report(now) }
+        let named_peer_answers = self.transport.named_peer_answers(now.uptime);
+        TransportReport { up: self.transport.is_up(), named_peer_answers, ..self.accounts.report(now) }
     }
 
     /// Records exactly what was spent, before a clean stop.

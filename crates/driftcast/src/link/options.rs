@@ -53,11 +53,11 @@ impl Options {
         })
     }
 
-    pub fn duration(&mut self, key: &str, longest: Duration) -> Result<Option<Duration>> {
+    pub fn duration(&mut self, key: &str, range: RangeInclusive<Duration>) -> Result<Option<Duration>> {
         let parse = |text: String| {
-            let duration = humantime::parse_duration(&text).ok().filter(|&duration| duration <= longest);
-            let longest = humantime::format_duration(longest);
-            duration.with_context(|| format!("{key} is a time of up to {longest}, such as 600ms, not {text:?}"))
+            let duration = humantime::parse_duration(&text).ok().filter(|duration| range.contains(duration));
+            let [least, most] = [*range.start(), *range.end()].map(humantime::format_duration);
+            duration.with_context(|| format!("{key} is a time from {least} to {most}, with its unit, not {text:?}"))
         };
         self.one(key)?.map(parse).transpose()
     }

@@ -7,10 +7,13 @@ use driftcast_core::Uptime;
 
 use crate::daemon::Waker;
 
-/// Lookups are billed on a metered link too, so a name that works is rarely looked up again.
-const REFRESH_US: u64 = 300_000_000;
-const FIRST_RETRY_US: u64 = 1_000_000;
-const LAST_RETRY_US: u64 = 30_000_000;
+pub const REFRESH_US: u64 = 300_000_000;
+pub const FIRST_RETRY_US: u64 = 1_000_000;
+pub const LAST_RETRY_US: u64 = 30_000_000;
+/// A look-up is two questions and their answers, each with the name. The C library does not tell their size.
+const MESSAGES: usize = 4;
+/// The headers of IPv6, UDP and DNS, the rest of a question, and on average half of an answer's records.
+const MESSAGE_BYTES: usize = 48 + 12 + 6 + 45;
 
 pub struct Name {
     pub text: String,
@@ -31,21 +34,33 @@ impl Name {
 
     /// Whether the first lookup is still under way.
     pub fn is_pending(&self) -> bool {
-        self.addresses.is_empty() && self.retry_us == FIRST_RETRY_US
+        self.addresses.is_empty() && self.retry_us == FIRST_RETRY_US && self.pending.is_some()
     }
 
-    /// Starts a lookup if one is due, and returns whether a finished one changed the addresses.
+    /// Whether it is a name, and no lookup is under way.
+    pub fn may_start(&self) -> bool {
+        self.due.is_some() && self.pending.is_none()
+    }
+
+    /// About what a carrier bills for one lookup.
+    pub fn lookup_bytes(&self) -> usize {
+        MESSAGES * (MESSAGE_BYTES + self.text.len())
+    }
+
+    /// Keeps a local name up to date, and returns whether its addresses have changed.
     pub fn poll(&mut self, now: Uptime, network_changed: bool, waker: &Waker) -> bool {
-        let Some(due) = self.due else { return false };
-        let Some(pending) = &self.pending else {
-            if network_changed || now >= due {
-                self.start(waker.clone());
-            }
+        if self.may_start() && (network_changed || Some(now) >= self.due) {
+            self.start(waker.clone());
             return false;
-        };
-        let answer = match pending.try_recv() {
-            Err(TryRecvError::Empty) => return false,
-            answer => answer.unwrap_or_default(),
+        }
+        self.finish(now)
+    }
+
+    /// Takes the answer to a lookup, if it has come, and returns whether it changed the addresses.
+    pub fn finish(&mut self, now: Uptime) -> bool {
+        let answer = match self.pending.as_ref().map(Receiver::try_recv) {
+            None | Some(Err(TryRecvError::Empty)) => return false,
+            Some(answer) => answer.unwrap_or_default(),
         };
         self.pending = None;
         if answer.is_empty() {
@@ -57,7 +72,7 @@ impl Name {
         std::mem::replace(&mut self.addresses, answer) != self.addresses
     }
 
-    fn start(&mut self, waker: Waker) {
+    pub fn start(&mut self, waker: Waker) {
         let (answer, pending) = channel();
         let text = self.text.clone();
         self.pending = Some(pending);

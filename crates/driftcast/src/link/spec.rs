@@ -5,6 +5,7 @@ use std::fmt;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::path::PathBuf;
 use std::str::FromStr;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::MIN_MTU;
@@ -13,13 +14,16 @@ use super::options::{MAX_MTU, MAX_RATE_BPS, Options};
 
 const USUAL_PACKET_RADIO_BPS: u64 = 1_200;
 const MAX_PEERS: usize = 1_024;
+const USUAL_NAT: Duration = Duration::from_secs(60);
+const MINUTE: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// The `--link` flag of every command that runs a node.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LinkArgs {
     /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N,
     /// kiss://HOST:PORT or unix://PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
-    /// &budget=20MB (a day)
+    /// &budget=20MB (a day). On cellular, udp takes &nat=10m and &confirm=15m
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
 }
@@ -55,6 +59,10 @@ pub struct LinkSpec {
     pub mtu: usize,
     /// Its budget, if it has one.
     pub budget_bytes_per_day: Option<u64>,
+    /// How long the NAT on the way to a UDP peer keeps an idle entry.
+    pub nat_us: u64,
+    /// How often to ask a UDP peer for a heartbeat. `None` if the peer should send each one unasked.
+    pub confirm_us: Option<u64>,
     /// The text before the options, under which its budget is saved.
     name: String,
     /// How many earlier links have the same name, as two that bind port 0 may.
@@ -160,8 +168,14 @@ fn parse(text: &str) -> Result<LinkSpec> {
     let rate_bps = given_rate_bps.unwrap_or(default_rate_bps);
     let mtu = options.mtu()?.unwrap_or(default_mtu);
     let budget_bytes_per_day = options.size("budget", 2 * MIN_MTU as u64..=1 << 50)?;
+    let nat = options.duration("nat", Duration::from_secs(6)..=DAY)?;
+    let confirm = options.duration("confirm", MINUTE..=DAY)?;
+    let has_keepalives =
+        direction == Direction::Both && matches!(&medium, Medium::Udp { peers, .. } if !peers.is_empty());
+    ensure!(has_keepalives || nat.or(confirm).is_none(), "nat and confirm are for a two-way udp link with a peer");
+    let (nat_us, confirm_us) = (nat.unwrap_or(USUAL_NAT).as_micros() as u64, confirm.map(|it| it.as_micros() as u64));
     options.finish(
-        "every link takes rate, mtu, direction and budget, udp takes peer, multicast takes interface, \
+        "every link takes rate, mtu, direction and budget, udp takes peer, nat and confirm, multicast takes interface, \
          serial takes baud and txbuf, and kiss takes txbuf",
     )?;
     match &medium {
@@ -171,7 +185,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Medium::Multicast { interface: Some(interface), .. } => name += &format!("?interface={interface}"),
         _ => {}
     }
-    Ok(LinkSpec { medium, direction, rate_bps, mtu, budget_bytes_per_day, name, namesakes: 0 })
+    Ok(LinkSpec { medium, direction, rate_bps, mtu, budget_bytes_per_day, nat_us, confirm_us, name, namesakes: 0 })
 }
 
 fn udp(bind: &str, options: &mut Options) -> Result<Medium> {

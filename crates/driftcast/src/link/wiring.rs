@@ -6,9 +6,9 @@ use std::path::Path as FilePath;
 
 use anyhow::Result;
 use driftcast_core::budget::Meter;
-use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Silence, Traffic};
+use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Quiet, Silence, Traffic};
 use driftcast_core::pace::Pacer;
-use driftcast_core::{Now, Uptime};
+use driftcast_core::{Now, Uptime, Version};
 use tracing::{Level, debug, enabled, info, warn};
 
 use super::budget::{self, Budget};
@@ -29,6 +29,8 @@ pub struct Accounts {
     allowed: [bool; 5],
     /// What was last logged of each outlet.
     silences: BTreeMap<LinkId, Option<Silence>>,
+    /// The counter of the node's heartbeat, and since when the node has had it.
+    heartbeat: (Version, Uptime),
     pub report: TransportReport,
 }
 
@@ -50,6 +52,7 @@ impl Accounts {
             budget: Budget::open(data, &spec, now)?,
             allowed: allowed(Allowance::UNLIMITED),
             silences: BTreeMap::new(),
+            heartbeat: (Version::NONE, now.uptime),
             report: TransportReport {
                 name: spec.label(),
                 mtu: spec.mtu,
@@ -61,7 +64,9 @@ impl Accounts {
     }
 
     pub fn wiring<'a>(&'a mut self, node: &'a mut Node, now: Now) -> Wiring<'a> {
-        Wiring { accounts: self, node, now }
+        let wiring = Wiring { accounts: self, node, now };
+        wiring.accounts.heartbeat = (wiring.heartbeat_counter(), wiring.heartbeat_at());
+        wiring
     }
 
     /// Notes that a core link, which may be another link's, may have a frame at another time than it had.
@@ -134,6 +139,36 @@ impl Wiring<'_> {
         self.meter().map_or(Allowance::UNLIMITED, Meter::allowance)
     }
 
+    pub fn is_holding_back(&self) -> bool {
+        self.meter().is_some_and(Meter::is_holding_back)
+    }
+
+    /// The pause that the budget asks for after a probe of so many bytes. While it can pay for none, that is a minute.
+    pub fn probe_gap_us(&self, wire_bytes: usize) -> u64 {
+        self.allowance().probe_gap_us(wire_bytes).unwrap_or(60_000_000)
+    }
+
+    pub fn node(&self) -> &Node {
+        self.node
+    }
+
+    pub fn heartbeat_counter(&self) -> Version {
+        self.node.heartbeat().map_or(Version::NONE, |heartbeat| heartbeat.counter)
+    }
+
+    /// When the node last got a new heartbeat, by any link, or else when the link was opened.
+    pub fn heartbeat_at(&self) -> Uptime {
+        let (counter, since) = self.accounts.heartbeat;
+        if counter == self.heartbeat_counter() { since } else { self.now.uptime }
+    }
+
+    /// When to ask for a heartbeat, on a link that is sent them only when it asks and can pay for one.
+    /// A new root takes the last one away, with all that it confirmed, so the next is asked for at once.
+    pub fn confirm_at(&self) -> Option<Uptime> {
+        let confirm_us = self.spec().confirm_us.filter(|_| !self.is_holding_back())?;
+        Some(self.heartbeat_at() + self.node.heartbeat().map_or(0, |_| confirm_us))
+    }
+
     /// When the rate next allows a frame.
     pub fn free_at(&self) -> Uptime {
         self.accounts.pacer.free_at()
@@ -178,6 +213,16 @@ impl Wiring<'_> {
 
     pub fn measure(&mut self, link: LinkId, path: Path) {
         self.node.measure(link, path);
+        self.stir(link);
+    }
+
+    pub fn quieten(&mut self, link: LinkId, quiet: Quiet) {
+        self.node.quieten(link, quiet);
+        self.stir(link);
+    }
+
+    pub fn note_path_back(&mut self, link: LinkId) {
+        self.node.note_path_back(self.now, link);
         self.stir(link);
     }
 

@@ -141,6 +141,10 @@ impl Link {
         Context { now, view, effects, allowance: self.allowance }
     }
 
+    pub fn largest_frame(&self) -> usize {
+        if let Driver::Peer(peer) = &self.driver { peer.ceiling().mtu } else { self.config.mtu }
+    }
+
     pub fn takes_requests(&self) -> bool {
         matches!(self.driver, Driver::Shared(_) | Driver::Peer(_))
     }

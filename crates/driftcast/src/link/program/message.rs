@@ -84,7 +84,7 @@ impl Description {
             mtu: options.mtu()?.context("up needs mtu=BYTES")?,
             rate_bps: options.rate_bps()?.context("up needs rate=BITS_PER_S")?,
             overhead_bytes: options.size("overhead", 0..=MAX_OVERHEAD_BYTES)?.unwrap_or(0) as usize,
-            round_trip: options.duration("round-trip", MAX_ROUND_TRIP)?,
+            round_trip: options.duration("round-trip", Duration::ZERO..=MAX_ROUND_TRIP)?,
         };
         options.finish("up takes kind, mtu, rate, overhead and round-trip")?;
         Ok(description)

@@ -136,7 +136,12 @@ impl Flow {
     /// When an urgent frame may pass a stalled window, as TCP's probes do. The peer may hear well, and have no budget
     /// left for reports.
     pub fn pass_at(&self) -> Uptime {
-        self.sent_at + self.timeout_us(0, 0).max((PASS_US.0 << self.passes.min(32)).min(PASS_US.1))
+        self.sent_at + self.timeout_us().max((PASS_US.0 << self.passes.min(32)).min(PASS_US.1))
+    }
+
+    /// Counts a frame that passes for another reason than a stalled window.
+    pub fn count_pass(&mut self) {
+        self.passes += u32::from(!self.is_stalled());
     }
 
     /// The length to pad a frame to, if the path is so fast that frames should be sent in batches of one length.
@@ -189,23 +194,21 @@ impl Flow {
     /// When to poll again because the reports that the window waits for may have been lost, or to check a spike.
     pub fn timeout_at(&self, longest_us: u64) -> Option<Uptime> {
         let check_at = self.spike.filter(|spike| !spike.is_polled).map(|spike| spike.at);
-        check_at.or_else(|| self.is_stalled().then(|| self.backoff(self.timeouts / STALLED_TRIES, longest_us)))
+        let (once_us, doublings) = (self.timeout_us(), (self.timeouts / STALLED_TRIES).min(32));
+        let pause_us = once_us.saturating_mul(1 << doublings).min(longest_us.max(once_us));
+        check_at.or((self.is_stalled() || self.spike.is_some()).then_some(self.waiting_since + pause_us))
     }
 
-    /// When the last poll counts as lost. The wait doubles each time, up to `longest_us`.
-    pub fn retry_at(&self, longest_us: u64) -> Uptime {
-        self.backoff(self.timeouts, longest_us)
+    /// How long a report may take. A spike counts little until it has been checked, or a lost check would wait it out.
+    pub fn timeout_us(&self) -> u64 {
+        let Some((smoothed, deviation)) = self.rtt_us else { return FIRST_TIMEOUT_US };
+        let longest_us = self.spike.map_or(f64::INFINITY, |spike| least_spike_us(spike.usual_rtt_us));
+        (smoothed + (4.0 * deviation).max(TIMEOUT_MARGIN_US)).min(longest_us) as u64
     }
 
-    fn backoff(&self, doublings: u32, longest_us: u64) -> Uptime {
-        self.waiting_since + self.timeout_us(doublings, longest_us)
-    }
-
-    fn timeout_us(&self, doublings: u32, longest_us: u64) -> u64 {
-        let once_us = self.rtt_us.map_or(FIRST_TIMEOUT_US, |(smoothed, deviation)| {
-            (smoothed + (4.0 * deviation).max(TIMEOUT_MARGIN_US)) as u64
-        });
-        once_us.saturating_mul(1 << doublings.min(32)).min(longest_us.max(once_us))
+    /// Gives up the polls that are unanswered, and returns whether there were any.
+    pub fn forget_polls(&mut self) -> bool {
+        !std::mem::take(&mut self.polls).is_empty()
     }
 
     pub fn time_out(&mut self, now: Uptime) -> Control {
@@ -287,7 +290,7 @@ impl Flow {
             (self.rtt_us, self.next_frame_us) = (None, now.0 as f64);
             self.window = Window::new(self.size.bytes() + HEADER_BYTES, now);
         } else if let (None, Some((usual_rtt_us, _))) = (self.spike, self.rtt_us)
-            && rtt_us > SPIKE.0.max(SPIKE.1 * usual_rtt_us)
+            && rtt_us > least_spike_us(usual_rtt_us)
         {
             self.spike = Some(Spike { at: now, rtt_us, usual_rtt_us, is_polled: false });
         }
@@ -318,4 +321,8 @@ impl Flow {
     fn is_stalled(&self) -> bool {
         self.is_draining || self.in_flight_bytes() >= self.window.bytes()
     }
+}
+
+fn least_spike_us(usual_rtt_us: f64) -> f64 {
+    SPIKE.0.max(SPIKE.1 * usual_rtt_us)
 }

@@ -467,3 +467,13 @@ fn a_receiver_that_restarts_between_transfers_does_not_slow_the_next() {
         }
     }
 }
+
+#[test]
+fn a_report_that_waited_out_a_sleep_is_checked_again_soon_if_the_first_check_is_lost() {
+    let (mut flow, woken) = (Flow::new(Uptime(0), 1_400, Some(200_000), 1), Uptime(300_000_000));
+    let Control::Poll { id, .. } = flow.poll(Uptime(0)) else { panic!("it is a poll") };
+    assert!(flow.take_report(woken, id, 0));
+    assert_eq!(flow.timeout_at(50_000_000), Some(woken));
+    flow.poll(woken);
+    assert_eq!(flow.timeout_at(50_000_000), Some(woken + 3_000_000));
+}

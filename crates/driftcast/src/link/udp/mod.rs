@@ -1,5 +1,6 @@
 //! A UDP port and its peers: those that the operator named, and guests that have echoed a cookie.
 
+mod answers;
 mod delay;
 mod door;
 mod flow;
@@ -7,14 +8,18 @@ mod flow;
 mod flow_tests;
 mod frame_size;
 mod guests;
+mod keepalive;
+mod named;
 mod peer;
 mod polls;
 mod port;
+mod spare;
 mod table;
 mod tally;
 mod window;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
@@ -25,8 +30,10 @@ use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
 use quinn_udp::RecvMeta;
 
 use self::door::Door;
-use self::peer::Role;
+use self::named::{Knock, Named};
+use self::peer::{Past, Role};
 use self::port::Port;
+use self::spare::Spare;
 use self::table::Table;
 use super::control::{self, Control};
 use super::cookie::Cookies;
@@ -38,6 +45,12 @@ use crate::daemon::Waker;
 
 /// The routes to this many peers are looked at again each second, if they are narrow.
 const ROUTES_A_SECOND: usize = 128;
+/// The link is looked after every second, so a gap this long means that the host has slept.
+const SLEEP_US: u64 = 5_000_000;
+/// A spare port is kept this long for its answer, and then replaced, since a balancer may send it to a dead machine too.
+const SPARE_US: u64 = 10_000_000;
+/// The link moves to a new port at most this often, since each move costs the gateways a handshake and a place.
+const MOVE_GAP_US: u64 = 300_000_000;
 
 /// Never used twice, and higher for a later peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,7 +60,13 @@ pub struct Udp {
     bind: Name,
     /// `None` until the address to bind exists.
     port: Option<Port>,
+    spare: Option<Spare>,
+    /// When the spare port may next take the other's place.
+    may_move_at: Uptime,
     named: Vec<Named>,
+    /// The place in `named` of the name that each address belongs to.
+    owners: BTreeMap<SocketAddr, usize>,
+    maintained_at: Option<Uptime>,
     table: Table,
     /// The last peer whose route was looked at in turn.
     checked: PeerId,
@@ -58,22 +77,13 @@ pub struct Udp {
     waker: Waker,
 }
 
-/// A configured peer. It is in the table while there is a route to it.
-struct Named {
-    name: Name,
-    /// Those of the name's addresses that no other name has taken. `None` if others have them all.
-    addresses: Option<Vec<SocketAddr>>,
-    id: Option<PeerId>,
-}
-
 impl Udp {
     pub fn new(bind: &str, peers: &[String], waker: &Waker) -> anyhow::Result<Self> {
         let mut bind = Name::new(bind);
         // Looked up in place this once, so that a port in use stops the daemon before it starts.
         bind.addresses = look_up(&bind.text);
         let port = at_start(Port::open(&bind))?;
-        let named: Vec<_> =
-            peers.iter().map(|peer| Named { name: Name::new(peer), addresses: None, id: None }).collect();
+        let named: Vec<_> = peers.iter().map(|peer| Named::new(peer)).collect();
         if let Some(local) = port.as_ref().map(|port| port.socket.local)
             && let Some(peer) = named
                 .iter()
@@ -88,7 +98,11 @@ impl Udp {
         Ok(Self {
             bind,
             port,
+            spare: None,
+            may_move_at: Uptime(0),
             named,
+            owners: BTreeMap::new(),
+            maintained_at: None,
             table: Table::new(),
             checked: PeerId(0),
             strangers: None,
@@ -98,96 +112,158 @@ impl Udp {
         })
     }
 
-    /// Starts a peer afresh, and so greets it at once, if its routes are not what they were.
-    fn check_route(&mut self, wiring: &mut Wiring, id: PeerId) {
-        let (Some(port), Some(peer)) = (&self.port, self.table.get(id)) else { return };
-        let named = self.named.iter_mut().find(|named| named.id == Some(id));
-        let addresses =
-            named.as_ref().and_then(|it| it.addresses.clone()).unwrap_or_else(|| peer.addresses().collect());
-        if peer::routes_to(port, &addresses).is_ok_and(|routes| routes == peer.routes) {
-            return;
-        }
-        let (role, rtt_us) = (peer.role, peer.rtt_us());
-        self.table.remove(wiring, id);
-        // With no route just now, a configured peer is tried again every second, and a guest comes back by itself.
-        let added = self.table.add(wiring, port, role, &addresses, rtt_us).ok();
-        named.into_iter().for_each(|named| named.id = added);
+    /// Whether the operator left the port to the system.
+    fn has_any_port(&self) -> bool {
+        self.bind.addresses.iter().all(|address| address.port() == 0)
     }
 
-    /// Nothing announces that the kernel has forgotten a router's word of a narrow path.
-    fn check_narrow_routes(&mut self, wiring: &mut Wiring) {
+    /// Nothing announces that the kernel has forgotten a router's word of a narrow path. A route that narrows needs no
+    /// such look, since the kernel refuses the next frame that is too long.
+    fn check_narrow_routes(&mut self, wiring: &mut Wiring, port: &Port) {
         let batch: Vec<_> = self.table.after(self.checked).take(ROUTES_A_SECOND).collect();
         self.checked = batch.get(ROUTES_A_SECOND - 1).map_or(PeerId(0), |(id, _)| *id);
         let narrow = batch.iter().filter(|(_, peer)| peer.mtu(wiring) < wiring.spec().mtu).map(|(id, _)| *id);
-        narrow.collect::<Vec<_>>().into_iter().for_each(|id| self.check_route(wiring, id));
+        narrow.collect::<Vec<_>>().into_iter().for_each(|id| self.table.check_route(wiring, port, id));
     }
 
     /// Gives each address to one name: of those that have it, the one with the fewest. So each is tried, and none twice.
     fn share_addresses(&mut self, wiring: &mut Wiring, local: SocketAddr) {
-        let (mut all, mut taken) = (Vec::from_iter(&mut self.named), BTreeSet::new());
-        all.sort_by_key(|named| named.name.addresses.len());
-        for named in all {
-            let found = reachable(&named.name, local);
-            let own: Vec<_> = found.iter().copied().filter(|address| taken.insert(*address)).collect();
-            let addresses = Some(own).filter(|own| !own.is_empty() || found.is_empty());
-            if named.addresses != addresses {
-                named.addresses = addresses;
-                named.id.take().into_iter().for_each(|id| self.table.remove(wiring, id));
+        let mut all = Vec::from_iter(self.named.iter_mut().enumerate());
+        all.sort_by_key(|(_, named)| named.name.addresses.len());
+        self.owners.clear();
+        for (place, named) in all {
+            let (found, mut own) = (reachable(&named.name, local), Vec::new());
+            for &address in &found {
+                if let Entry::Vacant(owner) = self.owners.entry(address) {
+                    owner.insert(place);
+                    own.push(address);
+                }
             }
+            named.own(wiring, &mut self.table, Some(own).filter(|own| !own.is_empty() || found.is_empty()));
         }
     }
 
-    fn maintain_named(&mut self, wiring: &mut Wiring, index: usize) -> io::Result<()> {
-        let (Some(port), Named { name, addresses: Some(addresses), id }) = (&self.port, &mut self.named[index]) else {
-            return Ok(());
+    /// Tries the configured peers again at once, when the network has changed or the host has slept.
+    fn revive_named(&mut self, wiring: &mut Wiring, port: &mut Port, slept_us: Option<u64>) {
+        for address in self.named.iter().flat_map(Named::in_use) {
+            let Some((id, _)) = self.table.configured(address) else { continue };
+            self.table.check_route(wiring, port, id);
+            self.table.update(wiring, id, |peer, wiring| match slept_us {
+                Some(slept_us) => peer.resume(wiring, port, slept_us),
+                None => peer.answers.hurry(wiring.now.uptime),
+            });
+        }
+    }
+
+    fn maintain_named(&mut self, wiring: &mut Wiring, port: &mut Port, network_changed: bool) -> io::Result<()> {
+        let now = wiring.now.uptime;
+        let slept_us = self.maintained_at.replace(now).map(|at| now.since(at)).filter(|gap_us| *gap_us >= SLEEP_US);
+        let may_be_back = network_changed || slept_us.is_some();
+        if may_be_back {
+            self.revive_named(wiring, port, slept_us);
+        }
+        self.named.iter_mut().for_each(|named| _ = named.name.finish(now));
+        self.share_addresses(wiring, port.socket.local);
+        let is_any_lost = self.named.iter().any(|named| named.is_lost(now, &self.table));
+        self.spare.take_if(|_| !is_any_lost);
+        let (mut problems, may_move_port) = (Vec::new(), self.has_any_port() && now >= self.may_move_at);
+        for place in 0..self.named.len() {
+            let (named, table) = (&mut self.named[place], &mut self.table);
+            // A name that has only other names' addresses is as lost as they are.
+            let is_lost = if named.addresses.is_some() { named.is_lost(now, table) } else { is_any_lost };
+            named.look_up(wiring, &self.waker, is_lost, may_be_back);
+            problems.extend(named.connect(wiring, table, port).err());
+            named.seek_fresher(wiring, table, port);
+            if let Some(knock) = named.knock(wiring, table, may_move_port) {
+                self.knock(wiring, port, place, knock);
+            }
+        }
+        outcome_of(problems)
+    }
+
+    /// The address in use is polled first, so that it is kept if it was only the coverage that had gone.
+    fn knock(&mut self, wiring: &mut Wiring, port: &mut Port, place: usize, knock: Knock) {
+        let in_use = self.named[place].peer(&self.table).and_then(|peer| self.table.configured(peer.address));
+        in_use.map(|(id, _)| id).map(|id| self.table.update(wiring, id, |peer, wiring| peer.poll(wiring, port)));
+        let (from, to) = match knock {
+            Knock::FromThePort(to) => (Some(port), to),
+            Knock::FromANewPort(to) => {
+                let now = wiring.now.uptime;
+                if self.spare.as_ref().is_none_or(|spare| now.since(spare.opened_at) >= SPARE_US) {
+                    self.spare = Spare::open(&self.bind, port, now).ok();
+                }
+                (self.spare.as_mut().map(|spare| &mut spare.port), to)
+            }
         };
-        match id.and_then(|id| self.table.get(id)) {
-            Some(peer) if peer.is_silent(wiring.now.uptime) => {
-                Err(io::Error::other(format!("{} does not answer", name.text)))
+        let poll = Control::Poll { id: 0, padded_to: 0 }.to_frame();
+        from.map(|from| from.send(wiring, (to, None), &poll, Traffic::Probe));
+    }
+
+    /// The place of the name that has this address, if it is looking for one that answers.
+    fn seeker_of(&self, now: Uptime, address: SocketAddr) -> Option<usize> {
+        self.owners.get(&address).copied().filter(|&place| self.named[place].is_lost(now, &self.table))
+    }
+
+    /// Gives up the port for the spare one, if a peer that is silent there has answered that.
+    fn receive_spare(&mut self, wiring: &mut Wiring, port: &mut Port, inbox: &mut Inbox) {
+        let Some(mut spare) = self.spare.take() else { return };
+        let now = wiring.now.uptime;
+        let is_challenge = |frame| matches!(Control::parse(frame), Some(Control::Challenge(_)));
+        let mut challenges = spare.port.socket.receive(inbox).filter(|(_, frame)| is_challenge(frame));
+        match challenges.find_map(|(meta, frame)| Some((self.seeker_of(now, meta.addr)?, meta, frame))) {
+            Some((place, meta, frame)) => {
+                std::mem::swap(port, &mut spare.port);
+                self.may_move_at = now + MOVE_GAP_US;
+                let in_use = self.named[place].peer(&self.table).map(|peer| peer.address);
+                self.table.retain(wiring, |peer| Some(peer.address) == in_use);
+                self.named[place].move_to(wiring, &mut self.table, port, meta.addr);
+                self.take(wiring, port, &meta, frame);
             }
-            None if !name.is_pending() => {
-                let added = self.table.add(wiring, port, Role::Configured, addresses, None);
-                *id = Some(added.map_err(|error| io::Error::other(format!("cannot reach {}: {error}", name.text)))?);
-                Ok(())
-            }
-            _ => Ok(()),
+            None => self.spare = Some(spare),
         }
     }
 
     fn take(&mut self, wiring: &mut Wiring, port: &mut Port, meta: &RecvMeta, frame: &[u8]) {
-        let overhead_bytes = datagram::overhead_bytes(meta.addr);
-        let (wire_bytes, answer_bytes) = (frame.len() + overhead_bytes, control::FRAME_BYTES + overhead_bytes);
+        let wire_bytes = frame.len() + datagram::overhead_bytes(meta.addr);
         wiring.count_received(wire_bytes);
-        let (now, control) = (wiring.now.uptime, Control::parse(frame));
         let is_two_way = wiring.spec().direction == Direction::Both;
+        let owner = self.owners.get(&meta.addr).copied().filter(|_| is_two_way);
+        if let Some(place) = self.seeker_of(wiring.now.uptime, meta.addr).filter(|_| is_two_way)
+            && self.table.configured(meta.addr).is_none()
+        {
+            self.named[place].move_to(wiring, &mut self.table, port, meta.addr);
+        }
         if let Some(id) = self.table.at_address(meta.addr, meta.dst_ip).filter(|_| is_two_way) {
             self.table.update(wiring, id, |peer, wiring| {
-                peer.hear(now, meta.addr);
                 let may_answer =
-                    |wiring: &Wiring, traffic| self.door.may_answer(wiring, meta.addr, answer_bytes, traffic);
-                let traffic = match control {
-                    Some(control) => peer.obey(wiring, port, control, may_answer),
-                    None => peer.receive(wiring, frame),
-                };
+                    |wiring: &Wiring, bytes, traffic| self.door.may_answer(wiring, meta.addr, bytes, traffic);
+                let traffic = peer.take(wiring, port, frame, may_answer);
                 wiring.bill_received(wire_bytes, traffic);
             });
+            owner.inspect(|&place| self.named[place].judge_trial(wiring, &mut self.table, port));
             return;
         }
-        if let (None, Some(strangers)) = (control, self.strangers) {
-            wiring.deliver(strangers, frame);
+        let control = Control::parse(frame);
+        let traffic = self.strangers.filter(|_| control.is_none()).map(|strangers| wiring.deliver(strangers, frame));
+        if owner.is_some() && self.has_any_port() {
+            // Nobody can have named this port, so it is a gateway that has been left and has yet to notice.
+            wiring.bill_received(wire_bytes, traffic.unwrap_or(Traffic::Ordinary));
+        } else if is_two_way {
+            self.admit(wiring, port, meta, frame);
         }
-        match control {
-            _ if !is_two_way => {}
+    }
+
+    /// Challenges a stranger, or makes a guest of one that has echoed its cookie.
+    fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, meta: &RecvMeta, frame: &[u8]) {
+        let (now, answer_bytes) = (wiring.now.uptime, control::FRAME_BYTES + datagram::overhead_bytes(meta.addr));
+        match Control::parse(frame) {
             Some(Control::Echo(cookie)) => match self.cookies.age_us(now, meta.addr, &cookie) {
-                // With no route back just now, it is challenged again at its next poll.
-                Some(rtt_us) => {
-                    _ = self.table.add(
-                        wiring,
-                        port,
-                        Role::Guest { reached_at: meta.dst_ip },
-                        &[meta.addr],
-                        Some(rtt_us),
-                    )
+                rtt_us @ Some(_) => {
+                    let (role, past) = (Role::Guest { reached_at: meta.dst_ip }, Past { rtt_us, ..Past::default() });
+                    // With no route back just now, it is challenged again at its next poll.
+                    if let Err(error) = self.table.add(wiring, port, role, meta.addr, past) {
+                        wiring.count_send_error(&error);
+                    }
                 }
                 None => wiring.counts().dropped_frames += 1,
             },
@@ -219,29 +295,28 @@ impl Transport for Udp {
         let has_moved = self.bind.poll(wiring.now.uptime, network_changed, &self.waker);
         let is_gone = |port: &mut Port| !self.bind.addresses.iter().any(|new| new.ip() == port.socket.local.ip());
         if has_moved && self.port.take_if(is_gone).is_some() {
-            self.table.ids().into_iter().for_each(|id| self.table.remove(wiring, id));
+            self.spare = None;
+            self.table.retain(wiring, |_| false);
         }
-        if self.port.is_none() {
-            self.port = Some(Port::open(&self.bind)?);
-        }
+        let mut port = self.port.take().map_or_else(|| Port::open(&self.bind), Ok)?;
         let listener = LinkConfig { kind: LinkKind::ReceiveOnly, rate_bps: u64::MAX, mtu: MAX_MTU, frame_overhead: 0 };
         self.strangers.get_or_insert_with(|| wiring.open(listener));
-        if wiring.spec().direction == Direction::Receive {
-            return Ok(());
+        let mut outcome = Ok(());
+        if wiring.spec().direction != Direction::Receive {
+            self.check_narrow_routes(wiring, &port);
+            outcome = self.maintain_named(wiring, &mut port, network_changed);
         }
-        if network_changed {
-            self.table.ids().into_iter().for_each(|id| self.check_route(wiring, id));
-        }
-        self.check_narrow_routes(wiring);
-        self.named.iter_mut().for_each(|named| _ = named.name.poll(wiring.now.uptime, network_changed, &self.waker));
-        if let Some(local) = self.port.as_ref().map(|port| port.socket.local) {
-            self.share_addresses(wiring, local);
-        }
-        outcome_of((0..self.named.len()).filter_map(|index| self.maintain_named(wiring, index).err()))
+        self.port = Some(port);
+        outcome
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.port.as_ref().map(|port| port.socket.descriptor())
+        self.spare.as_ref().map(Spare::descriptor).or(self.port.as_ref().map(|port| port.socket.descriptor()))
+    }
+
+    fn named_peer_answers(&self, now: Uptime) -> Option<bool> {
+        let answers = |named: &Named| named.peer(&self.table).is_some_and(|peer| peer.is_answering(now));
+        self.named.iter().map(answers).max()
     }
 
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {
@@ -249,6 +324,7 @@ impl Transport for Udp {
         for (meta, frame) in port.socket.receive(inbox) {
             self.take(wiring, &mut port, &meta, frame);
         }
+        self.receive_spare(wiring, &mut port, inbox);
         self.port = Some(port);
     }
 
@@ -269,7 +345,7 @@ impl Transport for Udp {
         let sent = self.table.update(wiring, id, |peer, wiring| peer.send(wiring, port, frame, traffic));
         if sent.is_some_and(|sent| sent.is_err_and(|error| datagram::is_too_long(&error))) {
             // A router has reported a narrower path.
-            self.check_route(wiring, id);
+            self.table.check_route(wiring, port, id);
         }
     }
 

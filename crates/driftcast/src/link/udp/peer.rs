@@ -1,27 +1,19 @@
-//! One UDP peer: its addresses, the route to it, its flow and its core link.
+//! One UDP peer: its address, the route to it, its flow and its core link.
 
 use std::io;
 use std::net::{IpAddr, SocketAddr};
 
-use driftcast_core::Uptime;
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Traffic};
+use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Path, Quiet, Traffic};
+use driftcast_core::{Uptime, wire};
 
+use super::answers::{Answers, PROBE_GAP_US};
 use super::flow::Flow;
+use super::keepalive::Keepalive;
 use super::port::{Port, Target};
-use crate::link::control::{self, Control};
+use crate::link::control::{self, Control, Terms};
+use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route};
 use crate::link::{Direction, Wiring, padded};
-
-/// A guest that is silent for this long is forgotten.
-const LEASE_US: u64 = 300_000_000;
-/// A configured peer is polled this often, which renews our lease and holds a carrier's address translation open.
-const KEEPALIVE_US: u64 = 50_000_000;
-/// A small budget polls less often, but within the lease, since meeting anew costs more.
-const LONGEST_KEEPALIVE_US: u64 = 240_000_000;
-/// A configured peer is reported once it has left polls unanswered for this long.
-const SILENT_AFTER_US: u64 = 120_000_000;
-const LONGEST_ROUND_TRIP_US: u64 = 90_000_000;
-const ECHO_GAP_US: u64 = 100_000;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -39,19 +31,29 @@ impl Role {
     }
 }
 
+/// What is known of a peer before its first frame.
+#[derive(Default)]
+pub struct Past {
+    pub rtt_us: Option<u64>,
+    pub awaited_since: Option<Uptime>,
+    pub keepalive: Keepalive,
+}
+
 pub struct Peer {
     pub role: Role,
-    /// Each address that has a route, and at least one. Until one of them answers, polls go to each in turn.
-    pub routes: Vec<(SocketAddr, Route)>,
-    current: usize,
+    pub address: SocketAddr,
+    pub route: Route,
     /// On a two-way link it is opened once the peer has been heard, so that nothing is sent into the void.
     pub link: Option<LinkId>,
     /// A beam has none, since nothing comes back.
     flow: Option<Flow>,
+    pub answers: Answers,
+    pub keepalive: Keepalive,
+    /// Whether it was silent at its last poll, and has not been heard since.
+    is_muted: bool,
+    /// Whether it has brought a heartbeat that was new and genuine.
+    pub has_brought_heartbeat: bool,
     heard_at: Uptime,
-    /// When a poll was last answered.
-    reported_at: Option<Uptime>,
-    next_echo: Uptime,
     /// What the last frame was each way. Polls and reports are billed as the frames that they pace.
     last_sent: Traffic,
     last_received: Traffic,
@@ -61,39 +63,27 @@ pub struct Peer {
     pub alarm: Option<Uptime>,
 }
 
-/// The routes to those addresses that have one, or why none has.
-pub fn routes_to(port: &Port, addresses: &[SocketAddr]) -> io::Result<Vec<(SocketAddr, Route)>> {
-    let mut failure = io::Error::other("its name has no address that this link can use");
-    let route = |&to| port.route(to).map(|route| (to, route)).map_err(|error| failure = error).ok();
-    Some(addresses.iter().filter_map(route).collect::<Vec<_>>()).filter(|routes| !routes.is_empty()).ok_or(failure)
-}
-
 impl Peer {
-    /// `rtt_us` is known for a guest, from its cookie.
-    pub fn new(
-        wiring: &mut Wiring,
-        role: Role,
-        routes: Vec<(SocketAddr, Route)>,
-        rtt_us: Option<u64>,
-        seed: u64,
-    ) -> Self {
+    pub fn new(wiring: &mut Wiring, role: Role, (address, route): (SocketAddr, Route), past: Past, seed: u64) -> Self {
         let now = wiring.now.uptime;
         let mut peer = Self {
             role,
-            routes,
-            current: 0,
+            address,
+            route,
             link: None,
             flow: None,
+            answers: Answers::new(past.awaited_since),
+            keepalive: past.keepalive,
+            is_muted: false,
+            has_brought_heartbeat: false,
             heard_at: now,
-            reported_at: None,
-            next_echo: Uptime(0),
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
             is_owed_report: false,
             alarm: None,
         };
         if wiring.spec().direction == Direction::Both {
-            peer.flow = Some(Flow::new(now, peer.mtu(wiring), rtt_us, seed));
+            peer.flow = Some(Flow::new(now, peer.mtu(wiring), past.rtt_us, seed));
         }
         if peer.flow.is_none() || role != Role::Configured {
             peer.open(wiring);
@@ -101,16 +91,14 @@ impl Peer {
         peer
     }
 
-    pub fn addresses(&self) -> impl Iterator<Item = SocketAddr> {
-        self.routes.iter().map(|&(address, _)| address)
-    }
-
-    pub fn rtt_us(&self) -> Option<u64> {
-        self.flow.as_ref()?.path().round_trip_us
+    /// What still holds on another route. A configured peer is polled at once, and so learns it all again.
+    pub fn into_past(self) -> Past {
+        let keepalive = if self.role == Role::Configured { Keepalive::default() } else { self.keepalive };
+        Past { rtt_us: self.flow.and_then(|flow| flow.path().round_trip_us), awaited_since: None, keepalive }
     }
 
     pub fn ready_at(&self) -> Option<Uptime> {
-        self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at)
+        self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at).filter(|_| !self.is_muted)
     }
 
     pub fn urgent_at(&self) -> Option<Uptime> {
@@ -127,81 +115,198 @@ impl Peer {
         }
         self.last_sent = traffic;
         self.is_owed_report |= traffic == Traffic::Urgent;
-        let len = batch_len.unwrap_or(frame.len());
-        if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(wiring.now.uptime, len)) {
+        let (now, len) = (wiring.now.uptime, batch_len.unwrap_or(frame.len()));
+        let Some(flow) = &mut self.flow else { return Ok(()) };
+        if self.is_muted {
+            flow.count_pass();
+        }
+        if let Some(poll) = flow.send(now, len) {
+            self.answers.note_poll(now);
             self.send_control(wiring, port, poll, traffic);
         }
         Ok(())
     }
 
-    /// Notes any frame from one of its addresses.
-    pub fn hear(&mut self, now: Uptime, from: SocketAddr) {
-        self.heard_at = now;
-        let index = self.addresses().position(|address| address == from);
-        self.current = index.unwrap_or(self.current);
-    }
-
-    /// Hands one of its frames to the node.
-    pub fn receive(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {
-        let link = self.open(wiring);
-        self.flow.iter_mut().for_each(|flow| flow.receive(frame.len()));
-        self.last_received = wiring.deliver(link, frame);
-        self.last_received
-    }
-
-    /// Acts on one of its control frames, and says what that was for. `may_answer` is asked before a report, and is
-    /// told whether urgent data waits for it.
-    pub fn obey(
+    /// Acts on one of its frames, and says what that was for. `may_answer` is asked before so many bytes answer a
+    /// poll, and is told whether urgent data waits for them.
+    pub fn take(
         &mut self,
         wiring: &mut Wiring,
         port: &mut Port,
-        control: Control,
-        may_answer: impl FnOnce(&Wiring, Traffic) -> bool,
+        frame: &[u8],
+        may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
     ) -> Traffic {
-        let (now, Some(flow)) = (wiring.now.uptime, &mut self.flow) else { return Traffic::Ordinary };
-        match control {
-            Control::Poll { id, .. } => {
-                let (report, received) =
-                    (flow.report(id), std::mem::replace(&mut self.last_received, Traffic::Ordinary));
-                let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
-                if may_answer(wiring, traffic) {
-                    self.send_control(wiring, port, report, traffic);
-                }
-                return received;
+        self.heard_at = wiring.now.uptime;
+        match Control::parse(frame) {
+            None => {
+                self.flow.iter_mut().for_each(|flow| flow.receive(frame.len()));
+                self.note_answer(wiring);
+                self.last_received = self.deliver(wiring, frame);
+                self.last_received
             }
-            Control::Report { id, received_bytes } if flow.take_report(now, id, received_bytes) => {
-                let path = flow.path();
-                self.reported_at = Some(now);
-                let link = self.open(wiring);
-                wiring.measure(link, path);
-                return self.last_sent;
-            }
-            Control::Challenge(cookie) if now >= self.next_echo => {
-                self.next_echo = now + ECHO_GAP_US;
-                // The node's greeting goes with the echo, which saves a round trip. Any of our polls may have drawn
-                // the challenge, so the node starts with the longest that it can have taken.
-                let round_trip_us = flow.unanswered_since().map(|since| now.since(since).min(LONGEST_ROUND_TRIP_US));
-                for control in [Control::Echo(cookie), flow.poll(now)] {
-                    self.send_control(wiring, port, control, Traffic::Ordinary);
-                }
-                if self.link.is_none() {
-                    let link = self.open(wiring);
-                    wiring.measure(link, Path { round_trip_us, ..Path::default() });
+            Some(Control::Poll { id, .. }) => self.answer(wiring, port, id, None, may_answer),
+            Some(Control::Keepalive { id, terms }) => self.answer(wiring, port, id, Some(terms), may_answer),
+            Some(Control::Report { id, received_bytes }) => {
+                if self.take_report(wiring, id, received_bytes) {
+                    self.last_sent
+                } else {
+                    Traffic::Ordinary
                 }
             }
-            Control::Challenge(_) => wiring.counts().dropped_frames += 1,
-            Control::Report { .. } | Control::Echo(_) => {}
+            Some(Control::Reply { id, received_bytes, heartbeat_age_us }) => {
+                let is_ours = self.take_report(wiring, id, received_bytes);
+                if is_ours {
+                    self.keepalive.heartbeat_age_us = Some(heartbeat_age_us);
+                    self.quieten(wiring);
+                }
+                if frame.len() > control::REPLY_BYTES {
+                    return self.deliver(wiring, &frame[control::REPLY_BYTES..]);
+                }
+                if is_ours { self.last_sent } else { Traffic::Ordinary }
+            }
+            Some(Control::Challenge(cookie)) => {
+                self.echo(wiring, port, cookie);
+                Traffic::Ordinary
+            }
+            Some(Control::Echo(_)) => Traffic::Ordinary,
         }
-        Traffic::Ordinary
+    }
+
+    fn deliver(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {
+        let (link, counter) = (self.open(wiring), wiring.heartbeat_counter());
+        let traffic = wiring.deliver(link, frame);
+        self.has_brought_heartbeat |= wiring.heartbeat_counter() > counter;
+        traffic
+    }
+
+    /// Returns whether the report answers a poll of ours.
+    fn take_report(&mut self, wiring: &mut Wiring, id: u32, received_bytes: u32) -> bool {
+        let Some(flow) = &mut self.flow else { return false };
+        if !flow.take_report(wiring.now.uptime, id, received_bytes) {
+            return false;
+        }
+        let (path, link) = (flow.path(), self.open(wiring));
+        wiring.measure(link, path);
+        self.note_answer(wiring);
+        true
+    }
+
+    fn note_answer(&mut self, wiring: &mut Wiring) {
+        if let Some(link) = self.link.filter(|_| self.is_doubted(wiring.now.uptime)) {
+            wiring.note_path_back(link);
+        }
+        self.answers.note_answer();
+        self.mute(wiring, false);
+    }
+
+    /// Answers a poll, or a keepalive with these terms.
+    fn answer(
+        &mut self,
+        wiring: &mut Wiring,
+        port: &mut Port,
+        id: u32,
+        terms: Option<Terms>,
+        mut may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
+    ) -> Traffic {
+        let Some(flow) = &mut self.flow else { return Traffic::Ordinary };
+        if self.is_muted {
+            self.answers.hurry(wiring.now.uptime);
+        }
+        let (mut answer, mut heartbeat) = (flow.report(id), Vec::new());
+        if let Some(terms) = terms {
+            answer = answer.with_heartbeat_age(wiring.now.uptime.since(wiring.heartbeat_at()));
+            heartbeat =
+                terms.heartbeat_after.and_then(|after| self.heartbeat_frames(wiring, after)).unwrap_or_default();
+            self.keepalive.hear(wiring, terms);
+            self.quieten(wiring);
+        }
+        let received = std::mem::replace(&mut self.last_received, Traffic::Ordinary);
+        let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
+        let (mut frame, room) = (answer.to_frame(), self.largest_frame(wiring).saturating_sub(control::REPLY_BYTES));
+        if heartbeat.first().is_some_and(|first| first.len() <= room) {
+            frame.extend(heartbeat.remove(0));
+        }
+        if may_answer(wiring, frame.len() + self.overhead_bytes(), traffic) {
+            let _ = port.send(wiring, self.target(), &frame, traffic);
+        }
+        for frame in heartbeat {
+            if may_answer(wiring, frame.len() + self.overhead_bytes(), Traffic::Ordinary) {
+                let _ = self.send(wiring, port, &frame, Traffic::Ordinary);
+            }
+        }
+        received
+    }
+
+    /// The node's heartbeat, if its counter is higher than `after` and the budget can spare it.
+    fn heartbeat_frames(&self, wiring: &Wiring, after: u64) -> Option<Vec<Vec<u8>>> {
+        let heartbeat = wiring.node().heartbeat().filter(|it| it.counter.0 > after && !wiring.is_holding_back())?;
+        wire::statement_frames(heartbeat.statement(), self.largest_frame(wiring))
+    }
+
+    fn largest_frame(&self, wiring: &Wiring) -> usize {
+        self.link.and_then(|link| wiring.node().largest_frame(link)).unwrap_or(0)
+    }
+
+    /// A guest's challenge is not echoed: it has left, and would take this end in as its own guest.
+    fn echo(&mut self, wiring: &mut Wiring, port: &mut Port, cookie: Cookie) {
+        let (now, is_first) = (wiring.now.uptime, !self.answers.is_only_challenged());
+        if self.role != Role::Configured || !self.answers.note_challenge(now) {
+            wiring.counts().dropped_frames += 1;
+            return;
+        }
+        // The peer has forgotten this end's terms, and may now be of another release.
+        self.keepalive = Keepalive::default();
+        let traffic = if is_first { Traffic::Ordinary } else { Traffic::Probe };
+        self.send_control(wiring, port, Control::Echo(cookie), traffic);
+        if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
+            self.send_poll(wiring, port, poll, traffic);
+        }
+        // The node's greeting goes with the echo, which saves a round trip.
+        if self.link.is_none() {
+            let link = self.open(wiring);
+            wiring.measure(link, Path { round_trip_us: self.answers.challenge_round_trip_us(), ..Path::default() });
+        }
+        self.mute(wiring, self.is_muted && !is_first);
+        self.quieten(wiring);
+    }
+
+    fn mute(&mut self, wiring: &mut Wiring, is_muted: bool) {
+        if std::mem::replace(&mut self.is_muted, is_muted) != is_muted {
+            self.quieten(wiring);
+        }
+    }
+
+    /// Heartbeats for a silent peer would only pile up, and it asks for the newest when it is back.
+    fn quieten(&self, wiring: &mut Wiring) {
+        let quiet =
+            if self.is_muted { Quiet { heartbeats: true, reports: false } } else { self.keepalive.quiet(wiring) };
+        self.link.inspect(|&link| wiring.quieten(link, quiet));
+    }
+
+    /// Polls a peer again at once, after this host has slept. An answer that waited meanwhile measures only the sleep.
+    pub fn resume(&mut self, wiring: &mut Wiring, port: &mut Port, slept_us: u64) {
+        self.answers.skip_sleep(wiring.now.uptime, slept_us);
+        if self.flow.as_mut().is_some_and(Flow::forget_polls) {
+            self.poll(wiring, port);
+        }
     }
 
     pub fn has_lapsed(&self, now: Uptime) -> bool {
         self.lapses_at().is_some_and(|at| at <= now)
     }
 
+    pub fn is_doubted(&self, now: Uptime) -> bool {
+        self.flow.as_ref().is_some_and(|flow| self.answers.is_doubted(now, flow.timeout_us()))
+    }
+
     pub fn is_silent(&self, now: Uptime) -> bool {
-        let unanswered_since = self.flow.as_ref().and_then(Flow::unanswered_since);
-        unanswered_since.is_some_and(|since| now.since(since.max(self.heard_at)) > SILENT_AFTER_US)
+        self.flow.as_ref().is_some_and(|flow| self.answers.is_silent(now, flow.timeout_us()))
+    }
+
+    /// Whether it has let this end in, and has not fallen silent since.
+    pub fn is_answering(&self, now: Uptime) -> bool {
+        let has_answered = self.link.is_some() && !self.answers.is_only_challenged();
+        has_answered && self.flow.is_some() && !self.is_silent(now)
     }
 
     /// When it must be polled, or forgotten.
@@ -214,46 +319,61 @@ impl Peer {
     }
 
     /// Whether it has been heard within a lease.
-    pub fn answers(&self, now: Uptime) -> bool {
-        self.link.is_some() && now.since(self.heard_at) < LEASE_US
+    pub fn was_heard_lately(&self, now: Uptime) -> bool {
+        self.link.is_some() && now.since(self.heard_at) < self.keepalive.lease_us()
     }
 
+    /// Polls it now, whether or not that is due.
     pub fn poll(&mut self, wiring: &mut Wiring, port: &mut Port) {
-        let (now, is_due) = (wiring.now.uptime, self.is_poll_due(wiring));
-        let Some(flow) = self.flow.as_mut().filter(|_| is_due) else { return };
+        let now = wiring.now.uptime;
+        let unstalled = if self.is_doubted(now) { Traffic::Probe } else { Traffic::Ordinary };
+        self.mute(wiring, self.is_silent(now));
+        let Some(flow) = &mut self.flow else { return };
         // Urgent frames that wait for a stalled window bring polls of their own, so the reserve pays for only one more.
-        let last_sent = std::mem::replace(&mut self.last_sent, Traffic::Ordinary);
-        let traffic = if flow.ready_at().is_none() { last_sent } else { Traffic::Ordinary };
-        let poll = if flow.unanswered_since().is_some() {
-            self.current = (self.current + 1) % self.routes.len();
-            flow.time_out(now)
-        } else {
-            flow.poll(now)
-        };
+        let is_urgent = std::mem::replace(&mut self.last_sent, Traffic::Ordinary) == Traffic::Urgent;
+        let traffic = if is_urgent && flow.ready_at().is_none() { Traffic::Urgent } else { unstalled };
+        let poll = if flow.unanswered_since().is_some() { flow.time_out(now) } else { flow.poll(now) };
+        self.answers.note_probe(now);
+        self.send_poll(wiring, port, poll, traffic);
+    }
+
+    /// A configured peer is sent it as a keepalive.
+    fn send_poll(&mut self, wiring: &mut Wiring, port: &mut Port, mut poll: Control, traffic: Traffic) {
+        if self.role == Role::Configured {
+            poll = poll.with_terms(self.keepalive.send(wiring, self.overhead_bytes(), traffic != Traffic::Ordinary));
+        }
+        self.answers.note_poll(wiring.now.uptime);
         self.send_control(wiring, port, poll, traffic);
     }
 
     fn poll_at(&self, wiring: &Wiring) -> Option<Uptime> {
         let flow = self.flow.as_ref()?;
-        // A small budget would go on keepalives alone.
-        let exchange_bytes = 2 * (control::FRAME_BYTES + datagram::overhead_bytes(self.routes[0].0));
-        let affordable_us = wiring.meter().map_or(0, |meter| meter.upkeep_interval_us(exchange_bytes));
-        let keepalive_us = affordable_us.clamp(KEEPALIVE_US, LONGEST_KEEPALIVE_US);
+        let timeout_at = flow.timeout_at(PROBE_GAP_US.1);
+        let retry_at = |since| {
+            let probe_bytes = control::FRAME_BYTES + self.overhead_bytes();
+            let least_us = if self.is_muted { wiring.probe_gap_us(probe_bytes) } else { 0 };
+            self.answers.retry_at(since, flow.timeout_us(), least_us)
+        };
         match (self.role, flow.unanswered_since()) {
-            (Role::Guest { .. }, _) => flow.timeout_at(keepalive_us),
-            (Role::Configured, Some(_)) => flow.timeout_at(keepalive_us).or(Some(flow.retry_at(keepalive_us))),
+            (_, Some(since)) if self.is_muted => Some(retry_at(since)),
+            (Role::Guest { .. }, _) => timeout_at,
+            (Role::Configured, Some(since)) => timeout_at.or_else(|| Some(retry_at(since))),
             (Role::Configured, None) => {
-                flow.timeout_at(keepalive_us).or(Some(self.reported_at.map_or(Uptime(0), |at| at + keepalive_us)))
+                timeout_at.or_else(|| Some(self.keepalive.due_at(wiring, self.overhead_bytes())))
             }
         }
     }
 
     fn lapses_at(&self) -> Option<Uptime> {
-        (self.role != Role::Configured).then_some(self.heard_at + LEASE_US)
+        (self.role != Role::Configured).then_some(self.heard_at + self.keepalive.lease_us())
     }
 
     pub fn mtu(&self, wiring: &Wiring) -> usize {
-        self.routes.iter().map(|(_, route)| route.mtu).fold(wiring.spec().mtu, usize::min)
+        self.route.mtu.min(wiring.spec().mtu)
+    }
+
+    fn overhead_bytes(&self) -> usize {
+        datagram::overhead_bytes(self.address)
     }
 
     /// Returns its core link, which greets the peer if it is new.
@@ -261,10 +381,12 @@ impl Peer {
         if let Some(link) = self.link {
             return link;
         }
-        let (mtu, frame_overhead) = (self.mtu(wiring), datagram::overhead_bytes(self.routes[0].0));
+        let (mtu, frame_overhead) = (self.mtu(wiring), self.overhead_bytes());
         let link = wiring.open(LinkConfig { kind: LinkKind::Wire, rate_bps: u64::MAX, mtu, frame_overhead });
         self.flow.iter().for_each(|flow| wiring.measure(link, flow.path()));
-        *self.link.insert(link)
+        self.link = Some(link);
+        self.quieten(wiring);
+        link
     }
 
     /// One that cannot be sent counts as lost.
@@ -272,7 +394,7 @@ impl Peer {
         let _ = port.send(wiring, self.target(), &control.to_frame(), traffic);
     }
 
-    fn target(&self) -> Target {
-        (self.routes[self.current].0, self.role.reached_at())
+    pub fn target(&self) -> Target {
+        (self.address, self.role.reached_at())
     }
 }

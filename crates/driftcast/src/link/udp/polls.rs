@@ -46,9 +46,9 @@ impl Polls {
     }
 }
 
-pub struct Answers(Pacer);
+pub struct Reports(Pacer);
 
-impl Answers {
+impl Reports {
     pub fn new() -> Self {
         Self(Pacer::by_the_second())
     }

@@ -1,7 +1,7 @@
 //! The bound socket, through which every datagram is charged and sent.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 
 use driftcast_core::node::Traffic;
 
@@ -60,10 +60,21 @@ impl Port {
         })
     }
 
-    pub fn route(&self, to: SocketAddr) -> io::Result<Route> {
-        let mut local = self.socket.local;
-        local.set_port(0);
-        datagram::route(&bound(local)?, to)
+    /// Asks from the address that frames will leave from, since a host may have a routing table for each.
+    pub fn route(&self, (to, from): Target) -> io::Result<Route> {
+        let source = match (to, from.unwrap_or(self.socket.local.ip())) {
+            (SocketAddr::V6(_), IpAddr::V4(from)) => (from.to_ipv6_mapped(), 0).into(),
+            (SocketAddr::V6(to), IpAddr::V6(from)) => {
+                SocketAddrV6::new(from, 0, 0, self.scope().max(to.scope_id())).into()
+            }
+            (SocketAddr::V4(_), from) => (from, 0).into(),
+        };
+        datagram::route(&bound(source)?, to)
+    }
+
+    /// The interface of a link-local address that the socket is bound to.
+    fn scope(&self) -> u32 {
+        if let SocketAddr::V6(local) = self.socket.local { local.scope_id() } else { 0 }
     }
 }
 

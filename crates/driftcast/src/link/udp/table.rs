@@ -9,7 +9,7 @@ use driftcast_core::node::LinkId;
 
 use super::PeerId;
 use super::guests::Guests;
-use super::peer::{self, Peer, Role};
+use super::peer::{Past, Peer, Role};
 use super::polls::Polls;
 use super::port::{Port, Target};
 use crate::link::{Wiring, control, datagram};
@@ -43,6 +43,12 @@ impl Table {
         [None, reached_at].into_iter().find_map(|reached_at| self.by_address.get(&(address, reached_at))).copied()
     }
 
+    /// The configured peer with that address.
+    pub fn configured(&self, address: SocketAddr) -> Option<(PeerId, &Peer)> {
+        let id = self.at_address(address, None)?;
+        Some((id, self.get(id).filter(|peer| peer.role == Role::Configured)?))
+    }
+
     pub fn of_link(&self, link: LinkId) -> Option<PeerId> {
         self.by_link.get(&link).copied()
     }
@@ -52,26 +58,20 @@ impl Table {
         self.peers.range(PeerId(id.0 + 1)..).map(|(id, peer)| (*id, peer.as_ref()))
     }
 
-    pub fn ids(&self) -> Vec<PeerId> {
-        self.peers.keys().copied().collect()
-    }
-
-    /// Adds a peer in place of any that has one of its addresses, as a configured one has if it came in as a guest
-    /// while its name was being looked up.
+    /// Adds a peer in place of any that has its address, as a configured one has if it came in as a guest while its
+    /// name was being looked up. Fails if there is no route to it.
     pub fn add(
         &mut self,
         wiring: &mut Wiring,
         port: &Port,
         role: Role,
-        addresses: &[SocketAddr],
-        rtt_us: Option<u64>,
+        address: SocketAddr,
+        past: Past,
     ) -> io::Result<PeerId> {
-        let routes = peer::routes_to(port, addresses)?;
-        for &address in addresses {
-            let same = self.by_address.range((address, None)..).take_while(|((other, _), _)| *other == address);
-            let twins = same.filter(|((_, at), _)| role == Role::Configured || *at == role.reached_at());
-            twins.map(|(_, twin)| *twin).collect::<Vec<_>>().into_iter().for_each(|twin| self.remove(wiring, twin));
-        }
+        let route = port.route((address, role.reached_at()))?;
+        let same = self.by_address.range((address, None)..).take_while(|((other, _), _)| *other == address);
+        let twins = same.filter(|((_, at), _)| role == Role::Configured || *at == role.reached_at());
+        twins.map(|(_, twin)| *twin).collect::<Vec<_>>().into_iter().for_each(|twin| _ = self.remove(wiring, twin));
         self.last_id += 1;
         let (id, seed) = (PeerId(self.last_id), getrandom::u64().map_err(io::Error::other)?);
         if role != Role::Configured {
@@ -79,27 +79,42 @@ impl Table {
                 self.remove(wiring, crowded);
                 wiring.counts().evicted_peers += 1;
             }
-            self.guests.insert(addresses[0], id);
+            self.guests.insert(address, id);
         }
-        let peer = Peer::new(wiring, role, routes, rtt_us, seed);
-        self.by_address.extend(peer.addresses().map(|address| ((address, role.reached_at()), id)));
+        let peer = Peer::new(wiring, role, (address, route), past, seed);
+        self.by_address.insert(peer.target(), id);
         self.by_link.extend(peer.link.map(|link| (link, id)));
         self.peers.insert(id, peer.into());
         self.update(wiring, id, |_, _| ());
         Ok(id)
     }
 
-    pub fn remove(&mut self, wiring: &mut Wiring, id: PeerId) {
-        let Some(peer) = self.peers.remove(&id) else { return };
-        for address in peer.addresses() {
-            self.by_address.remove(&(address, peer.role.reached_at()));
-            self.guests.remove(address, id);
-        }
+    pub fn remove(&mut self, wiring: &mut Wiring, id: PeerId) -> Option<Peer> {
+        let peer = self.peers.remove(&id)?;
+        self.by_address.remove(&peer.target());
+        self.guests.remove(peer.address, id);
         if let Some(link) = peer.link {
             self.by_link.remove(&link);
             wiring.close(link);
         }
         peer.alarm.inspect(|&at| _ = self.alarms.remove(&(at, id)));
+        Some(*peer)
+    }
+
+    pub fn retain(&mut self, wiring: &mut Wiring, stays: impl Fn(&Peer) -> bool) {
+        let leaving = Vec::from_iter(self.peers.iter().filter(|(_, peer)| !stays(peer)).map(|(id, _)| *id));
+        leaving.into_iter().for_each(|id| _ = self.remove(wiring, id));
+    }
+
+    /// Starts a peer afresh, and so greets it at once, if its route is not what it was. With no route just now, a
+    /// configured peer is tried again every second, and a guest comes back by itself.
+    pub fn check_route(&mut self, wiring: &mut Wiring, port: &Port, id: PeerId) {
+        let has_changed = |peer: &Peer| port.route(peer.target()).ok() != Some(peer.route);
+        if self.get(id).is_some_and(has_changed)
+            && let Some(peer) = self.remove(wiring, id)
+        {
+            let _ = self.add(wiring, port, peer.role, peer.address, peer.into_past());
+        }
     }
 
     /// Lets `act` change a peer, and keeps the indexes right.
@@ -130,11 +145,11 @@ impl Table {
         while let Some(&(_, id)) = self.alarms.first().filter(|&&(at, _)| at <= now) {
             self.alarms.pop_first();
             match self.peers.get_mut(&id) {
-                Some(peer) if peer.has_lapsed(now) => self.remove(wiring, id),
+                Some(peer) if peer.has_lapsed(now) => _ = self.remove(wiring, id),
                 Some(peer) if peer.is_poll_due(wiring) => {
                     // No alarm is earlier, so it is given none while it waits.
                     peer.alarm = Some(Uptime(0));
-                    self.polls.queue(id, !peer.answers(now));
+                    self.polls.queue(id, !peer.was_heard_lately(now));
                 }
                 _ => _ = self.update(wiring, id, |peer, _| peer.alarm = None),
             }
@@ -143,7 +158,9 @@ impl Table {
         while let Some(id) = self.polls.pop(wiring, wire_bytes) {
             self.update(wiring, id, |peer, wiring| {
                 peer.alarm = None;
-                peer.poll(wiring, port);
+                if peer.is_poll_due(wiring) {
+                    peer.poll(wiring, port);
+                }
             });
         }
         self.polls_at = self.polls.next_at(wiring);

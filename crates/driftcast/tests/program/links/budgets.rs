@@ -1,8 +1,9 @@
 //! Whatever spends a link's budget, status says so, and a revocation still gets through.
 
-use std::net::UdpSocket;
+use std::net::{Ipv4Addr, UdpSocket};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use super::rigs::{Road, Shape};
 use super::{earn_cookie, pair, wait_for_problem};
@@ -76,6 +77,31 @@ fn a_guests_junk_and_a_restart_leave_a_gateways_reserve_alone() {
     revocation_reaches(&fleet, &truck, 10_000);
     wait_for_problem(&relay_of(&fleet), HOLDING_BACK);
     assert!(relay_of(&fleet).link_count("budget_left_bytes") < 250_000, "the junk was not billed");
+}
+
+#[test]
+fn a_spent_gateway_lets_in_many_trucks_that_share_a_carriers_address() {
+    let (fleet, gateway_at) = (Fleet::new(), address());
+    let (gateway, first) = (relay_of(&fleet), UdpSocket::bind(address()).unwrap());
+    let _gateway = fleet.start_issuer(&[udp(gateway_at, &[]) + "&budget=2MB"]);
+    first.send_to(&earn_cookie(&first, gateway_at), gateway_at).unwrap();
+    wait_until("a guest has spent the budget", || {
+        (0..100).for_each(|_| _ = first.send_to(&[0x7F; 1_400], gateway_at));
+        gateway.try_status().is_some_and(|status| status["transports"][0]["problem"].is_string())
+    });
+    // These challenges take over half of the upkeep.
+    for host in 1..=300 {
+        let passer = UdpSocket::bind((Ipv4Addr::from_bits(0x7F03_0000 + host), 0)).unwrap();
+        passer.send_to(&[0xF2; 9], gateway_at).unwrap();
+        std::thread::sleep(Duration::from_millis(1));
+    }
+    let is_challenged = |_: &u8| {
+        let truck = UdpSocket::bind(address()).unwrap();
+        truck.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        (0..3).any(|_| truck.send_to(&[0xF2; 9], gateway_at).is_ok() && truck.recv(&mut [0; 9]).is_ok())
+    };
+    let let_in = (0..80).filter(is_challenged).count();
+    assert!((30..70).contains(&let_in), "{let_in}");
 }
 
 #[test]

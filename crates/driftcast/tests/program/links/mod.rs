@@ -1,6 +1,7 @@
 //! Each kind of link, on real sockets and terminals.
 
 mod budgets;
+mod cellular;
 mod kiss;
 mod namespaces;
 mod program;

@@ -91,6 +91,24 @@ fn a_narrow_hop_further_on_shrinks_frames_and_never_fragments_them() {
 
 #[test]
 #[ignore = "needs root and iproute2"]
+fn a_gateway_serves_an_uplink_that_only_its_own_routing_table_knows() {
+    for any in ["0.0.0.0", "[::]"] {
+        let (fleet, depot, cab) = (Fleet::new(), Host::new(), Host::new());
+        depot.cable(&cab, "uplink");
+        depot.ip("address add 192.0.2.1/24 dev uplink; route add default via 192.0.2.2 table 2; rule add from 192.0.2.1 table 2");
+        cab.ip("address add 192.0.2.2/24 dev uplink; address add 203.0.113.7/32 dev uplink");
+        let no_filter = ["net.ipv4.conf.all.rp_filter=0", "net.ipv4.conf.uplink.rp_filter=0"];
+        succeeds(&mut depot.inside(Command::new("sysctl").args(no_filter)));
+        let truck = fleet.device("truck");
+        fleet.publish("list", b"deny 17");
+        let _gateway = depot.start_issuer(&fleet, &format!("udp://{any}:7400"));
+        let _truck = cab.start(&truck, "udp://203.0.113.7:0?peer=192.0.2.1:7400");
+        truck.wait_for("list", b"deny 17");
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
 fn trucks_with_no_address_in_common_meet_over_ipv6_and_an_ipv4_group_says_that_it_cannot() {
     let (fleet, holder, _, bundle) = pair(20_000);
     for (number, addresses) in [None, Some(["10.0.0.1"; 2]), Some(["10.0.0.1", "10.0.7.1"])].into_iter().enumerate() {

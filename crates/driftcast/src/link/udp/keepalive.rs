@@ -1,0 +1,92 @@
+//! What keeps an idle wire open: the keepalives that go to a configured peer, and the terms that come with its own.
+
+use driftcast_core::Uptime;
+use driftcast_core::node::Quiet;
+
+use crate::link::Wiring;
+use crate::link::control::{self, Terms};
+
+/// A guest is forgotten this long after its keepalive was due.
+const GRACE_US: u64 = 250_000_000;
+/// The pause of a guest that has announced none.
+const USUAL_PAUSE_US: u64 = 50_000_000;
+/// An earlier release forgets a guest after five minutes, whatever it announces. Meeting anew costs more than a poll.
+const EARLIER_PAUSE_US: u64 = 240_000_000;
+/// A dead gateway must be found in time for the ten minutes in which a revocation is promised.
+const LONGEST_PAUSE_US: u64 = 500_000_000;
+/// Keepalives come up to one part in this many early, so that a fleet that started together drifts apart.
+const JITTER_DIVISOR: u64 = 25;
+/// Keepalives and their replies are slowed to take no more than one part in this many of a budget.
+const BUDGET_DIVISOR: u64 = 6;
+const DAY_US: u64 = 86_400_000_000;
+
+#[derive(Default)]
+pub struct Keepalive {
+    /// When the last went, and how much earlier than its pause the next goes.
+    sent: Option<(Uptime, f64)>,
+    /// When one last asked for a heartbeat.
+    asked_at: Uptime,
+    /// What the last reply said. `None` before the first, and for an earlier release.
+    pub heartbeat_age_us: Option<u64>,
+    /// The peer's own terms, and whether it then knew what this node knew.
+    theirs: Option<(Terms, bool)>,
+}
+
+impl Keepalive {
+    /// How long a guest may be silent.
+    pub fn lease_us(&self) -> u64 {
+        self.theirs.map_or(0, |(terms, _)| terms.pause_us).max(USUAL_PAUSE_US) + GRACE_US
+    }
+
+    /// When the next is due to a peer that answers. Each frame costs `overhead_bytes` more than its length.
+    pub fn due_at(&self, wiring: &Wiring, overhead_bytes: usize) -> Uptime {
+        let Some((sent_at, jitter)) = self.sent else { return Uptime(0) };
+        let longest_us = if self.heartbeat_age_us.is_some() { LONGEST_PAUSE_US } else { EARLIER_PAUSE_US };
+        let pause_us = pause_us(wiring, overhead_bytes).min(longest_us);
+        let kept_at = sent_at + (pause_us - (jitter * (pause_us / JITTER_DIVISOR) as f64) as u64);
+        let again_at = self.asked_at + USUAL_PAUSE_US.max(affordable_us(wiring, overhead_bytes));
+        let ask_at = wiring.confirm_at().filter(|_| self.heartbeat_age_us.is_some());
+        ask_at.map_or(kept_at, |at| at.max(again_at).min(kept_at))
+    }
+
+    /// Notes that one is sent, and returns its terms. A probe asks for no heartbeat, so that it is the smallest frame.
+    pub fn send(&mut self, wiring: &Wiring, overhead_bytes: usize, is_probe: bool) -> Terms {
+        let now = wiring.now.uptime;
+        let asks = !is_probe && self.heartbeat_age_us.is_some() && wiring.confirm_at().is_some_and(|at| at <= now);
+        self.sent = Some((now, fastrand::f64()));
+        self.asked_at = if asks { now } else { self.asked_at };
+        Terms {
+            pause_us: pause_us(wiring, overhead_bytes),
+            is_quiet: wiring.spec().confirm_us.is_some(),
+            digest: Terms::digest_of(wiring.node().digest()),
+            heartbeat_after: asks.then(|| wiring.heartbeat_counter().0),
+        }
+    }
+
+    pub fn hear(&mut self, wiring: &Wiring, terms: Terms) {
+        self.theirs = Some((terms, terms.digest == Terms::digest_of(wiring.node().digest())));
+    }
+
+    /// What the node need not send. A peer that sends keepalives says what it wants, and one that only answers them is
+    /// given a heartbeat as often as this end would ask for one, since it may have no other source.
+    pub fn quiet(&self, wiring: &Wiring) -> Quiet {
+        match (self.theirs, wiring.spec().confirm_us.zip(self.heartbeat_age_us)) {
+            (Some((terms, is_level)), _) => Quiet { heartbeats: terms.is_quiet, reports: terms.is_quiet && is_level },
+            (None, Some((confirm_us, age_us))) => {
+                Quiet { heartbeats: age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US), reports: true }
+            }
+            (None, None) => Quiet::default(),
+        }
+    }
+}
+
+/// A sixth of the NAT's time is left for a keepalive that is lost or late.
+fn pause_us(wiring: &Wiring, overhead_bytes: usize) -> u64 {
+    (wiring.spec().nat_us / 6 * 5).max(affordable_us(wiring, overhead_bytes)).min(LONGEST_PAUSE_US)
+}
+
+fn affordable_us(wiring: &Wiring, overhead_bytes: usize) -> u64 {
+    let exchange_bytes = (control::FRAME_BYTES + control::REPLY_BYTES + 2 * overhead_bytes) as u64;
+    let pause_us = |bytes_per_day| exchange_bytes * BUDGET_DIVISOR * DAY_US / bytes_per_day;
+    wiring.spec().budget_bytes_per_day.map_or(0, pause_us).min(EARLIER_PAUSE_US)
+}
