@@ -12,7 +12,17 @@
   A second look sought a narrower rule: believe the step if heartbeats were as late before it. That test's own story of a late heartbeat,
   a step back by as much and two more late ones defeats it, and file times and the trust file are alike in both cases too.
   Telling the two apart takes an answer that the issuer signs for one device.
-- **No fix is possible** from what the device can see. `a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_beside_a_slow_relay`
-  runs both stories, and shows that the wall clock, every heartbeat's date and arrival, and the saved clock are equal. The last heartbeat is live
-  in one, and an hour older than the start in the other. That second truck may have taken a revocation from an honest neighbour within the hour,
-  before its data was restored and its floor lost. So any rule that ends the first truck's wait gives the second its revoked bundle back.
+- **No fix is possible** from what the device can see. These two runs give it the same inputs. Times are of one day.
+
+  | The device sees | First run: its clock was fast, and the relay is honest | Second run: its clock was right, and the relay is an hour late |
+  |---|---|---|
+  | At 13:00 by its clock, a heartbeat dated 12:00 | It is 12:00. | It is 13:00. |
+  | Its clock is set to 12:00 | The operator puts it right. | The operator, or a bad time source, puts it wrong. |
+  | Nothing that it keeps | Nothing happens. | It takes a revocation dated 13:00 from an honest neighbour. Its data is then restored from just before. |
+  | A start without its floor at 12:02, and then heartbeats dated 12:03, 12:04 and so on, each on time | They are live, and list the newest version. | They are replays, and list the revoked one. |
+
+  A rule that activates in the first run brings the revoked bundle back in the second, until the replays reach 13:00. That is how long the device waits, so
+  the wait cannot be shorter either. `a_fast_clock_that_is_put_right_looks_just_like_a_right_one_that_is_put_back_beside_a_slow_relay` runs both on the real clock.
+- **Checked again,** by a model that did not write the above. The claim holds for any device that only listens. On a two-way path, gateways could gather
+  devices' random numbers into a tree whose root the heartbeat signs. That would tell the runs apart at a fixed cost to the issuer, so there the claim holds only while devices send
+  nothing towards it. It was not built, since the fault is a wait and never a wrong answer, and `device adopt` now ends it too.

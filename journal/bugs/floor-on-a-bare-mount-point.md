@@ -1,17 +1,23 @@
-# A floor that was left on a bare mount point was believed
+# A floor on a bare mount point was believed, and one on real storage was not
 
-- **Scripts:** `floor_on_bare_mount_point_is_believed`, also with `--late`
-- **Found by:** A model that fixed the store, as a cost of an earlier fix.
-- **How it showed:** A truck took a release while its floor's card was out, and a revocation once it was back. After a restore of its data
-  and a start before the mount, the revoked bundle was `current`.
-- **Cause:** The floor on the bare mount point was hidden by the card and grew old. Nothing told it from the real one.
-- **Fix:** A floor that is begun under the storage of the last is a stand-in. It counts only beside the very data that last used it, and
-  otherwise gives only minimums.
-- **What failed:** At first every floor that followed a lost one was a stand-in. The explorer showed that this kept a wiped device waiting
-  after a restore. Three designs were dropped unbuilt. Never believing such a floor would empty a truck with a dead card at each start.
-  Removing it when the card returns needs a running daemon. Mount points alone differ between a service and a shell.
-- **Test:** `a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_is_back`. The script stays, for real mounts and
-  real copies.
-- **Cost:** A device that runs on a stand-in waits for a fresh statement after its data is restored, copied or lost. A floor has no label if
-  an earlier release left it on a mount point, or if the data was lost while the card was out. [A block-level image](snapshot-revives-a-stand-in.md) that was taken while the stand-in was in
-  use counts as the same data. The card's own floor cannot know what was activated while it was out, if the data is restored before it is back.
+A truck took a release while its floor's card was out, and a revocation once the card was back. After a restore of its data and a start before the
+mount, the revoked bundle was `current`. The floor on the bare mount point had been hidden by the card, and had grown old.
+
+The first fix called such a floor a *stand-in*, and believed it only beside the very data that last used it. Each row is a guess at which floors
+were stand-ins, or which data was the same. Models that tested the fixes found each fault.
+
+| The guess | What went wrong | Scripts |
+|---|---|---|
+| Any floor that follows a lost one | A wiped device waited after a restore. | the explorer |
+| Any floor that is begun on other storage | A truck with its data in RAM distrusted its lasting floor at every boot, and one with a new card did after one boot without it. | `lasting_floor_beside_ram_root_is_lost_at_each_boot`, `replaced_card_is_a_stand_in_for_good` |
+| Fewer mounts, or a path that has gained a mount point's name | A tree that mirrors the root and a new card's subdirectory passed for bare. A service's bare mount point passed for storage. | `mirrored_lasting_floor_is_lost_at_each_boot`, `new_cards_subdirectory_is_a_stand_in`, `service_believes_floor_on_bare_mount_point` |
+| Mounts of a directory on itself do not count | A container has one mount there either way. | `container_believes_floor_on_bare_mount_point` |
+| In doubt it is a stand-in, tied to an empty file in the data | rsync left that file in place. A block image kept its inode. A container on a tree that mirrors the host still saw a new card. | `rsync_restore_revives_containers_stand_in`, `snapshot_of_data_revives_stand_in` |
+
+- **Cause:** A bare mount point and a new card look alike. Take two trucks that are imaged while their cards are out. One only reboots. The other gets its
+  card back, takes a revocation, loses the card and is restored. They start from the same bytes, inodes and mounts, so one cannot keep its bundle unless the other does.
+- **The wrong guess** was that the first truck must keep it. That made the last row look impossible to fix.
+- **Fix:** Neither keeps it. [A floor that a daemon began is never believed at a start](../believed-floors.md), and the operator says which card is real, by `device init`.
+- **Also considered:** Reaching under the card takes the right to mount. A third place, such as the mount point's parent, is read-only to the packaged
+  service and absent in a container. The directory's age does not tell, since a container engine may make it.
+- **Test:** `a_floor_that_was_begun_on_a_bare_mount_point_is_never_believed_at_a_start`. The scripts stay, for real mounts. Those with a new card now run `init` on it.

@@ -35,6 +35,11 @@ pub enum StoreError {
     FloorInsideData { data: PathBuf, floor: PathBuf },
     #[error("{dir} holds no device; enrol one with `driftcast device init`")]
     NoDevice { dir: PathBuf },
+    #[error(
+        "there is no floor in {dir} to adopt; nothing was changed. Mount its storage or give --floor. If it is lost, \
+         run `driftcast device init` first"
+    )]
+    NoFloor { dir: PathBuf },
     #[error("cannot {action} {path}: {cause}")]
     Io { action: &'static str, path: PathBuf, cause: io::Error },
 }

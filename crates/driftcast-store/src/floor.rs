@@ -9,13 +9,7 @@ use driftcast_format::storage::Floor;
 use driftcast_format::{ClassName, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Access, Disk, temp_path};
-use crate::error::{StoreError, cannot};
-use crate::meter::Meter;
-use crate::paths::Paths;
-use crate::sealed::{self, Sealed};
-
-/// The body of each copy.
+/// What each copy holds.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct FloorRecord {
     /// False once the floor has been lost: a class that is not listed may have had any version.
@@ -68,68 +62,29 @@ fn keep_higher(marks: &mut BTreeMap<ClassName, Mark>, class: ClassName, mark: Ma
     }
 }
 
-/// Whether `file` is `whole` with some or all of its bytes not yet written, which read as zeros or not at all.
-fn is_unfinished(file: &[u8], whole: &[u8]) -> bool {
-    file.len() <= whole.len() && file.iter().zip(whole).all(|(byte, right)| byte == right || *byte == 0)
-}
-
-/// What the two copies hold.
-#[derive(Default)]
-pub(crate) struct Found {
-    pub copies: [Option<FloorRecord>; 2],
-    /// Whether there is a copy at all, even a damaged one.
-    pub any_file: bool,
-    /// Whether the second copy is what a power cut leaves of the first one's twin before its sync.
-    pub is_second_unfinished: bool,
-}
-
-impl Found {
-    pub fn read(disk: &dyn Disk, paths: &Paths) -> Result<Self, StoreError> {
-        let mut found = Self::default();
-        let mut failure = None;
-        for (copy, path) in found.copies.iter_mut().zip(paths.floor_copies()) {
-            match sealed::read(disk, &path)? {
-                Sealed::Missing => continue,
-                Sealed::Damaged => {}
-                Sealed::Intact(body) => {
-                    *copy = Some(FloorRecord::decode(&body).ok_or(StoreError::UnknownContents { path })?)
-                }
-                Sealed::Unreadable(cause) => failure = Some(cannot("read", &path)(cause)),
-            }
-            found.any_file = true;
-        }
-        if let [Some(_), None] = found.copies {
-            let [first, second] = paths.floor_copies().map(|path| disk.read(&path).ok());
-            found.is_second_unfinished =
-                first.zip(second).is_some_and(|(first, second)| is_unfinished(&second, &first));
-        }
-        match failure {
-            // The floor may be intact, behind a permission or a failing cable: never replace it.
-            Some(error) if found.copies == [None, None] => Err(error),
-            _ => Ok(found),
-        }
-    }
-
-    /// The higher of the copies in every respect, or `None` if the floor is lost.
-    pub fn merged(&self) -> Option<FloorRecord> {
-        self.copies.iter().flatten().cloned().reduce(|mut merged, other| {
-            merged.enrolled &= other.enrolled;
-            if other.roots.len() > merged.roots.len() {
-                merged.roots = other.roots;
-            }
-            other.marks.into_iter().for_each(|(class, mark)| keep_higher(&mut merged.marks, class, mark));
-            other.minimums.into_iter().for_each(|(class, mark)| keep_higher(&mut merged.minimums, class, mark));
-            merged.minimums.retain(|class, _| !merged.marks.contains_key(class));
-            merged
-        })
-    }
-}
-
 impl FloorRecord {
-    fn decode(body: &[u8]) -> Option<Self> {
-        let (record, rest) = postcard::take_from_bytes(body).ok()?;
-        let minimums = if rest.is_empty() { BTreeMap::new() } else { postcard::from_bytes(rest).ok()? };
-        Some(Self { minimums, ..record })
+    pub fn to_bytes(&self) -> io::Result<Vec<u8>> {
+        postcard::to_stdvec(&(self, &self.minimums)).map_err(io::Error::other)
+    }
+
+    /// The record at the start of `bytes`, and what follows it.
+    pub fn take_from(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let (record, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let (minimums, rest) =
+            if rest.is_empty() { (BTreeMap::new(), rest) } else { postcard::take_from_bytes(rest).ok()? };
+        Some((Self { minimums, ..record }, rest))
+    }
+
+    /// The higher of a floor's two copies in every respect.
+    pub fn merge(mut self, other: Self) -> Self {
+        self.enrolled &= other.enrolled;
+        if other.roots.len() > self.roots.len() {
+            self.roots = other.roots;
+        }
+        other.marks.into_iter().for_each(|(class, mark)| keep_higher(&mut self.marks, class, mark));
+        other.minimums.into_iter().for_each(|(class, mark)| keep_higher(&mut self.minimums, class, mark));
+        self.minimums.retain(|class, _| !self.marks.contains_key(class));
+        self
     }
 
     pub fn mark(&self, class: &ClassName) -> Option<&Mark> {
@@ -220,36 +175,5 @@ impl FloorRecord {
     /// Whether the two admit the same releases, whatever roots they have.
     pub fn is_as_high_as(&self, other: &Self) -> bool {
         (self.enrolled, &self.marks, &self.minimums) == (other.enrolled, &other.marks, &other.minimums)
-    }
-
-    /// Replaces both copies durably. After a failure each is whole, and either old or new.
-    pub fn save(&self, disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
-        self.replace_copies(disk, paths, 2)
-    }
-
-    /// As [`Self::save`], with one sync fewer. Until the second copy's sync a power cut may damage that copy, but
-    /// cannot leave it older than the first.
-    pub fn save_for_activation(&self, disk: &Meter, paths: &Paths) -> io::Result<()> {
-        self.replace_copies(disk, paths, 1)?;
-        disk.defer_sync(&paths.floor_copies()[1]);
-        Ok(())
-    }
-
-    fn replace_copies(&self, disk: &dyn Disk, paths: &Paths, synced_copies: usize) -> io::Result<()> {
-        let bytes = sealed::seal(&postcard::to_stdvec(&(self, &self.minimums)).map_err(io::Error::other)?);
-        let copies = paths.floor_copies();
-        // Both are written before either is moved, so a full disk fails before anything changes.
-        let written = copies.iter().map(|path| temp_path(path)).enumerate().try_for_each(|(place, temp)| {
-            disk.write(&temp, bytes.clone(), Access::Public)?;
-            if place < synced_copies { disk.sync_file(&temp) } else { Ok(()) }
-        });
-        let moved = written.and_then(|()| copies.iter().try_for_each(|path| disk.rename(&temp_path(path), path)));
-        if moved.is_err() {
-            for path in &copies {
-                let _ = disk.remove(&temp_path(path));
-            }
-        }
-        moved?;
-        disk.sync_dir(&paths.floor)
     }
 }

@@ -6,14 +6,13 @@ use driftcast_format::statement::Trust;
 use driftcast_format::storage::Recovered;
 
 use crate::cache::read_cache;
+use crate::copies::{Disbelief, Found};
 use crate::disk::Disk;
-use crate::error::{StoreError, cannot};
-use crate::floor::Found;
+use crate::error::StoreError;
 use crate::open::{all_files, read_marker};
 use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::recover::{add_release, holds};
-use crate::stand_in;
 
 /// A daemon needs one sync to get from the floor to the rename; three seconds allow for a slow one.
 const PAUSES: u32 = 150;
@@ -26,6 +25,8 @@ pub struct Inspection {
     pub state: Recovered,
     /// What counts against the cap.
     pub used_bytes: u64,
+    /// Why the floor gives only minimums, although it is there.
+    pub disbelief: Option<Disbelief>,
 }
 
 /// Reads a store. If it catches an activation half done, it gives the daemon time to finish.
@@ -33,19 +34,31 @@ pub fn inspect(disk: &dyn Disk, paths: &Paths) -> Result<Inspection, StoreError>
     inspect_with(disk, paths, &mut || std::thread::sleep(PAUSE))
 }
 
+/// As [`inspect`], for a store that is known to be open. Its daemon goes by what it has itself written to a
+/// [makeshift](Disbelief::Makeshift) floor, which the next start will not.
+pub fn inspect_running(disk: &dyn Disk, paths: &Paths) -> Result<Inspection, StoreError> {
+    read(disk, paths, true, &mut || std::thread::sleep(PAUSE))
+}
+
 /// As [`inspect`], with the caller's own way to let a little time pass.
 pub fn inspect_with(disk: &dyn Disk, paths: &Paths, pause: &mut dyn FnMut()) -> Result<Inspection, StoreError> {
+    read(disk, paths, false, pause)
+}
+
+fn read(disk: &dyn Disk, paths: &Paths, is_running: bool, pause: &mut dyn FnMut()) -> Result<Inspection, StoreError> {
     let marker = read_marker(disk, paths)?;
     let read_floor = || {
-        let mut floor = Found::read(disk, paths)?.merged().unwrap_or_default();
-        if stand_in::is_stale(disk, paths).map_err(cannot("examine", &paths.floor))? {
+        let found = Found::read(disk, paths)?;
+        let mut floor = found.merged().unwrap_or_default();
+        let disbelief = found.disbelief.filter(|disbelief| !is_running || *disbelief != Disbelief::Makeshift);
+        if disbelief.is_some() {
             floor.distrust();
         }
-        Ok::<_, StoreError>(floor)
+        Ok::<_, StoreError>((floor, disbelief))
     };
     let mut pauses_left = PAUSES;
     loop {
-        let floor = read_floor()?;
+        let (floor, disbelief) = read_floor()?;
         // Listed after the floor and before the bundles are read: a bundle that moves in between
         // is then seen in one place or the other.
         let files = all_files(disk, paths)?;
@@ -56,7 +69,7 @@ pub fn inspect_with(disk: &dyn Disk, paths: &Paths, pause: &mut dyn FnMut()) -> 
             (floor.releases(&trust)).partition(|release| holds(disk, &paths.active(&release.class), release));
         let staged = |path| files.iter().any(|(listed, _)| *listed == path);
         let in_flight = absent.iter().any(|release| staged(paths.staged(&release.class)))
-            || !absent.is_empty() && read_floor()? != floor;
+            || !absent.is_empty() && read_floor()?.0 != floor;
         if in_flight && pauses_left > 0 {
             pauses_left -= 1;
             pause();
@@ -65,6 +78,6 @@ pub fn inspect_with(disk: &dyn Disk, paths: &Paths, pause: &mut dyn FnMut()) -> 
         let (cache, _) = read_cache(disk, paths, trust, &floor, &files, &Patience::default());
         let mut state = Recovered { active, ..cache };
         absent.into_iter().for_each(|release| add_release(&mut state, release));
-        return Ok(Inspection { state, used_bytes });
+        return Ok(Inspection { state, used_bytes, disbelief });
     }
 }

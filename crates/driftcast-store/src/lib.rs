@@ -41,6 +41,7 @@
 #![deny(missing_docs)]
 
 mod cache;
+mod copies;
 pub mod disk;
 mod error;
 mod floor;
@@ -53,17 +54,17 @@ mod patience;
 mod recover;
 pub mod sealed;
 mod settle;
-mod stand_in;
 mod store;
 mod summed;
 
+pub use copies::Disbelief;
 pub use disk::{Access, Disk, Entry, Lock, RealDisk, Wait};
 #[cfg(feature = "fake-disks")]
 pub use disk::{CuttableDisk, FakeDisk, Snapshot};
 pub use error::StoreError;
-pub use inspect::{Inspection, inspect, inspect_with};
+pub use inspect::{Inspection, inspect, inspect_running, inspect_with};
 pub use meter::Usage;
-pub use open::Enrolment;
+pub use open::{Adoption, Enrolment};
 pub use paths::Paths;
 pub use settle::settle;
 pub use store::{BundleCheck, Store};

@@ -2,12 +2,13 @@
 
 use std::io;
 
+use crate::copies::{Found, Making};
 use crate::disk::{Access, Disk, if_present, temp_path};
 use crate::error::StoreError;
-use crate::floor::{FloorRecord, Found};
+use crate::floor::FloorRecord;
+use crate::locked;
 use crate::open::{all_files, copy_roots, read_marker};
 use crate::store::{State, Store, is_out_of_room};
-use crate::{locked, stand_in};
 
 /// More than both copies of a floor take, with a file system's rounding.
 const PROBE_BYTES: usize = 64_000;
@@ -23,15 +24,8 @@ impl Store {
         let found = self.read_floor(&mut state)?;
         self.disk.sync_dir_if_changed(&self.paths.active_dir())?;
         self.resolve_doubt(&mut state)?;
-        let is_current = found.copies.iter().all(|copy| copy.as_ref() == Some(&state.floor));
-        // A bare mount point gets no floor until there is something new to record.
-        let depth = self.disk.mount_depth(&self.paths.floor);
-        state.floor_depth = state.floor_depth.max(depth);
-        let is_bare = depth < state.floor_depth && !found.any_file;
-        if is_current {
-            stand_in::adopt(&self.disk, &self.paths)?;
-        } else if !is_bare && (state.floor.enrolled || state.floor.has_bounds()) {
-            // A lost floor that has learnt nothing is not worth a file.
+        // A lost floor that has learnt nothing is not worth a file.
+        if !found.is_current(&state.floor) && (state.floor.enrolled || state.floor.has_bounds()) {
             self.save_floor(&mut state)?;
         }
         state.floor.trust().iter().for_each(|trust| copy_roots(&self.disk, &self.paths, trust));
@@ -73,7 +67,11 @@ impl Store {
             if state.seen_floors.contains(copy) {
                 continue;
             }
-            if !state.floor.absorb(copy) {
+            let mut believed = copy.clone();
+            if found.disbelief.is_some() {
+                believed.distrust();
+            }
+            if !state.floor.absorb(&believed) {
                 let dir = self.paths.floor.display();
                 return Err(io::Error::other(format!("the floor that has appeared in {dir} has other roots")));
             }
@@ -85,7 +83,7 @@ impl Store {
 
     pub(crate) fn save_floor(&self, state: &mut State) -> io::Result<()> {
         let floor = state.floor.clone();
-        self.write_floor(state, &floor, |floor| floor.save(&self.disk, &self.paths))
+        self.write_floor(state, &floor, |making| floor.save(&self.disk, &self.paths, making))
     }
 
     /// A full disk is reported as such only if it is the data's, where evicting can help.
@@ -93,13 +91,14 @@ impl Store {
         &self,
         state: &mut State,
         floor: &FloorRecord,
-        save: impl FnOnce(&FloorRecord) -> io::Result<()>,
+        save: impl FnOnce(Making) -> io::Result<()>,
     ) -> io::Result<()> {
         if !state.seen_floors.contains(floor) {
             state.seen_floors.push(floor.clone());
         }
-        let (disk, paths) = (&self.disk, &self.paths);
-        match stand_in::begin(disk, paths).and_then(|()| save(floor)).and_then(|()| stand_in::adopt(disk, paths)) {
+        // The floor's storage may have been unmounted since it was last read, and have failed the last write by that.
+        state.making = state.making.next(&self.disk, &self.paths);
+        match save(state.making) {
             Ok(()) => {
                 state.seen_floors.retain(|seen| seen == floor);
                 Ok(())

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftcast_format::Blob;
 use serde::Serialize;
 
-use crate::disk::{Access, Disk, Entry, Lock, Site, Wait, parent};
+use crate::disk::{Access, Disk, Entry, Inode, Lock, Wait, parent};
 use crate::locked;
 use crate::store::is_out_of_room;
 
@@ -277,16 +277,12 @@ impl Disk for Meter {
         self.disk.identity(path)
     }
 
-    fn site(&self, dir: &Path) -> Option<Site> {
-        self.disk.site(dir)
+    fn inode(&self, path: &Path) -> io::Result<Option<Inode>> {
+        self.disk.inode(path)
     }
 
     fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
         self.disk.reverts_at_boot(dir)
-    }
-
-    fn mount_depth(&self, path: &Path) -> usize {
-        self.disk.mount_depth(path)
     }
 
     fn free_bytes(&self, dir: &Path) -> Option<u64> {

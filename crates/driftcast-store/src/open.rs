@@ -8,14 +8,14 @@ use bytes::Bytes;
 use driftcast_format::statement::{Statement, Trust, TrustFile};
 use driftcast_format::storage::Recovered;
 
+use crate::copies::{Disbelief, Found, Making};
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
-use crate::floor::{FloorRecord, Found};
+use crate::floor::FloorRecord;
 use crate::meter::Meter;
 use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::sealed::{self, Sealed};
-use crate::stand_in;
 use crate::store::{State, Store, is_out_of_room};
 
 /// What [`Store::enrol`] found.
@@ -25,11 +25,20 @@ pub enum Enrolment {
     Fresh,
     /// The device was enrolled before, and keeps its floor.
     AlreadyEnrolled,
-    /// The device has run before but its floor is gone, so it stays unenrolled: it activates only
+    /// The device has run before but its floor is gone or [disbelieved](Disbelief), so it stays unenrolled: it activates only
     /// versions that a fresh statement vouches for.
     FloorLost,
     /// Each boot brings an older floor back, so the device starts each as one that has lost its floor.
     Volatile,
+}
+
+/// What [`Store::adopt`] has believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Adoption {
+    /// The floor's files, where they are now.
+    Here,
+    /// Every copy that is made of them before the store is next opened, as for the image of new devices.
+    Image,
 }
 
 impl Store {
@@ -59,12 +68,24 @@ impl Store {
         floor.enrolled |= enrolment == Enrolment::Fresh;
         // The floor goes first: data without a floor would look like a floor that was lost.
         disk.create_dir_all(&paths.floor, Access::Public)
-            .and_then(|()| stand_in::begin(disk, paths))
-            .and_then(|()| floor.save(disk, paths))
+            .and_then(|()| floor.save(disk, paths, Making::Bound))
             .map_err(cannot("write the floor in", &paths.floor))?;
         lay_out(disk, paths, &trust.roots()[0]).map_err(cannot("set up", &paths.data))?;
-        stand_in::note_storage(disk, paths);
         Ok(enrolment)
+    }
+
+    /// Takes the operator's word that the device never had a later version than its floor and its data show. A floor
+    /// that is a copy, is makeshift or has followed a lost one is then believed like that of a new device.
+    pub fn adopt(disk: &dyn Disk, paths: &Paths, adoption: Adoption) -> Result<(), StoreError> {
+        let read = || {
+            let floor = Found::read(disk, paths)?.merged().and_then(|floor| Some((floor.trust()?, floor)));
+            floor.ok_or_else(|| StoreError::NoFloor { dir: paths.floor.clone() })
+        };
+        let _claim = Claim::take(disk, paths, &read()?.0)?;
+        let (_, mut floor) = read()?;
+        floor.enrolled = true;
+        let making = if adoption == Adoption::Image { Making::Image } else { Making::Bound };
+        floor.save(disk, paths, making).map_err(cannot("write the floor in", &paths.floor))
     }
 
     /// Locks and recovers a store, making it if there is none. When this returns, `active/` holds
@@ -107,7 +128,7 @@ impl Store {
                 is_laid_out: laid_out,
                 has_lost_cache: false,
                 has_risen: false,
-                floor_depth: disk.mount_depth(&paths.floor),
+                making: claim.found.making.unwrap_or(Making::Makeshift),
                 has_owned: data_lock.is_some(),
                 data_lock,
                 floor_lock,
@@ -116,13 +137,10 @@ impl Store {
             check: Default::default(),
         };
         let recovered = store.recover(claim.trust, &claim.found, &files, &Patience::with(disk))?;
-        if claim.is_stale_stand_in {
-            store.repairs.push(format!(
-                "the floor in {} was begun while an earlier one was gone, and is not the one that this data last used, \
-                 so this device activates only what a fresh statement vouches for; mount the floor's storage if it is out",
-                paths.floor.display()
-            ));
-        }
+        // An earlier release's floor on a bare mount point may be believed at this start, but is not at the next.
+        let is_makeshift = claim.found.making == Some(Making::Makeshift);
+        let disbelief = claim.found.disbelief.or(is_makeshift.then_some(Disbelief::Makeshift));
+        store.repairs.extend(disbelief.map(|disbelief| disbelief.explain(paths)));
         if let Some(boot) = claim.unmarked_boot {
             store.repairs.push(format!(
                 "{} is on an overlay in RAM, where each boot brings back an older floor, so this device activates \
@@ -148,7 +166,6 @@ struct Claim {
     trust: Trust,
     /// This boot's name, if the floor reverts at each boot and has not been opened in this one.
     unmarked_boot: Option<Bytes>,
-    is_stale_stand_in: bool,
 }
 
 impl Claim {
@@ -168,14 +185,12 @@ impl Claim {
         floor.learn(given);
         let is_unmarked = |boot: &Bytes| disk.read(&paths.floor_boot()).ok().as_ref() != Some(boot);
         let unmarked_boot = disk.reverts_at_boot(&paths.floor).filter(is_unmarked);
-        let is_stale_stand_in =
-            found.any_file && stand_in::is_stale(disk, paths).map_err(cannot("examine", &paths.floor))?;
-        if unmarked_boot.is_some() || is_stale_stand_in {
+        if unmarked_boot.is_some() || found.disbelief.is_some() {
             floor.distrust();
         }
         let saved = if floor.is_within(given) { None } else { floor.trust() };
         let trust = saved.unwrap_or_else(|| given.clone());
-        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot, is_stale_stand_in })
+        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot })
     }
 
     fn require(&mut self, file: &TrustFile) {

@@ -148,16 +148,6 @@ impl Paths {
         self.cache_dir().join(format!("{UNREAD_NOTES}{number}"))
     }
 
-    /// It holds the [site](crate::disk::Site) that the floor last had.
-    pub(crate) fn floor_storage(&self) -> PathBuf {
-        self.data.join("floor-storage")
-    }
-
-    /// An empty file, while the floor in use is a [stand-in](crate::stand_in).
-    pub(crate) fn stand_in(&self) -> PathBuf {
-        self.data.join("stand-in")
-    }
-
     /// The two files of the floor.
     pub fn floor_copies(&self) -> [PathBuf; 2] {
         ["floor-a", "floor-b"].map(|name| self.floor.join(name))

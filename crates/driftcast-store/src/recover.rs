@@ -10,14 +10,14 @@ use driftcast_format::statement::{Release, Trust};
 use driftcast_format::storage::{Key, Recovered, Storage};
 
 use crate::cache::read_cache;
+use crate::copies::Found;
 use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
-use crate::floor::{FloorRecord, Found, Mark};
+use crate::floor::{FloorRecord, Mark};
 use crate::locked;
 use crate::open::copy_roots;
 use crate::patience::Patience;
 use crate::sealed::patiently;
-use crate::stand_in;
 use crate::store::{SPARE_CLOCK, Store, is_out_of_room};
 
 impl Store {
@@ -43,9 +43,6 @@ impl Store {
         self.heal_floor(found, &floor, is_writable)?;
         if is_writable {
             copy_roots(&self.disk, &self.paths, &recovered.trust);
-            if found.any_file {
-                stand_in::note_storage(&self.disk, &self.paths);
-            }
         }
 
         let releases: Vec<Release> = floor.releases(&recovered.trust).collect();
@@ -104,7 +101,7 @@ impl Store {
                 raised.raise(release);
                 // The bundle is then no proof, so this is an activation, and nothing may show it before it is durable.
                 let may_be_new = floor.mark(class).is_some_and(|mark| mark.sha256 == release.sha256 && is_cached(mark));
-                if may_be_new && raised.save(&self.disk, &self.paths).is_err() {
+                if may_be_new && raised.save(&self.disk, &self.paths, locked(&self.state).making).is_err() {
                     continue;
                 }
                 *floor = raised;
@@ -133,16 +130,17 @@ impl Store {
 
     /// Leaves no durable copy that is lower than `floor`, since bundles are about to be shown.
     fn heal_floor(&mut self, found: &Found, floor: &FloorRecord, is_writable: bool) -> Result<(), StoreError> {
-        let (disk, paths) = (&self.disk, &self.paths);
+        let (disk, paths, making) = (&self.disk, &self.paths, locked(&self.state).making);
         if found.copies == [None, None] {
             self.repairs.push(format!(
                 "there is no floor in {}, so this device activates only what a fresh heartbeat or release vouches \
-                 for. It needs no command to recover",
+                 for. Mount the floor's storage if it is out; if it is lost, run `driftcast device init`, or each start \
+                 will wait like this",
                 paths.floor.display()
             ));
             if is_writable && floor.has_bounds() {
                 // The bundles that show them are about to be withdrawn.
-                let _ = stand_in::begin(disk, paths).and_then(|()| floor.save(disk, paths));
+                let _ = floor.save(disk, paths, making);
             }
             return Ok(());
         }
@@ -151,8 +149,7 @@ impl Store {
             let dir = paths.floor.display();
             self.repairs.push(format!("one copy of the floor in {dir} was lost; the other stands"));
         }
-        let current = found.copies.iter().all(|copy| copy.as_ref() == Some(floor));
-        if !current && floor.save(disk, paths).is_ok() {
+        if !found.is_current(floor) && floor.save(disk, paths, making).is_ok() {
             return Ok(());
         }
         // A stale copy would take over if the other were damaged; a missing one cannot.

@@ -11,6 +11,7 @@ use driftcast_format::statement::{Release, Statement, Trust};
 use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_format::{Blob, ClassName};
 
+use crate::copies::Making;
 use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
 use crate::locked;
@@ -60,8 +61,8 @@ pub(crate) struct State {
     pub has_lost_cache: bool,
     /// Whether the floor has risen to one that appeared, and the node has not been told.
     pub has_risen: bool,
-    /// The [`Disk::mount_depth`] of the floor, at its greatest.
-    pub floor_depth: usize,
+    /// How the floor's files were made, when one of them was last intact.
+    pub making: Making,
     /// Whether this process has ever held the data's lock.
     pub has_owned: bool,
     /// Each is `None` while its directory is missing, or a full disk has no room for it.
@@ -178,7 +179,7 @@ impl Store {
         }
 
         state.doubt = Some(release.class.clone());
-        let mut raise = || self.write_floor(state, &raised, |raised| raised.save_for_activation(disk, paths));
+        let mut raise = || self.write_floor(state, &raised, |making| raised.save_for_activation(disk, paths, making));
         if release.retires { disk.uncapped(raise) } else { raise() }?;
         if !in_place {
             disk.rename(&staged, &active)?;

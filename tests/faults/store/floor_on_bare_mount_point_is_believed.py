@@ -1,6 +1,6 @@
 """A truck keeps its floor on a card. It takes a release while the card is out, and its data is backed up then. With the card back it takes
 a revocation. Later the data is restored, and the daemon starts before the card is mounted.
-Right: the revoked bundle is not in active/ once the daemon is ready. A restart while the card is still out keeps the release.
+Right: the revoked bundle is not in active/ once the daemon is ready.
 With --late the card is out from the daemon's start, and comes back while it is stopped. In the control the card is never out before.
 Usage: SCRIPT DRIFTCAST [--late] [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -45,10 +45,8 @@ time.sleep(3)
 deliver(b"allow 17")
 stop(d)
 stop(i)
-d = start()
-if active("t", "rev") != b"allow 17":
-    done(False, "a restart lost the release")
 sh("cp -a t backup && rm -f backup/*.sock")
+d = start()
 if "--late" in sys.argv:
     stop(d)
 if not CONTROL:

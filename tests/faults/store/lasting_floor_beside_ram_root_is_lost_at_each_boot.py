@@ -1,5 +1,5 @@
 """A truck's image holds DATA and its floor, made by `device init`, on a read-only root with an overlay in RAM. As the daemon and
-docs/deployment.md advise, it is run with --floor on lasting storage, and gets its floor there from a fresh heartbeat.
+docs/deployment.md advise, its first boot runs `device init` with --floor on lasting storage, and it gets its floor there from a fresh heartbeat.
 Right: after the next boots it still has that floor, and takes the current release from a parcel.
 In the control `device init` was given that --floor while the storage was mounted.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
@@ -36,6 +36,8 @@ def boot(n):
     tmpfs(f"ram{n}", "32m")
     sh(f"mkdir ram{n}/u ram{n}/w && mount -t overlay none -o lowerdir=image,upperdir=ram{n}/u,workdir=ram{n}/w root")
     mounts.append(os.path.abspath("root"))
+    if n == 0:
+        must("device init root/t --trust trust.json --floor card")
     daemon = device("root/t", "--floor=card")
     up("root/t")
     return daemon

@@ -1,5 +1,6 @@
 """A truck's image holds DATA and its floor, made by `device init` in the image's own root, which is read-only with an overlay in RAM. Lasting
 storage is bound over the floor's path from a tree that mirrors the root, as /persist/var/lib/... or /writable/system-data/var/lib/... do.
+Its first boot runs `device init` there.
 Right: after the next boots it still has that floor, and takes the current release from a parcel. In the control the source has another name.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -35,6 +36,8 @@ def boot(n):
     tmpfs(f"ram{n}", "32m")
     sh(f"mkdir ram{n}/u ram{n}/w && mount -t overlay none -o lowerdir=image,upperdir=ram{n}/u,workdir=ram{n}/w root")
     mounts.append(os.path.abspath("root"))
+    if n == 0:
+        must("device init root/t --trust trust.json --floor card")
     daemon = device("root/t", "--floor=card")
     up("root/t")
     return daemon

@@ -1,5 +1,5 @@
-"""A truck's floor card is replaced with a blank one, of which a subdirectory is mounted (a bind mount, or a btrfs subvolume). The truck recovers
-and works on. Later, out of reach, it boots once without the card, and then again with it.
+"""A truck's floor card is replaced with a blank one, of which a subdirectory is mounted (a bind mount, or a btrfs subvolume). After `device init`
+the truck recovers and works on. Later, out of reach, it boots once without the card, and then again with it.
 Right: with its floor back, intact and the highest, it has its bundle. In the control the whole new card is mounted.
 Usage: SCRIPT DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -58,6 +58,7 @@ stop(d)
 card = "card2" if CONTROL else "card2/driftcast"
 os.makedirs(card, exist_ok=True)
 sh(f"umount mnt && mount --bind {card} mnt")
+must("device init t --trust trust.json --floor mnt")
 d = start()
 deliver(b"deny 2")
 stop(d)

@@ -1,5 +1,5 @@
-"""A truck's floor card is replaced with a blank one, and the truck recovers and works on. Later, out of reach, it boots once without
-the card, and then again with it. With --move both directories are instead copied to another disk while it is stopped.
+"""A truck's floor card is replaced with a blank one. After `device init` the truck recovers and works on. Later, out of reach, it boots once without
+the card, and then again with it. With --move both directories are instead copied to another disk while it is stopped, and adopted.
 Right: with its floor back, intact and the highest, it has its bundle. In the control the card was never replaced.
 Usage: SCRIPT DRIFTCAST [--move] [--control].  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -58,6 +58,7 @@ deliver(b"deny 1")
 stop(d)
 card = "card1" if CONTROL else "card2"
 sh(f"umount mnt && mount --bind {card} mnt")
+must("device init t --trust trust.json --floor mnt")
 d = start()
 deliver(b"deny 2")
 stop(d)
@@ -71,6 +72,7 @@ at, floor = "t", "mnt"
 if "--move" in sys.argv:
     at, floor = "disk/t", "disk/floor"
     sh("mv t disk/t && cp -a mnt disk/floor")
+    must("device adopt disk/t --floor disk/floor")
 else:
     sh("umount mnt")
     stop(start())

@@ -13,7 +13,7 @@ use fastrand::Rng;
 
 use super::fake_file::FakeFile;
 use super::unsynced::{UnsyncedNames, scramble};
-use super::{Access, Disk, Entry, Lock, Site, Snapshot, Wait, parent};
+use super::{Access, Disk, Entry, Inode, Lock, Snapshot, Wait, parent};
 use crate::locked;
 
 /// A handle to one disk; clones see the same files. The directories `/` and `.` always exist.
@@ -54,8 +54,6 @@ struct State {
     unplugged: bool,
     splitter: Option<Arc<dyn Splitter>>,
     identity: Option<u64>,
-    inner_path: Option<&'static str>,
-    mounts: usize,
 }
 
 #[derive(Clone, Debug)]
@@ -83,8 +81,6 @@ impl FakeDisk {
             unplugged: false,
             splitter: None,
             identity: None,
-            inner_path: None,
-            mounts: 0,
         })))
     }
 
@@ -93,7 +89,7 @@ impl FakeDisk {
         locked(&self.0).splitter = Some(splitter);
     }
 
-    /// Gives every file this [`Disk::identity`]. A change makes them all look like copies.
+    /// Gives every file this [`Disk::identity`] and [`Disk::inode`]. A change makes them all look like copies.
     pub fn set_identity(&self, identity: u64) {
         locked(&self.0).identity = Some(identity);
     }
@@ -159,16 +155,6 @@ impl FakeDisk {
     pub fn wipe(&self) {
         let mut state = locked(&self.0);
         (state.names, state.unsynced, state.locks, state.used_bytes) = Default::default();
-    }
-
-    /// Sets the [`Site::mounts`] of every directory.
-    pub fn set_mounts(&self, mounts: usize) {
-        locked(&self.0).mounts = mounts;
-    }
-
-    /// Sets the [`Site::inner_path`] of every directory.
-    pub fn set_inner_path(&self, path: &'static str) {
-        locked(&self.0).inner_path = Some(path);
     }
 
     /// Copies `dir` and everything under it, as a backup would.
@@ -257,9 +243,10 @@ impl FakeDisk {
 }
 
 impl Disk for FakeDisk {
-    fn site(&self, _: &Path) -> Option<Site> {
-        let state = locked(&self.0);
-        state.inner_path.map(|path| Site { inner_path: path.into(), mounts: state.mounts, ..Site::default() })
+    fn inode(&self, _: &Path) -> io::Result<Option<Inode>> {
+        let born =
+            |at: u64| Inode::Numbered { number: 0, generation: None, born_ns: Some(at.into()), is_overlaid: false };
+        Ok(locked(&self.0).identity.map(born))
     }
 
     fn identity(&self, _: &Path) -> io::Result<Option<String>> {

@@ -10,9 +10,9 @@ mod cuttable;
 mod fake;
 #[cfg(feature = "fake-disks")]
 mod fake_file;
+mod inode;
 mod overlay;
 mod real;
-mod site;
 #[cfg(feature = "fake-disks")]
 mod unsynced;
 
@@ -29,8 +29,8 @@ use driftcast_format::Blob;
 pub use cuttable::CuttableDisk;
 #[cfg(feature = "fake-disks")]
 pub use fake::{FakeDisk, Splitter};
+pub use inode::Inode;
 pub use real::RealDisk;
-pub use site::Site;
 
 /// How a sync fails on a directory that we may not list, on a read-only image such as squashfs, or on a disk that has
 /// turned read-only. Nothing that this program does can make what is in such a directory more durable.
@@ -76,6 +76,11 @@ pub trait Disk: Send + Sync {
         Ok(None)
     }
 
+    /// As [`Self::identity`], for a caller that must not take a file for a copy because it was mounted again.
+    fn inode(&self, _path: &Path) -> io::Result<Option<Inode>> {
+        Ok(None)
+    }
+
     /// What tells this boot of the machine from others. A simulated disk has none.
     fn boot_id(&self) -> Option<Bytes> {
         None
@@ -86,18 +91,8 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// How many mount points lead to `path`, which need not exist. It falls when the storage under it is unmounted.
-    fn mount_depth(&self, _path: &Path) -> usize {
-        0
-    }
-
     /// How much more any user may write under `dir`, if the disk can say.
     fn free_bytes(&self, _dir: &Path) -> Option<u64> {
-        None
-    }
-
-    /// Where `dir` lies, if the disk can say.
-    fn site(&self, _dir: &Path) -> Option<Site> {
         None
     }
 

@@ -10,8 +10,8 @@ use std::path::{Path, PathBuf};
 use rustix::fs::{FallocateFlags, StatFs, fallocate, statfs};
 use rustix::io::Errno;
 
-const OVERLAYFS_SUPER_MAGIC: u32 = 0x794c_7630;
-const TMPFS_MAGIC: u32 = 0x0102_1994;
+pub(super) const OVERLAYFS_SUPER_MAGIC: u32 = 0x794c_7630;
+pub(super) const TMPFS_MAGIC: u32 = 0x0102_1994;
 const SECTOR_BYTES: u64 = 512;
 /// Another program's writes would have to coincide with each of this many.
 const PROBE_WRITES: u8 = 8;

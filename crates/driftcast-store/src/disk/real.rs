@@ -9,7 +9,7 @@ use std::path::Path;
 use bytes::Bytes;
 use driftcast_format::{Blob, ReadAt};
 
-use super::{Access, Disk, Entry, Lock, Site, Wait, if_present, site};
+use super::{Access, Disk, Entry, Inode, Lock, Wait, if_present};
 
 /// Real files.
 #[derive(Clone, Copy, Debug, Default)]
@@ -48,12 +48,8 @@ impl Disk for RealDisk {
         Some(stats.f_bavail.saturating_mul(stats.f_frsize))
     }
 
-    fn mount_depth(&self, path: &Path) -> usize {
-        site::mount_depth(path)
-    }
-
-    fn site(&self, dir: &Path) -> Option<Site> {
-        Site::of(dir)
+    fn inode(&self, path: &Path) -> io::Result<Option<Inode>> {
+        Inode::of(path).map(Some)
     }
 
     fn pause(&self, time: std::time::Duration) {

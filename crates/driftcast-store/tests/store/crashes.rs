@@ -102,7 +102,7 @@ fn after_disk_errors_work_resumes_and_no_later_cut_loses_a_reported_version() {
 #[test]
 fn an_interrupted_recovery_can_be_done_again_and_what_it_reports_is_durable() {
     let (old, new) = (bundle("list", 1), bundle("list", 2));
-    for stopped_at in 0..14 {
+    for stopped_at in 0..18 {
         at_every_operation(&[Accident::Stop, Accident::Errors(1)], |trial| {
             let device = Device::holding(trial.seed, &[&old]);
             let (store, _) = device.start();

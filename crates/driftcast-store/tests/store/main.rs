@@ -1,5 +1,6 @@
 //! The store's promises, on disks that crash, fail, fill and rot.
 
+mod copied_floors;
 mod crashes;
 mod disks;
 mod old_floors;

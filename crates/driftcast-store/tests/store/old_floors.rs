@@ -52,6 +52,7 @@ fn a_lost_floor_brings_back_neither_a_revoked_key_nor_a_version_below_the_data()
         assert_eq!((recovered.floor.minimums, &recovered.trust), (vec![newer.release().clone()], &*ROTATED));
         assert!(store.activate(&bundle("list", 9)).is_err());
     }
+    assert_eq!(Store::enrol(&device.disk, &device.paths, &TRUST).unwrap(), Enrolment::FloorLost);
     device.start().0.activate(&newer).unwrap();
     assert_eq!(device.start().1.floor.minimums, []);
 }
@@ -116,6 +117,18 @@ fn an_old_floor_is_raised_past_a_rollback_although_its_own_release_is_still_cach
     activate(&device.start().0, &again).unwrap();
     device.disk.restore(&old_floor);
     assert_eq!(active_counter(&device.start().1, "list"), Some(3));
+}
+
+#[test]
+fn a_copy_of_an_old_floor_takes_nothing_below_a_rollback_in_the_data() {
+    let (device, again) = (Device::holding(0, &[]), signed(&TRUST, "list", 3, content("list", 1)));
+    activate(&device.start().0, &bundle("list", 1)).unwrap();
+    let old_floor = device.disk.snapshot(&device.paths.floor);
+    activate(&device.start().0, &again).unwrap();
+    device.disk.restore(&old_floor);
+    device.disk.set_identity(2);
+    let recovered = device.start().1;
+    assert_eq!((recovered.active, recovered.floor.minimums), (vec![], vec![again.release().clone()]));
 }
 
 #[test]

@@ -104,7 +104,9 @@ pub struct Device {
 
 impl Device {
     pub fn blank(seed: u64) -> Self {
-        Self { disk: FakeDisk::new(seed), paths: Paths::beside("/var/data") }
+        let disk = FakeDisk::new(seed);
+        disk.set_identity(1);
+        Self { disk, paths: Paths::beside("/var/data") }
     }
 
     /// An enrolled device on which these bundles have been activated.

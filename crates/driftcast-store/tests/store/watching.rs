@@ -30,7 +30,7 @@ fn inspect_and_readers_see_whole_rising_versions_while_a_daemon_activates() {
 #[test]
 fn inspect_changes_nothing_and_reports_only_what_a_program_can_read() {
     let mut recovering = 0;
-    for operations in 0..14 {
+    for operations in 0..18 {
         let device = Device::holding(0, &[&bundle("list", 1)]);
         let (store, _) = device.start();
         device.disk.stop_after(operations);

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, ClassStatus, Config, ImportReport, Status};
 use driftcast_core::parcel::OpenParcel;
@@ -32,7 +32,7 @@ pub fn import(args: &CarryArgs) -> Result<()> {
     let (report, status) = take_all(&args.place, &file, &parcel, &brought).with_context(named)?;
     println!("{} statements were new, and {} were known or superseded", report.accepted, report.not_newer);
     // Only the disk can say what has happened. The node knows why something has not.
-    let saved = args.place.inspect()?.state;
+    let saved = args.place.inspect_running()?.state;
     let mut faults = Vec::new();
     for (name, class) in &status.classes {
         let is_missed = |release: &&ReleaseBody| {
@@ -160,14 +160,18 @@ pub fn probe(place: &Place) -> Result<()> {
 fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)> {
     let config = Config { memory_bytes: memory_limit_bytes(), ..last_config(&paths.data) };
     refuse_damaged_settings(&paths.data)?;
-    let (trust, checks) = (inspect(&RealDisk, paths)?.state.trust, CheckArgs::recall(&paths.data)?);
+    let (found, checks) = (inspect(&RealDisk, paths)?, CheckArgs::recall(&paths.data)?);
     // The floor may only be out of sight, as when a device's card is read in another machine.
     ensure!(
         has_floor(paths) || (paths.floor.is_dir() && !has_entries(&paths.active_dir())),
         "there is no floor in {}; nothing was changed. Give --floor, or start the daemon if the floor is lost",
         paths.floor.display()
     );
-    let (store, recovered) = Store::open(Arc::new(RealDisk), paths, &trust, config.storage_cap_bytes)?;
+    // No parcel is fresh, so opening would only withdraw what an adoption keeps.
+    if let Some(disbelief) = found.disbelief.filter(|_| has_entries(&paths.active_dir())) {
+        bail!("nothing was changed: {}", disbelief.explain(paths));
+    }
+    let (store, recovered) = Store::open(Arc::new(RealDisk), paths, &found.state.trust, config.storage_cap_bytes)?;
     store.check_with(Checker::new(checks, &paths.data));
     let mut clock = Clock::default();
     let (mut node, now) = (clock.start_node(config, recovered, getrandom::u64()?), clock.now());

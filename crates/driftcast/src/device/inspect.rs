@@ -49,7 +49,7 @@ pub fn report(place: &Place) -> Result<Report> {
 
 /// What a daemon would say if it were started now.
 fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
-    let found = place.inspect()?;
+    let found = if daemon == DaemonState::Running { place.inspect_running() } else { place.inspect() }?;
     let mut clock = Clock::default();
     let (node, now) = (clock.start_node(last_config(&place.data), found.state, 0), clock.now());
     Ok(Report { storage_used_bytes: found.used_bytes, ..Report::of(&node, now, daemon) })

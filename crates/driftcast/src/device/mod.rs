@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 use driftcast_core::ClassName;
-use driftcast_store::{Enrolment, RealDisk, Store};
+use driftcast_store::{Adoption, Enrolment, RealDisk, Store};
 
 pub use inspect::report;
 pub use place::{Place, has_entries, has_marker};
@@ -34,6 +34,8 @@ const DEFAULT_STORAGE_CAP_MB: u64 = 256;
 pub enum Command {
     /// Enrol a new device in a fleet
     Init(InitArgs),
+    /// Believe a stopped device's floor that was copied or lost, as after a migration; never after a restore
+    Adopt(AdoptArgs),
     /// Fetch, activate and relay bundles until stopped
     Run(RunArgs),
     /// Check the flags or config of `run`, and change nothing
@@ -60,6 +62,16 @@ pub struct InitArgs {
 
     #[command(flatten)]
     pub checks: CheckArgs,
+}
+
+#[derive(Debug, Args)]
+pub struct AdoptArgs {
+    #[command(flatten)]
+    pub place: Place,
+
+    /// Also believe every copy that is made before the device next runs or imports, as in an image for new devices
+    #[arg(long)]
+    pub image: bool,
 }
 
 #[derive(Debug, Args)]
@@ -117,6 +129,7 @@ impl Command {
     pub fn run(self) -> Result<ExitCode> {
         match self {
             Self::Init(args) => init(&args)?,
+            Self::Adopt(args) => adopt(&args)?,
             Self::Run(args) => run::run(args)?,
             Self::Check(args) => check::check(&args)?,
             Self::Status(args) => return status::run(&args),
@@ -144,13 +157,26 @@ fn init(args: &InitArgs) -> Result<()> {
         Enrolment::Fresh => println!("{data} is enrolled in fleet {fleet}; its floor is in {floor}"),
         Enrolment::AlreadyEnrolled => println!("{data} was already enrolled in fleet {fleet}, and keeps its floor"),
         Enrolment::FloorLost => println!(
-            "{data} has run before, but its floor in {floor} is lost; \
-             it will activate only versions that a fresh heartbeat or release vouches for, and needs no other command"
+            "{data} has run before, but its floor in {floor} is lost or is not the one that it wrote; \
+             it will activate only versions that a fresh heartbeat or release vouches for, and needs no other command. \
+             If it can hear none, see `driftcast device adopt --help`"
         ),
         Enrolment::Volatile => eprintln!(
             "warning: {floor} is on an overlay in RAM, so after each boot {data} will activate only versions that a \
              fresh heartbeat or release vouches for; give --floor a directory on lasting storage"
         ),
     }
+    Ok(())
+}
+
+fn adopt(args: &AdoptArgs) -> Result<()> {
+    let paths = args.place.paths()?;
+    let adoption = if args.image { Adoption::Image } else { Adoption::Here };
+    as_owner(&paths, MakesFloor(false), |reached| {
+        control::refuse_daemon(&reached.data)?;
+        Ok(Store::adopt(&RealDisk, reached, adoption)?)
+    })?;
+    let copies = if args.image { ", as will each copy that is made before it next runs or imports" } else { "" };
+    println!("{} now believes its floor in {}{copies}", paths.data.display(), paths.floor.display());
     Ok(())
 }

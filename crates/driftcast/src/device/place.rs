@@ -7,7 +7,7 @@ use anyhow::{Result, bail, ensure};
 use clap::Args;
 use driftcast_core::node::Config;
 use driftcast_issuer::Issuer;
-use driftcast_store::{Inspection, Paths, RealDisk, inspect};
+use driftcast_store::{Inspection, Paths, RealDisk, inspect, inspect_running};
 
 use super::{DEFAULT_STORAGE_CAP_MB, Keep, foreign};
 use crate::daemon::settings::{self, Saved};
@@ -90,6 +90,11 @@ impl Place {
     /// What the disk holds, read without a lock. Every active bundle is hashed.
     pub fn inspect(&self) -> Result<Inspection> {
         Ok(inspect(&RealDisk, &self.paths()?)?)
+    }
+
+    /// As [`Self::inspect`], once the daemon has answered.
+    pub fn inspect_running(&self) -> Result<Inspection> {
+        Ok(inspect_running(&RealDisk, &self.paths()?)?)
     }
 }
 

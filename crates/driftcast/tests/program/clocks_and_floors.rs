@@ -88,10 +88,12 @@ fn a_new_device_refuses_what_is_older_than_its_trust_file_knows() {
 }
 
 #[test]
-fn a_clone_of_both_directories_starts_with_the_images_policy() {
+fn a_clone_of_an_adopted_image_starts_with_its_policy() {
     let fleet = Fleet::new();
     fleet.publish("list", b"deny 17");
-    succeeds(fleet.device("image").command("import").arg(export(&fleet, "parcel")));
+    let image = fleet.device("image");
+    succeeds(image.command("import").arg(export(&fleet, "parcel")));
+    succeeds(image.command("adopt").arg("--image"));
     for part in ["", ".floor"] {
         succeeds(Command::new("cp").arg("-r").args(["image", "clone"].map(|name| fleet.path(format!("{name}{part}")))));
     }

@@ -107,7 +107,7 @@ impl Device {
 
     pub fn audit(&mut self, true_ms: i64, oracle: &Oracle) -> Result<()> {
         let status = self.machine.node().status(self.machine.now(true_ms));
-        let found = driftcast_store::inspect(&self.machine.disk, &paths())?.state;
+        let found = driftcast_store::inspect_running(&self.machine.disk, &paths())?.state;
         self.machine.contents.data.clear();
         for (class, status) in &status.classes {
             let (name, active) = (format!("{}: {class}", self.name), found.active.iter().find(|it| it.class == *class));

@@ -8,7 +8,7 @@ use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{HeartbeatBody, Listing, ReleaseKey, SecretKey, SigningKey, Statement, Unstamped};
 use driftcast_core::{Now, Timestamp, Version};
 use driftcast_issuer::{Change, Content, Decision, Feed, Issuer, Joining};
-use driftcast_store::FakeDisk;
+use driftcast_store::{Adoption, FakeDisk, Store};
 
 use super::paths;
 use super::truck::*;
@@ -44,6 +44,17 @@ impl Fleet {
         Feed::new(self.office.clone()).heartbeat(now).unwrap().unwrap().statements
     }
 
+    /// The truck hears a fresh heartbeat of a delegate's key, which lists `newest`.
+    fn hear_delegate(&mut self, key: &SigningKey, counter: u64, newest: Vec<Listing>) -> Statement {
+        let (trust, time) = (self.truck.issuer.trust().unwrap(), Timestamp::from_unix_ms(self.truck.true_ms));
+        let body = HeartbeatBody { counter: Version::new(trust.epoch(), counter), time, newest };
+        let signed = Unstamped::delegates_heartbeat(&body, &trust, key, 200).unwrap();
+        let nonce = signed.search(trust.root().stamp_bits, 0..).unwrap();
+        let statement = signed.stamp(nonce);
+        self.truck.hear(vec![statement.clone()]);
+        statement
+    }
+
     /// The truck loses all that it has, and starts with a clock that has this error.
     fn wipe(&mut self, error_ms: i64) {
         self.truck.pass(10);
@@ -73,7 +84,7 @@ fn only_its_delegates_fresh_heartbeat_brings_a_delegated_class_back() {
 }
 
 #[test]
-fn a_delegates_retirement_counts_unless_its_heartbeat_lists_a_later_release() {
+fn a_delegates_retirement_counts_only_beside_its_heartbeat_that_lists_no_later_release() {
     for is_revived in [true, false] {
         let mut fleet = Fleet::delegating("list");
         fleet.decide(Content::Bundle("allow 17".into()));
@@ -83,12 +94,11 @@ fn a_delegates_retirement_counts_unless_its_heartbeat_lists_a_later_release() {
         }
         fleet.wipe(0);
         fleet.truck.import(retirement);
-        // An office that has retired its class may be off for good.
-        if is_revived {
-            let fresh = fleet.heartbeat();
-            fleet.truck.hear(fresh);
-        }
         fleet.truck.hear_heartbeats(0);
+        // An office that is off looks the same as one whose heartbeats a relay hides.
+        assert_eq!(fleet.truck.status().state, ClassState::Waiting);
+        let fresh = fleet.heartbeat();
+        fleet.truck.hear(fresh);
         assert_eq!(fleet.truck.status().state, if is_revived { ClassState::Waiting } else { ClassState::Retired });
     }
 }
@@ -122,12 +132,7 @@ fn a_class_with_two_delegates_waits_for_both() {
     fleet.truck.import(allowing);
     fleet.truck.hear_heartbeats(0);
     for (seed, is_shown) in [(9, false), (8, true)] {
-        let (counter, time) = (Version::new(trust.epoch(), 1), Timestamp::from_unix_ms(fleet.truck.true_ms));
-        let (body, key) =
-            (HeartbeatBody { counter, time, newest: newest.clone() }, SigningKey::from_bytes(&[seed; 32]));
-        let signed = Unstamped::delegates_heartbeat(&body, &trust, &key, 200).unwrap();
-        let nonce = signed.search(trust.root().stamp_bits, 0..).unwrap();
-        fleet.truck.hear(vec![signed.stamp(nonce)]);
+        fleet.hear_delegate(&SigningKey::from_bytes(&[seed; 32]), 1, newest.clone());
         assert_eq!(fleet.truck.shown().is_some(), is_shown);
     }
 }
@@ -139,14 +144,8 @@ fn a_delegates_heartbeat_vouches_for_no_other_class_and_never_stands_for_the_iss
     let newest = vec![Listing::of(&trust.verify_release(old.statements.last().unwrap()).unwrap())];
     fleet.wipe(0);
     fleet.truck.import(old);
-    let (counter, time) =
-        (Version::new(trust.epoch(), Version::MAX_COUNTER), Timestamp::from_unix_ms(fleet.truck.true_ms));
-    let signed =
-        Unstamped::delegates_heartbeat(&HeartbeatBody { counter, time, newest }, &trust, &fleet.key, 200).unwrap();
-    let nonce = signed.search(trust.root().stamp_bits, 0..).unwrap();
-    let statement = signed.stamp(nonce);
+    let statement = fleet.hear_delegate(&fleet.key.clone(), Version::MAX_COUNTER, newest);
     assert!(trust.verify_heartbeat(&statement).is_err());
-    fleet.truck.hear(vec![statement]);
     assert_eq!((fleet.truck.shown(), fleet.truck.report().heartbeat_age_s), (None, None));
     fleet.truck.hear_heartbeats(0);
     assert_eq!(fleet.truck.status().state, ClassState::Current);
@@ -175,98 +174,97 @@ fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_c
 }
 
 #[test]
-fn a_floor_that_was_begun_on_a_bare_mount_point_counts_only_until_the_real_one_is_back() {
+fn a_floor_that_was_begun_on_a_bare_mount_point_is_never_believed_at_a_start() {
     for restarts in [false, true] {
         let mut truck = Truck::holding(b"allow 16");
-        truck.disk.set_inner_path("/floor");
-        truck.restart();
         let card = truck.disk.snapshot(&paths().floor);
-        truck.disk.set_inner_path("/mnt/card/floor");
         truck.disk.remove_tree(&paths().floor);
-        truck.restart();
-        truck.pass(2);
-        truck.deliver(b"allow 17");
-        truck.restart();
-        assert_eq!(truck.shown(), Some(b"allow 17".to_vec()));
-        let bare = truck.disk.snapshot(&paths().floor);
-        truck.disk.set_inner_path("/floor");
-        truck.disk.restore(&card);
         if restarts {
             truck.restart()
         } else {
             truck.scrub()
         }
+        truck.pass(2);
+        truck.deliver(b"allow 17");
+        let backups = [paths().data, paths().floor].map(|dir| truck.disk.snapshot(&dir));
+        truck.disk.restore(&card);
         truck.scrub();
-        let backup = truck.disk.snapshot(&paths().data);
         truck.deliver(b"DENY 17");
-        truck.disk.set_inner_path("/mnt/card/floor");
-        [backup, bare].iter().for_each(|old| truck.disk.restore(old));
+        truck.restart();
+        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()), "{restarts}");
+
+        // The data is restored block by block, and the card is out again.
+        backups.iter().for_each(|old| truck.disk.restore(old));
         truck.restart();
         assert_eq!((truck.status().state, truck.shown()), (ClassState::Waiting, None), "{restarts}");
         truck.import(truck.issuer.export().unwrap());
         truck.hear_heartbeats(0);
-        truck.restart();
         assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()));
     }
 }
 
 #[test]
-fn a_floor_on_a_new_card_is_no_stand_in_even_if_it_was_copied_from_one() {
-    for is_copied in [false, true] {
+fn a_floor_on_a_new_card_outlasts_a_boot_without_it_once_it_is_enrolled_or_adopted() {
+    for is_adopted in [false, true] {
         let mut truck = Truck::holding(b"allow 16");
-        let boot_at = |truck: &mut Truck, place, is_blank| {
-            truck.disk.set_inner_path(place);
-            if is_blank {
-                truck.disk.remove_tree(&paths().floor);
-            }
-            truck.restart();
-            truck.pass(2);
-        };
-        boot_at(&mut truck, "/floor", false);
-        boot_at(&mut truck, "/mnt/card/floor", true);
-        truck.deliver(b"allow 17");
-        boot_at(&mut truck, "/floor", !is_copied);
+        truck.stop();
+        truck.disk.remove_tree(&paths().floor);
+        if !is_adopted {
+            Store::enrol(&truck.disk, &paths(), &truck.issuer.trust().unwrap()).unwrap();
+        }
+        truck.restart();
+        assert_eq!(truck.shown(), None);
+        truck.pass(2);
         truck.deliver(b"DENY 17");
-        truck.scrub();
+        truck.stop();
+        if is_adopted {
+            Store::adopt(&truck.disk, &paths(), Adoption::Here).unwrap();
+        }
         let card = truck.disk.snapshot(&paths().floor);
-        // As on a real disk, the next stand-in is tied to a new file.
-        truck.disk.set_identity(2);
-        boot_at(&mut truck, "/mnt/card/floor", true);
+        truck.disk.remove_tree(&paths().floor);
+        truck.restart();
         truck.scrub();
         truck.disk.restore(&card);
-        boot_at(&mut truck, "/floor", false);
-        truck.import(truck.issuer.export().unwrap());
-        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()), "{is_copied}");
+        truck.restart();
+        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()), "{is_adopted}");
     }
 }
 
 #[test]
-fn a_card_that_looked_like_a_bare_mount_point_outlasts_a_boot_without_it_and_is_ordinary_once_it_has_covered_one() {
-    for bare_mounts in [1, 2] {
-        let mut truck = Truck::holding(b"allow 16");
-        let boot_at = |truck: &mut Truck, place, mounts| {
-            truck.disk.set_inner_path(place);
-            truck.disk.set_mounts(mounts);
-            truck.restart();
-            truck.pass(2);
-            truck.scrub();
-        };
-        boot_at(&mut truck, "/", 2);
-        truck.disk.remove_tree(&paths().floor);
-        boot_at(&mut truck, "/driftcast", 2);
-        truck.deliver(b"DENY 17");
-        let card = truck.disk.snapshot(&paths().floor);
-        truck.disk.remove_tree(&paths().floor);
-        boot_at(&mut truck, "/mnt/card", bare_mounts);
-        truck.disk.restore(&card);
-        boot_at(&mut truck, "/driftcast", 2);
-        assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()), "{bare_mounts}");
-
-        // The data is restored.
-        truck.disk.set_identity(2);
+fn a_restored_floor_waits_for_one_fresh_heartbeat_and_is_then_believed() {
+    let mut truck = Truck::holding(b"allow 17");
+    truck.disk.set_identity(1);
+    truck.restart();
+    let (allowing, backups) =
+        (truck.issuer.export().unwrap(), [paths().data, paths().floor].map(|dir| truck.disk.snapshot(&dir)));
+    truck.deliver(b"DENY 17");
+    truck.pass(10);
+    backups.iter().for_each(|old| truck.disk.restore(old));
+    truck.disk.set_identity(2);
+    for _ in 0..2 {
         truck.restart();
-        assert_eq!(truck.shown().is_some(), bare_mounts == 1);
+        truck.import(allowing.clone());
+        assert_eq!((truck.status().state, truck.shown()), (ClassState::Waiting, None));
     }
+    truck.hear_heartbeats(0);
+    assert_eq!(truck.shown(), None);
+    truck.import(truck.issuer.export().unwrap());
+    truck.restart();
+    assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()));
+}
+
+#[test]
+fn a_copy_that_is_adopted_after_its_first_start_has_its_bundle_back_without_a_link() {
+    let mut truck = Truck::holding(b"DENY 17");
+    for (identity, is_shown) in [(1, true), (2, false)] {
+        truck.disk.set_identity(identity);
+        truck.restart();
+        assert_eq!(truck.shown().is_some(), is_shown);
+    }
+    truck.stop();
+    Store::adopt(&truck.disk, &paths(), Adoption::Here).unwrap();
+    truck.restart();
+    assert_eq!(truck.shown(), Some(b"DENY 17".to_vec()));
 }
 
 #[test]
@@ -282,6 +280,25 @@ fn a_retirement_is_not_replayed_once_the_issuer_has_heard_of_the_revival() {
         fleet.wipe(0);
         fleet.truck.import(retirement);
         fleet.truck.hear_heartbeats(0);
+        // A delegate that was restored has forgotten its class.
+        fleet.hear_delegate(&fleet.key.clone(), 1, Vec::new());
         assert_eq!(fleet.truck.status().state, if is_revived { ClassState::Waiting } else { ClassState::Retired });
     }
+}
+
+#[test]
+fn removing_a_delegate_that_has_stopped_ends_the_wait_for_its_retirement() {
+    let mut fleet = Fleet::delegating("list");
+    fleet.decide(Content::Bundle("allow 17".into()));
+    let retirement = fleet.decide(Content::Nothing);
+    fleet.wipe(0);
+    fleet.truck.import(retirement);
+    fleet.truck.hear_heartbeats(0);
+    assert_eq!(fleet.truck.status().state, ClassState::Waiting);
+    fleet.truck.rotate(&Change { remove: vec![fleet.key.public()], ..Change::default() });
+    fleet.office = fleet.truck.issuer.clone();
+    let retirement = fleet.decide(Content::Nothing);
+    fleet.truck.import(retirement);
+    fleet.truck.hear_heartbeats(0);
+    assert_eq!(fleet.truck.status().state, ClassState::Retired);
 }

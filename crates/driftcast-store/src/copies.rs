@@ -1,0 +1,273 @@
+//! The floor's two files, and whether they can be believed.
+//!
+//! An old floor is as intact as the newest, so each file ends in an [`Origin`] that says how it was made. Earlier releases
+//! read past it, and write none.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::disk::{Access, Disk, Inode, if_present, temp_path};
+use crate::error::{StoreError, cannot};
+use crate::floor::FloorRecord;
+use crate::meter::Meter;
+use crate::paths::Paths;
+use crate::sealed::{self, Sealed, patiently};
+
+/// Earlier releases put a file of this name in the data while they used a floor on a bare mount point. They put another
+/// in that floor, named after the first one's identity.
+const STAND_IN: &str = "stand-in";
+
+/// Why a floor that is intact gives only minimums: the device may have had later versions than it lists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Disbelief {
+    /// Its files are not those that the device wrote.
+    Copied,
+    /// A daemon began it where it found none. That may be a bare mount point, which the real floor has covered since.
+    Makeshift,
+}
+
+impl Disbelief {
+    /// What is wrong with the floor in `paths`, and what ends it.
+    pub fn explain(self, paths: &Paths) -> String {
+        let (floor, data) = (paths.floor.display(), paths.data.display());
+        let (cause, when) = match self {
+            Self::Copied => ("is a copy, as after a restore", ""),
+            Self::Makeshift => {
+                ("was made without `device init`, as when its storage is not mounted", "after each start ")
+            }
+        };
+        format!(
+            "the floor in {floor} {cause}, so {when}this device activates only what a fresh heartbeat or release vouches \
+             for. If it is the device's newest floor, and in its right place, run `driftcast device adopt {data}`"
+        )
+    }
+}
+
+/// How the next files of a floor are to be taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Making {
+    /// It goes on from a floor that was enrolled or adopted, and only these very files count.
+    Bound,
+    /// Any copy of the files counts, and is bound when it is first opened.
+    Image,
+    /// See [`Disbelief::Makeshift`].
+    Makeshift,
+}
+
+/// What follows the record in each file.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+enum Origin {
+    Makeshift,
+    /// The file's own inode, unless this is an image or a simulated disk.
+    Placed(Option<Inode>),
+}
+
+impl Making {
+    /// How the next files are made, given those that they replace, if these were made as `self` when last seen.
+    pub fn next(self, disk: &dyn Disk, paths: &Paths) -> Self {
+        let mut next = Self::Makeshift;
+        for path in paths.floor_copies() {
+            match File::read(disk, paths, &path) {
+                Ok(File::Intact(file)) => return file.making,
+                Ok(File::Missing) => {}
+                _ => next = self,
+            }
+        }
+        next
+    }
+
+    fn origin(self, disk: &dyn Disk, path: &Path) -> io::Result<Origin> {
+        Ok(match self {
+            Self::Bound => Origin::Placed(disk.inode(path)?),
+            Self::Image => Origin::Placed(None),
+            Self::Makeshift => Origin::Makeshift,
+        })
+    }
+}
+
+/// What the two files hold.
+#[derive(Default)]
+pub(crate) struct Found {
+    /// As they were written. One that is disbelieved is left out if the other is not.
+    pub copies: [Option<FloorRecord>; 2],
+    pub disbelief: Option<Disbelief>,
+    /// How files that replace these are made, if one is intact.
+    pub making: Option<Making>,
+    /// Whether each intact file has the origin that this program would give it.
+    pub has_origin: bool,
+    /// Whether there is a file at all, even a damaged one.
+    pub any_file: bool,
+    /// Whether the second file is what a power cut leaves of the first one's twin before its sync.
+    pub is_second_unfinished: bool,
+}
+
+/// One intact file.
+struct Intact {
+    record: FloorRecord,
+    disbelief: Option<Disbelief>,
+    making: Making,
+    has_origin: bool,
+}
+
+/// What one of the two paths holds.
+enum File {
+    Missing,
+    Damaged,
+    Unreadable(StoreError),
+    Intact(Intact),
+}
+
+impl File {
+    fn read(disk: &dyn Disk, paths: &Paths, path: &Path) -> Result<Self, StoreError> {
+        // A daemon may replace the file between any two looks at it.
+        let earlier_inode = disk.inode(path).ok().flatten();
+        Ok(match sealed::read(disk, path)? {
+            Sealed::Missing => Self::Missing,
+            Sealed::Damaged => Self::Damaged,
+            Sealed::Unreadable(cause) => Self::Unreadable(cannot("read", path)(cause)),
+            Sealed::Intact(body) => {
+                let decoded = decode(&body).ok_or_else(|| StoreError::UnknownContents { path: path.into() })?;
+                patiently(|| judge(disk, paths, path, &decoded, earlier_inode))
+                    .map_or_else(|cause| Self::Unreadable(cannot("examine", path)(cause)), Self::Intact)
+            }
+        })
+    }
+}
+
+impl Found {
+    pub fn read(disk: &dyn Disk, paths: &Paths) -> Result<Self, StoreError> {
+        let (mut files, mut any_file, mut failure) = ([None, None], false, None);
+        for (file, path) in files.iter_mut().zip(paths.floor_copies()) {
+            match File::read(disk, paths, &path)? {
+                File::Missing => continue,
+                File::Damaged => {}
+                File::Unreadable(error) => failure = Some(error),
+                File::Intact(intact) => *file = Some(intact),
+            }
+            any_file = true;
+        }
+        let is_second_unfinished = matches!(&files, [Some(first), None] if is_second_unfinished(disk, paths, first));
+        // The floor may be intact, behind a permission or a failing cable: never replace it.
+        if let (Some(error), [None, None]) = (failure, &files) {
+            return Err(error);
+        }
+        // A power cut can leave the old file beside the one that was written to end the disbelief.
+        if files.iter().flatten().any(|file| file.disbelief.is_none()) {
+            files = files.map(|file| file.filter(|file| file.disbelief.is_none()));
+        }
+        let intact = || files.iter().flatten();
+        Ok(Self {
+            disbelief: intact().filter_map(|file| file.disbelief).max(),
+            making: intact().next().map(|file| file.making),
+            has_origin: intact().all(|file| file.has_origin),
+            copies: files.map(|file| Some(file?.record)),
+            any_file,
+            is_second_unfinished,
+        })
+    }
+
+    /// The higher of the copies in every respect, or `None` if the floor is lost.
+    pub fn merged(&self) -> Option<FloorRecord> {
+        self.copies.iter().flatten().cloned().reduce(FloorRecord::merge)
+    }
+
+    /// Whether writing `floor` would change nothing.
+    pub fn is_current(&self, floor: &FloorRecord) -> bool {
+        self.has_origin && self.copies.iter().all(|copy| copy.as_ref() == Some(floor))
+    }
+}
+
+fn judge(
+    disk: &dyn Disk,
+    paths: &Paths,
+    path: &Path,
+    (record, origin): &(FloorRecord, Option<Origin>),
+    earlier_inode: Option<Inode>,
+) -> io::Result<Intact> {
+    let (disbelief, making, has_origin) = match origin {
+        Some(Origin::Makeshift) => (Some(Disbelief::Makeshift), Making::Makeshift, true),
+        Some(Origin::Placed(None)) => (None, Making::Bound, disk.inode(path)?.is_none()),
+        Some(Origin::Placed(Some(made))) => {
+            let is_original = earlier_inode.is_some_and(|inode| made.may_be(inode))
+                || disk.inode(path)?.is_none_or(|inode| made.may_be(inode));
+            ((!is_original).then_some(Disbelief::Copied), Making::Bound, is_original)
+        }
+        None => match is_stand_in_current(disk, paths)? {
+            Some(is_current) => ((!is_current).then_some(Disbelief::Makeshift), Making::Makeshift, false),
+            None => (None, Making::Bound, false),
+        },
+    };
+    Ok(Intact { record: record.clone(), disbelief, making, has_origin })
+}
+
+/// If an earlier release marked the floor as lying on a bare mount point: whether that release would still believe it.
+fn is_stand_in_current(disk: &dyn Disk, paths: &Paths) -> io::Result<Option<bool>> {
+    let entries = disk.list(&paths.floor)?;
+    let Some(named) = entries.iter().find_map(|entry| entry.name.strip_prefix(STAND_IN)?.strip_prefix('@')) else {
+        return Ok(None);
+    };
+    Ok(Some(if_present(disk.identity(&paths.data.join(STAND_IN)))?.flatten().as_deref() == Some(named)))
+}
+
+/// Bytes that have not been written yet read as zeros, or not at all.
+fn is_second_unfinished(disk: &dyn Disk, paths: &Paths, first: &Intact) -> bool {
+    let [first_path, path] = paths.floor_copies();
+    let whole = match first.has_origin {
+        true => first.making.origin(disk, &path).and_then(|origin| encode(&first.record, origin)),
+        false => disk.read(&first_path),
+    };
+    whole.ok().zip(disk.read(&path).ok()).is_some_and(|(whole, file)| {
+        file.len() <= whole.len() && file.iter().zip(&whole).all(|(byte, right)| byte == right || *byte == 0)
+    })
+}
+
+fn encode(record: &FloorRecord, origin: Origin) -> io::Result<Bytes> {
+    Ok(sealed::seal(&postcard::to_extend(&origin, record.to_bytes()?).map_err(io::Error::other)?))
+}
+
+fn decode(body: &[u8]) -> Option<(FloorRecord, Option<Origin>)> {
+    let (record, rest) = FloorRecord::take_from(body)?;
+    Some((record, if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) }))
+}
+
+impl FloorRecord {
+    /// Replaces both copies durably. After a failure each is whole, and either old or new.
+    pub fn save(&self, disk: &dyn Disk, paths: &Paths, making: Making) -> io::Result<()> {
+        self.replace_copies(disk, paths, making, 2)
+    }
+
+    /// As [`Self::save`], with one sync fewer. Until the second copy's sync a power cut may damage that copy, but
+    /// cannot leave it older than the first.
+    pub fn save_for_activation(&self, disk: &Meter, paths: &Paths, making: Making) -> io::Result<()> {
+        self.replace_copies(disk, paths, making, 1)?;
+        disk.defer_sync(&paths.floor_copies()[1]);
+        Ok(())
+    }
+
+    fn replace_copies(&self, disk: &dyn Disk, paths: &Paths, making: Making, synced_copies: usize) -> io::Result<()> {
+        let copies = paths.floor_copies();
+        // Both are written before either is moved, so a full disk fails before anything changes. Each is a new file,
+        // so that a backup which is written over it in place names another inode.
+        let written = copies.iter().map(|path| temp_path(path)).enumerate().try_for_each(|(place, temp)| {
+            disk.write(&temp, Bytes::new(), Access::Public)?;
+            disk.append(&temp, encode(self, making.origin(disk, &temp)?)?)?;
+            if place < synced_copies { disk.sync_file(&temp) } else { Ok(()) }
+        });
+        let move_in = |path: &PathBuf| {
+            disk.rename(&temp_path(path), path)?;
+            // FAT keeps a file's first cluster with its name, so only a sync of the file makes that rename durable.
+            if disk.inode(path)? == Some(Inode::Unnumbered) { disk.sync_file(path) } else { Ok(()) }
+        };
+        let moved = written.and_then(|()| copies.iter().try_for_each(move_in));
+        if moved.is_err() {
+            for path in &copies {
+                let _ = disk.remove(&temp_path(path));
+            }
+        }
+        moved?;
+        disk.sync_dir(&paths.floor)
+    }
+}

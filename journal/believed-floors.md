@@ -1,0 +1,71 @@
+# A device believes only the floor that it wrote, where an operator put one
+
+## The problem
+
+The default floor lies beside the data, so a `tar` restore of `/var/lib` took both back. The revoked bundle was `current`, and `--max-age`
+passed. Only a sentence in the manual stood against it.
+
+A floor on a card had a second way back. While the card was out, the daemon wrote a floor on the bare mount point, which the card then hid.
+Such a *stand-in* was told from a new card by the mount table, and tied to a file in the data. That guess was wrong
+[five times](bugs/floor-on-a-bare-mount-point.md), in both directions, and two ways to bring a revoked bundle back were still open.
+
+## The rule
+
+Each of the floor's files ends in its own inode, or in the word that it is *makeshift*: a daemon began it where it found none. A file that
+replaces another inherits that word, and only `device init` and `device adopt` remove it. A copy gives minimums until a fresh statement
+has come. A makeshift floor does so at every start. The mount table is no longer read.
+
+The two differ because a copy is wrong once, while a makeshift floor can be covered and passed again at any time. Believing it after one
+fresh statement would reopen `floor_on_bare_mount_point_is_believed --late`.
+
+## What tells a file from its copy
+
+The third column says how each row is known. The cuts and remounts are those of `real_file_systems_tell_a_floor_from_its_copy`.
+
+| Evidence | Why not alone | Known from |
+|---|---|---|
+| The directory's inode, or a token that is written once | `cp` and `rsync --inplace` leave it. Each write of the floor makes new files, so old bytes in them name another inode. | reasoning |
+| The device number, or the file system's id | Disks are numbered in the order found, and some ids derive from that. | reasoning |
+| The time of the last change | `chown` and a hard link move it, and systemd changes a state directory's owner by itself. | reasoning |
+| The inode's number | ext4 gives it out again. An overlay on ext4 with 128-byte inodes, which has nothing else, believed 1 of 4 restores. | a run |
+| Number and birth, as the issuer has it | ext4 with 128-byte inodes and F2FS by default have no birth. A copy-up changes it. On FAT one untouched file had the numbers 7, 27, 43 and 57 in four boots, and its birth moved with `time_offset`. | runs |
+| **The generation where there is one, else number and birth, and nothing on a file system that is not known to store them** | Chosen. It costs one `ioctl`. | runs |
+
+A file that was made outside an overlay, and is seen through one with the same number, counts whatever its birth: that is a copy-up. A file that
+was made through an overlay is in the upper layer already, so its birth must match.
+
+| Run | Kept the bundle | Noticed the restores |
+|---|---|---|
+| ext4, XFS and btrfs, plain and under three kinds of overlay: remounts, `chown`, four power cuts, another device number, back to 3f2bd40 and forward | always | all four kinds |
+| ext4 with 128-byte inodes, likewise | always | all; under an overlay, not always |
+| F2FS and ext4 under User Mode Linux 6.1: four boots, one after a power cut | always | `tar` |
+| vfat, likewise, with another time zone at each boot | the floor, always | no, as intended |
+
+UBIFS, JFFS2, ZFS and bcachefs are listed because their formats store inode numbers. They were not run.
+
+## What the runs found
+
+- **A power cut on vfat emptied both copies, after their directory's sync,** with 3f2bd40 too. FAT keeps a file's first cluster in its directory entry, and after a
+  rename over another file that entry is rewritten only by the file's own next sync. On such a file system each copy is now synced after its rename, before the
+  other is touched, and the same cut leaves both whole. The data has the same weakness there, but needs a case-sensitive file system anyway.
+- **Two copies must be judged apart.** A power cut can leave the copy's old file beside the new one that has only minimums. Merging them would turn the
+  minimums back into marks, so a disbelieved file is dropped if its twin is believed.
+- **Whether a floor is makeshift is read just before each write.** Pulling a card fails an activation, and the write that takes the activation back
+  would otherwise put an ordinary floor on the bare mount point.
+
+## Earlier releases
+
+They read past the new bytes and write none, so their floors count as originals, even those that were made without `init`. A stand-in of theirs counts at one
+start if they would have believed it, and is makeshift from then on.
+
+## The cost
+
+- A truck whose card is dead, whose floor was removed, or that never ran `init` has no policy after each start until a heartbeat comes, or until
+  `init` or `adopt` is run. A new card needs `init`.
+- An image that is built from files needs `adopt --image`, and a migration needs `adopt`. Otherwise each truck waits once.
+- A copy of an old floor beside sound data withdraws the bundles until a heartbeat, where it used to be raised to them. Believing data that is newer than the
+  copy was dropped unbuilt: two backups of different ages look the same. So was a third copy of the floor in the data, which a snapshot of the data would defeat.
+- A write of the floor has no more syncs, except on FAT and the like, where it has two.
+
+[The manual](../docs/storage.md#what-cannot-be-noticed) lists what is still believed. A block image of both directories restores every byte and inode that the
+device can read, so a restart before the revocation and a restore after it are the same run. Only a hardware counter tells them apart.
