@@ -356,7 +356,7 @@ impl Catalog {
             // The issuer's heartbeat leaves out the classes that have ended, and all that a delegate publishes. Another
             // word counts only beside it, since the issuer may have published the class too.
             let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);
-            let unlisted = self.delegates.version_of(&class.name, &self.trust, clock).or(retirement);
+            let unlisted = self.delegates.version_of(&class.name, retirement, &self.trust, clock);
             let listed = self.fresh_heartbeat.as_ref().and_then(|heartbeat| {
                 heartbeat.version_of(*id).or_else(|| Some(unlisted?.max(heartbeat.least_of(&class.name))))
             });

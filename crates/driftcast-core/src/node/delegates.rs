@@ -47,12 +47,20 @@ impl Delegates {
 
     /// The highest version that a class's delegates give it, if each has signed a fresh heartbeat: one may not have
     /// heard another's revocation. It counts only once a fresh heartbeat of the issuer's has shown the time.
-    pub fn version_of(&self, class: &ClassName, trust: &Trust, clock: &Clock) -> Option<Version> {
+    ///
+    /// If none lists the class, that is the version of its `retirement`. A delegate that is not heard may have revived it.
+    pub fn version_of(
+        &self,
+        class: &ClassName,
+        retirement: Option<Version>,
+        trust: &Trust,
+        clock: &Clock,
+    ) -> Option<Version> {
         let mut highest = None;
         for signer in signers(class, trust) {
             highest = highest.max(self.fresh(signer, clock)?.version_of(class.id()));
         }
-        highest
+        highest.or(retirement)
     }
 
     /// The heartbeats that [`Self::version_of`] lacks for these classes.
