@@ -91,7 +91,7 @@ pub trait Disk: Send + Sync {
         None
     }
 
-    /// How much more any user may write under `dir`, if the disk can say.
+    /// How much more this process may write under `dir`, if the disk can say.
     fn free_bytes(&self, _dir: &Path) -> Option<u64> {
         None
     }

@@ -45,7 +45,8 @@ impl Disk for RealDisk {
     fn free_bytes(&self, dir: &Path) -> Option<u64> {
         // A file system with no set size, such as ramfs, reports no blocks at all.
         let stats = rustix::fs::statvfs(dir).ok().filter(|stats| stats.f_blocks > 0)?;
-        Some(stats.f_bavail.saturating_mul(stats.f_frsize))
+        let blocks = if rustix::process::geteuid().is_root() { stats.f_bfree } else { stats.f_bavail };
+        Some(blocks.saturating_mul(stats.f_frsize))
     }
 
     fn inode(&self, path: &Path) -> io::Result<Option<Inode>> {
