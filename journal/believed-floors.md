@@ -11,12 +11,24 @@ Such a *stand-in* was told from a new card by the mount table, and tied to a fil
 
 ## The rule
 
-Each of the floor's files ends in its own inode, or in the word that it is *makeshift*: a daemon began it where it found none. A file that
+Each of the floor's files ends in its own inode, or in the word that it is *makeshift*: a daemon began it on what may be a bare mount point. A file that
 replaces another inherits that word, and only `device init` and `device adopt` remove it. A copy gives minimums until a fresh statement
 has come. A makeshift floor does so at every start. The mount table is no longer read.
 
 The two differ because a copy is wrong once, while a makeshift floor can be covered and passed again at any time. Believing it after one
 fresh statement would reopen `floor_on_bare_mount_point_is_believed --late`.
+
+Which floors are makeshift was built both ways.
+
+| Makeshift is | Result |
+|---|---|
+| Every floor that a daemon begins | A wiped device recovered, reported its bundles, and lost them at its next restart. That breaks promise 3, and `random_fleets_stay_safe_and_converge` failed on four seeds. |
+| **Every such floor, unless the daemon had to make its directory beside the data's** | Chosen. Storage that is out leaves its mount point behind, or takes both directories. The floor is written at once, since a restart would find the directory there. |
+| Every such floor, unless the data is new too (not built) | Data on tmpfs is new at every boot, so two boots without the card would bring an old floor back. |
+
+One case is left, and no design can tell it from a wipe. In the first run a truck is wiped, takes a release and restarts, and promise 3 says that it keeps
+the release. In the second, both directories are on a card. The truck starts without the card, makes them on the bare mount point, and takes the same release.
+It takes a revocation once the card is back, and then starts without it again. Both last starts find the same files, with the same inodes.
 
 ## What tells a file from its copy
 
@@ -60,7 +72,7 @@ start if they would have believed it, and is makeshift from then on.
 
 ## The cost
 
-- A truck whose card is dead, whose floor was removed, or that never ran `init` has no policy after each start until a heartbeat comes, or until
+- A truck whose card is dead, or that never ran `init` although its floor's directory was made for it, has no policy after each start until a heartbeat comes, or until
   `init` or `adopt` is run. A new card needs `init`.
 - An image that is built from files needs `adopt --image`, and a migration needs `adopt`. Otherwise each truck waits once.
 - A copy of an old floor beside sound data withdraws the bundles until a heartbeat, where it used to be raised to them. Believing data that is newer than the

@@ -17,7 +17,7 @@ were stand-ins, or which data was the same. Models that tested the fixes found e
 - **Cause:** A bare mount point and a new card look alike. Take two trucks that are imaged while their cards are out. One only reboots. The other gets its
   card back, takes a revocation, loses the card and is restored. They start from the same bytes, inodes and mounts, so one cannot keep its bundle unless the other does.
 - **The wrong guess** was that the first truck must keep it. That made the last row look impossible to fix.
-- **Fix:** Neither keeps it. [A floor that a daemon began is never believed at a start](../believed-floors.md), and the operator says which card is real, by `device init`.
+- **Fix:** Neither keeps it. [A floor that a daemon began there is never believed at a start](../believed-floors.md), and the operator says which card is real, by `device init`.
 - **Also considered:** Reaching under the card takes the right to mount. A third place, such as the mount point's parent, is read-only to the packaged
   service and absent in a container. The directory's age does not tell, since a container engine may make it.
 - **Test:** `a_floor_that_was_begun_on_a_bare_mount_point_is_never_believed_at_a_start`. The scripts stay, for real mounts. Those with a new card now run `init` on it.

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::disk::{Access, Disk, Inode, if_present, temp_path};
+use crate::disk::{Access, Disk, Inode, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
 use crate::meter::Meter;
@@ -25,7 +25,7 @@ const STAND_IN: &str = "stand-in";
 pub enum Disbelief {
     /// Its files are not those that the device wrote.
     Copied,
-    /// A daemon began it where it found none. That may be a bare mount point, which the real floor has covered since.
+    /// A daemon began it in what may be a bare mount point, which the real floor may have covered since.
     Makeshift,
 }
 
@@ -49,7 +49,7 @@ impl Disbelief {
 /// How the next files of a floor are to be taken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Making {
-    /// It goes on from a floor that was enrolled or adopted, and only these very files count.
+    /// It is in its right place, and only these very files count.
     Bound,
     /// Any copy of the files counts, and is bound when it is first opened.
     Image,
@@ -110,6 +110,12 @@ struct Intact {
     disbelief: Option<Disbelief>,
     making: Making,
     has_origin: bool,
+}
+
+/// Whether the floor's directory is missing from beside the data's. Storage that is out would have left its mount point,
+/// or taken both, so a floor that is begun there is not makeshift.
+pub(crate) fn is_vacant(disk: &dyn Disk, paths: &Paths) -> bool {
+    parent(&paths.floor) == parent(&paths.data) && matches!(if_present(disk.list(&paths.floor)), Ok(None))
 }
 
 /// What one of the two paths holds.

@@ -97,9 +97,10 @@ impl Store {
             state.seen_floors.push(floor.clone());
         }
         // The floor's storage may have been unmounted since it was last read, and have failed the last write by that.
-        state.making = state.making.next(&self.disk, &self.paths);
+        state.making = if state.was_vacant { Making::Bound } else { state.making.next(&self.disk, &self.paths) };
         match save(state.making) {
             Ok(()) => {
+                state.was_vacant = false;
                 state.seen_floors.retain(|seen| seen == floor);
                 Ok(())
             }

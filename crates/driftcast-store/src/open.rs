@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftcast_format::statement::{Statement, Trust, TrustFile};
 use driftcast_format::storage::Recovered;
 
-use crate::copies::{Disbelief, Found, Making};
+use crate::copies::{Disbelief, Found, Making, is_vacant};
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
@@ -129,6 +129,7 @@ impl Store {
                 has_lost_cache: false,
                 has_risen: false,
                 making: claim.found.making.unwrap_or(Making::Makeshift),
+                was_vacant: claim.was_vacant,
                 has_owned: data_lock.is_some(),
                 data_lock,
                 floor_lock,
@@ -166,6 +167,7 @@ struct Claim {
     trust: Trust,
     /// This boot's name, if the floor reverts at each boot and has not been opened in this one.
     unmarked_boot: Option<Bytes>,
+    was_vacant: bool,
 }
 
 impl Claim {
@@ -173,6 +175,7 @@ impl Claim {
         paths.refuse_overlap()?;
         // Once before anything is made, so that a refusal leaves no trace, and once under the lock.
         Self::read(disk, paths, given)?;
+        let was_vacant = is_vacant(disk, paths);
         let lock_if_room = |dir| {
             let lock = lock_dir(disk, dir);
             let lacks_room = matches!(&lock, Err(StoreError::Io { cause, .. }) if is_out_of_room(cause));
@@ -190,7 +193,7 @@ impl Claim {
         }
         let saved = if floor.is_within(given) { None } else { floor.trust() };
         let trust = saved.unwrap_or_else(|| given.clone());
-        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot })
+        Ok(Self { locks, marker_intact, found, floor, trust, unmarked_boot, was_vacant })
     }
 
     fn require(&mut self, file: &TrustFile) {

@@ -10,7 +10,7 @@ use driftcast_format::statement::{Release, Trust};
 use driftcast_format::storage::{Key, Recovered, Storage};
 
 use crate::cache::read_cache;
-use crate::copies::Found;
+use crate::copies::{Found, Making};
 use crate::disk::{Disk, Entry, if_present, if_syncable, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::{FloorRecord, Mark};
@@ -132,10 +132,16 @@ impl Store {
     fn heal_floor(&mut self, found: &Found, floor: &FloorRecord, is_writable: bool) -> Result<(), StoreError> {
         let (disk, paths, making) = (&self.disk, &self.paths, locked(&self.state).making);
         if found.copies == [None, None] {
+            let advice = match making {
+                Making::Makeshift => {
+                    "Mount the floor's storage if it is out; if it is lost, run `driftcast device init`, or each start \
+                     will wait like this"
+                }
+                _ => "It needs no command to recover",
+            };
             self.repairs.push(format!(
                 "there is no floor in {}, so this device activates only what a fresh heartbeat or release vouches \
-                 for. Mount the floor's storage if it is out; if it is lost, run `driftcast device init`, or each start \
-                 will wait like this",
+                 for. {advice}",
                 paths.floor.display()
             ));
             if is_writable && floor.has_bounds() {

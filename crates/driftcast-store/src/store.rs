@@ -11,7 +11,7 @@ use driftcast_format::statement::{Release, Statement, Trust};
 use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_format::{Blob, ClassName};
 
-use crate::copies::Making;
+use crate::copies::{Making, is_vacant};
 use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
 use crate::locked;
@@ -63,6 +63,8 @@ pub(crate) struct State {
     pub has_risen: bool,
     /// How the floor's files were made, when one of them was last intact.
     pub making: Making,
+    /// Whether the floor's place was [vacant](is_vacant), and no floor has been written since.
+    pub was_vacant: bool,
     /// Whether this process has ever held the data's lock.
     pub has_owned: bool,
     /// Each is `None` while its directory is missing, or a full disk has no room for it.
@@ -108,7 +110,13 @@ impl Store {
     /// Begins a change that needs space, first finishing what a bad disk left undone.
     pub(crate) fn begin(&self) -> io::Result<MutexGuard<'_, State>> {
         let mut state = self.begin_removal()?;
+        state.was_vacant |= state.floor_lock.is_none() && is_vacant(&self.disk, &self.paths);
         lock_late(&self.disk, &self.paths.floor, None, &mut state.floor_lock)?;
+        // The next start would take an empty directory for a bare mount point.
+        if state.was_vacant {
+            self.read_floor(&mut state)?;
+            self.save_floor(&mut state)?;
+        }
         if !state.is_laid_out {
             lay_out(&self.disk, &self.paths, &self.first_root)?;
             state.is_laid_out = true;

@@ -192,3 +192,27 @@ fn damage_to_both_files_of_a_running_stores_floor_costs_nothing() {
     drop(store);
     assert_eq!(active_counter(&device.start().1, "list"), Some(1));
 }
+
+#[test]
+fn a_floor_that_a_daemon_begins_is_believed_only_if_it_had_to_make_the_directory_beside_the_data() {
+    for (floor, is_there, is_believed) in
+        [("/var/data.floor", false, true), ("/var/data.floor", true, false), ("/card/floor", false, false)]
+    {
+        for is_full in [false, true] {
+            let mut device = Device::blank(0);
+            device.paths.floor = floor.into();
+            if is_there {
+                device.disk.create_dir_all(&device.paths.floor, Access::Public).unwrap();
+            }
+            // The first run hears nothing.
+            device.disk.set_full(is_full);
+            let (store, _) = device.open(&TRUST, NO_CAP).unwrap();
+            device.disk.set_full(false);
+            store.write(&payload(1), "relayed".into()).unwrap();
+            drop(store);
+            device.disk.power_cut();
+            device.start().0.activate(&bundle("list", 1)).unwrap();
+            assert_eq!(active_counter(&device.start().1, "list"), is_believed.then_some(1), "{floor} {is_there}");
+        }
+    }
+}

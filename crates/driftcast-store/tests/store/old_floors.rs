@@ -52,7 +52,6 @@ fn a_lost_floor_brings_back_neither_a_revoked_key_nor_a_version_below_the_data()
         assert_eq!((recovered.floor.minimums, &recovered.trust), (vec![newer.release().clone()], &*ROTATED));
         assert!(store.activate(&bundle("list", 9)).is_err());
     }
-    assert_eq!(Store::enrol(&device.disk, &device.paths, &TRUST).unwrap(), Enrolment::FloorLost);
     device.start().0.activate(&newer).unwrap();
     assert_eq!(device.start().1.floor.minimums, []);
 }

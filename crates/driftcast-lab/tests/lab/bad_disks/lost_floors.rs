@@ -8,7 +8,7 @@ use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{HeartbeatBody, Listing, ReleaseKey, SecretKey, SigningKey, Statement, Unstamped};
 use driftcast_core::{Now, Timestamp, Version};
 use driftcast_issuer::{Change, Content, Decision, Feed, Issuer, Joining};
-use driftcast_store::{Adoption, FakeDisk, Store};
+use driftcast_store::{Access, Adoption, Disk, FakeDisk, Store};
 
 use super::paths;
 use super::truck::*;
@@ -173,12 +173,17 @@ fn a_start_with_a_newer_trust_file_does_not_make_a_device_that_was_behind_look_c
     assert_eq!(truck.status().state, ClassState::Current);
 }
 
+fn unmount_floor(truck: &Truck) {
+    truck.disk.remove_tree(&paths().floor);
+    truck.disk.create_dir_all(&paths().floor, Access::Public).unwrap();
+}
+
 #[test]
 fn a_floor_that_was_begun_on_a_bare_mount_point_is_never_believed_at_a_start() {
     for restarts in [false, true] {
         let mut truck = Truck::holding(b"allow 16");
         let card = truck.disk.snapshot(&paths().floor);
-        truck.disk.remove_tree(&paths().floor);
+        unmount_floor(&truck);
         if restarts {
             truck.restart()
         } else {
@@ -208,7 +213,7 @@ fn a_floor_on_a_new_card_outlasts_a_boot_without_it_once_it_is_enrolled_or_adopt
     for is_adopted in [false, true] {
         let mut truck = Truck::holding(b"allow 16");
         truck.stop();
-        truck.disk.remove_tree(&paths().floor);
+        unmount_floor(&truck);
         if !is_adopted {
             Store::enrol(&truck.disk, &paths(), &truck.issuer.trust().unwrap()).unwrap();
         }
@@ -221,7 +226,7 @@ fn a_floor_on_a_new_card_outlasts_a_boot_without_it_once_it_is_enrolled_or_adopt
             Store::adopt(&truck.disk, &paths(), Adoption::Here).unwrap();
         }
         let card = truck.disk.snapshot(&paths().floor);
-        truck.disk.remove_tree(&paths().floor);
+        unmount_floor(&truck);
         truck.restart();
         truck.scrub();
         truck.disk.restore(&card);

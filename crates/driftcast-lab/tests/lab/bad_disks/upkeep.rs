@@ -40,10 +40,6 @@ fn whatever_is_removed_or_damaged_under_a_running_device_it_takes_the_next_relea
             truck.scrub();
             assert_eq!(truck.parts().1.usage().used_bytes, truck.disk.used_bytes(), "{path:?}");
             truck.disk.power_cut();
-            if is_removed && path == paths().floor {
-                // The floor that was made in its place may lie on a bare mount point, so it needs the operator's word.
-                Store::adopt(&truck.disk, &paths(), driftcast_store::Adoption::Here).unwrap();
-            }
             truck.restart();
             assert_eq!((truck.status().state, truck.report().has_floor), (ClassState::Current, true), "{path:?}");
         }
