@@ -7,4 +7,4 @@ Script: `archived_checkpoint_blocks_revocation`.
 - **Cause.** Every refusal counted as an outage, which fails a build so that it is not needlessly whole.
 - **Fix.** An object that answers 403, or 500 to every try, counts as lost while the catalog can be read.
 - **Test.** `objects_that_the_bucket_refuses_...` in `driftcast/tests/bucket/client.rs`.
-- **Cost.** Four answers of 500 in a row can make a release whole that could have been a patch.
+- **Cost.** An object that answers 500 for 20 s makes a release whole. That was once half a second: see [the retries](../bucket-retries.md).

@@ -39,7 +39,7 @@ impl Patience {
             let is_spent = locked(&self.0).is_some_and(|given_up| given_up.elapsed() < LIMIT);
             if began.saturating_duration_since(since) >= if is_spent { SHORT_LIMIT } else { LIMIT } {
                 *locked(&self.0) = Some(Instant::now());
-                return outcome;
+                return outcome.map_err(|error| lasting(error, since));
             }
             if !is_spent && since.elapsed() >= QUIET && !std::mem::replace(&mut has_told, true) {
                 tracing::warn!("the store answers {status}, and is tried again for {} s", LIMIT.as_secs());
@@ -53,6 +53,14 @@ impl Patience {
 pub fn status_of(error: &IssuerError) -> Option<StatusCode> {
     let IssuerError::Unavailable { cause, .. } = error else { return None };
     cause.split_once(BEFORE_STATUS)?.1.get(..3)?.parse().ok()
+}
+
+/// The library's words cover only its own last tries.
+fn lasting(mut error: IssuerError, since: Instant) -> IssuerError {
+    if let IssuerError::Unavailable { cause, .. } = &mut error {
+        *cause = format!("it has refused a request for {} s; the last try gave: {cause}", since.elapsed().as_secs());
+    }
+    error
 }
 
 fn may_pass(status: &StatusCode) -> bool {
