@@ -72,6 +72,15 @@ simulator.
   than the checkpoint, so a new checkpoint costs a lagging truck nothing.
 - A patch of 80% of the whole or more is not sent. The log restarts one byte further on, where no device can be.
 
+## After a restore
+
+A restored issuer may have forgotten steps, and must not use their positions again. It used to start the log afresh far along, so after a
+lost floor an urgent rollback cost every device the whole bundle, which was 8 MB in one test. But a log may have gaps, as it does after a step
+is undone. The issuer now keeps the log that it has, and puts the next step at that far position. A device at a known version patches:
+in `tests/issuer/gaps.rs` the rollback of a 400 KB list is under 300 bytes. A device at a forgotten version lies in the gap, and fetches
+the checkpoint and the steps. Those can be a third more than a fresh checkpoint, but it usually holds the checkpoint already.
+An issuer that has lost the class's files, or has heard a later release than its own, still starts afresh.
+
 ## A wrong guess
 
 We took steps to be nearly free to apply, so the first version (`bac6231`) kept no bundle: it rebuilt the previous one

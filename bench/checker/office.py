@@ -111,6 +111,9 @@ class Office(Machine):
         with self.in_use():
             began = time.time()
             done = self.run("issuer", "publish", self.data, cls, file, "--json", "--allow-shrink", *flags, variables=variables)
+        # A release that no neighbour took in time is said to be saved, so it is held to every promise of an acknowledged one.
+        if done.returncode == 1 and "is saved on this machine" in done.stderr:
+            done.returncode = 0
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
         sent = {"t0": began, "t1": time.time(), "cls": cls, "sha": hashlib.sha256(bundle).hexdigest(), "flags": flags}
         error = done.stderr[-1000:] if done.returncode else ""

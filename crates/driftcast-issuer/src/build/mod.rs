@@ -45,6 +45,8 @@ pub(crate) struct Site<'a> {
     pub recent: &'a [Release],
     /// Where the log restarts if it must, or if the newest release's payloads are lost.
     pub restart_position: u64,
+    /// Whether the next step goes there too, since forgotten releases may have used the positions after the known ones.
+    pub leaves_gap: bool,
     pub shelf: &'a dyn Shelf,
     pub mtu: usize,
     pub now: Timestamp,
@@ -171,7 +173,8 @@ impl<'a> Site<'a> {
         // No release says how long its checkpoint's version is, but those that share it were made from that version.
         let sharing = self.recent.iter().filter(|other| other.checkpoint == release.checkpoint);
         let mut material = Material::of(release, sharing.map(|other| other.len).max()?, self.shelf)?;
-        material.layout.position = self.recent.iter().map(|other| other.position()).max()?;
+        let used = self.recent.iter().map(|other| other.position());
+        material.layout.position = used.chain(self.leaves_gap.then_some(self.restart_position)).max()?;
         let old = if release.sha256 == sha256(bundle) { bundle.clone() } else { bundle_of(release, self.shelf)? };
         let step = if old == bundle { Bytes::new() } else { log::encode_step(&patch::diff(&old, bundle)).into() };
         Some(Start { release, material, old, step })

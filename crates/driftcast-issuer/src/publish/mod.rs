@@ -108,9 +108,10 @@ struct Plan {
     entry: Option<Entry>,
     /// The other sides of a conflict, whose files are kept too.
     rivals: Vec<Entry>,
-    /// Where the log starts again, if it does. It must not fork, so it goes on only from a release that is the last.
+    /// Where the log starts again, if it does. It must not fork, so it goes on only from the last known release.
     restart_position: u64,
     continues_log: bool,
+    leaves_gap: bool,
     may_exist: bool,
     version: Version,
     issued: Timestamp,
@@ -332,7 +333,6 @@ fn plan(
     let newest = ledger.classes.get(class).map(|verdict| &verdict.newest);
     let is_last = |(_, own): &(Entry, Release)| {
         newest.is_some_and(|(_, source)| *source == Source::Log)
-            && !restores.may_lack_release(class)
             && (ledger.trust.upholds(own) || !ledger.may_be_superseded(class, own))
     };
     let mut roots = (1..=ledger.trust.epoch()).filter_map(|epoch| ledger.trust.root_at(epoch).ok());
@@ -342,7 +342,7 @@ fn plan(
         && restores.found.is_empty()
         && !machine.stores.is_cut_off
         && !was_delegated;
-    let is_certain = is_new || own.is_some_and(is_last);
+    let is_certain = is_new || (own.is_some_and(is_last) && !restores.may_lack_release(class));
     // A delegate that takes a class over may know nothing of the urgent version that devices may be keeping.
     let is_handed_over = history.last_logged().is_none() && ledger::is_delegated(ledger.trust.root(), class);
     let (mut lineage, included) = history.succession();
@@ -367,7 +367,8 @@ fn plan(
         entry: own.map(|(entry, _)| entry.clone()),
         rivals: ledger.state.stocked(class).filter(|entry| own.is_none_or(|(own, _)| own != *entry)).cloned().collect(),
         restart_position: history.restart_position((!is_certain).then_some(version)),
-        continues_log: is_certain && own.is_some_and(|(_, own)| !own.retires),
+        continues_log: own.is_some_and(|own| is_last(own) && !own.1.retires),
+        leaves_gap: !is_certain,
         may_exist: newest.is_some()
             || restores.may_lack_release(class)
             || was_delegated
@@ -429,7 +430,8 @@ fn build(
     let local = Shelf::open(&local, &plan.trust, class, plan.entry.as_ref());
     let opa = plan.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
     let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
-    let site = Site { recent, restart_position: plan.restart_position, shelf, mtu: machine.mtu, now: plan.issued };
+    let Plan { restart_position, leaves_gap, .. } = *plan;
+    let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: plan.issued };
     let built = build::build(&site, &bundle, progress);
     shelf.check()?;
     let built = built.ok_or_else(|| IssuerError::DoesNotRebuild(class.clone()))?;

@@ -5,6 +5,7 @@ mod conflicts;
 mod fixture;
 mod forgotten;
 mod full_disk;
+mod gaps;
 mod keys;
 mod lanes;
 mod layout;
