@@ -69,6 +69,6 @@ The device sees only OPA's requests, and has no access to its data.
 
 - A class cannot gain or lose roots. That takes a new class, and OPA has neither policy from the retirement until its next try, within `max_delay_seconds`.
 - A class of mixed kinds from an earlier issuer keeps old data behind an alarm, where the sweep removed most of it by itself.
-- `publish` unpacks a tar file once more. For a class whose releases do not state their kind, it also reads the newest bundle, as does `retire`.
+- `publish` unpacks a tar file once more. For a class whose releases do not state their kind, it also reads the newest such file, as does `retire`.
   Of the older ones it reads only those on its own disk, so that no revocation waits for them.
 - A device writes a small file for each bundle that OPA loads. An OPA that is taken away leaves an alarm until that file is removed.

@@ -14,7 +14,7 @@ use crate::build;
 use crate::history::Mark;
 use crate::publish::Content;
 use crate::replica::ledger::Ledger;
-use crate::replica::shelf::Shelf;
+use crate::replica::shelf::{KEPT_VERSIONS, Shelf};
 
 /// Why OPA would not do what a decision means.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -73,7 +73,7 @@ impl Past {
             Content::EmptyForOpa(empty) => Some(empty),
             _ => return self.check_bundle(shelves, bundle),
         };
-        let (shelf, kinds) = (shelves[0], merged(self.unstated(shelves).into_iter().chain(self.stated.clone())));
+        let (shelf, kinds) = (shelves[0], merged(self.unstated(shelves, 1).into_iter().chain(self.stated.clone())));
         let newest = shelf.releases.first().filter(|_| given.is_some() || kinds.iter().any(|it| it.is_signed));
         let newest = newest.and_then(|release| match release.retires {
             true => release.opa.as_ref()?.empty_bundle.clone(),
@@ -87,7 +87,7 @@ impl Past {
         if archive.is_delta {
             return Err(Refusal::Delta);
         }
-        let (shelf, kind, unstated) = (shelves[0], archive.kind(), self.unstated(shelves));
+        let (shelf, kind, unstated) = (shelves[0], archive.kind(), self.unstated(shelves, KEPT_VERSIONS));
         // A class that already has both kinds, from a thief, a conflict or an earlier program, must not be held up.
         let kept = shelf.releases.iter().filter_map(|release| release.opa.as_ref());
         let usual: Vec<_> = unstated.iter().chain(&self.stated).chain(kept).map(|it| it.has_roots).collect();
@@ -102,13 +102,18 @@ impl Past {
     }
 
     /// The kinds of the latest bundles whose releases do not state them, as those of earlier programs do not.
-    fn unstated(&self, [shelf, local]: Shelves<'_>) -> Option<OpaClass> {
+    /// Only the newest that OPA can read decides what is refused, so no revocation waits for older ones to be downloaded.
+    fn unstated(&self, [shelf, local]: Shelves<'_>, max_downloads: usize) -> Option<OpaClass> {
         let releases = shelf.releases.iter().take_while(|release| release.opa.is_none());
         let releases = releases.filter(|release| !release.retires && release.version.epoch() >= self.trusted_epoch);
-        // Only the newest decides what is refused, so a revocation does not wait for the others to be downloaded.
-        let bundles = releases.enumerate().map(|(at, it)| build::bundle_of(it, if at == 0 { shelf } else { local }));
-        let archives = bundles.filter_map(|bundle| Archive::read(&bundle?[..]));
-        merged(archives.filter(|archive| archive.has_files).map(|archive| archive.kind()))
+        let mut kinds = Vec::new();
+        for (at, release) in releases.enumerate() {
+            let is_needed = kinds.is_empty() && at < max_downloads;
+            let bundle = build::bundle_of(release, if is_needed { shelf } else { local });
+            let archive = bundle.and_then(|bundle| Archive::read(&bundle[..])).filter(|archive| archive.has_files);
+            kinds.extend(archive.map(|archive| archive.kind()));
+        }
+        merged(kinds)
     }
 }
 
