@@ -163,10 +163,16 @@ impl Wiring<'_> {
     }
 
     /// When to ask for a heartbeat, on a link that is sent them only when it asks and can pay for one.
-    /// A new root takes the last one away, with all that it confirmed, so the next is asked for at once.
+    /// After a new root, only a heartbeat confirms the old releases that were signed again, so it is asked for at once.
     pub fn confirm_at(&self) -> Option<Uptime> {
         let confirm_us = self.spec().confirm_us.filter(|_| !self.is_holding_back())?;
-        Some(self.heartbeat_at() + self.node.heartbeat().map_or(0, |_| confirm_us))
+        let counter = self.heartbeat_counter();
+        let is_unconfirmed = counter == Version::NONE
+            || self
+                .node
+                .newest_releases()
+                .any(|release| release.decision() < release.version && release.version > counter);
+        Some(self.heartbeat_at() + if is_unconfirmed { 0 } else { confirm_us })
     }
 
     /// When the rate next allows a frame.

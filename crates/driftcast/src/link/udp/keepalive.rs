@@ -1,7 +1,7 @@
 //! What keeps an idle wire open: the keepalives that go to a configured peer, and the terms that come with its own.
 
 use driftcast_core::Uptime;
-use driftcast_core::node::Quiet;
+use driftcast_core::node::{ClassState, ClassStatus, Quiet};
 
 use crate::link::Wiring;
 use crate::link::control::{self, Terms};
@@ -72,12 +72,20 @@ impl Keepalive {
     pub fn quiet(&self, wiring: &Wiring) -> Quiet {
         match (self.theirs, wiring.spec().confirm_us.zip(self.heartbeat_age_us)) {
             (Some((terms, is_level)), _) => Quiet { heartbeats: terms.is_quiet, reports: terms.is_quiet && is_level },
-            (None, Some((confirm_us, age_us))) => {
-                Quiet { heartbeats: age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US), reports: true }
-            }
+            (None, Some((confirm_us, age_us))) => Quiet {
+                heartbeats: age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US),
+                reports: !awaits_offer(wiring),
+            },
             (None, None) => Quiet::default(),
         }
     }
+}
+
+/// Whether the node needs a statement that only its reports ask for: an older release with a revocation that it lacks,
+/// or a heartbeat that vouches for a class.
+fn awaits_offer(wiring: &Wiring) -> bool {
+    let awaits = |class: &ClassStatus| class.missing_urgent_version.is_some() || class.state == ClassState::Waiting;
+    wiring.node().status(wiring.now).classes.values().any(awaits)
 }
 
 /// A sixth of the NAT's time is left for a keepalive that is lost or late.

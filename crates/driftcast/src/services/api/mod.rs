@@ -26,6 +26,7 @@ use self::body::Body;
 use self::bundles::Bundles;
 use self::workers::Workers;
 use super::Device;
+use crate::daemon::Report;
 use crate::status::Overview;
 
 /// Long polls count too. A further connection is closed at once, so that clients cannot use up the
@@ -143,15 +144,28 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
     let reply = match (path, path.strip_prefix("/bundles/")) {
         (_, Some(class)) => api.bundles.reply(class, &request.headers, client).await,
         ("/health", _) => api.health.run(move || probe.with_node(|_, _| text(StatusCode::OK, "ok"))).await,
+        ("/ready", _) => api.health.run(move || Ok(readiness(&probe.report()?))).await,
         ("/status", _) => overview.await.and_then(|overview| {
             Ok(reply(StatusCode::OK, "application/json", Body::whole(serde_json::to_string(&overview)? + "\n")))
         }),
         ("/metrics", _) => overview.await.and_then(|overview| {
             Ok(reply(StatusCode::OK, prometheus::TEXT_FORMAT, Body::whole(metrics::render(&overview)?)))
         }),
-        _ => Ok(text(StatusCode::NOT_FOUND, "the paths are /status, /health, /metrics and /bundles/CLASS")),
+        _ => Ok(text(StatusCode::NOT_FOUND, "the paths are /status, /health, /ready, /metrics and /bundles/CLASS")),
     };
     reply.unwrap_or_else(|error| text(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
+}
+
+/// A gateway is ready while its way to the issuer works. The heartbeat's age must not count: an outage of the bucket
+/// stops all heartbeats, and a revocation must still pass.
+fn readiness(report: &Report) -> Reply {
+    let unready = |why| text(StatusCode::SERVICE_UNAVAILABLE, why);
+    match report.transports.iter().filter_map(|link| link.named_peer_answers).max() {
+        _ if report.issuer.is_some() => text(StatusCode::OK, "ok"),
+        Some(true) => text(StatusCode::OK, "ok"),
+        Some(false) => unready("no peer that the links name is answering"),
+        None => unready("no link names a peer; name the issuer with peer=HOST:PORT"),
+    }
 }
 
 fn text(status: StatusCode, message: &str) -> Reply {

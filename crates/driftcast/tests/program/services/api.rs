@@ -332,3 +332,20 @@ fn is_served_beside_slow_readers(bundles: u64, bytes: usize, readers: u64) {
         assert_eq!(unzipped(&asking.join().unwrap()), revocation);
     });
 }
+
+#[test]
+fn a_gateway_is_ready_while_its_named_peer_answers_even_without_heartbeats() {
+    let (fleet, [api, upstream_at, gateway_at]) = (Fleet::new(), [(); 3].map(|()| address()));
+    let [upstream, gateway, truck] = ["upstream", "gateway", "truck"].map(|name| fleet.device(name));
+    let links = [udp(address(), &[upstream_at]) + "&nat=6s", udp(gateway_at, &[])];
+    let _gateway = gateway.start_as(gateway.run_command(&links).arg("--api").arg(api.to_string()));
+    let _truck = truck.start(&[udp(address(), &[gateway_at])]);
+    let code = || client().get(format!("http://{api}/ready")).call().unwrap().status();
+    wait_until("it has a guest", || gateway.status()["transports"][1]["peers"] == 1);
+    assert_eq!(code(), 503);
+    let daemon = upstream.start(&[udp(upstream_at, &[])]);
+    wait_until("it is ready", || code() == 200);
+    assert!(gateway.status()["heartbeat_age_s"].is_null());
+    daemon.kill();
+    wait_until("it is no longer ready", || code() == 503);
+}
