@@ -55,6 +55,8 @@ const PROBE_SHARES: (f64, f64) = (0.2, 0.02);
 const SLOWEST_PROBES: f64 = 16.0;
 /// The part of the general bucket's depth that is kept for statements, and for payloads which it can finish.
 const SHORT_SHARE: f64 = 1.0 / 3.0;
+/// Below that, longer ones still have this share of the refill.
+const LONG_REFILL_SHARE: f64 = 0.6;
 /// The part of the reserve's depth that is kept for the device's own revocations.
 const OWN_SHARE: f64 = 0.5;
 
@@ -67,7 +69,8 @@ pub struct Meter {
     levels: [f64; 4],
     /// Whether ordinary data is held back until the general bucket has [`RESUME_BYTES`].
     is_holding_back: bool,
-    /// Whether long ordinary payloads wait until it has that much above its [`SHORT_SHARE`].
+    /// The part of the general bucket that long ordinary payloads may have, and whether they wait for it to be that much.
+    long_bytes: f64,
     is_holding_long: bool,
     /// What probes have lately taken. It is a limit, and the buckets still pay for them.
     probed_bytes: f64,
@@ -156,6 +159,7 @@ impl Meter {
             }),
             frame_bytes: 0.0,
             is_holding_back: true,
+            long_bytes: 0.0,
             is_holding_long: true,
             probed_bytes: (saved.probed_bytes as f64).min(PROBE_SHARES.1 * day),
             set_aside_bytes: None,
@@ -352,7 +356,11 @@ impl Meter {
         let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
         let reserve_bytes = bytes(self.levels[RESERVE] + self.shares[NEWEST].bytes as f64);
         let kept_bytes = reserve_bytes.saturating_sub(bytes(self.unkept_bytes()));
-        let long_bytes = if self.is_holding_long || self.is_holding_back { 0 } else { bytes(self.long_bytes()) };
+        let long_bytes = if self.is_holding_long || self.is_holding_back {
+            0
+        } else {
+            bytes(self.long_bytes.min(self.levels[GENERAL]))
+        };
         let spare_bytes = reserve_bytes.saturating_sub((OWN_SHARE * self.depth(RESERVE)) as u64);
         // Probes go at twice their lasting pace while their burst is whole, and ever more slowly as it is used.
         let (lasting, burst) = (PROBE_SHARES.0 * self.bytes_per_day, PROBE_SHARES.1 * self.bytes_per_day);
@@ -377,10 +385,6 @@ impl Meter {
     /// What the reserve holds beyond what is kept for payloads which it can finish.
     fn unkept_bytes(&self) -> f64 {
         self.levels[RESERVE] - KEPT_SHARE * self.depth(RESERVE) - self.shares[RECENT].bytes as f64
-    }
-
-    fn long_bytes(&self) -> f64 {
-        self.levels[GENERAL] - SHORT_SHARE * self.depth(GENERAL)
     }
 
     /// What probes may take at once. They leave the last of the upkeep to handshakes, and the reserve what it keeps.
@@ -468,7 +472,9 @@ impl Meter {
         self.paid_bytes[bucket] += taken;
         self.shares[RECENT].bytes = self.shares[RECENT].bytes.min(self.levels[RESERVE] as u64);
         self.is_holding_back |= self.levels[GENERAL] <= 0.0;
-        self.is_holding_long |= self.long_bytes() < self.frame_bytes;
+        let left_bytes = self.long_bytes - if bucket == GENERAL && !self.is_holding_long { taken } else { 0.0 };
+        self.long_bytes = left_bytes.max(0.0);
+        self.is_holding_long |= self.long_bytes < self.frame_bytes;
     }
 
     fn refill(&mut self, elapsed_us: f64, mut most_bytes: [f64; 4]) {
@@ -492,7 +498,10 @@ impl Meter {
         self.probed_bytes = (self.probed_bytes - PROBE_SHARES.0 * self.bytes_per_day * elapsed_us / DAY_US).max(0.0);
         let resume_bytes = RESUME_BYTES.min(self.depth(GENERAL) / 4.0);
         self.is_holding_back &= self.levels[GENERAL] < resume_bytes;
-        self.is_holding_long &= self.long_bytes() < resume_bytes.max(self.frame_bytes);
+        // Long payloads are also sure of a part of the refill, or short messages could starve them.
+        let sure_bytes = (self.long_bytes + income * LONG_REFILL_SHARE).min(resume_bytes);
+        self.long_bytes = sure_bytes.max(self.levels[GENERAL] - SHORT_SHARE * self.depth(GENERAL)).max(0.0);
+        self.is_holding_long &= self.long_bytes < resume_bytes;
     }
 }
 

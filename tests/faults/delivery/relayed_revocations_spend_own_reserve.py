@@ -1,4 +1,4 @@
-"""A sensor with `--class own` and `budget=1MB` has spent its general bucket. Three classes that it does not take get a revocation of 30 KB each.
+"""A sensor with `--class own` and `budget=1MB&relay=all` has spent its general bucket. Three classes that it does not take get a revocation of 30 KB each.
 Then its own class gets one of 30 KB. Nobody is behind the sensor.
 Right: the reserve of 70 KB pays for its own. With --control the other three are routine. With V=old the three are routine releases
 of classes that once had a revocation, and the sensor first hears of them now.  Exit 0: right; 1: fault; 2: could not test."""
@@ -9,7 +9,7 @@ import time
 from rigs.wires import CONTROL, device, done, fleet, has, issuer, need, publish, status, stop, until
 
 WAIT, OLD = int(os.environ.get("WAIT", 60)), os.environ.get("V") == "old"
-LINK = "udp://127.0.0.1:0?peer=127.0.0.1:7402&budget=1MB"
+LINK = "udp://127.0.0.1:0?peer=127.0.0.1:7402&budget=1MB&relay=all"
 first, own = os.urandom(2000), os.urandom(30_000)
 fleet()
 publish("own", first)

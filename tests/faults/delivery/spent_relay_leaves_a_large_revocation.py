@@ -18,7 +18,7 @@ publish("A", rules())
 start(f"issuer run A {link(7401)}")
 classes = "--class signs" + " --class rev" * CONTROL
 must(f"device init unit --trust trust.json {classes}")
-start(f"device run unit --trust trust.json {classes} {link(7402, 7401)}&budget=1MB {link(7403)}")
+start(f"device run unit --trust trust.json {classes} {link(7402, 7401)}&budget=1MB&relay=all {link(7403)}")
 device("truck", 7404, 7403)
 need(until(lambda: active("truck") == rules(), 20), "the truck got nothing")
 

@@ -86,7 +86,20 @@ impl Node {
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
+        // A node that takes no class is there only to relay.
+        if self.state.config.classes.as_ref().is_some_and(BTreeSet::is_empty) {
+            link.relay_all();
+        }
         id
+    }
+
+    /// Lets a wire's budget pay for all of the classes that the device does not take, and not only for their small
+    /// revocations. It is off because those classes can starve the device's own. Turn it on for the uplink of a unit
+    /// that serves other classes than it takes. See `journal/metered-wires.md`.
+    pub fn relay_all(&mut self, link: LinkId) {
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
+            link.relay_all();
+        }
     }
 
     /// Forgets a link, and what its neighbours had asked for.
@@ -148,6 +161,11 @@ impl Node {
         if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
             link.measure(path);
         }
+    }
+
+    /// Whether a wire has stopped asking for a long payload, so that the rest of its budget is left to short ones.
+    pub fn awaits_refill(&self, link: LinkId) -> bool {
+        self.link(link).is_some_and(Link::awaits_refill)
     }
 
     /// Says that a wire's peer can probably be reached again. If the wire is waiting for it, it reports at once.

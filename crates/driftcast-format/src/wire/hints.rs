@@ -125,9 +125,9 @@ pub struct PeerState {
     pub rate_bps: u64,
     /// The largest frame that the sender wants to be sent.
     pub mtu: u32,
-    /// It follows the other fields, and earlier releases leave it out.
+    /// It has its default if the part ends before it.
     #[serde(skip)]
-    pub standing: Option<Standing>,
+    pub standing: Standing,
 }
 
 /// What lets two ends find an urgent release without their inventories, and save a spent budget for it.

@@ -77,8 +77,9 @@ impl<'a> Part<'a> {
                         Self::Advert(Advert { crowd, awaited: encoding::take(&mut body).flatten(), ..advert })
                     }),
                     REQUEST => encoding::take(&mut body).map(Self::Request),
-                    PEER_STATE => encoding::take(&mut body)
-                        .map(|state| Self::PeerState(PeerState { standing: encoding::take(&mut body), ..state })),
+                    PEER_STATE => encoding::take(&mut body).map(|state| {
+                        Self::PeerState(PeerState { standing: encoding::take(&mut body).unwrap_or_default(), ..state })
+                    }),
                     HEAD => Some(Self::Head(body)),
                     PIECE => Some(Self::Piece(body)),
                     _ => Some(Self::Skipped),
@@ -142,10 +143,7 @@ impl Request {
 impl PeerState {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        match &self.standing {
-            Some(standing) => write_part(out, PEER_STATE, &(self, standing)),
-            None => write_part(out, PEER_STATE, self),
-        }
+        write_part(out, PEER_STATE, &(self, self.standing));
     }
 }
 

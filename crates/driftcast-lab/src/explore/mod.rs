@@ -31,14 +31,18 @@ pub struct Args {
     /// Draw histories of clock faults, restores, rebuilds and copies of the issuer, in place of simulated fleets.
     #[arg(long, conflicts_with = "out")]
     histories: bool,
+    /// Draw only stories of many classes, budgets and short contacts, and one for every seed.
+    #[arg(long, conflicts_with = "histories")]
+    passes: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
     let (seeds, threads) = (args.seeds.range()?, args.seeds.threads()?);
+    let failure_of = if args.passes { failure_of_passes } else { first_failure };
     let save = |seed, failure: &Failure| {
-        say(describe(seed, failure));
+        say(if args.passes { format!("seed {seed}: {failure}") } else { describe(seed, failure) });
         let Some(out) = &args.out else { return };
-        let Some((plan, failure)) = first_failure(seed) else { return };
+        let Some((plan, failure)) = failure_of(seed) else { return };
         let (plan, failure) = plan.shrink(failure);
         match plan.scenario().and_then(|scenario| scenario.save(&out.join(seed.to_string()))) {
             Ok(path) => say(format!("seed {seed}, cut down in {}: {failure}", path.display())),
@@ -47,7 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     };
     let failures = match args.histories {
         true => histories(seeds, threads, &|seed, failure| say(format!("seed {seed}: {failure}"))),
-        false => explore(seeds, threads, &save),
+        false => check_all(seeds, threads, &|seed| failure_of(seed).map(|(_, failure)| failure), &save),
     };
     say(format!("{} of {} seeds failed", failures.len(), args.seeds.count));
     Ok(if failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
@@ -60,8 +64,13 @@ fn say(line: String) {
 
 /// Runs the scenarios that a seed stands for, until one fails.
 fn first_failure(seed: u64) -> Option<(Plan, Failure)> {
-    let passes = seed.is_multiple_of(PASSES_EVERY).then(|| passes::draw(seed));
-    draw::draw(seed).into_iter().chain(passes).find_map(|plan| plan.check().map(|failure| (plan, failure)))
+    let failure = draw::draw(seed).into_iter().find_map(|plan| plan.check().map(|failure| (plan, failure)));
+    failure.or_else(|| seed.is_multiple_of(PASSES_EVERY).then(|| failure_of_passes(seed))?)
+}
+
+fn failure_of_passes(seed: u64) -> Option<(Plan, Failure)> {
+    let plan = passes::draw(seed);
+    plan.check().map(|failure| (plan, failure))
 }
 
 /// A failure, with the command that replays it.
@@ -72,6 +81,11 @@ pub fn describe(seed: u64, failure: &Failure) -> String {
 /// Checks every seed, telling `found` of each failure as it happens. Returns them all, by seed.
 pub fn explore(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) + Sync)) -> Vec<(u64, Failure)> {
     check_all(seeds, threads, &|seed| first_failure(seed).map(|(_, failure)| failure), found)
+}
+
+/// As [`explore`], for the story of passes alone. Only every eighth seed has that among its scenarios there.
+pub fn passes(seeds: Range<u64>, threads: usize, found: &(dyn Fn(u64, &Failure) + Sync)) -> Vec<(u64, Failure)> {
+    check_all(seeds, threads, &|seed| failure_of_passes(seed).map(|(_, failure)| failure), found)
 }
 
 /// As [`explore`], for the [`history`] that each seed stands for. A failure names the steps that it needs.

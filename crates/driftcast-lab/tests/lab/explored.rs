@@ -205,3 +205,12 @@ fn an_overdue_probe_goes_although_liars_keep_the_windows_shut() {
         assert!(failures.is_empty(), "{failures:?}");
     }
 }
+
+#[test]
+fn retries_leave_a_spent_budget_enough_for_the_revocation() {
+    // A radio with a long round trip, twice, and then a wire with contacts of a few seconds.
+    for seed in [12_000_112, 12_000_328, 12_000_568] {
+        let failures = driftcast_lab::explore::passes(seed..seed + 1, 1, &|_, _| {});
+        assert!(failures.is_empty(), "explore --passes --seed {seed}: {failures:?}");
+    }
+}

@@ -32,8 +32,3 @@ fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
         expect_failure(&format!("{arena:?}"), (worst_s > 3.0).then(|| format!("The patch took {worst_s:.1} s")));
     }
 }
-
-#[test]
-fn a_random_fleet_leaves_a_truck_behind() {
-    [12_000_112, 12_000_328].into_iter().for_each(expect_explorer_failure);
-}

@@ -23,7 +23,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 pub struct LinkArgs {
     /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N,
     /// kiss://HOST:PORT or unix://PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
-    /// &budget=20MB (a day). On cellular, udp takes &nat=10m and &confirm=15m
+    /// &budget=20MB (a day), with &relay=all to spend it on other classes too. On cellular, udp takes &nat=10m and &confirm=15m
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
 }
@@ -63,6 +63,8 @@ pub struct LinkSpec {
     pub nat_us: u64,
     /// How often to ask a UDP peer for a heartbeat. `None` if the peer should send each one unasked.
     pub confirm_us: Option<u64>,
+    /// Whether the budget also pays for the classes that the device does not take.
+    pub relays_all: bool,
     /// The text before the options, under which its budget is saved.
     name: String,
     /// How many earlier links have the same name, as two that bind port 0 may.
@@ -174,8 +176,15 @@ fn parse(text: &str) -> Result<LinkSpec> {
         direction == Direction::Both && matches!(&medium, Medium::Udp { peers, .. } if !peers.is_empty());
     ensure!(has_keepalives || nat.or(confirm).is_none(), "nat and confirm are for a two-way udp link with a peer");
     let (nat_us, confirm_us) = (nat.unwrap_or(USUAL_NAT).as_micros() as u64, confirm.map(|it| it.as_micros() as u64));
+    let relays_all = match options.one("relay")?.as_deref() {
+        None => budget_bytes_per_day.is_none(),
+        Some("all") => true,
+        Some("own") if budget_bytes_per_day.is_some() => false,
+        Some("own") => bail!("relay=own needs a budget, which decides how long a relayed revocation may be"),
+        Some(other) => bail!("relay is own or all, not {other:?}"),
+    };
     options.finish(
-        "every link takes rate, mtu, direction and budget, udp takes peer, nat and confirm, multicast takes interface, \
+        "every link takes rate, mtu, direction, budget and relay, udp takes peer, nat and confirm, multicast takes interface, \
          serial takes baud and txbuf, and kiss takes txbuf",
     )?;
     match &medium {
@@ -185,7 +194,18 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Medium::Multicast { interface: Some(interface), .. } => name += &format!("?interface={interface}"),
         _ => {}
     }
-    Ok(LinkSpec { medium, direction, rate_bps, mtu, budget_bytes_per_day, nat_us, confirm_us, name, namesakes: 0 })
+    Ok(LinkSpec {
+        medium,
+        direction,
+        rate_bps,
+        mtu,
+        budget_bytes_per_day,
+        relays_all,
+        nat_us,
+        confirm_us,
+        name,
+        namesakes: 0,
+    })
 }
 
 fn udp(bind: &str, options: &mut Options) -> Result<Medium> {

@@ -195,6 +195,9 @@ impl Wiring<'_> {
         };
         let (rate_bps, mtu) = (spec.rate_bps.min(medium.rate_bps), spec.mtu.min(medium.mtu));
         let link = self.node.add_link(self.now, LinkConfig { kind, rate_bps, mtu, ..medium });
+        if spec.relays_all {
+            self.node.relay_all(link);
+        }
         if kind != LinkKind::ReceiveOnly {
             self.accounts.budget.iter_mut().for_each(|budget| budget.meter.fit(mtu + medium.frame_overhead));
             self.node.allow(link, self.allowance());
@@ -210,6 +213,7 @@ impl Wiring<'_> {
         self.accounts.silences.remove(&link);
         self.accounts.turns.remove(link);
         self.node.remove_link(link);
+        self.accounts.budget.iter_mut().for_each(|budget| budget.watch(self.node, link));
     }
 
     /// A transport calls it when [`Transport::ready_at`] may have changed, other than by sending.
@@ -263,6 +267,7 @@ impl Wiring<'_> {
             let ready_at = ready_at.or_else(|| transport.urgent_at(link));
             let send_at = self.node.send_at(link).zip(ready_at).map(|(due_at, ready_at)| due_at.max(ready_at));
             self.node.allow(link, allowance);
+            accounts.budget.iter_mut().for_each(|budget| budget.watch(self.node, link));
             if enabled!(Level::DEBUG) {
                 accounts.log_silence(link, self.node.silence(self.now, link));
             }

@@ -107,7 +107,7 @@ impl Link {
     pub fn allow(&mut self, allowance: Allowance) {
         self.allowance = allowance;
         match &mut self.driver {
-            Driver::Peer(peer) => peer.hold_back(allowance.upkeep_bytes.is_some()),
+            Driver::Peer(peer) => peer.allow(allowance),
             Driver::Carousel(carousel) => carousel.allow(allowance),
             Driver::Shared(_) | Driver::Listen => {}
         }
@@ -116,6 +116,16 @@ impl Link {
     pub fn quieten(&mut self, quiet: Quiet) {
         if let Driver::Peer(peer) = &mut self.driver {
             peer.quiet = quiet;
+        }
+    }
+
+    pub fn awaits_refill(&self) -> bool {
+        matches!(&self.driver, Driver::Peer(peer) if peer.awaits_refill)
+    }
+
+    pub fn relay_all(&mut self) {
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.relays_all = true;
         }
     }
 
@@ -259,7 +269,8 @@ impl Link {
                     cx.allowance = cx.allowance.without_upkeep();
                 }
                 let traffic = shared.poll(cx, offer.unwrap_or(Detail::Usual), out);
-                let is_paid = offer.is_some() && traffic == Traffic::Ordinary && !out.is_empty();
+                // The reserve pays for an advert that has urgent requests, but it still takes upkeep's turn.
+                let is_paid = offer.is_some() && matches!(crate::wire::parts(out).next(), Some(Part::Advert(_)));
                 if is_paid && self.upkeep.spend(now, catalog, &timing()) {
                     shared.say_next_page(now);
                 }

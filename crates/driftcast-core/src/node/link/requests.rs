@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use super::budget::admission::{Admission, Verdict};
 use super::budget::orders::{Orders, Wish};
 use super::budget::shortcuts;
 use super::config::Need;
@@ -21,8 +22,6 @@ use crate::wire::{Advert, LeafMap, Priority, Request};
 /// A lease is for at most this many times the airtime of what is needed, taken to lie between these numbers of slots.
 const LEASE_MARGIN: f64 = 1.5;
 const LEASE_SLOTS: [u64; 2] = [24, 64];
-/// A relayed payload is asked for on a spent budget only while that has this many times what it lacks.
-const RELAYED_PARTS: u64 = 3;
 /// A request without its needs and map, at most.
 const FIXED_BYTES: usize = 32;
 /// Even the smallest frame has this many requests.
@@ -92,6 +91,8 @@ pub struct Transfer {
     map_from: u32,
     /// On a wire: frames that were of no use, less those that were. See [`Requests::note_frame`].
     redundant: u32,
+    /// On a wire: how many reports the peer has made right after one that asked for it.
+    replies: u8,
 }
 
 /// What a frame of requests depends on.
@@ -104,6 +105,8 @@ pub struct Occasion<'a> {
     pub draw: u64,
     /// Whether a reserve pays, and more urgent releases are about to be heard of. A long payload could leave them nothing.
     pub awaits_news: bool,
+    /// See [`Node::relay_all`](crate::node::Node::relay_all).
+    pub relays_all: bool,
     /// How many neighbours seem to share the link, or `None` on a wire.
     pub others: Option<u32>,
 }
@@ -120,7 +123,7 @@ pub fn traffic(priority: Priority) -> Traffic {
     Traffic::of(priority == Priority::Urgent)
 }
 
-type Needy<'a> = (&'a Wanted, &'a PartialPayload);
+pub type Needy<'a> = (&'a Wanted, &'a PartialPayload);
 
 /// The payloads that still need symbols, best first.
 pub fn needy(view: View<'_>) -> impl Iterator<Item = Needy<'_>> {
@@ -210,6 +213,21 @@ impl Requests {
         }
     }
 
+    /// A wire's peer has reported.
+    pub fn note_reply(&mut self) {
+        let asked = self.transfers.values_mut().filter(|transfer| transfer.asked_in == Some(self.frames));
+        asked.for_each(|transfer| transfer.replies = transfer.replies.saturating_add(1));
+    }
+
+    /// The verdict on a payload. A peer that has offered no shortcut in a few replies has none.
+    pub fn judge(&self, admission: &Admission<'_>, payload: Needy<'_>) -> Verdict {
+        let has_had_its_chance = || self.get(payload.0.id).is_some_and(|transfer| transfer.replies >= PATIENT_TRIES);
+        match admission.judge(payload) {
+            Verdict::Shortcut if has_had_its_chance() => Verdict::Nothing,
+            verdict => verdict,
+        }
+    }
+
     /// A gap of over `longest_gap_us` is a pause, and not the pace. Returns whether the choice of senders changed.
     pub fn note(&mut self, cx: &Context<'_>, timing: &Timing, longest_gap_us: u64, arrival: &Arrival) -> bool {
         let (now, transfer) = (cx.now, self.transfers.entry(arrival.id).or_default());
@@ -244,15 +262,15 @@ impl Requests {
         // A reserve pays for a routine release only if no shortcut brings the revocation in it.
         let is_unanswered = |id| self.get(id).is_some_and(|transfer| transfer.is_unanswered(now, timing));
         let is_for_reserve = |id| !shortcuts::waits(view, id, now, is_unanswered);
-        // The device's own next revocation needs the reserve too, so one that it only relays may take just a part.
-        let leaves_reserve = |wanted: &Wanted, partial: &PartialPayload| {
-            let may_draw_shortcut = || shortcuts::is_roundabout(view, wanted.id);
-            wanted.taken || RELAYED_PARTS * partial.needed_bytes() <= allowance.urgent_bytes || may_draw_shortcut()
-        };
+        // What is overheard on a shared link is not billed.
+        let is_billed = others.is_none() && allowance.is_metered();
+        let admission =
+            Admission::new(view, if is_billed { allowance } else { Allowance::UNLIMITED }, occasion.relays_all);
         // A dearer route is worth asking for once the cheaper one has had its chance.
-        let is_worth_asking = |(wanted, partial): &(&Wanted, &PartialPayload)| {
+        let is_worth_asking = |&(wanted, partial): &(&Wanted, &PartialPayload)| {
             timing.config.permits(allowance, traffic(priority(wanted)))
-                && (allowance.ordinary_bytes > 0 || (is_for_reserve(wanted.id) && leaves_reserve(wanted, partial)))
+                && (allowance.ordinary_bytes > 0 || is_for_reserve(wanted.id))
+                && matches!(self.judge(&admission, (wanted, partial)), Verdict::Symbols | Verdict::Shortcut)
                 && !(occasion.awaits_news && partial.needed_bytes() > timing.config.brief_bytes())
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
@@ -282,8 +300,6 @@ impl Requests {
             let lesser = payloads.split_off(place + 1);
             payloads.extend(lesser.into_iter().filter(|(wanted, _)| wanted.urgent && has_room));
         }
-        // What is overheard on a shared link is not billed.
-        let is_billed = others.is_none() && allowance.is_metered();
         let (mut leading, mut first_turn) = (flowing, None);
         if is_billed && self.seems_to_withhold(now, timing) {
             // A payload stops flowing when its part of the budget has come.
@@ -295,7 +311,8 @@ impl Requests {
         let count = (room / (2 * FIXED_BYTES)).clamp(LEAST_REQUESTS, MAX_REQUESTS);
         let places = self.choose(&payloads, leading, first_turn, count);
         let budgets = is_billed.then(|| {
-            let wishes = self.wishes(view, occasion, places.iter().map(|place| payloads[*place]));
+            let chosen = places.iter().map(|place| payloads[*place]);
+            let wishes = self.wishes(view, occasion, chosen.filter(|it| admission.judge(*it) == Verdict::Symbols));
             self.orders.place(&wishes, allowance, now, timing)
         });
         let mut requests = Vec::new();
@@ -303,7 +320,8 @@ impl Requests {
         for (number, &place) in places.iter().enumerate() {
             let (wanted, partial) = payloads[place];
             let transfer = self.transfers.entry(wanted.id).or_default();
-            let budget_bytes = budgets.as_ref().map_or(u64::MAX, |budgets| budgets[&wanted.id]);
+            let budget_bytes =
+                budgets.as_ref().map_or(u64::MAX, |budgets| budgets.get(&wanted.id).copied().unwrap_or(0));
             let own_room = room / (places.len() - number).min(2);
             let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
             (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);
@@ -337,6 +355,7 @@ impl Requests {
                 need: Need { urgent: view.urgent_version(id), bytes: partial.needed_bytes() },
                 cost_bytes: frames * (timing.config.mtu + timing.config.frame_overhead) as u64,
                 traffic: Traffic::of(wanted.urgent && !spares_reserve),
+                is_long: !wanted.urgent && partial.needed_bytes() > allowance.ordinary_bytes,
                 is_hopeful: self.unanswered(id) < HOPEFUL_TRIES,
                 is_untested: wanted.urgent && !self.has_brought(id),
             }

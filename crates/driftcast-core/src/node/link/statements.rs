@@ -186,20 +186,16 @@ impl Statements {
         self.refresh();
     }
 
-    /// Sends the pressing statements that are owed again and again, for a peer that may be unable to ask twice.
-    pub fn insist(&mut self) {
-        self.owed.iter_mut().filter(|owed| owed.is_pressing && owed.is_asked).for_each(|owed| owed.pushes = u8::MAX);
-    }
-
     /// Sends what has been asked for only once for each time that it is.
     pub fn forgo_repeats(&mut self) {
         self.owed.iter_mut().filter(|owed| owed.is_asked).for_each(|owed| owed.pushes = 0);
     }
 
-    /// Puts off the repeats of what has just been sent. `pause_us` is told how often it was sent before.
-    pub fn back_off(&mut self, now: Uptime, pause_us: impl Fn(u8) -> u64) {
+    /// Sends what has just been sent again only if it is asked for.
+    pub fn cancel_repeats(&mut self, now: Uptime) {
         for owed in self.owed.iter_mut().filter(|owed| owed.aired_at == Some(now)) {
-            owed.timer.defer(now + pause_us(owed.timer.rounds().saturating_sub(1)));
+            owed.pushes = 0;
+            owed.timer.reset(now);
         }
         self.refresh();
     }

@@ -32,7 +32,7 @@ use crate::{Now, Uptime};
 const SCRUB_US: u64 = 1800 * 1_000_000;
 
 pub struct State {
-    config: Config,
+    pub config: Config,
     clock: Clock,
     admission: Admission,
     pub catalog: Catalog,

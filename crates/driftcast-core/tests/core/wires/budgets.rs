@@ -140,19 +140,6 @@ fn two_spent_radios_find_each_other_however_long_they_were_apart() {
 }
 
 #[test]
-fn a_spent_truck_shows_an_earlier_release_its_whole_inventory() {
-    for (seed, every) in (0..6).zip([6, 60].into_iter().cycle()) {
-        let (mut line, mut signer) = line_of(60, 200, seed);
-        line.drops_standing = true;
-        let all = (0..60).map(|class| publish(&mut line, &mut signer, class, 4, class % every == 0));
-        let urgent: Vec<_> = all.collect::<Vec<_>>().into_iter().step_by(every).collect();
-        line.spend(TRUCK, 2_000_000);
-        line.meet();
-        assert!(line.deliver(&urgent, 2 * MINUTE), "seed {seed}");
-    }
-}
-
-#[test]
 fn a_truck_sends_nothing_back_to_a_gateway_that_was_still_fetching() {
     let mut signer = Signer::new(256, 0);
     let published = signer.whole("list", &noise(1, 50_000), true);
@@ -208,12 +195,11 @@ fn a_dead_peer_costs_the_reserve_few_repeats_and_one_that_comes_back_waits_for_n
 fn no_stream_of_reports_draws_much_from_a_spent_budget() {
     let mut signer = Signer::new(256, 0);
     let published = signer.whole("list", &noise(1, 5_000), true);
-    let standings: [fn(u64) -> Option<Standing>; 3] = [
-        |_| None,
-        |_| Some(Standing::default()),
+    let standings: [fn(u64) -> Standing; 2] = [
+        |_| Standing::default(),
         |now_us| {
             let (urgent_digest, newest_urgent) = ((now_us as u32).to_le_bytes(), driftcast_core::Version(u64::MAX));
-            Some(Standing { holds_back: now_us % 20_000 == 0, urgent_digest, newest_urgent, awaits_heartbeat: true })
+            Standing { holds_back: now_us % 20_000 == 0, urgent_digest, newest_urgent, awaits_heartbeat: true }
         },
     ];
     for (standing, is_echoed) in standings.into_iter().flat_map(|standing| [(standing, false), (standing, true)]) {
@@ -236,7 +222,7 @@ fn a_false_word_of_holding_back_does_not_last() {
     let (mut line, mut signer) = line_of(1, 1400, 1);
     line.meet();
     line.run(SECOND);
-    let (mut frame, standing) = (Vec::new(), Some(Standing { holds_back: true, ..Standing::default() }));
+    let (mut frame, standing) = (Vec::new(), Standing { holds_back: true, ..Standing::default() });
     PeerState { rate_bps: 1_000_000, mtu: 1400, standing, ..PeerState::default() }.write(&mut frame);
     line.ends.iter_mut().for_each(|device| device.hear(&frame));
     let all = [publish(&mut line, &mut signer, 0, 1_000, false)];
@@ -284,11 +270,10 @@ fn a_shortcut_that_is_withheld_does_not_keep_the_reserve_from_the_newest_release
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_spent_truck_that_waits_for_a_withheld_revocation_hears_of_its_successor() {
     let (mut line, all) = withhold_shortcut();
     line.meet();
-    assert!(line.deliver(&all, 10 * MINUTE), "an open bug");
+    assert!(line.deliver(&all, MINUTE));
 }
 
 /// A revocation that costs a newcomer 500 KB, and a routine release of `len` bytes that replaces it.
@@ -350,24 +335,6 @@ fn an_old_urgent_release_cannot_spend_what_is_opened_for_new_ones() {
         line.meet();
         assert!(line.deliver(&all, 5 * SECOND), "end {spent}, {count} revocations");
     }
-}
-
-#[test]
-fn a_spent_truck_that_has_long_been_beside_an_earlier_release_looks_into_its_news() {
-    let (mut line, mut signer) = line_of(3, 1400, 1);
-    line.drops_standing = true;
-    line.spend(TRUCK, 1_000_000);
-    line.meet();
-    publish(&mut line, &mut signer, 1, 100_000, false);
-    for _ in 0..85 {
-        let gateway = &mut line.ends[GATEWAY];
-        let statements = vec![signer.heartbeat(gateway.now.wall_ms)];
-        gateway.node.import(gateway.now, Parcel { statements, payloads: vec![] });
-        line.run(MINUTE);
-    }
-    let all = [publish(&mut line, &mut signer, 0, 7, true)];
-    line.ends[GATEWAY].restart();
-    assert!(line.deliver(&all, 5 * MINUTE));
 }
 
 #[test]

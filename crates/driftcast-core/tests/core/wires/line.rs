@@ -5,7 +5,6 @@ use std::collections::VecDeque;
 use driftcast_core::budget::{Meter, Saved};
 use driftcast_core::node::{LinkConfig, LinkKind, Path, Traffic};
 use driftcast_core::storage::Storage;
-use driftcast_core::wire::{Part, PeerState, parts};
 
 use crate::rig::*;
 
@@ -25,8 +24,6 @@ pub struct Line {
     pub sent_bytes: [u64; 2],
     /// The share of frames that are lost.
     pub loss: f64,
-    /// Whether each end seems to the other to be of an earlier release, whose reports have no standing.
-    pub drops_standing: bool,
     dice: fastrand::Rng,
     /// What is on its way to each end.
     coming: [VecDeque<(u64, Vec<u8>)>; 2],
@@ -43,7 +40,6 @@ impl Line {
             round_trip_us,
             sent_bytes,
             loss: 0.0,
-            drops_standing: false,
             dice: fastrand::Rng::with_seed(seed),
             coming,
         };
@@ -152,13 +148,6 @@ impl Line {
             assert!(frame.len() <= self.config.mtu);
             assert!(self.meters[end].as_mut().is_none_or(|meter| meter.send(frame.len() + overhead, traffic)));
             self.sent_bytes[end] += (frame.len() + overhead) as u64;
-            let first = parts(&frame).next().filter(|_| self.drops_standing);
-            if let Some(Part::PeerState(state)) = first {
-                let (mut whole, mut cut) = (Vec::new(), Vec::new());
-                state.write(&mut whole);
-                PeerState { standing: None, ..state }.write(&mut cut);
-                frame.splice(..whole.len(), cut);
-            }
             if self.dice.f64() >= self.loss {
                 let at_us = now_us + self.airtime_us(frame.len()) + self.round_trip_us / 2;
                 self.coming[1 - end].push_back((at_us, frame.clone()));

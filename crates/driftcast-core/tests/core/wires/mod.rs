@@ -1,8 +1,10 @@
 //! One wire: every contact adds something, a spent budget shuts no revocation out, and no hint has a lasting effect.
 
+mod admission;
 mod budgets;
 mod line;
 mod quiet;
+mod silence;
 mod slow_solves;
 
 use driftcast_core::node::LinkConfig;
@@ -197,8 +199,9 @@ fn a_peer_that_offers_what_it_cannot_give_is_asked_ever_less_often() {
 }
 
 #[test]
-fn a_report_of_an_earlier_release_has_no_standing_and_one_of_this_release_starts_as_theirs_do() {
-    let state = PeerState { stamp: 7, echo: Some(9), wants_reply: true, rate_bps: 100, mtu: 200, standing: None };
+fn a_peer_state_keeps_its_format() {
+    let state =
+        PeerState { stamp: 7, echo: Some(9), wants_reply: true, rate_bps: 100, mtu: 200, ..PeerState::default() };
     let read = |state: PeerState| {
         let mut frame = Vec::new();
         state.write(&mut frame);
@@ -207,8 +210,7 @@ fn a_report_of_an_earlier_release_has_no_standing_and_one_of_this_release_starts
         assert!(matches!(found[..], [Part::PeerState(read), Part::Advert(_)] if read == state));
         frame
     };
-    assert_eq!(read(state)[..9], [5, 7, 7, 1, 9, 1, 100, 200, 1]);
-    assert_eq!(read(PeerState { standing: Some(Default::default()), ..state })[..9], [5, 14, 7, 1, 9, 1, 100, 200, 1]);
+    assert_eq!(read(state)[..9], [5, 14, 7, 1, 9, 1, 100, 200, 1]);
 }
 
 #[test]

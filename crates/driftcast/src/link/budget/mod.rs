@@ -2,6 +2,7 @@
 
 mod file;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -12,7 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use driftcast_core::Now;
 use driftcast_core::budget::{Meter, Saved};
-use driftcast_core::node::{Allowance, Node};
+use driftcast_core::node::{Allowance, LinkId, Node};
 use tracing::warn;
 
 pub use self::file::keep_spares;
@@ -29,6 +30,8 @@ const RETRY: Duration = Duration::from_secs(1);
 
 pub struct Budget {
     pub meter: Meter,
+    /// The wires on which a long payload waits for the refill.
+    awaiting: BTreeSet<LinkId>,
     saves: Sender<Saved>,
     saver: JoinHandle<()>,
     is_unsaved: Arc<AtomicBool>,
@@ -61,7 +64,7 @@ impl Budget {
         let (flag, (trying, first_try)) = (is_unsaved.clone(), channel());
         let saver = thread::Builder::new().name("budget".into());
         let saver = saver.spawn(move || save(path, link, requests, &flag, trying)).context("cannot start a thread")?;
-        Ok(Some(Self { meter, saves, saver, is_unsaved, first_try: Some(first_try) }))
+        Ok(Some(Self { meter, awaiting: BTreeSet::new(), saves, saver, is_unsaved, first_try: Some(first_try) }))
     }
 
     /// Brings the meter up to date, has it saved if that is due, and returns what the link may carry.
@@ -70,6 +73,14 @@ impl Budget {
         self.meter.follow(node);
         self.save_if_due();
         self.meter.allowance()
+    }
+
+    /// Call it when one of the budget's links may have changed, or has been removed.
+    pub fn watch(&mut self, node: &Node, link: LinkId) {
+        match node.awaits_refill(link) {
+            true => self.awaiting.insert(link),
+            false => self.awaiting.remove(&link),
+        };
     }
 
     /// Only the first save is waited for, since a fast link could spend the whole bucket before it had failed.
@@ -96,6 +107,9 @@ impl Budget {
             }
             Allowance { ordinary_bytes: 0, .. } => {
                 Some("its budget is holding back all but urgent data until it refills")
+            }
+            _ if !self.awaiting.is_empty() => {
+                Some("its budget is holding back all but urgent data and short updates until it refills")
             }
             _ => None,
         }

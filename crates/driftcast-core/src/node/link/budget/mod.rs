@@ -1,7 +1,7 @@
 //! What a link with a budget may send and ask for.
 
+pub mod admission;
 pub mod orders;
 pub mod ration;
 pub mod shortcuts;
-pub mod thrift;
 pub mod upkeep;

@@ -29,6 +29,8 @@ pub struct Wish {
     /// What the frames for that would cost.
     pub cost_bytes: u64,
     pub traffic: Traffic,
+    /// Whether it is ordinary, and the allowance cannot finish it.
+    pub is_long: bool,
     /// False if it seems to be withheld. It is then asked for a frame at a time, and keeps nothing from the others.
     pub is_hopeful: bool,
     /// Whether it is urgent and has yet to bring anything. It then gets a frame even if others have taken the allowance.
@@ -71,7 +73,8 @@ impl Orders {
         // The urgent ones so far, each with what had been allotted up to and including it.
         let mut ahead: Vec<(Need, u64)> = Vec::new();
         for wish in wishes {
-            let own_bytes = allowance.for_need(wish.need).bytes(wish.traffic);
+            let own_bytes =
+                if wish.is_long { allowance.long_bytes } else { allowance.for_need(wish.need).bytes(wish.traffic) };
             let probe_bytes = if own_bytes < frame_bytes { 0 } else { frame_bytes };
             if !wish.is_hopeful {
                 placed.insert(wish.id, probe_bytes);

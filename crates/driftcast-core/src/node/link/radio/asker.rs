@@ -244,6 +244,7 @@ impl Asker {
             fruitless,
             draw,
             awaits_news: false,
+            relays_all: true,
             others: Some(if in_company { timers.others().max(1) } else { 0 }),
         };
         let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));

@@ -4,7 +4,9 @@ use super::super::outbox::{Gate, Load};
 use super::super::requests::Arrival;
 use super::super::serve::Stream;
 use super::super::timers::Timers;
-use super::super::tuning::{LINE_NEIGHBOURS, PARTIAL_LABEL, REPORT_BYTES, REQUEST_ROUND_TRIPS, weight};
+use super::super::tuning::{
+    FIRST_RATIONED_US, LINE_NEIGHBOURS, PARTIAL_LABEL, REPORT_BYTES, REQUEST_ROUND_TRIPS, weight,
+};
 use super::governor::{Governor, Service, Talk};
 use super::tenure::{Call, Offer, Tenure};
 use super::{Context, Shared, Traffic};
@@ -58,6 +60,8 @@ impl Shared {
         }
         stream.keep_asked_blocks(now, request, timing.patience_us());
         let request_age_us = timing.slot_us + REQUEST_ROUND_TRIPS * timing.round_trip_us;
+        // The round trip may be far longer than the slots suggest, and a reserve cannot pay for each repeat within it.
+        let request_age_us = request_age_us.max(cx.allowance.upkeep_bytes.map_or(0, |_| 2 * FIRST_RATIONED_US));
         let is_served = stream.hear(cx, request, now.earlier_by(request_age_us));
         let bytes = request.needs.iter().map(|need| u64::from(*need) * u64::from(spec.symbol_size)).sum();
         let gap_us = self.governor.chatter.gap_us(

@@ -3,8 +3,10 @@
 //! Reports carry timestamps and their echoes, as TCP's do (RFC 7323). They measure the round trip, and tell the sender
 //! what was still on its way when a request was made, so that nothing is sent twice however long the path is.
 
+mod pace;
 mod pages;
 mod portion;
+mod reports;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -12,17 +14,19 @@ use std::hash::{Hash, Hasher};
 use fastrand::Rng;
 use rustc_hash::FxHasher;
 
+use self::pace::Pace;
 use self::pages::Pages;
 use self::portion::Portion;
-use super::budget::ration::pause_us;
-use super::budget::thrift::Thrift;
+use super::budget::admission::{Admission, Verdict};
+use super::budget::ration::{Ration, pause_us};
 use super::outbox::{Next, Outbox, ungoverned};
-use super::requests::{Arrival, Occasion, Requests, needy, priority};
+use super::requests::{Arrival, Requests, needy, priority};
+use super::serve::Stream;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle, doubled};
 use super::tuning::{
-    LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_RETRIES, REQUEST_BYTES, ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S,
-    SPENT_BEACON_US, Timing,
+    LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES, ROUNDS_PER_DOUBLING,
+    SLOWEST_FRAME_S, Timing,
 };
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, advert};
 use crate::node::agenda::News;
@@ -34,11 +38,17 @@ use crate::{ClassId, Uptime, Version};
 
 /// After this many unanswered reports the inventory is left out, since a peer that cannot answer may still pay for them.
 const FULL_RETRIES: u8 = 3;
+/// While either end holds back, symbols go on for so many slots after the peer's last report, since it may have left.
+const HELD_WINDOW_SLOTS: u64 = 12;
+/// Urgent releases that have begun to come are taken to have come within a first pause that has doubled so often.
+const NEWS_DOUBLINGS: u8 = 3;
 
 pub struct Peer {
     pub timers: Timers,
     pub outbox: Outbox,
     pub quiet: Quiet,
+    /// See [`Node::relay_all`](crate::node::Node::relay_all).
+    pub relays_all: bool,
     config: LinkConfig,
     path: Path,
     /// The last state that the peer sent, and when it came.
@@ -50,7 +60,20 @@ pub struct Peer {
     as_of: Uptime,
     /// The peer has shown that it heard this wire's reports up to then.
     echoed_to: Uptime,
-    thrift: Thrift,
+    own: Standing,
+    is_metered: bool,
+    /// Whether the last report said that this end holds back.
+    has_said_held: bool,
+    /// Whether the peer will go on sending something urgent in vain until the next report.
+    owes_receipt: bool,
+    /// Until then, more urgent releases may follow the last that was learned.
+    news_expected_until: Uptime,
+    /// While either end holds back, these bound what the peer's reports can draw: notices, and urgent answers.
+    notices: Ration,
+    answers: Ration,
+    /// Whether the peer's last report has been granted an urgent answer.
+    is_granted: bool,
+    pace: Pace,
     /// When the peer was last told that this end's budget had refilled.
     resumed_at: Uptime,
     /// What the peer has offered of the releases that are wanted.
@@ -59,6 +82,8 @@ pub struct Peer {
     portions: BTreeMap<PayloadId, Portion>,
     /// The best priority among the needs.
     need: Option<Priority>,
+    /// Whether a long payload waits for the budget.
+    pub awaits_refill: bool,
     /// The payloads that the last report asked for, and the best priority among them.
     asked: Vec<[u8; 4]>,
     asked_priority: Option<Priority>,
@@ -67,6 +92,9 @@ pub struct Peer {
     told: u64,
     changed_at: Uptime,
     is_consistent: bool,
+    /// The digest in the peer's last advert, if it was not this end's then, and whether a request followed that advert.
+    differing_digest: Option<[u8; 4]>,
+    is_asked: bool,
     /// Reports that asked for a reply, since the peer was last heard.
     unanswered: u8,
     fruitless: u8,
@@ -93,18 +121,30 @@ impl Peer {
             round_trip_us: None,
             as_of: now,
             echoed_to: now,
-            thrift: Thrift::new(),
+            relays_all: false,
+            own: Standing::default(),
+            is_metered: false,
+            has_said_held: false,
+            owes_receipt: false,
+            news_expected_until: now,
+            notices: Ration::new(0, LONGEST_NOTICE_US),
+            answers: Ration::new(QUICK_ANSWERS, LONGEST_SILENCE_US),
+            is_granted: false,
+            pace: Pace::default(),
             resumed_at: now,
             offers: BTreeMap::new(),
             requests: Requests::default(),
             portions: BTreeMap::new(),
             need: None,
+            awaits_refill: false,
             asked: Vec::new(),
             asked_priority: None,
             report,
             told: 0,
             changed_at: now,
             is_consistent: false,
+            differing_digest: None,
+            is_asked: false,
             unanswered: 0,
             fruitless: 0,
             reply_at: None,
@@ -125,12 +165,15 @@ impl Peer {
         LinkConfig { rate_bps: self.config.rate_bps.min(asked.rate_bps.max(least_bps)), mtu, ..self.config }
     }
 
-    pub fn hold_back(&mut self, holds_back: bool) {
-        self.thrift.own.holds_back = holds_back;
+    pub fn allow(&mut self, allowance: Allowance) {
+        (self.own.holds_back, self.is_metered) = (allowance.upkeep_bytes.is_some(), allowance.is_metered());
     }
 
+    /// The driver has seen a sign that a silent peer can be reached again.
     pub fn note_path_back(&mut self, now: Uptime) {
         if self.is_waiting() {
+            self.unanswered = self.unanswered.min(FULL_RETRIES - 1);
+            self.pace.excuse();
             self.report.hurry(now, 0);
         }
     }
@@ -163,9 +206,9 @@ impl Peer {
             let mean_us = self.round_trip_us.map_or(sample_us, |mean_us| (3 * mean_us + sample_us) / 4);
             self.round_trip_us = Some(mean_us.min(4 * sample_us));
         }
-        let (old_slot_us, was_held_back) = (self.timers.timing.slot_us, self.thrift.is_peer_holding_back());
-        self.theirs = Some((theirs, now));
-        self.thrift.hear(now, theirs.standing, theirs.wants_reply);
+        let (old_slot_us, was_held_back) = (self.timers.timing.slot_us, self.is_peer_holding_back());
+        let had_agreed = !self.disagrees();
+        (self.theirs, self.is_granted) = (Some((theirs, now)), false);
         self.measure(self.config, self.path);
         let timing = self.timers.timing;
         // The echo does not allow for a queue that has grown since its stamp, nor for a full frame's airtime.
@@ -177,19 +220,36 @@ impl Peer {
             self.outbox.statements.hurry(now);
             self.reply_at = self.reply_at.map(|at| at.min(now));
         }
-        if theirs.wants_reply {
+        if theirs.wants_reply || (self.own.holds_back && !self.has_said_held) {
             self.reply_at.get_or_insert(now.max(self.reported_at + timing.slot_us / 2));
         }
-        let is_back =
-            std::mem::take(&mut self.unanswered) > 2 || (was_held_back && !self.thrift.is_peer_holding_back());
-        if (is_back || is_faster) && self.is_waiting() {
+        if theirs.wants_reply && self.disagrees() {
+            self.grant_answer(now);
+        }
+        let is_back = std::mem::take(&mut self.unanswered) >= FULL_RETRIES || (was_held_back && !self.is_held());
+        if is_back {
+            self.pace.excuse();
+        }
+        let has_news = had_agreed && self.disagrees() && self.is_held();
+        if (is_back || is_faster || has_news) && self.is_waiting() {
             self.report.hurry(now, 0);
         }
     }
 
     /// A peer that sends a statement may repeat it, or send others that a spent budget cannot pay for.
     pub fn hear_head(&mut self, now: Uptime) {
-        self.thrift.call_for_notice(now + self.timers.timing.answer_us());
+        if self.is_held() {
+            self.reply_at.get_or_insert(now + self.timers.timing.answer_us());
+        }
+    }
+
+    /// Whether the report in hand may be answered with something urgent. An honest peer that is refused asks again.
+    fn grant_answer(&mut self, now: Uptime) -> bool {
+        if self.is_held() && !self.is_granted && self.answers.free_at() <= now {
+            self.answers.spend(now, &self.timers.timing);
+            self.is_granted = true;
+        }
+        self.is_granted || !self.is_held()
     }
 
     pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
@@ -199,18 +259,24 @@ impl Peer {
         }
         let (now, catalog) = (cx.now, cx.view.catalog);
         let was_consistent = std::mem::replace(&mut self.is_consistent, advert::is_consistent(catalog, heard));
+        (self.differing_digest, self.is_asked) = (Some(heard.digest).filter(|it| *it != catalog.digest), false);
         // An offer is news once. The peer may have a bundle and not its payloads.
         let offered = advert::given_and_wanted(cx.view, heard);
         let new_offers = offered.filter(|(id, version)| self.offers.insert(*id, *version) != Some(*version)).count();
         if (was_consistent && !self.is_consistent) || (new_offers > 0 && self.report.rounds() > 2) {
             self.report.hurry(now, 0);
+            if !self.is_held() {
+                self.pace.excuse();
+            }
         }
         if !self.is_waiting() {
             self.report.defer(now + self.timers.rng.u64(LONGEST_SILENCE_US / 2..=LONGEST_SILENCE_US));
+            self.pace = Pace::default();
         }
-        self.pages.hear(catalog, heard, self.timers.timing.config.mtu, !self.thrift.is_on());
+        self.pages.hear(catalog, heard, self.timers.timing.config.mtu, !self.is_held());
         self.answer(cx, heard);
         self.requests.hear_advert(cx.view, heard);
+        self.requests.note_reply();
         for stream in &mut self.outbox.streams.all {
             stream.cancel();
             stream.lapses_at = stream.lapses_at.min(now + self.timers.timing.patience_us());
@@ -219,20 +285,20 @@ impl Peer {
 
     /// Owes the statements that an advert shows to be lacking, and forgets those that it shows not to be.
     fn answer(&mut self, cx: &mut Context<'_>, heard: &Advert) {
-        let (now, catalog, theirs, is_thrifty) = (cx.now, cx.view.catalog, self.thrift.theirs, self.thrift.is_on());
+        let (now, catalog, theirs, is_held) = (cx.now, cx.view.catalog, self.standing(), self.is_held());
         let mut lacked = Vec::new();
         if let Some(theirs) = theirs.filter(|_| heard.epoch == catalog.trust.epoch() && !self.is_consistent) {
             lacked.extend(advert::urgent_above(catalog, theirs.newest_urgent));
         }
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
         let is_worth_sending = |statement: &Statement| {
-            !is_thrifty || advert::is_pressing_for(heard, &statement.head()) || is_awaited(theirs, statement)
+            !is_held || advert::is_pressing_for(heard, &statement.head()) || is_awaited(theirs, statement)
         };
         lacked.retain(|statement| is_worth_sending(statement));
-        if is_thrifty && !lacked.is_empty() && !self.thrift.grants_answer(now, &self.timers.timing) {
+        if !lacked.is_empty() && !self.grant_answer(now) {
             return;
         }
-        if self.is_consistent || (is_thrifty && self.thrift.agrees() && lacked.is_empty()) {
+        if self.is_consistent || (is_held && !self.disagrees() && lacked.is_empty() && heard.lacking.is_empty()) {
             self.outbox.statements.forget_all_but_those_sent_since(now);
         }
         // What an earlier page called for stays owed, since the pages may come faster than the answers go.
@@ -245,14 +311,10 @@ impl Peer {
         for statement in lacked {
             self.outbox.statements.owe(now, self.as_of, statement, &mut self.timers, cx.effects.counters);
         }
-        // One that has asked so often as to be rationed will ask again.
-        if is_thrifty && self.thrift.would_answer(now) {
-            self.outbox.statements.insist();
-        }
     }
 
     pub fn hear_request(&mut self, cx: &mut Context<'_>, request: &Request) {
-        self.parts += 1;
+        (self.parts, self.is_asked) = (self.parts + 1, true);
         let Some(holding) = cx.view.tagged(request.tag).filter(|_| self.parts <= 1 + MAX_REQUESTS) else { return };
         let timing = self.timers.timing;
         // Each stream starts at leaves of its own, or short contacts, and two wires to one peer, would bring the same.
@@ -276,7 +338,7 @@ impl Peer {
         let (now, timing) = (cx.now, self.timers.timing);
         self.requests.note(cx, &timing, timing.patience_us(), arrival);
         self.outbox.streams.skip(arrival.id, arrival.leaves.clone());
-        self.thrift.note_progress();
+        self.note_progress();
         self.bytes_since_report += arrival.bytes;
         let stalls_at = self.requests.get(arrival.id).and_then(|transfer| transfer.stalls_at(&timing)).unwrap_or(now);
         let is_running_out = self.bytes_since_report > REQUEST_BYTES as u64 / 4;
@@ -284,7 +346,8 @@ impl Peer {
             cx.view.partial(arrival.id).zip(self.portions.get_mut(&arrival.id)).is_some_and(|(partial, portion)| {
                 portion.count(partial, arrival.bytes / partial.geometry.symbol_size as u64)
             });
-        let renew_at = if is_running_out || is_stale { now } else { self.reported_at + timing.patience_us() / 2 };
+        let window_us = if self.is_held() { HELD_WINDOW_SLOTS * timing.slot_us } else { timing.patience_us() };
+        let renew_at = if is_running_out || is_stale { now } else { self.reported_at + window_us / 2 };
         let starves_at = self.starves_at(cx.view, arrival.id);
         (self.fruitless, self.unanswered) = (if starves_at.is_some() { self.fruitless } else { 0 }, 0);
         self.report.reset(now);
@@ -310,225 +373,146 @@ impl Peer {
         self.portions.retain(|id, _| cx.view.partial(*id).is_some());
         self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
         let is_from_peer = news.link == Some(self.outbox.streams.link());
-        let has_urgent_news = self.thrift.know(advert::standing(cx.view.catalog));
-        // The peer probably lacks them, and asking first would cost a round trip. A pressing one is sent until the peer
-        // has it, since a peer that has spent its budget may be unable to ask.
+        let own = Standing { holds_back: self.own.holds_back, ..advert::standing(cx.view.catalog) };
+        let has_urgent_news = std::mem::replace(&mut self.own, own).urgent_digest != own.urgent_digest;
+        if has_urgent_news && self.theirs.is_some() {
+            self.news_expected_until = now + pause_us(&self.timers.timing, NEWS_DOUBLINGS, u64::MAX);
+            self.note_progress();
+        }
         for statement in news.statements.iter().filter(|_| !is_from_peer) {
-            let head = statement.head();
-            let is_newest =
-                |(id, _)| cx.view.catalog.classes.get(&id).is_some_and(|it| it.newest_version() == head.version);
-            // Every later release of a class names its urgent version too.
-            let is_routine = !has_urgent_news && advert::lead_of(&head).is_some_and(is_newest);
-            let is_pressing = advert::is_pressing(&head);
-            let is_left_to_driver = self.quiet.heartbeats && head.kind == Kind::Heartbeat;
-            let is_due = !self.thrift.is_on() && !is_left_to_driver;
-            if is_due || (is_pressing && !is_routine) || is_awaited(self.thrift.theirs, statement) {
-                let times = if is_pressing { u8::MAX } else { 1 };
-                self.outbox.statements.push(now, statement, times, &mut self.timers, cx.effects.counters);
-                if news.has_objections {
-                    self.outbox.statements.pin(statement);
-                }
-            }
+            self.push(cx, statement, has_urgent_news, news.has_objections);
         }
         let had_need = self.need.is_some();
-        self.need = needy(cx.view).next().map(|(wanted, _)| priority(wanted));
+        self.review_needs(cx);
         let urgent = Some(Priority::Urgent);
-        if (has_urgent_news && is_from_peer) || (self.asked_priority == urgent && self.need != urgent) {
-            self.thrift.owe_receipt();
-        }
+        self.owes_receipt |=
+            (has_urgent_news && is_from_peer) || (self.asked_priority == urgent && self.need != urgent);
         let told = fingerprint(cx.view);
         // A report that was made during a solve asked for nothing. If that solve fails, nothing else has changed.
         if std::mem::replace(&mut self.told, told) != told || (!had_need && self.need.is_some()) {
             self.is_consistent &= !news.changes_inventory();
             (self.changed_at, self.fruitless) = (now, 0);
+            // What is learned elsewhere says nothing of a silent peer.
+            if self.is_silent() {
+                self.pace.excuse()
+            } else {
+                self.pace = Pace::default()
+            }
             self.report.reset(now);
             self.report.prompt(now, |_| (self.reported_at + self.timers.timing.slot_us / 2).since(now));
         }
     }
 
-    fn is_waiting(&self) -> bool {
-        !self.is_consistent || self.need.is_some() || !self.has_echoed(self.changed_at.max(self.resumed_at))
+    /// The peer probably lacks a new statement, and asking first would cost a round trip.
+    fn push(&mut self, cx: &mut Context<'_>, statement: &Statement, has_urgent_news: bool, is_objection: bool) {
+        let (head, classes) = (statement.head(), &cx.view.catalog.classes);
+        let is_newest = |(id, _)| classes.get(&id).is_some_and(|it| it.newest_version() == head.version);
+        // Every later release of a class names its urgent version too.
+        let is_routine = !has_urgent_news && advert::lead_of(&head).is_some_and(is_newest);
+        let is_pressing = advert::is_pressing(&head);
+        let is_left_to_driver = self.quiet.heartbeats && head.kind == Kind::Heartbeat;
+        let is_admitted = (!self.is_held() && !is_left_to_driver) || (is_pressing && !is_routine);
+        if (is_admitted || is_awaited(self.standing(), statement)) && (is_objection || !self.is_silent()) {
+            let times = if is_pressing { u8::MAX } else { 1 };
+            self.outbox.statements.push(cx.now, statement, times, &mut self.timers, cx.effects.counters);
+            if is_objection {
+                self.outbox.statements.pin(statement);
+            }
+        }
     }
 
-    /// An earlier release cannot say whether what it knows is urgent, so it has to be shown the whole inventory.
-    fn is_earlier_release(&self) -> bool {
-        self.theirs.is_some() && self.thrift.theirs.is_none()
+    /// Something has come that was verified and new.
+    fn note_progress(&mut self) {
+        self.answers.reset();
+        self.pace = Pace::default();
+    }
+
+    fn review_needs(&mut self, cx: &Context<'_>) {
+        let admission = Admission::new(cx.view, cx.allowance, self.relays_all);
+        let verdicts = || needy(cx.view).map(|payload| (payload.0, self.requests.judge(&admission, payload)));
+        let is_asked = |verdict| matches!(verdict, Verdict::Symbols | Verdict::Shortcut);
+        self.need = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| priority(wanted));
+        self.awaits_refill = self.is_metered && verdicts().any(|(_, verdict)| verdict == Verdict::AfterRefill);
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        self.theirs.map(|(theirs, _)| theirs.standing)
+    }
+
+    fn is_peer_holding_back(&self) -> bool {
+        self.standing().is_some_and(|theirs| theirs.holds_back)
+    }
+
+    /// Whether either end's budget admits only what is urgent. Both ends pay for each frame.
+    fn is_held(&self) -> bool {
+        self.own.holds_back || self.is_peer_holding_back()
+    }
+
+    /// Whether tries are known to cost somebody a budget.
+    fn is_paced(&self) -> bool {
+        self.is_metered || self.is_held()
+    }
+
+    /// Whether the peer is only probed until it is heard again.
+    fn is_silent(&self) -> bool {
+        self.is_paced() && self.unanswered >= FULL_RETRIES
+    }
+
+    /// Whether this end's budget has refilled, and the peer has yet to be told.
+    fn has_resumed(&self) -> bool {
+        self.has_said_held && !self.own.holds_back
+    }
+
+    /// Whether the ends know of different roots or urgent versions.
+    fn disagrees(&self) -> bool {
+        self.standing().is_some_and(|theirs| theirs.urgent_digest != self.own.urgent_digest)
+    }
+
+    /// An end that is ahead first brings the other level.
+    fn may_lack(&self) -> bool {
+        self.disagrees() && self.standing().is_some_and(|theirs| theirs.newest_urgent >= self.own.newest_urgent)
+    }
+
+    fn is_waiting(&self) -> bool {
+        !self.is_consistent
+            || self.disagrees()
+            || self.need.is_some()
+            || !self.has_echoed(self.changed_at.max(self.resumed_at))
     }
 
     fn has_echoed(&self, at: Uptime) -> bool {
         self.echoed_to + 2 * self.timers.timing.slot_us >= at
     }
 
-    /// A peer that answers but cannot help is asked ever less often. A silent one may be back at any moment.
-    fn limits(&self) -> Limits {
-        let is_ignored = self.unanswered > 1 && self.is_waiting();
-        let timing = &self.timers.timing;
-        let least_us = if self.unanswered > QUICK_RETRIES { 2 * timing.beacon_us } else { 0 };
-        let max_us = if is_ignored { timing.longest_retry_us().max(least_us) } else { LONGEST_SILENCE_US };
-        Limits { max_us: max_us.max(self.timers.pressing.min_us), ..self.timers.pressing }
-    }
-
-    /// When a report is due that serves an urgent release, if the allowance has room for it.
-    fn urgent_report_at(&self, allowance: Allowance) -> Option<Uptime> {
-        let timing = &self.timers.timing;
-        let request_at = self.report.due_at().filter(|_| self.need == Some(Priority::Urgent));
-        let due_at = match self.thrift.is_on() {
-            false => request_at,
-            true if self.pages.is_sweeping() && self.thrift.may_lack() => Some(Uptime(0)),
-            true => self.thrift.urgent_at(timing, request_at),
-        };
-        due_at.filter(|_| timing.config.permits(allowance, Traffic::Urgent))
-    }
-
-    fn report_at(&self, allowance: Allowance) -> Option<Uptime> {
-        let ordinary_at = match self.thrift.is_on() {
-            _ if !self.timers.timing.permits_report(allowance) => None,
-            _ if self.thrift.has_resumed() => Some(Uptime(0)),
-            // It answers only the last page that it has heard.
-            true if self.is_earlier_release() && self.pages.is_sweeping() => {
-                Some(self.reported_at + self.timers.timing.answer_us())
-            }
-            true => {
-                // Only a notice shows it the inventory, and it cannot say whether its news is urgent.
-                let may_lack = self.is_earlier_release() && self.pages.may_be_behind();
-                let notice_at = self.thrift.notice_at(self.theirs.is_some(), self.reported_at);
-                notice_at.into_iter().chain(may_lack.then_some(self.reported_at + SPENT_BEACON_US)).min()
-            }
-            false if self.pages.is_sweeping() => Some(Uptime(0)),
-            false if self.quiet.reports && !self.is_waiting() => self.reply_at,
-            false => self.report.due_at().into_iter().chain(self.reply_at).min(),
-        };
-        ordinary_at.into_iter().chain(self.urgent_report_at(allowance)).min()
-    }
-
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {
-        self.report_at(allowance)
-            .into_iter()
-            .chain(self.outbox.send_at(&self.timers.timing, allowance, ungoverned))
-            .min()
+        let report_at = self.next_report(allowance).map(|(at, _)| at);
+        report_at.into_iter().chain(self.outbox.send_at(&self.timers.timing, allowance, ungoverned)).min()
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
+        let window_us = HELD_WINDOW_SLOTS * self.timers.timing.slot_us;
+        if self.is_held() && self.theirs.is_some_and(|(_, at)| cx.now.since(at) > window_us) {
+            self.outbox.streams.all.iter_mut().filter(|stream| stream.is_owing()).for_each(Stream::cancel);
+        }
         // A busy gateway gives each wire a turn only now and then. If it spent those on telling impatient peers what
         // they already know, none would get what it is waiting for.
         let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= cx.now);
         let says_nothing = self.is_consistent && self.need.is_none();
         let gives_way = says_nothing && is_due(self.outbox.send_at(&self.timers.timing, cx.allowance, ungoverned));
-        let has_report = is_due(self.report_at(cx.allowance)) && !gives_way;
-        match self.outbox.poll(cx, &mut self.timers, has_report, ungoverned, out) {
-            Next::Nothing => Traffic::Ordinary,
-            Next::Statements(traffic) | Next::Symbols { traffic, .. } => {
+        let report = self.next_report(cx.allowance).filter(|(at, _)| *at <= cx.now && !gives_way);
+        match (self.outbox.poll(cx, &mut self.timers, report.is_some(), ungoverned, out), report) {
+            (Next::Statements(traffic) | Next::Symbols { traffic, .. }, _) => {
                 self.reply_at.take_if(|_| gives_way);
-                if self.thrift.is_on() {
-                    let timing = &self.timers.timing;
-                    self.outbox.statements.back_off(cx.now, |times| pause_us(timing, times, LONGEST_SILENCE_US));
+                // Where bytes are paid for, it is the peer's reply that shows whether a statement must go again.
+                if self.is_paced() {
+                    self.outbox.statements.cancel_repeats(cx.now);
                 }
                 traffic
             }
-            Next::Report => self.write_report(cx, out),
+            (Next::Report, Some((_, reason))) => self.write_report(cx, reason, out),
+            _ => Traffic::Ordinary,
         }
     }
-
-    fn apportion(&mut self, cx: &Context<'_>, request: &mut Request) {
-        let Some((wanted, partial)) = needy(cx.view).find(|(wanted, _)| wanted.id.tag() == request.tag) else { return };
-        let stalls_at = self.requests.get(wanted.id).and_then(|transfer| transfer.stalls_at(&self.timers.timing));
-        let portion = self.portions.entry(wanted.id).or_insert_with(|| Portion::new(partial));
-        portion.apply(partial, stalls_at.is_some_and(|at| cx.now < at), request);
-    }
-
-    /// What a report has beside its requests, while no budget holds anything back.
-    fn plan_report(&self, cx: &Context<'_>, is_own: bool) -> Plan {
-        // A reply asks for none, or two ends that cannot agree would never stop.
-        let wants_reply = is_own && self.is_waiting() && self.bytes_since_report == 0;
-        // Between ends that know the same releases, a page says only what its sender can give.
-        let tells_gifts = !self.has_echoed(self.changed_at) || (!is_own && cx.allowance == Allowance::UNLIMITED);
-        let has_page = (!self.is_consistent || tells_gifts) && self.unanswered < FULL_RETRIES;
-        Plan { wants_reply, has_page: has_page || self.pages.is_sweeping(), traffic: Traffic::Ordinary }
-    }
-
-    /// The same while one does. It counts the report against its ration.
-    fn plan_thrifty_report(&mut self, cx: &Context<'_>) -> Plan {
-        let (now, timing) = (cx.now, self.timers.timing);
-        let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= now);
-        if !is_due(self.urgent_report_at(cx.allowance)) {
-            if !(self.is_earlier_release() && self.pages.is_sweeping()) {
-                self.thrift.count_notice(now, &timing);
-                if self.is_earlier_release() && self.pages.may_be_behind() {
-                    self.pages.sweep(cx.view.catalog, timing.config.mtu);
-                }
-            }
-            let has_page = self.is_earlier_release() && self.pages.is_sweeping();
-            return Plan { wants_reply: self.theirs.is_none(), has_page, traffic: Traffic::Ordinary };
-        }
-        if self.is_earlier_release() {
-            self.thrift.count_urgent_report(now, &timing);
-            return Plan { wants_reply: false, has_page: false, traffic: Traffic::Urgent };
-        }
-        if !self.thrift.may_lack() {
-            self.pages.stop();
-        }
-        let mut wants_reply = false;
-        if !self.pages.is_sweeping() {
-            self.thrift.count_urgent_report(now, &timing);
-            wants_reply = is_due(self.thrift.question_at(&timing));
-        }
-        if wants_reply {
-            if self.thrift.needs_inventory() {
-                self.pages.sweep(cx.view.catalog, timing.config.mtu);
-            }
-            self.thrift.count_question(now);
-        }
-        Plan { wants_reply, has_page: self.pages.is_sweeping(), traffic: Traffic::Urgent }
-    }
-
-    fn write_report(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
-        let (now, timing, draw) = (cx.now, self.timers.timing, self.timers.rng.u64(..));
-        self.need = needy(cx.view).next().map(|(wanted, _)| priority(wanted));
-        if self.thrift.has_resumed() {
-            (self.resumed_at, self.unanswered) = (now, 0);
-            self.report.hurry(now, 0);
-        }
-        let is_own = self.report.is_due(now);
-        let Plan { wants_reply, has_page, traffic } =
-            if self.thrift.is_on() { self.plan_thrifty_report(cx) } else { self.plan_report(cx, is_own) };
-        let echo = self.theirs.map(|(theirs, at)| theirs.stamp.saturating_add(now.since(at)));
-        let (rate_bps, mtu, standing) = (self.config.rate_bps, self.config.mtu as u32, Some(self.thrift.report()));
-        PeerState { stamp: now.since(self.opened_at), echo, wants_reply, rate_bps, mtu, standing }.write(out);
-        let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
-        Advert { inventory, ..advert::compose(cx.view.catalog, [0; 2], draw) }.write(out);
-        let mut allowance = if self.thrift.is_on() { cx.allowance.urgent_only() } else { cx.allowance };
-        // The peer's reserve would take a request for a part for all that is lacking.
-        if self.thrift.is_peer_holding_back() {
-            allowance.kept_bytes = allowance.urgent_bytes;
-        }
-        let (fruitless, awaits_news) = (self.fruitless, self.thrift.awaits_news());
-        let occasion = Occasion { now, timing: &timing, allowance, fruitless, draw, awaits_news, others: None };
-        let mut requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));
-        for request in &mut requests {
-            self.apportion(cx, request);
-            request.write(out);
-        }
-        self.asked = requests.iter().map(|request| request.tag).collect();
-        self.asked_priority = requests.iter().map(|request| request.priority).max();
-        (self.reply_at, self.reported_at, self.bytes_since_report) = (None, now, 0);
-        if is_own {
-            self.unanswered = self.unanswered.saturating_add(wants_reply.into());
-            self.fruitless = self.fruitless.saturating_add(1);
-            self.report.fire(now, self.limits());
-            let idle_us = if self.is_waiting() { 0 } else { LONGEST_SILENCE_US };
-            self.report.prompt(now, |_| 0);
-            self.report.defer(now + idle_us);
-        }
-        self.outbox.charge_report(cx, &timing, out.len());
-        traffic.max(Traffic::of(self.asked_priority == Some(Priority::Urgent)))
-    }
-}
-
-/// What a report has beside its requests, and what it is for unless they are urgent.
-struct Plan {
-    wants_reply: bool,
-    has_page: bool,
-    traffic: Traffic,
 }
 
 /// Whether it is a heartbeat, and the peer can activate nothing without one.

@@ -1,10 +1,8 @@
 //! Which page of its inventory a wire sends next. No contact may start in the same way as the last.
 
 use std::collections::BTreeSet;
-use std::hash::BuildHasher;
 
 use fastrand::Rng;
-use rustc_hash::FxBuildHasher;
 
 use crate::node::catalog::Catalog;
 use crate::node::link::{View, advert};
@@ -21,9 +19,6 @@ pub struct Pages {
     /// How many are still to go without a pause.
     unswept: u64,
     has_met: bool,
-    /// A hash of the peer's releases, while they differ from this end's, and the one that the last sweep was for.
-    differing: Option<u64>,
-    swept_for: Option<u64>,
 }
 
 /// What [`advert::page`] may take half of.
@@ -33,21 +28,13 @@ fn room(mtu: usize) -> usize {
 
 impl Pages {
     pub fn new(rng: &mut Rng) -> Self {
-        Self {
-            last: rng.u32(..).into(),
-            behind: BTreeSet::new(),
-            unswept: 0,
-            has_met: false,
-            differing: None,
-            swept_for: None,
-        }
+        Self { last: rng.u32(..).into(), behind: BTreeSet::new(), unswept: 0, has_met: false }
     }
 
     /// A contact may last only a few round trips, so ends that meet and disagree send all their pages, if they may.
     pub fn hear(&mut self, catalog: &Catalog, heard: &Advert, mtu: usize, may_sweep: bool) {
         let is_first = !std::mem::replace(&mut self.has_met, true);
-        self.differing = (heard.digest != catalog.digest).then(|| FxBuildHasher.hash_one(heard.digest));
-        if self.differing.is_none() {
+        if heard.digest == catalog.digest {
             self.behind.clear();
             return self.stop();
         }
@@ -60,7 +47,7 @@ impl Pages {
 
     /// Has every page sent without a pause.
     pub fn sweep(&mut self, catalog: &Catalog, mtu: usize) {
-        (self.unswept, self.swept_for) = (advert::pages(catalog, room(mtu)), self.differing);
+        self.unswept = advert::pages(catalog, room(mtu));
     }
 
     pub fn stop(&mut self) {
@@ -69,11 +56,6 @@ impl Pages {
 
     pub fn is_sweeping(&self) -> bool {
         self.unswept > 0
-    }
-
-    /// Whether the peer has shown newer releases, or differs in a way that no sweep has looked into.
-    pub fn may_be_behind(&self) -> bool {
-        !self.behind.is_empty() || (self.differing.is_some() && self.differing != self.swept_for)
     }
 
     pub fn take(&mut self, view: View<'_>, mtu: usize) -> Inventory {

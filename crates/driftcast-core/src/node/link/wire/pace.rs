@@ -1,0 +1,75 @@
+//! How often a wire may repeat itself while either end has a budget, and what pays for that.
+//!
+//! The first few tries are paid as what they ask for. Later ones are [probes](crate::node::Traffic::Probe), so no number of them
+//! uses up what a revocation needs. Only something verified starts the count again.
+
+use crate::Uptime;
+use crate::node::link::Allowance;
+use crate::node::link::budget::ration::pause_us;
+use crate::node::link::trickle::doubled;
+use crate::node::link::tuning::{FIRST_RATIONED_US, LONGEST_SILENCE_US, Timing};
+
+/// So many tries are made without a pause of this module's.
+const QUICK_TRIES: u8 = 2;
+/// So many are paid as what they ask for.
+const PAID_TRIES: u8 = 4;
+/// The pause between probes doubles up to this, or to what the budget affords if that is longer.
+const PROBE_US: u64 = 10_000_000;
+/// A peer that holds back may hear, and pay for, what it cannot afford to answer. Its pause doubles after so many probes.
+const PROBES_PER_DOUBLING: u8 = 4;
+
+#[derive(Default)]
+pub struct Pace {
+    tries: u8,
+    tried_at: Uptime,
+    /// What the last one cost.
+    tried_bytes: usize,
+    /// From 0 to 1. It keeps trucks that lost their gateway together from probing together.
+    jitter: f64,
+    /// Whether the next try need not wait.
+    is_excused: bool,
+}
+
+/// What is known of the peer when the next try is timed.
+#[derive(Clone, Copy)]
+pub enum Prospect {
+    /// It answered the last try. The pause doubles up to this, since it probably cannot help.
+    Answers { longest_us: u64 },
+    /// It has left so many unanswered, and may be back at any moment.
+    Silent { unanswered: u8, holds_back: bool },
+}
+
+impl Pace {
+    pub fn tries(&self) -> u8 {
+        self.tries
+    }
+
+    pub fn count(&mut self, now: Uptime, bytes: usize, jitter: f64) {
+        *self =
+            Self { tries: self.tries.saturating_add(1), tried_at: now, tried_bytes: bytes, jitter, is_excused: false };
+    }
+
+    /// Lets one try go at once, because something suggests that it will fare better.
+    pub fn excuse(&mut self) {
+        self.is_excused = true;
+    }
+
+    /// Whether the next try is a probe.
+    pub fn is_retrying(&self) -> bool {
+        self.tries >= PAID_TRIES
+    }
+
+    pub fn free_at(&self, timing: &Timing, allowance: Allowance, prospect: Prospect) -> Uptime {
+        let Some(times) = self.tries.checked_sub(QUICK_TRIES).filter(|_| !self.is_excused) else { return Uptime(0) };
+        let affordable_us = allowance.probe_gap_us(self.tried_bytes).unwrap_or(LONGEST_SILENCE_US);
+        let longest_us = match prospect {
+            Prospect::Answers { longest_us } => longest_us,
+            Prospect::Silent { unanswered, holds_back: true } => {
+                doubled(FIRST_RATIONED_US, unanswered / PROBES_PER_DOUBLING, LONGEST_SILENCE_US)
+            }
+            Prospect::Silent { .. } => timing.longest_retry_us().max(PROBE_US),
+        };
+        self.tried_at
+            + (pause_us(timing, times, longest_us.max(affordable_us)) as f64 * (0.75 + self.jitter / 2.0)) as u64
+    }
+}
