@@ -26,10 +26,21 @@ pub fn note(receipts: &mut Receipts, catalog: &Catalog, mut frame: &[u8]) {
     for release in catalog.classes.values().filter_map(|class| class.newest.as_ref()) {
         // A neighbour that only relays the class offers it as soon as it has any payload, even an old one.
         let is_fetching = || release.payloads().any(|spec| asked.contains(&spec.id.tag()));
-        if shows_held(&advert, catalog, release) && !is_fetching() {
+        // Nothing but the statement is needed for a retirement, or for an empty bundle.
+        let is_held = match release.len {
+            0 => shows_known(&advert, catalog, release),
+            _ => shows_held(&advert, catalog, release) && !is_fetching(),
+        };
+        if is_held {
             receipts.insert(release.class.clone(), release.version);
         }
     }
+}
+
+fn shows_known(advert: &Advert, catalog: &Catalog, release: &Release) -> bool {
+    let is_listed =
+        advert.inventory.as_ref().is_some_and(|page| page.version_of(release.class.id()) == release.version);
+    is_listed || advert.digest == catalog.digest
 }
 
 fn shows_held(advert: &Advert, catalog: &Catalog, release: &Release) -> bool {
@@ -38,8 +49,6 @@ fn shows_held(advert: &Advert, catalog: &Catalog, release: &Release) -> bool {
         return false;
     }
     match advert.inventory.as_ref().filter(|page| page.covers(class)) {
-        // Nothing but the statement is needed for a retirement, or for an empty bundle.
-        Some(page) if release.len == 0 => page.version_of(class) == release.version,
         Some(page) => page.given().any(|given| given == (class, release.version)),
         // Neighbours that agree fall silent, so the page that has the class may not come for minutes.
         None => {

@@ -1,0 +1,76 @@
+# A revocation during an outage succeeds once it has left the machine
+
+## The problem
+
+`publish --without-store` exited with 0 as soon as the floor had the release. A machine that has lost its bucket has often
+lost its other links too, so the operator was told "published" of a release that existed on one disk. The other machines
+went on confirming the old version (`others_confirm_revoked_version`). That confirmation cannot be stopped, as the last
+section shows. The false "done" can.
+
+## What counts as having left
+
+| Evidence | Wrong when |
+|---|---|
+| the daemon has sent symbols | they were lost; a step of up to 128 bytes needs none |
+| a new receipt frame | the neighbour is a 3f2bd40, which sends none |
+| a neighbour's advert lists the version | it has only the statement, and no room for the payload |
+| the advert says that it can give that version | it only relays the class, and sets that bit for any old payload |
+| the same, and it neither lists the class as lacking nor asks for a payload of the release (chosen) | it lies; or it only relays the class, the release is routine, and it asks for nothing for want of room |
+
+The node keeps one version for each class, and nothing of who showed it. Only an issuer's daemon with a bucket and a two-way
+link reads adverts this way. Adverts are unsigned, so a hostile neighbour can end the wait. A proof that it holds the
+bytes would not help, since it could still drop them.
+
+Three cases need more. The first came from reading, and the others showed on real daemons.
+
+- With 64 classes an inventory has up to 8 pages, and neighbours that agree stop sending them. So an equal digest also
+  counts, if the neighbour is current, or lacks no urgent version and the release is urgent.
+- A neighbour that only relays a class does not "give" its retirement until it has fetched an empty payload, which took 30 s on a slow radio. The statement is enough there.
+- Such a neighbour on a wire sends its last report while it is still making the payload, and then nothing for a minute or
+  two, since nothing that it reports on has changed. The command then fails, although the release has left.
+
+## With no daemon, or only one-way links
+
+| Option | What users get |
+|---|---|
+| fail, and name `export` | every use on a laptop or a runner fails, so the failure tells nothing, and `publish && export` never exports |
+| succeed at once, with a warning that names `export` (chosen) | the runbook's next step, which they had to take before too |
+
+Giving the right to publish in an outage to one machine alone would end the false confirmations. It was not built: if that
+machine dies in the outage, nobody can revoke.
+
+## The cost
+
+A script that publishes without the store beside a daemon that has no neighbour now waits 30 s and gets exit status 1. The
+record is still printed. A release that needs over 30 s on the neighbour's link fails in the same way, although it is on its way.
+
+Seconds from the command's start to its exit, for three changes of 20 bytes and then a retirement, urgent and routine, with 1 and 64 classes.
+The neighbour is a 3f2bd40, and the machine was heavily loaded. Up to 0.64 s of each is the wait for the version's lane.
+
+| Link | Takes the class | Only relays it |
+|---|---|---|
+| UDP on loopback | 0.3 to 0.6 | 0.3 to 0.6 if routine; if urgent, a change failed after 30 |
+| multicast at 3 Mbit/s | 0.2 to 0.6 | 0.2 to 0.6 |
+| multicast at 9,600 bit/s | 1.6 to 4.7 | 0.6 to 5.5 |
+
+## What stays, and the two runs that no design could tell apart
+
+**The others confirm the old version** (`others_confirm_revoked_version`).
+
+1. B is switched off at noon. A reaches the bucket, and signs a heartbeat each minute.
+2. B loses every link to A, to the bucket and to A's trucks at noon, and revokes at 12:01.
+
+A, the bucket and A's trucks receive the same bytes at the same times in both runs, so they act alike. Either A confirms in run 2,
+or it is silent in run 1, and then any standby or runner that is off stops every heartbeat. The only way out is to forbid
+run 2, which blocks a revocation when the chosen machine is the one that is down. In run 2, B now fails unless some neighbour has the release.
+
+**Two cut-off machines give two bundles one version** (`silent_machine_shares_a_lane`). A version must lie within 0.64 s of
+the clock, so 32 are free for machines that are cut off. Of 33 machines, each of which would pick a version if it alone were
+cut off at that moment, two pick the same one. Call them B and C.
+
+1. B is cut off and revokes. C is off.
+2. The same, but C is cut off too, and revokes at the same moment.
+
+B sees the same in both runs, and C sees the same as when it is alone, so in run 2 they collide. More lanes move the number and lengthen
+the wait. A longer version that names its machine would end it, but devices of 3f2bd40 could not read one, so this pair of runs
+holds only while they must. The collision is reported as an ordinary conflict.
