@@ -51,6 +51,7 @@ was made through an overlay is in the upper layer already, so its birth must mat
 | ext4, XFS and btrfs, plain and under three kinds of overlay: remounts, `chown`, four power cuts, another device number, back to 3f2bd40 and forward | always | all four kinds |
 | ext4 with 128-byte inodes, likewise | always | all; under an overlay, not always |
 | F2FS and ext4 under User Mode Linux 6.1: four boots, one after a power cut | always | `tar` |
+| FUSE FAT and exFAT: two remounts | always | not tried |
 | vfat, likewise, with another time zone at each boot | the floor, always | no, as intended |
 
 UBIFS, JFFS2, ZFS and bcachefs are listed because their formats store inode numbers. They were not run.

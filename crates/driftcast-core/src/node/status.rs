@@ -260,9 +260,12 @@ impl Sources<'_> {
         } else if dispute.is_some() {
             dispute
         } else if is_unvouched && target.is_some_and(|target| ages.of(class, target).is_none()) {
-            Some("the floor was lost, and the clock is unknown or behind the issuer's dates; set the clock".into())
+            Some(
+                "the floor was lost or copied, and the clock is unknown or behind the issuer's dates; set the clock"
+                    .into(),
+            )
         } else if is_unvouched {
-            Some("the floor was lost; waiting for a heartbeat or release signed after this start".into())
+            Some("the floor was lost or copied; waiting for a heartbeat or release signed after this start".into())
         } else if target.is_some_and(|target| target.version == class.work.broken) {
             Some("the newest release's payloads do not give the bundle that was signed".into())
         } else {
