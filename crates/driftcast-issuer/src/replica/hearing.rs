@@ -1,5 +1,6 @@
 //! How statements that were signed elsewhere join the state: from the fleet, or from a trust file.
 
+use driftcast_format::Version;
 use driftcast_format::statement::{HeartbeatBody, Release, ReleaseBody, ReleaseKey, Statement, Trust, TrustFile};
 
 use super::ledger::Ledger;
@@ -41,9 +42,15 @@ pub(crate) fn learn_from_fleet(
             }
             continue;
         }
-        // Only a delegate or a restore explains a class that the issuer never knew. A replaced key must not make one up.
+        // Only a delegate or a restore explains a class that the issuer never knew, and a replaced key must not make one up.
+        // But a copy of the issuer may have revoked something in it, which the class's first routine release would undo.
         let is_delegates = trust.signer_of(release).is_some_and(|key| !key.classes.is_empty());
-        if history.marks.is_empty() && !is_upheld && !is_delegates && !state.restores.may_lack_anything() {
+        if history.marks.is_empty()
+            && !is_upheld
+            && !is_delegates
+            && !state.restores.may_lack_anything()
+            && (mark.urgent() == Version::NONE || is_delegates_log(state, trust, &machine.keyring()?))
+        {
             continue;
         }
         let known = history.marks.get(&mark).copied();

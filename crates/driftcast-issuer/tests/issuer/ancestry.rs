@@ -2,7 +2,7 @@
 
 use driftcast_core::statement::Release;
 use driftcast_core::{Bytes, Timestamp};
-use driftcast_issuer::{Conflict, Issuer, IssuerError};
+use driftcast_issuer::{Change, Conflict, Issuer, IssuerError};
 use driftcast_store::{Access, Disk, FakeDisk, sealed};
 
 use crate::support::bucket::{Request, watched};
@@ -157,4 +157,21 @@ fn lines_without_statements_prove_only_what_the_shelf_has_until_a_floor_puts_the
         assert!(rigs[0].exported("list").unwrap().0.may_follow(&loser));
         assert_eq!(rigs[1].issuer.history().unwrap().len() as u64, count + 5);
     }
+}
+
+#[test]
+fn a_replaced_keys_revocation_stops_a_routine_job_even_in_a_class_that_is_new_here() {
+    let (rig, [deny, other]) = (Rig::new(1), versions());
+    let copy = rig.stolen();
+    copy.issuer.resume().unwrap();
+    let heard = [copy.publish_urgent("list", &deny), copy.publish("maps", &other)];
+    rig.rotate(&Change::default());
+    rig.issuer.adopt(&rig.trust(), &heard, None).unwrap();
+    assert_eq!(Vec::from_iter(rig.issuer.classes().unwrap().into_iter().map(|it| it.class)), [class("list")]);
+    let job = rig.issuer.publish(&class("list"), other.clone(), false, rig.tick());
+    assert!(matches!(job, Err(IssuerError::Unreviewed { .. })));
+
+    assert!(rig.publish_urgent("list", &other).may_follow(&heard[0]));
+    rig.issuer.adopt(&rig.trust(), &heard, None).unwrap();
+    assert_eq!(conflict(&rig.issuer), None);
 }
