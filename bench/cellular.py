@@ -150,6 +150,7 @@ def measure(case: Case, args: argparse.Namespace) -> dict[str, float]:
     sent = sent_datagrams()
     wait(lambda: sent_datagrams() != sent, 60)
     time.sleep(0.5)
+    sh(f"nft add rule ip carrier across numgen random mod 100 '<' {args.loss_percent} drop", enter(nat))
     figures, before, used = {}, billed_bytes(), max((0, 1), key=lambda place: status(place)["transports"][0]["peers"])
     if case.trouble is None:
         time.sleep(args.idle_s)
@@ -190,6 +191,7 @@ def main() -> None:
     parser.add_argument("--gateways", type=os.path.abspath, help="another program for the issuer and the gateways")
     parser.add_argument("--no-options", action="store_true", help="for a program that lacks nat= and confirm=")
     parser.add_argument("--idle-s", type=int, default=1_800, help="a multiple of the 900 s between confirmations")
+    parser.add_argument("--loss-percent", type=int, default=0, help="in each direction; what is lost is still billed")
     parser.add_argument("--inside", nargs=2, help=argparse.SUPPRESS)
     args = parser.parse_args()
     if args.inside:

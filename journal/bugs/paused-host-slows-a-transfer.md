@@ -11,4 +11,13 @@ It had no script.
   Until then the node's timers keep the usual round trip.
 - **What failed.** With a bound of 1 s, a real queue that TCP kept long counted too, and TCP's share fell to 30% on one seed.
 - **Test.** `a_transfer_goes_on_at_its_pace_...` in `driftcast/src/link/udp/flow_tests.rs`.
-- **Cost.** One poll for each such round trip. If it is lost, the flow recovers at the next ordinary one.
+- **Cost.** One poll for each such round trip.
+
+## A woken truck stayed silent for minutes
+
+- **How it showed.** A modem needs a few seconds after a sleep, so that poll was lost. The truck then sent nothing for 120 s, or for 713 s in mid-upload.
+- **Cause.** The timeout was still made from the inflated round trip, and was allowed to exceed the keepalive.
+- **Fix.** A link that finds that it has slept forgets its polls and sends a new one. No pause between probes is over 50 s. For the other end, which cannot know,
+  the timeout is capped until the check is answered, and the check is repeated.
+- **What failed.** Using the usual round trip for that timeout raised a transfer's cost at 4 kbit/s to 1.5 times its bytes, since there the spike is a real queue. The cap is 3 s.
+- **Test.** `a_report_that_waited_out_a_sleep_...` in the same file.

@@ -33,6 +33,8 @@ const ROUND_US: (u64, u64) = (60_000_000, 480_000_000);
 const TRIAL_BYTES: usize = 2_800;
 /// A name whose address works is looked up this often, and one whose address does not at most this often.
 const LOOKUP_GAP_US: (u64, u64) = (6 * 3_600_000_000, 10_000_000);
+/// A lookup costs as much as a dozen probes, so it waits this long for a few more of those.
+const LOOKUP_DELAY_US: u64 = 3_000_000;
 
 pub struct Named {
     pub name: Name,
@@ -134,6 +136,7 @@ impl Named {
         };
         let gap_us = |last: Uptime| match self.lost_since {
             Some(_) if self.has_network_changed => least_us,
+            Some(since) if now.since(since) < LOOKUP_DELAY_US && !self.name.addresses.is_empty() => LOOKUP_GAP_US.0,
             Some(since) => (last.since(since) / 2).clamp(least_us, most_us),
             // A beam never hears that its peer has moved.
             None if self.stale.is_some() || wiring.spec().direction == Direction::Send => most_us,
