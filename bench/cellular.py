@@ -2,13 +2,14 @@
 """Measures what an idle truck costs, and how soon it finds a gateway that works (root, iproute2, nftables).
 
 Each case has an issuer with 8 classes, two gateways, a name server, and a truck behind a Linux NAT that counts the IP bytes
-both ways. All are real processes, in namespaces that end with the case. The cases run side by side, for about half an hour.
+both ways. All are real processes, in namespaces that end with the case. The cases run side by side, for about 40 minutes.
 A gateway dies just after a poll, or is cut off just after a heartbeat, which are the worst moments. The benchmark fails if a
 case misses its target.
 """
 
 import argparse
 import json
+import math
 import os
 import socket
 import struct
@@ -58,7 +59,7 @@ def wait(is_so: Callable[[], bool], limit_s: float) -> float:
     began = time.monotonic()
     while not is_so():
         if time.monotonic() - began > limit_s:
-            return float("inf")
+            return math.inf
         time.sleep(0.05)
     return time.monotonic() - began
 
@@ -131,6 +132,10 @@ def measure(case: Case, args: argparse.Namespace) -> dict[str, float]:
     def billed_bytes() -> int:
         return int(json.loads(sh("nft --json list counter ip carrier bill", enter(nat)))["nftables"][1]["counter"]["bytes"])
 
+    def sends() -> Callable[[], bool]:
+        sent = sent_datagrams()
+        return lambda: sent_datagrams() != sent
+
     def sent_datagrams() -> str:
         return [line for line in Path(f"/proc/{cab}/net/snmp").read_text().splitlines() if line.startswith("Udp:")][1].split()[4]
 
@@ -147,14 +152,15 @@ def measure(case: Case, args: argparse.Namespace) -> dict[str, float]:
     start(args.program, "truck", [f"udp://0.0.0.0:0?peer=gateway.example.net:7402{options}"], enter(cab))
     assert wait(lambda: all(has() for has in firsts), 60) < 60, "the truck was not served"
     time.sleep(10)
-    sent = sent_datagrams()
-    wait(lambda: sent_datagrams() != sent, 60)
+    wait(sends(), 60)
     time.sleep(0.5)
     sh(f"nft add rule ip carrier across numgen random mod 100 '<' {args.loss_percent} drop", enter(nat))
     figures, before, used = {}, billed_bytes(), max((0, 1), key=lambda place: status(place)["transports"][0]["peers"])
     if case.trouble is None:
         time.sleep(args.idle_s)
         figures["mb_a_month"] = (billed_bytes() - before) * MONTH_S / args.idle_s / 1e6
+        # The revocation must come through a NAT that has long seen nothing.
+        wait(lambda: wait(sends(), 0.6 * case.nat_s) == math.inf, case.nat_s)
     elif case.trouble == "is cut off":
         wait(lambda: status(used)["heartbeat_age_s"] < 2, 70)
         sh("nft 'add table ip cut; add chain ip cut in { type filter hook input priority 0; }'")

@@ -70,7 +70,9 @@ impl Control {
         match (kind, rest) {
             (CHALLENGE, []) => Some(Self::Challenge(cookie)),
             (ECHO, []) => Some(Self::Echo(cookie)),
-            (POLL, _) if e == 0 => Some(Self::Poll { id, padded_to: frame.len() }),
+            (POLL, _) if e & !IS_QUIET == 0 || ![0, size_of::<u64>()].contains(&rest.len()) => {
+                Some(Self::Poll { id, padded_to: frame.len() })
+            }
             (POLL, _) => {
                 let (pause_us, is_quiet) = (u64::from(e & !IS_QUIET) * PAUSE_UNIT_US, e & IS_QUIET != 0);
                 let heartbeat_after = rest.first_chunk().copied().map(u64::from_be_bytes);

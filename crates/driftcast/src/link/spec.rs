@@ -15,6 +15,8 @@ use super::options::{MAX_MTU, MAX_RATE_BPS, Options};
 const USUAL_PACKET_RADIO_BPS: u64 = 1_200;
 const MAX_PEERS: usize = 1_024;
 const USUAL_NAT: Duration = Duration::from_secs(60);
+/// A heartbeat each minute costs from 0.2 to 1.7 MB a day, so a budget of up to this size confirms less often by default.
+const TIGHT_BUDGET_BYTES: u64 = 5_000_000;
 const MINUTE: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(86_400);
 
@@ -175,6 +177,8 @@ fn parse(text: &str) -> Result<LinkSpec> {
     let has_keepalives =
         direction == Direction::Both && matches!(&medium, Medium::Udp { peers, .. } if !peers.is_empty());
     ensure!(has_keepalives || nat.or(confirm).is_none(), "nat and confirm are for a two-way udp link with a peer");
+    let is_tight = budget_bytes_per_day.is_some_and(|bytes| bytes <= TIGHT_BUDGET_BYTES);
+    let confirm = confirm.or((has_keepalives && is_tight).then_some(15 * MINUTE));
     let (nat_us, confirm_us) = (nat.unwrap_or(USUAL_NAT).as_micros() as u64, confirm.map(|it| it.as_micros() as u64));
     let relays_all = match options.one("relay")?.as_deref() {
         None => budget_bytes_per_day.is_none(),

@@ -14,6 +14,9 @@ const USUAL_PAUSE_US: u64 = 50_000_000;
 const EARLIER_PAUSE_US: u64 = 240_000_000;
 /// A dead gateway must be found in time for the ten minutes in which a revocation is promised.
 const LONGEST_PAUSE_US: u64 = 500_000_000;
+/// A NAT gives its full time only to an entry that has lasted a while, which for Linux is 2 s. So a keepalive that may
+/// have made a new entry is followed by another this soon.
+const SECOND_PAUSE_US: u64 = 4_000_000;
 /// Keepalives come up to one part in this many early, so that a fleet that started together drifts apart.
 const JITTER_DIVISOR: u64 = 25;
 /// Keepalives and their replies are slowed to take no more than one part in this many of a budget.
@@ -24,6 +27,8 @@ const DAY_US: u64 = 86_400_000_000;
 pub struct Keepalive {
     /// When the last went, and how much earlier than its pause the next goes.
     sent: Option<(Uptime, f64)>,
+    /// Whether the last followed another within the life of one NAT entry.
+    is_established: bool,
     /// When one last asked for a heartbeat.
     asked_at: Uptime,
     /// What the last reply said. `None` before the first, and for an earlier release.
@@ -41,7 +46,11 @@ impl Keepalive {
     /// When the next is due to a peer that answers. Each frame costs `overhead_bytes` more than its length.
     pub fn due_at(&self, wiring: &Wiring, overhead_bytes: usize) -> Uptime {
         let Some((sent_at, jitter)) = self.sent else { return Uptime(0) };
-        let longest_us = if self.heartbeat_age_us.is_some() { LONGEST_PAUSE_US } else { EARLIER_PAUSE_US };
+        let longest_us = match self.heartbeat_age_us {
+            _ if !self.is_established => SECOND_PAUSE_US,
+            Some(_) => LONGEST_PAUSE_US,
+            None => EARLIER_PAUSE_US,
+        };
         let pause_us = pause_us(wiring, overhead_bytes).min(longest_us);
         let kept_at = sent_at + (pause_us - (jitter * (pause_us / JITTER_DIVISOR) as f64) as u64);
         let again_at = self.asked_at + USUAL_PAUSE_US.max(affordable_us(wiring, overhead_bytes));
@@ -53,10 +62,12 @@ impl Keepalive {
     pub fn send(&mut self, wiring: &Wiring, overhead_bytes: usize, is_probe: bool) -> Terms {
         let now = wiring.now.uptime;
         let asks = !is_probe && self.heartbeat_age_us.is_some() && wiring.confirm_at().is_some_and(|at| at <= now);
-        self.sent = Some((now, fastrand::f64()));
+        let pause_us = pause_us(wiring, overhead_bytes);
+        let follows = |(at, _)| (SECOND_PAUSE_US * 3 / 4..=pause_us * 6 / 5).contains(&now.since(at));
+        self.is_established = self.sent.replace((now, fastrand::f64())).is_some_and(follows) && !is_probe;
         self.asked_at = if asks { now } else { self.asked_at };
         Terms {
-            pause_us: pause_us(wiring, overhead_bytes),
+            pause_us,
             is_quiet: wiring.spec().confirm_us.is_some(),
             digest: Terms::digest_of(wiring.node().digest()),
             heartbeat_after: asks.then(|| wiring.heartbeat_counter().0),

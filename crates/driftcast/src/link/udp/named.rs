@@ -223,7 +223,8 @@ impl Named {
 
 /// Whether the peer says that it gets no heartbeats, or none has come although the budget would have paid for one.
 fn seems_stale(wiring: &Wiring, peer: &Peer) -> bool {
-    let due_at = wiring.confirm_at().unwrap_or(wiring.heartbeat_at());
+    // An earlier release sends each heartbeat, whatever it is asked.
+    let due_at = peer.keepalive.heartbeat_age_us.and(wiring.confirm_at()).unwrap_or(wiring.heartbeat_at());
     peer.keepalive.heartbeat_age_us >= Some(STALE_US)
         || (wiring.now.uptime.since(due_at) >= STALE_US && !wiring.is_holding_back())
 }

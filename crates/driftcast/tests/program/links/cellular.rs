@@ -187,3 +187,13 @@ fn an_idle_truck_gets_its_heartbeat_in_a_reply_and_a_revocation_unasked() {
     wait_until("it is taken", || signed_at() > first + Duration::from_millis(500));
     revocation_reaches(&fleet, &truck);
 }
+
+#[test]
+fn a_truck_with_a_tight_budget_is_quiet_and_polls_once_more_so_that_the_nat_keeps_its_new_entry() {
+    let (fleet, _issuer, issuer_at) = issuer();
+    let (_truck, _daemon, balancer) = served_truck(&fleet, issuer_at, "&nat=10m&budget=1MB");
+    wait_until("a keepalive follows the two of the handshake", || keepalives(&balancer) >= 3);
+    let is_quiet =
+        |frame: &[u8]| matches!(Control::parse(frame), Some(Control::Keepalive { terms, .. }) if terms.is_quiet);
+    assert!(balancer.state().up.iter().any(|(_, frame)| is_quiet(frame)));
+}
