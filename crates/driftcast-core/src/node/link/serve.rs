@@ -40,6 +40,8 @@ pub struct Stream {
     pub lapses_at: Uptime,
     /// See [`View::rank`].
     rank: usize,
+    /// On a wire: its place among the urgent requests. The only asker can choose the order, since it harms no other.
+    pub place: usize,
     sent_bytes: u64,
     sent_frames: u64,
     began_at: Uptime,
@@ -167,6 +169,7 @@ impl Streams {
                 priority_until: now,
                 lapses_at: now,
                 rank: cx.view.rank(holding.spec.id),
+                place: 0,
                 sent_bytes: 0,
                 sent_frames: 0,
                 began_at: now,
@@ -263,7 +266,13 @@ impl Streams {
     ) -> impl Iterator<Item = (usize, f64)> {
         let all = Vec::from_iter(self.all.iter().enumerate().filter(|(_, stream)| takes_part(stream)));
         let order = |(_, stream): &&(_, &Stream)| {
-            (std::cmp::Reverse(stream.priority), stream.has_run(TURN_PASSES), stream.rank, stream.spec.len)
+            (
+                std::cmp::Reverse(stream.priority),
+                stream.has_run(TURN_PASSES),
+                stream.place,
+                stream.rank,
+                stream.spec.len,
+            )
         };
         let is_fresh = |stream: &Stream| !stream.is_worn(timing) && !stream.has_run(WORN_REPEATS);
         let first = all.iter().filter(|(_, stream)| is_fresh(stream)).min_by_key(order).map(|first| first.0);

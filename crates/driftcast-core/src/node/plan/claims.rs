@@ -30,6 +30,8 @@ pub struct Claim<'a> {
     pub standing: Standing,
     /// Whether a later release of its class is in hand.
     is_overtaken: bool,
+    /// How many classes lack a later urgent version than its own class does.
+    later_urgent: u64,
 }
 
 /// How likely a claim is to finish, best first.
@@ -54,10 +56,14 @@ impl Claim<'_> {
 
     /// The order among claims of one standing. Every neighbour may have dropped a former release, so one that must be
     /// fetched gets only what is left. So does one that has been overtaken.
+    ///
+    /// A short revocation goes before a long one, but a device that has long been away lacks one in nearly every class.
+    /// So each counts as longer by the square of its place, and the latest waits for under two thirds of its own length.
     pub fn worth(&self) -> impl Ord + use<> {
         let Route { release, is_in_hand, transfer_bytes, .. } = &self.route;
         let comes_last = self.is_overtaken || (self.class.is_repair(release) && !is_in_hand);
-        (comes_last, !self.is_urgent(), !is_in_hand, *transfer_bytes)
+        let factor = if self.is_urgent() { (self.later_urgent + 1).pow(2) } else { 1 };
+        (comes_last, !self.is_urgent(), !is_in_hand, transfer_bytes.saturating_mul(factor))
     }
 }
 
@@ -69,7 +75,11 @@ impl<'a> Inputs<'a> {
         libraries: &BTreeMap<ClassId, Library<'_>>,
     ) -> (Vec<Claim<'a>>, BTreeMap<ClassId, u64>) {
         let (mut claims, mut short_of_memory) = (Vec::new(), BTreeMap::new());
+        let lacked =
+            |class: &Class| Some(class.newest.as_ref()?.urgent).filter(|it| class.takes && class.lacks_urgent(*it));
+        let all_lacked = Vec::from_iter(self.catalog.classes.values().filter_map(lacked));
         for (&id, class) in &self.catalog.classes {
+            let later_urgent = lacked(class).map_or(0, |own| all_lacked.iter().filter(|it| **it > own).count() as u64);
             let (library, mut is_overtaken) = (&libraries[&id], false);
             for release in class.targets().filter(|release| release.version != class.work.broken) {
                 let mut routes = routes::routes(library, class, release);
@@ -93,7 +103,17 @@ impl<'a> Inputs<'a> {
                         };
                         let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
                         let guarded_until = after(GUARDED_US).filter(|_| is_guarded && standing != Standing::Rejected);
-                        Claim { id, class, route, scratch_bytes, stalls_at, guarded_until, standing, is_overtaken }
+                        Claim {
+                            id,
+                            class,
+                            route,
+                            scratch_bytes,
+                            stalls_at,
+                            guarded_until,
+                            standing,
+                            is_overtaken,
+                            later_urgent,
+                        }
                     },
                 ));
                 is_overtaken |= overtakes;

@@ -252,3 +252,25 @@ fn a_cheaper_shortcut_has_the_wire_to_itself_and_its_successor_follows() {
     assert!(line.sent_bytes[GATEWAY] < 140_000, "{:?}", line.sent_bytes);
     assert!(line.deliver(&[routine], 2 * MINUTE));
 }
+
+#[test]
+fn the_latest_revocation_does_not_wait_for_many_shorter_old_ones() {
+    let mut signer = Signer::new(256, 0);
+    let mut line = Line::new(&signer, 1, wire(4_000, 256), SECOND / 2);
+    stock(&mut line, &mut signer, 31);
+    let old = Vec::from_iter((0..30).map(|class| publish(&mut line, &mut signer, class, 4_000 + 500 * class, true)));
+    let latest = [publish(&mut line, &mut signer, 30, 28_000, true)];
+    line.meet();
+    assert!(line.deliver(&latest, 3 * MINUTE), "{:?}", line.ends[TRUCK].status("zone30").progress);
+    assert!(line.deliver(&old, 30 * MINUTE));
+}
+
+#[test]
+fn a_long_revocation_does_not_hold_up_a_short_one_before_it() {
+    let mut signer = Signer::new(256, 0);
+    let mut line = Line::new(&signer, 1, wire(4_000, 256), SECOND / 2);
+    let short = [publish(&mut line, &mut signer, 0, 2_000, true)];
+    (1..6).for_each(|class| _ = publish(&mut line, &mut signer, class, 300_000, true));
+    line.meet();
+    assert!(line.deliver(&short, MINUTE));
+}

@@ -322,6 +322,7 @@ impl Peer {
         let stream = self.outbox.streams.wire_entry(cx, &timing, holding, request);
         stream.lapses_at = cx.now + 4 * timing.patience_us();
         stream.hear(cx, request, self.as_of);
+        stream.place = if stream.priority == Priority::Urgent { self.parts } else { 0 };
     }
 
     pub fn hear_branch(&mut self, cx: &Context<'_>, tag: [u8; 2]) {
