@@ -429,7 +429,9 @@ fn build(
     let local = machine.stores.without_shared();
     let local = Shelf::open(&local, &plan.trust, class, plan.entry.as_ref());
     let opa = plan.opa.check([shelf, local.as_ref().unwrap_or(shelf)], content, &bundle)?;
-    let recent = if plan.continues_log && !retires { &shelf.releases[..] } else { &[] };
+    // The shelf also keeps an older revocation, whose checkpoint devices may have dropped.
+    let recent = &shelf.releases[..shelf.releases.len().min(crate::KEPT_VERSIONS)];
+    let recent = if plan.continues_log && !retires { recent } else { &[] };
     let Plan { restart_position, leaves_gap, .. } = *plan;
     let site = Site { recent, restart_position, leaves_gap, shelf, mtu: machine.mtu, now: plan.issued };
     let built = build::build(&site, &bundle, progress);

@@ -192,7 +192,9 @@ impl<'a> Shelf<'a> {
             *index == 0 || total_bytes <= KEPT_BYTES
         };
         let kept = self.releases.iter().take(KEPT_VERSIONS - 1).enumerate().take_while(fits);
-        let kept: Vec<_> = kept.map(|(_, release)| release).collect();
+        let mut kept: Vec<_> = kept.map(|(_, release)| release).collect();
+        // However many releases follow a revocation, it stays the shortest way to its decision.
+        kept.extend(self.releases[kept.len()..].iter().find(|release| release.decision() == body.urgent));
         let held = |name: String| self.files.get(&name).map(|number| (name, *number));
         let earlier = Earlier {
             releases: kept.iter().map(|release| Signed(release.statement().clone())).collect(),
