@@ -461,3 +461,46 @@ fn many_withheld_revocations_do_not_keep_the_budget_from_a_longer_one_in_short_c
     }
     assert_eq!(late, []);
 }
+
+#[test]
+fn a_peer_that_agrees_and_disagrees_by_turns_draws_little_from_a_spent_budget() {
+    let mut signer = Signer::new(256, 0);
+    let published = signer.whole("list", &noise(1, 5_000), true);
+    let mut gateway = Device::new(&signer, 1, wire(3_000_000, 1400)).holding(&published);
+    gateway.node.allow(gateway.link, Allowance { upkeep_bytes: Some(20_000), ..RESERVE_ONLY });
+    let is_report = |frame: &Vec<u8>| matches!(parts(frame).next(), Some(Part::PeerState(_)));
+    let mut said = (0..100).filter_map(|_| (gateway.pass(1_000), gateway.speak()).1);
+    let (greeting, mut frames) = (said.find(is_report).unwrap(), 0);
+    let [Part::PeerState(own), Part::Advert(advert)] = &Vec::from_iter(parts(&greeting))[..] else { panic!() };
+    for now_us in (0..10 * MINUTE).step_by(100_000) {
+        let standing = if now_us % 200_000 == 0 { own.standing } else { Standing::default() };
+        let mut frame = Vec::new();
+        PeerState { echo: Some(gateway.now.uptime.0), standing, ..*own }.write(&mut frame);
+        advert.write(&mut frame);
+        gateway.hear(&frame);
+        gateway.pass(100_000);
+        frames += std::iter::from_fn(|| gateway.speak()).count();
+    }
+    assert!(frames < 100, "{frames}");
+}
+
+#[test]
+fn asking_for_a_withheld_revocation_among_routine_news_costs_a_spent_truck_little() {
+    let mut signer = Signer::new(200, 0);
+    let mut line = Line::new(&signer, 1, wire(1_000_000, 200), 40_000);
+    stock(&mut line, &mut signer, 64);
+    let withheld = signer.whole("zone0", &noise(1, 5_000), true);
+    let gateway = &mut line.ends[GATEWAY];
+    gateway.node.import(gateway.now, Parcel { payloads: vec![], ..withheld.parcel() });
+    line.spend(TRUCK, 1_000_000);
+    line.meet();
+    for _ in 0..36 {
+        publish(&mut line, &mut signer, 1, 10, false);
+        line.run(10 * MINUTE);
+        assert!(line.reserve_bytes(TRUCK) > 85_000, "{}", line.reserve_bytes(TRUCK));
+    }
+    // The gateway lacks the payload too, and the truck pays for being asked.
+    assert!(line.sent_bytes[GATEWAY] < 45_000, "{:?}", line.sent_bytes);
+    line.give(GATEWAY, &withheld);
+    assert!(line.deliver(&[withheld], 3 * MINUTE));
+}

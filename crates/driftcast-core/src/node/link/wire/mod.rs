@@ -25,8 +25,8 @@ use super::serve::Stream;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle, doubled};
 use super::tuning::{
-    LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES, ROUNDS_PER_DOUBLING,
-    SLOWEST_FRAME_S, Timing,
+    FIRST_RATIONED_US, LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES,
+    ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S, Timing,
 };
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, advert};
 use crate::node::agenda::News;
@@ -82,6 +82,8 @@ pub struct Peer {
     portions: BTreeMap<PayloadId, Portion>,
     /// The best priority among the needs.
     need: Option<Priority>,
+    /// The best urgent payload among them.
+    best: Option<PayloadId>,
     /// Whether a long payload waits for the budget.
     pub awaits_refill: bool,
     /// The payloads that the last report asked for, and the best priority among them.
@@ -136,6 +138,7 @@ impl Peer {
             requests: Requests::default(),
             portions: BTreeMap::new(),
             need: None,
+            best: None,
             awaits_refill: false,
             asked: Vec::new(),
             asked_priority: None,
@@ -271,6 +274,9 @@ impl Peer {
         }
         if !self.is_waiting() {
             self.report.defer(now + self.timers.rng.u64(LONGEST_SILENCE_US / 2..=LONGEST_SILENCE_US));
+        }
+        // Agreement can be forged, so it starts afresh only tries that the general bucket pays for.
+        if !self.is_waiting() && !self.is_held() {
             self.pace = Pace::default();
         }
         self.pages.hear(catalog, heard, self.timers.timing.config.mtu, !self.is_held());
@@ -347,7 +353,7 @@ impl Peer {
             cx.view.partial(arrival.id).zip(self.portions.get_mut(&arrival.id)).is_some_and(|(partial, portion)| {
                 portion.count(partial, arrival.bytes / partial.geometry.symbol_size as u64)
             });
-        let window_us = if self.is_held() { HELD_WINDOW_SLOTS * timing.slot_us } else { timing.patience_us() };
+        let window_us = if self.is_held() { self.held_window_us() } else { timing.patience_us() };
         let renew_at = if is_running_out || is_stale { now } else { self.reported_at + window_us / 2 };
         let starves_at = self.starves_at(cx.view, arrival.id);
         (self.fruitless, self.unanswered) = (if starves_at.is_some() { self.fruitless } else { 0 }, 0);
@@ -383,7 +389,7 @@ impl Peer {
         for statement in news.statements.iter().filter(|_| !is_from_peer) {
             self.push(cx, statement, has_urgent_news, news.has_objections);
         }
-        let had_need = self.need.is_some();
+        let (had_need, old_best) = (self.need.is_some(), self.best);
         self.review_needs(cx);
         let urgent = Some(Priority::Urgent);
         self.owes_receipt |=
@@ -393,11 +399,9 @@ impl Peer {
         if std::mem::replace(&mut self.told, told) != told || (!had_need && self.need.is_some()) {
             self.is_consistent &= !news.changes_inventory();
             (self.changed_at, self.fruitless) = (now, 0);
-            // What is learned elsewhere says nothing of a silent peer.
-            if self.is_silent() {
-                self.pace.excuse()
-            } else {
-                self.pace = Pace::default()
+            // Routine news is no reason to try harder for a revocation, and no news says anything of a silent peer.
+            if !self.is_held() || has_urgent_news || self.best != old_best {
+                if self.is_silent() { self.pace.excuse() } else { self.pace = Pace::default() }
             }
             self.report.reset(now);
             self.report.prompt(now, |_| (self.reported_at + self.timers.timing.slot_us / 2).since(now));
@@ -432,7 +436,8 @@ impl Peer {
         let admission = Admission::new(cx.view, cx.allowance, self.relays_all);
         let verdicts = || needy(cx.view).map(|payload| (payload.0, self.requests.judge(&admission, payload)));
         let is_asked = |verdict| matches!(verdict, Verdict::Symbols | Verdict::Shortcut);
-        self.need = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| priority(wanted));
+        let best = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| wanted);
+        (self.need, self.best) = (best.map(priority), best.filter(|it| it.urgent).map(|it| it.id));
         self.awaits_refill = self.is_metered && verdicts().any(|(_, verdict)| verdict == Verdict::AfterRefill);
     }
 
@@ -447,6 +452,10 @@ impl Peer {
     /// Whether either end's budget admits only what is urgent. Both ends pay for each frame.
     fn is_held(&self) -> bool {
         self.own.holds_back || self.is_peer_holding_back()
+    }
+
+    fn held_window_us(&self) -> u64 {
+        (HELD_WINDOW_SLOTS * self.timers.timing.slot_us).max(FIRST_RATIONED_US)
     }
 
     /// Whether tries are known to cost somebody a budget.
@@ -491,8 +500,7 @@ impl Peer {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
-        let window_us = HELD_WINDOW_SLOTS * self.timers.timing.slot_us;
-        if self.is_held() && self.theirs.is_some_and(|(_, at)| cx.now.since(at) > window_us) {
+        if self.is_held() && self.theirs.is_some_and(|(_, at)| cx.now.since(at) > self.held_window_us()) {
             self.outbox.streams.all.iter_mut().filter(|stream| stream.is_owing()).for_each(Stream::cancel);
         }
         // A busy gateway gives each wire a turn only now and then. If it spent those on telling impatient peers what

@@ -35,8 +35,8 @@ pub struct Pace {
 pub enum Prospect {
     /// It answered the last try. The pause doubles up to this, since it probably cannot help.
     Answers { longest_us: u64 },
-    /// It has left so many unanswered, and may be back at any moment.
-    Silent { unanswered: u8, holds_back: bool },
+    /// It has left the last try unanswered, and may be back at any moment.
+    Silent { holds_back: bool },
 }
 
 impl Pace {
@@ -64,8 +64,8 @@ impl Pace {
         let affordable_us = allowance.probe_gap_us(self.tried_bytes).unwrap_or(LONGEST_SILENCE_US);
         let longest_us = match prospect {
             Prospect::Answers { longest_us } => longest_us,
-            Prospect::Silent { unanswered, holds_back: true } => {
-                doubled(FIRST_RATIONED_US, unanswered / PROBES_PER_DOUBLING, LONGEST_SILENCE_US)
+            Prospect::Silent { holds_back: true } => {
+                doubled(FIRST_RATIONED_US, self.tries / PROBES_PER_DOUBLING, LONGEST_SILENCE_US)
             }
             Prospect::Silent { .. } => timing.longest_retry_us().max(PROBE_US),
         };

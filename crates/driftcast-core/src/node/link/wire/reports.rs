@@ -82,7 +82,7 @@ impl Peer {
         let is_hopeless = self.is_held() && self.need != Some(Priority::Urgent);
         let prospect = match self.unanswered {
             0 => Prospect::Answers { longest_us: if is_hopeless { LONGEST_NOTICE_US } else { LONGEST_SILENCE_US } },
-            unanswered => Prospect::Silent { unanswered, holds_back },
+            _ => Prospect::Silent { holds_back },
         };
         if self.is_paced() { self.pace.free_at(&self.timers.timing, allowance, prospect) } else { Uptime(0) }
     }
@@ -120,12 +120,13 @@ impl Peer {
         let may_draw = self.may_lack() || (self.need == Some(Priority::Urgent) && !self.is_consistent);
         let is_level = self.standing().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent);
         let is_needed = (self.may_lack() && is_level) || (reason == Reason::Try && self.pace.tries() >= SHORT_TRIES);
+        let has_page = may_draw && is_needed && is_heard && reason != Reason::Notice;
         if !may_draw {
             self.pages.stop();
-        } else if is_needed && is_heard && reason != Reason::Notice && !self.pages.is_sweeping() {
+        } else if has_page && !self.pages.is_sweeping() && (self.may_lack() || !self.pace.is_retrying()) {
             self.pages.sweep(cx.view.catalog, self.timers.timing.config.mtu);
         }
-        self.pages.is_sweeping() && reason != Reason::Notice
+        has_page || (self.pages.is_sweeping() && reason != Reason::Notice)
     }
 
     pub(super) fn write_report(&mut self, cx: &mut Context<'_>, due: Reason, out: &mut Vec<u8>) -> Traffic {
