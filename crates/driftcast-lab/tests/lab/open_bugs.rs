@@ -1,4 +1,4 @@
-//! Open bugs, which the README's known issues describe. Each test is expected to fail, and only prints its verdict.
+//! Open bugs, which docs/known-issues.md describes. Each test is expected to fail, and only prints its verdict.
 
 use std::io::Write;
 
