@@ -86,9 +86,8 @@ impl DecisionArgs {
                 eprintln!("note: this settles a conflict: {}", status::contenders(&conflict))
             }
             Follows::Unknown => eprintln!(
-                "note: this issuer was restored, so check that the bundle includes whatever it has forgotten of {}.{}",
-                self.class,
-                if urgent { "" } else { " A device keeps a forgotten urgent release until you publish with --urgent." }
+                "note: this issuer was restored, so check that the bundle includes whatever it has forgotten of {}",
+                self.class
             ),
         }
         if let Some(trouble) = publication.trouble {

@@ -189,7 +189,7 @@ impl Site {
     }
 
     /// Merges what the oracle knows of the site's records with the bucket's, as the site's next request will.
-    fn known(&mut self) -> Known {
+    pub fn known(&mut self) -> Known {
         let (is_shared, contents) = (self.is_shared(), &mut self.machine.contents);
         if !is_shared {
             return &contents.data.known | &contents.floor.known;

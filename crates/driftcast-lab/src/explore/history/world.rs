@@ -6,7 +6,7 @@ use anyhow::Result;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{ReleaseKey, TrustFile};
 use driftcast_core::{Bytes, ClassName};
-use driftcast_issuer::{Change, ClassReport, EpochNote, Revocation, Standing, keys};
+use driftcast_issuer::{Change, ClassReport, Conflict, EpochNote, Revocation, Standing, keys};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
 
@@ -319,6 +319,7 @@ impl World {
             )?;
         }
         let first = self.oracle.publications.len();
+        let heard: Vec<_> = site.known().iter().map(|it| self.oracle.publications[*it].release.version).collect();
         for number in 0..CLASSES.len() {
             site.publish(&class(number)?, (self.new_bundle(), true), self.true_ms, &mut self.oracle)?;
         }
@@ -337,6 +338,16 @@ impl World {
         }
         for _ in 0..2 {
             [Step::Pass { ms: 60 * SECOND_MS }].into_iter().chain(meet_all()).try_for_each(|step| self.take(step))?;
+        }
+        // A parcel carries a release that a root has left behind only once another has displaced it, which is after the remedy.
+        if let Some(issuer) = self.sites[0].as_ref().map(Site::issuer) {
+            for report in issuer.status()?.classes {
+                let Some(Conflict { winner: Some(winner), losers, .. }) = report.conflict else { continue };
+                let over: Vec<_> = losers.iter().map(|loser| loser.version).collect();
+                if over.iter().all(|loser| loser.epoch() < winner.version.epoch() && !heard.contains(loser)) {
+                    issuer.settle_over(&report.class, winner.version, &over)?;
+                }
+            }
         }
         for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
             let status = status?;
