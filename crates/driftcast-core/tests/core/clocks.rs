@@ -1,4 +1,4 @@
-use driftcast_core::node::{ClassState, LinkConfig, LinkKind};
+use driftcast_core::node::{ClassState, Config, LinkConfig, LinkKind};
 use driftcast_core::statement::{HeartbeatBody, Listing, ReleaseKey, SecretKey, SigningKey, Unstamped};
 use driftcast_core::{Timestamp, Version};
 
@@ -160,6 +160,23 @@ fn a_device_without_its_floor_waits_for_a_statement_signed_after_it_started() {
     device.hear_statement(&signer.heartbeat(START_MS + 5000));
     assert_eq!((device.status("policy").state, device.status("policy").version), (ClassState::Waiting, None));
     assert!(device.holding(&new).has(&new));
+}
+
+#[test]
+fn a_revocation_that_a_device_without_its_floor_may_not_activate_leaves_the_room_to_the_next() {
+    let mut signer = Signer::new(1400, 4);
+    let [old, new] = [1, 2].map(|seed| signer.whole("maps", &noise(seed, 1_000_000), true));
+    let config = Config { classes: None, storage_cap_bytes: 4_000_000, ..Config::default() };
+    let mut device = Device::with_config(&signer, 1, radio(1400), config);
+    device.is_enrolled = false;
+    device.restart();
+    device = device.holding(&old);
+    assert_eq!(device.status("maps").state, ClassState::Waiting);
+    device.pass(10 * SECOND);
+    device.hear_statement(&signer.heartbeat(START_MS + 5000));
+    let mut holder = Device::new(&signer, 2, radio(1400)).holding(&new);
+    meet(&mut [&mut holder, &mut device], 0.0, 30.0, |devices| devices[1].has(&new));
+    assert!(device.has(&new), "{:?}", device.status("maps"));
 }
 
 #[test]

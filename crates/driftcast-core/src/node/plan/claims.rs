@@ -87,7 +87,11 @@ impl<'a> Inputs<'a> {
                 if let Some(least_bytes @ 1..) = routes.iter().map(over_bytes).min() {
                     short_of_memory.extend((release.version == class.newest_version()).then_some((id, least_bytes)));
                 }
-                routes.retain(|route| over_bytes(route) == 0);
+                // A device without its floor never activates what is below the version that it has been told is the newest.
+                let is_ruled_out = class.vouched.is_some() && !self.catalog.vouches_for(class, release);
+                routes.retain(|route| {
+                    over_bytes(route) == 0 && (!is_ruled_out || release.version == class.newest_version())
+                });
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
                 let overtakes = self.setbacks.rejection(release).is_none() && routes.iter().any(|it| it.is_in_hand);
                 claims.extend(routes.into_iter().flat_map(|route| self.with_scratch(route)).map(
