@@ -3,7 +3,7 @@
 #   guide.sh docs/deployment.md PACKAGE.deb
 # A machine is a set of namespaces with overlays on the system's directories, so the host is left as it was.
 set -euo pipefail
-machines=(issuer standby runner gateway truck outpost)
+machines=(issuer standby runner gateway truck outpost depot van)
 # These start with the files that format 1 wrote, and no package.
 old_machines=(old-issuer old-truck)
 
@@ -43,6 +43,7 @@ boot() {
 192.0.2.1 issuer.example.net
 192.0.2.2 gateway.example.net
 192.0.2.9 s3.example.net
+198.18.0.1 proxy.example.net
 203.0.113.2 uplink.example.net
 END
 }
@@ -99,6 +100,10 @@ plug issuer 1
 plug gateway 2
 plug standby 3
 plug runner 4
+plug depot 5
+cable depot van eth1 198.18.0
+# Installing Debian's nginx would have made these.
+on gateway mkdir -p /var/lib/nginx /var/log/nginx
 cable old-issuer old-truck eth0 192.0.2
 cable gateway truck wlan0 198.51.100
 cable issuer outpost sat0 203.0.113

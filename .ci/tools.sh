@@ -35,10 +35,10 @@ once() {
 }
 
 conda() { micromamba create --quiet --yes --channel conda-forge --prefix "$@" >/dev/null; }
-# Unpacked and not installed, since installing Debian's package would start a Prometheus server.
-promtool() {
-    mkdir -p "$1" && (cd "$1" && { apt-get -qq download prometheus 2>/dev/null ||
-        { apt-get -qq update && apt-get -qq download prometheus; }; } && dpkg-deb --extract prometheus_*.deb .)
+# Unpacked and not installed, since installing these packages of Debian's would start their servers.
+unpack() {
+    mkdir -p "$1" && (cd "$1" && { apt-get -qq download "$2" 2>/dev/null ||
+        { apt-get -qq update && apt-get -qq download "$2"; }; } && dpkg-deb --extract "$2"_*.deb .)
 }
 python() { python3 -m venv "$1" && "$1/bin/pip" install --quiet "${@:2}"; }
 
@@ -53,6 +53,9 @@ once seaweedfs conda seaweedfs=4.18
 once rust conda rust=1.94 rust-std-aarch64-unknown-linux-gnu=1.94
 wait "$debian_job"
 wait "$python_job"
-once promtool promtool
+once promtool unpack prometheus
+once nginx unpack nginx
+once tinyproxy unpack tinyproxy-bin
 mkdir -p "$tools/bin"
-ln -sf "$tools/opa/bin/opa" "$tools/seaweedfs/bin/weed" "$tools/promtool/usr/bin/promtool" "$tools/bin"
+ln -sf "$tools/opa/bin/opa" "$tools/seaweedfs/bin/weed" "$tools/promtool/usr/bin/promtool" \
+    "$tools/nginx/usr/sbin/nginx" "$tools/tinyproxy/usr/bin/tinyproxy" "$tools/bin"

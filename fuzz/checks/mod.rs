@@ -7,6 +7,7 @@ mod cookies;
 mod files;
 mod formats;
 mod frames;
+mod mirrors;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
 mod support;
@@ -17,6 +18,7 @@ pub use cookies::cookies;
 pub use files::{device_files, issuer_files};
 pub use formats::{links, parcels, patches, statements};
 pub use frames::frames;
+pub use mirrors::mirrors;
 pub use wrappers::wrappers;
 
 #[derive(Arbitrary, Debug)]

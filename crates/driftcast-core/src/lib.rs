@@ -74,6 +74,7 @@
 pub mod budget;
 #[cfg(feature = "lab")]
 pub mod lab;
+pub mod mirror;
 pub mod node;
 pub mod pace;
 

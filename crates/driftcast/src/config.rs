@@ -138,6 +138,9 @@ fn scalar(arg: &Arg, value: &DeValue, folder: &Path) -> Result<OsString> {
         (_, Some("LINK"), Some(("unix" | "serial", rest))) if !rest.starts_with('/') => {
             format!("{}\0{text}", whole()?).into()
         }
+        // Its options may name files.
+        (_, Some("LINK"), Some(("http" | "https", _))) => format!("{}\0{text}", whole()?).into(),
+        (_, Some("PLACE"), None) if !text.is_empty() => folder.join(text).into(),
         _ => text.into(),
     })
 }

@@ -60,7 +60,7 @@ pub fn write(path: &Path, bytes: Vec<u8>) -> Result<()> {
 }
 
 /// As [`write()`], for whatever `fill` writes. Returns the file's length.
-fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
+pub(crate) fn write_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
     let named = || format!("cannot write {}", path.display());
     // A rename replaces the name itself, even that of a device, or of a link such as `/dev/stdout`.
     ensure!(path.symlink_metadata().map_or(true, |found| found.is_file()), "{}: it is not a regular file", named());

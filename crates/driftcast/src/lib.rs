@@ -56,6 +56,7 @@ pub mod files;
 mod issuer;
 pub mod link;
 mod manual;
+mod mirror;
 mod process;
 mod services;
 mod status;

@@ -22,6 +22,7 @@ mod library;
 mod link;
 mod listener;
 mod mints;
+mod mirrors;
 mod notes;
 mod partial;
 mod payloads;
@@ -47,6 +48,7 @@ pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
 pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
+pub use link::{MirrorState, Order};
 pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;

@@ -66,6 +66,14 @@ pub trait Store: Send + Sync {
     fn remove(&self, names: &[String]) -> Result<()>;
 }
 
+/// As [`connect`], for something other than an issuer's state, whose head is the object `head_name`.
+pub fn connect_with_head(address: &str, head_name: &'static str) -> Result<Arc<dyn Store>> {
+    #[cfg(feature = "s3")]
+    return Ok(Arc::new(Bucket::from_env(address)?.with_head(head_name)));
+    #[cfg(not(feature = "s3"))]
+    connect(address).inspect(|_| _ = head_name)
+}
+
 /// Connects to `s3://BUCKET/PREFIX`, as the `AWS_*` variables say. Nothing is sent until the store is used.
 pub fn connect(address: &str) -> Result<Arc<dyn Store>> {
     #[cfg(feature = "s3")]

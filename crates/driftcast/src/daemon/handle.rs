@@ -13,6 +13,7 @@ use driftcast_store::{Store, locked};
 
 use super::relay::{Relay, Request};
 use super::{HookRecord, IssuerReport, OpaFault, Report, Waker};
+use crate::link::TransportReport;
 
 /// The node's thread does no long work, so this long a silence means that it is stuck.
 const ANSWER_LIMIT: Duration = Duration::from_secs(5);
@@ -24,6 +25,7 @@ const PARCEL_LIMIT: Duration = Duration::from_secs(120);
 pub struct Handle {
     pub(super) caller: Caller,
     storage: Arc<Store>,
+    mirrors: Arc<Mutex<BTreeMap<String, TransportReport>>>,
     issuer: Arc<Mutex<Option<IssuerReport>>>,
     hooks: Arc<Mutex<Option<BTreeMap<ClassName, HookRecord>>>>,
     opa_faults: Arc<Mutex<Option<BTreeMap<ClassName, OpaFault>>>>,
@@ -39,7 +41,14 @@ pub(super) struct Caller {
 impl Handle {
     pub(super) fn new(requests: Sender<Request>, waker: Waker, storage: Arc<Store>) -> Self {
         let caller = Caller { requests, waker };
-        Self { caller, storage, issuer: Arc::default(), hooks: Arc::default(), opa_faults: Arc::default() }
+        Self {
+            caller,
+            storage,
+            mirrors: Arc::default(),
+            issuer: Arc::default(),
+            hooks: Arc::default(),
+            opa_faults: Arc::default(),
+        }
     }
 
     /// Runs `action` on the node's thread, between two frames. Fails if the daemon has stopped or
@@ -50,7 +59,8 @@ impl Handle {
 
     /// What `device status` shows. Unlike the command, it does not hash the active bundles.
     pub fn report(&self) -> Result<Report> {
-        let report = self.caller.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
+        let mut report = self.caller.ask(ANSWER_LIMIT, |relay, now| relay.report(now))?;
+        report.transports.extend(locked(&self.mirrors).values().cloned());
         let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
         let opa_faults = locked(&self.opa_faults).clone();
         Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, opa_faults, ..report })
@@ -64,6 +74,15 @@ impl Handle {
     /// Sets what reports say of OPA from now on.
     pub(crate) fn tell_of_opa(&self, classes: BTreeMap<ClassName, OpaFault>) {
         *locked(&self.opa_faults) = Some(classes);
+    }
+
+    /// Sets what reports say of a mirror that the daemon keeps.
+    pub(crate) fn tell_of_mirror(&self, report: TransportReport) {
+        locked(&self.mirrors).insert(report.name.clone(), report);
+    }
+
+    pub(crate) fn storage(&self) -> Arc<Store> {
+        self.storage.clone()
     }
 
     /// Sets what reports say of the issuer from now on.

@@ -38,6 +38,11 @@ pub fn check(args: &RunArgs) -> Result<()> {
             let checked = check_is_local(api).and_then(|()| ports.check(Protocol::Tcp, api));
             checked.with_context(|| format!("the API cannot listen on {api}"))?;
         }
+        if let Some(address) = args.mirrors.serve {
+            let checked = check_is_local(address).and_then(|()| ports.check(Protocol::Tcp, address));
+            checked.with_context(|| format!("cannot serve a mirror on {address}"))?;
+        }
+        args.mirrors.check(&setup, None)?;
         args.checks.find_programs()?;
         args.hooks.find_programs()?;
         hooks::check_formats(&setup.paths.data)?;
@@ -111,6 +116,7 @@ fn check_links(links: &[LinkSpec], ports: &Ports) -> Result<()> {
                 ensure!(port.metadata().map_or(true, |it| may_be_terminal(&it)), "it is not a serial port");
                 claim(port)?;
             }
+            Medium::Mirror(source) => source.check()?,
             Medium::Program { socket } => {
                 std::os::unix::net::SocketAddr::from_pathname(socket)?;
                 let is_free = socket.symlink_metadata().map_or(true, |it| it.file_type().is_socket());

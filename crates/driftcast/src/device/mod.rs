@@ -87,6 +87,9 @@ pub struct RunArgs {
     pub links: LinkArgs,
 
     #[command(flatten)]
+    pub mirrors: crate::mirror::MirrorArgs,
+
+    #[command(flatten)]
     pub keep: Keep,
 
     #[command(flatten)]

@@ -28,6 +28,7 @@ pub fn run(args: RunArgs) -> Result<()> {
 }
 
 fn serve(setup: Setup, newest: Vec<Release>, args: RunArgs) -> Result<()> {
+    let mirrors = args.mirrors.open(&setup, None)?;
     let daemon = Served::open_from(setup, newest, &args.api, args.hooks.clone())?;
     let checker = Checker::new(args.checks.clone(), &args.place.data);
     daemon.check_with(checker.clone());
@@ -40,6 +41,7 @@ fn serve(setup: Setup, newest: Vec<Release>, args: RunArgs) -> Result<()> {
     };
     let _saved =
         retry::keep_made("for now, other commands do not know this daemon's checks and hooks", saved, remember)?;
+    mirrors.start(&daemon.handle())?;
     info!("{} is ready", args.place.data.display());
     let outcome = daemon.run();
     checker.stop();
@@ -51,7 +53,8 @@ pub fn setup(args: &RunArgs) -> Result<(Setup, Vec<Release>)> {
     args.hooks.check(&args.keep.class, &args.place.data)?;
     args.checks.validate(&args.keep.class)?;
     let memory_bytes = args.memory_mb.map_or_else(memory_limit_bytes, |mb| enforced_limit_bytes().min(mb * 1_000_000));
-    let (TrustFile { trust, newest, .. }, links) = (files::read_trust_file(&args.trust)?, args.links.specs()?);
+    let (TrustFile { trust, newest, .. }, links) =
+        (files::read_trust_file(&args.trust)?, args.links.specs(!args.mirrors.is_empty())?);
     let paths = args.place.paths_to_claim(&args.trust)?;
     Ok((Setup { paths, trust, config: Config { memory_bytes, ..args.keep.config() }, links }, newest))
 }

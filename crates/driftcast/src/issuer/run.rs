@@ -44,6 +44,9 @@ pub struct RunArgs {
     links: LinkArgs,
 
     #[command(flatten)]
+    mirrors: crate::mirror::MirrorArgs,
+
+    #[command(flatten)]
     api: ApiArgs,
 }
 
@@ -51,13 +54,15 @@ impl RunArgs {
     pub fn run(self) -> Result<()> {
         let issuer = self.place.open()?;
         // An outage of the store must not stop the relaying of what this machine has.
-        let (paths, trust, links) = (issuer.paths().relay(), issuer.without_store().trust()?, self.links.specs()?);
+        let (paths, trust, links) =
+            (issuer.paths().relay(), issuer.without_store().trust()?, self.links.specs(!self.mirrors.is_empty())?);
         super::note_home(&issuer);
         // It activates nothing, so its floor guards nothing. On a full disk it can run without one.
         let _ = Store::enrol(&RealDisk, &paths, &trust);
         let feed = Arc::new(Feed::new(issuer));
         let has_two_way_link = links.iter().any(|link| link.direction == Direction::Both);
         let setup = Setup { paths, trust, config: relay_config(), links };
+        let mirrors = self.mirrors.open(&setup, feed.issuer().shared_address().as_deref())?;
         let daemon = Served::open(setup, &self.api, HookArgs::default())?;
 
         // Each has a thread, so that a heartbeat's stamp never holds up a release. They end with the process:
@@ -74,6 +79,7 @@ impl RunArgs {
         mend(feed.clone())?;
         supply("heartbeat", HEARTBEAT_CHECK_PERIOD, &feed, daemon.handle(), move |feed| feed.heartbeat(clock.now()))?;
         listen(feed, daemon.handle())?;
+        mirrors.start(&daemon.handle())?;
         info!("{} is ready", self.place.issuer.display());
         daemon.run()
     }

@@ -9,6 +9,7 @@ mod budget;
 pub mod control;
 pub mod cookie;
 mod datagram;
+mod https;
 pub mod kiss;
 mod line;
 mod multicast;
@@ -32,6 +33,7 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use budget::keep_spares;
 pub use datagram::Inbox;
+pub use https::Source;
 pub use spec::{Direction, Line, LinkArgs, LinkSpec, Medium};
 use wiring::{Accounts, Wiring};
 
@@ -152,6 +154,7 @@ impl Link {
             Medium::Kiss { line, first_rate_bps } => {
                 tnc::Tnc::new(line, *first_rate_bps, waker).map(|tnc| Box::new(tnc) as _)
             }
+            Medium::Mirror(source) => https::Https::new(source, waker).map(|https| Box::new(https) as _),
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;

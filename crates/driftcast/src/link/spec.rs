@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::MIN_MTU;
 
+use super::Source;
 use super::options::{MAX_MTU, MAX_RATE_BPS, Options};
 
 const USUAL_PACKET_RADIO_BPS: u64 = 1_200;
@@ -24,7 +25,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 #[derive(Clone, Debug, clap::Args)]
 pub struct LinkArgs {
     /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N,
-    /// kiss://HOST:PORT or unix://PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
+    /// kiss://HOST:PORT, unix://PATH or https://HOST/PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
     /// &budget=20MB (a day), with &relay=all to spend it on other classes too. On cellular, udp takes &nat=10m and &confirm=15m
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
@@ -32,8 +33,8 @@ pub struct LinkArgs {
 
 impl LinkArgs {
     /// The links, once they have been checked against each other.
-    pub fn specs(&self) -> Result<Vec<LinkSpec>> {
-        if self.link.is_empty() {
+    pub fn specs(&self, has_mirror: bool) -> Result<Vec<LinkSpec>> {
+        if self.link.is_empty() && !has_mirror {
             tracing::warn!("no link is given, so nothing is sent or received; add --link, or `link` in the config");
         }
         let mut budgeted = BTreeSet::new();
@@ -92,6 +93,8 @@ pub enum Medium {
     Kiss { line: Line, first_rate_bps: Option<u64> },
     /// Outside programs connect to the socket, and each describes its own medium.
     Program { socket: PathBuf },
+    /// A mirror on a web server.
+    Mirror(Source),
 }
 
 /// The byte stream to a KISS modem.
@@ -135,7 +138,9 @@ fn parse(text: &str) -> Result<LinkSpec> {
     let (name, query) = text.split_once('?').unwrap_or((text, ""));
     ensure!(!name.contains('&') && !query.contains('?'), "`?` goes before the first option, and `&` between options");
     let mut name = match (dir, name.split_once("://")) {
-        (Some(dir), Some((scheme, path))) => format!("{scheme}://{}/{path}", dir.trim_end_matches('/')),
+        (Some(dir), Some((scheme @ ("unix" | "serial"), path))) => {
+            format!("{scheme}://{}/{path}", dir.trim_end_matches('/'))
+        }
         _ => name.to_owned(),
     };
     let mut options = Options::parse(query.as_bytes());
@@ -165,8 +170,13 @@ fn parse(text: &str) -> Result<LinkSpec> {
             (kiss(Line::Tcp { address: address.to_owned() }, given_rate_bps, &mut options)?, 9_600, 256)
         }
         Some(("unix", path)) if !path.is_empty() => (Medium::Program { socket: path.into() }, MAX_RATE_BPS, MAX_MTU),
+        Some(("http" | "https", _)) => {
+            ensure!(direction == Direction::Both, "a mirror must be asked, so its link takes no direction");
+            (Medium::Mirror(Source::parse(&name, dir, &mut options)?), MAX_RATE_BPS, 1_400)
+        }
         _ => bail!(
-            "a link is udp://ADDRESS:PORT, multicast://GROUP:PORT, serial://PATH, kiss://HOST:PORT or unix://PATH"
+            "a link is udp://ADDRESS:PORT, multicast://GROUP:PORT, serial://PATH, kiss://HOST:PORT, unix://PATH \
+             or https://HOST/PATH"
         ),
     };
     let rate_bps = given_rate_bps.unwrap_or(default_rate_bps);
@@ -189,7 +199,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
     };
     options.finish(
         "every link takes rate, mtu, direction, budget and relay, udp takes peer, nat and confirm, multicast takes interface, \
-         serial takes baud and txbuf, and kiss takes txbuf",
+         serial takes baud and txbuf, kiss takes txbuf, and https takes poll, wait, confirm, ca and token",
     )?;
     match &medium {
         Medium::Udp { peers, .. } if direction == Direction::Send => {

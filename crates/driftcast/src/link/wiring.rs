@@ -127,6 +127,11 @@ impl Wiring<'_> {
         &self.accounts.spec
     }
 
+    /// For a transport that carries no frames.
+    pub fn node_mut(&mut self) -> &mut Node {
+        self.node
+    }
+
     pub fn counts(&mut self) -> &mut TransportReport {
         &mut self.accounts.report
     }
@@ -135,7 +140,7 @@ impl Wiring<'_> {
         self.accounts.budget.as_ref().map(|budget| &budget.meter)
     }
 
-    fn allowance(&self) -> Allowance {
+    pub fn allowance(&self) -> Allowance {
         self.meter().map_or(Allowance::UNLIMITED, Meter::allowance)
     }
 
@@ -320,6 +325,19 @@ impl Wiring<'_> {
         if let Some(budget) = &mut self.accounts.budget {
             budget.meter.receive(wire_bytes, traffic);
         }
+    }
+
+    /// Charges what a connection has carried. This end has asked for all of it, so both ways count against the rate.
+    pub fn bill_stream(&mut self, sent_bytes: usize, received_bytes: usize, traffic: Traffic) {
+        let (accounts, bytes) = (&mut *self.accounts, sent_bytes + received_bytes);
+        if let Some(budget) = &mut accounts.budget
+            && !budget.meter.send(bytes, traffic)
+        {
+            budget.meter.receive(bytes, traffic);
+        }
+        accounts.pacer.spend(self.now.uptime, bytes, accounts.spec.rate_bps);
+        accounts.report.sent_bytes += sent_bytes as u64;
+        accounts.report.received_bytes += received_bytes as u64;
     }
 
     pub fn count_received(&mut self, wire_bytes: usize) {

@@ -10,6 +10,7 @@ mod issuer;
 mod links;
 mod memory;
 mod mesh;
+mod mirrors;
 mod mistakes;
 mod parsers;
 mod places;

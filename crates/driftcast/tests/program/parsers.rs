@@ -44,6 +44,11 @@ fn no_parcel_activates_unsigned_bytes_or_an_older_version() {
 }
 
 #[test]
+fn no_mirror_panics_a_node_or_activates_unsigned_bytes() {
+    holds("mirrors", checks::mirrors);
+}
+
+#[test]
 fn patches_round_trip_and_damaged_ones_stay_within_their_limit() {
     holds("patches", checks::patches);
 }

@@ -329,6 +329,21 @@ impl Admission {
         report
     }
 
+    /// Checks a statement that a mirror gave when it was asked, and says whether it was news.
+    pub fn take_fetched(
+        &mut self,
+        cx: &mut Context<'_>,
+        now: Uptime,
+        fetched: Statement,
+    ) -> Result<bool, StatementError> {
+        self.objections.source = None;
+        match self.screen(cx, now, &fetched.head()).and_then(|_| self.import_screened(cx, now, fetched)) {
+            Ok(()) => Ok(true),
+            Err(Dropped::NotNewer) => Ok(false),
+            Err(Dropped::Refused(error)) => Err(error),
+        }
+    }
+
     fn import_screened(&mut self, cx: &mut Context<'_>, now: Uptime, statement: Statement) -> Result<(), Dropped> {
         cx.check_signature(&statement.head())?;
         self.accept(cx, now, statement)

@@ -59,6 +59,7 @@ enum Kind {
 pub struct Bucket {
     address: String,
     prefix: Path,
+    head_name: &'static str,
     /// Bad settings fail each request and not the opening, so that they cannot stop a publication without the store.
     client: std::result::Result<Client, String>,
     clock: Clock,
@@ -84,6 +85,11 @@ impl Bucket {
         Self::with(address, client::from_env())
     }
 
+    /// The same, for a store whose head has another name.
+    pub fn with_head(self, head_name: &'static str) -> Self {
+        Self { head_name, ..self }
+    }
+
     fn with(address: &str, builder: std::result::Result<AmazonS3Builder, String>) -> Result<Self> {
         let bad = |cause: &dyn ToString| IssuerError::BadAddress { address: address.into(), cause: cause.to_string() };
         let rest = address.strip_prefix("s3://").ok_or_else(|| bad(&"it must have the form s3://BUCKET/PREFIX"))?;
@@ -95,6 +101,7 @@ impl Bucket {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build();
         Ok(Self {
             address: address.trim_end_matches('/').into(),
+            head_name: HEAD,
             prefix: Path::parse(prefix).map_err(|error| bad(&error))?,
             client: builder.and_then(|builder| client::build(builder, bucket, &clock)),
             clock,
@@ -256,7 +263,7 @@ impl Bucket {
         loop {
             sleep(pause).await;
             pause = PROBE_PERIOD.min(2 * pause);
-            match self.read(HEAD, old).await {
+            match self.read(self.head_name, old).await {
                 // A server may show a write long before it answers, and only the answer says whose write it was.
                 Ok(Some(found)) if found.bytes == new => return pending().await,
                 Ok(found) if found.as_ref() != old => return,
@@ -310,7 +317,7 @@ impl Store for Bucket {
 
     fn head(&self) -> Result<Option<Head>> {
         let mut last = locked(&self.last_head);
-        *last = self.runtime.block_on(self.read(HEAD, last.as_ref()))?;
+        *last = self.runtime.block_on(self.read(self.head_name, last.as_ref()))?;
         Ok(last.clone())
     }
 
@@ -320,8 +327,8 @@ impl Store for Bucket {
         }
         let write = async {
             match old {
-                Some(old) => self.replace(HEAD, old, &new).await,
-                None => self.put_if(HEAD, None, &new).await,
+                Some(old) => self.replace(self.head_name, old, &new).await,
+                None => self.put_if(self.head_name, None, &new).await,
             }
         };
         self.runtime.block_on(async {

@@ -27,6 +27,7 @@ const USUAL_MTU: usize = 1_400;
 const ETHERNET_MTU: usize = 1_472;
 const FRAME_DIVISOR: u64 = 20;
 const RETRY: Duration = Duration::from_secs(1);
+pub const AWAITS_REFILL: &str = "its budget is holding back all but urgent data and short updates until it refills";
 
 pub struct Budget {
     pub meter: Meter,
@@ -108,9 +109,7 @@ impl Budget {
             Allowance { ordinary_bytes: 0, .. } => {
                 Some("its budget is holding back all but urgent data until it refills")
             }
-            _ if !self.awaiting.is_empty() => {
-                Some("its budget is holding back all but urgent data and short updates until it refills")
-            }
+            _ if !self.awaiting.is_empty() => Some(AWAITS_REFILL),
             _ => None,
         }
     }

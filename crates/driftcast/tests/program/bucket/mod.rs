@@ -6,6 +6,7 @@ mod departures;
 mod hiccups;
 mod incidents;
 mod machine;
+mod mirrors;
 mod server;
 mod weed;
 

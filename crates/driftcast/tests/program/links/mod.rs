@@ -5,7 +5,7 @@ mod cellular;
 mod kiss;
 mod namespaces;
 mod program;
-mod rigs;
+pub mod rigs;
 mod udp;
 
 use std::fs::File;

@@ -1,0 +1,118 @@
+//! What a node gives to a mirror, and what it takes from one. A mirror is asked and does not speak, so it has no link
+//! inside the node: the driver fetches what the plan wants, and hands it to the checks that frames go through.
+
+use std::collections::BTreeMap;
+
+use super::catalog::Class;
+use super::holding::PayloadState;
+use super::link::{MirrorState, Order, next_order};
+use super::partial::InsertResult;
+use super::{Node, Traffic};
+use crate::mirror::{BlockFile, Entry, Head, Offer, StatementFile};
+use crate::statement::{Release, Statement, StatementError};
+use crate::wire::Part;
+use crate::{ClassId, Now, Timestamp, Version};
+
+impl Node {
+    /// What the node could put into a mirror. It reads nothing.
+    pub fn offer(&self) -> Offer {
+        let (catalog, holdings) = (&self.state.catalog, &self.state.payloads.holdings);
+        let releases: Vec<Release> = (catalog.classes.values())
+            .flat_map(|class| class.releases().chain(class.shortcut()).chain(class.stand_in(&catalog.trust, holdings)))
+            .cloned()
+            .collect();
+        let payloads = releases.iter().flat_map(|release| release.payloads()).filter_map(|spec| {
+            let PayloadState::Whole(merkle_cap) = &holdings.get(&spec.id)?.state else { return None };
+            Some((spec.id, merkle_cap.clone()))
+        });
+        let (payloads, heartbeats) = (payloads.collect(), catalog.heartbeats().cloned().collect());
+        Offer { trust: catalog.trust.clone(), releases, heartbeats, payloads }
+    }
+
+    /// The statements in a mirror that would be news if its head is right. No release counts before the next root.
+    pub fn lacked_statements(&self, now: Now, head: &Head) -> Vec<(StatementFile, Traffic)> {
+        let catalog = &self.state.catalog;
+        let root = head.roots_after(catalog.trust.epoch()).take(1).map(|file| (file, Traffic::Urgent));
+        let releases = head.releases.iter().filter(|entry| entry.version.epoch() <= catalog.trust.epoch());
+        let lacked = releases.filter_map(|entry| {
+            let class = catalog.classes.get(&entry.class);
+            let is_news = |class: &Class| {
+                class.releases().all(|held| held.version != entry.version)
+                    && class.would_take(entry.version, entry.urgent(), now.uptime, |_| true)
+            };
+            let is_urgent = class.map_or(entry.urgent() != Version::NONE, |class| class.lacks_urgent(entry.urgent()));
+            class.is_none_or(is_news).then(|| (entry.file(), Traffic::of(is_urgent)))
+        });
+        root.chain(lacked).collect()
+    }
+
+    /// The release that an entry names, if the node has verified it.
+    pub fn release_of(&self, entry: &Entry) -> Option<&Release> {
+        let mut known = self.state.catalog.classes.get(&entry.class)?.known_releases();
+        known.find(|known| known.version == entry.version && StatementFile::of(known.statement()) == entry.file())
+    }
+
+    /// A signed version that a mirror lacks, in words, if the node knows of one.
+    pub fn lacked_by(&self, head: &Head) -> Option<String> {
+        let catalog = &self.state.catalog;
+        if head.epoch() < catalog.trust.epoch() {
+            return Some(format!("the keys of epoch {}", catalog.trust.epoch()));
+        }
+        let mut theirs = BTreeMap::<ClassId, Version>::new();
+        for entry in &head.releases {
+            let newest = theirs.entry(entry.class).or_default();
+            *newest = entry.version.max(*newest);
+        }
+        catalog.classes.iter().find_map(|(id, class)| {
+            let listed = catalog.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
+            let newest = class.newest_version().max(listed.unwrap_or_default());
+            (newest > theirs.get(id).copied().unwrap_or_default()).then(|| format!("{} version {newest}", class.name))
+        })
+    }
+
+    /// Checks a statement from a mirror, and says whether it was news. The checks are not rationed, since a mirror
+    /// answers only when it is asked.
+    pub fn take_fetched(&mut self, now: Now, statement: Statement) -> Result<bool, StatementError> {
+        let outcome = self.state.admit(|admission, cx| admission.take_fetched(cx, now.uptime, statement));
+        self.settle(now);
+        outcome
+    }
+
+    /// What to fetch next from a mirror.
+    pub fn next_order(&mut self, now: Now, mirror: &MirrorState<'_>) -> Option<Order> {
+        next_order(self.state.for_links().0, mirror, now.uptime)
+    }
+
+    /// Takes frames from a [`crate::mirror::BlockReader`], and returns how many symbols were new.
+    pub fn take_symbols(&mut self, now: Now, frames: &[Vec<u8>]) -> u32 {
+        let mut new = 0;
+        for part in frames.iter().filter_map(|frame| Part::take(&mut &frame[..])) {
+            if let Part::Branch { tag, branch } = part
+                && let Some((_, InsertResult::Symbols(kept))) =
+                    self.state.payloads.hear_branch(now.uptime, tag, &branch, &mut self.state.agenda)
+            {
+                new += kept;
+            }
+        }
+        self.settle(now);
+        new
+    }
+
+    /// Whether more of a block's symbols would be of use now.
+    pub fn needs_block(&self, file: &BlockFile) -> bool {
+        self.state
+            .payloads
+            .partial(file.spec.id)
+            .is_some_and(|partial| partial.need(file.block) > 0 && !partial.is_full)
+    }
+
+    /// Whether the node has no heartbeat, or can activate nothing without a fresh one.
+    pub fn awaits_heartbeat(&self) -> bool {
+        self.state.catalog.heartbeat.is_none() || self.state.catalog.awaits_vouching()
+    }
+
+    /// The issuer's time when it last signed, as far as the node has heard. The true time is no earlier.
+    pub fn signed_time(&self) -> Timestamp {
+        self.state.catalog.signed_time()
+    }
+}

@@ -1,0 +1,241 @@
+//! Requests to one mirror, directly or through a proxy. Every wait has a limit, and no redirect is followed.
+
+use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use driftcast_core::mirror::{FormatError, MAX_FILE_BYTES};
+use driftcast_store::locked;
+use http_body_util::{BodyExt, Empty};
+use hyper::body::{Bytes, Incoming};
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::header::{AUTHORIZATION, HOST, HeaderName, HeaderValue, LOCATION, PROXY_AUTHORIZATION};
+use hyper::{Request, Response, StatusCode, Uri, rt};
+use hyper_rustls::HttpsConnector;
+use hyper_util::client::legacy::connect::proxy::Tunnel;
+use hyper_util::client::proxy::matcher::{Intercept, Matcher};
+use rustls::ClientConfig;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+use tower_service::Service;
+
+use super::meter::{Dialer, Tally};
+use super::{Source, tls};
+use crate::files;
+
+/// How long a connection, or the start of an answer, may take. A TLS handshake needs 12 s at 4 kbit/s.
+pub const ANSWER_LIMIT: Duration = Duration::from_secs(30);
+/// A body must bring this much in each [`ANSWER_LIMIT`].
+const LEAST_BYTES: usize = 1_000;
+/// A connection that fails this soon after it was used again had been closed by the server.
+const STALE_LIMIT: Duration = Duration::from_secs(5);
+const MAX_BUFFER_BYTES: usize = 65_536;
+const MAX_TOKEN_BYTES: u64 = 8_192;
+
+type Sender = SendRequest<Empty<Bytes>>;
+
+pub struct Client {
+    base: Uri,
+    proxy: Option<Intercept>,
+    /// `None` if neither the mirror nor the proxy speaks TLS.
+    tls: Option<Arc<ClientConfig>>,
+    token: Option<PathBuf>,
+    idle: Mutex<Option<Sender>>,
+    pub network: watch::Receiver<u64>,
+    pub tally: Arc<Tally>,
+    /// See [`tls`].
+    pub signed_s: Arc<AtomicU64>,
+}
+
+/// An answer of 200, 206 or 304, whose body has yet to be read. To drop it before its end closes the connection.
+pub struct Reply<'a> {
+    client: &'a Client,
+    sender: Option<Sender>,
+    pub response: Response<Incoming>,
+    /// The bytes that are still to come by that time.
+    owed: (usize, Instant),
+}
+
+/// The server will not give the file, as opposed to being out of order or out of reach.
+#[derive(Debug)]
+pub struct Refusal(pub String);
+
+impl std::error::Error for Refusal {}
+
+impl std::fmt::Display for Refusal {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl Client {
+    pub fn new(source: &Source, network: watch::Receiver<u64>) -> Result<Self> {
+        let (base, signed_s) = (source.url.parse::<Uri>()?, Arc::<AtomicU64>::default());
+        let proxy = Matcher::from_env().intercept(&base);
+        let schemes = [Some(&base), proxy.as_ref().map(Intercept::uri)].map(|uri| uri.and_then(Uri::scheme_str));
+        ensure!(
+            matches!(schemes[1], None | Some("http" | "https")),
+            "the proxy must be http:// or https://, not SOCKS"
+        );
+        let tls = schemes.contains(&Some("https")).then(|| tls::config(source.ca.as_deref(), signed_s.clone()));
+        source.token.as_deref().map(read_token).transpose()?;
+        let (tls, token) = (tls.transpose()?.map(Arc::new), source.token.clone());
+        Ok(Self { base, proxy, tls, token, idle: Mutex::default(), network, tally: Arc::default(), signed_s })
+    }
+
+    /// Asks for a file of the mirror. The server may take `wait` longer to answer than otherwise.
+    pub async fn get(
+        &self,
+        path: &str,
+        header: Option<(HeaderName, HeaderValue)>,
+        wait: Duration,
+    ) -> Result<Reply<'_>> {
+        let mut idle = locked(&self.idle).take();
+        let (sender, response) = loop {
+            let (is_reused, request) = (idle.is_some(), self.request(path, header.clone())?);
+            let mut sender = match idle.take() {
+                Some(sender) => sender,
+                None => self.connect().await?,
+            };
+            let began = Instant::now();
+            let exchange = async {
+                sender.ready().await?;
+                sender.send_request(request).await
+            };
+            match timeout(wait + ANSWER_LIMIT, exchange).await {
+                Ok(Ok(response)) => break (sender, response),
+                Ok(Err(_)) if is_reused && began.elapsed() < STALE_LIMIT => {}
+                Ok(Err(error)) => return Err(error).context("no answer came"),
+                Err(_) => bail!("no answer came in {} s", (wait + ANSWER_LIMIT).as_secs()),
+            }
+        };
+        let owed = (LEAST_BYTES, Instant::now() + ANSWER_LIMIT);
+        let mut reply = Reply { client: self, sender: Some(sender), response, owed };
+        let Some(error) = complaint(&reply.response) else { return Ok(reply) };
+        // An error's page is short, and a new connection costs more than to read it.
+        let _ = timeout(STALE_LIMIT, reply.whole()).await;
+        Err(error)
+    }
+
+    fn request(&self, path: &str, header: Option<(HeaderName, HeaderValue)>) -> Result<Request<Empty<Bytes>>> {
+        let host = self.base.authority().context("the address has no host")?.as_str();
+        let forwarder = self.proxy.as_ref().filter(|_| self.base.scheme_str() == Some("http"));
+        let origin = forwarder.map(|_| format!("http://{host}")).unwrap_or_default();
+        let target = format!("{origin}{}/{path}", self.base.path().trim_end_matches('/'));
+        let mut request = Request::get(target).header(HOST, host).body(Empty::new())?;
+        let headers = request.headers_mut();
+        headers.extend(header);
+        headers.extend(forwarder.and_then(Intercept::basic_auth).map(|login| (PROXY_AUTHORIZATION, login.clone())));
+        // Read each time, so that it can be replaced while the daemon runs.
+        headers.extend(self.token.as_deref().map(read_token).transpose()?.map(|token| (AUTHORIZATION, token)));
+        Ok(request)
+    }
+
+    async fn connect(&self) -> Result<Sender> {
+        let opened = timeout(ANSWER_LIMIT, self.open(Dialer::new(self.tally.clone()))).await;
+        let opened = opened.unwrap_or_else(|_| Err(anyhow!("no answer came in {} s", ANSWER_LIMIT.as_secs())));
+        opened.with_context(|| match self.proxy.as_ref().and_then(|proxy| proxy.uri().authority()) {
+            Some(proxy) => format!("cannot connect through the proxy {proxy}"),
+            None => "cannot connect".into(),
+        })
+    }
+
+    async fn open(&self, dialer: Dialer) -> Result<Sender> {
+        let (base, first_hop) = (self.base.clone(), self.proxy.as_ref().map_or(&self.base, Intercept::uri).clone());
+        let Some(tls) = &self.tls else { return self.speak(dialer.clone().call(first_hop).await?, dialer).await };
+        let mut direct = HttpsConnector::from((dialer.clone(), tls.clone()));
+        match self.proxy.as_ref().filter(|_| base.scheme_str() == Some("https")) {
+            None => self.speak(direct.call(first_hop).await.map_err(|error| anyhow!(error))?, dialer).await,
+            Some(proxy) => {
+                let tunnel =
+                    proxy.basic_auth().cloned().into_iter().fold(Tunnel::new(first_hop, direct), Tunnel::with_auth);
+                let stream = HttpsConnector::from((tunnel, tls.clone())).call(base).await;
+                self.speak(stream.map_err(|error| anyhow!(error))?, dialer).await
+            }
+        }
+    }
+
+    /// A connection that has lost its address, or been slept through, could be silent for a whole long poll. It is closed.
+    async fn speak(
+        &self,
+        stream: impl rt::Read + rt::Write + Unpin + Send + 'static,
+        dialer: Dialer,
+    ) -> Result<Sender> {
+        let (sender, connection) = http1::Builder::new().max_buf_size(MAX_BUFFER_BYTES).handshake(stream).await?;
+        let mut network = self.network.clone();
+        let sleeps = *network.borrow();
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = connection => {}
+                _ = network.wait_for(|now| *now != sleeps || dialer.has_moved()) => {}
+            }
+        });
+        Ok(sender)
+    }
+}
+
+impl Reply<'_> {
+    /// The next bytes of the body, or `None` at its end.
+    pub async fn next(&mut self) -> Result<Option<Bytes>> {
+        loop {
+            let Ok(frame) = timeout_at(self.owed.1, self.response.body_mut().frame()).await else {
+                bail!("the answer drips, with under {LEAST_BYTES} bytes in {} s", ANSWER_LIMIT.as_secs());
+            };
+            let Some(frame) = frame else {
+                *locked(&self.client.idle) = self.sender.take();
+                return Ok(None);
+            };
+            let Ok(bytes) = frame.map_err(|_| anyhow!("the answer was cut short"))?.into_data() else { continue };
+            self.owed = match self.owed.0.checked_sub(bytes.len()) {
+                Some(left @ 1..) => (left, self.owed.1),
+                _ => (LEAST_BYTES, Instant::now() + ANSWER_LIMIT),
+            };
+            return Ok(Some(bytes));
+        }
+    }
+
+    /// The body of a small file.
+    pub async fn whole(&mut self) -> Result<Vec<u8>> {
+        let mut body = Vec::new();
+        while let Some(bytes) = self.next().await? {
+            ensure!(body.len() + bytes.len() <= MAX_FILE_BYTES, FormatError::TooLong);
+            body.extend_from_slice(&bytes);
+        }
+        Ok(body)
+    }
+}
+
+/// Nothing that the server chose is repeated but a host's name, so neither a token nor a terminal's codes reach a log.
+fn complaint(response: &Response<Incoming>) -> Option<anyhow::Error> {
+    let status = response.status();
+    let answer = format!("the answer is {} {}", status.as_u16(), status.canonical_reason().unwrap_or_default());
+    Some(match status {
+        StatusCode::OK | StatusCode::PARTIAL_CONTENT | StatusCode::NOT_MODIFIED => return None,
+        _ if status.is_redirection() => {
+            let location = response.headers().get(LOCATION).and_then(|to| Uri::try_from(to.as_bytes()).ok());
+            let host = location.as_ref().and_then(Uri::host).filter(|host| host.len() <= 64).unwrap_or("another path");
+            anyhow!("{answer}, a redirect to {host}, which is not followed. A login page may be in the way")
+        }
+        StatusCode::NOT_FOUND | StatusCode::GONE | StatusCode::FORBIDDEN | StatusCode::RANGE_NOT_SATISFIABLE => {
+            Refusal(answer).into()
+        }
+        _ => anyhow!(answer),
+    })
+}
+
+fn read_token(file: &Path) -> Result<HeaderValue> {
+    let read = || {
+        let text = files::read_text(file, MAX_TOKEN_BYTES)?;
+        let token = text.trim();
+        ensure!(
+            !token.is_empty() && token.bytes().all(|byte| byte.is_ascii_graphic()),
+            "it must hold one word of ASCII"
+        );
+        let mut value = HeaderValue::from_str(&format!("Bearer {token}"))?;
+        value.set_sensitive(true);
+        Ok(value)
+    };
+    read().with_context(|| format!("token file {}", file.display()))
+}

@@ -1,0 +1,280 @@
+//! Fetches the statements that a mirror's head names and the node lacks, and then the symbols that its plan wants.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use driftcast_core::Uptime;
+use driftcast_core::mirror::{BlockReader, Head, StatementFile};
+use driftcast_core::node::{Allowance, MirrorState, Order, Traffic};
+use driftcast_core::payload::PayloadId;
+use hyper::StatusCode;
+use hyper::header::{HeaderValue, RANGE};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::client::{Refusal, Reply};
+use super::session::{Session, Topic, jittered};
+use crate::link::Wiring;
+use crate::link::budget::AWAITS_REFILL;
+
+/// A range is sized to take about this long, since an urgent one waits for it.
+const RANGE_TIME: Duration = Duration::from_secs(2);
+const FIRST_RANGE_BYTES: u64 = 32_000;
+/// About what a new connection costs. A shorter rest of an answer is read although it is not wanted.
+const CONNECTION_BYTES: u64 = 6_000;
+/// The plan is looked at again after this long, and then ever less often. It changes as jobs finish.
+const FIRST_LOOK: Duration = Duration::from_millis(10);
+const LAST_LOOK: Duration = Duration::from_secs(1);
+const FIRST_RETRY: Duration = Duration::from_millis(100);
+/// A payload that the mirror has refused this often counts as absent for that many poll intervals, so that a dearer
+/// route is tried.
+const REFUSALS: u32 = 3;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Item {
+    Statement(StatementFile),
+    Payload(PayloadId),
+}
+
+enum Work {
+    Statement(StatementFile, Traffic),
+    Symbols(Box<Order>),
+}
+
+#[derive(Clone, Copy, Default)]
+struct Setback {
+    failures: u32,
+    refusals: u32,
+    barred_until: Option<Instant>,
+}
+
+/// How fetching from one head has gone. It is sent to the node's thread with each question.
+#[derive(Clone)]
+struct Progress {
+    head: Arc<Head>,
+    since: Uptime,
+    /// The statements that the node has been given, and has not refused.
+    given: BTreeSet<StatementFile>,
+    setbacks: BTreeMap<Item, Setback>,
+}
+
+struct Fetcher<'a> {
+    session: &'a Session,
+    range_bytes: u64,
+    draw: u32,
+}
+
+pub async fn run(session: &Session) -> Infallible {
+    let mut fetcher = Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw: getrandom::u32().unwrap_or(0) };
+    let mut heads = session.head.subscribe();
+    let _ = heads.changed().await;
+    loop {
+        let head = heads.borrow_and_update().clone().expect("only heads are sent");
+        let since = session.ask(|wiring| wiring.now.uptime).await;
+        let mut progress = Arc::new(Progress { head, since, given: BTreeSet::new(), setbacks: BTreeMap::new() });
+        let (mut look, mut retry) = (FIRST_LOOK, FIRST_RETRY);
+        while !heads.has_changed().unwrap_or(true) {
+            // Polls do not wait for the rate, so that news is never behind a transfer. This pays for them.
+            let pause_us = session.ask(|wiring| wiring.free_at().since(wiring.now.uptime)).await;
+            if pause_us > FIRST_LOOK.as_micros() as u64 {
+                sleep(Duration::from_micros(pause_us)).await;
+                continue;
+            }
+            let pause = match fetcher.step(&mut progress).await {
+                Some(true) => {
+                    (look, retry) = (FIRST_LOOK, FIRST_RETRY);
+                    continue;
+                }
+                Some(false) => jittered(doubling(&mut retry, session.source.poll)),
+                None => doubling(&mut look, LAST_LOOK),
+            };
+            if !heads.has_changed().unwrap_or(true) {
+                session.is_idle.send_replace(true);
+            }
+            let _ = timeout(pause, heads.clone().changed()).await;
+        }
+    }
+}
+
+fn pays_for(allowance: Allowance, traffic: Traffic) -> bool {
+    allowance.ordinary_bytes > 0 || (traffic == Traffic::Urgent && allowance.urgent_bytes > 0)
+}
+
+fn doubling(pause: &mut Duration, most: Duration) -> Duration {
+    std::mem::replace(pause, most.min(2 * *pause))
+}
+
+impl Fetcher<'_> {
+    /// Makes one request if there is any to make, and says whether it brought news.
+    async fn step(&mut self, progress: &mut Arc<Progress>) -> Option<bool> {
+        let (session, asked, range_bytes, draw) = (self.session, progress.clone(), self.range_bytes, self.draw);
+        let (work, awaits_refill) = session.ask(move |wiring| asked.next_work(wiring, range_bytes, draw)).await;
+        session.note(Topic::Budget, awaits_refill.then(|| AWAITS_REFILL.into()));
+        let Some(work) = work else {
+            if progress.setbacks.values().all(|setback| !setback.is_barred()) {
+                session.note(Topic::Fetch, None);
+            }
+            return None;
+        };
+        let (item, path, traffic) = match &work {
+            Work::Statement(file, traffic) => (Item::Statement(*file), file.path(), *traffic),
+            Work::Symbols(order) => {
+                (Item::Payload(order.reader.file().spec.id), order.reader.file().path(), order.traffic)
+            }
+        };
+        session.client.tally.is_urgent.store(traffic == Traffic::Urgent, Ordering::Relaxed);
+        let mut is_news = false;
+        let outcome = match work {
+            Work::Statement(file, _) => self.statement(&progress.head, file).await.map(|is_new| is_news = is_new),
+            Work::Symbols(order) => self.symbols(*order, &mut is_news).await,
+        };
+        // This has the last bytes billed for what they were.
+        session.ask(|_| ()).await;
+        session.client.tally.is_urgent.store(false, Ordering::Relaxed);
+
+        let progress = Arc::make_mut(progress);
+        let Err(error) = outcome else {
+            progress.setbacks.remove(&item);
+            progress.given.extend(if let Item::Statement(file) = item { Some(file) } else { None });
+            if progress.setbacks.is_empty() {
+                session.note(Topic::Fetch, None);
+            }
+            return Some(is_news);
+        };
+        let setback = progress.setbacks.entry(item).or_default();
+        setback.failures += 1;
+        setback.refusals = if is_news { 0 } else { setback.refusals + u32::from(error.is::<Refusal>()) };
+        if setback.refusals >= REFUSALS {
+            setback.barred_until = Some(Instant::now() + session.source.poll * REFUSALS);
+        }
+        session.note(Topic::Fetch, Some(format!("cannot get {path}: {error:#}")));
+        Some(is_news)
+    }
+
+    async fn statement(&self, head: &Head, file: StatementFile) -> Result<bool> {
+        let statement = match head.inline(file) {
+            Some(inline) => inline.clone(),
+            None => {
+                let bytes = self.session.client.get(&file.path(), None, Duration::ZERO).await?.whole().await?;
+                file.open(&bytes).context("it is not the statement that the head names")?
+            }
+        };
+        Ok(self
+            .session
+            .ask(|wiring| {
+                let now = wiring.now;
+                wiring.node_mut().take_fetched(now, statement)
+            })
+            .await?)
+    }
+
+    async fn symbols(&mut self, Order { mut reader, bytes, traffic }: Order, is_news: &mut bool) -> Result<()> {
+        let (file, asked_bytes) = (reader.file(), bytes.end - bytes.start);
+        let range = (RANGE, HeaderValue::try_from(format!("bytes={}-{}", bytes.start, bytes.end - 1))?);
+        let mut reply = self.session.client.get(&file.path(), Some(range), Duration::ZERO).await?;
+        let is_ranged = reply.response.status() == StatusCode::PARTIAL_CONTENT;
+        let problem = "the server ignores ranges, so a change can cost a whole file";
+        self.session.note(Topic::Ranges, (!is_ranged && asked_bytes < file.file_bytes()).then(|| problem.into()));
+        if !is_ranged {
+            reader = BlockReader::new(file);
+        }
+        let body_bytes = if is_ranged { asked_bytes } else { file.file_bytes() };
+        let mut body = Body { reader, traffic, pending: Vec::new(), left_bytes: body_bytes, began: Instant::now() };
+        let outcome = self.read(&mut reply, &mut body, is_ranged, is_news).await;
+        let speed = (body_bytes - body.left_bytes) as f64 / body.began.elapsed().as_secs_f64();
+        self.range_bytes = ((speed * RANGE_TIME.as_secs_f64()) as u64).min(self.range_bytes.max(4 * asked_bytes));
+        outcome
+    }
+
+    /// Gives the node each record that passes its check, for as long as they are of use and paid for.
+    async fn read(&self, reply: &mut Reply<'_>, body: &mut Body, is_ranged: bool, is_news: &mut bool) -> Result<()> {
+        let (file, traffic) = (body.reader.file(), body.traffic);
+        while let Some(bytes) = reply.next().await? {
+            let is_too_long = bytes.len() as u64 > body.left_bytes;
+            let (frames, is_forged) = body.check(&bytes);
+            let take = move |wiring: &mut Wiring| {
+                let (now, is_paid) = (wiring.now, pays_for(wiring.allowance(), traffic));
+                (wiring.node_mut().take_symbols(now, &frames), is_paid && wiring.node().needs_block(&file))
+            };
+            let (new, wants_more) = self.session.ask(take).await;
+            *is_news |= new > 0;
+            ensure!(!is_forged, Refusal("its bytes are not the signed ones".into()));
+            ensure!(!is_too_long, "the answer goes on past what was asked for");
+            // The path has slowed, and a shorter range will leave room for what is urgent.
+            let is_overdue = is_ranged && body.began.elapsed() > 3 * RANGE_TIME && new > 0;
+            if (!wants_more || is_overdue) && body.left_bytes > CONNECTION_BYTES {
+                return Ok(());
+            }
+        }
+        ensure!(body.left_bytes == 0, "the answer was cut short");
+        Ok(())
+    }
+}
+
+/// Some records of a block, as they arrive.
+struct Body {
+    reader: BlockReader,
+    traffic: Traffic,
+    /// The start of the next record.
+    pending: Vec<u8>,
+    left_bytes: u64,
+    began: Instant,
+}
+
+impl Body {
+    /// The frames of the records that `bytes` complete, and whether the next has failed its check.
+    fn check(&mut self, bytes: &[u8]) -> (Vec<Vec<u8>>, bool) {
+        let expected = &bytes[..bytes.len().min(self.left_bytes as usize)];
+        self.left_bytes -= expected.len() as u64;
+        self.pending.extend_from_slice(expected);
+        let (mut rest, mut is_forged) = (&self.pending[..], false);
+        let checked = std::iter::from_fn(|| self.reader.take(&mut rest));
+        let frames = checked.map_while(|frame| frame.inspect_err(|_| is_forged = true).ok()).collect();
+        self.pending.drain(..self.pending.len() - rest.len());
+        (frames, is_forged)
+    }
+}
+
+impl Setback {
+    fn is_barred(&self) -> bool {
+        self.barred_until.is_some_and(|until| Instant::now() < until)
+    }
+}
+
+impl Progress {
+    fn setback(&self, item: Item) -> Setback {
+        self.setbacks.get(&item).copied().unwrap_or_default()
+    }
+
+    /// What has failed least goes first, then what is urgent, and then statements, since they may change the plan.
+    /// It also says whether a long payload waits for the budget to refill.
+    fn next_work(&self, wiring: &mut Wiring, range_bytes: u64, draw: u32) -> (Option<Work>, bool) {
+        let (now, allowance, second_bytes) = (wiring.now, wiring.allowance(), wiring.spec().rate_bps / 8);
+        let (relays_all, node) = (wiring.spec().relays_all, wiring.node_mut());
+        let is_paid = |file, traffic| pays_for(allowance, traffic) || self.head.inline(file).is_some();
+        let rank = |item, traffic| (self.setback(item).failures, traffic != Traffic::Urgent);
+        let statement = (node.lacked_statements(now, &self.head).into_iter())
+            .filter(|(file, traffic)| !self.given.contains(file) && is_paid(*file, *traffic))
+            .map(|(file, traffic)| (rank(Item::Statement(file), traffic), Work::Statement(file, traffic)))
+            .min_by_key(|(rank, _)| *rank);
+
+        let given = self.head.releases.iter().filter_map(|entry| Some(entry.given(node.release_of(entry)?)));
+        let given: BTreeSet<_> = given.flatten().map(|spec| spec.id).collect();
+        let failures = |id| {
+            let setback = self.setback(Item::Payload(id));
+            (given.contains(&id) && !setback.is_barred()).then_some(setback.failures)
+        };
+        let most_bytes = range_bytes.min(second_bytes);
+        let mirror = MirrorState { failures: &failures, since: self.since, allowance, relays_all, most_bytes, draw };
+        let order = node.next_order(now, &mirror);
+        let is_holding_long = order.is_none() && allowance.ordinary_bytes > 0 && allowance.long_bytes == 0;
+        let refilled = MirrorState { allowance: Allowance { long_bytes: 1, ..allowance }, ..mirror };
+        let awaits_refill = is_holding_long && node.next_order(now, &refilled).is_some();
+        let order =
+            order.map(|it| (rank(Item::Payload(it.reader.file().spec.id), it.traffic), Work::Symbols(it.into())));
+        (statement.into_iter().chain(order).min_by_key(|(rank, _)| *rank).map(|(_, work)| work), awaits_refill)
+    }
+}

@@ -1,0 +1,244 @@
+//! Watches a mirror's head and heartbeats.
+//!
+//! Every poll asks to be held. Those that bring nothing are limited to one for each `poll` interval, after a short burst.
+//! So a server that holds them is always being listened to, and one that answers at once is polled at that interval.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use driftcast_core::mirror::{FormatError, HEAD, HEARTBEATS, Head, Heartbeats};
+use driftcast_core::{ClassId, Version};
+use driftcast_store::locked;
+use hyper::StatusCode;
+use hyper::header::{ETAG, HeaderValue, IF_NONE_MATCH};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::session::{Session, Topic, jittered};
+use crate::link::Wiring;
+
+/// How many polls may follow one that brought nothing, before the interval applies.
+const BURST: u32 = 4;
+/// A cache may keep an answer for this long, and would give it again.
+const CACHED: Duration = Duration::from_secs(2);
+/// How long the next poll waits for the connection that is fetching the news, before it takes one of its own.
+const FETCH_PATIENCE: Duration = Duration::from_secs(3);
+/// A poll that lasted this long was held.
+const HELD: Duration = Duration::from_secs(10);
+const FIRST_RETRY: Duration = Duration::from_millis(500);
+/// The issuer signs a heartbeat every minute.
+const STALE_MS: i64 = 300_000;
+const STALE: &str =
+    "its heartbeat is over 5 minutes old: the mirror is stale, the issuer has stopped or this device's clock is fast";
+
+struct Poller<'a> {
+    session: &'a Session,
+    /// What the last head is called in a long poll, and by the server.
+    tag: Option<String>,
+    etag: Option<HeaderValue>,
+    /// Names the heartbeats that have come since that head. nginx joins requests only for an address that it has never
+    /// answered, so each round of long polls needs a new one, which all its devices must agree on.
+    round: Option<String>,
+    /// When the polls that brought nothing will have been paid for.
+    paid_at: Instant,
+    /// Whether the server is taken to hold polls.
+    holds: bool,
+    heartbeats_at: Option<Instant>,
+    have_heartbeats_failed: bool,
+    /// The best that the mirror has had of each class, as far as the node has verified it.
+    best: BTreeMap<ClassId, (Version, u32)>,
+    lacked: Option<String>,
+    /// How many held polls in a row have ended in an error.
+    cuts: u32,
+}
+
+enum Answer {
+    Head,
+    Heartbeats,
+    Unchanged,
+}
+
+pub async fn run(session: &Session) -> Infallible {
+    let (tag, etag, round, heartbeats_at, have_heartbeats_failed, best, lacked, cuts) = Default::default();
+    let mut poller = Poller {
+        session,
+        tag,
+        etag,
+        round,
+        paid_at: Instant::now(),
+        holds: true,
+        heartbeats_at,
+        have_heartbeats_failed,
+        best,
+        lacked,
+        cuts,
+    };
+    let (mut network, mut retry) = (session.client.network.clone(), None::<Duration>);
+    loop {
+        network.mark_unchanged();
+        // After a failure the poll is not held, so that status soon shows whether the mirror is back.
+        let Err(error) = poller.turn(retry.is_none()).await else {
+            retry = None;
+            continue;
+        };
+        locked(&session.health).is_up = false;
+        session.note(Topic::Head, Some(format!("{error:#}")));
+        let pause = retry.insert(retry.map_or(FIRST_RETRY, |last| 2 * last).min(session.source.poll));
+        let sooner = async {
+            sleep(FIRST_RETRY).await;
+            network.changed().await
+        };
+        let _ = timeout(jittered(*pause), sooner).await;
+    }
+}
+
+impl Poller<'_> {
+    /// One poll, and the pause after it.
+    async fn turn(&mut self, may_wait: bool) -> Result<()> {
+        let (session, source) = (self.session, &self.session.source);
+        while session.allowance().await.upkeep_bytes == Some(0) {
+            sleep(CACHED).await;
+        }
+        let awaits = session.ask(|wiring| wiring.node().awaits_heartbeat()).await;
+        let confirm =
+            if awaits || self.have_heartbeats_failed { source.poll.min(source.confirm) } else { source.confirm };
+        let wait = source.wait.min(confirm);
+        if may_wait && self.tag.is_some() {
+            // Now, if the next chance would come too late.
+            let next_chance = if self.holds { wait } else { source.poll };
+            let is_due =
+                |at: Instant| at.elapsed() + next_chance > confirm && at.elapsed() > confirm.min(source.poll) / 2;
+            if self.heartbeats_at.is_none_or(is_due) && (awaits || session.allowance().await.ordinary_bytes > 0) {
+                self.fetch_heartbeats().await;
+                return Ok(());
+            }
+        }
+        let (began, wait) = (Instant::now(), Some(wait).filter(|_| may_wait && self.tag.is_some()));
+        let round = self.round.clone();
+        let answer = self.poll(wait).await.context("cannot get its head");
+        let was_held = wait.is_some_and(|wait| began.elapsed() >= HELD.min(wait));
+        if was_held {
+            self.cuts = if answer.is_ok() { 0 } else { self.cuts + 1 };
+            let problem = "long polls are cut off before their end: set wait= below the limit of the proxy or the NAT";
+            session.note(Topic::LongPolls, (self.cuts > 1).then(|| problem.into()));
+        }
+        let answer = answer?;
+        locked(&session.health).is_up = true;
+        session.note(Topic::Head, None);
+        let is_news = matches!(answer, Answer::Head) && self.is_progress().await;
+        self.judge_head().await;
+        if wait.is_some() && !matches!(answer, Answer::Head) {
+            self.holds = was_held || matches!(answer, Answer::Heartbeats);
+        }
+        if !is_news && !was_held && (may_wait || self.cuts == 0) {
+            self.paid_at = self.paid_at.max(began) + jittered(source.poll);
+        }
+        if matches!(answer, Answer::Heartbeats) && self.round == round {
+            sleep(CACHED.min(source.poll)).await;
+        }
+        // Where polls are not held, a burst would only cost bytes.
+        let burst = if self.holds { source.poll * BURST } else { Duration::ZERO };
+        sleep_until(self.paid_at.checked_sub(burst).unwrap_or(began)).await;
+        Ok(())
+    }
+
+    async fn poll(&mut self, wait: Option<Duration>) -> Result<Answer> {
+        let round = self.round.as_ref().map(|round| format!("&round={round}")).unwrap_or_default();
+        let query =
+            self.tag.as_ref().zip(wait).map(|(tag, wait)| format!("?after={tag}&wait={}{round}", wait.as_secs()));
+        let (path, header) = (format!("{HEAD}{}", query.unwrap_or_default()), self.etag.clone());
+        let header = header.map(|etag| (IF_NONE_MATCH, etag));
+        let mut reply = self.session.client.get(&path, header, wait.unwrap_or_default()).await?;
+        let bytes = reply.whole().await?;
+        if reply.response.status() == StatusCode::NOT_MODIFIED && self.etag.is_some() {
+            return Ok(Answer::Unchanged);
+        }
+        if let Some(heartbeats) = wait.and_then(|_| Heartbeats::from_bytes(&bytes).ok()) {
+            self.take_heartbeats(Ok(heartbeats)).await;
+            return Ok(Answer::Heartbeats);
+        }
+        let head = Head::from_bytes(&bytes).map_err(in_words)?;
+        let fleet = self.session.ask(|wiring| wiring.node().trust().fleet()).await;
+        ensure!(head.is_of(fleet), "it is another fleet's");
+        self.etag = reply.response.headers().get(ETAG).cloned();
+        if self.tag.replace(Head::tag(&bytes)) == self.tag {
+            return Ok(Answer::Unchanged);
+        }
+        self.round = None;
+        // A device that was not waiting may be late for the first round, and finds the present one by its heartbeats.
+        self.heartbeats_at.take_if(|_| wait.is_none());
+        self.session.is_idle.send_replace(false);
+        self.session.head.send_replace(Some(Arc::new(head)));
+        let _ = timeout(FETCH_PATIENCE, self.session.is_idle.subscribe().wait_for(|is_idle| *is_idle)).await;
+        Ok(Answer::Head)
+    }
+
+    /// Whether the head has something genuine that none before it had. Only that makes its poll free, or a mirror could
+    /// spend a device's bytes by changing its head without end.
+    async fn is_progress(&mut self) -> bool {
+        let head = self.session.head.borrow().clone();
+        let verified = self.session.ask(move |wiring| {
+            let entries = head.iter().flat_map(|head| &head.releases);
+            entries.filter(|entry| wiring.node().release_of(entry).is_some()).copied().collect::<Vec<_>>()
+        });
+        let mut is_progress = false;
+        for entry in verified.await {
+            let (best, rank) = (self.best.entry(entry.class).or_default(), (entry.version, entry.given.count_ones()));
+            is_progress |= rank > *best;
+            *best = rank.max(*best);
+        }
+        is_progress
+    }
+
+    /// Another link may be quicker than the mirror, so it is behind only if it lacks the same at two polls in a row.
+    async fn judge_head(&mut self) {
+        let head = self.session.head.borrow().clone();
+        let lacked = self.session.ask(move |wiring| wiring.node().lacked_by(&*head?)).await;
+        let lasting = std::mem::replace(&mut self.lacked, lacked).filter(|last| self.lacked.as_ref() == Some(last));
+        // A server may give two heads the same ETag.
+        self.etag.take_if(|_| lasting.is_some());
+        self.session
+            .note(Topic::Behind, lasting.map(|it| format!("the mirror is stale or has gone back: it lacks {it}")));
+    }
+
+    async fn fetch_heartbeats(&mut self) {
+        let fetch = async {
+            let bytes = self.session.client.get(HEARTBEATS, None, Duration::ZERO).await?.whole().await?;
+            Heartbeats::from_bytes(&bytes).map_err(in_words)
+        };
+        let heartbeats = fetch.await;
+        self.take_heartbeats(heartbeats).await;
+    }
+
+    async fn take_heartbeats(&mut self, heartbeats: Result<Heartbeats>) {
+        self.round = heartbeats.as_ref().ok().map(|heartbeats| Head::tag(&heartbeats.to_bytes()));
+        let is_stale = match heartbeats {
+            Ok(heartbeats) => self.session.ask(|wiring| hear(wiring, heartbeats)).await,
+            Err(error) => Err(error.context("cannot get its heartbeats")),
+        };
+        (self.heartbeats_at, self.have_heartbeats_failed) = (Some(Instant::now()), is_stale.is_err());
+        let problem =
+            is_stale.map_or_else(|error| Some(format!("{error:#}")), |is_stale| is_stale.then(|| STALE.into()));
+        self.session.note(Topic::Heartbeats, problem);
+    }
+}
+
+/// Gives the node a mirror's heartbeats, and says whether the issuer's is stale.
+fn hear(wiring: &mut Wiring, Heartbeats(statements): Heartbeats) -> Result<bool> {
+    let (now, node) = (wiring.now, wiring.node_mut());
+    let issuers = statements.iter().find_map(|statement| node.trust().verify_heartbeat(statement).ok());
+    for statement in statements {
+        node.take_fetched(now, statement).context("its heartbeat is refused")?;
+    }
+    let age_ms = issuers.map_or(0, |it| now.wall_ms.max(node.signed_time().unix_ms()) - it.time.unix_ms());
+    Ok(age_ms > STALE_MS)
+}
+
+fn in_words(error: FormatError) -> anyhow::Error {
+    match error {
+        FormatError::Foreign => anyhow!("{error}. The address may be wrong, or a login page may be in the way"),
+        other => other.into(),
+    }
+}

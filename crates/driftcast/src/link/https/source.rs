@@ -1,0 +1,51 @@
+//! The text of an `http://` or `https://` link.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use hyper::Uri;
+
+use crate::link::options::Options;
+
+const LONGEST: Duration = Duration::from_secs(86_400);
+const SHORTEST: Duration = Duration::from_secs(1);
+
+/// A mirror, and how to watch it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Source {
+    /// Its address, without a slash at the end.
+    pub(super) url: String,
+    /// The mean time between polls that bring nothing.
+    pub(super) poll: Duration,
+    /// How long a server is asked to hold a poll.
+    pub(super) wait: Duration,
+    /// The longest time without a heartbeat.
+    pub(super) confirm: Duration,
+    /// The only roots to trust, in place of the system's.
+    pub(super) ca: Option<PathBuf>,
+    pub(super) token: Option<PathBuf>,
+}
+
+impl Source {
+    /// A relative path in an option starts at `dir`.
+    pub(in crate::link) fn parse(url: &str, dir: Option<&str>, options: &mut Options) -> Result<Self> {
+        let shape = "a mirror's address is https://HOST[:PORT][/PATH]";
+        let uri = url.parse::<Uri>().context(shape)?;
+        let authority = uri.authority().filter(|it| !it.host().is_empty() && !url.contains('#')).context(shape)?;
+        ensure!(!authority.as_str().contains('@'), "the address shows in status, so give a secret by token=FILE");
+        let has_port = authority.as_str() != authority.host();
+        ensure!(!has_port || uri.port_u16().is_some_and(|port| port != 0), "the port is not a number from 1 to 65535");
+        let mut period = |key, usual_s| {
+            anyhow::Ok(options.duration(key, SHORTEST..=LONGEST)?.unwrap_or(Duration::from_secs(usual_s)))
+        };
+        let (poll, wait, confirm) = (period("poll", 60)?, period("wait", 600)?, period("confirm", 900)?);
+        let mut file = |key| anyhow::Ok(options.one(key)?.map(|path| Path::new(dir.unwrap_or_default()).join(path)));
+        let (ca, token) = (file("ca")?, file("token")?);
+        ensure!(
+            token.is_none() || uri.scheme_str() == Some("https"),
+            "a token is never sent over http://; use https://"
+        );
+        Ok(Self { url: url.trim_end_matches('/').into(), poll, wait, confirm, ca, token })
+    }
+}

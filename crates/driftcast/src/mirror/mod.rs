@@ -1,0 +1,94 @@
+//! Keeps mirrors of the node: in a directory, in a bucket, or served from memory.
+//!
+//! Each has a writer on a thread of its own, which only reads the node. So no slow disk or bucket holds up a link.
+
+mod bucket;
+mod directory;
+mod leftovers;
+mod server;
+mod site;
+mod writer;
+
+use std::net::{SocketAddr, TcpListener};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use driftcast_core::statement::FleetId;
+
+use self::directory::Directory;
+use self::site::Site;
+use crate::daemon::{Handle, Setup};
+
+#[derive(Debug, Args)]
+pub struct MirrorArgs {
+    /// Keep a mirror for https:// links in a directory or at s3://BUCKET/PREFIX; repeat for more
+    #[arg(long, value_name = "PLACE")]
+    mirror: Vec<String>,
+
+    /// Serve a mirror over HTTP, with long polls, and nothing else
+    #[arg(long, value_name = "ADDRESS:PORT")]
+    pub(crate) serve: Option<SocketAddr>,
+}
+
+/// Mirrors whose places have been checked, and which wait for the daemon.
+pub struct Mirrors {
+    sites: Vec<(String, Box<dyn Site>)>,
+    listener: Option<TcpListener>,
+    memory_bytes: u64,
+}
+
+impl MirrorArgs {
+    /// Whether the daemon has something to do without a link.
+    pub fn is_empty(&self) -> bool {
+        self.mirror.is_empty() && self.serve.is_none()
+    }
+
+    /// Refuses a place that holds something else, or lies in the `issuers` bucket prefix. It changes nothing.
+    pub fn check(&self, setup: &Setup, issuers: Option<&str>) -> Result<()> {
+        self.sites(setup, issuers).map(drop)
+    }
+
+    /// As [`Self::check`], and takes the port.
+    pub fn open(&self, setup: &Setup, issuers: Option<&str>) -> Result<Mirrors> {
+        let listen = |address| server::listen(address).with_context(|| format!("cannot serve a mirror on {address}"));
+        let (sites, memory_bytes) = (self.sites(setup, issuers)?, setup.config.memory_bytes);
+        Ok(Mirrors { sites, listener: self.serve.map(listen).transpose()?, memory_bytes })
+    }
+
+    fn sites(&self, setup: &Setup, issuers: Option<&str>) -> Result<Vec<(String, Box<dyn Site>)>> {
+        let mut sites = Vec::<(String, _)>::new();
+        for place in &self.mirror {
+            let name = format!("mirror {}", place.trim_end_matches('/'));
+            ensure!(sites.iter().all(|(other, _)| *other != name), "{name} is given twice");
+            let own = [&*setup.paths.data, &*setup.paths.floor];
+            let site = open_site(place, own, issuers, setup.trust.fleet());
+            sites.push((
+                name.clone(),
+                site.with_context(|| format!("cannot keep a {}", name.replacen(' ', " in ", 1)))?,
+            ));
+        }
+        Ok(sites)
+    }
+}
+
+fn open_site(place: &str, own: [&Path; 2], issuers: Option<&str>, fleet: FleetId) -> Result<Box<dyn Site>> {
+    if place.starts_with("s3://") {
+        return Ok(Box::new(bucket::Bucket::new(place, issuers)?));
+    }
+    ensure!(!place.is_empty() && !place.contains("://"), "a mirror is kept in a directory or at s3://BUCKET/PREFIX");
+    let mut directory = Directory::new(Path::new(place), own)?;
+    site::survey(&mut directory, fleet)?;
+    Ok(Box::new(directory))
+}
+
+impl Mirrors {
+    /// Their threads end when the daemon stops.
+    pub fn start(mut self, handle: &Handle) -> Result<()> {
+        if let Some(listener) = self.listener {
+            let name = format!("mirror at {}", listener.local_addr()?);
+            self.sites.push((name, Box::new(server::start(listener, self.memory_bytes)?)));
+        }
+        self.sites.into_iter().try_for_each(|(name, site)| writer::start(name, site, handle.clone()))
+    }
+}

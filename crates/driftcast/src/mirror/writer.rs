@@ -1,0 +1,278 @@
+//! Brings one mirror up to date with the node: files first, then the head, and much later the removals.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::mpsc::RecvTimeoutError;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, bail, ensure};
+use driftcast_core::mirror::{
+    self, BlockFile, HEARTBEATS, Head, Heartbeats, MAX_FILE_BYTES, Offer, StatementFile, merge_heartbeats,
+    merge_releases,
+};
+use driftcast_core::payload::{MAX_LINEAR_BYTES, PayloadSpec};
+use driftcast_core::statement::{Release, Statement, Trust};
+use tracing::{info, warn};
+
+use super::leftovers::Leftovers;
+use super::site::{self, Block, Site};
+use crate::daemon::Handle;
+use crate::link::TransportReport;
+
+/// The node tells of releases, but not of heartbeats or finished payloads. It is looked at this often after a change,
+/// and then ever less often.
+const FIRST_LOOK: Duration = Duration::from_millis(10);
+const LAST_LOOK: Duration = Duration::from_millis(500);
+/// How often the mirror is checked for what it has lost, and for what can be removed.
+const MEND_PERIOD: Duration = Duration::from_secs(60);
+const RETRY: Duration = Duration::from_secs(2);
+/// A new release waits this long for its newest payload, since each change of the head wakes every device.
+const RIPENING: Duration = Duration::from_secs(2);
+/// A writer that has lost the race for the head this often in a row reports it.
+const MOST_RACES: u32 = 100;
+
+struct Writer {
+    site: Box<dyn Site>,
+    handle: Handle,
+    /// The site's files, while blocks remain to be written. Otherwise each step lists them.
+    files: Option<BTreeSet<String>>,
+    /// The verified releases of the last head.
+    verified: BTreeMap<StatementFile, Release>,
+    /// When each of the node's releases was first seen.
+    seen_at: BTreeMap<StatementFile, Instant>,
+    leftovers: Leftovers,
+    started_at: Instant,
+    races: u32,
+    /// The blocks that could not be written since the last listing, and why.
+    unwritten: BTreeMap<String, String>,
+}
+
+pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
+    let (files, verified, seen_at, leftovers, races, unwritten) = Default::default();
+    let writer =
+        Writer { site, handle, files, verified, seen_at, leftovers, started_at: Instant::now(), races, unwritten };
+    std::thread::Builder::new().name("mirror".into()).spawn(move || writer.run(&name))?;
+    Ok(())
+}
+
+impl Writer {
+    fn run(mut self, name: &str) {
+        let (events, mut look) = (self.handle.subscribe(), FIRST_LOOK);
+        let (mut written, mut due_at, mut problem) = (None::<Offer>, Instant::now(), None);
+        loop {
+            if let Ok(offer) = self.handle.with_node(|node, _| node.offer()) {
+                let has_changed = written.as_ref().is_none_or(|written| !is_alike(written, &offer));
+                if has_changed || due_at <= Instant::now() {
+                    let outcome = self.update(&offer);
+                    let trouble = outcome.as_ref().err().map(|error| format!("{error:#}"));
+                    let trouble = trouble.or_else(|| self.unwritten.values().next().cloned());
+                    let pause = outcome.unwrap_or(RETRY).min(if trouble.is_some() { RETRY } else { MEND_PERIOD });
+                    match (&problem, &trouble) {
+                        (None, Some(trouble)) => warn!("{name} is not up to date: {trouble}"),
+                        (Some(_), None) => info!("{name} is up to date"),
+                        _ => {}
+                    }
+                    (written, problem, look, due_at) = (Some(offer), trouble, FIRST_LOOK, Instant::now() + pause);
+                }
+                let report = self.site.report();
+                let (name, up, problem) = (name.into(), problem.is_none(), problem.clone().or(report.problem));
+                self.handle.tell_of_mirror(TransportReport { name, up, problem, ..report });
+            }
+            look = match events.recv_timeout(look) {
+                Err(RecvTimeoutError::Disconnected) => return,
+                Err(RecvTimeoutError::Timeout) => LAST_LOOK.min(look * 5 / 4),
+                Ok(_) => FIRST_LOOK,
+            };
+            events.try_iter().for_each(drop);
+        }
+    }
+
+    /// Takes one step, which is short enough for an urgent release to wait for. Returns how soon the next is due.
+    fn update(&mut self, offer: &Offer) -> Result<Duration> {
+        let fleet = offer.trust.fleet();
+        // The head is read first, so that the listing has every file which it names.
+        let mut old = site::read_head(&mut *self.site, fleet)?;
+        let mut files = match self.files.take() {
+            Some(files) if old.as_ref().is_some_and(|old| self.knows(old)) => files,
+            _ => {
+                self.unwritten.clear();
+                let files = site::survey(&mut *self.site, fleet)?;
+                old = site::read_head(&mut *self.site, fleet)?;
+                files
+            }
+        };
+        let trust = self.longest_chain(&offer.trust, old.as_ref())?;
+        let theirs = self.releases_of(old.as_ref(), &trust, &mut files)?;
+        let old_heartbeats = self.site.get(HEARTBEATS)?.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
+        let known = offer.heartbeats.iter().chain(old_heartbeats.iter().flat_map(|old| &old.0));
+        let heartbeats = merge_heartbeats(&trust, known.cloned());
+
+        let all = offer.releases.iter().chain(&theirs).cloned();
+        let will_give = |spec: &PayloadSpec| offer.payloads.contains_key(&spec.id) || has(&files, spec);
+        let intended = merge_releases(&trust, &heartbeats, all, will_give);
+        let is_written = self.write_blocks(offer, &intended, &mut files);
+
+        let (ripe, unripe): (Vec<_>, Vec<_>) = self.ripeness(offer, &files).into_iter().partition(|(_, is)| *is);
+        let ready = ripe.into_iter().map(|(release, _)| release).chain(theirs);
+        let releases = merge_releases(&trust, &heartbeats, ready, |spec| has(&files, spec));
+        let statements = trust.roots()[1..].iter().chain(releases.iter().map(Release::statement));
+        self.write_statements(statements.clone(), &mut files)?;
+        self.verified = releases.iter().map(|it| (StatementFile::of(it.statement()), it.clone())).collect();
+        if old_heartbeats.is_none() {
+            self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
+        }
+        let head = Head::new(&trust, &releases, |spec| has(&files, spec));
+        // A server that has just started would otherwise wake its devices with one partial head after another.
+        let is_whole = !heartbeats.0.is_empty()
+            && intended.iter().flat_map(|release| release.payloads()).all(|spec| has(&files, spec));
+        let is_early = old.is_none() && !is_whole && self.started_at.elapsed() < RIPENING;
+        if is_early || (old.as_ref() != Some(&head) && !self.swap(&head)?) {
+            return Ok(Duration::ZERO);
+        }
+        // After the head, or a device could hear of a version that it cannot find.
+        if old_heartbeats.is_some_and(|old| old != heartbeats) {
+            self.site.put(HEARTBEATS, heartbeats.to_bytes().into())?;
+        }
+
+        let payloads = releases.iter().chain(&intended).flat_map(|release| release.payloads());
+        let blocks = payloads.flat_map(BlockFile::all).map(|file| file.path());
+        let named = statements.map(|statement| StatementFile::of(statement).path()).chain(blocks).collect();
+        let expired = self.leftovers.expired(&files, &named, Instant::now());
+        self.site.remove(&expired)?;
+        self.files = (!is_written && expired.is_empty()).then_some(files);
+        Ok(match (is_written, unripe.is_empty()) {
+            (false, _) => Duration::ZERO,
+            (true, false) => RIPENING / 4,
+            (true, true) => MEND_PERIOD,
+        })
+    }
+
+    /// Whether no other writer has added to the head since this one's last step.
+    fn knows(&self, head: &Head) -> bool {
+        head.releases.iter().all(|entry| self.verified.contains_key(&entry.file()))
+    }
+
+    fn swap(&mut self, head: &Head) -> Result<bool> {
+        let bytes = head.to_bytes();
+        ensure!(bytes.len() <= MAX_FILE_BYTES, "its head would have more than the limit of {MAX_FILE_BYTES} bytes");
+        let is_swapped = self.site.swap_head(bytes.into())?;
+        self.races = if is_swapped { 0 } else { self.races + 1 };
+        ensure!(self.races < MOST_RACES, "another writer keeps its head locked, or keeps changing it");
+        Ok(is_swapped)
+    }
+
+    fn read(&mut self, file: StatementFile) -> Result<Option<Statement>> {
+        Ok(self.site.get(&file.path())?.and_then(|bytes| file.open(&bytes)))
+    }
+
+    /// The node's roots, and any later ones that another writer has left.
+    fn longest_chain(&mut self, own: &Trust, head: Option<&Head>) -> Result<Trust> {
+        let mut trust = own.clone();
+        let Some(head) = head else { return Ok(trust) };
+        for (epoch, file) in (2..).zip(head.roots_after(1)) {
+            let held = trust.roots().get(epoch - 1).map(StatementFile::of);
+            let Some(root) = (held != Some(file)).then(|| self.read(file)).transpose()?.flatten() else { continue };
+            if held.is_none() {
+                // A root that does not follow is left out, with all that it signed.
+                let _ = trust.extend(root);
+            } else if trust.stranded_by(&root).is_ok_and(|other| other.is_some()) {
+                bail!("another writer follows other keys than this one does, from epoch {epoch} on");
+            } else if head.epoch() >= own.epoch() {
+                // The same root may have been sealed twice, and two writers must not take turns at it.
+                let roots = [&trust.roots()[..epoch - 1], &[root], &trust.roots()[epoch..]].concat();
+                trust = Trust::from_roots(roots).unwrap_or(trust);
+            }
+        }
+        Ok(trust)
+    }
+
+    /// The genuine releases that a head names. Whoever can write to a mirror cannot make a writer believe in others.
+    fn releases_of(
+        &mut self,
+        head: Option<&Head>,
+        trust: &Trust,
+        files: &mut BTreeSet<String>,
+    ) -> Result<Vec<Release>> {
+        let mut releases = Vec::new();
+        for file in head.iter().flat_map(|head| &head.releases).map(mirror::Entry::file) {
+            if let Some(known) = self.verified.get(&file) {
+                releases.push(known.clone());
+                continue;
+            }
+            match self.read(file)?.map(|statement| trust.verify_release(&statement)) {
+                Some(Err(error)) if error.needs_upgrade() => bail!("another writer has a later program: {error}"),
+                Some(Ok(release)) => releases.push(release),
+                // It is written again if the node has it.
+                _ => drop(files.remove(&file.path())),
+            }
+        }
+        Ok(releases)
+    }
+
+    /// Writes some of the blocks that are lacking, short and urgent ones first. Returns whether none is left.
+    fn write_blocks(&mut self, offer: &Offer, releases: &[Release], files: &mut BTreeSet<String>) -> bool {
+        let mut lacking = BTreeMap::new();
+        for release in releases {
+            for (place, spec) in release.payloads().enumerate() {
+                let Some(merkle_cap) = offer.payloads.get(&spec.id) else { continue };
+                let is_urgent = release.decision() == release.urgent;
+                let rank = (spec.len > MAX_LINEAR_BYTES, place > 0, !is_urgent, spec.len, spec.id);
+                let is_lacking = |path: String| !files.contains(&path) && !self.unwritten.contains_key(&path);
+                let blocks = BlockFile::all(spec).filter(|file| is_lacking(file.path()));
+                lacking.extend(blocks.map(|file| ((rank, file.block), (file, merkle_cap))));
+            }
+        }
+        let mut step_bytes = 0;
+        for (file, merkle_cap) in lacking.into_values() {
+            if step_bytes > 0 && step_bytes + file.file_bytes() > MAX_LINEAR_BYTES {
+                return false;
+            }
+            if files.contains(&file.path()) {
+                continue;
+            }
+            // A disk that is too full for one payload may still take a revocation.
+            match self.site.put_block(Block { file, merkle_cap: merkle_cap.clone(), storage: self.handle.storage() }) {
+                Ok(bytes) => (step_bytes, _) = (step_bytes + bytes, files.insert(file.path())),
+                Err(error) => {
+                    self.unwritten.extend(BlockFile::all(&file.spec).map(|it| (it.path(), format!("{error:#}"))))
+                }
+            }
+        }
+        true
+    }
+
+    /// The node's releases, each with whether the head may name it yet.
+    fn ripeness(&mut self, offer: &Offer, files: &BTreeSet<String>) -> Vec<(Release, bool)> {
+        let earlier = std::mem::take(&mut self.seen_at);
+        let ripeness = |release: &Release| {
+            let file = StatementFile::of(release.statement());
+            let seen_at = *self.seen_at.entry(file).or_insert(earlier.get(&file).copied().unwrap_or_else(Instant::now));
+            let is_given = release.len == 0 || release.payloads().take(1).all(|spec| has(files, spec));
+            (release.clone(), is_given || seen_at.elapsed() > RIPENING)
+        };
+        offer.releases.iter().map(ripeness).collect()
+    }
+
+    fn write_statements<'a>(
+        &mut self,
+        statements: impl Iterator<Item = &'a Statement>,
+        files: &mut BTreeSet<String>,
+    ) -> Result<()> {
+        for statement in statements {
+            let path = StatementFile::of(statement).path();
+            if !files.contains(&path) {
+                self.site.put(&path, statement.to_bytes().into())?;
+                files.insert(path);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has(files: &BTreeSet<String>, spec: &PayloadSpec) -> bool {
+    BlockFile::all(spec).all(|file| files.contains(&file.path()))
+}
+
+fn is_alike(a: &Offer, b: &Offer) -> bool {
+    (a.trust.epoch(), &a.releases, &a.heartbeats) == (b.trust.epoch(), &b.releases, &b.heartbeats)
+        && a.payloads.keys().eq(b.payloads.keys())
+}

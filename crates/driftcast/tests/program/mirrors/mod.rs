@@ -1,0 +1,8 @@
+//! Delivery through mirrors, on the real binary.
+
+mod liars;
+mod link;
+mod outside;
+mod rig;
+pub mod web;
+mod writers;

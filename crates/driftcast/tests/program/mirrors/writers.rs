@@ -1,0 +1,109 @@
+//! Those who write a mirror.
+
+use std::fs;
+
+use super::rig::{Rig, Truck, head, list, wait_for_release};
+use super::web::Web;
+use crate::support::{Fleet, fails, noise, succeeds, wait_until};
+
+const NO_LINKS: &[&str] = &[];
+
+#[test]
+fn two_writers_that_are_each_newer_in_one_class_make_one_mirror_and_then_rest() {
+    let (fleet, parcel) = (Fleet::new(), |fleet: &Fleet, name: &str| fleet.path(format!("{name}.parcel")));
+    let (dir, first, second) = (fleet.path("mirror"), fleet.device("first"), fleet.device("second"));
+    let carry = |to: &crate::support::Device| {
+        succeeds(fleet.issuer("export").arg(parcel(&fleet, "all")));
+        succeeds(to.command("import").arg(parcel(&fleet, "all")));
+    };
+    fleet.publish("list", &list(50_000, 0));
+    fleet.publish("maps", &noise(50_000, 1));
+    carry(&second);
+    let maps = fleet.publish("maps", &noise(50_000, 2));
+    carry(&first);
+    // The second hears of the new list and not of the new maps.
+    let version = fleet.publish("list", &list(50_000, 1));
+    succeeds(fleet.issuer("export").arg(parcel(&fleet, "all")));
+    let mut newer = driftcast_core::parcel::Parcel::from_bytes(&fs::read(parcel(&fleet, "all")).unwrap()).unwrap();
+    newer.statements.retain(|statement| statement.head().version.0 == version);
+    fs::write(parcel(&fleet, "list"), newer.to_bytes()).unwrap();
+    succeeds(second.command("import").arg(parcel(&fleet, "list")));
+
+    let writers =
+        [first, second].map(|device| Truck::start(device, NO_LINKS, |command| _ = command.arg("--mirror").arg(&dir)));
+    [version, maps].into_iter().for_each(|version| wait_for_release(&dir, version));
+    let (web, written_at) = (Web::start(dir.clone()), || dir.join("head").metadata().unwrap().modified().unwrap());
+    let (truck, settled_at) = (Truck::start(fleet.device("truck"), &[&web.link()], |_| {}), written_at());
+    truck.device.wait_for("list", &list(50_000, 1));
+    truck.device.wait_for("maps", &noise(50_000, 2));
+    for writer in writers {
+        writer.daemon.stop();
+        Truck::start(writer.device, NO_LINKS, |command| _ = command.arg("--mirror").arg(&dir)).wait_until_well();
+    }
+    assert_eq!(written_at(), settled_at);
+}
+
+#[test]
+fn no_two_heads_share_a_second_and_the_files_of_the_last_stay() {
+    let rig = Rig::new();
+    let mut seconds = Vec::new();
+    for edit in 0..4 {
+        rig.publish("list", &list(1_000, edit), &[]);
+        seconds.push(std::os::unix::fs::MetadataExt::mtime(&rig.dir.join("head").metadata().unwrap()));
+    }
+    assert!(seconds.is_sorted_by(|earlier, later| earlier < later), "{seconds:?}");
+    assert_eq!(head(&rig.dir).unwrap().releases.len(), 1);
+    assert_eq!(fs::read_dir(rig.dir.join("statements")).unwrap().count(), 4);
+}
+
+#[test]
+fn a_damaged_or_emptied_mirror_is_made_again() {
+    let rig = Rig::new();
+    let first = rig.publish("list", &list(1_000, 0), &[]);
+    fs::write(rig.dir.join("head"), "driftcast head\n\x01").unwrap();
+    fs::remove_dir_all(rig.dir.join("payloads")).unwrap();
+    rig.publish("maps", &noise(1_000, 1), &[]);
+    wait_for_release(&rig.dir, first);
+    rig.truck("truck", &[&rig.web.link()]).device.wait_for("list", &list(1_000, 0));
+}
+
+#[test]
+fn a_place_that_holds_something_else_is_refused_and_left_as_it_is() {
+    let (rig, fleet) = (Rig::new(), Fleet::new());
+    rig.publish("list", b"deny 17", &[]);
+    let device = fleet.device("gateway");
+    for (name, file) in [("site", "index.html"), ("git", "head"), ("bank", "statements/2026-01")] {
+        let file = fleet.path(name).join(file);
+        fs::create_dir_all(file.parent().unwrap()).unwrap();
+        fs::write(&file, "mine").unwrap();
+    }
+    for (place, cause) in [
+        (fleet.path("site"), "other files, such as \"index.html\""),
+        (fleet.path("git"), "not a file of a Driftcast mirror"),
+        (fleet.path("bank"), "other files"),
+        (fleet.path("issuer"), "other files"),
+        (fleet.path("gateway/active/mirror"), "it overlaps"),
+        (rig.dir.clone(), "another fleet's mirror"),
+        ("https://127.0.0.1:1/fleet".into(), "in a directory or at s3://"),
+    ] {
+        fails(device.run_command(NO_LINKS).arg("--mirror").arg(&place), cause);
+        fails(device.command("check").arg("--trust").arg(&device.trust).arg("--mirror").arg(&place), cause);
+    }
+    assert_eq!(fs::read_dir(fleet.path("git")).unwrap().count(), 1);
+}
+
+#[test]
+fn a_mirror_that_cannot_be_written_shows_in_status_and_catches_up() {
+    let fleet = Fleet::new();
+    let (dir, gateway) = (fleet.path("mirror"), fleet.device("gateway"));
+    let gateway = Truck::start(gateway, NO_LINKS, |command| _ = command.arg("--mirror").arg(&dir));
+    wait_until("there is a head", || head(&dir).is_some());
+    fs::write(dir.join("payloads"), "").unwrap();
+    let version = fleet.publish("list", &list(1_000, 0));
+    succeeds(fleet.issuer("export").arg(fleet.path("parcel")));
+    succeeds(gateway.device.command("import").arg(fleet.path("parcel")));
+    gateway.wait_for_problem("Not a directory");
+    fs::remove_file(dir.join("payloads")).unwrap();
+    wait_for_release(&dir, version);
+    gateway.wait_until_well();
+}
