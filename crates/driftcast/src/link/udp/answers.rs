@@ -117,15 +117,15 @@ impl Answers {
     pub fn retry_at(&self, since: Uptime, timeout_us: u64, least_us: u64) -> Uptime {
         let silent_us = self.polled_at.since(self.restarted_at.map_or(since, |at| at.max(since)));
         let is_quick = self.is_hurried || self.restarted_at.is_some_and(|at| self.polled_at.since(at) < SILENT_US);
-        let gap_us = probe_gap_us(if self.is_hurried { 0 } else { silent_us.max(2 * timeout_us) }, self.jitter);
+        let gap_us = probe_gap_us(if self.is_hurried { 0 } else { silent_us.max(timeout_us * 5 / 2) }, self.jitter);
         self.polled_at + if is_quick { gap_us } else { gap_us.max(least_us) }
     }
 }
 
-/// The pause after so long a silence. `jitter` is from 0 to 1.
+/// The pause after so long a silence. `jitter` is from 0 to 1, and takes up to a fifth off.
 pub fn probe_gap_us(silent_us: u64, jitter: f64) -> u64 {
-    let least_us = (silent_us / 2).clamp(PROBE_GAP_US.0, PROBE_GAP_US.1 * 4 / 5);
-    least_us + (jitter * least_us as f64 / 4.0) as u64
+    let most_us = (silent_us / 2).clamp(PROBE_GAP_US.0, PROBE_GAP_US.1);
+    most_us - (jitter * most_us as f64 / 5.0) as u64
 }
 
 #[cfg(test)]
@@ -154,7 +154,7 @@ mod tests {
     #[test]
     fn probes_slow_to_one_in_fifty_seconds_and_no_two_trucks_keep_step() {
         let times = probes(3_600, None);
-        assert!(times[1] <= 1.26 && (80..=105).contains(&times.len()), "{times:?}");
+        assert!(times[1] <= 1.01 && (80..=105).contains(&times.len()), "{times:?}");
         assert!(times.windows(2).all(|pair| pair[1] - pair[0] <= 50.01), "{times:?}");
         assert_ne!(times, probes(3_600, None));
     }
@@ -162,7 +162,7 @@ mod tests {
     #[test]
     fn news_of_the_network_brings_a_probe_at_once_and_more_soon_after() {
         let after: Vec<_> = probes(1_010, Some(1_000)).into_iter().filter(|at| *at >= 1_000.0).collect();
-        assert!(after[0] <= 1_001.3 && after.len() >= 5, "{after:?}");
+        assert!(after[0] <= 1_001.0 && after.len() >= 5, "{after:?}");
         assert!(probes(3_600, Some(10)).len() < 1_000, "endless news costs little more than a probe each");
     }
 

@@ -23,7 +23,7 @@ const RECEIVER_POLL_BYTES: u32 = 16_000;
 /// Polls beyond this many are forgotten, oldest first.
 const MAX_POLLS: usize = 1_024;
 /// The wait for a report until the round trip is known, and the least wait on top of the round trip.
-const FIRST_TIMEOUT_US: u64 = 1_000_000;
+const FIRST_TIMEOUT_US: u64 = 800_000;
 const TIMEOUT_MARGIN_US: f64 = 10_000.0;
 /// A stalled flow tries this often before it doubles the wait, since on a bad path few polls get there and back.
 const STALLED_TRIES: u32 = 4;
