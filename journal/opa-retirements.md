@@ -65,9 +65,27 @@ The device sees only OPA's requests, and has no access to its data.
    nothing of the class, and a program gave it data before its first request. Both send no ETag. The claim goes to both, since retired permits are worse,
    and the class's own bundle did the same at every start. It ends when the class leaves OPA's config.
 
+## A second reading
+
+A model that wrote none of the above tried both cases, and compared the ported scripts with those of 3f2bd40.
+
+- **The first case was claimed too widely.** Its two runs need an OPA that has loaded the bundle with roots. One that refused that bundle, or whose truck
+  skipped it, still names the bundle without roots in its requests, and can have no data but the class's. It now gets the claim on all data, and
+  `retirement_after_unloadable_release_leaves_data` has its first verdict back.
+- **For an OPA that has loaded the bundle with roots, the first case stands.** `retirement_after_roots_were_added_leaves_data` and
+  `data_from_before_upgrade_stays_in_opa` are weaker than they were, since they accept an alarm. They have to be, since `retirement_sweeps_pushed_data` shows the
+  device the same requests and wants the data kept. A device could avoid the case by serving the claim on all data between the two bundles. That was not
+  built, because OPA would have no policy for a poll, or for good if it refused the second bundle. The other ports are as strict.
+- **The second case stands.** A device that remembered an acceptance could spare one OPA, but a second OPA that persists its bundles sends the same request.
+- **There is a third.** After a retirement, an OPA that no longer names the class looks like one that has yet to ask. Silence was believed after 150 s, so
+  `--max-age` passed while an OPA that polls every five minutes enforced the retired class. The limit is now at least twice OPA's last pause. It is 150 s again
+  after a restart of the daemon, until OPA has asked.
+- **The manual's way to gain roots failed for signed bundles.** A signed empty bundle without roots claims all data for as long as OPA asks for it, so OPA refused the new class
+  at two starts of three. The manual now has the new class replace the old one in OPA's config.
+
 ## Cost
 
-- A class cannot gain or lose roots. That takes a new class, and OPA has neither policy from the retirement until its next try, within `max_delay_seconds`.
+- A class cannot gain or lose roots. That takes a new class, and a restart of OPA.
 - A class of mixed kinds from an earlier issuer keeps old data behind an alarm, where the sweep removed most of it by itself.
 - `publish` unpacks a tar file once more. For a class whose releases do not state their kind, it also reads the newest such file, as does `retire`.
   Of the older ones it reads only those on its own disk, so that no revocation waits for them.

@@ -1,5 +1,4 @@
-"""Right: a retirement takes the data out of OPA too, or --max-age fails until OPA has restarted without it.
-The bundle in force has no roots, as in the manual. The next names its roots, but OPA
+"""Right: a retirement takes the data out of OPA too. The bundle in force has no roots, as in the manual. The next names its roots, but OPA
 cannot compile it and keeps the last. The operator then retires the class. The control leaves out the faulty release.
 The issuer is 3f2bd40, since today's refuses that change of roots.
 Usage: retirement_after_unloadable_release_leaves_data.py DRIFTCAST [--control].  Exit 0: right; 1: fault; 2: could not test."""
@@ -15,7 +14,7 @@ must("device init t --trust iss/trust.json")
 start(f"device run t --trust iss/trust.json {link()} --api {api}")
 publish_earlier(build(DOOR), "door")
 publish_earlier("map 1", "maps")
-running = opa("door")
+opa("door")
 need(until(is_open, 20), "OPA did not load the bundle")
 if not CONTROL:
     out = io.BytesIO()
@@ -28,5 +27,5 @@ if not CONTROL:
     need(until(lambda: any("newer_builtin" in e for e in errors()), 20), "OPA did not refuse the release")
 earlier("issuer retire iss door --urgent")
 need(until(lambda: not active("door"), 20), "the truck kept the bundle")
-ok = is_gone_or_told(running, "permits", "door")
+ok = until(lambda: ask("permits") is None, 40)
 done(ok, f"OPA is at {ask('system/bundles/door/manifest/revision')!r}, permits {ask('permits')}, --max-age exits {run('device status t --max-age 1h').returncode}")

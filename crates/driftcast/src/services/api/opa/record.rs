@@ -27,6 +27,8 @@ pub struct Record {
     /// Whether any is known to have named none.
     pub had_no_roots: bool,
     pub rootless_data: RootlessData,
+    /// The ETag of the last bundle without roots that OPA loaded. An OPA that shows it has no data but the class's.
+    pub rootless_tag: Option<String>,
 }
 
 /// Whether OPA has the data of a bundle without roots, which it drops only for another such bundle or when it restarts.
@@ -88,7 +90,7 @@ impl Record {
             _ => RootlessData::Unknown,
         };
         let had_roots = claims.is_some_and(|claims| claims == b"roots\n");
-        Self { holds: loaded.map(|_| String::new()), had_roots, had_no_roots: false, rootless_data }
+        Self { holds: loaded.map(|_| String::new()), had_roots, rootless_data, ..Self::default() }
     }
 }
 

@@ -60,6 +60,8 @@ pub struct Dialogue {
     empty_offers: u32,
     last_miss: Instant,
     last_deadline: Instant,
+    /// How long OPA had been silent before its last request.
+    last_pause: Duration,
     /// When long polls were answered with 304, which are yet to be renewed.
     renewals: Vec<Instant>,
     behind_since: Option<Instant>,
@@ -77,6 +79,7 @@ impl Dialogue {
             empty_offers: 0,
             last_miss: now,
             last_deadline: now,
+            last_pause: Duration::ZERO,
             renewals: Vec::new(),
             behind_since: None,
         }
@@ -84,6 +87,7 @@ impl Dialogue {
 
     /// `has_roots` is that of the `active` bundle, if it is known.
     pub fn hear(&mut self, request: &Request<'_>, active: &Active, has_roots: Option<bool>, now: Instant) {
+        self.last_pause = now.saturating_duration_since(self.last_deadline);
         self.last_deadline = self.last_deadline.max(request.deadline);
         let offer = self.offer.take_if(|offer| request.holds(&offer.tag));
         let is_cleared = active.sha256.is_none() && request.holds(&Empty::ClaimingAll.tag());
@@ -92,9 +96,10 @@ impl Dialogue {
             (RootlessData::Unknown | RootlessData::LeftOver, _) if request.holds.is_none() => {
                 self.record.rootless_data = RootlessData::Gone;
             }
+            (RootlessData::Loaded, _) if is_cleared => self.record.rootless_data = RootlessData::Gone,
             _ if is_current && active.sha256.is_none() => self.see_removal(offer.is_some()),
-            _ if is_current => self.see_bundle(has_roots),
-            (_, Some(offer)) => self.see_bundle(offer.has_roots),
+            _ if is_current => self.see_bundle(wanted_tag(active), has_roots),
+            (_, Some(offer)) => self.see_bundle(&offer.tag, offer.has_roots),
             _ => {}
         }
         if is_current && self.is_renewal(now) {
@@ -123,8 +128,11 @@ impl Dialogue {
         self.renewals.pop().is_some() && self.misses > 0 && now - self.last_miss < POLL_LIMIT
     }
 
-    fn see_bundle(&mut self, has_roots: Option<bool>) {
+    fn see_bundle(&mut self, tag: &str, has_roots: Option<bool>) {
         let record = &mut self.record;
+        if has_roots == Some(false) {
+            record.rootless_tag = Some(tag.into());
+        }
         record.rootless_data = match (has_roots, record.rootless_data) {
             (Some(false), _) => RootlessData::Loaded,
             (Some(true), RootlessData::Loaded) => RootlessData::LeftOver,
@@ -141,7 +149,7 @@ impl Dialogue {
             // Nothing is known of the bundle that OPA had.
             record.rootless_data = RootlessData::LeftOver;
         } else {
-            self.see_bundle(Some(true));
+            self.see_bundle(RETIRED, Some(true));
         }
     }
 
@@ -159,7 +167,8 @@ impl Dialogue {
         if request.holds(&Empty::ClaimingAll.tag()) {
             return Empty::Plain;
         }
-        let claiming_all = self.record.never_had_roots().then_some(Empty::ClaimingAll);
+        let has_rootless = self.record.rootless_tag.as_ref().is_some_and(|tag| request.holds(tag));
+        let claiming_all = (has_rootless || self.record.never_had_roots()).then_some(Empty::ClaimingAll);
         let mut all: Vec<_> = Empty::signed(removed).into_iter().chain(claiming_all).chain([Empty::Plain]).collect();
         let empty = all.swap_remove((self.empty_offers / TRIES) as usize % all.len());
         self.empty_offers = self.empty_offers.wrapping_add(1);
@@ -172,7 +181,9 @@ impl Dialogue {
         let is_removed = active.sha256.is_none();
         let is_suspect =
             self.record.holds.as_deref() == Some("") || self.record.rootless_data == RootlessData::LeftOver;
-        if is_removed && now - self.last_deadline >= if is_suspect { SILENCE } else { POLL_LIMIT } {
+        // An OPA that polls seldom is silent for long, and still enforces the class. Its pauses vary at random.
+        let limit = (2 * self.last_pause).max(if is_suspect { SILENCE } else { POLL_LIMIT });
+        if is_removed && now - self.last_deadline >= limit {
             self.record.holds = Some(RETIRED.into());
             if self.record.rootless_data == RootlessData::LeftOver {
                 self.record.rootless_data = RootlessData::Gone;

@@ -139,6 +139,21 @@ fn data_that_outlasts_a_change_of_roots_is_never_claimed_and_is_a_fault_until_op
 }
 
 #[test]
+fn an_opa_that_has_skipped_or_refused_a_change_of_roots_gets_the_claim_on_all_data() {
+    for refuses in [false, true] {
+        let mut story = Story::with_loaded(false);
+        if refuses {
+            story.activate(Some("two"), true);
+            story.refuse("one");
+        }
+        story.activate(None, true);
+        assert_eq!([story.ask("one"), story.ask("cleared"), story.ask(RETIRED)], ["cleared", RETIRED, RETIRED]);
+        assert_eq!(story.fault_after(0), None);
+        assert_eq!(story.ask(""), RETIRED, "one that shows no bundle may have data of its own");
+    }
+}
+
+#[test]
 fn an_opa_that_no_longer_asks_for_a_class_is_in_doubt_after_its_removal_for_longer_if_it_has_refused() {
     for (refuses, limit_s) in [(false, 150), (true, 900)] {
         let mut story = Story::with_loaded(true);
@@ -146,6 +161,16 @@ fn an_opa_that_no_longer_asks_for_a_class_is_in_doubt_after_its_removal_for_long
         refuses.then(|| story.refuse("one"));
         assert_eq!([story.fault_after(limit_s - 1), story.fault_after(1)], [BEHIND, None]);
     }
+}
+
+#[test]
+fn an_opa_that_polls_every_five_to_ten_minutes_is_not_taken_to_have_dropped_a_removed_class() {
+    let mut story = Story::with_loaded(true);
+    story.fault_after(300);
+    story.ask("one");
+    story.fault_after(200);
+    story.activate(None, true);
+    assert_eq!([story.fault_after(0), story.fault_after(399), story.fault_after(1)], [BEHIND, BEHIND, None]);
 }
 
 #[test]
