@@ -173,7 +173,13 @@ pub(crate) fn decide(
         if history.unseen(&seen, decision.urgent).is_some() {
             // A decision for the same bundle is not undone. It may be this command's own, from a run that was killed.
             let (digest, mut others) = (digest(machine, &ledger, class, &decision.content), history.clone());
-            others.marks.retain(|mark, _| Some(mark.rank.content) != digest);
+            // Nor is one by which a revocation of keys only makes an earlier one again, with its bundle and its date.
+            let is_made_again = |mark: &Mark| {
+                let mut earlier = history.marks.keys().filter(|it| it.rank.version.epoch() < mark.id().version.epoch());
+                state.revocations.contains(&mark.id().version.epoch())
+                    && earlier.any(|it| (it.rank.content, it.issued) == (mark.rank.content, mark.issued))
+            };
+            others.marks.retain(|mark, _| Some(mark.rank.content) != digest && !is_made_again(mark));
             if let Some(unseen) = others.unseen(&seen, decision.urgent) {
                 return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
             }

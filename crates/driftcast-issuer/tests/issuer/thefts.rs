@@ -604,3 +604,18 @@ fn a_plain_revocation_takes_back_a_thiefs_unheard_release_only_where_the_log_can
         assert_eq!(named, Vec::from_iter(may_be_own.then(|| class("list"))), "{machines} machines");
     }
 }
+
+#[test]
+fn a_revocation_of_keys_refuses_a_publication_beside_it_only_if_it_follows_another_that_would() {
+    for (is_urgent, has_rival) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (rig, [old, rival, new]) = (Rig::new(1), versions());
+        rig.publish("list", &old);
+        let start = rig.issuer.begin(&class("list")).unwrap();
+        if has_rival {
+            rig.publish_urgent("list", &rival);
+        }
+        revoke(&rig, false, &[]);
+        let decision = Decision { content: Content::Bundle(new), urgent: is_urgent, now: rig.tick() };
+        assert_eq!(rig.issuer.decide(start, &decision, &|_| ()).is_err(), has_rival, "urgent: {is_urgent}");
+    }
+}
