@@ -66,4 +66,7 @@ That last case is two runs that no design can tell apart: the same disk, and a t
 the release of a plain `revoke` does not claim the revocation in its field. The truck gives way and reports, and the operator says whose release it was.
 After a real theft that is one conflict to settle. `--overrule` claims it, and nothing is reported.
 
+The new decision at first refused any publication that had begun before it, even an urgent one. The check of real daemons found that. A decision that a
+revocation only makes again, with its bundle and its date, no longer counts as a change.
+
 With a bucket, the log counts as whole only if no other machine holds a lane. A fleet with CI runners therefore gets exit 1, and is told to use `--overrule`.

@@ -259,6 +259,17 @@ class DeviceFaults(Faults):
         self.machine.read_status()
         waking.join()
 
+    def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
+        """A floor that the daemon had to begin withdraws the bundles at every start, so the operator does as the warning says."""
+        super().replace(lost, backup, with_floor)
+        if self.machine.floor in lost:
+            self.linger(3)
+            began = time.time()
+            with self.machine.switched_off(lose_power=False):
+                self.machine.must(*self.machine.enrolment)
+                self.damaged(began)
+            self.come_back()
+
     def wipe(self) -> None:
         self.replace([self.machine.data])
 
