@@ -209,6 +209,7 @@ impl Device {
         self.publisher.iter_mut().for_each(|publisher| publisher.finish(now_us, &outcome));
         let (asked_us, events) = outcome.events;
         events.into_iter().for_each(|event| self.record(asked_us, event));
+        outcome.renewals.into_iter().for_each(|event| self.record(now_us, event));
         match outcome.parcel {
             Ok(None) => {}
             Ok(Some(parcel)) => {

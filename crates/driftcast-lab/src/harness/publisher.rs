@@ -11,7 +11,7 @@ use driftcast_issuer::{Content, Decision, Feed, Heard, Issuer, IssuerError};
 use driftcast_store::Disk;
 
 use super::clocks::Clocks;
-use super::rotation::{rotate, steal};
+use super::rotation::{renewals, rotate, steal};
 use super::{Drive, NEVER, TaskKind};
 use crate::record::{Digest, EventKind};
 use crate::scenario::{DeviceId, SECOND_US, Scenario, micros};
@@ -59,6 +59,8 @@ pub(super) struct Errand {
 pub(super) struct Outcome {
     /// What was signed, and when that was asked for.
     pub events: (u64, Vec<EventKind>),
+    /// What the issuer has signed again by itself.
+    pub renewals: Vec<EventKind>,
     is_order_done: bool,
     /// For the issuer's node.
     pub parcel: Result<Option<Parcel>>,
@@ -174,7 +176,8 @@ impl Errand {
             Ok(if self.kind() == TaskKind::Heartbeat { self.feed.poll(self.now)? } else { self.feed.news()? })
         };
         let parcel = attempt();
-        Outcome { events: (self.order.map_or(0, |(order, _)| order.asked_us), events), is_order_done, parcel }
+        let renewals = parcel.iter().flatten().flat_map(|it| renewals(scenario, self.feed.issuer(), it)).collect();
+        Outcome { events: (self.order.map_or(0, |(order, _)| order.asked_us), events), renewals, is_order_done, parcel }
     }
 
     /// Returns a thief's parcel, which the issuer's node is the first to hear.

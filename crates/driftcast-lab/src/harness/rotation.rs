@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::{Kind, Release};
 use driftcast_core::{Timestamp, Version, sha256};
 use driftcast_issuer::{Change, Issuer, Record, Revocation};
 use driftcast_store::disk::parent;
@@ -37,6 +38,24 @@ pub(super) fn rotate(
         sha256: Digest(sha256),
     };
     Ok(rotation.resigned.into_iter().map(event).collect())
+}
+
+/// An event for each release in `parcel` that signs a conflict's winner again above its rival. A bundle that the operator
+/// never published gets none, so the scorer finds it unexplained.
+pub(super) fn renewals(scenario: &Scenario, issuer: &Issuer, parcel: &Parcel) -> Vec<EventKind> {
+    let mut releases = parcel.statements.iter().filter(|it| it.head().kind == Kind::Release).peekable();
+    let Some(trust) = releases.peek().and_then(|_| issuer.trust().ok()) else { return Vec::new() };
+    let is_the_operators = |release: &Release| {
+        let of_class = (0..scenario.bundles.len()).filter(|it| scenario.bundles[*it].class == release.class.as_str());
+        of_class.filter_map(|it| scenario.read_bundle(it).ok()).any(|bundle| sha256(&bundle) == release.sha256)
+    };
+    let event = |release: Release| EventKind::Resigned {
+        class: release.class.to_string(),
+        version: release.version.0,
+        sha256: Digest(release.sha256),
+    };
+    let verified = releases.filter_map(|statement| trust.verify_release(statement).ok());
+    verified.filter(|it| it.lineage.restates.is_some() && is_the_operators(it)).map(event).collect()
 }
 
 /// A thief copies the issuer's files, and continues each class's log with a huge version.

@@ -149,3 +149,21 @@ fn what_the_issuers_relay_gave_up_to_save_a_root_on_a_full_disk_is_handed_to_it_
     rig.meet("issuer t0", 30.0);
     assert_eq!(rig.run().active_bytes("t0", "list"), Some(list));
 }
+
+#[test]
+fn a_rebuilt_issuers_winner_that_is_signed_again_above_a_thiefs_release_is_in_the_record() {
+    let mut rig = Rig::seeded(1).trucks(1);
+    rig.spec.stamp_bits = Some(6);
+    rig.publish("list", 5_000);
+    rig.meet("issuer t0", 30.0);
+    rig.fault("issuer", Action::Wipe, 10.0);
+    rig.wait(20.0);
+    let list = rig.publish("list", 5_000);
+    rig.wait(5.0);
+    rig.meet("issuer t0", 30.0);
+    rig.spec.rotations.push(RotationSpec { at_s: 100.0, stolen_s: Some(10.0) });
+    rig.wait(20.0);
+    let story = rig.run();
+    assert_eq!(story.active_bytes("t0", "list"), Some(list));
+    assert!(judge(&story, story.events()).ok);
+}
