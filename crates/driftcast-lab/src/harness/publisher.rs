@@ -176,7 +176,7 @@ impl Errand {
             Ok(if self.kind() == TaskKind::Heartbeat { self.feed.poll(self.now)? } else { self.feed.news()? })
         };
         let parcel = attempt();
-        let renewals = parcel.iter().flatten().flat_map(|it| renewals(scenario, self.feed.issuer(), it)).collect();
+        let renewals = parcel.iter().flatten().flat_map(|it| renewals(self.feed.issuer(), it)).collect();
         Outcome { events: (self.order.map_or(0, |(order, _)| order.asked_us), events), renewals, is_order_done, parcel }
     }
 

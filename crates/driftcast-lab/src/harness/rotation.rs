@@ -40,22 +40,17 @@ pub(super) fn rotate(
     Ok(rotation.resigned.into_iter().map(event).collect())
 }
 
-/// An event for each release in `parcel` that signs a conflict's winner again above its rival. A bundle that the operator
-/// never published gets none, so the scorer finds it unexplained.
-pub(super) fn renewals(scenario: &Scenario, issuer: &Issuer, parcel: &Parcel) -> Vec<EventKind> {
+/// An event for each release in `parcel` that signs a conflict's winner again above its rival.
+pub(super) fn renewals(issuer: &Issuer, parcel: &Parcel) -> Vec<EventKind> {
     let mut releases = parcel.statements.iter().filter(|it| it.head().kind == Kind::Release).peekable();
     let Some(trust) = releases.peek().and_then(|_| issuer.trust().ok()) else { return Vec::new() };
-    let is_the_operators = |release: &Release| {
-        let of_class = (0..scenario.bundles.len()).filter(|it| scenario.bundles[*it].class == release.class.as_str());
-        of_class.filter_map(|it| scenario.read_bundle(it).ok()).any(|bundle| sha256(&bundle) == release.sha256)
-    };
     let event = |release: Release| EventKind::Resigned {
         class: release.class.to_string(),
         version: release.version.0,
         sha256: Digest(release.sha256),
     };
     let verified = releases.filter_map(|statement| trust.verify_release(statement).ok());
-    verified.filter(|it| it.lineage.restates.is_some() && is_the_operators(it)).map(event).collect()
+    verified.filter(|it| it.lineage.restates.is_some()).map(event).collect()
 }
 
 /// A thief copies the issuer's files, and continues each class's log with a huge version.
