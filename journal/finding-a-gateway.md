@@ -12,7 +12,16 @@ Tests with real NATs, name servers and balancers found six ways for a truck to s
 | A name that was pointed elsewhere was found after up to 300 s, while lookups took 4.7 MB a day on a host with router advertisements. | The same: lookups went by the clock and by netlink, and not by need. |
 | A gateway that had lost the issuer kept its trucks for good. | The same, for stale heartbeats. |
 
-MEASURED
+`bench/cellular.py` gives the time to the next revocation, in one run each:
+
+| | before | after |
+|---|---|---|
+| one of a name's two gateways dies | 49.5 s | 50 to 51 s |
+| the name is pointed elsewhere | 250 s | 53 s |
+| the gateway in use loses the issuer | over 660 s | 180 s |
+
+The first was already bound by the poll's period. It now waits for 2 s of doubt, where the old link tried the next address after one timeout.
+A dead NAT entry now costs under a minute, and 1 MB from a name with two gateways costs 1.13.
 
 ## What was chosen
 
@@ -39,6 +48,12 @@ The options below were weighed on paper, and have no commits.
   So guests' challenges are not echoed, and a link on port 0 never admits its own name's addresses.
 - **A lookup waits 3 s longer than a knock.** At 10% loss each way, one keepalive in 28 is doubted, and a lookup for each would cost about 0.5 MB a month.
 - **A challenge is echoed ever less often** until the truck is let in. Echo and challenge otherwise chase each other once a round trip.
+
+## A wrong guess
+
+Jitter first made each pause up to a quarter longer, so the first retry came after 1.25 s. `slow_delegates_revocation_is_not_urgent_on_a_beam` then failed in
+most runs. A capture showed why: a delegate's heartbeat is pushed only when it is new, and the one that follows a start is signed after 1.1 s. Jitter now only
+shortens a pause. The script still rests on that race, since a new contact is not given a delegate's last heartbeat, and otherwise waits a minute for the next.
 
 ## What is left
 

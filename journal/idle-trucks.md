@@ -2,7 +2,7 @@
 
 ## The problem
 
-An idle truck cost 12 MB a month, where a small data plan has 1 to 10. A gateway also kept a whole link for each, and visited them all
+An idle truck cost 20 MB a month with 8 classes, where a small data plan has 1 to 10. A gateway also kept a whole link for each, and visited them all
 for each heartbeat. Both have one cause: two layers each kept the wire alive. The UDP link polled every 50 s, the relay reported
 every one or two minutes in both directions, and each minute's heartbeat went to everybody.
 
@@ -21,8 +21,6 @@ Only the last was built. The others' figures are computed from frame sizes, with
 | Close the relay's link while both ends agree | 230 B | 4.6 MB | Each release would start with two greetings, which adds a round trip to a revocation. |
 | Give the link no turns while both ends agree | 230 B | 4.6 MB | Each minute's heartbeat would pile up in its queue, and go out with the next release. |
 | The poll states the truck's terms, its reply has the heartbeat, and the relay is told to be quiet | 230 B | 4.6 MB | Chosen. |
-
-MEASURED
 
 ## The frames
 
@@ -62,6 +60,10 @@ The push and its acknowledgement are not built. Three things remain for whoever 
 - **The idle reports were also the last repair** for a lost offer of an older revocation, or of a delegate's heartbeat. A truck that lacks either is not quiet.
 - **A new root takes all confirmations away,** and the releases that it signs again keep their old dates. `--max-age` would have failed for 15 minutes after each
   rotation, so a truck then asks at once.
-- **`confirm` is not the default, even with a budget.** A roadside unit on a metered link passes its heartbeats on. With 15 minutes, a truck without its floor
-  would wait that long beside it, and a gateway's trucks would take it for stale. The program cannot tell a leaf from a relay, so the operator says.
+- **`confirm` is the default only with a budget of up to 5 MB.** A roadside unit passes its heartbeats on. With 15 minutes, a truck without its floor would wait that long
+  beside it, and a gateway's trucks would take it for stale. So at first it was never the default. But idling then took 590 kB a day, where a budget of 1 MB refills by 700.
+- **A real NAT caught what the arithmetic missed.** Linux keeps a UDP entry for 30 s until it has carried traffic for 2 s, and only then for its longer time. The old chatter always
+  did that by accident. A truck with `nat=10m` made a new entry with each poll, and missed its revocation. A second keepalive now follows each new contact, silence or sleep
+  after 4 s. The benchmark had hidden this at 50 s polls, by publishing just after one, so it now publishes after the longest silence. A NAT that restarts and gives
+  the truck the same port again goes unseen, and revocations then wait for the next poll.
 - **Keepalives have only 4% of jitter,** all of it early, since 10% would cost 0.2 MB a month.
