@@ -87,3 +87,13 @@ time. A tolerance of a minute would have cured the clock that is 5 s slow, and l
 that came early now counts only as the second of two heartbeats that keep pace. That costs a slow device one heartbeat (the
 real daemon, 5 s slow, went from never to the second), and gives an attacker nothing new: with a slow clock he could already
 replay a heartbeat that matches it.
+
+## Two clocks that go back alike
+
+In 2 of 10,500 histories (seeds 23002915 and 23003766) an age is too low. A device's clock and one issuer machine's are both set back by two days, two
+heartbeats keep pace, and the device believes the step. It then first hears a release that a right clock dated. Two runs give the device the same readings and frames:
+
+- its clock was right and was set back, as was the clock that signs heartbeats;
+- its clock was two days fast and was corrected, the heartbeats are right, and the release is from a clock that is two days fast.
+
+Not believing the step would leave every corrected device's ages days too high for good. So this is a limit in the threat model. The explorer's check has no waiver for it, and still reports those seeds.

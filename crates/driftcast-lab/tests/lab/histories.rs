@@ -132,7 +132,7 @@ fn a_winner_that_is_signed_again_unaware_of_its_successor_does_not_displace_that
 
 #[test]
 fn no_conflict_outlasts_its_remedy() {
-    let failures = [11_000_001, 11_000_451, 12_001_541, 12_001_655, 12_002_656]
+    let failures = [11_000_001, 11_000_451, 12_001_541, 12_001_655, 12_002_656, 22_001_231, 23_001_524]
         .into_iter()
         .filter_map(|seed| check(&draw(seed)).map(|failure| format!("seed {seed}: {failure}")));
     assert_eq!(Vec::from_iter(failures), [""; 0]);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{ReleaseKey, TrustFile};
-use driftcast_core::{Bytes, ClassName};
+use driftcast_core::{Bytes, ClassName, Version};
 use driftcast_issuer::{Change, ClassReport, Conflict, EpochNote, Revocation, Standing, keys};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
@@ -44,6 +44,14 @@ pub(super) struct World {
 
 fn class(number: usize) -> Result<ClassName> {
     Ok(CLASSES.get(number).unwrap_or(&DELEGATED_CLASS).parse()?)
+}
+
+fn everyone() -> impl Iterator<Item = Who> {
+    (0..DEVICES).map(Who::Device).chain((0..=DELEGATE).map(Who::Site))
+}
+
+fn meet_all() -> impl Iterator<Item = Step> {
+    everyone().chain(everyone()).map(|other| Step::Meet(Who::Site(0), other))
 }
 
 fn revoking(overrule: bool) -> Change {
@@ -288,9 +296,7 @@ impl World {
     /// The bucket works, a copy and the thief are stopped, every clock is set, and the operator does as the issuer says until each class
     /// is published.
     pub fn calm(&mut self) -> Result<()> {
-        let everyone = || (0..DEVICES).map(Who::Device).chain((0..=DELEGATE).map(Who::Site));
         let was_robbed = self.sites[THIEF].take().is_some();
-        let meet_all = || everyone().chain(everyone()).map(|other| Step::Meet(Who::Site(0), other));
         (0..SITES).try_for_each(|site| self.take(Step::Connect { site, reach: Reach::Up }))?;
         everyone().try_for_each(|who| self.take(Step::Synchronise(who)))?;
         self.take(Step::Meet(Who::Site(0), Who::Site(1)))?;
@@ -318,8 +324,42 @@ impl World {
                 Change { unheard: true, ..if was_robbed { revoking(true) } else { Change::default() } },
             )?;
         }
-        let first = self.oracle.publications.len();
         let heard: Vec<_> = site.known().iter().map(|it| self.oracle.publications[*it].release.version).collect();
+        self.sites[0] = Some(site);
+        let mut first = self.publish_each_class()?;
+        // A parcel carries a release that a root has left behind only once another has displaced it, which is after the remedy.
+        let remedy = self.oracle.publications[first].release.version;
+        let is_news = |version: &Version| version.epoch() < remedy.epoch() && !heard.contains(version);
+        if let Some(issuer) = self.sites[0].as_ref().map(Site::issuer) {
+            let mut has_news_won = false;
+            for report in issuer.status()?.classes {
+                let Some(Conflict { winner: Some(winner), losers, .. }) = report.conflict else { continue };
+                let over: Vec<_> = losers.iter().map(|loser| loser.version).collect();
+                if is_news(&winner.version) {
+                    has_news_won = true;
+                } else if over.iter().all(is_news) {
+                    issuer.settle_over(&report.class, winner.version, &over)?;
+                }
+            }
+            // A fast clock has dated it after the remedy, so the issuer asks for one more publication.
+            if has_news_won {
+                first = self.publish_each_class()?;
+            }
+        }
+        for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
+            let status = status?;
+            let is_quiet = !status.has_twin_roots && status.classes.iter().all(|report| report.conflict.is_none());
+            require(is_quiet, "convergence", || format!("an alarm outlasts its remedy: {:?}", status.classes))?;
+        }
+        self.devices
+            .iter()
+            .try_for_each(|device| device.check_settled(self.true_ms, &self.oracle.publications[first..]))
+    }
+
+    /// Publishes each class urgently, and lets everyone meet. Returns the place of the first of those publications.
+    fn publish_each_class(&mut self) -> Result<usize> {
+        let first = self.oracle.publications.len();
+        let Some(mut site) = self.sites[0].take() else { return Ok(first) };
         for number in 0..CLASSES.len() {
             site.publish(&class(number)?, (self.new_bundle(), true), self.true_ms, &mut self.oracle)?;
         }
@@ -339,23 +379,6 @@ impl World {
         for _ in 0..2 {
             [Step::Pass { ms: 60 * SECOND_MS }].into_iter().chain(meet_all()).try_for_each(|step| self.take(step))?;
         }
-        // A parcel carries a release that a root has left behind only once another has displaced it, which is after the remedy.
-        if let Some(issuer) = self.sites[0].as_ref().map(Site::issuer) {
-            for report in issuer.status()?.classes {
-                let Some(Conflict { winner: Some(winner), losers, .. }) = report.conflict else { continue };
-                let over: Vec<_> = losers.iter().map(|loser| loser.version).collect();
-                if over.iter().all(|loser| loser.epoch() < winner.version.epoch() && !heard.contains(loser)) {
-                    issuer.settle_over(&report.class, winner.version, &over)?;
-                }
-            }
-        }
-        for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
-            let status = status?;
-            let is_quiet = !status.has_twin_roots && status.classes.iter().all(|report| report.conflict.is_none());
-            require(is_quiet, "convergence", || format!("an alarm outlasts its remedy: {:?}", status.classes))?;
-        }
-        self.devices
-            .iter()
-            .try_for_each(|device| device.check_settled(self.true_ms, &self.oracle.publications[first..]))
+        Ok(first)
     }
 }
