@@ -71,6 +71,21 @@ UBIFS, JFFS2, ZFS and bcachefs are listed because their formats store inode numb
 They read past the new bytes and write none, so their floors count as originals, even those that were made without `init`. A stand-in of theirs counts at one
 start if they would have believed it, and is makeshift from then on.
 
+## A second reading
+
+A model that wrote none of the above checked its claims and the ported tests, and ran the manual's steps.
+
+- **The wipe and the card that was out are the same run,** and so are a restart and a restore of a block image. Both claims stand.
+- **Two of the manual's cases are not noticed, but could be.** Emptying each floor file once it is replaced would spoil a backup of hard links. A floor on FAT could name
+  the inode of a file in the data, which would show a `tar` restore of both. Neither was built.
+- **Six ported scripts ask less than they did, each as the rule demands.** Four run `init` on new storage, and one of those runs `adopt` after a move. `floor_on_bare_mount_point_is_believed` no longer wants a
+  restart without the card to keep the release. `old_floor_takes_version_back_after_rollback` puts back the very files. With a copy the bundle is withdrawn, and a test
+  of the store shows that nothing below the rollback is taken, which was that script's fault. No port accepts a revoked bundle.
+- **A makeshift floor showed only in the log.** The packaged unit makes the floor's directory, so a wiped truck recovered, looked well, and lost its policy at each
+  boot. Status, a metric and an alert now say so while it runs.
+- **`adopt` settled for the wrong floor.** The packaged config names the floor, and a copy's settings keep that path. So `adopt` on the new disk adopted the old disk's floor and
+  succeeded, and the truck started without its policy. It no longer takes a floor's path from the settings.
+
 ## The cost
 
 - A truck whose card is dead, or that never ran `init` although its floor's directory was made for it, has no policy after each start until a heartbeat comes, or until

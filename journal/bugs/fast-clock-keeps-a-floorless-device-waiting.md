@@ -26,3 +26,4 @@
 - **Checked again,** by a model that did not write the above. The claim holds for any device that only listens. On a two-way path, gateways could gather
   devices' random numbers into a tree whose root the heartbeat signs. That would tell the runs apart at a fixed cost to the issuer, so there the claim holds only while devices send
   nothing towards it. It was not built, since the fault is a wait and never a wrong answer, and `device adopt` now ends it too.
+  A third model's reading agrees: the two runs give a listening device the same inputs.

@@ -41,7 +41,8 @@ impl Disbelief {
         };
         format!(
             "the floor in {floor} {cause}, so {when}this device activates only what a fresh heartbeat or release vouches \
-             for. If it is the device's newest floor, and in its right place, run `driftcast device adopt {data}`"
+             for. If it is the device's newest floor, and in its right place, stop the daemon and run `driftcast \
+             device adopt {data} --floor {floor}`"
         )
     }
 }

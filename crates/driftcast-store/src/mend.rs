@@ -1,6 +1,7 @@
 //! What a running store does about files that something else has removed, damaged or replaced.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use crate::copies::{Found, Making};
 use crate::disk::{Access, Disk, if_present, temp_path};
@@ -63,6 +64,9 @@ impl Store {
             Err(StoreError::Io { .. }) if state.floor.enrolled => Found::default(),
             found => found?,
         };
+        if let Some(making) = found.making {
+            self.is_makeshift.store(making == Making::Makeshift, Ordering::Relaxed);
+        }
         for copy in found.copies.iter().flatten() {
             if state.seen_floors.contains(copy) {
                 continue;
@@ -101,6 +105,7 @@ impl Store {
         match save(state.making) {
             Ok(()) => {
                 state.was_vacant = false;
+                self.is_makeshift.store(state.making == Making::Makeshift, Ordering::Relaxed);
                 state.seen_floors.retain(|seen| seen == floor);
                 Ok(())
             }

@@ -117,6 +117,7 @@ impl Store {
         files.retain(|(path, _)| data_lock.is_some() || !path.starts_with(&paths.data));
         let has_dir = |dir: &PathBuf| files.iter().any(|(path, entry)| path == dir && entry.is_dir);
         let laid_out = claim.marker_intact && floor_lock.is_some() && paths.subdirs().iter().all(has_dir);
+        let making = claim.found.making.unwrap_or(Making::Makeshift);
         let mut store = Self {
             disk: Meter::new(disk.clone(), cap_bytes, &files),
             first_root: trust.roots()[0].clone(),
@@ -128,13 +129,14 @@ impl Store {
                 is_laid_out: laid_out,
                 has_lost_cache: false,
                 has_risen: false,
-                making: claim.found.making.unwrap_or(Making::Makeshift),
+                making,
                 was_vacant: claim.was_vacant,
                 has_owned: data_lock.is_some(),
                 data_lock,
                 floor_lock,
             }),
             repairs: Vec::new(),
+            is_makeshift: (!claim.was_vacant && making == Making::Makeshift).into(),
             check: Default::default(),
         };
         let recovered = store.recover(claim.trust, &claim.found, &files, &Patience::with(disk))?;

@@ -3,6 +3,7 @@
 use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use bytes::Bytes;
@@ -11,7 +12,7 @@ use driftcast_format::statement::{Release, Statement, Trust};
 use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, StorageError, VerifiedBundle};
 use driftcast_format::{Blob, ClassName};
 
-use crate::copies::{Making, is_vacant};
+use crate::copies::{Disbelief, Making, is_vacant};
 use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
 use crate::locked;
@@ -34,6 +35,8 @@ pub struct Store {
     pub(crate) first_root: Statement,
     pub(crate) state: Mutex<State>,
     pub(crate) repairs: Vec<String>,
+    /// It is outside the state, so that a report never waits for the disk.
+    pub(crate) is_makeshift: AtomicBool,
     pub(crate) check: OnceLock<Arc<dyn BundleCheck>>,
 }
 
@@ -81,6 +84,11 @@ impl Store {
     /// Has a node's jobs run `check` on each bundle before they activate it. Only the first call counts.
     pub fn check_with(&self, check: Arc<dyn BundleCheck>) {
         let _ = self.check.set(check);
+    }
+
+    /// Why the next start will withdraw every bundle, if it will, and what prevents that.
+    pub fn floor_trouble(&self) -> Option<String> {
+        self.is_makeshift.load(Ordering::Relaxed).then(|| Disbelief::Makeshift.explain(&self.paths))
     }
 
     /// What opening found wrong and did about it, one sentence each, for the log.

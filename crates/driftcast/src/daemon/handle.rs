@@ -63,7 +63,8 @@ impl Handle {
         report.transports.extend(locked(&self.mirrors).values().cloned());
         let (issuer, hooks) = (*locked(&self.issuer), locked(&self.hooks).clone());
         let opa_faults = locked(&self.opa_faults).clone();
-        Ok(Report { storage_used_bytes: self.storage.usage().used_bytes, issuer, hooks, opa_faults, ..report })
+        let (storage_used_bytes, floor_trouble) = (self.storage.usage().used_bytes, self.storage.floor_trouble());
+        Ok(Report { storage_used_bytes, floor_trouble, issuer, hooks, opa_faults, ..report })
     }
 
     /// Sets what reports say of these hooks from now on.

@@ -19,6 +19,8 @@ pub struct Report {
     pub status: Status,
     /// What counts against the storage cap.
     pub storage_used_bytes: u64,
+    /// Why the floor will not be believed at the next start, which then withdraws every bundle.
+    pub floor_trouble: Option<String>,
     /// One for each `--link` of a running daemon.
     pub transports: Vec<TransportReport>,
     /// Since the daemon started.
@@ -115,6 +117,7 @@ impl Report {
             daemon,
             status: node.status(now),
             storage_used_bytes: 0,
+            floor_trouble: None,
             transports: Vec::new(),
             counters: node.counters().clone(),
             issuer: None,

@@ -169,7 +169,11 @@ fn stand_in(paths: &Paths, parcel: OpenParcel) -> Result<(ImportReport, Status)>
     );
     // No parcel is fresh, so opening would only withdraw what an adoption keeps.
     if let Some(disbelief) = found.disbelief.filter(|_| has_entries(&paths.active_dir())) {
-        bail!("nothing was changed: {}", disbelief.explain(paths));
+        bail!(
+            "nothing was changed: {}. If it was restored and can hear no heartbeat, do that too, and then import the \
+             newest parcel at once",
+            disbelief.explain(paths)
+        );
     }
     let (store, recovered) = Store::open(Arc::new(RealDisk), paths, &found.state.trust, config.storage_cap_bytes)?;
     store.check_with(Checker::new(checks, &paths.data));

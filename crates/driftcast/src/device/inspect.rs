@@ -52,5 +52,7 @@ fn from_disk(place: &Place, daemon: DaemonState) -> Result<Report> {
     let found = if daemon == DaemonState::Running { place.inspect_running() } else { place.inspect() }?;
     let mut clock = Clock::default();
     let (node, now) = (clock.start_node(last_config(&place.data), found.state, 0), clock.now());
-    Ok(Report { storage_used_bytes: found.used_bytes, ..Report::of(&node, now, daemon) })
+    let paths = place.paths()?;
+    let floor_trouble = found.disbelief.map(|disbelief| disbelief.explain(&paths));
+    Ok(Report { storage_used_bytes: found.used_bytes, floor_trouble, ..Report::of(&node, now, daemon) })
 }

@@ -34,7 +34,7 @@ const DEFAULT_STORAGE_CAP_MB: u64 = 256;
 pub enum Command {
     /// Enrol a new device in a fleet
     Init(InitArgs),
-    /// Believe a stopped device's floor that was copied or lost, as after a migration; never after a restore
+    /// Believe a stopped device's floor that was copied or lost, as after a migration; after a restore, then import the newest parcel
     Adopt(AdoptArgs),
     /// Fetch, activate and relay bundles until stopped
     Run(RunArgs),
@@ -173,7 +173,7 @@ fn init(args: &InitArgs) -> Result<()> {
 }
 
 fn adopt(args: &AdoptArgs) -> Result<()> {
-    let paths = args.place.paths()?;
+    let paths = args.place.paths_to_adopt()?;
     let adoption = if args.image { Adoption::Image } else { Adoption::Here };
     as_owner(&paths, MakesFloor(false), |reached| {
         control::refuse_daemon(&reached.data)?;

@@ -87,6 +87,18 @@ impl Place {
         self.floor.is_some() || paths.floor == Paths::beside(&self.data).floor
     }
 
+    /// [`Self::paths`] for `adopt`. The settings of a copy still name the floor of the device that it was copied from.
+    pub fn paths_to_adopt(&self) -> Result<Paths> {
+        let paths = self.paths()?;
+        ensure!(
+            self.has_chosen(&paths),
+            "{} last had its floor in {}, which may now be another device's; nothing was changed. Give --floor or --config",
+            self.data.display(),
+            paths.floor.display()
+        );
+        Ok(paths)
+    }
+
     /// What the disk holds, read without a lock. Every active bundle is hashed.
     pub fn inspect(&self) -> Result<Inspection> {
         Ok(inspect(&RealDisk, &self.paths()?)?)

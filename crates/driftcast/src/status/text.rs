@@ -56,6 +56,7 @@ impl Overview {
         });
         problems.extend(status.needs_upgrade.clone());
         problems.extend(status.storage_trouble.iter().map(|trouble| format!("storage: {trouble}")));
+        problems.extend(self.report.floor_trouble.clone());
         for (name, class) in &status.classes {
             problems.extend(class.note.iter().map(|note| format!("{name}: {note}")));
             problems

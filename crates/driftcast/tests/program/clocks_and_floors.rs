@@ -102,6 +102,41 @@ fn a_clone_of_an_adopted_image_starts_with_its_policy() {
     assert_eq!((clone.active("list").unwrap(), &clone.status()["has_floor"]), (b"deny 17".to_vec(), &true.into()));
 }
 
+#[test]
+fn adopting_a_copy_never_settles_for_the_floor_that_its_settings_name() {
+    let fleet = Fleet::new();
+    fleet.publish("list", b"deny 17");
+    let (old, new) = (fleet.unenrolled("old"), fleet.unenrolled("new"));
+    // The packaged config names the floor like this.
+    succeeds(old.command("init").arg("--trust").arg(&old.trust).arg("--floor").arg(fleet.path("old.floor")));
+    succeeds(old.command("import").arg(export(&fleet, "parcel")));
+    for part in ["", ".floor"] {
+        succeeds(Command::new("cp").arg("-r").args(["old", "new"].map(|name| fleet.path(format!("{name}{part}")))));
+    }
+    fails(&mut new.command("adopt"), "Give --floor");
+    succeeds(new.command("adopt").arg("--floor").arg(fleet.path("new.floor")));
+    succeeds(new.command("status").args(["--max-age", "1h", "--floor"]).arg(fleet.path("new.floor")));
+}
+
+#[test]
+fn a_truck_that_will_lose_its_policy_at_its_next_start_says_so_until_it_is_adopted() {
+    let (fleet, issuer_at) = (Fleet::new(), address());
+    fleet.publish("list", b"deny 17");
+    let _issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
+    let (truck, links) = (fleet.unenrolled("truck"), [udp(address(), &[issuer_at])]);
+    // The packaged unit makes the directory again after a wipe.
+    fs::create_dir(fleet.path("truck.floor")).unwrap();
+    let daemon = truck.start(&links);
+    truck.wait_for("list", b"deny 17");
+    let is_warned = || succeeds(&mut truck.command("status")).contains("driftcast device adopt");
+    assert!(is_warned());
+    daemon.stop();
+    assert!(is_warned());
+    succeeds(&mut truck.command("adopt"));
+    let _daemon = truck.start(&links);
+    assert_eq!((is_warned(), truck.active("list").unwrap()), (false, b"deny 17".to_vec()));
+}
+
 /// Hides any hardware clock, imports a parcel, and prints the status before and after the boot's id has changed.
 const REBOOT: &str = r#"
     set -e

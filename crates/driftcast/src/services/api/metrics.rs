@@ -18,6 +18,9 @@ const DEVICE: &[Column<Overview>] = &[
     ("storage_trouble", "1 while the disk refuses reads or writes", |all| {
         Some(all.report.status.storage_trouble.is_some().into())
     }),
+    ("floor_trouble", "1 if the next start will withdraw every bundle", |all| {
+        Some(all.report.floor_trouble.is_some().into())
+    }),
     ("heartbeat_age_seconds", "Age of the newest heartbeat", |all| all.report.status.heartbeat_age_s),
     ("neighbours", "Neighbours heard lately, on all links", |all| Some(all.neighbours().into())),
     ("storage_used_bytes", "Bytes that count against the cap", |all| Some(all.report.storage_used_bytes as f64)),
