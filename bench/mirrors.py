@@ -34,7 +34,7 @@ http {
         listen 8443 ssl; listen 8081 reuseport backlog=10000;
         location /fleet/ {
             proxy_pass http://127.0.0.1:8080/; proxy_read_timeout 11m; proxy_cache fleet; proxy_cache_use_stale updating;
-            proxy_cache_lock on; proxy_cache_lock_timeout 11m; proxy_cache_lock_age 11m;
+            proxy_cache_min_uses 0; proxy_cache_lock on; proxy_cache_lock_timeout 11m; proxy_cache_lock_age 11m;
         }
     }
     server { listen 8444 ssl; root .; expires 1s; }
@@ -135,6 +135,20 @@ def change(fleet: Fleet) -> None:
     print(f"  of which `publish` itself: {spread(commands, 'ms')}")
 
 
+def small_change(fleet: Fleet) -> None:
+    """In a small class `publish` takes little time, so this shows the rest."""
+    fleet.truck(CACHE)
+    delays: list[float] = []
+    for _ in range(15):
+        Path("bundle").write_bytes(fleet.random.randbytes(500))
+        began = time.monotonic()
+        run(fleet.program, "issuer", "publish", "issuer", "class-1", "bundle", "--urgent")
+        wait_until(lambda: Path("truck/active/class-1").read_bytes() == Path("bundle").read_bytes())
+        delays.append(1000 * (time.monotonic() - began))
+        time.sleep(1.5 + fleet.random.random())
+    print(f"  from the start of `publish` to active, for 500 bytes: {spread(delays, 'ms')}")
+
+
 def opa(fleet: Fleet) -> None:
     def edit() -> str:
         return run("curl", "-s", "--retry", 9, "--retry-connrefused", f"127.0.0.1:{OPA}/v1/data/edit")
@@ -228,39 +242,40 @@ def long_polls(fleet: Fleet) -> None:
     print(f"  from the start of `publish` until 99% of 15,000 are answered: {spread(delays, 'ms')}")
 
 
-def origin(fleet: Fleet) -> None:
+def origin(fleet: Fleet, count: int) -> None:
     """One real truck shows what to ask for after each change, and a crowd asks for the same."""
     fleet.truck(CACHE)
-    for count in (100, 10_000):
-        total = 0
-        for _ in range(5):
-            with contextlib.ExitStack() as stack:
-                crowd = Crowd(stack, PLAIN_CACHE, count)
-                crowd.hold("/fleet")
-                fleet.edit()
-                before, seen = ip_bytes(ORIGIN), Path("asked").stat().st_size
-                fleet.publish()
-                tag = crowd.tag()
-                fleet.await_truck()
-                for line in Path("asked").read_text()[seen:].splitlines():
-                    if "/head" not in line:
-                        crowd.ask(*line.split())
-                        list(crowd.answers())
-                crowd.ask(f"/fleet/head?after={tag}&wait=600")
-                time.sleep(2)
-                total += ip_bytes(ORIGIN) - before
-        print(f"  the origin's traffic for a change, with {count:,} trucks: {total // 5:,} IP bytes")
+    total = 0
+    for _ in range(5):
+        with contextlib.ExitStack() as stack:
+            crowd = Crowd(stack, PLAIN_CACHE, count)
+            crowd.hold("/fleet")
+            fleet.edit()
+            before, seen = ip_bytes(ORIGIN), Path("asked").stat().st_size
+            fleet.publish()
+            tag = crowd.tag()
+            fleet.await_truck()
+            for line in Path("asked").read_text()[seen:].splitlines():
+                if "/head" not in line:
+                    crowd.ask(*line.split())
+                    list(crowd.answers())
+            crowd.ask(f"/fleet/head?after={tag}&wait=600")
+            time.sleep(2)
+            total += ip_bytes(ORIGIN) - before
+    print(f"  the origin's traffic for a change, with {count:,} trucks: {total // 5:,} IP bytes")
 
 
 def main() -> None:
     rows: dict[str, tuple[int, list[Callable[[Fleet], None]]]] = {
         "change": (8, [change, opa]),
+        "small-change": (8, [small_change]),
         "change-64": (64, [change]),
         "idle": (8, [lambda fleet: idle(fleet, CACHE, 600, arguments.speed)]),
         "idle-64": (64, [lambda fleet: idle(fleet, CACHE, 600, arguments.speed)]),
         "idle-static": (8, [lambda fleet: idle(fleet, STATIC, 60, arguments.speed)]),
         "long-polls": (8, [long_polls]),
-        "origin": (8, [origin]),
+        "origin-100": (8, [lambda fleet: origin(fleet, 100)]),
+        "origin-10000": (8, [lambda fleet: origin(fleet, 10_000)]),
     }
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("program", type=lambda text: Path(text).resolve())
