@@ -48,6 +48,10 @@ holds only for an address that it has never answered, and an expired one lets ev
 Now each round has a new address, made from the heartbeats that ended the last, and
 an answer with news may be cached for a minute.
 
+A change still cost the origin 6.7 kB with 100 trucks and 17.3 kB with 10,000. I put that down to the same cause, and was wrong: nginx's log showed
+ten misses for each address. One request in about a thousand passes the lock, as if a count of uses wrapped below `proxy_cache_min_uses`. With
+that set to 0, both fleets cost 6,727 bytes.
+
 The link does not find out whether a server holds polls. Every poll asks, and those that bring nothing verified share one
 allowance: one for each interval, after a burst of four. That one rule gives the fallback, the limit on a head that changes without end, and
 room for a truck that joins a cache's poll just before it ends.

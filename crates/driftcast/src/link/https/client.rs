@@ -73,12 +73,8 @@ impl std::fmt::Display for Refusal {
 impl Client {
     pub fn new(source: &Source, network: watch::Receiver<u64>) -> Result<Self> {
         let (base, signed_s) = (source.url.parse::<Uri>()?, Arc::<AtomicU64>::default());
-        let proxy = Matcher::from_env().intercept(&base);
+        let proxy = proxy_for(&base)?;
         let schemes = [Some(&base), proxy.as_ref().map(Intercept::uri)].map(|uri| uri.and_then(Uri::scheme_str));
-        ensure!(
-            matches!(schemes[1], None | Some("http" | "https")),
-            "the proxy must be http:// or https://, not SOCKS"
-        );
         let tls = schemes.contains(&Some("https")).then(|| tls::config(source.ca.as_deref(), signed_s.clone()));
         source.token.as_deref().map(read_token).transpose()?;
         let (tls, token) = (tls.transpose()?.map(Arc::new), source.token.clone());
@@ -223,6 +219,21 @@ fn complaint(response: &Response<Incoming>) -> Option<anyhow::Error> {
         }
         _ => anyhow!(answer),
     })
+}
+
+/// The library's own reading of the variables would go round a proxy whose address it cannot parse.
+fn proxy_for(base: &Uri) -> Result<Option<Intercept>> {
+    let variable = |stem: &str| {
+        let names = [format!("{}_PROXY", stem.to_uppercase()), format!("{stem}_proxy")];
+        names.into_iter().find_map(|name| Some((std::env::var(&name).ok().filter(|value| !value.is_empty())?, name)))
+    };
+    let Some((address, name)) = base.scheme_str().and_then(variable).or_else(|| variable("all")) else {
+        return Ok(None);
+    };
+    let matcher = Matcher::builder().all(address).no(variable("no").unwrap_or_default().0).build_strict();
+    let is_web = |proxy: &Intercept| matches!(proxy.uri().scheme_str(), Some("http" | "https"));
+    let proxy = matcher.ok().map(|matcher| matcher.intercept(base)).filter(|proxy| proxy.iter().all(is_web));
+    proxy.with_context(|| format!("{name} must have the form http://[USER:PASSWORD@]HOST:PORT, or https://"))
 }
 
 fn read_token(file: &Path) -> Result<HeaderValue> {

@@ -36,6 +36,7 @@ impl Source {
         ensure!(!authority.as_str().contains('@'), "the address shows in status, so give a secret by token=FILE");
         let has_port = authority.as_str() != authority.host();
         ensure!(!has_port || uri.port_u16().is_some_and(|port| port != 0), "the port is not a number from 1 to 65535");
+        ensure!(options.one("mtu")?.is_none(), "a mirror has no frames, so its link takes no mtu");
         let mut period = |key, usual_s| {
             anyhow::Ok(options.duration(key, SHORTEST..=LONGEST)?.unwrap_or(Duration::from_secs(usual_s)))
         };

@@ -1,9 +1,10 @@
 //! Mirrors that misbehave. Status names each cause, nothing wrong becomes active, and no other link is held up.
 
 use std::fs;
+use std::net::TcpListener;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::rig::{Rig, Truck, list};
 use super::web::{Answer, Manner, Request, Web};
@@ -80,6 +81,28 @@ fn a_payload_without_end() {
 #[test]
 fn a_drip() {
     survives("drips", |rig| rig.web.spoil("payloads", |answer| Answer { manner: Manner::Drip, ..answer }));
+}
+
+#[test]
+fn silence() {
+    let (rig, listener) = (Rig::new(), TcpListener::bind(address()).unwrap());
+    rig.publish("list", b"deny 17", &[]);
+    let truck = rig.truck("truck", &[&format!("http://{}", listener.local_addr().unwrap()), &rig.web.link()]);
+    truck.device.wait_for("list", b"deny 17");
+    truck.wait_for_problem("no answer came in 30 s");
+}
+
+#[test]
+fn a_proxy_that_cuts_long_polls() {
+    let rig = Rig::new();
+    rig.web.behave(|request, dir| match request.is_long_poll {
+        true => (std::thread::sleep(Duration::from_millis(1_100)), Answer::new(504, "")).1,
+        false => Answer::honest(request, dir),
+    });
+    let truck = rig.truck("truck", &[&format!("{}&wait=1s", rig.web.link())]);
+    truck.wait_for_problem("set wait= below");
+    rig.publish("list", b"deny 17", &[]);
+    truck.device.wait_for("list", b"deny 17");
 }
 
 #[test]

@@ -5,16 +5,22 @@ use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
 use std::time::{Duration, Instant};
 
+use driftcast_core::mirror::Head;
+
 use super::rig::{Rig, Truck, list};
 use super::web::Web;
 use crate::links::rigs::Host;
-use crate::support::{Fleet, Process, address, fails, noise, succeeds, udp, wait_until};
+use crate::support::{Fleet, Process, address, fails, noise, succeeds, udp, udp_at, wait_until};
 
 fn get(at: SocketAddr, path: &str) -> String {
+    String::from_utf8_lossy(&get_bytes(at, path)).into()
+}
+
+fn get_bytes(at: SocketAddr, path: &str) -> Vec<u8> {
     let (mut stream, mut answer) = (TcpStream::connect(at).unwrap(), Vec::new());
     write!(stream, "GET {path} HTTP/1.0\r\n\r\n").unwrap();
     stream.read_to_end(&mut answer).unwrap();
-    String::from_utf8_lossy(&answer).into()
+    answer
 }
 
 #[test]
@@ -118,6 +124,53 @@ fn a_spent_budget_holds_back_a_routine_release_and_not_a_revocation() {
 }
 
 #[test]
+fn a_revocation_arrives_on_a_budget_that_the_routine_release_after_it_exceeds() {
+    let rig = Rig::new();
+    rig.publish("list", &list(20_000, 0), &[]);
+    let link = format!("{}&budget=1MB", rig.web.link());
+    let truck = rig.truck("truck", &[&link]);
+    truck.device.wait_for("list", &list(20_000, 0));
+    truck.daemon.stop();
+    rig.publish("list", &list(20_000, 3), &["--urgent"]);
+    rig.publish("list", &noise(2_000_000, 1), &[]);
+    let truck = Truck::start(truck.device, &[&link], |_| {});
+    truck.device.wait_for("list", &list(20_000, 3));
+}
+
+#[test]
+fn a_gateway_that_lacks_the_newest_bundle_still_gives_the_revocation_before_it() {
+    let (fleet, at) = (Fleet::new(), address());
+    let (gateway, truck, parcel) = (fleet.device("gateway"), fleet.device("truck"), fleet.path("parcel"));
+    fleet.publish_with("list", &list(20_000, 0), &["--urgent"]);
+    succeeds(fleet.issuer("export").arg(&parcel));
+    succeeds(gateway.command("import").arg(&parcel));
+    let version = fleet.publish("list", &noise(2_000_000, 1));
+    let issuer_at = address();
+    let _issuer = fleet.start_issuer(&[udp_at(20_000, issuer_at, &[])]);
+    let _gateway = Truck::start(gateway, &[&udp(address(), &[issuer_at])], |command| {
+        command.args(["--serve", &at.to_string()]);
+    });
+    wait_until("the gateway names the newest", || {
+        let answer = get_bytes(at, "/head");
+        let head = answer.windows(9).position(|start| start == b"driftcast").map(|at| Head::from_bytes(&answer[at..]));
+        head.is_some_and(|head| head.unwrap().releases.iter().any(|entry| entry.version.0 == version))
+    });
+    let truck = Truck::start(truck, &[&format!("http://{at}?poll=1h")], |_| {});
+    truck.device.wait_for("list", &list(20_000, 0));
+}
+
+#[test]
+fn a_truck_is_listening_again_soon_after_each_restart_of_the_server() {
+    let (fleet, at) = (Fleet::new(), address());
+    let truck = Truck::start(fleet.device("truck"), &[&format!("http://{at}?poll=1h")], |_| {});
+    for edit in 0..3 {
+        let _issuer = Process::spawn(fleet.issuer("run").args(["--serve", &at.to_string()]), fleet.path("log"));
+        fleet.publish("list", &list(20_000, edit));
+        truck.device.wait_for("list", &list(20_000, edit));
+    }
+}
+
+#[test]
 fn two_mirrors_share_a_transfer() {
     let (rig, maps) = (Rig::new(), noise(1_000_000, 1));
     let other = Web::start(rig.dir.clone());
@@ -151,6 +204,10 @@ fn a_link_that_cannot_work_is_refused_with_its_cause() {
     let fleet = Fleet::new();
     let (device, secret) = (fleet.device("truck"), fleet.path("secret"));
     fs::write(&secret, "two words").unwrap();
+    for proxy in ["socks5://127.0.0.1:1", "http://two words"] {
+        let mut run = device.run_command(&["https://127.0.0.1:1"]);
+        fails(run.env_clear().env("https_proxy", proxy), "https_proxy must have the form");
+    }
     let secret = secret.display();
     for (link, cause) in [
         (format!("http://127.0.0.1:1/fleet?token={secret}"), "never sent over http://"),
@@ -161,6 +218,7 @@ fn a_link_that_cannot_work_is_refused_with_its_cause() {
         ("https://127.0.0.1:99999".into(), "port"),
         ("https://".into(), "https://HOST"),
         ("https://127.0.0.1:1?poll=10ms".into(), "poll is a time"),
+        ("https://127.0.0.1:1?mtu=300".into(), "takes no mtu"),
         ("https://127.0.0.1:1?direction=send".into(), "takes no direction"),
     ] {
         fails(&mut device.run_command(&[&link]), cause);

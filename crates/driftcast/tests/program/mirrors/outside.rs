@@ -134,6 +134,10 @@ fn a_truck_whose_clock_is_years_out_gets_its_revocation() {
             command.env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
         });
         truck.device.wait_for("list", b"deny 17");
+        // To a clock that is ahead, the mirror looks as one does that has stopped.
+        if error_s > 0 {
+            truck.wait_for_problem("its heartbeat is over 5 minutes old");
+        }
     }
 }
 

@@ -15,6 +15,7 @@ use crate::support::address;
 pub struct Request {
     /// Without the query or the first slash.
     pub path: String,
+    pub is_long_poll: bool,
     pub range: Option<(usize, usize)>,
     pub etag: Option<String>,
     pub status: u16,
@@ -33,7 +34,7 @@ pub enum Manner {
     Whole,
     /// It hangs up after so many bytes of the body.
     Cut(usize),
-    /// Ten bytes a second.
+    /// Ten bytes a second, for as long as the server's conduct stays the same.
     Drip,
     /// Zeros follow the body for ever.
     Endless,
@@ -111,21 +112,24 @@ fn converse(mut stream: &TcpStream, dir: &Path, conduct: &Mutex<Conduct>, log: &
     let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
     while let Some(first) = lines.next() {
         let mut request = Request { path: first.split([' ', '?']).nth(1).unwrap()[1..].into(), ..Request::default() };
+        request.is_long_poll = first.contains("?after=");
         for line in lines.by_ref().take_while(|line| !line.is_empty()) {
             let range = line.strip_prefix("range: bytes=").and_then(|range| range.split_once('-'));
             request.range =
                 range.map(|(first, last)| (first.parse().unwrap(), last.parse().unwrap())).or(request.range);
             request.etag = line.strip_prefix("if-none-match: ").map(String::from).or(request.etag);
         }
-        let conduct = conduct.lock().unwrap().clone();
-        let Answer { status, headers, body, manner } = conduct(&request, dir);
+        let then = conduct.lock().unwrap().clone();
+        let Answer { status, headers, body, manner } = then(&request, dir);
         let sent_bytes = if let Manner::Cut(bytes) = manner { bytes.min(body.len()) } else { body.len() };
         log.lock().unwrap().push(Request { status, sent_bytes, ..request });
         let length = if let Manner::Endless = manner { 1 << 50 } else { body.len() };
         stream.write_all(format!("HTTP/1.1 {status} So\r\n{headers}content-length: {length}\r\n\r\n").as_bytes())?;
         for piece in body[..sent_bytes].chunks(if let Manner::Drip = manner { 1 } else { 65_536 }) {
             stream.write_all(piece)?;
-            std::thread::sleep(Duration::from_millis(if let Manner::Drip = manner { 100 } else { 0 }));
+            if matches!(manner, Manner::Drip) && Arc::ptr_eq(&then, &conduct.lock().unwrap()) {
+                std::thread::sleep(Duration::from_millis(100));
+            }
         }
         match manner {
             Manner::Endless => loop {
