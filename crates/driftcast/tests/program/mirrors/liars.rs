@@ -95,7 +95,7 @@ fn silence() {
 #[test]
 fn a_proxy_that_cuts_long_polls() {
     let rig = Rig::new();
-    rig.web.behave(|request, dir| match request.is_long_poll {
+    rig.web.behave(|request, dir| match request.query.is_some() {
         true => (std::thread::sleep(Duration::from_millis(1_100)), Answer::new(504, "")).1,
         false => Answer::honest(request, dir),
     });

@@ -1,5 +1,6 @@
 //! The link, against mirrors that behave.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -8,7 +9,7 @@ use std::time::{Duration, Instant};
 use driftcast_core::mirror::Head;
 
 use super::rig::{Rig, Truck, list};
-use super::web::Web;
+use super::web::{Answer, Web};
 use crate::links::rigs::Host;
 use crate::support::{Fleet, Process, address, fails, noise, succeeds, udp, udp_at, wait_until};
 
@@ -74,6 +75,25 @@ fn a_long_poll_that_runs_out_brings_the_heartbeat() {
     let tag = get(at, "/head").split('"').nth(1).unwrap().to_owned();
     assert!(get(at, &format!("/head?after={tag}&wait=1")).contains("driftcast beat"));
     assert!(get(at, "/head?after=other&wait=3600").contains("driftcast head"));
+}
+
+#[test]
+fn trucks_agree_on_a_new_address_for_each_round_of_long_polls() {
+    let Rig { issuer, web, dir, fleet } = Rig::new();
+    super::rig::wait_for_release(&dir, fleet.publish("list", b"deny 17"));
+    issuer.stop();
+    web.behave(|request, dir| match request.query {
+        Some(_) => Answer::new(200, fs::read(dir.join("heartbeats")).unwrap()),
+        None => Answer::honest(request, dir),
+    });
+    let addresses = || BTreeSet::from_iter(web.requests("head").into_iter().filter_map(|request| request.query));
+    let link = format!("{}&wait=1s", web.link());
+    let _trucks = ["first", "second"].map(|name| Truck::start(fleet.device(name), &[&link], |_| {}));
+    wait_until("both have polled often", || web.requests("head").len() > 8);
+    assert_eq!(addresses().len(), 1, "{:?}", addresses());
+    // A start signs a heartbeat, and leaves the head as it is.
+    let _issuer = Process::spawn(fleet.issuer("run").arg("--mirror").arg(&dir), fleet.path("issuer.log"));
+    wait_until("a new round has begun", || addresses().len() > 1);
 }
 
 #[test]

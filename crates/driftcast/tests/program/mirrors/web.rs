@@ -15,7 +15,8 @@ use crate::support::address;
 pub struct Request {
     /// Without the query or the first slash.
     pub path: String,
-    pub is_long_poll: bool,
+    /// Only a long poll has one.
+    pub query: Option<String>,
     pub range: Option<(usize, usize)>,
     pub etag: Option<String>,
     pub status: u16,
@@ -112,7 +113,7 @@ fn converse(mut stream: &TcpStream, dir: &Path, conduct: &Mutex<Conduct>, log: &
     let mut lines = BufReader::new(stream).lines().map_while(Result::ok);
     while let Some(first) = lines.next() {
         let mut request = Request { path: first.split([' ', '?']).nth(1).unwrap()[1..].into(), ..Request::default() };
-        request.is_long_poll = first.contains("?after=");
+        request.query = first.split_once('?').map(|(_, query)| query.into());
         for line in lines.by_ref().take_while(|line| !line.is_empty()) {
             let range = line.strip_prefix("range: bytes=").and_then(|range| range.split_once('-'));
             request.range =
