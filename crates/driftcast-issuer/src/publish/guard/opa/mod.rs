@@ -164,9 +164,11 @@ fn check_empty(empty: &Bytes, kinds: Option<&OpaClass>, last: Option<&Archive>) 
         None if !kinds.never_had_roots() => {
             "names no roots, so it would remove all of OPA's data; give it the class's .manifest".into()
         }
-        Some(roots) if let Some(root) = roots.iter().find(|root| !is_inside(root)) => {
-            format!("names the root {root}, which is not the class's, and would remove what OPA has there")
-        }
-        _ => return Ok(OpaClass { empty_bundle: Some(empty.clone()), is_signed: true, ..kinds }),
+        roots => match roots.iter().flatten().find(|root| !is_inside(root)) {
+            Some(root) => {
+                format!("names the root {root}, which is not the class's, and would remove what OPA has there")
+            }
+            None => return Ok(OpaClass { empty_bundle: Some(empty.clone()), is_signed: true, ..kinds }),
+        },
     })
 }
