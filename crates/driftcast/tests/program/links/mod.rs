@@ -2,6 +2,7 @@
 
 mod budgets;
 mod cellular;
+mod gateways;
 mod kiss;
 mod namespaces;
 mod program;

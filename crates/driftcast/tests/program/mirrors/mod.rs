@@ -4,5 +4,6 @@ mod liars;
 mod link;
 mod outside;
 mod rig;
+mod signers;
 pub mod web;
 mod writers;
