@@ -47,7 +47,11 @@ A snapshot of a whole disk looks intact, and so does a machine whose partner rev
 | The release names the last revocation of keys (chosen) | 3 bytes, and none in an urgent release unless keys were ever revoked |
 
 With that field a device treats a key that was only replaced as it does the current one. It refuses a routine release that leaves the revocation out,
-and reports an urgent one. Without the field, as from an earlier issuer or a delegate, it gives way as before, and reports. An earlier device skips the field.
+and reports an urgent one. Without the field, as from an earlier issuer, it gives way as before, and reports. An earlier device skips the field.
+
+A delegate at first left the field out, since it does not know of every revocation of keys. A model that tested this then saw a delegate's job take
+another signer's revocation off a truck after a plain rotation. So a delegate now says that no key was revoked. The cost is that only its urgent
+release replaces a thief's urgent one, which is what `revoke` asks for anyway. The issuer shows a conflict until then.
 
 The cost is that a thief whose key was only rotated away can raise a conflict. `issuer revoke` ends that. I first recorded each of his releases, and an urgent
 publication then lost 200 races in a row. Only the first is recorded now.

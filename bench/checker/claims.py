@@ -431,9 +431,12 @@ def publications_stand(history: History) -> Faults:
         return is_revoked or not all(knowledge.are_in_order(urgent, one) for one in [publish, *others])
 
     def may_have_forgotten(publish: Event) -> bool:
-        """Whether the issuer's records were damaged, and some machine has not published the class urgently since."""
+        """Whether the issuer's records were damaged, or a bucket's keys revoked, and some machine has not published the class
+        urgently since."""
         knowledge = history.knowledge
-        losses = [one["t1"] for place in (*ISSUERS, BUCKET) for one in knowledge.damage[place] if one["t0"] < publish["t1"]]
+        mishaps = [one for place in (*ISSUERS, BUCKET) for one in knowledge.damage[place]]
+        mishaps += history.of["keys-revoked"] if knowledge.has_bucket else []
+        losses = [one["t1"] for one in mishaps if one["t0"] < publish["t1"]]
         since = (one for one in history.acked if max(losses, default=0) < one["t0"] and one["t1"] < publish["t0"])
         reviewers = {one["node"] for one in since if one["cls"] == publish["cls"] and one["flags"] == ["--urgent"]}
         return bool(losses) and len(reviewers) < (len(ISSUERS) if knowledge.has_bucket else 1)

@@ -141,7 +141,7 @@ class Office(Machine):
 
     def new_keys(self, verb: str) -> None:
         """No backup from before the last root is ever restored on all machines, so the fleet has no later root."""
-        before = self.status()["epoch"]
+        began, before = time.time(), self.status()["epoch"]
         command: list[str | Path] = ["issuer", verb, self.data, "--key", self.root_key, "--unheard"]
         # No thief has written to the log, so the operator trusts what the other machine published too.
         listed = self.run(*command, "--dry-run").stdout if verb == "revoke" and self.can_list() else ""
@@ -150,7 +150,7 @@ class Office(Machine):
         if self.status()["epoch"] != before + 1:
             self.record.add("trouble", node=self.name, what=f"{verb} made no root: {done.stderr}")
         if verb == "revoke":
-            self.record.add("keys-revoked", node=self.name, epoch=before + 1)
+            self.record.add("keys-revoked", began, node=self.name, epoch=before + 1)
 
     def can_list(self) -> bool:
         """An earlier build's `revoke` has no dry run."""

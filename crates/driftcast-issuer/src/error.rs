@@ -111,6 +111,12 @@ pub enum IssuerError {
     )]
     TakenBack(ClassName),
     #[error(
+        "{0} was not published: keys were revoked since it was last decided, so the fleet may have a revocation of {0} \
+         from a delegate or another machine, which this would overrule. Publish a bundle that includes every \
+         revocation with --urgent, once"
+    )]
+    NotOverruled(ClassName),
+    #[error(
         "{0} was not published: this issuer was rebuilt, restored or copied, so the fleet may have a revocation of {0} \
          that it has forgotten. Publish a bundle that includes every revocation with --urgent, once. If it was only \
          moved, and lacks nothing, run `driftcast issuer resume`"

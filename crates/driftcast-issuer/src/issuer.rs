@@ -193,8 +193,8 @@ impl Issuer {
     /// Signs and commits the next version of the start's class. Any number of threads, processes and machines may do so
     /// at once. It fails with [`IssuerError::Superseded`] if the class has changed since the start; an urgent decision
     /// fails only if that change was urgent too. A routine one also fails if it could undo an urgent one unseen: with
-    /// [`IssuerError::Unreviewed`], [`IssuerError::Restored`], [`IssuerError::MissedEpoch`] or [`IssuerError::TakenBack`].
-    /// With a shared store it returns up to a second after its commit.
+    /// [`IssuerError::Unreviewed`], [`IssuerError::Restored`], [`IssuerError::MissedEpoch`], [`IssuerError::TakenBack`]
+    /// or [`IssuerError::NotOverruled`]. With a shared store it returns up to a second after its commit.
     pub fn decide(&self, start: Start, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Publication> {
         publish::decide(&self.0, &start, decision, progress)
     }

@@ -208,6 +208,12 @@ impl History {
         self.outcome(&is_logged).winner.map(|(mark, _)| mark)
     }
 
+    /// The epoch of the latest decision that is not suspected to be a thief's.
+    pub fn last_decided_in(&self) -> Option<u32> {
+        let decided = self.marks.iter().filter(|(_, source)| **source != Source::Stranger);
+        decided.map(|(mark, _)| mark.id().version.epoch()).max()
+    }
+
     /// Records that the operator accepts the outcome. It fails unless `version` won, and every device takes it.
     pub fn accept(&mut self, trusts: Trusts<'_>, version: Version) -> bool {
         let Outcome { winner, losers, obstacles } = self.outcome(trusts);

@@ -363,11 +363,11 @@ fn plan(
         ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
     let urgent = if is_urgent { version } else { included.min(version) };
     lineage.urgent_issued = history.urgent_issued(&ledger.trusts(class), urgent, now).filter(|_| urgent != version);
-    // A delegate does not know of every revocation. Without any, it matters only if an earlier epoch could have a higher
-    // urgent version, so it costs an urgent release nothing.
+    // Only the issuer overrules a revoked key by a routine release. Otherwise the field matters only if an earlier epoch
+    // could have a higher urgent version, so it costs an urgent release nothing.
     let crosses_roots = urgent.epoch().max(1) < epoch;
-    let revoked_before = ledger.state.revocations.last().copied().or(crosses_roots.then_some(1));
-    lineage.revoked_before = revoked_before.filter(|_| !routine::is_delegates(&ledger.trust, key));
+    let revoked_in = ledger.state.revocations.last().filter(|_| !routine::is_delegates(&ledger.trust, key));
+    lineage.revoked_before = revoked_in.copied().or(crosses_roots.then_some(1));
     Ok(Plan {
         trust: ledger.trust.clone(),
         entry: own.map(|(entry, _)| entry.clone()),

@@ -6,7 +6,7 @@ use driftcast_format::{ClassName, sha256};
 use super::Content;
 use crate::history::Source;
 use crate::keys::Key;
-use crate::replica::ledger::{Ledger, Standing};
+use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::machine::Machine;
 use crate::replica::{status, void};
 use crate::roots::rotate;
@@ -31,6 +31,9 @@ pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, key: 
     if rotate::is_newly_taken_back(ledger, class) {
         return Err(IssuerError::TakenBack(class.clone()));
     }
+    if !is_delegates(&ledger.trust, key) && is_left_by_revocation(machine, ledger, class) {
+        return Err(IssuerError::NotOverruled(class.clone()));
+    }
     match missed_epoch(ledger, class, key) {
         Some(epoch) => Err(IssuerError::MissedEpoch { class: class.clone(), epoch }),
         None => Ok(()),
@@ -48,6 +51,16 @@ fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content)
         && ledger.standing(class) != Standing::Overtaken
         && status::conflict(ledger, class).is_none()
         && ledger.winner(class).is_some_and(is_kept)
+}
+
+/// Whether the last revocation of keys left a class undecided, since another signer may have published it. The issuer's next
+/// release overrules whatever is older than that revocation, and no device reports it.
+fn is_left_by_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName) -> bool {
+    let Some(&revoked_in) = ledger.state.revocations.last() else { return false };
+    let was_delegated = ledger.trust.root_at(revoked_in.saturating_sub(1)).is_ok_and(|root| is_delegated(root, class));
+    let decided_in = ledger.state.history(class).last_decided_in();
+    decided_in.is_none_or(|epoch| epoch < revoked_in)
+        && (was_delegated || (decided_in.is_some() && machine.may_have_partner(&ledger.state)))
 }
 
 /// An epoch that ended without this log, in which its signer may have published the class.

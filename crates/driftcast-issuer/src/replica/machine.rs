@@ -229,9 +229,9 @@ impl Machine {
         }
     }
 
-    /// Whether no other machine is known to use the shared store.
-    pub fn is_only_one(&self, state: &State) -> bool {
-        state.lanes.holders().eq([self.id()])
+    /// Whether another machine may use the shared store, and so may have published without it.
+    pub fn may_have_partner(&self, state: &State) -> bool {
+        self.stores.remote.is_some() && !state.lanes.holders().eq([self.id()])
     }
 
     /// Containers may have one name, and cloned machines one directory.

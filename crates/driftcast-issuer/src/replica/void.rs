@@ -69,10 +69,10 @@ pub(crate) fn is_moot(state: &State, trust: &Trust, release: &Release, source: S
     let ledger = Ledger::new(state.clone(), trust.clone());
     let conflict = status::conflict(&ledger, class);
     // For the same reason a delegate's release may overlook a revoked key's, which is no sign of a lost revocation.
+    // But a device that keeps the release against the winner is in conflict with it, whoever signed it.
     let raises_alarm = |winner: &Release| {
-        conflict.is_none()
-            && winner.overlooks(release)
-            && (ledger.offered(class).is_some() || !is_revoked(state, trust, release))
+        let may_be_lost = ledger.offered(class).is_some() || !is_revoked(state, trust, release);
+        conflict.is_none() && (!winner.may_follow(release) || (winner.overlooks(release) && may_be_lost))
     };
     let history = state.history(class);
     // It must still stop a routine publication that would undo it.

@@ -3,6 +3,7 @@
 use driftcast_format::statement::{Lineage, Release, ReleaseBody, StatementError};
 use driftcast_format::{ClassName, Version};
 
+use crate::history::Mark;
 use crate::naming::DecisionName;
 use crate::replica::authorship;
 use crate::replica::ledger::{self, Ledger};
@@ -69,8 +70,20 @@ impl Candidate {
     }
 }
 
+/// The class's last decision in the log. One that came there after an earlier revocation has lost to what that signed
+/// again, but may be the operator's own from an outage. So it counts until the operator has accepted its defeat.
+fn last_line<'a>(ledger: &'a Ledger, class: &ClassName) -> Option<(&'a Entry, &'a Release)> {
+    let ((entry, own), known) = (ledger.own(class)?, ledger.state.classes.get(class)?);
+    let is_open = |last: &Mark| last.id() != entry.mark.id() && !known.history.accepted.contains(&last.id());
+    match known.history.last_logged().filter(is_open) {
+        Some(last) => known.entry(&last).zip(ledger.release(class, &last)),
+        None => Some((entry, own)),
+    }
+}
+
 pub(crate) fn stale_names(ledger: &Ledger, revocation: &Revocation) -> Vec<DecisionName> {
-    let fits = |name: &DecisionName, class| ledger.own(class).is_some_and(|(entry, _)| name.fits(class, &entry.mark));
+    let fits =
+        |name: &DecisionName, class| last_line(ledger, class).is_some_and(|(entry, _)| name.fits(class, &entry.mark));
     revocation.trusted.iter().filter(|name| !ledger.classes.keys().any(|class| fits(name, class))).cloned().collect()
 }
 
@@ -92,7 +105,7 @@ pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation)
     let (exact, ambiguous): (Vec<_>, Vec<_>) =
         revocation.trusted.iter().partition(|name| name.meanings(&ledger.state, &log).len() == 1);
     let candidate = |class: &ClassName| {
-        let (entry, own) = ledger.own(class)?;
+        let (entry, own) = last_line(ledger, class)?;
         let is_among = |names: &[&DecisionName]| names.iter().any(|name| name.fits(class, &entry.mark));
         let fate = if ledger.trust.signer_of(own).is_some_and(|key| !key.classes.is_empty()) {
             Fate::Delegated
@@ -154,12 +167,12 @@ pub(crate) fn carry_over(
     state.revocations.insert(trust.epoch());
     let version = Version::new(trust.epoch(), trust.root().issued.0);
     // What another machine has published without the store looks just like a thief's release.
-    let is_log_whole = machine.stores.remote.is_none() || machine.is_only_one(&old.state);
+    let is_log_whole = !machine.may_have_partner(&old.state);
     // Without the operator's word, devices go on reporting an urgent release that this displaces. A restored snapshot
     // looks intact, so that may be one of the operator's own.
     let revoked_before = if revocation.overrule { Some(trust.epoch()) } else { old.state.revocations.last().copied() };
     for candidate in candidates.iter_mut().filter(|candidate| candidate.is_signed_again()) {
-        let Some((entry, own)) = old.own(&candidate.class) else { continue };
+        let Some((entry, own)) = last_line(old, &candidate.class) else { continue };
         let body = match revocation.overrule || is_log_whole {
             true => {
                 let history = old.state.history(&candidate.class);

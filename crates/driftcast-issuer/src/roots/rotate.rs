@@ -9,7 +9,6 @@ use super::epoch_note::EpochNote;
 use super::proposal::Proposal;
 use super::revocation::{self, Candidate, Fate, Revocation};
 use crate::error::At;
-use crate::history::Source;
 use crate::keys::{Custody, Key, NewKeys, Role};
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::log::Record;
@@ -274,8 +273,7 @@ fn silenced_classes(trust: &Trust) -> impl Iterator<Item = &ClassName> {
 /// Whether a root has dropped a delegate of `class`, and nothing has been decided since. Any decision under a later root
 /// overrules that delegate's revocations, so no device would keep one, or send it back to be a conflict.
 pub(crate) fn is_newly_taken_back(Ledger { state, trust, .. }: &Ledger, class: &ClassName) -> bool {
-    let decided = state.history(class).marks.iter().filter(|(_, source)| **source != Source::Stranger);
-    let last = decided.map(|(mark, _)| mark.id().version.epoch()).max().unwrap_or(1);
+    let last = state.history(class).last_decided_in().unwrap_or(1);
     (last..trust.epoch()).any(|epoch| {
         let listed = trust.root_at(epoch).into_iter().flat_map(|root| &root.release_keys);
         listed.filter(|it| it.classes.contains(class)).any(|it| !void::lists(trust, epoch + 1, it.key, class))

@@ -558,6 +558,72 @@ fn what_a_fast_clock_signed_before_a_restore_is_a_conflict_and_what_follows_the_
     }
 }
 
+/// Two machines of a bucket, and a truck with the revocation that the second has published without it. The first has then
+/// revoked the keys.
+fn revoked_during_an_outage([old, denied]: &[Bytes; 2]) -> ([Rig; 2], Station, Release) {
+    let [mut first, mut second] = Rig::new(1).share(&FakeDisk::new(2));
+    first.issuer = first.issuer.clone().on_machine("first");
+    second.issuer = second.issuer.clone().on_machine("second");
+    first.publish("list", old);
+    second.issuer.claim_lane().unwrap();
+    let (alone, mut truck) = (second.issuer.without_store(), Station::device(&first.trust()));
+    let release = alone.publish(&class("list"), denied.clone(), true, first.tick()).unwrap().release;
+    truck.import(alone.export().unwrap());
+    assert_eq!(revoke(&first, false, &[]).only_repeated, [class("list")]);
+    ([first, second], truck, release)
+}
+
+#[test]
+fn a_revocation_that_reaches_the_log_after_its_key_was_revoked_is_not_overruled_unseen() {
+    let bundles = versions();
+    let ([first, second], mut truck, release) = revoked_during_an_outage(&bundles);
+    second.issuer.status().unwrap();
+    let rotation = revoke(&first, true, &[]);
+    assert_eq!((fates(&rotation), rotation.disputed), (vec![Fate::Untrusted], vec![class("list")]));
+    truck.import(first.issuer.export().unwrap());
+    assert_eq!(truck.active("list").as_ref(), Some(&bundles[1]));
+
+    assert_eq!(fates(&revoke(&first, true, &[exactly(&release)])), [Fate::Named]);
+    assert_eq!((first.exported("list").unwrap().1, has_conflict(&first)), (bundles[1].clone(), false));
+}
+
+#[test]
+fn no_routine_job_overrules_what_a_revocation_of_keys_has_left_to_the_operator() {
+    let is_refused = |rig: &Rig, name, bundle: &Bytes| {
+        let job = rig.issuer.publish(&class(name), bundle.clone(), false, rig.tick());
+        matches!(job, Err(IssuerError::NotOverruled(_)))
+    };
+    let bundles = versions();
+    let ([first, _], ..) = revoked_during_an_outage(&bundles);
+    let alone = Rig::new(1);
+    alone.delegate(&delegate_maps(&alone)).publish_urgent("maps", &bundles[1]);
+    revoke(&alone, false, &[]);
+    for (rig, name) in [(first, "list"), (alone, "maps")] {
+        assert!(is_refused(&rig, name, &bundles[0]), "{name}");
+        rig.rotate(&Change::default());
+        assert!(is_refused(&rig, name, &bundles[0]), "{name}");
+        rig.publish("new", &bundles[0]);
+        rig.publish_urgent(name, &bundles[1]);
+        rig.publish(name, &bundles[0]);
+    }
+}
+
+#[test]
+fn a_delegates_job_undoes_no_other_signers_revocation_across_a_rotation() {
+    let (rig, [old, denied, job]) = (Rig::new(1), versions());
+    let (office, mut truck) = (rig.delegate(&delegate_maps(&rig)), Station::device(&rig.trust()));
+    office.publish("maps", &old);
+    rig.clock.set(office.tick());
+    rig.publish_urgent("maps", &denied);
+    truck.import(rig.issuer.export().unwrap());
+    rig.rotate(&Change::default());
+    office.issuer.adopt(&rig.trust(), &[], None).unwrap();
+    let release = office.publish("maps", &job);
+    truck.import(office.issuer.export().unwrap());
+    rig.hear(&release);
+    assert!(truck.active("maps") == Some(denied) && has_conflict(&rig));
+}
+
 #[test]
 fn a_parcel_that_a_fast_clock_dated_is_only_old_after_an_overruling() {
     let (rig, [v1, v2, v3]) = (Rig::new(1), versions());

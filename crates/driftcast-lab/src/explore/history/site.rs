@@ -251,6 +251,7 @@ impl Site {
         let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
             Err(IssuerError::Unreviewed { class, version, .. }) if !urgent && oracle.is_urgent(&class, version) => None,
             Err(IssuerError::Restored(_) | IssuerError::MissedEpoch { .. }) if !urgent => None,
+            Err(IssuerError::NotOverruled(_)) if !urgent && !oracle.revocations.is_empty() => None,
             Err(IssuerError::Apart) if !urgent && !self.is_shared() && self.port.bucket.is_in_use() => None,
             outcome => unless_refused(outcome)?,
         };
