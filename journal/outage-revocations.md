@@ -27,7 +27,7 @@ Three cases need more. The first came from reading, and the others showed on rea
   counts, if the neighbour is current, or lacks no urgent version and the release is urgent.
 - A neighbour that only relays a class does not "give" its retirement until it has fetched an empty payload, which took 30 s on a slow radio. The statement is enough there.
 - Such a neighbour on a wire sends its last report while it is still making the payload, and then nothing for a minute or
-  two, since nothing that it reports on has changed. The command then fails, although the release has left.
+  two, since nothing that it reports on has changed. So while a command waits, the daemon asks each silent wire for a report.
 
 ## With no daemon, or only one-way links
 
@@ -49,7 +49,7 @@ The neighbour is a 3f2bd40, and the machine was heavily loaded. Up to 0.64 s of 
 
 | Link | Takes the class | Only relays it |
 |---|---|---|
-| UDP on loopback | 0.3 to 0.6 | 0.3 to 0.6 if routine; if urgent, a change failed after 30 |
+| UDP on loopback | 0.3 to 0.6 | 0.3 to 0.6 if routine; 2.3 to 2.7 for an urgent change, which failed before wires were asked |
 | multicast at 3 Mbit/s | 0.2 to 0.6 | 0.2 to 0.6 |
 | multicast at 9,600 bit/s | 1.6 to 4.7 | 0.6 to 5.5 |
 

@@ -147,8 +147,15 @@ impl Node {
     }
 
     /// What has been noted since [`Self::keep_receipts`]. Adverts are unsigned, so a neighbour can lie about this.
-    pub fn receipts(&self) -> Option<&Receipts> {
-        self.receipts.as_ref()
+    ///
+    /// It also asks each silent wire for a report, since a peer that only relays a class does not say when it has finished.
+    pub fn ask_for_receipts(&mut self, now: Now) -> Option<&Receipts> {
+        let receipts = self.receipts.as_ref()?;
+        for link in self.links.iter_mut().flatten() {
+            link.ask_for_report(now.uptime);
+            self.stirred.insert(link.id());
+        }
+        Some(receipts)
     }
 
     /// Says what is left of a link's budget. It is cheap enough to call before each frame.

@@ -210,7 +210,7 @@ fn answer(client: &UnixStream, socket: &str, proof: Option<String>, handle: &Han
             handle.wait_until_idle();
             serde_json::to_vec(&report)?
         }
-        Request::Receipts => serde_json::to_vec(&handle.with_node(|node, _| node.receipts().cloned())?)?,
+        Request::Receipts => serde_json::to_vec(&handle.with_node(|node, now| node.ask_for_receipts(now).cloned())?)?,
         Request::Export => return Ok(Body::Parcel(handle.export()?)),
     }))
 }

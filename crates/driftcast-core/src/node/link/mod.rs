@@ -157,6 +157,13 @@ impl Link {
         if let Driver::Peer(peer) = &self.driver { peer.ceiling().mtu } else { self.config.mtu }
     }
 
+    /// Neighbours on a shared link go on advertising unasked.
+    pub fn ask_for_report(&mut self, now: Uptime) {
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.ask_for_report(now);
+        }
+    }
+
     pub fn takes_requests(&self) -> bool {
         matches!(self.driver, Driver::Shared(_) | Driver::Peer(_))
     }

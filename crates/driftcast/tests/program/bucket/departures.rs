@@ -37,7 +37,8 @@ fn the_machine_may_die_as_soon_as_the_command_has_succeeded() {
     let (fleet, at, air) = (Fleet::new(), address(), format!("multicast://{}?interface=lo", group()));
     let machine = cut_off(&fleet, &server);
     let links = [udp(at, &[]), air.clone()];
-    let neighbours = [(udp(address(), &[at]), "list"), (air.clone(), "list"), (air, "other")];
+    let neighbours =
+        [(udp(address(), &[at]), "list"), (air.clone(), "list"), (air, "other"), (udp(address(), &[at]), "other")];
     for (edit, (link, taken)) in (1..).zip(neighbours) {
         let (daemon, neighbour) = (run(&machine, &links), fleet.device(&format!("neighbour-{edit}")));
         let (own, last) = (address(), fleet.device(&format!("last-{edit}")));

@@ -197,6 +197,15 @@ impl Peer {
         self.theirs.is_some_and(|(_, at)| is_recent(at) && self.unanswered < 8).into()
     }
 
+    /// Ends a silence with a report that asks for a reply, so that the peer says what it holds by now.
+    pub fn ask_for_report(&mut self, now: Uptime) {
+        if now.since(self.reported_at) >= self.timers.timing.patience_us() {
+            self.changed_at = now;
+            self.pace.excuse();
+            self.report.hurry(now, 0);
+        }
+    }
+
     pub fn start_frame(&mut self) {
         self.parts = 0;
     }
