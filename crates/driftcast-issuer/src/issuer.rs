@@ -98,6 +98,11 @@ impl Issuer {
         Self(self.0.without_store())
     }
 
+    /// Whether it has a shared store, and does [without](Self::without_store) it.
+    pub fn is_without_store(&self) -> bool {
+        self.0.stores.remote.is_some() && self.0.stores.is_cut_off
+    }
+
     /// The same issuer, for a dry run: what only reads the state does not merge, mend or upgrade it.
     pub fn only_looking(&self) -> Self {
         Self(Machine { only_looks: true, ..self.0.clone() })

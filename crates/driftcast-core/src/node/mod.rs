@@ -68,7 +68,7 @@ pub struct Node {
     links: Vec<Option<Link>>,
     listeners: BTreeMap<LinkId, Listener>,
     stirred: BTreeSet<LinkId>,
-    receipts: Option<Receipts>,
+    receipts: Option<receipts::Watch>,
 }
 
 impl Node {
@@ -134,8 +134,8 @@ impl Node {
             None => receive::take_in(&mut self.state, link, now, frame),
         };
         self.state.agenda.news.iter_mut().for_each(|news| news.link = Some(link.id()));
-        if let Some(receipts) = self.receipts.as_mut().filter(|_| link.takes_requests()) {
-            receipts::note(receipts, &self.state.catalog, frame);
+        if let Some(watch) = self.receipts.as_mut().filter(|_| link.takes_requests()) {
+            watch.note_heard(&self.state.catalog, frame);
         }
         self.settle(now);
         traffic
@@ -150,7 +150,7 @@ impl Node {
     ///
     /// It also asks each silent wire for a report, since a peer that only relays a class does not say when it has finished.
     pub fn ask_for_receipts(&mut self, now: Now) -> Option<&Receipts> {
-        let receipts = self.receipts.as_ref()?;
+        let receipts = &self.receipts.as_ref()?.receipts;
         for link in self.links.iter_mut().flatten() {
             link.ask_for_report(now.uptime);
             self.stirred.insert(link.id());
@@ -223,6 +223,7 @@ impl Node {
         out.clear();
         let link = self.links.get_mut(link.0 as usize)?.as_mut()?;
         let traffic = link.poll(self.state.for_links(), now.uptime, out);
+        self.receipts.iter_mut().for_each(|watch| watch.note_sent(out));
         self.state.queue_mints();
         traffic
     }

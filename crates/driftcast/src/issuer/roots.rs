@@ -365,7 +365,13 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
              Make room or mend the disk, and run `driftcast issuer status`"
         )
     });
-    let left: Vec<_> = disputed.into_iter().chain(ended).chain(delegated).chain(repeated).chain(unrecorded).collect();
+    // Waiting for a neighbour here would only hold up the publications, which carry the root and do wait.
+    let unshared = issuer.is_without_store().then(|| {
+        "only this machine is known to have the new root. It goes out with each publication, and one with \
+         --without-store waits until a neighbour has it"
+            .to_owned()
+    });
+    let left: Vec<_> = [disputed, ended, delegated, repeated, unrecorded, unshared].into_iter().flatten().collect();
     // A plain rotation has done all that it was asked to, and `issuer status` goes on failing for these classes.
     let is_done = left.is_empty() || (!proposal.revokes() && rotation.unrecorded.is_none());
     ensure!(is_done, "the keys have changed, but {}", left.join(".\nAlso, "));

@@ -56,7 +56,8 @@ fn the_machine_may_die_as_soon_as_the_command_has_succeeded() {
 fn a_release_that_no_neighbour_takes_fails_and_is_still_sent() {
     let (fleet, server, at) = (Fleet::new(), Server::start(), address());
     let (machine, air) = (cut_off(&fleet, &server), format!("multicast://{}?interface=lo", group()));
-    let _daemon = run(&machine, &[udp(at, &[]), air]);
+    // The daemon is no neighbour of its own, although one list of peers for every machine makes it hear itself.
+    let _daemon = run(&machine, &[udp(at, &[at]), air.clone(), air + "&rate=1Mbit"]);
     // This one hears of the release, and has no room for it.
     let full = fleet.device("full");
     let _full = full.start_as(full.run_command(&[udp(address(), &[at])]).args(["--storage-cap-mb", "1"]));
@@ -89,4 +90,15 @@ fn where_no_neighbour_could_answer_the_command_says_so_and_names_the_export() {
     let _daemon = run(&machine, &[udp(address(), &[address()]) + "&direction=send"]);
     let said = complaints(&mut revoking(&machine, 2));
     assert!(said.contains("no two-way link") && said.contains("issuer export"), "{said}");
+}
+
+#[test]
+#[ignore = "needs weed"]
+fn a_revocation_of_keys_without_the_store_fails_even_with_no_class_to_dispute() {
+    let (fleet, server) = (Fleet::new(), Server::start());
+    let machine = Machine::first(&fleet, &server);
+    machine.proxy.set(|_| Fate::Cut);
+    let output = machine.command("revoke").arg("--without-store").output().unwrap();
+    let said = String::from_utf8_lossy(&output.stderr);
+    assert!(output.status.code() == Some(1) && said.contains("the keys have changed, but only this machine"), "{said}");
 }
