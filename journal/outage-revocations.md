@@ -21,13 +21,20 @@ The node keeps one version for each class, and nothing of who showed it. Only an
 link reads adverts this way. Adverts are unsigned, so a hostile neighbour can end the wait. A proof that it holds the
 bytes would not help, since it could still drop them.
 
-Three cases need more. The first came from reading, and the others showed on real daemons.
+Four cases need more. The first came from reading, and the others showed on real daemons.
 
 - With 64 classes an inventory has up to 8 pages, and neighbours that agree stop sending them. So an equal digest also
   counts, if the neighbour is current, or lacks no urgent version and the release is urgent.
 - A neighbour that only relays a class does not "give" its retirement until it has fetched an empty payload, which took 30 s on a slow radio. The statement is enough there.
 - Such a neighbour on a wire sends its last report while it is still making the payload, and then nothing for a minute or
   two, since nothing that it reports on has changed. So while a command waits, the daemon asks each silent wire for a report.
+- A daemon hears its own adverts if its list of peers has its own address, or two of its links share a medium. It took them for a
+  neighbour's, and the command succeeded in 0.4 s with nobody there. Reports on a wire have no nonce, so the node keeps the hashes of its last 1,024 adverts.
+
+## `revoke` and `accept` do not wait
+
+Without the store they leave every class disputed, so they exit with 1, and now also do so where there is no class. The operator's next step is an urgent
+publication, which carries the root and does wait. A wait before it would keep the thief's bundle in force for up to 30 s longer, and prove less.
 
 ## With no daemon, or only one-way links
 
@@ -74,3 +81,14 @@ cut off at that moment, two pick the same one. Call them B and C.
 B sees the same in both runs, and C sees the same as when it is alone, so in run 2 they collide. More lanes move the number and lengthen
 the wait. A longer version that names its machine would end it, but devices of 3f2bd40 could not read one, so this pair of runs
 holds only while they must. The collision is reported as an ordinary conflict.
+
+### A second reading, by a model that wrote none of this
+
+- **The first pair holds.** One more way out exists: a lease. B may publish without the store only for some time after its last write, and A confirms nothing
+  for that long after B falls silent. That tells the runs apart no better. It stops every heartbeat after each runner's job, and blocks a revocation in a longer outage.
+- **The second pair is a cost, and not an impossibility.** B and C need not tell the runs apart. They need only versions that differ, and the store could give
+  each machine that joins a lane of its own for good. The 32 comes from the 0.64 s, which is our choice. Without it, the wait would grow with every runner that has
+  ever joined. Since the collision needs two machines to revoke within the same 0.64 s, and ends as a conflict, the choice stands.
+- **The port of `daemon_sweeps_outage_release` is as strict.** The record is printed after the commit, and the wait holds nothing that a sweep would respect.
+- **The checker takes a release that is only saved for an acknowledged one.** That holds it to more promises. It cannot see a wait that fails beside a good
+  neighbour; the program's `departures.rs` does.

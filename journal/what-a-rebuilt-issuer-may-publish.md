@@ -74,3 +74,24 @@ The new decision at first refused any publication that had begun before it, even
 revocation only makes again, with its bundle and its date, no longer counts as a change.
 
 With a bucket, the log counts as whole only if no other machine holds a lane. A fleet with CI runners therefore gets exit 1, and is told to use `--overrule`.
+
+That exit was at first only a message, and a model that tested it undid the other machine's revocation in two ways. Both exited with 0, and every status passed.
+
+| What followed the plain `revoke` | Cause | Fix |
+|---|---|---|
+| `issuer status` on each machine and then `--overrule`, as the message said | The revocation had come into the log, but lost to what the first `revoke` had signed again | A class's last line is judged as if no key had been revoked, so the command asks for `--trust` |
+| The next scheduled job | Its field named the revocation of keys, so trucks gave way and reported nothing | The issuer refuses it until the class is decided, as it does in a delegated class |
+
+Leaving the field out of that job would also have kept the revocation, but only on upgraded trucks, and the job would have passed while they refused it.
+
+## A second reading, by a model that wrote none of this
+
+- **The snapshot's two runs hold.** The root key's note is the only record outside the snapshot, and no publication writes to it. The report is weaker than it sounds:
+  a truck that is first heard after the class's next release has none to make.
+- **An earlier gateway passes on no report across a rotation.** Behind one, an upgraded truck kept its revocation and failed its own status, an earlier truck gave
+  it up, and `issuer status` passed. An urgent publication brought all three to one version. So gateways are upgraded first.
+- **The ported scripts are as strict.** Each only adds a flag that the issuer now asks for, and three have a stricter verdict.
+- **Both checkers' excuse for a later root is narrower.** It still goes by epochs, so it covers a delegate that a revocation has spared. The issuer's `thefts.rs` tests that case.
+- **The history explorer let the issuer refuse any routine job as unsure,** which was looser than before. Each history now ends with a job of each class, which must pass.
+  Its other changes let it take a suspected theft for an alarm, which `issuer status` does too, and settle only what was first heard after the remedy.
+- **`bench/checker` excuses such a refusal with a bucket until both machines have published urgently,** though one is enough. That can hide a needless refusal, and no undone revocation.

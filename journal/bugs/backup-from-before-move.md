@@ -17,3 +17,5 @@ Script: `backup_from_before_move_splits_issuer`. Of what is still open: `backup_
 - **Why that has no fix.** Such a backup is exactly what a thief of the backup has. The two differ only in being able to write to the bucket, and
   the backup does not name it. The name could come only from the air, under an online key, since `issuer move` takes no root key. That is the
   design that lost above. `issuer move` and the manual say to back up again.
+- **A second reading,** by a model that wrote none of this, agrees. If `issuer move` replaced the keys, the backup could be told from the issuer, but not
+  from its thief, and devices would then refuse its revocation. The alarm costs less.

@@ -274,7 +274,9 @@ fn describe_theft(status: &Status) -> Option<String> {
              issuer revoke` only if a machine that reaches the store reports them too, or none has published them"
         }
         true => "Run `driftcast issuer revoke`",
-        false => "The key is revoked; now publish, roll back or retire each class",
+        false => {
+            "The key is revoked, or was replaced by a rotation; now publish, roll back or retire each class, with --urgent"
+        }
     };
     let sign = "this issuer's key signed releases that are not in its log";
     (!classes.is_empty()).then(|| format!("suspected theft: {sign}, of {}. {remedy}", list(&classes)))

@@ -351,9 +351,20 @@ impl World {
             let is_quiet = !status.has_twin_roots && status.classes.iter().all(|report| report.conflict.is_none());
             require(is_quiet, "convergence", || format!("an alarm outlasts its remedy: {:?}", status.classes))?;
         }
-        self.devices
-            .iter()
-            .try_for_each(|device| device.check_settled(self.true_ms, &self.oracle.publications[first..]))
+        let remedies = &self.oracle.publications[first..];
+        self.devices.iter().try_for_each(|device| device.check_settled(self.true_ms, remedies))?;
+        self.check_jobs_pass()
+    }
+
+    /// While things go wrong the oracle lets any routine job be refused as unsure, so this shows that those refusals end.
+    fn check_jobs_pass(&mut self) -> Result<()> {
+        let (first, Some(mut site)) = (self.oracle.publications.len(), self.sites[0].take()) else { return Ok(()) };
+        for number in 0..CLASSES.len() {
+            site.publish(&class(number)?, (self.new_bundle(), false), self.true_ms, &mut self.oracle)?;
+        }
+        let have_passed = self.oracle.publications.len() == first + CLASSES.len() || site.issuer().status()?.is_apart;
+        self.sites[0] = Some(site);
+        require(have_passed, "convergence", || "a routine job is still refused after the remedy".into())
     }
 
     /// Publishes each class urgently, and lets everyone meet. Returns the place of the first of those publications.
