@@ -227,7 +227,14 @@ impl Site {
     /// Commits the oldest slow publication.
     pub fn finish(&mut self, bundle: Bytes, true_ms: i64, oracle: &mut Oracle) -> Result<()> {
         let Some((start, class, earlier)) = self.jobs.drain(..self.jobs.len().min(1)).next() else { return Ok(()) };
-        let is_overtaken = self.known().range(earlier..).any(|it| oracle.publications[*it].release.class == class);
+        // A revocation of keys that only makes a decision from before the job again has changed nothing.
+        let is_made_again = |later: &Release| {
+            let key = |it: &Release| (it.class.clone(), it.sha256, it.issued);
+            oracle.revocations.contains(&later.version.epoch())
+                && oracle.publications[..earlier].iter().any(|it| key(&it.release) == key(later))
+        };
+        let is_rival = |later: &Release| later.class == class && !is_made_again(later);
+        let is_overtaken = self.known().range(earlier..).any(|it| is_rival(&oracle.publications[*it].release));
         let is_acknowledged = self.decide(start, (bundle, false), true_ms, oracle)?;
         require(!is_acknowledged || !is_overtaken, "overtaken", || "a slow publication undid a later one".into())
     }
