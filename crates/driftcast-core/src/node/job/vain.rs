@@ -1,6 +1,6 @@
 //! Keeps a full disk from being filled again every few seconds with a file that it has refused, which wears flash.
 //!
-//! A disk may take more than it reports. So a try is left out only if one has failed that was no further from fitting.
+//! A disk may take more than it reports. So a try is left out only if one of about its length has failed in as much room.
 
 use std::collections::BTreeMap;
 
@@ -28,8 +28,24 @@ pub struct VainWrites(BTreeMap<File, Refusal>);
 
 struct Refusal {
     at: Uptime,
-    /// The least by which the reported room was too little, at a try that failed.
-    short_bytes: u64,
+    shortage: Shortage,
+}
+
+/// A try for which the disk reported too little room.
+#[derive(Clone, Copy)]
+struct Shortage {
+    free_bytes: u64,
+    len: u64,
+}
+
+impl Shortage {
+    /// It rules out no try.
+    const NONE: Self = Self { free_bytes: 0, len: u64::MAX };
+
+    /// Each try of a journal has other symbols, and so a slightly different length, which is no reason to expect more.
+    fn rules_out(self, next: Self) -> bool {
+        next.free_bytes <= self.free_bytes && next.len >= self.len - self.len / 8
+    }
 }
 
 /// A job's part in writing a file.
@@ -37,26 +53,26 @@ struct Refusal {
 pub(super) struct Attempt {
     file: File,
     /// As in the file's [`Refusal`], if it has one.
-    short_bytes: Option<u64>,
+    shortage: Option<Shortage>,
 }
 
 impl VainWrites {
     pub fn warn(&self, job: &mut Job) {
-        let attempt = |file| Attempt { file, short_bytes: self.0.get(&file).map(|refusal| refusal.short_bytes) };
+        let attempt = |file| Attempt { file, shortage: self.0.get(&file).map(|refusal| refusal.shortage) };
         job.attempt = job.task.file().map(attempt);
     }
 
     pub fn note(&mut self, now: Uptime, done: &Done) {
-        let Some(Attempt { file, short_bytes }) = done.attempt else { return };
-        if let Some((refusal, short_bytes)) = self.0.get_mut(&file).zip(short_bytes) {
-            refusal.short_bytes = short_bytes;
+        let Some(Attempt { file, shortage }) = done.attempt else { return };
+        if let Some((refusal, shortage)) = self.0.get_mut(&file).zip(shortage) {
+            refusal.shortage = shortage;
         }
         match &done.outcome {
             Outcome::Journaled { result: Err(StorageError::NoRoom(_)), .. }
             | Outcome::Sealed { result: Sealed::Refused(StorageError::NoRoom(_)), .. }
             | Outcome::Assembled(_, Assembled::NoScratch(StorageError::NoRoom(_)))
             | Outcome::Installed(_, Installed::Refused(StorageError::NoRoom(_))) => {
-                self.0.entry(file).or_insert(Refusal { at: now, short_bytes: u64::MAX });
+                self.0.entry(file).or_insert(Refusal { at: now, shortage: Shortage::NONE });
             }
             Outcome::Sealed { result: Sealed::Unfinished(_), .. }
             | Outcome::Assembled(..)
@@ -72,12 +88,13 @@ impl VainWrites {
 impl Attempt {
     /// Fails if `task` would begin the file in vain.
     pub fn begin(&mut self, task: &Task, storage: &dyn Storage) -> Result<(), StorageError> {
-        let Some((least_bytes, len)) = self.short_bytes.as_mut().zip(task.room_to_begin()) else { return Ok(()) };
-        match storage.free_bytes().filter(|free_bytes| *free_bytes < len).map(|free| len - free) {
-            Some(short_bytes) if short_bytes >= *least_bytes => {
+        let Some((failed, len)) = self.shortage.as_mut().zip(task.room_to_begin()) else { return Ok(()) };
+        match storage.free_bytes().filter(|free_bytes| *free_bytes < len).map(|free_bytes| Shortage { free_bytes, len })
+        {
+            Some(next) if failed.rules_out(next) => {
                 return Err(StorageError::NoRoom(format!("the disk has no room for {len} bytes")));
             }
-            Some(short_bytes) => *least_bytes = short_bytes,
+            Some(next) => *failed = next,
             None => {}
         }
         Ok(())
@@ -119,5 +136,19 @@ impl Task {
                 self.release().map_or(Outcome::Nothing, |it| Outcome::Installed(it.clone(), Installed::Refused(error)))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_more_room_or_a_much_shorter_write_is_worth_another_try() {
+        let failed = Shortage { free_bytes: 892_928, len: 1_000_780 };
+        assert!(!Shortage::NONE.rules_out(failed));
+        assert!(failed.rules_out(Shortage { len: 1_000_764, ..failed }));
+        assert!(!failed.rules_out(Shortage { free_bytes: 897_024, ..failed }));
+        assert!(!Shortage { len: 3_000_001, ..failed }.rules_out(failed));
     }
 }
