@@ -1,6 +1,6 @@
 # A gateway that caught up from a parcel could not offer a replaced revocation
 
-Script: `holder_that_missed_revocation_spends_reserve`. Of what is still open: `holder_that_missed_revocation_cannot_offer_it`.
+Script: `holder_that_missed_revocation_spends_reserve`. And `holder_that_missed_revocation_cannot_offer_it`.
 
 - **Found by** a model that tested the fixes to links.
 - **How it showed.** A revocation of 7 bytes and then a routine release of 200 KB came out while a gateway was off. It caught up from a parcel.
@@ -11,8 +11,8 @@ Script: `holder_that_missed_revocation_spends_reserve`. Of what is still open: `
 - **What the fix broke at first.** Of two releases in hand, the shorter got the room. A device that had lost its floor could not activate that one, and
   with under four times the bundle as its cap it refused the import. An in-between release now gets only the room that a later one in hand leaves.
 - **Tried.** Also admitting the newest's payloads before the in-between release, for caps below the stated 3.3 times the bundle. It only moved the failure to another cap.
-- **What remains.** The issuer keeps 16 versions, and none across a rotation counts. An import into a device that only relays the class was not tried. A delegate's
-  shortcut is in the delegate's own export only. To mend the first, the issuer would have to keep the urgent release's files beyond its 16.
+- **What remains.** The issuer keeps the latest revocation beyond its 16 versions, but none across a rotation counts. An import into a device that only relays the class was not tried. A delegate's
+  shortcut is in the delegate's own export only.
 - **Test.** `parcels_bring_a_gateway_the_revocation_...` in `driftcast/tests/links/budgets.rs`, and `a_parcel_with_an_in_between_release_...` in
   `driftcast-core/tests/core/superseding.rs`.
 - **Cost.** A parcel has one more release's steps. An import may activate the revocation just before the newest release, with its check and hooks.

@@ -66,10 +66,14 @@ pub fn pages(catalog: &Catalog, mtu: usize) -> u64 {
 /// The numbers of this device's pages that cover classes of which `theirs` lists a newer release.
 pub fn pages_behind(catalog: &Catalog, theirs: &Inventory, mtu: usize) -> impl Iterator<Item = u64> {
     let own = |id: &ClassId| catalog.classes.get(id).map_or(Version::NONE, Class::newest_version);
-    theirs.newest.iter().take(u64::BITS as usize).filter(move |(id, version)| *version > own(id)).map(move |(id, _)| {
-        let place = catalog.inventory().take_while(|(own, _)| own < id).count();
-        ((place / page_size(mtu)) as u64).min(pages(catalog, mtu) - 1)
-    })
+    let newer = theirs.newest.iter().take(u64::BITS as usize).filter(move |(id, version)| *version > own(id));
+    newer.map(move |(id, _)| page_of(catalog, *id, mtu))
+}
+
+/// The number of this device's page that covers a class.
+pub fn page_of(catalog: &Catalog, id: ClassId, mtu: usize) -> u64 {
+    let place = catalog.inventory().take_while(|(own, _)| *own < id).count();
+    ((place / page_size(mtu)) as u64).min(pages(catalog, mtu) - 1)
 }
 
 /// A page of the inventory that takes up to half of a frame. Successive numbers go round the pages.

@@ -107,6 +107,8 @@ pub struct Occasion<'a> {
     pub awaits_news: bool,
     /// See [`Node::relay_all`](crate::node::Node::relay_all).
     pub relays_all: bool,
+    /// Whether a wire's peer is silent, so that a lack of symbols says nothing of what it can give.
+    pub is_probe: bool,
     /// How many neighbours seem to share the link, or `None` on a wire.
     pub others: Option<u32>,
 }
@@ -326,7 +328,7 @@ impl Requests {
             let request = transfer.request(wanted, partial, occasion, own_room, budget_bytes);
             (transfer.asked_in, transfer.is_offered) = (Some(self.frames), false);
             // One that waits behind a better payload, or for the budget, has not been refused.
-            if flowing.is_none_or(|flowing| place < flowing) && budget_bytes > 0 {
+            if flowing.is_none_or(|flowing| place < flowing) && budget_bytes > 0 && !occasion.is_probe {
                 transfer.count_try(occasion);
             }
             // A request for no symbols still draws a shortcut.
@@ -368,7 +370,7 @@ impl Requests {
         wishes.into_iter().map(|(_, wish)| wish).collect()
     }
 
-    fn has_brought(&self, id: PayloadId) -> bool {
+    pub fn has_brought(&self, id: PayloadId) -> bool {
         self.get(id).is_some_and(|transfer| transfer.useful_at.is_some())
     }
 

@@ -245,6 +245,7 @@ impl Asker {
             draw,
             awaits_news: false,
             relays_all: true,
+            is_probe: false,
             others: Some(if in_company { timers.others().max(1) } else { 0 }),
         };
         let requests = self.requests.compose(cx.view, &occasion, timing.config.mtu.saturating_sub(out.len()));

@@ -10,17 +10,19 @@ use crate::node::link::trickle::doubled;
 use crate::node::link::tuning::{FIRST_RATIONED_US, LONGEST_SILENCE_US, Timing};
 
 /// So many tries are made without a pause of this module's.
-const QUICK_TRIES: u8 = 2;
+const QUICK_TRIES: u32 = 2;
 /// So many are paid as what they ask for.
-const PAID_TRIES: u8 = 4;
+const PAID_TRIES: u32 = 4;
 /// The pause between probes doubles up to this, or to what the budget affords if that is longer.
 const PROBE_US: u64 = 10_000_000;
+/// In a long silence, one probe in so many has requests.
+const ASKING_EVERY: u32 = 4;
 /// A peer that holds back may hear, and pay for, what it cannot afford to answer. Its pause doubles after so many probes.
-const PROBES_PER_DOUBLING: u8 = 4;
+const PROBES_PER_DOUBLING: u32 = 8;
 
 #[derive(Default)]
 pub struct Pace {
-    tries: u8,
+    tries: u32,
     tried_at: Uptime,
     /// What the last one cost.
     tried_bytes: usize,
@@ -40,7 +42,7 @@ pub enum Prospect {
 }
 
 impl Pace {
-    pub fn tries(&self) -> u8 {
+    pub fn tries(&self) -> u32 {
         self.tries
     }
 
@@ -59,17 +61,27 @@ impl Pace {
         self.tries >= PAID_TRIES
     }
 
+    /// Whether the next probe may say what this end lacks. Those that do not are a third of the size, and so come sooner.
+    pub fn is_turn_to_ask(&self) -> bool {
+        self.tries < 2 * ASKING_EVERY || self.tries.is_multiple_of(ASKING_EVERY)
+    }
+
     pub fn free_at(&self, timing: &Timing, allowance: Allowance, prospect: Prospect) -> Uptime {
         let Some(times) = self.tries.checked_sub(QUICK_TRIES).filter(|_| !self.is_excused) else { return Uptime(0) };
         let affordable_us = allowance.probe_gap_us(self.tried_bytes).unwrap_or(LONGEST_SILENCE_US);
         let longest_us = match prospect {
             Prospect::Answers { longest_us } => longest_us,
             Prospect::Silent { holds_back: true } => {
-                doubled(FIRST_RATIONED_US, self.tries / PROBES_PER_DOUBLING, LONGEST_SILENCE_US)
+                doubled(FIRST_RATIONED_US, narrow(self.tries / PROBES_PER_DOUBLING), LONGEST_SILENCE_US)
             }
             Prospect::Silent { .. } => timing.longest_retry_us().max(PROBE_US),
         };
         self.tried_at
-            + (pause_us(timing, times, longest_us.max(affordable_us)) as f64 * (0.75 + self.jitter / 2.0)) as u64
+            + (pause_us(timing, narrow(times), longest_us.max(affordable_us)) as f64 * (0.75 + self.jitter / 2.0))
+                as u64
     }
+}
+
+fn narrow(doublings: u32) -> u8 {
+    doublings.try_into().unwrap_or(u8::MAX)
 }

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use fastrand::Rng;
 
-use crate::node::catalog::Catalog;
+use crate::node::catalog::{Catalog, Class};
 use crate::node::link::{View, advert};
+use crate::payload::PayloadId;
 use crate::wire::{Advert, Inventory};
 
 /// A peer state, the rest of an advert and one request take at most about this much.
@@ -48,6 +49,13 @@ impl Pages {
     /// Has every page sent without a pause.
     pub fn sweep(&mut self, catalog: &Catalog, mtu: usize) {
         self.unswept = advert::pages(catalog, room(mtu));
+    }
+
+    /// Has the page go next whose class names the payload.
+    pub fn turn_to(&mut self, catalog: &Catalog, id: PayloadId, mtu: usize) {
+        let names = |class: &Class| class.releases().any(|release| release.payloads().any(|spec| spec.id == id));
+        let classes = catalog.classes.iter().filter(|(_, class)| names(class));
+        self.behind = classes.map(|(class, _)| advert::page_of(catalog, *class, room(mtu))).collect();
     }
 
     pub fn stop(&mut self) {

@@ -10,10 +10,11 @@ use crate::node::link::requests::{Occasion, needy};
 use crate::node::link::trickle::Limits;
 use crate::node::link::tuning::{HELD_REPORT_US, LONGEST_NOTICE_US, LONGEST_SILENCE_US, QUICK_RETRIES};
 use crate::node::link::{Allowance, Context, Traffic, advert};
+use crate::payload::PayloadId;
 use crate::wire::{Advert, PeerState, Priority, Request};
 
 /// A peer with a later urgent version sends it without seeing the inventory, which only the tries after these include.
-const SHORT_TRIES: u8 = 2;
+const SHORT_TRIES: u32 = 2;
 
 /// Why a report is due.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,16 +118,19 @@ impl Peer {
             return (is_of_use && is_heard) || self.pages.is_sweeping();
         }
         // A reserve pays only for pages that may draw a revocation, or a later release that includes a withheld one.
-        let may_draw = self.may_lack() || (self.need == Some(Priority::Urgent) && !self.is_consistent);
-        let is_level = self.standing().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent);
-        let is_needed = (self.may_lack() && is_level) || (reason == Reason::Try && self.pace.tries() >= SHORT_TRIES);
-        let has_page = may_draw && is_needed && is_heard && reason != Reason::Notice;
-        if !may_draw {
+        let (catalog, mtu) = (cx.view.catalog, self.timers.timing.config.mtu);
+        let is_late_try = reason == Reason::Try && self.pace.tries() >= SHORT_TRIES;
+        if !self.may_lack() {
             self.pages.stop();
-        } else if has_page && !self.pages.is_sweeping() && (self.may_lack() || !self.pace.is_retrying()) {
-            self.pages.sweep(cx.view.catalog, self.timers.timing.config.mtu);
+            let is_withheld = |id: &PayloadId| is_late_try && is_heard && !self.requests.has_brought(*id);
+            let withheld = self.best.filter(is_withheld).filter(|_| !self.is_consistent);
+            return withheld.inspect(|id| self.pages.turn_to(catalog, *id, mtu)).is_some();
         }
-        has_page || (self.pages.is_sweeping() && reason != Reason::Notice)
+        let is_level = self.standing().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent);
+        if (is_level || is_late_try) && self.unanswered == 0 && reason != Reason::Notice && !self.pages.is_sweeping() {
+            self.pages.sweep(catalog, mtu);
+        }
+        self.pages.is_sweeping() && reason != Reason::Notice
     }
 
     pub(super) fn write_report(&mut self, cx: &mut Context<'_>, due: Reason, out: &mut Vec<u8>) -> Traffic {
@@ -146,7 +150,8 @@ impl Peer {
         let (stamp, rate_bps, mtu) = (now.since(self.opened_at), self.config.rate_bps, self.config.mtu as u32);
         PeerState { stamp, echo, wants_reply, rate_bps, mtu, standing: self.own }.write(out);
         // A peer that holds back answers a request for a revocation, or an advert that lacks one, but maybe nothing else.
-        let is_bare = self.is_silent() && self.is_waiting() && !self.may_lack() && self.need != Some(Priority::Urgent);
+        let lacks_urgent = self.may_lack() || self.need == Some(Priority::Urgent);
+        let is_bare = self.is_silent() && self.is_waiting() && !(lacks_urgent && self.pace.is_turn_to_ask());
         let mut requests = Vec::new();
         if !is_bare {
             let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
@@ -195,9 +200,18 @@ impl Peer {
             allowance.kept_bytes = allowance.urgent_bytes;
         }
         let awaits_news = self.is_held() && self.may_lack() && now < self.news_expected_until;
-        let (fruitless, relays_all) = (self.fruitless, self.relays_all);
-        let occasion =
-            Occasion { now, timing: &timing, allowance, fruitless, draw, awaits_news, relays_all, others: None };
+        let (fruitless, relays_all, is_probe) = (self.fruitless, self.relays_all, self.is_silent());
+        let occasion = Occasion {
+            now,
+            timing: &timing,
+            allowance,
+            fruitless,
+            draw,
+            awaits_news,
+            relays_all,
+            is_probe,
+            others: None,
+        };
         let mut requests = self.requests.compose(cx.view, &occasion, room);
         for request in &mut requests {
             let Some((wanted, partial)) = needy(cx.view).find(|(it, _)| it.id.tag() == request.tag) else { continue };
