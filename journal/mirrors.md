@@ -79,3 +79,7 @@ any time from that bound on.
   second would never be fetched. The writer gives each head a later second than the last.
 - Polls first waited for the link's `rate`, behind a transfer's debt. At 200 kbit/s a revocation took 4.7 s. They are now billed afterwards.
 - A server that had just started gave one partial head after another, and each used up a truck's burst. Its first head now waits up to 2 s.
+- One stray file, such as NFS leaves behind, made a running writer refuse its own mirror, and so stopped every revocation. Only a place without a mirror is refused now.
+- An answer that overdrew a budget was charged to the upkeep bucket, and stopped all polls for five hours at 1 MB a day. Upkeep now pays at most three times what was sent.
+- A retirement's payload came and went, so a head went from A to B and back, and a cache answered each with the other. A device that meets a former head now asks at a new address.
+- The blocks of a release that did not fit the mirror's disk stayed, and kept out a revocation.

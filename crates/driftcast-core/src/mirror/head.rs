@@ -11,6 +11,8 @@ use crate::{ClassId, Version, encoding, hash};
 /// The most that a head, the heartbeats or a statement's file may have. It is room for three releases of each of 256
 /// classes, and 10,000 roots.
 pub const MAX_FILE_BYTES: usize = 65_536;
+/// How both the head and the heartbeats begin.
+pub const MAGIC_START: &[u8] = b"driftcast ";
 const HEAD_MAGIC: &[u8] = b"driftcast head\n";
 const HEARTBEATS_MAGIC: &[u8] = b"driftcast beat\n";
 const FORMAT: u8 = 1;
@@ -79,7 +81,12 @@ impl Head {
             version: release.version,
             urgent_back: (release.urgent != Version::NONE).then(|| release.version.0 - release.urgent.0),
             mark: mark(release.statement()),
-            given: release.payloads().zip(0..).filter(|(spec, _)| is_given(spec)).map(|(_, bit)| 1 << bit).sum(),
+            given: release
+                .payloads()
+                .zip(0..)
+                .filter(|(spec, _)| !release.retires && is_given(spec))
+                .map(|(_, bit)| 1 << bit)
+                .sum(),
         };
         let newest = releases.iter().max_by_key(|release| release.version).map(Release::statement);
         Self {

@@ -330,10 +330,12 @@ impl Wiring<'_> {
     /// Charges what a connection has carried. This end has asked for all of it, so both ways count against the rate.
     pub fn bill_stream(&mut self, sent_bytes: usize, received_bytes: usize, traffic: Traffic) {
         let (accounts, bytes) = (&mut *self.accounts, sent_bytes + received_bytes);
-        if let Some(budget) = &mut accounts.budget
-            && !budget.meter.send(bytes, traffic)
-        {
-            budget.meter.receive(bytes, traffic);
+        if let Some(Budget { meter, .. }) = &mut accounts.budget {
+            // Upkeep pays for a poll and its usual answer. A longer one is a debt that delays only ordinary data.
+            let upkeep_bytes = meter.allowance().upkeep_bytes.filter(|_| traffic != Traffic::Urgent);
+            let usual_bytes = bytes.min(3 * sent_bytes).min(upkeep_bytes.map_or(usize::MAX, |left| left as usize));
+            let paid_bytes = if meter.send(usual_bytes, traffic) { usual_bytes } else { 0 };
+            meter.receive(bytes - paid_bytes, traffic);
         }
         accounts.pacer.spend(self.now.uptime, bytes, accounts.spec.rate_bps);
         accounts.report.sent_bytes += sent_bytes as u64;

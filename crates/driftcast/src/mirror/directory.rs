@@ -25,8 +25,8 @@ pub struct Directory {
 }
 
 impl Directory {
-    /// `own` are the daemon's directories, whose contents it looks after in its own way.
-    pub fn new(root: &Path, own: [&Path; 2]) -> Result<Self> {
+    /// `own` are the daemon's other directories, whose contents it looks after in other ways.
+    pub fn new(root: &Path, own: &[&Path]) -> Result<Self> {
         let root = std::path::absolute(root)?;
         for own in own {
             let (real, real_own) = (real_path(&root), real_path(&std::path::absolute(own)?));

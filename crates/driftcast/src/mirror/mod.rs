@@ -61,8 +61,9 @@ impl MirrorArgs {
         for place in &self.mirror {
             let name = format!("mirror {}", place.trim_end_matches('/'));
             ensure!(sites.iter().all(|(other, _)| *other != name), "{name} is given twice");
-            let own = [&*setup.paths.data, &*setup.paths.floor];
-            let site = open_site(place, own, issuers, setup.trust.fleet());
+            let others = self.mirror.iter().filter(|other| *other != place && !other.contains("://")).map(Path::new);
+            let own: Vec<_> = others.chain([&*setup.paths.data, &*setup.paths.floor]).collect();
+            let site = open_site(place, &own, issuers, setup.trust.fleet());
             sites.push((
                 name.clone(),
                 site.with_context(|| format!("cannot keep a {}", name.replacen(' ', " in ", 1)))?,
@@ -72,7 +73,7 @@ impl MirrorArgs {
     }
 }
 
-fn open_site(place: &str, own: [&Path; 2], issuers: Option<&str>, fleet: FleetId) -> Result<Box<dyn Site>> {
+fn open_site(place: &str, own: &[&Path], issuers: Option<&str>, fleet: FleetId) -> Result<Box<dyn Site>> {
     if place.starts_with("s3://") {
         return Ok(Box::new(bucket::Bucket::new(place, issuers)?));
     }

@@ -63,15 +63,15 @@ impl Block {
     }
 }
 
-/// Lists a site, and refuses it unless it is empty or this fleet's mirror.
+/// Lists a site, and refuses it unless it is empty or this fleet's mirror. A file that strays into a mirror is left
+/// alone, since it must not stop a revocation.
 pub fn survey(site: &mut dyn Site, fleet: FleetId) -> Result<BTreeSet<String>> {
     let files = site.list()?;
-    if let Some(other) =
-        files.iter().find(|path| ![HEAD, HEARTBEATS].contains(&&***path) && !mirror::is_immutable(path))
-    {
+    let is_ours = |path: &str| [HEAD, HEARTBEATS].contains(&path) || mirror::is_immutable(path);
+    let is_mirror = read_head(site, fleet)?.is_some() || files.contains(HEAD);
+    if let Some(other) = files.iter().find(|path| !is_mirror && !is_ours(path)) {
         bail!("it has other files, such as {other:?}; give the mirror a place of its own");
     }
-    read_head(site, fleet)?;
     Ok(files)
 }
 

@@ -1,6 +1,7 @@
 //! Brings one mirror up to date with the node: files first, then the head, and much later the removals.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
 
@@ -42,8 +43,8 @@ struct Writer {
     leftovers: Leftovers,
     started_at: Instant,
     races: u32,
-    /// The blocks that could not be written since the last listing, and why.
-    unwritten: BTreeMap<String, String>,
+    /// The blocks that could not be written, with the cause and when to try again.
+    unwritten: BTreeMap<String, (String, Instant)>,
 }
 
 pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
@@ -64,7 +65,7 @@ impl Writer {
                 if has_changed || due_at <= Instant::now() {
                     let outcome = self.update(&offer);
                     let trouble = outcome.as_ref().err().map(|error| format!("{error:#}"));
-                    let trouble = trouble.or_else(|| self.unwritten.values().next().cloned());
+                    let trouble = trouble.or_else(|| self.unwritten.values().next().map(|(cause, _)| cause.clone()));
                     let pause = outcome.unwrap_or(RETRY).min(if trouble.is_some() { RETRY } else { MEND_PERIOD });
                     match (&problem, &trouble) {
                         (None, Some(trouble)) => warn!("{name} is not up to date: {trouble}"),
@@ -94,7 +95,7 @@ impl Writer {
         let mut files = match self.files.take() {
             Some(files) if old.as_ref().is_some_and(|old| self.knows(old)) => files,
             _ => {
-                self.unwritten.clear();
+                self.unwritten.retain(|_, (_, retry_at)| Instant::now() < *retry_at);
                 let files = site::survey(&mut *self.site, fleet)?;
                 old = site::read_head(&mut *self.site, fleet)?;
                 files
@@ -226,18 +227,27 @@ impl Writer {
             if step_bytes > 0 && step_bytes + file.file_bytes() > MAX_LINEAR_BYTES {
                 return false;
             }
-            if files.contains(&file.path()) {
+            if files.contains(&file.path()) || self.unwritten.contains_key(&file.path()) {
                 continue;
             }
             // A disk that is too full for one payload may still take a revocation.
             match self.site.put_block(Block { file, merkle_cap: merkle_cap.clone(), storage: self.handle.storage() }) {
                 Ok(bytes) => (step_bytes, _) = (step_bytes + bytes, files.insert(file.path())),
-                Err(error) => {
-                    self.unwritten.extend(BlockFile::all(&file.spec).map(|it| (it.path(), format!("{error:#}"))))
-                }
+                Err(error) => self.give_up(&file.spec, &error, files),
             }
         }
         true
+    }
+
+    /// Leaves a payload for later. On a full disk its blocks are removed, since they would keep out a revocation.
+    fn give_up(&mut self, spec: &PayloadSpec, error: &anyhow::Error, files: &mut BTreeSet<String>) {
+        let paths: Vec<_> = BlockFile::all(spec).map(|file| file.path()).collect();
+        let is_full = error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::StorageFull);
+        if is_full && self.site.remove(&paths).is_ok() {
+            files.retain(|path| !paths.contains(path));
+        }
+        let retry_at = Instant::now() + if is_full && spec.len > MAX_LINEAR_BYTES { MEND_PERIOD } else { RETRY / 2 };
+        self.unwritten.extend(paths.into_iter().map(|path| (path, (format!("{error:#}"), retry_at))));
     }
 
     /// The node's releases, each with whether the head may name it yet.

@@ -9,9 +9,10 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftcast_core::mirror::{FormatError, MAX_FILE_BYTES};
 use driftcast_store::locked;
 use http_body_util::{BodyExt, Empty};
-use hyper::body::{Bytes, Incoming};
+use hyper::body::{Body, Bytes, Incoming};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{AUTHORIZATION, HOST, HeaderName, HeaderValue, LOCATION, PROXY_AUTHORIZATION};
+use hyper::http::uri::Authority;
 use hyper::{Request, Response, StatusCode, Uri, rt};
 use hyper_rustls::HttpsConnector;
 use hyper_util::client::legacy::connect::proxy::Tunnel;
@@ -110,8 +111,10 @@ impl Client {
         let owed = (LEAST_BYTES, Instant::now() + ANSWER_LIMIT);
         let mut reply = Reply { client: self, sender: Some(sender), response, owed };
         let Some(error) = complaint(&reply.response) else { return Ok(reply) };
-        // An error's page is short, and a new connection costs more than to read it.
-        let _ = timeout(STALE_LIMIT, reply.whole()).await;
+        // A new connection costs more than to read a short page.
+        if reply.response.body().size_hint().upper().is_some_and(|bytes| bytes <= LEAST_BYTES as u64) {
+            let _ = timeout(STALE_LIMIT, reply.whole(b"")).await;
+        }
         Err(error)
     }
 
@@ -192,12 +195,15 @@ impl Reply<'_> {
         }
     }
 
-    /// The body of a small file.
-    pub async fn whole(&mut self) -> Result<Vec<u8>> {
+    /// The body of a small file. One that does not begin with `start` is read no further, since it is billed.
+    pub async fn whole(&mut self, start: &[u8]) -> Result<Vec<u8>> {
         let mut body = Vec::new();
         while let Some(bytes) = self.next().await? {
             ensure!(body.len() + bytes.len() <= MAX_FILE_BYTES, FormatError::TooLong);
             body.extend_from_slice(&bytes);
+            if body.len() >= start.len() && !body.starts_with(start) {
+                break;
+            }
         }
         Ok(body)
     }
@@ -230,10 +236,17 @@ fn proxy_for(base: &Uri) -> Result<Option<Intercept>> {
     let Some((address, name)) = base.scheme_str().and_then(variable).or_else(|| variable("all")) else {
         return Ok(None);
     };
+    let has_login = address.contains('@');
     let matcher = Matcher::builder().all(address).no(variable("no").unwrap_or_default().0).build_strict();
-    let is_web = |proxy: &Intercept| matches!(proxy.uri().scheme_str(), Some("http" | "https"));
+    // A password with a reserved character in it would be taken for the host, and shown.
+    let is_web = |proxy: &Intercept| {
+        let is_plain = |it: &Authority| !it.as_str().contains('@') && (it.port().is_some() || it.as_str() == it.host());
+        matches!(proxy.uri().scheme_str(), Some("http" | "https"))
+            && proxy.uri().authority().is_some_and(is_plain)
+            && has_login == proxy.basic_auth().is_some()
+    };
     let proxy = matcher.ok().map(|matcher| matcher.intercept(base)).filter(|proxy| proxy.iter().all(is_web));
-    proxy.with_context(|| format!("{name} must have the form http://[USER:PASSWORD@]HOST:PORT, or https://"))
+    proxy.with_context(|| format!("{name} must have the form http://[USER:PASSWORD@]HOST:PORT, or https://, with any @ / # or \\ in the login written as %XX"))
 }
 
 fn read_token(file: &Path) -> Result<HeaderValue> {

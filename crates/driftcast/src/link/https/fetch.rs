@@ -158,7 +158,7 @@ impl Fetcher<'_> {
         let statement = match head.inline(file) {
             Some(inline) => inline.clone(),
             None => {
-                let bytes = self.session.client.get(&file.path(), None, Duration::ZERO).await?.whole().await?;
+                let bytes = self.session.client.get(&file.path(), None, Duration::ZERO).await?.whole(b"").await?;
                 file.open(&bytes).context("it is not the statement that the head names")?
             }
         };
@@ -189,14 +189,15 @@ impl Fetcher<'_> {
         outcome
     }
 
-    /// Gives the node each record that passes its check, for as long as they are of use and paid for.
+    /// Gives the node each record that passes its check, for as long as they are of use and paid for. A whole
+    /// file cannot be resumed, so it is read on at the price of a debt.
     async fn read(&self, reply: &mut Reply<'_>, body: &mut Body, is_ranged: bool, is_news: &mut bool) -> Result<()> {
         let (file, traffic) = (body.reader.file(), body.traffic);
         while let Some(bytes) = reply.next().await? {
             let is_too_long = bytes.len() as u64 > body.left_bytes;
             let (frames, is_forged) = body.check(&bytes);
             let take = move |wiring: &mut Wiring| {
-                let (now, is_paid) = (wiring.now, pays_for(wiring.allowance(), traffic));
+                let (now, is_paid) = (wiring.now, !is_ranged || pays_for(wiring.allowance(), traffic));
                 (wiring.node_mut().take_symbols(now, &frames), is_paid && wiring.node().needs_block(&file))
             };
             let (new, wants_more) = self.session.ask(take).await;

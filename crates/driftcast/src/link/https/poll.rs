@@ -3,13 +3,13 @@
 //! Every poll asks to be held. Those that bring nothing are limited to one for each `poll` interval, after a short burst.
 //! So a server that holds them is always being listened to, and one that answers at once is polled at that interval.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use driftcast_core::mirror::{FormatError, HEAD, HEARTBEATS, Head, Heartbeats};
+use driftcast_core::mirror::{FormatError, HEAD, HEARTBEATS, Head, Heartbeats, MAGIC_START};
 use driftcast_core::{ClassId, Version};
 use driftcast_store::locked;
 use hyper::StatusCode;
@@ -27,6 +27,7 @@ const CACHED: Duration = Duration::from_secs(2);
 const FETCH_PATIENCE: Duration = Duration::from_secs(3);
 /// A poll that lasted this long was held.
 const HELD: Duration = Duration::from_secs(10);
+const FORMER_TAGS: usize = 8;
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 /// The issuer signs a heartbeat every minute.
 const STALE_MS: i64 = 300_000;
@@ -38,6 +39,8 @@ struct Poller<'a> {
     /// What the last head is called in a long poll, and by the server.
     tag: Option<String>,
     etag: Option<HeaderValue>,
+    /// The tags of the last few heads, the newest first.
+    former_tags: VecDeque<String>,
     /// Names the heartbeats that have come since that head. nginx joins requests only for an address that it has never
     /// answered, so each round of long polls needs a new one, which all its devices must agree on.
     round: Option<String>,
@@ -61,10 +64,11 @@ enum Answer {
 }
 
 pub async fn run(session: &Session) -> Infallible {
-    let (tag, etag, round, heartbeats_at, have_heartbeats_failed, best, lacked, cuts) = Default::default();
+    let (tag, former_tags, etag, round, heartbeats_at, have_heartbeats_failed, best, lacked, cuts) = Default::default();
     let mut poller = Poller {
         session,
         tag,
+        former_tags,
         etag,
         round,
         paid_at: Instant::now(),
@@ -133,7 +137,8 @@ impl Poller<'_> {
             self.holds = was_held || matches!(answer, Answer::Heartbeats);
         }
         if !is_news && !was_held && (may_wait || self.cuts == 0) {
-            self.paid_at = self.paid_at.max(began) + jittered(source.poll);
+            // The poll after a failure costs less, or a few restarts of a server would use up the burst.
+            self.paid_at = self.paid_at.max(began) + jittered(source.poll) / if may_wait { 1 } else { BURST };
         }
         if matches!(answer, Answer::Heartbeats) && self.round == round {
             sleep(CACHED.min(source.poll)).await;
@@ -151,7 +156,7 @@ impl Poller<'_> {
         let (path, header) = (format!("{HEAD}{}", query.unwrap_or_default()), self.etag.clone());
         let header = header.map(|etag| (IF_NONE_MATCH, etag));
         let mut reply = self.session.client.get(&path, header, wait.unwrap_or_default()).await?;
-        let bytes = reply.whole().await?;
+        let bytes = reply.whole(MAGIC_START).await?;
         if reply.response.status() == StatusCode::NOT_MODIFIED && self.etag.is_some() {
             return Ok(Answer::Unchanged);
         }
@@ -166,7 +171,10 @@ impl Poller<'_> {
         if self.tag.replace(Head::tag(&bytes)) == self.tag {
             return Ok(Answer::Unchanged);
         }
-        self.round = None;
+        // A head may return to an earlier one, whose address a cache still answers with the head that followed it.
+        self.round = self.former_tags.contains(&Head::tag(&bytes)).then(|| Head::tag(path.as_bytes()));
+        self.former_tags.push_front(Head::tag(&bytes));
+        self.former_tags.truncate(FORMER_TAGS);
         // A device that was not waiting may be late for the first round, and finds the present one by its heartbeats.
         self.heartbeats_at.take_if(|_| wait.is_none());
         self.session.is_idle.send_replace(false);
@@ -205,7 +213,7 @@ impl Poller<'_> {
 
     async fn fetch_heartbeats(&mut self) {
         let fetch = async {
-            let bytes = self.session.client.get(HEARTBEATS, None, Duration::ZERO).await?.whole().await?;
+            let bytes = self.session.client.get(HEARTBEATS, None, Duration::ZERO).await?.whole(MAGIC_START).await?;
             Heartbeats::from_bytes(&bytes).map_err(in_words)
         };
         let heartbeats = fetch.await;

@@ -243,3 +243,35 @@ fn a_head_that_changes_without_end_is_polled_no_faster() {
     wait_until("it has polled often", || rig.web.requests("head").len() >= 12);
     assert!(began.elapsed().as_secs_f64() > 3.0, "{:?}", began.elapsed());
 }
+
+#[test]
+fn an_answer_that_overdraws_the_budget_stops_no_poll() {
+    let rig = Rig::new();
+    rig.web.behave(|request, dir| Answer::honest(&Request { range: None, ..request.clone() }, dir));
+    rig.publish("maps", &noise(1_400_000, 1), &[]);
+    let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=1MB", rig.web.at)]);
+    truck.wait_for_problem("holding back all but urgent data until");
+    rig.publish("revocations", b"deny 17", &["--urgent"]);
+    truck.device.wait_for("revocations", b"deny 17");
+}
+
+#[test]
+fn a_cache_that_answers_two_heads_with_each_other_is_left_behind() {
+    let rig = Rig::new();
+    rig.publish("list", b"deny 17", &[]);
+    let first = fs::read(rig.dir.join("head")).unwrap();
+    let (tag, second) = (driftcast_core::mirror::Head::tag(&first), [&first[..], b"+"].concat());
+    rig.web.behave(move |request, dir| match &request.query {
+        _ if request.path != "head" => Answer::honest(request, dir),
+        Some(query) if query.contains(&tag) && query.contains("round") && request.etag.is_some() => {
+            Answer::new(304, "")
+        }
+        Some(query) if query.contains(&tag) => Answer::new(200, second.clone()),
+        Some(_) => Answer { headers: "etag: \"again\"\r\n".into(), ..Answer::new(200, first.clone()) },
+        None => Answer::new(200, first.clone()),
+    });
+    let _truck = rig.truck("truck", &[&format!("http://{}?poll=1h", rig.web.at)]);
+    wait_until("it has asked at a new address", || {
+        rig.web.requests("head").iter().any(|request| request.status == 304)
+    });
+}

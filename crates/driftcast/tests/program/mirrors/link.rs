@@ -224,7 +224,9 @@ fn a_link_that_cannot_work_is_refused_with_its_cause() {
     let fleet = Fleet::new();
     let (device, secret) = (fleet.device("truck"), fleet.path("secret"));
     fs::write(&secret, "two words").unwrap();
-    for proxy in ["socks5://127.0.0.1:1", "http://two words"] {
+    for proxy in
+        ["socks5://127.0.0.1:1", "http://two words", "http://u:se@cret@127.0.0.1:1", "http://u:1#x@127.0.0.1:1"]
+    {
         let mut run = device.run_command(&["https://127.0.0.1:1"]);
         fails(run.env_clear().env("https_proxy", proxy), "https_proxy must have the form");
     }

@@ -57,13 +57,15 @@ fn no_two_heads_share_a_second_and_the_files_of_the_last_stay() {
 }
 
 #[test]
-fn a_damaged_or_emptied_mirror_is_made_again() {
+fn a_damaged_or_emptied_mirror_is_made_again_beside_a_stray_file() {
     let rig = Rig::new();
     let first = rig.publish("list", &list(1_000, 0), &[]);
     fs::write(rig.dir.join("head"), "driftcast head\n\x01").unwrap();
     fs::remove_dir_all(rig.dir.join("payloads")).unwrap();
+    fs::write(rig.dir.join("robots.txt"), "").unwrap();
     rig.publish("maps", &noise(1_000, 1), &[]);
     wait_for_release(&rig.dir, first);
+    assert!(rig.dir.join("robots.txt").exists());
     rig.truck("truck", &[&rig.web.link()]).device.wait_for("list", &list(1_000, 0));
 }
 
@@ -106,4 +108,21 @@ fn a_mirror_that_cannot_be_written_shows_in_status_and_catches_up() {
     fs::remove_file(dir.join("payloads")).unwrap();
     wait_for_release(&dir, version);
     gateway.wait_until_well();
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_release_that_does_not_fit_the_disk_leaves_room_for_a_revocation() {
+    let fleet = Fleet::new();
+    let (dir, mut run) = (fleet.path("mirror"), std::process::Command::new("unshare"));
+    fs::create_dir(&dir).unwrap();
+    fleet.publish("maps", &noise(3_000_000, 1));
+    let script = r#"mount -t tmpfs -o size=1m tmpfs "$1" && exec "$0" issuer run "$2" --mirror "$1""#;
+    run.args(["--mount", "sh", "-c", script])
+        .arg(fleet.issuer("run").get_program())
+        .args([&dir, &fleet.path("issuer")]);
+    let issuer = crate::support::Process::spawn(&mut run, fleet.path("log"));
+    wait_until("the disk is full", || issuer.log().contains("No space left"));
+    let seen = std::path::PathBuf::from(format!("/proc/{}/root{}", issuer.id(), dir.display()));
+    wait_for_release(&seen, fleet.publish_with("revocations", &noise(400_000, 2), &["--urgent"]));
 }
