@@ -34,9 +34,9 @@ fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
 }
 
 #[test]
-fn probes_miss_contacts_of_a_few_frames_between_two_spent_budgets() {
+fn contacts_of_a_few_frames_waste_two_spent_budgets() {
     // Each is near the edge, so any change to a device's draws may let it pass.
-    for seed in [12_000_034, 12_000_287, 12_000_318] {
+    for seed in [1_344, 12_000_287, 12_000_318] {
         let failure = driftcast_lab::explore::passes(seed..seed + 1, 1, &|_, _| {}).pop();
         expect_failure(&format!("explore --passes --seed {seed}"), failure.map(|(_, failure)| failure.to_string()));
     }
