@@ -78,8 +78,10 @@ A model that wrote none of the above tried both cases, and compared the ported s
   built, because OPA would have no policy for a poll, or for good if it refused the second bundle. The other ports are as strict.
 - **The second case stands.** A device that remembered an acceptance could spare one OPA, but a second OPA that persists its bundles sends the same request.
 - **There is a third.** After a retirement, an OPA that no longer names the class looks like one that has yet to ask. Silence was believed after 150 s, so
-  `--max-age` passed while an OPA that polls every five minutes enforced the retired class. The limit is now at least twice OPA's last pause. It is 150 s again
-  after a restart of the daemon, until OPA has asked.
+  `--max-age` passed while an OPA that polls every five minutes enforced the retired class. The limit is now at least twice OPA's last pause. The device saves
+  that pause in whole minutes, so it holds after a restart of the daemon too.
+- **A release's word for its roots is not enough.** A thief could state roots for a bundle without them, whose data would then outlast `revoke` with no
+  alarm. So the device reads each bundle once when OPA first asks for it. That was found by reading, and its cost in time was not measured.
 - **The manual's way to gain roots failed for signed bundles.** A signed empty bundle without roots claims all data for as long as OPA asks for it, so OPA refused the new class
   at two starts of three. The manual now has the new class replace the old one in OPA's config.
 

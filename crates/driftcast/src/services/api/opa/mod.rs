@@ -6,7 +6,7 @@ mod retirement;
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use driftcast_core::ClassName;
 use driftcast_core::node::{ClassState, Status};
+use driftcast_core::statement::OpaClass;
 use driftcast_issuer::guard::opa::Archive;
 use driftcast_store::locked;
 use tokio::sync::Notify;
@@ -68,18 +69,14 @@ impl Opa {
         self.with(class, active, |dialogue| dialogue.end_long_poll(Instant::now()));
     }
 
-    /// Only a release of an earlier issuer does not say, and its bundle is read.
     async fn has_roots(&self, class: &ClassName, active: &Active) -> Option<bool> {
-        if let Some(kinds) = &active.opa {
-            return Some(kinds.has_roots);
-        }
         let sha256 = active.sha256.clone()?;
         if let Some((_, has_roots)) = locked(&self.read).get(class).filter(|(read, _)| *read == sha256) {
             return Some(*has_roots);
         }
-        let path = active.path.clone();
-        let read = move || Ok(Archive::read(BufReader::new(File::open(path)?)));
-        let kinds = self.workers.run(read).await.ok()??.kind();
+        let (path, stated) = (active.path.clone(), active.opa.clone());
+        let read = move || Ok(kinds_of(BufReader::new(File::open(path)?), stated));
+        let kinds = self.workers.run(read).await.ok()??;
         self.with(class, active, |dialogue| dialogue.record.learn(&kinds));
         locked(&self.read).insert(class.clone(), (sha256, kinds.has_roots));
         Some(kinds.has_roots)
@@ -137,6 +134,12 @@ impl Opa {
     }
 }
 
+/// OPA goes by the bundle, so what its release has `stated` counts only if that cannot be read. An earlier issuer states
+/// nothing, and a thief who stated roots for a bundle without them would leave data in OPA with no alarm.
+fn kinds_of(bundle: impl BufRead, stated: Option<OpaClass>) -> Option<OpaClass> {
+    Archive::read(bundle).map(|archive| archive.kind()).or(stated)
+}
+
 /// The classes that OPA has asked for.
 pub fn asked_classes(data: &Path) -> impl Iterator<Item = ClassName> {
     record::read_all(data).into_keys()
@@ -154,4 +157,18 @@ pub fn saved_faults(data: &Path, status: &Status) -> BTreeMap<ClassName, OpaFaul
         Some((name, record.fault(record.is_behind(wanted_tag))?))
     };
     record::read_all(data).into_iter().filter_map(fault).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bundle_without_roots_is_known_for_one_whatever_its_release_states() {
+        let (mut bundle, mut header) = (tar::Builder::new(Vec::new()), tar::Header::new_ustar());
+        header.set_size(2);
+        bundle.append_data(&mut header, "data.json", &b"{}"[..]).unwrap();
+        let stated = OpaClass { has_roots: true, ..OpaClass::default() };
+        assert_eq!(kinds_of(&bundle.into_inner().unwrap()[..], Some(stated)), Some(OpaClass::default()));
+    }
 }

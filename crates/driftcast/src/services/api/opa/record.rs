@@ -27,6 +27,9 @@ pub struct Record {
     /// Whether any is known to have named none.
     pub had_no_roots: bool,
     pub rootless_data: RootlessData,
+    /// The whole minutes between OPA's last two requests. Seconds would make each request a write.
+    #[serde(default)]
+    pub pause_minutes: u64,
     /// The ETag of the last bundle without roots that OPA loaded. An OPA that shows it has no data but the class's.
     pub rootless_tag: Option<String>,
 }

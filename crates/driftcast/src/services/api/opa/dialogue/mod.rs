@@ -62,6 +62,8 @@ pub struct Dialogue {
     last_deadline: Instant,
     /// How long OPA had been silent before its last request.
     last_pause: Duration,
+    /// False until OPA's first request, whose pause began before this daemon did.
+    has_heard: bool,
     /// When long polls were answered with 304, which are yet to be renewed.
     renewals: Vec<Instant>,
     behind_since: Option<Instant>,
@@ -73,13 +75,14 @@ impl Dialogue {
     pub fn new(record: Record, now: Instant) -> Self {
         Self {
             is_overdue: record.holds.is_some(),
+            last_pause: Duration::from_secs(record.pause_minutes.saturating_add(1).saturating_mul(60)),
             record,
             offer: None,
             misses: 0,
             empty_offers: 0,
             last_miss: now,
             last_deadline: now,
-            last_pause: Duration::ZERO,
+            has_heard: false,
             renewals: Vec::new(),
             behind_since: None,
         }
@@ -87,7 +90,10 @@ impl Dialogue {
 
     /// `has_roots` is that of the `active` bundle, if it is known.
     pub fn hear(&mut self, request: &Request<'_>, active: &Active, has_roots: Option<bool>, now: Instant) {
-        self.last_pause = now.saturating_duration_since(self.last_deadline);
+        let pause = now.saturating_duration_since(self.last_deadline);
+        if std::mem::replace(&mut self.has_heard, true) || pause > self.last_pause {
+            (self.last_pause, self.record.pause_minutes) = (pause, pause.as_secs() / 60);
+        }
         self.last_deadline = self.last_deadline.max(request.deadline);
         let offer = self.offer.take_if(|offer| request.holds(&offer.tag));
         let is_cleared = active.sha256.is_none() && request.holds(&Empty::ClaimingAll.tag());
@@ -182,7 +188,7 @@ impl Dialogue {
         let is_suspect =
             self.record.holds.as_deref() == Some("") || self.record.rootless_data == RootlessData::LeftOver;
         // An OPA that polls seldom is silent for long, and still enforces the class. Its pauses vary at random.
-        let limit = (2 * self.last_pause).max(if is_suspect { SILENCE } else { POLL_LIMIT });
+        let limit = self.last_pause.saturating_mul(2).max(if is_suspect { SILENCE } else { POLL_LIMIT });
         if is_removed && now - self.last_deadline >= limit {
             self.record.holds = Some(RETIRED.into());
             if self.record.rootless_data == RootlessData::LeftOver {

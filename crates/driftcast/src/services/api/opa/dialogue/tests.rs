@@ -174,6 +174,18 @@ fn an_opa_that_polls_every_five_to_ten_minutes_is_not_taken_to_have_dropped_a_re
 }
 
 #[test]
+fn an_opa_that_polls_seldom_is_still_waited_for_after_a_restart_of_the_daemon() {
+    let mut story = Story::with_loaded(true);
+    story.fault_after(600);
+    story.ask("one");
+    story.dialogue = Dialogue::new(story.dialogue.record.clone(), story.now);
+    story.fault_after(5);
+    story.ask("one");
+    story.activate(None, true);
+    assert_eq!([story.fault_after(1_200), story.fault_after(200)], [BEHIND, None]);
+}
+
+#[test]
 fn a_client_that_asks_once_and_shows_no_bundle_is_no_fault() {
     let mut story = Story::new();
     story.activate(Some("one"), true);
