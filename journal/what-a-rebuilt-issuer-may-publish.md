@@ -86,8 +86,9 @@ Leaving the field out of that job would also have kept the revocation, but only 
 
 ## A second reading, by a model that wrote none of this
 
-- **The snapshot's two runs hold.** The root key's note is the only record outside the snapshot, and no publication writes to it. The report is weaker than it sounds:
-  a truck that is first heard after the class's next release has none to make.
+- **The snapshot's two runs hold.** The root key's note is the only record outside the snapshot, and no publication writes to it. The report was weaker than it sounded:
+  a truck that was first heard after the class's next job had none to make. So a plain `revoke` now leaves a blind spot, which routine releases hand on without
+  claiming the revocation of keys. That costs each about 10 bytes until the next rotation, and the thief can raise conflicts until an urgent publication or `--overrule`.
 - **An earlier gateway passes on no report across a rotation.** Behind one, an upgraded truck kept its revocation and failed its own status, an earlier truck gave
   it up, and `issuer status` passed. An urgent publication brought all three to one version. So gateways are upgraded first.
 - **The ported scripts are as strict.** Each only adds a flag that the issuer now asks for, and three have a stricter verdict.

@@ -3,7 +3,7 @@
 use driftcast_format::statement::{Lineage, Release, ReleaseBody, StatementError};
 use driftcast_format::{ClassName, Version};
 
-use crate::history::Mark;
+use crate::history::{Mark, Sight};
 use crate::naming::DecisionName;
 use crate::replica::authorship;
 use crate::replica::ledger::{self, Ledger};
@@ -170,14 +170,19 @@ pub(crate) fn carry_over(
     let is_log_whole = !machine.may_have_partner(&old.state);
     // Without the operator's word, devices go on reporting an urgent release that this displaces. A restored snapshot
     // looks intact, so that may be one of the operator's own.
-    let revoked_before = if revocation.overrule { Some(trust.epoch()) } else { old.state.revocations.last().copied() };
+    let (revoked_before, sight) = match revocation.overrule {
+        true => (Some(trust.epoch()), Sight::Clear),
+        false => (old.state.revocations.last().copied(), Sight::Blind),
+    };
     for candidate in candidates.iter_mut().filter(|candidate| candidate.is_signed_again()) {
         let Some((entry, own)) = last_line(old, &candidate.class) else { continue };
         let body = match revocation.overrule || is_log_whole {
             true => {
                 let history = old.state.history(&candidate.class);
                 let postdated = history.postdated(own.issued);
-                let lineage = Lineage { postdated, revoked_before, ..history.succession().0 };
+                let spots_of = |head: &Mark| old.blind_spots(&candidate.class, head);
+                let blind_spots = history.blind_spots(spots_of, version, true, sight);
+                let lineage = Lineage { postdated, revoked_before, blind_spots, ..history.succession().0 };
                 ReleaseBody { version, urgent: version, repeats: None, lineage, ..(**own).clone() }
             }
             false => ReleaseBody { version, repeats: Some(own.decision()), ..(**own).clone() },

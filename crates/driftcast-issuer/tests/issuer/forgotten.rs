@@ -122,7 +122,10 @@ fn a_plain_rotation_lets_no_routine_job_undo_a_revocation_and_no_urgent_one_in_s
 #[test]
 fn a_truck_reports_what_a_revocation_of_keys_displaced_unless_the_operator_overruled_them() {
     let plain = Change { revocation: Some(Revocation::default()), ..Change::default() };
-    assert_eq!(after_snapshot(&plain, &[]), (false, true));
+    for jobs in [0, 1, 5] {
+        assert_eq!(after_snapshot(&plain, &vec![false; jobs]), (false, true), "after {jobs} jobs");
+    }
+    assert_eq!(after_snapshot(&plain, &[true, false]), (false, false));
     assert_eq!(after_snapshot(&revocation(), &[]), (false, false));
     assert_eq!(after_snapshot(&revocation(), &[false]), (false, false));
 }
