@@ -12,13 +12,13 @@ Tests with real NATs, name servers and balancers found six ways for a truck to s
 | A name that was pointed elsewhere was found after up to 300 s, while lookups took 4.7 MB a day on a host with router advertisements. | The same: lookups went by the clock and by netlink, and not by need. |
 | A gateway that had lost the issuer kept its trucks for good. | The same, for stale heartbeats. |
 
-`bench/cellular.py` gives the time to the next revocation, in one run each:
+`bench/cellular.py` gives the time to the next revocation, in one run before and two after:
 
 | | before | after |
 |---|---|---|
 | one of a name's two gateways dies | 49.5 s | 50 to 51 s |
-| the name is pointed elsewhere | 250 s | 53 s |
-| the gateway in use loses the issuer | over 660 s | 180 s |
+| the name is pointed elsewhere | 250 s | 53 to 54 s |
+| the gateway in use loses the issuer | over 660 s | 175 to 180 s |
 
 The first was already bound by the poll's period. It now waits for 2 s of doubt, where the old link tried the next address after one timeout.
 A dead NAT entry now costs under a minute, and 1 MB from a name with two gateways costs 1.13.

@@ -22,6 +22,18 @@ Only the last was built. The others' figures are computed from frame sizes, with
 | Give the link no turns while both ends agree | 230 B | 4.6 MB | Each minute's heartbeat would pile up in its queue, and go out with the next release. |
 | The poll states the truck's terms, its reply has the heartbeat, and the relay is told to be quiet | 230 B | 4.6 MB | Chosen. |
 
+`bench/cellular.py` measured these over 30 minutes, in one run each:
+
+| | a month |
+|---|---|
+| before | 19.95 MB |
+| no options: only the lookups every 5 minutes are gone | 17.47 MB |
+| `confirm=15m` | 4.78 MB, or 6.83 at 10% loss each way |
+| with `nat=10m` too, and a poll at least every 500 s | 1.10 MB |
+
+That longest pause is now 400 s, which adds a computed 0.22 MB. A gateway that has lost the issuer is left 160 s, one pause and 20 s later, and 500 s broke the ten
+minutes. A gateway that told its quiet guests when it turned stale would allow the longer pause again.
+
 ## The frames
 
 [links.md](../docs/links.md#udp) has the bytes of the first two, which are built.

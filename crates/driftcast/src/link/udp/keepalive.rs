@@ -12,8 +12,9 @@ const GRACE_US: u64 = 250_000_000;
 const USUAL_PAUSE_US: u64 = 50_000_000;
 /// An earlier release forgets a guest after five minutes, whatever it announces. Meeting anew costs more than a poll.
 const EARLIER_PAUSE_US: u64 = 240_000_000;
-/// A dead gateway must be found in time for the ten minutes in which a revocation is promised.
-const LONGEST_PAUSE_US: u64 = 500_000_000;
+/// A gateway that has lost the issuer says so only in a reply, and it takes three minutes to show and to be left. This
+/// keeps all of that within the ten minutes in which a revocation is promised.
+const LONGEST_PAUSE_US: u64 = 400_000_000;
 /// A NAT gives its full time only to an entry that has lasted a while, which for Linux is 2 s. So a keepalive that may
 /// have made a new entry is followed by another this soon.
 const SECOND_PAUSE_US: u64 = 4_000_000;
