@@ -96,3 +96,7 @@ Leaving the field out of that job would also have kept the revocation, but only 
 - **The history explorer let the issuer refuse any routine job as unsure,** which was looser than before. Each history now ends with a job of each class, which must pass.
   Its other changes let it take a suspected theft for an alarm, which `issuer status` does too, and settle only what was first heard after the remedy.
 - **`bench/checker` excuses such a refusal with a bucket until both machines have published urgently,** though one is enough. That can hide a needless refusal, and no undone revocation.
+
+A third model read the three rules that the second had loosened in the checkers, and accepted them. The two that excuse a refusal after a revocation of keys
+can hide only a needless refusal, and each history must still end with routine jobs that pass. The one that lets a job pass beside a revocation of keys
+requires the same class, bundle and date as an earlier decision, so nothing that the job replaces is new.
