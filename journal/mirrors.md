@@ -83,3 +83,6 @@ any time from that bound on.
 - An answer that overdrew a budget was charged to the upkeep bucket, and stopped all polls for five hours at 1 MB a day. Upkeep now pays at most three times what was sent.
 - A retirement's payload came and went, so a head went from A to B and back, and a cache answered each with the other. A device that meets a former head now asks at a new address.
 - The blocks of a release that did not fit the mirror's disk stayed, and kept out a revocation.
+- A truck that lost its signal for 70 s, while a revocation was published, heard nothing until its poll ran out after 630 s, and its status looked well. The server had
+  closed the idle connection before its next retransmission, and only the truck can find that out. A shorter `wait` would cost a whole poll and a heartbeat each time, and a TCP probe costs 104 bytes.
+- To read on in a file from a server that ignores ranges took 197 kB of a budget of 100 kB. To stop at the budget's end fetched the same start of the file for ever. Such a file now waits until all of it is paid for.

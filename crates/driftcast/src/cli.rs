@@ -52,11 +52,16 @@ enum Command {
     },
 }
 
-/// An error may quote any argument, and a PKCS#11 URI may have been given where none belongs.
-pub fn without_pins(message: &str) -> String {
+/// An error may quote any argument, such as a PKCS#11 URI with its PIN, or a mirror's address with a login.
+pub fn without_secrets(message: &str) -> String {
     let hide = |word: &str| match word.to_ascii_lowercase().find("pin-value=") {
         Some(at) => format!("{}pin-value=...{}", &word[..at], &word[word.trim_end().len()..]),
-        None => word.into(),
+        None => match word.split_once("://").zip(word.rsplit_once('@')) {
+            Some(((scheme, _), (_, rest))) if scheme.starts_with(['\'', '"']) && scheme[1..].starts_with("http") => {
+                format!("{scheme}://...@{rest}")
+            }
+            _ => word.into(),
+        },
     };
     message.split_inclusive(char::is_whitespace).map(hide).collect()
 }
@@ -66,7 +71,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
     LazyLock::force(&BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
     let matches = config::apply(Cli::command(), &args)?.try_get_matches_from(args).unwrap_or_else(|error| {
-        let shown = without_pins(&error.to_string());
+        let shown = without_secrets(&error.to_string());
         if shown == error.to_string() {
             error.exit()
         }

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 fn main() -> ExitCode {
     driftcast::keep_if_asked().unwrap_or_else(driftcast::cli::main).unwrap_or_else(|error| {
-        eprintln!("error: {}", driftcast::cli::without_pins(&format!("{error:#}")));
+        eprintln!("error: {}", driftcast::cli::without_secrets(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

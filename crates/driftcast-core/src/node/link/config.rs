@@ -176,7 +176,8 @@ impl Allowance {
         Self { upkeep_bytes: self.upkeep_bytes.map(|_| 0), ..self }
     }
 
-    pub(super) fn bytes(&self, traffic: Traffic) -> u64 {
+    /// What this kind of traffic may have.
+    pub fn bytes(&self, traffic: Traffic) -> u64 {
         match traffic {
             Traffic::Probe | Traffic::Ordinary => self.ordinary_bytes,
             Traffic::Urgent => self.urgent_bytes.max(self.ordinary_bytes),

@@ -65,10 +65,13 @@ struct Fetcher<'a> {
     session: &'a Session,
     range_bytes: u64,
     draw: u32,
+    /// Whether the last range that was asked for was answered with all of its file.
+    ignores_ranges: bool,
 }
 
 pub async fn run(session: &Session) -> Infallible {
-    let mut fetcher = Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw: getrandom::u32().unwrap_or(0) };
+    let draw = getrandom::u32().unwrap_or(0);
+    let mut fetcher = Fetcher { session, range_bytes: FIRST_RANGE_BYTES, draw, ignores_ranges: false };
     let mut heads = session.head.subscribe();
     let _ = heads.changed().await;
     loop {
@@ -174,10 +177,15 @@ impl Fetcher<'_> {
     async fn symbols(&mut self, Order { mut reader, bytes, traffic }: Order, is_news: &mut bool) -> Result<()> {
         let (file, asked_bytes) = (reader.file(), bytes.end - bytes.start);
         let range = (RANGE, HeaderValue::try_from(format!("bytes={}-{}", bytes.start, bytes.end - 1))?);
+        let is_whole_paid = file.file_bytes() <= self.session.allowance().await.bytes(traffic).max(asked_bytes);
+        let unpaid = "the server ignores ranges, and the budget cannot pay for all of the file";
+        ensure!(is_whole_paid || !self.ignores_ranges, unpaid);
         let mut reply = self.session.client.get(&file.path(), Some(range), Duration::ZERO).await?;
         let is_ranged = reply.response.status() == StatusCode::PARTIAL_CONTENT;
+        self.ignores_ranges = !is_ranged && asked_bytes < file.file_bytes();
         let problem = "the server ignores ranges, so a change can cost a whole file";
-        self.session.note(Topic::Ranges, (!is_ranged && asked_bytes < file.file_bytes()).then(|| problem.into()));
+        self.session.note(Topic::Ranges, self.ignores_ranges.then(|| problem.into()));
+        ensure!(is_whole_paid || is_ranged, unpaid);
         if !is_ranged {
             reader = BlockReader::new(file);
         }
@@ -190,7 +198,7 @@ impl Fetcher<'_> {
     }
 
     /// Gives the node each record that passes its check, for as long as they are of use and paid for. A whole
-    /// file cannot be resumed, so it is read on at the price of a debt.
+    /// file cannot be resumed, so it is begun only if all of it is paid for.
     async fn read(&self, reply: &mut Reply<'_>, body: &mut Body, is_ranged: bool, is_news: &mut bool) -> Result<()> {
         let (file, traffic) = (body.reader.file(), body.traffic);
         while let Some(bytes) = reply.next().await? {

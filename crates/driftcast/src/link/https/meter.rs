@@ -8,6 +8,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
+use std::time::{Duration, Instant};
 
 use driftcast_core::node::Traffic;
 use hyper::Uri;
@@ -24,6 +25,11 @@ const IPV4_HEADER_BYTES: usize = 52;
 const IPV6_HEADER_BYTES: usize = 72;
 /// The packets without data that open and close a connection, each way.
 const HANDSHAKE_PACKETS: usize = 3;
+/// An idle connection is probed this often. A server gives up on an answer that it cannot deliver for about a minute,
+/// and only a probe then shows that the long poll is over.
+const PROBE_GAP: Duration = Duration::from_secs(240);
+/// A probe that is not answered is repeated after this long, so many times.
+const PROBE_RETRIES: (Duration, u32) = (Duration::from_secs(15), 8);
 
 /// The bytes that have not been billed yet.
 #[derive(Default)]
@@ -79,6 +85,9 @@ impl Service<Uri> for Dialer {
         let (Self { tally, ends }, mut connector) = (self.clone(), HttpConnector::new());
         connector.enforce_http(false);
         connector.set_nodelay(true);
+        connector.set_keepalive(Some(PROBE_GAP));
+        connector.set_keepalive_interval(Some(PROBE_RETRIES.0));
+        connector.set_keepalive_retries(Some(PROBE_RETRIES.1));
         // It is shared out among a name's addresses, so one that is silent does not keep the others from being tried.
         connector.set_connect_timeout(Some(super::client::ANSWER_LIMIT));
         Box::pin(async move {
@@ -88,7 +97,7 @@ impl Service<Uri> for Dialer {
             let header_bytes = if own.is_ipv4() { IPV4_HEADER_BYTES } else { IPV6_HEADER_BYTES };
             tally.received.fetch_add(HANDSHAKE_PACKETS * header_bytes, Relaxed);
             ends.get_or_init(|| (own, peer));
-            Ok(TokioIo::new(Metered { stream, tally, header_bytes }))
+            Ok(TokioIo::new(Metered { stream, tally, header_bytes, read_at: Instant::now() }))
         })
     }
 }
@@ -97,6 +106,7 @@ pub struct Metered {
     stream: TcpStream,
     tally: Arc<Tally>,
     header_bytes: usize,
+    read_at: Instant,
 }
 
 impl Metered {
@@ -127,6 +137,9 @@ impl AsyncRead for Metered {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
         self.count(buffer.filled().len() - before, &self.tally.received, &self.tally.sent);
+        let idle = std::mem::replace(&mut self.read_at, Instant::now()).elapsed();
+        let probe_bytes = idle.div_duration_f64(PROBE_GAP) as usize * self.header_bytes;
+        [&self.tally.sent, &self.tally.received].iter().for_each(|bytes| _ = bytes.fetch_add(probe_bytes, Relaxed));
         Poll::Ready(Ok(()))
     }
 }

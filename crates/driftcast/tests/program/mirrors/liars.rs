@@ -247,12 +247,24 @@ fn a_head_that_changes_without_end_is_polled_no_faster() {
 #[test]
 fn an_answer_that_overdraws_the_budget_stops_no_poll() {
     let rig = Rig::new();
-    rig.web.behave(|request, dir| Answer::honest(&Request { range: None, ..request.clone() }, dir));
     rig.publish("maps", &noise(1_400_000, 1), &[]);
+    rig.web.spoil("heartbeats", |answer| Answer { body: [answer.body, vec![0; 64_000]].concat(), ..answer });
     let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=1MB", rig.web.at)]);
     truck.wait_for_problem("holding back all but urgent data until");
     rig.publish("revocations", b"deny 17", &["--urgent"]);
     truck.device.wait_for("revocations", b"deny 17");
+}
+
+#[test]
+fn a_server_that_ignores_ranges_is_asked_only_once_for_a_file_that_the_budget_cannot_pay_for() {
+    let rig = Rig::new();
+    rig.web.behave(|request, dir| Answer::honest(&Request { range: None, ..request.clone() }, dir));
+    rig.publish("maps", &noise(1_400_000, 1), &[]);
+    let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=1MB", rig.web.at)]);
+    truck.wait_for_problem("the budget cannot pay for all of the file");
+    rig.publish("revocations", b"deny 17", &["--urgent"]);
+    truck.device.wait_for("revocations", b"deny 17");
+    assert_eq!(rig.web.requests("payloads").len(), 2);
 }
 
 #[test]

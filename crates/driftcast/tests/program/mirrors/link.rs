@@ -237,6 +237,7 @@ fn a_link_that_cannot_work_is_refused_with_its_cause() {
         (format!("https://127.0.0.1:1/fleet?ca={secret}"), "no PEM certificate"),
         ("https://127.0.0.1:1/fleet?ca=/none".into(), "CA file /none"),
         ("https://me@127.0.0.1:1/fleet".into(), "token=FILE"),
+        ("https://me:se@cret@127.0.0.1:1/fleet".into(), "'https://...@127.0.0.1:1/fleet'"),
         ("https://127.0.0.1:99999".into(), "port"),
         ("https://".into(), "https://HOST"),
         ("https://127.0.0.1:1?poll=10ms".into(), "poll is a time"),
@@ -267,4 +268,23 @@ fn a_long_poll_does_not_outlast_the_address_that_it_was_made_from() {
     road.ip("address flush dev cell; address add 192.0.2.3/24 dev cell");
     fleet.publish_with("list", b"deny 17, 42", &["--urgent"]);
     truck.wait_for("list", b"deny 17, 42");
+}
+
+/// A server that gave up on its answer while the truck was in a tunnel says so only when it is probed.
+#[test]
+fn a_held_poll_is_probed_within_five_minutes() {
+    let at = address();
+    let rig = Rig::with(&["--serve", &at.to_string()]);
+    rig.publish("list", b"deny 17", &[]);
+    let truck = rig.truck("truck", &[&format!("http://{at}")]);
+    truck.device.wait_for("list", b"deny 17");
+    let SocketAddr::V4(at) = at else { unreachable!() };
+    let peer = format!("{:08X}:{:04X}", u32::from_ne_bytes(at.ip().octets()), at.port());
+    wait_until("the system has a probe's timer running", || {
+        fs::read_to_string("/proc/net/tcp").unwrap().lines().any(|line| {
+            let fields = Vec::from_iter(line.split_whitespace());
+            let centiseconds = fields[5].strip_prefix("02:").map(|left| u32::from_str_radix(left, 16).unwrap());
+            fields[2] == peer && centiseconds.is_some_and(|left| left < 30_000)
+        })
+    });
 }
