@@ -56,7 +56,7 @@ fn read(device: &mut Station, files: &BTreeMap<String, Vec<u8>>, [of_head, of_he
     device.node.lacked_by(&head);
     // A root comes first, and then what it has signed.
     for _ in 0..2 {
-        for (file, _) in device.node.lacked_statements(device.now, &head) {
+        for (file, _) in device.node.lacked_statements(&head) {
             let statement = head.inline(file).cloned().or_else(|| file.open(files.get(&file.path())?));
             let _ = statement.map(|statement| device.node.take_fetched(device.now, statement));
         }

@@ -103,7 +103,7 @@ impl Catalog {
                 class.bounds.push(release.clone());
                 class.dates.hear(release.issued, now);
             }
-            if is_upheld && class.would_take(release.version, release.urgent, now, |_| false) {
+            if is_upheld && class.would_take(release.version, release.urgent, || false) {
                 class.take(release.clone(), now);
             } else if !is_upheld && release.version > class.newest_version() {
                 class.rumoured = Some(release.version);
@@ -135,9 +135,10 @@ impl Catalog {
             let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
             let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
             class.rumoured = class.rumoured.max(listed).max(dropped);
-            class.fallback.take_if(|(fallback, _)| !self.trust.upholds(fallback));
+            class.in_between.extract(|release| !self.trust.upholds(release));
             if class.newest.is_none() {
-                class.newest = class.fallback.take().map(|(fallback, _)| fallback);
+                let highest = class.in_between.releases().map(|release| release.version).max();
+                class.newest = class.in_between.extract(|release| Some(release.version) == highest).pop();
             }
             (class.vouched, class.confirmed) = (None, None);
         }
@@ -352,7 +353,8 @@ impl Catalog {
     pub fn vouch(&mut self, clock: &Clock) {
         self.fresh_heartbeat.take_if(|heartbeat| !clock.is_after_start(heartbeat.time));
         for (id, class) in &mut self.classes {
-            let fresh = class.targets().filter(|release| class.dates.is_fresh(release.issued, clock));
+            let others = class.in_between.others().filter(|release| class.takes && class.is_eligible(release));
+            let fresh = class.targets().chain(others).filter(|release| class.dates.is_fresh(release.issued, clock));
             // The issuer's heartbeat leaves out the classes that have ended, and all that a delegate publishes. Another
             // word counts only beside it, since the issuer may have published the class too.
             let retirement = class.targets().next().filter(|release| release.retires).map(|release| release.version);

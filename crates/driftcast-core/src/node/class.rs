@@ -1,5 +1,9 @@
 //! One class as a node knows it, and the rules for which of its releases the node would take next.
 
+mod in_between;
+
+use self::in_between::InBetween;
+pub use self::in_between::{Prospect, STUCK_US};
 use super::Config;
 use super::carried::Carried;
 use super::dates::Dates;
@@ -9,14 +13,6 @@ use super::waypoint::Waypoint;
 use crate::payload::PayloadId;
 use crate::statement::{Head, Release, ReleaseLead, Trust};
 use crate::{ClassName, Timestamp, Uptime, Version};
-
-/// How long an in-between release that made no progress is refused, so that others get a turn.
-const COOLDOWN_US: u64 = 60_000_000;
-/// Added for each such release. It is longer than a turn, so a relay that has many cannot go round them for ever.
-const COOLDOWN_EACH_US: u64 = 6_000_000;
-const MAX_COOLING: usize = 512;
-/// An in-between release that has had no new symbol for this long gives way to another like it.
-pub const STUCK_US: u64 = 3_000_000;
 
 pub struct Class {
     pub name: ClassName,
@@ -33,8 +29,7 @@ pub struct Class {
     pub active: Option<Release>,
     /// The highest release that the newest root upholds.
     pub newest: Option<Release>,
-    /// A release below the newest that includes an urgent version which the device lacks, and when it was taken.
-    pub fallback: Option<(Release, Uptime)>,
+    pub in_between: InBetween,
     /// Set if the node only relays the class.
     pub carried: Option<Carried>,
     pub history: History,
@@ -50,7 +45,6 @@ pub struct Class {
     pub confirmed: Option<(Version, Timestamp)>,
     pub dates: Dates,
     pub work: Work,
-    cooling: Vec<(Version, Uptime)>,
     /// A release whose date was first heard on another bundle, and when it was heard itself.
     same_date: Option<(Version, Uptime)>,
 }
@@ -76,7 +70,7 @@ pub struct Work {
     pub short_bytes: u64,
     /// How much memory beyond the limit making the newest release would take.
     pub short_memory_bytes: u64,
-    /// Whether the in-between release needs nothing more from a neighbour, and nothing is known to stop it.
+    /// Whether the fallback needs nothing more from a neighbour, and nothing is known to stop it.
     pub is_fallback_in_hand: bool,
     /// This in-between release was in hand, and did not fit.
     pub unfit: Version,
@@ -100,7 +94,7 @@ impl Class {
             rumoured: None,
             active: None,
             newest: None,
-            fallback: None,
+            in_between: InBetween::new(takes),
             history: History::default(),
             rival: None,
             displaced: None,
@@ -109,7 +103,6 @@ impl Class {
             confirmed: None,
             dates: Dates::default(),
             work: Work::default(),
-            cooling: Vec::new(),
             same_date: None,
         }
     }
@@ -129,14 +122,18 @@ impl Class {
     }
 
     pub fn fallback(&self) -> Option<&Release> {
-        self.fallback.as_ref().map(|(release, _)| release)
+        self.in_between.releases().next()
     }
 
     /// The releases that the device would activate, best first.
     pub fn targets(&self) -> impl Iterator<Item = &Release> {
-        let ahead = |release: &&Release| self.takes && release.version > self.active_version() && self.admits(release);
         let repair = self.lost().filter(|lost| self.is_repair(lost));
-        self.newest.iter().chain(self.fallback()).chain(repair).filter(ahead)
+        self.newest.iter().chain(self.fallback()).chain(repair).filter(|it| self.takes && self.is_eligible(it))
+    }
+
+    /// Whether the device may move to `release`. Every release that is fetched for activation, or built, passes here.
+    pub fn is_eligible(&self, release: &Release) -> bool {
+        release.version > self.active_version() && self.admits(release)
     }
 
     /// The floor's own release, while its bundle should be active and is not.
@@ -197,9 +194,9 @@ impl Class {
         self.newest.iter().chain(self.fallback()).chain(&self.active).chain(self.lost())
     }
 
-    /// [`Self::releases`], and then the former ones whose payloads or statements are kept.
+    /// [`Self::releases`], and then the other ones whose payloads or statements are kept.
     pub fn known_releases(&self) -> impl Iterator<Item = &Release> {
-        self.releases().chain(self.history.releases()).chain(&self.displaced)
+        self.releases().chain(self.in_between.others()).chain(self.history.releases()).chain(&self.displaced)
     }
 
     /// The earliest release that is held of those with the newest's urgent version, unless that is the newest itself.
@@ -215,7 +212,7 @@ impl Class {
         let is_whole = |release: &Release| release.len == 0 || release.whole().all(|spec| is_held(spec.id));
         let newest = self.newest.as_ref().filter(|newest| !is_whole(newest))?;
         let adds = |it: &Release| is_whole(it) || (is_deliverable(it, holdings) && !is_deliverable(newest, holdings));
-        let former = self.fallback().into_iter().chain(self.history.releases());
+        let former = self.in_between.releases().chain(self.history.releases());
         let former = former.filter(|it| it.version < newest.version && !it.retires);
         let former = former.filter(|it| !self.takes || self.is_in_between(it.version, it.urgent));
         former.filter(|it| trust.upholds(it) && adds(it)).max_by_key(|it| (it.urgent, is_whole(it), it.version))
@@ -229,7 +226,7 @@ impl Class {
         let leads_on = |former: &&Release| {
             former.version < release.version && release.offset_of(former.checkpoint.position).is_some()
         };
-        let former = self.history.releases().filter(leads_on);
+        let former = self.in_between.others().chain(self.history.releases()).filter(leads_on);
         former.filter(|it| trust.upholds(it) && is_held(it.checkpoint.payload.id)).max_by_key(|it| it.version)
     }
 
@@ -246,13 +243,9 @@ impl Class {
         active.or(self.carried.map(|carried| carried.decision)).is_some_and(|had| urgent > had)
     }
 
-    /// Raises [`Self::carried`] to what is held. An in-between release is done with once that includes its urgent version.
+    /// Raises [`Self::carried`] to what is held.
     pub fn note_carried(&mut self, holdings: &Holdings) {
-        let Some(carried) = self.carried else { return };
-        self.carried = Some(carried.advanced(self.known_releases(), holdings));
-        if self.fallback().is_some_and(|fallback| !self.lacks_urgent(fallback.urgent)) {
-            self.set_fallback_aside();
-        }
+        self.carried = self.carried.map(|carried| carried.advanced(self.known_releases(), holdings));
     }
 
     /// Whether a release is below the newest, and would bring an urgent version that the device lacks.
@@ -266,62 +259,48 @@ impl Class {
         !is_too_low && version > self.active_version()
     }
 
-    /// The former releases that could take the place of the in-between one.
+    /// The in-between releases, and the former ones that could join them.
     pub fn candidates(&self) -> impl Iterator<Item = &Release> {
-        let is_other = |release: &&Release| self.fallback().is_none_or(|held| held.version != release.version);
-        self.history.releases().filter(|release| self.is_in_between(release.version, release.urgent)).filter(is_other)
+        let is_other = |former: &&Release| self.in_between.releases().all(|it| it.version != former.version);
+        let known = self.in_between.releases().chain(self.history.releases().filter(is_other));
+        known.filter(|release| self.is_in_between(release.version, release.urgent))
     }
 
-    /// Whether a release would be taken. `gives_way` is asked only if it would replace the fallback, and is told whether
-    /// the release has lately been replaced itself.
-    pub fn would_take(
-        &self,
-        version: Version,
-        urgent: Version,
-        now: Uptime,
-        gives_way: impl FnOnce(bool) -> bool,
-    ) -> bool {
-        let cooldown_us = COOLDOWN_US + COOLDOWN_EACH_US * self.cooling.len() as u64;
-        let is_cooling =
-            || self.cooling.iter().any(|(cooling, at)| *cooling == version && now.since(*at) < cooldown_us);
+    /// Whether a release would be taken. `has_turn` is asked only of an in-between one that has no free place.
+    pub fn would_take(&self, version: Version, urgent: Version, has_turn: impl FnOnce() -> bool) -> bool {
         (version > self.newest_version() && self.is_ahead(version))
             || (self.is_in_between(version, urgent)
-                && self.fallback().is_none_or(|fallback| fallback.version != version && gives_way(is_cooling())))
+                && self.fallback().is_none_or(|fallback| fallback.version != version)
+                && (self.in_between.has_free_place(version) || has_turn()))
     }
 
-    /// Leaves the in-between release among the [candidates](Self::candidates).
-    pub fn set_fallback_aside(&mut self) {
-        self.fallback.take().into_iter().for_each(|(release, _)| self.history.remember(release));
-    }
-
-    /// Makes one of the [candidates](Self::candidates) the in-between release.
-    pub fn promote(&mut self, release: Release, now: Uptime) {
-        self.set_fallback_aside();
-        self.dates.hear(release.issued, now);
-        self.fallback = Some((release, now));
+    /// Makes the best of the [candidates](Self::candidates) the in-between releases, and leaves the rest to the history.
+    pub fn sort_in_between(&mut self, rated: Vec<(Release, Prospect)>, now: Uptime) {
+        self.in_between.sort(rated, now).into_iter().for_each(|release| self.history.remember(release));
+        self.in_between.releases().for_each(|release| self.dates.hear(release.issued, now));
+        self.work.is_fallback_in_hand = self.in_between.is_fallback_in_hand();
     }
 
     /// Takes a release that [`Self::would_take`] allows.
     pub fn take(&mut self, release: Release, now: Uptime) {
-        let is_repeat = self.releases().any(|held| (held.issued, held.sha256) == (release.issued, release.sha256));
+        let is_repeat = self
+            .releases()
+            .chain(self.in_between.others())
+            .any(|held| (held.issued, held.sha256) == (release.issued, release.sha256));
         if self.dates.has(release.issued) && !is_repeat {
             self.same_date = Some((release.version, now));
         }
         self.dates.hear(release.issued, now);
         self.rumoured = None;
         if release.version < self.newest_version() {
-            self.work.is_fallback_in_hand = false;
-            if let Some((old, _)) = self.fallback.replace((release, now)) {
-                self.cooling.retain(|(version, _)| *version != old.version);
-                self.cooling.insert(0, (old.version, now));
-                self.cooling.truncate(MAX_COOLING);
-                self.history.remember(old);
-            }
+            self.in_between.add(release, now);
         } else if let Some(old) = self.newest.replace(release) {
             (self.rival, self.is_newest_imported) = (None, false);
             if self.lacks_urgent(old.urgent) {
                 self.history.remember(old.clone());
-                self.fallback.get_or_insert((old, now));
+                if self.fallback().is_none() {
+                    self.in_between.add(old, now);
+                }
             }
         }
         let held: Vec<_> = self.releases().chain(self.candidates()).map(|release| release.issued).collect();
@@ -330,9 +309,6 @@ impl Class {
 
     pub fn activated(&mut self, release: Release) {
         self.floor = self.floor.max(Some(release.version));
-        self.fallback
-            .take_if(|(fallback, _)| fallback.urgent <= release.decision() || fallback.version <= release.version);
-        self.cooling.retain(|(version, _)| *version > release.version);
         (self.work.has_given_way, self.work.unread_since, self.history.donor) = (false, None, None);
         if let Some((_, heard_at)) = self.same_date.take_if(|(version, _)| *version == release.version) {
             self.dates.reassign(release.issued, heard_at);

@@ -3,7 +3,7 @@
 //! They hold log bytes and symbols that later payloads repeat, the checkpoints from which a mistake is undone, and
 //! what a slow neighbour is in the middle of fetching. Only the shortest way to the newest urgent version is offered to
 //! neighbours, or one in place of an active release or of a checkpoint.
-//! None is activated unless it first becomes its class's in-between release.
+//! None is activated unless it first becomes its class's fallback.
 
 use std::collections::BTreeSet;
 
@@ -24,10 +24,6 @@ pub struct History {
     /// The catalog's releases when it was last looked at.
     current: Vec<Release>,
     former: Vec<Former>,
-    /// The one that would be the next in-between release, which is kept with all that is held of it.
-    pub reserved: Option<Version>,
-    /// Whether it is asked for too, as nothing has come of it or of the in-between release.
-    pub is_reserve_wanted: bool,
     /// The earliest with the newest's urgent version, which is kept with its whole payloads.
     shortcut: Option<Version>,
     /// The one that a neighbour has offered for its checkpoint, which may be fetched, and when.
@@ -51,10 +47,6 @@ impl History {
 
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
         self.former.iter().map(|former| &former.release)
-    }
-
-    pub fn reserve(&self) -> impl Iterator<Item = &Release> {
-        self.releases().filter(|release| self.reserved == Some(release.version))
     }
 
     pub fn is_donor(&self, release: &Release) -> bool {
@@ -111,9 +103,7 @@ impl History {
             let (mut kept, mut depth) = (cover.add(&release), checkpoints);
             let checkpoint = &release.checkpoint.payload;
             checkpoints += usize::from(kept.contains(checkpoint) && cover.is_whole(checkpoint));
-            if self.reserved == Some(release.version) {
-                (kept, depth) = (release.payloads().copied().collect(), 0);
-            } else if leased.contains(&release) {
+            if leased.contains(&release) {
                 (kept, depth) = (whole(&cover, &release), 0);
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
                 continue;

@@ -30,7 +30,7 @@ impl Node {
     }
 
     /// The statements in a mirror that would be news if its head is right. No release counts before the next root.
-    pub fn lacked_statements(&self, now: Now, head: &Head) -> Vec<(StatementFile, Traffic)> {
+    pub fn lacked_statements(&self, head: &Head) -> Vec<(StatementFile, Traffic)> {
         let catalog = &self.state.catalog;
         let root = head.roots_after(catalog.trust.epoch()).take(1).map(|file| (file, Traffic::Urgent));
         let releases = head.releases.iter().filter(|entry| entry.version.epoch() <= catalog.trust.epoch());
@@ -38,7 +38,7 @@ impl Node {
             let class = catalog.classes.get(&entry.class);
             let is_news = |class: &Class| {
                 class.releases().all(|held| held.version != entry.version)
-                    && class.would_take(entry.version, entry.urgent(), now.uptime, |_| true)
+                    && class.would_take(entry.version, entry.urgent(), || true)
             };
             let is_urgent = class.map_or(entry.urgent() != Version::NONE, |class| class.lacks_urgent(entry.urgent()));
             class.is_none_or(is_news).then(|| (entry.file(), Traffic::of(is_urgent)))

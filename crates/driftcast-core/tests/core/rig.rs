@@ -112,6 +112,12 @@ impl Signer {
         self.sign(class, bundle, false, (release.log_start, release.position()), payloads)
     }
 
+    /// [`Self::step_and_checkpoint`], as an urgent release.
+    pub fn urgent_step_and_checkpoint(&mut self, class: &str, bundle: &[u8]) -> Published {
+        let Published { release, payloads, .. } = self.step_and_checkpoint(class, bundle);
+        self.sign(class, bundle, true, (release.log_start, release.position()), payloads)
+    }
+
     /// A release that is both a step from the last one, which was a checkpoint alone, and a checkpoint itself.
     pub fn step_and_checkpoint(&mut self, class: &str, bundle: &[u8]) -> Published {
         self.many_steps(class, bundle, 0)

@@ -224,3 +224,49 @@ fn a_parcel_with_an_in_between_release_gives_the_room_to_the_newest() {
     device.work();
     assert!(device.has(&newest), "{:?}", device.status("policy"));
 }
+
+#[test]
+fn withheld_releases_do_not_delay_the_one_that_a_neighbour_has() {
+    // The relay either gives nothing of them, or a few symbols of each.
+    for (held, symbols) in [(0, 0), (3, 0), (6, 0), (0, 2), (6, 2)] {
+        let mut signer = Signer::new(1400, 4);
+        let releases: Vec<_> = (0..8).map(|seed| signer.whole("policy", &noise(seed, 20_000), true)).collect();
+        let mut holder = Device::new(&signer, 1, radio(1400)).holding(&releases[held]);
+        let mut device = Device::new(&signer, 2, radio(1400));
+        for (_, withheld) in releases.iter().enumerate().rev().filter(|(place, _)| *place != held) {
+            device.hear_statement(withheld.release.statement());
+            withheld.frames(0..symbols).iter().for_each(|frame| device.hear(frame));
+        }
+        meet(&mut [&mut holder, &mut device], 0.0, 2.0, |_| false);
+        assert!(device.has(&releases[held]), "release {held}, after {symbols} symbols of the others");
+    }
+}
+
+#[test]
+fn announcements_do_not_cost_a_device_what_it_has_fetched_of_an_urgent_release() {
+    let mut signer = Signer::new(1400, 4);
+    let releases: Vec<_> = (0..20).map(|seed| signer.whole("policy", &noise(seed, 100_000), true)).collect();
+    let (begun, mut device) = (&releases[0], Device::new(&signer, 1, radio(1400)));
+    let needed = begun.payloads[0].0.len as u32 / u32::from(begun.payloads[0].0.symbol_size) + 3;
+    device.hear_statement(begun.release.statement());
+    begun.frames(0..needed / 2).iter().for_each(|frame| device.hear(frame));
+    for withheld in releases[1..].iter().rev() {
+        device.pass(4 * SECOND);
+        device.hear_statement(withheld.release.statement());
+    }
+    begun.frames(needed / 2..needed).iter().for_each(|frame| device.hear(frame));
+    assert!(device.has(begun));
+}
+
+#[test]
+fn an_in_between_release_comes_by_its_checkpoint_although_withheld_ones_were_announced_after_it() {
+    let mut signer = Signer::new(1400, 4);
+    let first = signer.whole("policy", &noise(0, 20_000), false);
+    let mut urgent = signer.urgent_step_and_checkpoint("policy", &[noise(0, 20_000), noise(1, 2_000)].concat());
+    urgent.payloads.truncate(1);
+    let [withheld, newest] = [2, 3].map(|seed| signer.whole("policy", &noise(seed, 20_000), true));
+    let mut holder = Device::new(&signer, 1, radio(1400)).holding(&urgent);
+    let mut device = Device::new(&signer, 2, radio(1400)).holding(&first);
+    [&newest, &urgent, &withheld].into_iter().for_each(|it| device.hear_statement(it.release.statement()));
+    fetch(&mut holder, &mut device, &urgent, 0.0, 30.0);
+}

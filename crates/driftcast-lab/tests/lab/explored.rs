@@ -214,3 +214,11 @@ fn retries_leave_a_spent_budget_enough_for_the_revocation() {
         assert!(failures.is_empty(), "explore --passes --seed {seed}: {failures:?}");
     }
 }
+
+#[test]
+fn a_withheld_release_does_not_delay_the_one_that_a_neighbour_has() {
+    for seed in [9_200_625, 7_000_704, 5_079, 5_671] {
+        let failures = driftcast_lab::explore::explore(seed..seed + 1, 1, &|_, _| {});
+        assert!(failures.is_empty(), "explore --seed {seed}: {failures:?}");
+    }
+}

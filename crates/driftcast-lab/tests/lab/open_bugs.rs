@@ -2,7 +2,6 @@
 
 use std::io::Write;
 
-use driftcast_lab::explore::explore;
 use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec};
 
@@ -11,17 +10,6 @@ fn expect_failure(name: &str, failure: Option<String>) {
     let verdict =
         failure.map_or("holds, though it is expected to fail".into(), |it| format!("fails as expected. {it}"));
     let _ = writeln!(std::io::stderr(), "{name}: {verdict}");
-}
-
-fn expect_explorer_failure(seed: u64) {
-    let failure = explore(seed..seed + 1, 1, &|_, _| {}).pop().map(|(_, failure)| failure);
-    assert!(failure.iter().all(|it| ["convergence", "pair"].contains(&it.kind.as_str())), "{failure:?}");
-    expect_failure(&format!("explore --seed {seed}"), failure.map(|it| it.to_string()));
-}
-
-#[test]
-fn a_withheld_release_delays_the_one_that_a_neighbour_has() {
-    [9_200_625, 7_000_704, 5_079].into_iter().for_each(expect_explorer_failure);
 }
 
 #[test]

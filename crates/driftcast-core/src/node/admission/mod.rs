@@ -27,9 +27,6 @@ use crate::statement::{
 };
 use crate::{ClassId, Uptime, Version};
 
-/// An in-between release that has brought nothing for this long gives way even to one that it has replaced.
-const BARREN_US: u64 = 3 * STUCK_US;
-
 /// The statements that are on their way into the catalog.
 #[derive(Default)]
 pub struct Admission {
@@ -285,7 +282,7 @@ impl Admission {
             return Err(StatementError::Invalid("another class has the same id"));
         }
         cx.agenda.counters.refused.fallback_evicted +=
-            u64::from(class.fallback.is_some() && release.version < class.newest_version());
+            u64::from(!class.in_between.has_free_place(release.version) && release.version < class.newest_version());
         class.take(release.clone(), now);
         // If its date turns out to be wrong, nothing else would show how long the device has had it.
         cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
@@ -391,12 +388,11 @@ impl Context<'_> {
     }
 
     fn would_take(&self, now: Uptime, class: &Class, version: Version, urgent: Version) -> bool {
-        class.would_take(version, urgent, now, |is_cooling| {
-            let Some((held, since)) = &class.fallback else { return true };
-            let stalled_us = now.since(self.payloads.last_progress(held.payloads(), *since));
-            let has_brought_nothing = || self.payloads.last_progress(held.payloads(), Uptime(0)) <= *since;
-            let is_due = stalled_us > STUCK_US && (!is_cooling || (stalled_us > BARREN_US && has_brought_nothing()));
-            is_due && !class.work.busy && !class.work.is_fallback_in_hand
+        class.would_take(version, urgent, || {
+            let payloads = class.fallback().into_iter().flat_map(|fallback| fallback.payloads());
+            !class.work.busy
+                && !class.work.is_fallback_in_hand
+                && class.in_between.has_turn(version, now, self.payloads.last_progress(payloads, Uptime(0)))
         })
     }
 
@@ -438,15 +434,16 @@ impl Context<'_> {
         }))
     }
 
-    /// Makes way for an in-between release that comes with payloads. The plan then keeps the better of the two.
+    /// Lets an in-between release that comes with payloads in without its turn. The plan then keeps the best.
     fn make_way_for_carried(&mut self, statement: &Statement, offered: &[Candidate]) {
         let Ok(body) = ReleaseBody::unverified(statement) else { return };
         let Some(class) = self.catalog.classes.get_mut(&body.class.id()) else { return };
         if class.is_in_between(body.version, body.urgent)
+            && !class.in_between.has_free_place(body.version)
             && class.fallback().is_some_and(|held| held.version != body.version)
             && body.delivery.payloads().any(|spec| offered.iter().any(|offer| spec.matches(&offer.sha256)))
         {
-            class.set_fallback_aside();
+            class.in_between.extract(|_| true).into_iter().for_each(|release| class.history.remember(release));
         }
     }
 }

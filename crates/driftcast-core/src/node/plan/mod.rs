@@ -3,7 +3,7 @@
 //! The plan is a pure function of [`Inputs`]. It is worked out afresh after every change, so no event has to undo
 //! another.
 
-mod claims;
+mod bids;
 mod relayed;
 mod room;
 pub mod routes;
@@ -11,7 +11,7 @@ mod setbacks;
 
 use std::collections::BTreeMap;
 
-use self::claims::{Claim, Standing};
+use self::bids::{Bid, Outlook};
 use self::room::{Room, Service};
 pub use self::room::{Wanted, remaking};
 use self::routes::Route;
@@ -63,50 +63,50 @@ pub struct Plan {
     pub planned_bytes: u64,
 }
 
-/// What became of the claims.
+/// What became of the bids.
 struct Shares<'a, 'c> {
     room: Room<'a>,
     /// One for each release that got room.
-    chosen: Vec<&'c Claim<'a>>,
-    /// Each of the other releases' claims, and each detour, that got none, with the bytes that it lacks.
-    refused: Vec<(&'c Claim<'a>, u64)>,
+    chosen: Vec<&'c Bid<'a>>,
+    /// Each of the other releases' bids, and each detour, that got none, with the bytes that it lacks.
+    refused: Vec<(&'c Bid<'a>, u64)>,
 }
 
 impl<'a, 'c> Shares<'a, 'c> {
-    fn of(room: Room<'a>, claims: &[&'c Claim<'a>], guarded: &[&Claim<'_>], is_contested: bool) -> Self {
+    fn of(room: Room<'a>, bids: &[&'c Bid<'a>], guarded: &[&Bid<'_>], is_contested: bool) -> Self {
         let mut shares = Self { room, chosen: Vec::new(), refused: Vec::new() };
-        for claim in claims {
-            if shares.chosen_for(claim).is_none() {
-                match shares.room.admit_beside(claim, guarded) {
-                    Ok(()) => shares.chosen.push(claim),
-                    Err(short_bytes) => shares.refused.push((claim, short_bytes)),
+        for bid in bids {
+            if shares.chosen_for(bid).is_none() {
+                match shares.room.admit_beside(bid, guarded) {
+                    Ok(()) => shares.chosen.push(bid),
+                    Err(short_bytes) => shares.refused.push((bid, short_bytes)),
                 }
             }
         }
         let Self { mut room, chosen, mut refused } = shares;
-        refused.retain(|(claim, _)| !chosen.iter().any(|other| other.is_for_same_release(claim)));
+        refused.retain(|(bid, _)| !chosen.iter().any(|other| other.is_for_same_release(bid)));
         if is_contested {
-            claims.iter().for_each(|claim| room.keep_progress(claim));
+            bids.iter().for_each(|bid| room.keep_progress(bid));
         }
         for main in &chosen {
-            for detour in claims.iter().filter(|claim| claim.is_for_same_release(main)) {
+            for detour in bids.iter().filter(|bid| bid.is_for_same_release(main)) {
                 refused.extend(room.admit_detour(main, detour).err().map(|short_bytes| (*detour, short_bytes)));
             }
         }
         Self { room, chosen, refused }
     }
 
-    fn chosen_for(&self, claim: &Claim<'_>) -> Option<&'c Claim<'a>> {
-        self.chosen.iter().copied().find(|chosen| chosen.is_for_same_release(claim))
+    fn chosen_for(&self, bid: &Bid<'_>) -> Option<&'c Bid<'a>> {
+        self.chosen.iter().copied().find(|chosen| chosen.is_for_same_release(bid))
     }
 
-    /// Whether a refused claim would get room if its symbols began to come.
-    fn would_win(&self, claim: &Claim<'_>, guarded: &[&Claim<'_>], mut empty: Room<'_>) -> bool {
-        let is_ahead = |other: &&&Claim<'_>| other.standing == Standing::Live && other.worth() <= claim.worth();
-        let gives_way = |other: &&Claim<'_>| !other.is_for_same_release(claim) && empty.admit_claim(other).is_ok();
-        !matches!(claim.standing, Standing::Live | Standing::Rejected)
+    /// Whether a refused bid would get room if its symbols began to come.
+    fn would_win(&self, bid: &Bid<'_>, guarded: &[&Bid<'_>], mut empty: Room<'_>) -> bool {
+        let is_ahead = |other: &&&Bid<'_>| other.outlook == Outlook::Live && other.worth() <= bid.worth();
+        let gives_way = |other: &&Bid<'_>| !other.is_for_same_release(bid) && empty.admit_bid(other).is_ok();
+        !matches!(bid.outlook, Outlook::Live | Outlook::Rejected)
             && self.chosen.iter().filter(is_ahead).all(gives_way)
-            && empty.admit_beside(claim, guarded).is_ok()
+            && empty.admit_beside(bid, guarded).is_ok()
     }
 }
 
@@ -123,40 +123,39 @@ impl Inputs<'_> {
         let used_bytes = RESERVED_BYTES + statement_bytes as u64 + active_bytes;
         let empty = Room::new(&libraries, self.setbacks, self.config, used_bytes);
 
-        let (claims, short_of_memory) = self.claims(&libraries);
-        let mut order: Vec<_> = claims.iter().collect();
+        let (bids, short_of_memory) = self.bids(&libraries);
+        let mut order: Vec<_> = bids.iter().collect();
         let mut shares = Shares::of(empty.clone(), &order, &[], false);
         let mut plan = Plan { short_of_memory, ..Plan::default() };
-        let fits_alone = |claim: &Claim<'_>| empty.clone().admit_claim(claim).is_ok();
-        let is_contested = shares.refused.iter().any(|(claim, _)| fits_alone(claim));
+        let fits_alone = |bid: &Bid<'_>| empty.clone().admit_bid(bid).is_ok();
+        let is_contested = shares.refused.iter().any(|(bid, _)| fits_alone(bid));
         let mut guarded = Vec::new();
         if is_contested {
-            order.sort_by_key(|claim| claim.standing);
-            guarded.extend(order.iter().filter(|claim| claim.guarded_until.is_some() && fits_alone(claim)));
+            order.sort_by_key(|bid| bid.outlook);
+            guarded.extend(order.iter().filter(|bid| bid.guarded_until.is_some() && fits_alone(bid)));
             shares = Shares::of(empty.clone(), &order, &guarded, true);
-            plan.expires_at = claims.iter().filter_map(|claim| claim.stalls_at.or(claim.guarded_until)).min();
+            plan.expires_at = bids.iter().filter_map(|bid| bid.stalls_at.or(bid.guarded_until)).min();
         }
         let (sounded, short): (Vec<_>, Vec<_>) =
-            shares.refused.iter().copied().partition(|(claim, _)| shares.would_win(claim, &guarded, empty.clone()));
-        for (claim, short_bytes) in short {
-            let has_way = sounded.iter().any(|(other, _)| other.is_for_same_release(claim));
-            let is_newest = claim.route.release.version == claim.class.newest_version();
-            if is_newest && !has_way && shares.chosen_for(claim).is_none() {
-                let least_bytes = plan.short.entry(claim.id).or_insert(short_bytes);
+            shares.refused.iter().copied().partition(|(bid, _)| shares.would_win(bid, &guarded, empty.clone()));
+        for (bid, short_bytes) in short {
+            let has_way = sounded.iter().any(|(other, _)| other.is_for_same_release(bid));
+            let is_newest = bid.route.release.version == bid.class.newest_version();
+            if is_newest && !has_way && shares.chosen_for(bid).is_none() {
+                let least_bytes = plan.short.entry(bid.id).or_insert(short_bytes);
                 *least_bytes = short_bytes.min(*least_bytes);
             }
         }
-        for (claim, _) in sounded {
-            shares.room.sound(shares.chosen_for(claim), claim);
+        for (bid, _) in sounded {
+            shares.room.sound(shares.chosen_for(bid), bid);
         }
         let Shares { mut room, chosen, .. } = shares;
-        let reserves: Vec<_> = classes.iter().filter(|(_, class)| class.history.is_reserve_wanted).collect();
-        reserves.iter().for_each(|(id, class)| room.sound_reserve(**id, class, &empty));
-        if is_contested || !reserves.is_empty() {
+        classes.iter().for_each(|(id, class)| room.sound_in_between(*id, class, &empty));
+        if is_contested || !room.sounded.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
         self.admit_the_rest(&mut room, &plan.short_of_memory);
-        plan.chosen = chosen.iter().map(|claim| (claim.id, claim.route.clone())).collect();
+        plan.chosen = chosen.iter().map(|bid| (bid.id, bid.route.clone())).collect();
         let planned_bytes = room.planned_bytes();
         let Room { admitted, frozen, sounded, watched, wanted, .. } = room;
         Plan { planned_bytes, admitted, frozen, sounded, watched, wanted, ..plan }
@@ -192,6 +191,9 @@ impl Inputs<'_> {
         // No class's distant past may crowd out another's recent one.
         let mut former = Vec::new();
         for (id, class) in &self.catalog.classes {
+            for (depth, release) in class.in_between.others().enumerate() {
+                former.extend(release.payloads().map(|spec| (depth, *id, class, spec)));
+            }
             former.extend(class.history.kept().map(|(depth, spec)| (depth, *id, class, spec)));
         }
         former.sort_by_key(|(depth, _, class, _)| (!class.takes, *depth));

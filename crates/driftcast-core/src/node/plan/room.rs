@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::claims::Claim;
+use super::bids::Bid;
 use super::routes::{self, Route};
 use super::setbacks::Setbacks;
 use crate::node::Config;
@@ -104,8 +104,8 @@ impl<'a> Room<'a> {
     }
 
     /// Admits the way to a release and asks for it, or says by how many bytes it does not fit.
-    pub fn admit_claim(&mut self, claim: &Claim<'_>) -> Result<(), u64> {
-        let &Claim { id, class, ref route, scratch_bytes, .. } = claim;
+    pub fn admit_bid(&mut self, bid: &Bid<'_>) -> Result<(), u64> {
+        let &Bid { id, class, ref route, scratch_bytes, .. } = bid;
         let (library, release) = (&self.libraries[&id], &route.release);
         let mut payloads = route.payloads.clone();
         // Neighbours may have dropped a former checkpoint, so fetching one must leave room for the release's own.
@@ -151,8 +151,8 @@ impl<'a> Room<'a> {
 
     /// Admits another way to a chosen release. A neighbour that came by the checkpoint may lack the patch, and one that
     /// came by the patch may lack the checkpoint. It fails only if the way is of use and does not fit.
-    pub fn admit_detour(&mut self, chosen: &Claim<'_>, detour: &Claim<'_>) -> Result<(), u64> {
-        let Claim { id, class, route, .. } = detour;
+    pub fn admit_detour(&mut self, chosen: &Bid<'_>, detour: &Bid<'_>) -> Result<(), u64> {
+        let Bid { id, class, route, .. } = detour;
         let is_far = class.work.waypoint.as_ref().is_some_and(|waypoint| waypoint.is_far);
         // The checkpoint races a long replay, on airtime that nothing urgent wants.
         let is_racing = is_far && route.origin == Origin::Checkpoint;
@@ -173,31 +173,37 @@ impl<'a> Room<'a> {
     }
 
     /// A payload that the chosen way lacks, and the other does without.
-    fn avoided(&self, chosen: &Claim<'_>, other: &Claim<'_>) -> Option<PayloadId> {
+    fn avoided(&self, chosen: &Bid<'_>, other: &Bid<'_>) -> Option<PayloadId> {
         let is_avoided = |spec: &&PayloadSpec| {
             self.libraries[&chosen.id].lacked_bytes(spec) > 0 && !other.route.payloads.contains(spec)
         };
         chosen.route.payloads.iter().find(is_avoided).map(|spec| spec.id)
     }
 
-    /// Asks for a claim that has no room. `chosen` is the way to its release that has.
-    pub fn sound(&mut self, chosen: Option<&Claim<'_>>, claim: &Claim<'_>) {
-        let cheaper = chosen.filter(|chosen| chosen.worth() <= claim.worth());
-        let instead_of = cheaper.and_then(|cheaper| self.avoided(cheaper, claim));
-        self.sound_route(claim.id, &claim.route, claim.is_urgent(), instead_of);
+    /// Asks for a bid that has no room. `chosen` is the way to its release that has.
+    pub fn sound(&mut self, chosen: Option<&Bid<'_>>, bid: &Bid<'_>) {
+        let cheaper = chosen.filter(|chosen| chosen.worth() <= bid.worth());
+        let instead_of = cheaper.and_then(|cheaper| self.avoided(cheaper, bid));
+        self.sound_route(bid.id, &bid.route, bid.is_urgent(), instead_of);
     }
 
-    /// Asks for a class's next in-between release, if it would fit the `empty` room. It gets room once a symbol comes.
-    pub fn sound_reserve(&mut self, id: ClassId, class: &Class, empty: &Self) {
+    /// Asks for a class's other in-between releases that would fit the `empty` room. Each gets room once a symbol comes.
+    pub fn sound_in_between(&mut self, id: ClassId, class: &Class, empty: &Self) {
         let library = &self.libraries[&id];
-        for release in class.history.reserve() {
+        // A fallback that has begun to come has the link to itself until it stops.
+        let mut begun = class.fallback().into_iter().flat_map(|fallback| fallback.payloads());
+        let is_coming = |spec: &&PayloadSpec| {
+            library.progress_at([*spec]).is_some() && self.wanted.iter().any(|wanted| wanted.id == spec.id)
+        };
+        let instead_of = begun.find(is_coming).map(|spec| spec.id);
+        for release in class.in_between.awaited_others() {
             let lens = (class.active.as_ref().map_or(0, |active| active.len), release.len);
             let fits = |route: &Route| {
                 self.setbacks.over_memory(library, route, self.memory_bytes) == 0
                     && empty.clone().admit(id, &route.payloads, lens).is_ok()
             };
             if let Some(route) = routes::routes(library, class, release).into_iter().find(fits) {
-                self.sound_route(id, &route, true, None);
+                self.sound_route(id, &route, true, instead_of);
             }
         }
     }
@@ -212,27 +218,27 @@ impl<'a> Room<'a> {
         }
     }
 
-    /// The payloads of a claim of which something has been fetched.
-    fn begun<'c>(&self, claim: &'c Claim<'_>) -> Vec<&'c PayloadSpec> {
-        let library = &self.libraries[&claim.id];
+    /// The payloads of a bid of which something has been fetched.
+    fn begun<'c>(&self, bid: &'c Bid<'_>) -> Vec<&'c PayloadSpec> {
+        let library = &self.libraries[&bid.id];
         let is_begun = |spec: &&PayloadSpec| library.is_whole(spec) || library.progress_at([*spec]).is_some();
-        claim.route.payloads.iter().filter(is_begun).collect()
+        bid.route.payloads.iter().filter(is_begun).collect()
     }
 
-    /// Admits a claim. A routine one has to fit beside what has been fetched for the `guarded` ones.
-    pub fn admit_beside(&mut self, claim: &Claim<'_>, guarded: &[&Claim<'_>]) -> Result<(), u64> {
-        for other in guarded.iter().filter(|_| !claim.is_urgent()) {
+    /// Admits a bid. A routine one has to fit beside what has been fetched for the `guarded` ones.
+    pub fn admit_beside(&mut self, bid: &Bid<'_>, guarded: &[&Bid<'_>]) -> Result<(), u64> {
+        for other in guarded.iter().filter(|_| !bid.is_urgent()) {
             self.begun(other).into_iter().for_each(|spec| _ = self.keep(other.id, spec));
         }
-        self.admit_claim(claim)
+        self.admit_bid(bid)
     }
 
-    /// Keeps what has been fetched for a claim, if need be in room that others have but will not fill for a while.
-    pub fn keep_progress(&mut self, claim: &Claim<'_>) {
-        for spec in self.begun(claim) {
-            if !self.keep(claim.id, spec) {
+    /// Keeps what has been fetched for a bid, if need be in room that others have but will not fill for a while.
+    pub fn keep_progress(&mut self, bid: &Bid<'_>) {
+        for spec in self.begun(bid) {
+            if !self.keep(bid.id, spec) {
                 let mut lending = self.lending();
-                if lending.keep(claim.id, spec) {
+                if lending.keep(bid.id, spec) {
                     *self = lending;
                 }
             }
@@ -297,14 +303,14 @@ impl<'a> Room<'a> {
     /// Keeps a payload of one of a class's former releases, if room is left.
     pub fn admit_former(&mut self, id: ClassId, class: &Class, spec: &PayloadSpec) {
         let library = &self.libraries[&id];
-        let is_reserved = class.history.reserve().any(|release| release.payloads().any(|it| it == spec));
-        // A neighbour may go on sending what it was asked for, and that may make this the in-between release.
-        let is_coming = is_reserved && library.progress_at([spec]).is_some() && !self.admitted.contains_key(&spec.id);
+        let is_in_between = class.in_between.others().any(|release| release.payloads().any(|it| it == spec));
+        // A neighbour may go on sending what it was asked for, and that may make this the fallback.
+        let is_coming = is_in_between && library.progress_at([spec]).is_some() && !self.admitted.contains_key(&spec.id);
         if is_coming && self.admit(id, &[*spec], (0, 0)).is_ok() {
             self.watched.insert(spec.id, u64::MAX);
         }
         // After a rotation, the release that is signed again names the payloads that were being fetched.
-        if library.is_whole(spec) || spec.codec == CODEC_LINEAR || class.newest.is_none() || is_reserved {
+        if library.is_whole(spec) || spec.codec == CODEC_LINEAR || class.newest.is_none() || is_in_between {
             self.keep(id, spec);
         }
     }

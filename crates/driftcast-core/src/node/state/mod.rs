@@ -111,8 +111,8 @@ impl State {
             state.save_notes(now.uptime);
         }
         state.begin_upkeep(now.uptime, &unread);
-        // Nothing records which was the in-between release, so it is chosen afresh.
-        state.catalog.classes.values_mut().for_each(Class::set_fallback_aside);
+        // Nothing records which release was the fallback, so it is chosen afresh from the history.
+        state.catalog.classes.values_mut().for_each(|class| drop(class.in_between.extract(|_| true)));
         state.replan(now);
         state.keep_up();
         state

@@ -25,7 +25,7 @@ impl State {
     pub(super) fn replan(&mut self, now: Now) {
         self.agenda.plan_is_stale = false;
         self.agenda.jobs.reconsider();
-        self.choose_in_between(now.uptime);
+        self.sort_in_between(now.uptime);
         self.forget_superseded(now.uptime);
         self.readmit_active_checkpoints();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
@@ -84,7 +84,7 @@ impl State {
         self.setbacks.retain_releases(|id, version| is_target(id, version) || is_candidate(id, version));
         self.agenda.jobs.cancel(|release| !is_target(release.class.id(), release.version));
         for class in self.catalog.classes.values_mut() {
-            let current = class.releases().cloned().collect();
+            let current = class.releases().chain(class.in_between.others()).cloned().collect();
             if class.newest.as_ref().is_some_and(|newest| newest.retires) {
                 class.history = History::default();
             }

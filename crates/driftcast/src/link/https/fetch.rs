@@ -265,7 +265,7 @@ impl Progress {
         let (relays_all, node) = (wiring.spec().relays_all, wiring.node_mut());
         let is_paid = |file, traffic| pays_for(allowance, traffic) || self.head.inline(file).is_some();
         let rank = |item, traffic| (self.setback(item).failures, traffic != Traffic::Urgent);
-        let statement = (node.lacked_statements(now, &self.head).into_iter())
+        let statement = (node.lacked_statements(&self.head).into_iter())
             .filter(|(file, traffic)| !self.given.contains(file) && is_paid(*file, *traffic))
             .map(|(file, traffic)| (rank(Item::Statement(file), traffic), Work::Statement(file, traffic)))
             .min_by_key(|(rank, _)| *rank);

@@ -125,7 +125,7 @@ pub fn is_roundabout(view: View<'_>, id: PayloadId) -> bool {
 
 /// Whether such a payload should wait for a shortcut that is in hand, or is [ahead of it](is_behind).
 pub fn waits(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: impl Fn(PayloadId) -> bool) -> bool {
-    let is_in_hand = |class: &Class| class.work.is_fallback_in_hand && taken(class).is_some_and(|it| !names(&it.0, id));
+    let is_in_hand = |class: &Class| class.work.is_fallback_in_hand && taken(class).is_some_and(|it| !names(it.0, id));
     passing_class(view.catalog, id).is_some_and(is_in_hand)
         || is_behind(view, id, |other, since| is_unanswered(other) && is_quiet(view, other, since, now))
 }
@@ -135,7 +135,7 @@ pub fn is_behind(view: View<'_>, id: PayloadId, has_stalled: impl Fn(PayloadId, 
     let shortcut = passing_class(view.catalog, id).and_then(taken);
     let Some((shortcut, since)) = shortcut.filter(|(held, _)| !names(held, id)) else { return false };
     let mut better = view.wanted.iter().map(|wanted| wanted.id).take_while(|other| *other != id);
-    better.find(|other| names(shortcut, *other)).is_some_and(|it| !has_stalled(it, *since))
+    better.find(|other| names(shortcut, *other)).is_some_and(|it| !has_stalled(it, since))
 }
 
 /// Whether the payload is only a shortcut's, and the newest release is being made, or is cheaper and has yet to have its
@@ -148,7 +148,7 @@ pub fn is_needless(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: im
         }
         let cheapest = view.wanted.iter().find(|it| names(shortcut, it.id) != names(newest, it.id));
         let may_come = |&Wanted { id, urgent, .. }: &Wanted| {
-            let has_stalled = is_unanswered(id) && is_quiet(view, id, *since, now);
+            let has_stalled = is_unanswered(id) && is_quiet(view, id, since, now);
             urgent && names(newest, id) && !has_stalled && view.partial(id).is_some_and(|partial| !partial.is_full)
         };
         (class.work.busy && class.work.building == newest.version) || cheapest.is_some_and(may_come)
@@ -156,8 +156,8 @@ pub fn is_needless(view: View<'_>, id: PayloadId, now: Uptime, is_unanswered: im
 }
 
 /// The in-between release and when it was taken, if the newest adds no urgent version to it.
-fn taken(class: &Class) -> Option<&(Release, Uptime)> {
-    class.fallback.as_ref().filter(|(held, _)| class.newest.iter().all(|newest| newest.urgent == held.urgent))
+fn taken(class: &Class) -> Option<(&Release, Uptime)> {
+    class.in_between.fallback().filter(|(held, _)| class.newest.iter().all(|newest| newest.urgent == held.urgent))
 }
 
 /// Whether nothing of the payload has come for a while after `since`. That counts across contacts, since one may be short.

@@ -1,8 +1,8 @@
-//! Each way to each release that the device would activate is a claim on the room under the storage cap.
+//! Each way to each release that the device would activate is a bid for the room under the storage cap.
 //!
 //! When they do not all fit, the room goes to those that can finish. Any may be withheld, or gone from every neighbour,
-//! so a claim that was refused is still asked for, and takes the room of a stalled one with its first symbol.
-//! But every gap between contacts is a stall, so a routine claim must fit beside what an urgent one has fetched.
+//! so a bid that was refused is still asked for, and takes the room of a stalled one with its first symbol.
+//! But every gap between contacts is a stall, so a routine bid must fit beside what an urgent one has fetched.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -13,30 +13,30 @@ use crate::node::catalog::Class;
 use crate::node::library::Library;
 use crate::{ClassId, Uptime};
 
-/// A claim that has had no new symbol for this long has stalled.
+/// A bid that has had no new symbol for this long has stalled.
 const STALL_US: u64 = 6_000_000;
-/// An urgent claim that has had none for this long may be withheld for good, and must not hold up routine ones for ever.
+/// An urgent bid that has had none for this long may be withheld for good, and must not hold up routine ones for ever.
 const GUARDED_US: u64 = 24 * 3_600_000_000;
 
-pub struct Claim<'a> {
+pub struct Bid<'a> {
     pub id: ClassId,
     pub class: &'a Class,
     pub route: Route,
     pub scratch_bytes: u64,
     /// Set while its symbols are coming: when it stalls, unless another comes.
     pub stalls_at: Option<Uptime>,
-    /// Set while no routine claim may take the room of its symbols: when that ends, unless another comes.
+    /// Set while no routine bid may take the room of its symbols: when that ends, unless another comes.
     pub guarded_until: Option<Uptime>,
-    pub standing: Standing,
+    pub outlook: Outlook,
     /// Whether a later release of its class is in hand.
     is_overtaken: bool,
     /// How many classes lack a later urgent version than its own class does.
     later_urgent: u64,
 }
 
-/// How likely a claim is to finish, best first.
+/// How likely a bid is to finish, best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Standing {
+pub enum Outlook {
     /// It is in hand, or its symbols are coming.
     Live,
     /// With the time of its release's last symbol.
@@ -45,7 +45,7 @@ pub enum Standing {
     Unbegun,
 }
 
-impl Claim<'_> {
+impl Bid<'_> {
     pub fn is_urgent(&self) -> bool {
         self.class.lacks_urgent(self.route.release.urgent)
     }
@@ -54,7 +54,7 @@ impl Claim<'_> {
         (self.id, self.route.release.version) == (other.id, other.route.release.version)
     }
 
-    /// The order among claims of one standing. Every neighbour may have dropped a former release, so one that must be
+    /// The order among bids of one outlook. Every neighbour may have dropped a former release, so one that must be
     /// fetched gets only what is left. So does one that has been overtaken.
     ///
     /// A short revocation goes before a long one, but a device that has long been away lacks one in nearly every class.
@@ -68,13 +68,10 @@ impl Claim<'_> {
 }
 
 impl<'a> Inputs<'a> {
-    /// The claims that there is the memory for, in the order of their worth, and how much each class's newest release
+    /// The bids that there is the memory for, in the order of their worth, and how much each class's newest release
     /// lacks if it has none.
-    pub(super) fn claims(
-        &self,
-        libraries: &BTreeMap<ClassId, Library<'_>>,
-    ) -> (Vec<Claim<'a>>, BTreeMap<ClassId, u64>) {
-        let (mut claims, mut short_of_memory) = (Vec::new(), BTreeMap::new());
+    pub(super) fn bids(&self, libraries: &BTreeMap<ClassId, Library<'_>>) -> (Vec<Bid<'a>>, BTreeMap<ClassId, u64>) {
+        let (mut bids, mut short_of_memory) = (Vec::new(), BTreeMap::new());
         let lacked =
             |class: &Class| Some(class.newest.as_ref()?.urgent).filter(|it| class.takes && class.lacks_urgent(*it));
         let all_lacked = Vec::from_iter(self.catalog.classes.values().filter_map(lacked));
@@ -94,27 +91,27 @@ impl<'a> Inputs<'a> {
                 });
                 let begun_at = routes.iter().filter_map(|route| library.progress_at(&route.payloads)).max();
                 let overtakes = self.setbacks.rejection(release).is_none() && routes.iter().any(|it| it.is_in_hand);
-                claims.extend(routes.into_iter().flat_map(|route| self.with_scratch(route)).map(
+                bids.extend(routes.into_iter().flat_map(|route| self.with_scratch(route)).map(
                     |(route, scratch_bytes)| {
                         let progress_at = library.progress_at(&route.payloads);
                         let after = |quiet_us| progress_at.map(|at| at + quiet_us).filter(|at| *at > self.now);
                         let stalls_at = after(STALL_US);
-                        let standing = match begun_at {
-                            _ if self.setbacks.rejection(release).is_some() => Standing::Rejected,
-                            _ if route.is_in_hand || stalls_at.is_some() => Standing::Live,
-                            Some(at) => Standing::Stalled(Reverse(at)),
-                            None => Standing::Unbegun,
+                        let outlook = match begun_at {
+                            _ if self.setbacks.rejection(release).is_some() => Outlook::Rejected,
+                            _ if route.is_in_hand || stalls_at.is_some() => Outlook::Live,
+                            Some(at) => Outlook::Stalled(Reverse(at)),
+                            None => Outlook::Unbegun,
                         };
                         let is_guarded = class.lacks_urgent(release.urgent) && !class.is_repair(release);
-                        let guarded_until = after(GUARDED_US).filter(|_| is_guarded && standing != Standing::Rejected);
-                        Claim {
+                        let guarded_until = after(GUARDED_US).filter(|_| is_guarded && outlook != Outlook::Rejected);
+                        Bid {
                             id,
                             class,
                             route,
                             scratch_bytes,
                             stalls_at,
                             guarded_until,
-                            standing,
+                            outlook,
                             is_overtaken,
                             later_urgent,
                         }
@@ -123,8 +120,8 @@ impl<'a> Inputs<'a> {
                 is_overtaken |= overtakes;
             }
         }
-        claims.sort_by_cached_key(Claim::worth);
-        (claims, short_of_memory)
+        bids.sort_by_cached_key(Bid::worth);
+        (bids, short_of_memory)
     }
 
     /// A route with the room for its scratch file, and then without, if it can do without.
