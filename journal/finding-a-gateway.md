@@ -53,7 +53,7 @@ The options below were weighed on paper, and have no commits.
 
 Jitter first made each pause up to a quarter longer, so the first retry came after 1.25 s. `slow_delegates_revocation_is_not_urgent_on_a_beam` then failed in
 most runs. A capture showed why: a delegate's heartbeat is pushed only when it is new, and the one that follows a start is signed after 1.1 s. Jitter now only
-shortens a pause. The script still rests on that race, since a new contact is not given a delegate's last heartbeat, and otherwise waits a minute for the next.
+shortens a pause. The script rested on that race of about 100 ms, so a wire without a budget now also gives a new peer each delegate's last heartbeat.
 
 ## What is left
 

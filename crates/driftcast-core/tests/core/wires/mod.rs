@@ -2,6 +2,7 @@
 
 mod admission;
 mod budgets;
+mod delegates;
 mod line;
 mod quiet;
 mod silence;

@@ -97,6 +97,8 @@ pub struct Peer {
     /// The digest in the peer's last advert, if it was not this end's then, and whether a request followed that advert.
     differing_digest: Option<[u8; 4]>,
     is_asked: bool,
+    /// Whether an advert under this end's root has been answered.
+    has_answered: bool,
     /// Reports that asked for a reply, since the peer was last heard.
     unanswered: u8,
     fruitless: u8,
@@ -148,6 +150,7 @@ impl Peer {
             is_consistent: false,
             differing_digest: None,
             is_asked: false,
+            has_answered: false,
             unanswered: 0,
             fruitless: 0,
             reply_at: None,
@@ -306,6 +309,11 @@ impl Peer {
             lacked.extend(advert::urgent_above(catalog, theirs.newest_urgent));
         }
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
+        // An advert does not say which of the delegates' heartbeats its sender has, and the next may be a minute away.
+        if heard.epoch == catalog.trust.epoch() && !std::mem::replace(&mut self.has_answered, true) && !self.is_paced()
+        {
+            lacked.extend(catalog.delegates.statements());
+        }
         let is_worth_sending = |statement: &Statement| {
             !is_held || advert::is_pressing_for(heard, &statement.head()) || is_awaited(theirs, statement)
         };
