@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::node::Node;
 use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::Trust;
 use driftcast_core::{Now, Timestamp, sha256};
 use driftcast_issuer::{Content, Decision, Feed, Heard, Issuer, IssuerError};
 use driftcast_store::Disk;
@@ -52,6 +53,7 @@ pub(super) struct Errand {
     disk: Arc<dyn Disk>,
     now: Now,
     heard: Heard,
+    trust: Trust,
     kind: TaskKind,
     order: Option<(Order, Timestamp)>,
 }
@@ -137,7 +139,15 @@ impl Publisher {
             (None, true) => TaskKind::Confer,
             (None, false) => TaskKind::Heartbeat,
         };
-        Some(Errand { feed, disk: drive.disk(), now: clocks.now(now_us), heard: Heard::of(node), kind, order })
+        Some(Errand {
+            feed,
+            disk: drive.disk(),
+            now: clocks.now(now_us),
+            heard: Heard::of(node),
+            trust: node.trust().clone(),
+            kind,
+            order,
+        })
     }
 
     pub fn finish(&mut self, now_us: u64, outcome: &Outcome) {
@@ -176,7 +186,7 @@ impl Errand {
             Ok(if self.kind() == TaskKind::Heartbeat { self.feed.poll(self.now)? } else { self.feed.news()? })
         };
         let parcel = attempt();
-        let renewals = parcel.iter().flatten().flat_map(|it| renewals(self.feed.issuer(), it)).collect();
+        let renewals = parcel.iter().flatten().flat_map(|it| renewals(self.trust.clone(), it)).collect();
         Outcome { events: (self.order.map_or(0, |(order, _)| order.asked_us), events), renewals, is_order_done, parcel }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use bytes::Bytes;
 use driftcast_core::parcel::Parcel;
-use driftcast_core::statement::{Kind, Release};
+use driftcast_core::statement::{Kind, Release, Trust};
 use driftcast_core::{Timestamp, Version, sha256};
 use driftcast_issuer::{Change, Issuer, Record, Revocation};
 use driftcast_store::disk::parent;
@@ -41,15 +41,16 @@ pub(super) fn rotate(
 }
 
 /// An event for each release in `parcel` that signs a conflict's winner again above its rival.
-pub(super) fn renewals(issuer: &Issuer, parcel: &Parcel) -> Vec<EventKind> {
-    let mut releases = parcel.statements.iter().filter(|it| it.head().kind == Kind::Release).peekable();
-    let Some(trust) = releases.peek().and_then(|_| issuer.trust().ok()) else { return Vec::new() };
+/// `trust` is the node's, since to read the issuer's would be charged as a sync.
+pub(super) fn renewals(mut trust: Trust, parcel: &Parcel) -> Vec<EventKind> {
+    let of_kind = |kind| parcel.statements.iter().filter(move |it| it.head().kind == kind);
+    of_kind(Kind::Root).for_each(|root| _ = trust.extend(root.clone()));
     let event = |release: Release| EventKind::Resigned {
         class: release.class.to_string(),
         version: release.version.0,
         sha256: Digest(release.sha256),
     };
-    let verified = releases.filter_map(|statement| trust.verify_release(statement).ok());
+    let verified = of_kind(Kind::Release).filter_map(|statement| trust.verify_release(statement).ok());
     verified.filter(|it| it.lineage.restates.is_some()).map(event).collect()
 }
 
