@@ -1,6 +1,7 @@
 //! Trucks behind a gateway that is a device, while keys change or the gateway's own uplink has a budget.
 
 use std::net::SocketAddr;
+use std::time::{Duration, Instant};
 
 use crate::support::{Device, Fleet, Process, address, noise, succeeds, udp, wait_until};
 
@@ -57,4 +58,24 @@ fn a_gateway_on_a_budget_passes_on_another_classs_revocation_and_its_maps_only_i
     [thrifty, generous].into_iter().for_each(|truck| truck.wait_for("drivers", b"deny 17"));
     assert_eq!(thrifty.active("maps"), None);
     assert!(fleet.unenrolled("thrifty").link_count("received_bytes") < 20_000);
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn new_keys_for_many_other_classes_leave_a_small_budget_enough_for_its_own_revocation() {
+    let (fleet, issuer_at) = (Fleet::new(), address());
+    let publish = |class: &str, seed| fleet.publish_with(class, &noise(500, seed), &["--urgent"]);
+    (0..64).for_each(|class| _ = publish(&format!("class-{class}"), class));
+    let (_issuer, truck) = (fleet.start_issuer(&[udp(issuer_at, &[])]), fleet.device("truck"));
+    let _daemon = truck.start_as(truck.run_command(&[uplink(issuer_at, "&budget=300kB")]).args(["--class", "class-1"]));
+    truck.wait_for("class-1", &noise(500, 1));
+    for seed in 100..106 {
+        succeeds(&mut fleet.issuer("revoke"));
+        // The other classes' statements come first, as they do when a person types the commands.
+        std::thread::sleep(Duration::from_secs(2));
+        publish("class-1", seed);
+        let (began, has_it) = (Instant::now(), || truck.active("class-1") == Some(noise(500, seed)));
+        wait_until("it comes or is late", || has_it() || began.elapsed() > Duration::from_secs(20));
+        assert!(has_it(), "an open bug");
+    }
 }

@@ -246,13 +246,29 @@ fn a_head_that_changes_without_end_is_polled_no_faster() {
 
 #[test]
 fn an_answer_that_overdraws_the_budget_stops_no_poll() {
-    let rig = Rig::new();
-    rig.publish("maps", &noise(1_400_000, 1), &[]);
-    rig.web.spoil("heartbeats", |answer| Answer { body: [answer.body, vec![0; 64_000]].concat(), ..answer });
-    let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=1MB", rig.web.at)]);
+    // Five such heads empty the general bucket, so all of the sixth is an overdraft.
+    const LONG_HEADS: usize = 6;
+    let (rig, count) = (Rig::new(), AtomicU32::new(0));
+    rig.publish("list", b"allow 17", &[]);
+    let long = [fs::read(rig.dir.join("head")).unwrap(), vec![0; 64_000]].concat();
+    rig.web.spoil("head", move |answer| {
+        if count.fetch_add(1, Ordering::Relaxed) < LONG_HEADS as u32 { Answer::new(200, long.clone()) } else { answer }
+    });
+    let truck = rig.truck("truck", &[&format!("http://{}?poll=3s&budget=2MB", rig.web.at)]);
+    wait_until("the long heads have come", || rig.web.requests("head").len() >= LONG_HEADS);
     truck.wait_for_problem("holding back all but urgent data until");
     rig.publish("revocations", b"deny 17", &["--urgent"]);
     truck.device.wait_for("revocations", b"deny 17");
+}
+
+#[test]
+#[should_panic = "an open bug"]
+fn a_login_page_takes_no_day_over_its_budget() {
+    let rig = Rig::new();
+    rig.web.behave(|_, _| Answer::new(200, vec![b' '; 60_000]));
+    let truck = rig.truck("truck", &[&format!("{}&budget=8kB", rig.web.link())]);
+    truck.wait_for_problem("login page");
+    assert!(truck.device.link_count("received_bytes") <= 8_000, "an open bug");
 }
 
 #[test]
