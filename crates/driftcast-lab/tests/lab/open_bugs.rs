@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use driftcast_lab::explore::{explore, histories};
 use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec};
 
@@ -28,4 +29,26 @@ fn contacts_of_a_few_frames_waste_two_spent_budgets() {
         let failure = driftcast_lab::explore::passes(seed..seed + 1, 1, &|_, _| {}).pop();
         expect_failure(&format!("explore --passes --seed {seed}"), failure.map(|(_, failure)| failure.to_string()));
     }
+}
+
+fn expect_explorer_failure(seed: u64, kind: &str) {
+    let failure = explore(seed..seed + 1, 1, &|_, _| {}).pop().map(|(_, failure)| failure);
+    assert!(failure.iter().all(|it| it.kind == kind), "{failure:?}");
+    expect_failure(&format!("explore --seed {seed}"), failure.map(|it| it.to_string()));
+}
+
+#[test]
+fn a_restored_device_waits_while_its_clock_and_the_issuers_are_a_day_slow() {
+    expect_explorer_failure(31_000_128, "convergence");
+}
+
+#[test]
+fn a_moment_of_full_disk_costs_a_contact_seconds() {
+    expect_explorer_failure(12_000_016, "pair");
+}
+
+#[test]
+fn ages_are_too_low_if_two_clocks_go_back_alike() {
+    let failure = histories(23_002_915..23_002_916, 1, &|_, _| {}).pop().map(|(_, failure)| failure.to_string());
+    expect_failure("explore --histories --seed 23002915", failure);
 }
