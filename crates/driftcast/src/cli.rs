@@ -52,10 +52,13 @@ enum Command {
     },
 }
 
-/// An error may quote any argument, such as a PKCS#11 URI with its PIN, or a mirror's address with a login.
+/// An error may quote any argument, such as a PKCS#11 URI with its PIN, or a mirror's address with a login or a token.
 pub fn without_secrets(message: &str) -> String {
-    let hide = |word: &str| match word.to_ascii_lowercase().find("pin-value=") {
-        Some(at) => format!("{}pin-value=...{}", &word[..at], &word[word.trim_end().len()..]),
+    let value_at = |word: &str| {
+        ["pin-value=", "?token=", "&token="].iter().filter_map(|key| Some(word.find(key)? + key.len())).min()
+    };
+    let hide = |word: &str| match value_at(&word.to_ascii_lowercase()) {
+        Some(at) => format!("{}...{}", &word[..at], &word[word.trim_end().len()..]),
         None => match word.split_once("://").zip(word.rsplit_once('@')) {
             Some(((scheme, _), (_, rest))) if scheme.starts_with(['\'', '"']) && scheme[1..].starts_with("http") => {
                 format!("{scheme}://...@{rest}")

@@ -261,5 +261,6 @@ fn read_token(file: &Path) -> Result<HeaderValue> {
         value.set_sensitive(true);
         Ok(value)
     };
-    read().with_context(|| format!("token file {}", file.display()))
+    // The path is left out, since it may be the token itself, typed in place of its file.
+    read().context("the file that token= names")
 }

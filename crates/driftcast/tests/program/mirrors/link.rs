@@ -238,6 +238,8 @@ fn a_link_that_cannot_work_is_refused_with_its_cause() {
         ("https://127.0.0.1:1/fleet?ca=/none".into(), "CA file /none"),
         ("https://me@127.0.0.1:1/fleet".into(), "token=FILE"),
         ("https://me:se@cret@127.0.0.1:1/fleet".into(), "'https://...@127.0.0.1:1/fleet'"),
+        ("https://127.0.0.1:1?token=typed-secret".into(), "the file that token= names: No such file"),
+        ("http://127.0.0.1:1?poll=5s&token=typed-secret".into(), "poll=5s&token=... "),
         ("https://127.0.0.1:99999".into(), "port"),
         ("https://".into(), "https://HOST"),
         ("https://127.0.0.1:1?poll=10ms".into(), "poll is a time"),
