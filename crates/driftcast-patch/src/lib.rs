@@ -5,7 +5,7 @@
 //! signed hash.
 //!
 //! ```
-//! use driftcast_core::patch;
+//! use driftcast_patch as patch;
 //!
 //! let (old, new) = (b"deny 17\n".repeat(100), b"deny 17\n".repeat(101));
 //! let step = patch::diff(&old, &new);
