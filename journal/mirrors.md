@@ -86,3 +86,13 @@ any time from that bound on.
 - A truck that lost its signal for 70 s, while a revocation was published, heard nothing until its poll ran out after 630 s, and its status looked well. The server had
   closed the idle connection before its next retransmission, and only the truck can find that out. A shorter `wait` would cost a whole poll and a heartbeat each time, and a TCP probe costs 104 bytes.
 - To read on in a file from a server that ignores ranges took 197 kB of a budget of 100 kB. To stop at the budget's end fetched the same start of the file for ever. Such a file now waits until all of it is paid for.
+
+## Times on a busy machine and on an idle one
+
+The first times were of a development build at a load of about 150 on 32 cores, and two seemed to miss one second. The packaged program on the idle machine meets them all.
+
+| From the start of `publish`, median | Busy | Idle |
+|---|---|---|
+| To active, for 500 bytes | 0.3 s | 0.12 s |
+| To active, for the list | 1.2 s | 0.52 s, of which `publish` is 0.45 |
+| Until 99% of 15,000 long polls are answered | 0.5 to 1.4 s in three runs | 0.25 s |
