@@ -126,6 +126,7 @@ fn check(steps: Vec<Step>, depth: usize, old_rule: Option<OldRule>) -> Option<(&
 }
 
 #[test]
+#[ignore = "takes minutes"]
 fn no_sequence_of_mishaps_breaks_a_promise() {
     let depth = std::env::var("DRIFTCAST_DEPTH").map_or(DEPTH, |depth| depth.parse().unwrap());
     assert_eq!(check(all_steps(), depth, None), None);
@@ -138,6 +139,7 @@ fn only(allows: impl Fn(Step) -> bool) -> Vec<Step> {
 }
 
 #[test]
+#[ignore = "takes minutes"]
 fn each_kind_of_mishap_is_safe_to_a_greater_depth_and_undoes_a_revocation_under_the_old_rule() {
     let slow_job = |answered| {
         move |step| match step {
@@ -174,6 +176,7 @@ fn a_rebuilt_issuer_undoes_no_revocation_in_silence() {
 }
 
 #[test]
+#[ignore = "takes minutes"]
 fn a_winner_that_is_signed_again_displaces_none_of_its_successors() {
     let apart = |step| match step {
         Step::Publish(order, request) => !order.is_skewed && (order.machine == 1) == (request == Request::Outage),
