@@ -4,7 +4,8 @@ set -euo pipefail
 tools=$1
 
 debian=(
-    adduser binutils bzip2 ca-certificates curl direwolf e2fsprogs faketime gcc gcc-aarch64-linux-gnu gpg gpg-agent
+    adduser binutils bzip2 ca-certificates curl direwolf e2fsprogs exfat-fuse exfatprogs faketime gcc
+    gcc-aarch64-linux-gnu gpg gpg-agent
     iproute2 jq libc6-dev-arm64-cross lintian lz4 man-db mount nftables opensc openssh-client openssl p7zip procps
     qemu-user rsync shellcheck softhsm2 strace systemd util-linux xz-utils zip zstd
 )

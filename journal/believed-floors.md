@@ -77,7 +77,7 @@ A model that wrote none of the above checked its claims and the ported tests, an
 
 - **The wipe and the card that was out are the same run,** and so are a restart and a restore of a block image. Both claims stand.
 - **Two of the manual's cases are not noticed, but could be.** Emptying each floor file once it is replaced would spoil a backup of hard links. A floor on FAT could name
-  the inode of a file in the data, which would show a `tar` restore of both. Neither was built.
+  the inode of a file in the data, which would show a `tar` restore of both. Both are now [built](#hard-links-and-fat), in other forms.
 - **Six ported scripts ask less than they did, each as the rule demands.** Four run `init` on new storage, and one of those runs `adopt` after a move. `floor_on_bare_mount_point_is_believed` no longer wants a
   restart without the card to keep the release. `old_floor_takes_version_back_after_rollback` puts back the very files. With a copy the bundle is withdrawn, and a test
   of the store shows that nothing below the rollback is taken, which was that script's fault. No port accepts a revoked bundle.
@@ -86,6 +86,30 @@ A model that wrote none of the above checked its claims and the ported tests, an
 - **`adopt` settled for the wrong floor.** The packaged config names the floor, and a copy's settings keep that path. So `adopt` on the new disk adopted the old disk's floor and
   succeeded, and the truck started without its policy. It no longer takes a floor's path from the settings.
 
+## Hard links and FAT
+
+A backup of hard links holds the very inodes that the floor named. These are the options; only the last was built.
+
+| Option | Why not |
+|---|---|
+| Disbelieve a file that has two names | Taking a backup would strip a healthy device. |
+| Empty each replaced file, through a descriptor | A power cut after the rename loses the descriptor. A restore would also lose its minimums, and need `init`. |
+| Mark each file before it is replaced | It needs a sync of each copy in turn, and misses a backup that is taken meanwhile. |
+| **Give the file a second name before the rename. After the sync, append a line if it has a third.** | Chosen. The next start finishes the job. With no backup it costs two links and two removals, and no sync. |
+
+An image's files are not marked, since several devices may be linked to them.
+
+For a floor without lasting inodes, each write leaves a *witness* in the data, which names its own inode and the floor's hash. The floor is a copy if the witness
+is a copy and names it. The second reader's form, in which the floor names a file of the data, would disbelieve a sound card at each boot of a device whose data is on
+tmpfs. The hash keeps a sound card believed when only the data is restored. The witness costs such a floor two more syncs.
+`floor_on_fat_is_restored_with_its_data` believed three restores of three before, and none now.
+
+Two pairs of runs are left that no design can tell apart.
+
+- A card is restored from Monday, and the data is lost or restored from Sunday. Or the truck was off since Monday, and only its data met that fate. The card has the same bytes,
+  and FAT keeps nothing that a program cannot set.
+- Both directories are on FUSE. They are restored, or a file system that makes up numbers and times is mounted again. Either way the bytes are old and the inodes new.
+
 ## The cost
 
 - A truck whose card is dead, or that never ran `init` although its floor's directory was made for it, has no policy after each start until a heartbeat comes, or until
@@ -93,7 +117,7 @@ A model that wrote none of the above checked its claims and the ported tests, an
 - An image that is built from files needs `adopt --image`, and a migration needs `adopt`. Otherwise each truck waits once.
 - A copy of an old floor beside sound data withdraws the bundles until a heartbeat, where it used to be raised to them. Believing data that is newer than the
   copy was dropped unbuilt: two backups of different ages look the same. So was a third copy of the floor in the data, which a snapshot of the data would defeat.
-- A write of the floor has no more syncs, except on FAT and the like, where it has two.
+- A write of the floor has no more syncs, except on FAT and the like, where it has four.
 
 [The manual](../docs/storage.md#what-cannot-be-noticed) lists what is still believed. A block image of both directories restores every byte and inode that the
 device can read, so a restart before the revocation and a restore after it are the same run. Only a hardware counter tells them apart.

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::backups;
 use crate::disk::{Access, Disk, Inode, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
@@ -131,15 +132,24 @@ impl File {
     fn read(disk: &dyn Disk, paths: &Paths, path: &Path) -> Result<Self, StoreError> {
         // A daemon may replace the file between any two looks at it.
         let earlier_inode = disk.inode(path).ok().flatten();
-        Ok(match sealed::read(disk, path)? {
-            Sealed::Missing => Self::Missing,
-            Sealed::Damaged => Self::Damaged,
-            Sealed::Unreadable(cause) => Self::Unreadable(cannot("read", path)(cause)),
-            Sealed::Intact(body) => {
-                let decoded = decode(&body).ok_or_else(|| StoreError::UnknownContents { path: path.into() })?;
-                patiently(|| judge(disk, paths, path, &decoded, earlier_inode))
-                    .map_or_else(|cause| Self::Unreadable(cannot("examine", path)(cause)), Self::Intact)
-            }
+        let (body, is_replaced) = match sealed::read(disk, path)? {
+            Sealed::Missing => return Ok(Self::Missing),
+            Sealed::Damaged => match backups::read_replaced(disk, path) {
+                Some(body) => (body, true),
+                None => return Ok(Self::Damaged),
+            },
+            Sealed::Unreadable(cause) => return Ok(Self::Unreadable(cannot("read", path)(cause))),
+            Sealed::Intact(body) => (body, false),
+        };
+        let decoded = decode(&body).ok_or_else(|| StoreError::UnknownContents { path: path.into() })?;
+        Ok(match patiently(|| judge(disk, paths, path, &decoded, earlier_inode)) {
+            Ok(file) if is_replaced => Self::Intact(Intact {
+                disbelief: file.disbelief.max(Some(Disbelief::Copied)),
+                has_origin: false,
+                ..file
+            }),
+            Ok(file) => Self::Intact(file),
+            Err(cause) => Self::Unreadable(cannot("examine", path)(cause)),
         })
     }
 }
@@ -197,6 +207,11 @@ fn judge(
     let (disbelief, making, has_origin) = match origin {
         Some(Origin::Makeshift) => (Some(Disbelief::Makeshift), Making::Makeshift, true),
         Some(Origin::Placed(None)) => (None, Making::Bound, disk.inode(path)?.is_none()),
+        Some(Origin::Placed(Some(Inode::Unnumbered)))
+            if backups::is_witness_copied(disk, paths, &record.to_bytes()?) =>
+        {
+            (Some(Disbelief::Copied), Making::Bound, false)
+        }
         Some(Origin::Placed(Some(made))) => {
             let is_original = earlier_inode.is_some_and(|inode| made.may_be(inode))
                 || disk.inode(path)?.is_none_or(|inode| made.may_be(inode));
@@ -264,6 +279,9 @@ impl FloorRecord {
             if place < synced_copies { disk.sync_file(&temp) } else { Ok(()) }
         });
         let move_in = |path: &PathBuf| {
+            if is_worth_marking(disk, path) {
+                backups::hold(disk, path);
+            }
             disk.rename(&temp_path(path), path)?;
             // FAT keeps a file's first cluster with its name, so only a sync of the file makes that rename durable.
             if disk.inode(path)? == Some(Inode::Unnumbered) { disk.sync_file(path) } else { Ok(()) }
@@ -275,6 +293,25 @@ impl FloorRecord {
             }
         }
         moved?;
-        disk.sync_dir(&paths.floor)
+        disk.sync_dir(&paths.floor)?;
+        // The floor is durable by now, so a failure of the rest must not take it back.
+        mark_replaced(disk, paths);
+        if making == Making::Bound && matches!(disk.inode(&copies[0]), Ok(Some(Inode::Unnumbered))) {
+            let _ = self.to_bytes().and_then(|record| backups::write_witness(disk, paths, &record));
+        }
+        Ok(())
     }
+}
+
+/// Marks the files that the last write replaced, wherever a backup still names them. Each start and write tries again.
+pub(crate) fn mark_replaced(disk: &dyn Disk, paths: &Paths) {
+    for path in paths.floor_copies() {
+        let _ = backups::release(disk, &path);
+    }
+}
+
+/// An image's files may be linked into many new devices, and must stay as they are for the others.
+fn is_worth_marking(disk: &dyn Disk, path: &Path) -> bool {
+    let origin = || decode(&sealed::unseal(&disk.read(path).ok()?)?.1)?.1;
+    matches!(disk.link_count(path), Ok(Some(_))) && !matches!(origin(), Some(Origin::Placed(None)))
 }

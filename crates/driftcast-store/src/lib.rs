@@ -40,6 +40,7 @@
 
 #![deny(missing_docs)]
 
+mod backups;
 mod cache;
 mod copies;
 pub mod disk;

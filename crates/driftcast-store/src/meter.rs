@@ -281,6 +281,14 @@ impl Disk for Meter {
         self.disk.inode(path)
     }
 
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        self.disk.link(from, to)
+    }
+
+    fn link_count(&self, path: &Path) -> io::Result<Option<u64>> {
+        self.disk.link_count(path)
+    }
+
     fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
         self.disk.reverts_at_boot(dir)
     }

@@ -153,6 +153,11 @@ impl Paths {
         ["floor-a", "floor-b"].map(|name| self.floor.join(name))
     }
 
+    /// It has an inode for a floor whose own file system keeps none.
+    pub(crate) fn witness(&self) -> PathBuf {
+        self.data.join("witness")
+    }
+
     pub(crate) fn subdirs(&self) -> [PathBuf; 3] {
         [self.active_dir(), self.staged_dir(), self.cache_dir()]
     }

@@ -81,6 +81,16 @@ pub trait Disk: Send + Sync {
         Ok(None)
     }
 
+    /// Gives a file another name, if the disk has hard links.
+    fn link(&self, _from: &Path, _to: &Path) -> io::Result<()> {
+        Err(io::ErrorKind::Unsupported.into())
+    }
+
+    /// How many names a file has, if the disk has hard links.
+    fn link_count(&self, _path: &Path) -> io::Result<Option<u64>> {
+        Ok(None)
+    }
+
     /// What tells this boot of the machine from others. A simulated disk has none.
     fn boot_id(&self) -> Option<Bytes> {
         None

@@ -53,6 +53,14 @@ impl Disk for RealDisk {
         Inode::of(path).map(Some)
     }
 
+    fn link(&self, from: &Path, to: &Path) -> io::Result<()> {
+        fs::hard_link(from, to)
+    }
+
+    fn link_count(&self, path: &Path) -> io::Result<Option<u64>> {
+        Ok(Some(fs::metadata(path)?.nlink()))
+    }
+
     fn pause(&self, time: std::time::Duration) {
         std::thread::sleep(time);
     }

@@ -67,6 +67,45 @@ fn a_restored_floor_gives_only_minimums_however_its_files_are_put_back() {
 }
 
 #[test]
+fn a_floor_that_is_restored_from_hard_links_gives_only_minimums() {
+    for restore in ["rm -r lib && mv backup lib", "rm -r lib && cp -al backup lib"] {
+        let real = Real::holding(2);
+        let (store, _) = real.start();
+        real.sh("cp -al lib backup");
+        store.activate(&bundle("list", 3)).unwrap();
+        drop(store);
+        real.sh(restore);
+        assert_eq!((real.counter(), real.counter()), (None, None), "{restore}");
+        let (store, recovered) = real.start();
+        assert_eq!((recovered.floor.minimums.len(), store.floor_trouble()), (1, None));
+    }
+}
+
+#[test]
+fn the_next_start_marks_a_linked_floor_that_was_replaced_just_before_a_power_cut() {
+    let real = Real::holding(2);
+    let (store, _) = real.start();
+    // The running store writes over copies, so the originals are left as a cut after the renames leaves them.
+    real.sh("cp -al lib backup && cp --remove-destination backup/data.floor/floor-? lib/data.floor");
+    store.activate(&bundle("list", 3)).unwrap();
+    drop(store);
+    real.sh("for it in a b; do ln backup/data.floor/floor-$it lib/data.floor/floor-$it.replaced; done");
+    assert_eq!(real.counter(), Some(3));
+    real.sh("rm -r lib && mv backup lib");
+    assert_eq!(real.counter(), None);
+}
+
+#[test]
+fn an_image_that_is_linked_into_two_devices_serves_both() {
+    let real = Real::holding(1);
+    Store::adopt(&RealDisk, &real.paths(), Adoption::Image).unwrap();
+    real.sh("cp -al lib other");
+    real.start().0.activate(&bundle("list", 2)).unwrap();
+    real.sh("rm -r lib && mv other lib");
+    assert_eq!(real.counter(), Some(1));
+}
+
+#[test]
 fn a_floor_that_is_moved_linked_touched_or_mended_from_its_twin_is_still_the_original() {
     let real = Real::holding(1);
     for change in [
@@ -74,6 +113,7 @@ fn a_floor_that_is_moved_linked_touched_or_mended_from_its_twin_is_still_the_ori
         "chmod -R g+w lib && touch -d 1999-01-01 lib/data.floor/*",
         "cp -a lib backup && cp -a backup/. lib",
         "cp -al lib linked",
+        "cd lib/data.floor && ln floor-a floor-a.replaced && ln floor-b floor-b.replaced",
         "cd lib/data.floor && rm floor-a && cp floor-b floor-a",
         "cd lib/data.floor && rm floor-b",
     ] {
