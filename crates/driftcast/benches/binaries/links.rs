@@ -1,8 +1,5 @@
 //! Links with default settings, on slow, long, shared and crowded paths. It needs root and iproute2.
 
-#[path = "../../tests/program/links/rigs/mod.rs"]
-mod rigs;
-
 use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::process::Command;
@@ -12,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use rustix::net::sockopt;
 
-use self::rigs::{Crowd, Host, Road, Shape};
+use crate::rigs::{Crowd, Host, Road, Shape};
 use crate::support::{Device, Fleet, Process, address, noise, succeeds, wait_until};
 use crate::{Sheet, Target, usage};
 

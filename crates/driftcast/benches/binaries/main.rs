@@ -1,12 +1,16 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
-//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `sharing` and `paths`. Every
-//! bundle that arrives is compared with the one that was published. The exit code is 1 if a target is missed.
+//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `sharing`, `paths` and
+//! `million`. Every bundle that arrives is compared with the one that was published.
+//! The exit code is 1 if a target is missed.
 
 mod footprint;
 mod junk;
 mod links;
+mod million;
 mod publish;
+#[path = "../../tests/program/links/rigs/mod.rs"]
+mod rigs;
 mod small;
 #[path = "../../tests/support/mod.rs"]
 mod support;
@@ -96,6 +100,7 @@ fn main() -> ExitCode {
         ("gateway", links::measure_gateway),
         ("sharing", links::measure_sharing),
         ("paths", links::measure_paths),
+        ("million", million::measure),
     ];
     let chosen: Vec<_> = std::env::args().skip(1).filter(|arg| arg != "--bench").collect();
     assert!(chosen.iter().all(|arg| parts.iter().any(|(name, _)| name == arg)), "unknown part in {chosen:?}");

@@ -30,7 +30,7 @@ pub fn written_bytes(process: &Process) -> f64 {
 }
 
 /// User and system time of all its threads.
-fn cpu_s(process: &Process) -> f64 {
+pub fn cpu_s(process: &Process) -> f64 {
     let stat = fs::read_to_string(format!("/proc/{}/stat", process.id())).unwrap();
     let after_name = stat.rsplit_once(')').unwrap().1.split_whitespace();
     let ticks: f64 = after_name.skip(11).take(2).map(|ticks| ticks.parse::<f64>().unwrap()).sum();

@@ -24,6 +24,11 @@ struct Bell {
 }
 
 impl Waker {
+    /// One that wakes nobody, for a driver that looks after its links by a timer alone.
+    pub fn unheard() -> io::Result<Self> {
+        Ok(Waiter::new()?.waker)
+    }
+
     /// Ends the thread's sleep.
     pub fn wake(&self) {
         // A full buffer means that the thread has plenty of wake-ups waiting.

@@ -1,0 +1,76 @@
+//! A real node, with a real store on a disk in memory.
+
+use std::sync::Arc;
+
+use driftcast_core::node::{Config, Event, Job, JobKind, Node};
+use driftcast_core::parcel::Parcel;
+use driftcast_core::statement::Trust;
+use driftcast_core::{ClassName, Now, Version, sha256};
+use driftcast_store::{FakeDisk, Paths, Store};
+
+pub struct Cab {
+    pub node: Node,
+    store: Store,
+    disk: Arc<FakeDisk>,
+    /// Work that only prepares it to serve others. A real truck has a processor of its own for that, so here it waits
+    /// until the thread is idle.
+    pub chores: Vec<Job>,
+}
+
+pub struct Activation {
+    pub class: ClassName,
+    pub version: Version,
+    /// The hash of what a program on the truck would read.
+    pub sha256: [u8; 32],
+}
+
+fn paths() -> Paths {
+    Paths::beside("/data")
+}
+
+impl Cab {
+    pub fn new(trust: &Trust, now: Now) -> Self {
+        let disk = Arc::new(FakeDisk::new(0));
+        Store::enrol(&*disk, &paths(), trust).unwrap();
+        let (store, recovered) = Store::open(disk.clone(), &paths(), trust, u64::MAX).unwrap();
+        let node = Node::restore(Config::default(), recovered, fastrand::u64(..), now);
+        Self { node, store, disk, chores: Vec::new() }
+    }
+
+    /// One that has activated what is in a parcel.
+    pub fn holding(trust: &Trust, parcel: &[u8], now: Now) -> Self {
+        let mut cab = Self::new(trust, now);
+        cab.node.import(now, Parcel::from_bytes(parcel).unwrap());
+        assert!(!cab.work(now).is_empty(), "the parcel activated nothing");
+        while cab.do_chore(now) {
+            cab.work(now);
+        }
+        cab
+    }
+
+    /// Runs the node's timers and jobs, and returns what they activated.
+    pub fn work(&mut self, now: Now) -> Vec<Activation> {
+        if self.node.wake_at() <= now.uptime {
+            self.node.wake(now);
+        }
+        let mut activations = Vec::new();
+        while let Some(job) = self.node.poll_job() {
+            match job.kind() {
+                JobKind::Index | JobKind::Recompress => self.chores.push(job),
+                _ => self.node.finish(now, job.run(&self.store)),
+            }
+            while let Some(event) = self.node.poll_event() {
+                if let Event::Activated { class, version } = event {
+                    let sha256 = sha256(&self.disk.peek(&paths().active(&class)).unwrap());
+                    activations.push(Activation { class, version, sha256 });
+                }
+            }
+        }
+        activations
+    }
+
+    /// Returns whether there was one.
+    pub fn do_chore(&mut self, now: Now) -> bool {
+        self.chores.pop().map(|job| self.node.finish(now, job.run(&self.store))).is_some()
+    }
+}

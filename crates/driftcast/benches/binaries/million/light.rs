@@ -1,0 +1,241 @@
+//! A light truck: the frames and timers of a real one with default options, without its node.
+//!
+//! It follows one class, and is never more than one release behind. The benchmark prints how many frames it sends and
+//! gets beside the real nodes' counts, which shows when the two have drifted apart.
+
+use driftcast::link::control::{self, Control, Terms};
+use driftcast_core::wire::{Advert, Part, PeerState};
+use driftcast_core::{Now, Uptime, Version};
+
+use super::board::Goal;
+use super::witness::{News, Witness};
+
+const NEVER: Uptime = Uptime(u64::MAX);
+const KEEPALIVE_US: u64 = 50_000_000;
+const SECOND_KEEPALIVE_US: u64 = 4_000_000;
+const PROBE_GAP_US: (u64, u64) = (1_000_000, 50_000_000);
+const FIRST_ECHO_GAP_US: u64 = 100_000;
+/// What a wire allows its peer for an answer, beside one and a half round trips.
+const ANSWER_US: u64 = 15_000;
+const LONGEST_RETRY_US: u64 = 2_000_000;
+const IDLE_REPORT_US: u64 = 120_000_000;
+const HEADER_BYTES: usize = 28;
+
+/// What a truck needs from its thread for one call, and what it leaves there.
+pub struct Turn<'a> {
+    pub now: Now,
+    pub witness: &'a mut Witness,
+    /// Takes the place of a gateway, and a frame for it.
+    pub send: &'a mut dyn FnMut(usize, &[u8]),
+    pub goals: &'a mut Vec<Goal>,
+    pub wrong: &'a mut u64,
+}
+
+#[derive(Clone, Default)]
+struct Wire {
+    poll_at: Uptime,
+    poll_id: u32,
+    polled_at: Uptime,
+    awaited_since: Option<Uptime>,
+    answers: u8,
+    echoes: u8,
+    echo_at: Uptime,
+    round_trip_us: u64,
+    received_bytes: u32,
+    opened_at: Option<Uptime>,
+    /// The gateway's last stamp, and when it came.
+    theirs: Option<(u64, Uptime)>,
+    report_at: Uptime,
+    /// Since when the truck has had news that the gateway has not echoed.
+    changed_at: Option<Uptime>,
+    tries: u8,
+}
+
+#[derive(Default)]
+pub struct Truck {
+    wires: Vec<Wire>,
+    /// The newest of the witness's steps that it has heard of, and the newest that it has all symbols of.
+    knows: usize,
+    holds: usize,
+    leaves: Vec<u32>,
+    heartbeat: Version,
+}
+
+impl Truck {
+    pub fn new(gateways: usize, start_at: Uptime) -> Self {
+        Self {
+            wires: vec![Wire { poll_at: start_at, report_at: NEVER, ..Wire::default() }; gateways],
+            ..Self::default()
+        }
+    }
+
+    pub fn wake_at(&self) -> Uptime {
+        self.wires.iter().map(|wire| wire.poll_at.min(wire.report_at)).fold(NEVER, Uptime::min)
+    }
+
+    pub fn wake(&mut self, turn: &mut Turn) {
+        for gateway in 0..self.wires.len() {
+            if self.wires[gateway].poll_at <= turn.now.uptime {
+                self.wires[gateway].echo_at = turn.now.uptime;
+                self.poll(turn, gateway);
+            }
+            if self.wires[gateway].report_at <= turn.now.uptime {
+                self.try_report(turn, gateway);
+            }
+        }
+    }
+
+    pub fn hear(&mut self, turn: &mut Turn, gateway: usize, frame: &[u8]) {
+        let (now, wire) = (turn.now.uptime, &mut self.wires[gateway]);
+        match Control::parse(frame) {
+            None => {
+                wire.received_bytes = wire.received_bytes.wrapping_add((frame.len() + HEADER_BYTES) as u32);
+                self.take_parts(turn, gateway, frame);
+            }
+            Some(Control::Challenge(cookie)) if wire.echo_at <= now => {
+                if wire.echoes == 0 {
+                    wire.round_trip_us = wire.awaited_since.replace(now).map_or(0, |since| now.since(since));
+                }
+                (wire.echo_at, wire.echoes) = (now + (FIRST_ECHO_GAP_US << wire.echoes), (wire.echoes + 1).min(9));
+                wire.open(now);
+                (turn.send)(gateway, &Control::Echo(cookie).to_frame());
+                self.poll(turn, gateway);
+            }
+            Some(Control::Poll { id, .. }) => {
+                (turn.send)(gateway, &Control::Report { id, received_bytes: wire.received_bytes }.to_frame());
+            }
+            Some(Control::Report { id, .. }) => self.take_answer(turn, gateway, id),
+            Some(Control::Reply { id, .. }) => {
+                self.take_answer(turn, gateway, id);
+                self.take_parts(turn, gateway, &frame[control::REPLY_BYTES..]);
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn poll(&mut self, turn: &mut Turn, gateway: usize) {
+        let (now, wire) = (turn.now.uptime, &mut self.wires[gateway]);
+        let gap_us = (now.since(*wire.awaited_since.get_or_insert(now)) / 2).clamp(PROBE_GAP_US.0, PROBE_GAP_US.1);
+        (wire.poll_id, wire.polled_at) = (fastrand::u32(..), now);
+        wire.poll_at = now + fastrand::u64(gap_us * 4 / 5..=gap_us);
+        let digest = Terms::digest_of(turn.witness.steps[self.knows].digest);
+        let terms = Terms { pause_us: KEEPALIVE_US, is_quiet: false, digest, heartbeat_after: None };
+        (turn.send)(gateway, &Control::Keepalive { id: wire.poll_id, terms }.to_frame());
+    }
+
+    fn take_answer(&mut self, turn: &mut Turn, gateway: usize, id: u32) {
+        let was_admitted = self.wires.iter().any(|wire| wire.answers > 0);
+        let (now, wire) = (turn.now.uptime, &mut self.wires[gateway]);
+        if id != wire.poll_id || wire.awaited_since.take().is_none() {
+            return;
+        }
+        let pause_us = match wire.answers {
+            0 => SECOND_KEEPALIVE_US,
+            // A real fleet that started together takes hours to drift apart. This one does so at once.
+            1 => fastrand::u64(..KEEPALIVE_US),
+            _ => fastrand::u64(KEEPALIVE_US * 24 / 25..=KEEPALIVE_US),
+        };
+        (wire.poll_at, wire.round_trip_us) = (wire.polled_at + pause_us, now.since(wire.polled_at));
+        (wire.answers, wire.echoes) = (wire.answers.saturating_add(1), 0);
+        wire.open(now);
+        turn.goals.extend((!was_admitted).then_some(Goal::Admitted));
+    }
+
+    /// Compares each signed byte of one of the relay's frames, and acts on the gateway's report.
+    fn take_parts(&mut self, turn: &mut Turn, gateway: usize, frame: &[u8]) {
+        let (now, before, mut rest, mut state) = (turn.now.uptime, (self.knows, self.holds), frame, None);
+        while let (from, Some(part)) = (rest, Part::take(&mut rest)) {
+            match part {
+                Part::Head(piece) | Part::Piece(piece) => match turn.witness.judge_piece(turn.now, frame, piece) {
+                    Some(News::Step(step)) if step == self.holds + 1 => self.knows = step,
+                    Some(News::Heartbeat(counter)) => self.heartbeat = self.heartbeat.max(counter),
+                    Some(_) => {}
+                    None => *turn.wrong += 1,
+                },
+                Part::Branch { tag, branch } => {
+                    match turn.witness.judge_branch(
+                        turn.now,
+                        self.knows,
+                        &from[..from.len() - rest.len()],
+                        tag,
+                        &branch,
+                    ) {
+                        Some(true) if branch.has_symbols && self.holds < self.knows => {
+                            self.leaves.retain(|leaf| !branch.span.at(0).contains(leaf));
+                            self.leaves.extend(branch.span.at(0));
+                        }
+                        Some(false) => *turn.wrong += 1,
+                        _ => {}
+                    }
+                }
+                Part::PeerState(theirs) => {
+                    (self.wires[gateway].theirs, state) = (Some((theirs.stamp, now)), Some(theirs));
+                }
+                Part::Advert(advert) if advert.digest == turn.witness.steps[self.holds].asking.advert.digest => {
+                    self.wires[gateway].note_agreement(
+                        now,
+                        state.and_then(|state| state.echo),
+                        self.holds == self.knows,
+                    );
+                }
+                _ => {}
+            }
+        }
+        *turn.wrong += u64::from(!rest.is_empty());
+        let step = &turn.witness.steps[self.knows];
+        if self.holds < self.knows && self.leaves.len() >= step.symbols_needed() && step.level.is_some() {
+            (self.holds, self.leaves) = (self.knows, Vec::new());
+            turn.goals.push(Goal::Holds(step.release.sha256));
+        }
+        if before != (self.knows, self.holds) {
+            self.wires.iter_mut().filter(|wire| wire.opened_at.is_some()).for_each(|wire| wire.note_change(now));
+        } else if state.is_some_and(|state| state.wants_reply) {
+            self.report(turn, gateway, false);
+        }
+    }
+
+    fn try_report(&mut self, turn: &mut Turn, gateway: usize) {
+        let wire = &mut self.wires[gateway];
+        let (first_us, is_waiting) = (ANSWER_US + wire.round_trip_us * 3 / 2, wire.changed_at.is_some());
+        let retry_us = (first_us << wire.tries).min(LONGEST_RETRY_US.max(first_us));
+        wire.report_at =
+            turn.now.uptime + if is_waiting { fastrand::u64(retry_us..2 * retry_us) } else { IDLE_REPORT_US };
+        wire.tries = (wire.tries + 1).min(10);
+        self.report(turn, gateway, is_waiting);
+    }
+
+    fn report(&self, turn: &mut Turn, gateway: usize, wants_reply: bool) {
+        let (now, wire, step) = (turn.now.uptime, &self.wires[gateway], &turn.witness.steps[self.knows]);
+        let Some(opened_at) = wire.opened_at else { return };
+        let model = step.level.as_ref().filter(|_| self.holds == self.knows).unwrap_or(&step.asking);
+        let (echo, mut frame) = (wire.theirs.map(|(stamp, at)| stamp + now.since(at)), Vec::with_capacity(200));
+        PeerState { stamp: now.since(opened_at), echo, wants_reply, ..model.state }.write(&mut frame);
+        let inventory = model.advert.inventory.clone().filter(|_| wire.changed_at.is_some());
+        Advert { heartbeat: self.heartbeat, inventory, lacking: model.advert.lacking.clone(), ..model.advert }
+            .write(&mut frame);
+        model.requests.iter().for_each(|request| request.write(&mut frame));
+        (turn.send)(gateway, &frame);
+    }
+}
+
+impl Wire {
+    fn open(&mut self, now: Uptime) {
+        if self.opened_at.is_none() {
+            self.opened_at = Some(now);
+            self.note_change(now);
+        }
+    }
+
+    fn note_change(&mut self, now: Uptime) {
+        (self.changed_at, self.report_at, self.tries) = (Some(now), now, 0);
+    }
+
+    /// The gateway knows the release that the truck holds.
+    fn note_agreement(&mut self, now: Uptime, echo: Option<u64>, wants_nothing: bool) {
+        let echoed_to = self.opened_at.zip(echo).map(|(opened_at, echo)| opened_at + echo);
+        self.changed_at.take_if(|at| wants_nothing && Some(*at) <= echoed_to);
+        if self.changed_at.is_none() {
+            self.report_at = self.report_at.max(now + fastrand::u64(IDLE_REPORT_US / 2..=IDLE_REPORT_US));
+        }
+    }
+}

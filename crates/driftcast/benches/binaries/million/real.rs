@@ -1,0 +1,114 @@
+//! One thread's real nodes. Each has the daemon's own UDP link, with a socket of its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use driftcast::daemon::{Clock, Waker};
+use driftcast::link::{self, Inbox, Link};
+use driftcast_core::{ClassName, Now, Uptime, Version};
+
+use super::board::{Board, Goal};
+use super::cab::{Activation, Cab};
+use super::crew::Watch;
+
+/// A daemon looks after its links this often.
+const TICK_US: u64 = 1_000_000;
+/// The most trucks whose timers are served before the sockets are looked at again.
+const ALARMS_A_TURN: usize = 64;
+
+struct Truck {
+    cab: Cab,
+    link: Link,
+    tick_at: Uptime,
+    alarm: Uptime,
+    is_admitted: bool,
+    active: BTreeMap<ClassName, Version>,
+}
+
+pub struct RealTrucks {
+    trucks: Vec<Truck>,
+    watch: Watch,
+    alarms: BTreeSet<(Uptime, usize)>,
+    with_chores: BTreeSet<usize>,
+    inbox: Inbox,
+    clock: Clock,
+}
+
+impl RealTrucks {
+    /// One truck for each `--link`. They send nothing until [`Self::wake`].
+    pub fn new(links: impl Iterator<Item = String>, cab: impl Fn(Now) -> Cab) -> Self {
+        let (waker, watch, mut clock) = (Waker::unheard().unwrap(), Watch::new(), Clock::default());
+        let truck = |(number, link): (usize, String)| {
+            let link = Link::new(link.parse().unwrap(), Path::new("/nonexistent"), &waker, clock.now()).unwrap();
+            watch.add(link.descriptor().expect("the truck has a socket"), number);
+            let (tick_at, alarm, is_admitted, active) = Default::default();
+            Truck { cab: cab(clock.now()), link, tick_at, alarm, is_admitted, active }
+        };
+        let trucks = links.enumerate().map(truck).collect();
+        Self { trucks, watch, alarms: BTreeSet::new(), with_chores: BTreeSet::new(), inbox: Inbox::default(), clock }
+    }
+
+    /// Starts the trucks, evenly over `spread_us`. Whatever was sent to them while they had no turns is lost.
+    pub fn wake(&mut self, spread_us: u64) {
+        let now = self.clock.now().uptime;
+        for truck in &mut self.trucks {
+            while truck.link.descriptor().is_some_and(|socket| rustix::io::read(socket, &mut [0]).is_ok()) {}
+            (truck.tick_at, truck.alarm) = (now, now + fastrand::u64(..=spread_us));
+        }
+        self.alarms = self.trucks.iter().map(|truck| truck.alarm).zip(0..).collect();
+    }
+
+    /// Returns whether it found nothing to do. `activated` is given each activation, with its truck's place.
+    pub fn turn(&mut self, board: &Board, mut activated: impl FnMut(usize, &Activation)) -> bool {
+        let (started, mut turns) = (Instant::now(), self.watch.readable());
+        let readable = turns.len();
+        turns.extend(self.alarms.range(..(self.clock.now().uptime, 0)).map(|(_, number)| number).take(ALARMS_A_TURN));
+        if turns.is_empty()
+            && let Some(number) = self.with_chores.pop_first()
+        {
+            self.trucks[number].cab.do_chore(self.clock.now());
+            turns.push(number);
+        }
+        for (place, &number) in turns.iter().enumerate() {
+            let (truck, now) = (&mut self.trucks[number], self.clock.now());
+            self.alarms.remove(&(truck.alarm, number));
+            for activation in truck.turn(now, Some(&mut self.inbox).filter(|_| place < readable), board) {
+                activated(number, &activation);
+                board.note([Goal::Holds(activation.sha256)]);
+                let before = truck.active.insert(activation.class, activation.version);
+                board.wrong.fetch_add((before >= Some(activation.version)).into(), Relaxed);
+            }
+            self.alarms.insert((truck.alarm, number));
+            self.with_chores.extend((!truck.cab.chores.is_empty()).then_some(number));
+        }
+        self.watch.note_lag(started, readable < Watch::MOST_READABLE, &board.longest_lag_us);
+        turns.is_empty()
+    }
+}
+
+impl Truck {
+    /// Does what one turn of a daemon's loop does.
+    fn turn(&mut self, now: Now, inbox: Option<&mut Inbox>, board: &Board) -> Vec<Activation> {
+        if self.tick_at <= now.uptime {
+            self.tick_at = now.uptime + TICK_US;
+            self.link.maintain(&mut self.cab.node, now, false);
+        }
+        let received = inbox.map_or(0, |inbox| self.link.receive(&mut self.cab.node, now, inbox));
+        let mut activations = self.cab.work(now);
+        link::refresh(std::slice::from_mut(&mut self.link), &mut self.cab.node, now);
+        let sent = self.link.send(&mut self.cab.node, now);
+        activations.extend(self.cab.work(now));
+        link::refresh(std::slice::from_mut(&mut self.link), &mut self.cab.node, now);
+        self.alarm = self.link.send_at().into_iter().fold(self.tick_at.min(self.cab.node.wake_at()), Uptime::min);
+
+        board.received_frames.fetch_add(received, Relaxed);
+        board.sent_frames.fetch_add(sent, Relaxed);
+        if !self.is_admitted && received > 0 && self.link.report(now).named_peer_answers == Some(true) {
+            self.is_admitted = true;
+            board.note([Goal::Admitted]);
+        }
+        activations
+    }
+}
