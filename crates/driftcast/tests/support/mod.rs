@@ -4,6 +4,7 @@
 #![allow(dead_code, unused_imports)]
 
 mod air;
+pub mod crowd;
 mod process;
 mod tap;
 

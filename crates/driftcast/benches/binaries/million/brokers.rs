@@ -10,9 +10,8 @@ use std::time::{Duration, Instant};
 use driftcast_core::sha256;
 use socket2::{Domain, Socket, Type};
 
-use super::board::{Board, Goal};
-use super::crew::{Crew, Watch};
 use super::site::{self, Cores};
+use crate::support::crowd::{Board, Crew, Goal, Watch, most_open_files};
 use crate::support::{DEADLINE, Process, noise, wait_until};
 use crate::usage;
 
@@ -115,7 +114,7 @@ impl Broker {
 
     /// With as many of `trucks` clients as one process may have connections.
     pub fn measure(self, cores: &Cores, trucks: usize) -> Figures {
-        let (folder, clients) = (tempfile::tempdir().unwrap(), trucks.min(site::most_open_files() - OTHER_FILES));
+        let (folder, clients) = (tempfile::tempdir().unwrap(), trucks.min(most_open_files() - OTHER_FILES));
         let broker = site::on(&cores.servers[0], || self.start(folder.path()));
         let (empty_mb, message) = (usage::resident_mb(&broker), noise(MESSAGE_BYTES, 1));
         let (mut crew, board, goal) = (Crew::default(), Arc::new(Board::default()), Goal::Holds(sha256(&message)));

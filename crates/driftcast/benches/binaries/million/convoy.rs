@@ -11,11 +11,10 @@ use std::time::Instant;
 use driftcast::daemon::Clock;
 use driftcast_core::{Now, Uptime};
 
-use super::board::{Board, Goal};
-use super::crew::Watch;
 use super::light::{Truck, Turn};
 use super::port::Port;
 use super::witness::Witness;
+use crate::support::crowd::{Board, Goal, Watch};
 
 /// Together their buffers hold some 30,000 pushes.
 const PORTS: usize = 8;

@@ -9,8 +9,8 @@ use driftcast_core::parcel::Parcel;
 use driftcast_core::wire;
 
 use super::convoy::Lane;
-use super::crew::Crew;
 use super::port::Port;
+use crate::support::crowd::Crew;
 use crate::support::noise;
 
 const DATAGRAMS_A_THREAD: usize = 250_000;

@@ -7,8 +7,8 @@ use driftcast::link::control::{self, Control, Terms};
 use driftcast_core::wire::{Advert, Part, PeerState};
 use driftcast_core::{Now, Uptime, Version};
 
-use super::board::Goal;
 use super::witness::{News, Witness};
+use crate::support::crowd::Goal;
 
 const NEVER: Uptime = Uptime(u64::MAX);
 const KEEPALIVE_US: u64 = 50_000_000;

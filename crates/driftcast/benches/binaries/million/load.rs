@@ -9,14 +9,11 @@ use std::time::{Duration, Instant};
 use driftcast::daemon::Clock;
 use driftcast_core::sha256;
 
-use super::board::{Board, Goal};
-use super::cab::Cab;
 use super::convoy::{Convoy, Lane};
-use super::crew::Crew;
 use super::office::{CLASS, Office};
-use super::real::RealTrucks;
 use super::witness::Witness;
 use crate::support::Process;
+use crate::support::crowd::{Board, Cab, Crew, Goal, RealTrucks};
 
 const DAEMONS: usize = 20;
 /// One truck in this many is a real node that is always connected.
@@ -24,8 +21,8 @@ const TRUCKS_A_REAL_NODE: usize = 100;
 /// Further real nodes take turns to be connected, in so many shifts. So each comes back this many releases behind.
 pub const SHIFTS: usize = 4;
 const REAL_NODES_A_SLEEPER: usize = 20;
-const LIGHT_TRUCKS_A_THREAD: usize = 100_000;
-const REAL_NODES_A_THREAD: usize = 1_250;
+const LIGHT_THREADS: usize = 10;
+const REAL_THREADS: usize = 8;
 const FIRST_HOST: u32 = Ipv4Addr::new(127, 1, 0, 1).to_bits();
 /// With a fixed port, a link opens no spare socket while a gateway is silent.
 const REAL_PORT: u16 = 7400;
@@ -51,9 +48,9 @@ pub struct Load {
     _daemons: Vec<Process>,
 }
 
-/// Cuts `trucks` addresses from `next` on into even shares of at most `most`.
-fn deal(next: &mut u32, trucks: usize, most: usize) -> Vec<Range<u32>> {
-    let (first, shares) = (*next, trucks.div_ceil(most));
+/// Cuts `trucks` addresses from `next` on into even shares.
+fn deal(next: &mut u32, trucks: usize, shares: usize) -> Vec<Range<u32>> {
+    let first = *next;
     *next += trucks as u32;
     let edge = |share| first + (trucks * share / shares) as u32;
     (0..shares).map(|share| edge(share)..edge(share + 1)).collect()
@@ -73,8 +70,8 @@ impl Load {
             let links = hosts.map(|host| format!("udp://{}:{REAL_PORT}?{peers}", Ipv4Addr::from_bits(host)));
             RealTrucks::new(links, |now| Cab::holding(&office.trust, parcel, now))
         };
-        let level = deal(&mut next, real, REAL_NODES_A_THREAD).into_iter().map(|hosts| (hosts, &office.parcel, None));
-        let behind = deal(&mut next, SHIFTS * sleepers, sleepers).into_iter().zip(0..);
+        let level = deal(&mut next, real, REAL_THREADS).into_iter().map(|hosts| (hosts, &office.parcel, None));
+        let behind = deal(&mut next, SHIFTS * sleepers, SHIFTS).into_iter().zip(0..);
         let groups = level.chain(behind.map(|(hosts, shift)| (hosts, &office.old_parcel, Some(shift))));
         let groups: Vec<_> = std::thread::scope(|scope| {
             let makers: Vec<_> =
@@ -85,7 +82,7 @@ impl Load {
 
         let (started, first) =
             (Instant::now() + Duration::from_micros(PREPARATION_US), clock.now().uptime + PREPARATION_US);
-        let lanes: Vec<_> = deal(&mut next, light, LIGHT_TRUCKS_A_THREAD).into_iter().map(Lane::new).collect();
+        let lanes: Vec<_> = deal(&mut next, light, LIGHT_THREADS).into_iter().map(Lane::new).collect();
         for lane in &lanes {
             let (witness, board) = (Witness::new(&office.trust, &office.parcel, clock.now()), kinds[0].board.clone());
             let mut convoy = Convoy::new(lane.clone(), gateways, witness, first..first + ARRIVAL_US);

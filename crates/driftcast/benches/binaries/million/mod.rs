@@ -3,17 +3,13 @@
 //! It needs root, iproute2 and nftables, and `mosquitto` and `nats-server` on the path. `DRIFTCAST_TRUCKS` sets the size,
 //! and `DRIFTCAST_SCENES` picks some of [`SCENES`], with commas between them.
 
-mod board;
 mod brokers;
-mod cab;
 mod convoy;
-mod crew;
 mod flood;
 mod light;
 mod load;
 mod office;
 mod port;
-mod real;
 mod scene;
 mod site;
 mod witness;
@@ -24,6 +20,7 @@ use self::brokers::Broker;
 use self::flood::Flood;
 use self::scene::{Counts, Round, Scene, gateway_at};
 use self::site::Cores;
+use crate::support::crowd::most_open_files;
 use crate::{Sheet, Target, usage};
 
 const SCENES: [&str; 7] = ["brokers", "revocations", "routine", "idle", "junk", "restart", "pair"];
@@ -40,7 +37,7 @@ pub fn measure(sheet: &mut Sheet) {
     let chosen = std::env::var("DRIFTCAST_SCENES").unwrap_or(SCENES.join(","));
     let (chosen, cores) = (Vec::from_iter(chosen.split(',')), Cores::share_out());
     assert!(chosen.iter().all(|scene| SCENES.contains(scene)), "unknown scene in {chosen:?}");
-    site::most_open_files();
+    most_open_files();
     let brokers = [Broker::Mosquitto, Broker::Nats];
     let [_, nats_us] =
         brokers.map(|broker| chosen.contains(&"brokers").then(|| measure_broker(sheet, &cores, trucks, broker)));

@@ -3,8 +3,8 @@
 use driftcast_core::sha256;
 use driftcast_core::statement::Trust;
 
-use super::board::Goal;
 use super::load::SHIFTS;
+use crate::support::crowd::Goal;
 use crate::support::{Fleet, Process, noise, succeeds};
 
 pub const CLASS: &str = "revoked";

@@ -4,11 +4,11 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use super::board::Goal;
 use super::load::Load;
 use super::office::{CLASS, ISSUER_AT, Office};
 use super::site::{self, Cores};
 use super::{most_of, until_most_s};
+use crate::support::crowd::Goal;
 use crate::support::{Device, Process};
 use crate::usage;
 

@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use crate::rigs::Host;
@@ -38,13 +37,6 @@ pub fn overflows() -> BTreeMap<u16, u64> {
         *overflows.entry(port).or_default() += words.last().unwrap().parse::<u64>().unwrap();
     }
     overflows
-}
-
-/// Raises this process's soft limit of open files to its hard limit, and returns that.
-pub fn most_open_files() -> usize {
-    let most = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
-    most.map_or(usize::MAX, |most| most as usize)
 }
 
 pub struct Cores {

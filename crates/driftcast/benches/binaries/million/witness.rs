@@ -8,7 +8,7 @@ use driftcast_core::statement::{Release, Trust};
 use driftcast_core::wire::{self, Advert, Part, PeerState, Request};
 use driftcast_core::{Bytes, Now, Version};
 
-use super::cab::Cab;
+use crate::support::crowd::Cab;
 
 const WIRE: LinkConfig = LinkConfig { kind: LinkKind::Wire, rate_bps: 10_000_000_000, mtu: 1_400, frame_overhead: 28 };
 /// So many parts with symbols are remembered. A push has the same for everyone, and any others are verified.

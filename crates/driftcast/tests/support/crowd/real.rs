@@ -60,8 +60,12 @@ impl RealTrucks {
         self.alarms = self.trucks.iter().map(|truck| truck.alarm).zip(0..).collect();
     }
 
-    /// Returns whether it found nothing to do. `activated` is given each activation, with its truck's place.
-    pub fn turn(&mut self, board: &Board, mut activated: impl FnMut(usize, &Activation)) -> bool {
+    pub fn visit(&mut self, mut look: impl FnMut(Now, &Cab)) {
+        self.trucks.iter().for_each(|truck| look(self.clock.now(), &truck.cab));
+    }
+
+    /// Returns whether it found nothing to do. `activated` is given each activation, after the version that it replaces.
+    pub fn turn(&mut self, board: &Board, mut activated: impl FnMut(Option<Version>, &Activation)) -> bool {
         let (started, mut turns) = (Instant::now(), self.watch.readable());
         let readable = turns.len();
         turns.extend(self.alarms.range(..(self.clock.now().uptime, 0)).map(|(_, number)| number).take(ALARMS_A_TURN));
@@ -75,9 +79,9 @@ impl RealTrucks {
             let (truck, now) = (&mut self.trucks[number], self.clock.now());
             self.alarms.remove(&(truck.alarm, number));
             for activation in truck.turn(now, Some(&mut self.inbox).filter(|_| place < readable), board) {
-                activated(number, &activation);
                 board.note([Goal::Holds(activation.sha256)]);
-                let before = truck.active.insert(activation.class, activation.version);
+                let before = truck.active.insert(activation.class.clone(), activation.version);
+                activated(before, &activation);
                 board.wrong.fetch_add((before >= Some(activation.version)).into(), Relaxed);
             }
             self.alarms.insert((truck.alarm, number));

@@ -22,6 +22,8 @@ pub struct Activation {
     pub version: Version,
     /// The hash of what a program on the truck would read.
     pub sha256: [u8; 32],
+    /// The size of the class's newest signed release.
+    pub release_bytes: usize,
 }
 
 fn paths() -> Paths {
@@ -61,12 +63,18 @@ impl Cab {
             }
             while let Some(event) = self.node.poll_event() {
                 if let Event::Activated { class, version } = event {
-                    let sha256 = sha256(&self.disk.peek(&paths().active(&class)).unwrap());
-                    activations.push(Activation { class, version, sha256 });
+                    let sha256 = self.active_sha256(&class).expect("an active bundle is on the disk");
+                    let release = self.node.newest_releases().find(|release| release.class == class).unwrap();
+                    let release_bytes = release.statement().to_bytes().len();
+                    activations.push(Activation { class, version, sha256, release_bytes });
                 }
             }
         }
         activations
+    }
+
+    pub fn active_sha256(&self, class: &ClassName) -> Option<[u8; 32]> {
+        self.disk.peek(&paths().active(class)).map(|bundle| sha256(&bundle))
     }
 
     /// Returns whether there was one.
