@@ -4,6 +4,7 @@
 
 #![deny(missing_docs)]
 
+pub mod capsule;
 pub mod parcel;
 pub mod payload;
 pub mod relay;

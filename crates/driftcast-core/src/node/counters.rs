@@ -76,6 +76,7 @@ counters! {
         dependent_symbols: "Genuine or claimed symbols that would add nothing",
         unanchored_symbols: "Symbols whose proof ended at a node that is not yet trusted",
         forged_symbols: "Symbols whose proof was wrong",
+        bad_capsules: "Sets of shards that gave no stamped statement, or bytes that it does not name",
         too_many_classes: "Releases of a class beyond the limit of 64",
         assembly_evicted: "Long statements given up to make room for others",
         answer_evicted: "Statements owed to neighbours that were given up to make room for others",

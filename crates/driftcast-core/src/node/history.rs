@@ -28,6 +28,8 @@ pub struct History {
     shortcut: Option<Version>,
     /// The one that a neighbour has offered for its checkpoint, which may be fetched, and when.
     pub donor: Option<(Version, Uptime)>,
+    /// The latest position of a release that was followed by one with another [`crate::statement::Delivery::setting`].
+    pub other_setting_at: Option<u64>,
 }
 
 struct Former {
@@ -85,6 +87,9 @@ impl History {
         }
         releases.sort_by_key(|release| std::cmp::Reverse(release.version));
         releases.dedup();
+        let setting = newest.map(|newest| newest.setting());
+        let other = releases.iter().find(|release| Some(release.setting()) != setting);
+        self.other_setting_at = self.other_setting_at.max(other.map(|release| release.tip()));
 
         let mut cover = Cover { holdings, index: Index::default(), seen: BTreeSet::new() };
         self.current.iter().for_each(|release| drop(cover.add(release)));

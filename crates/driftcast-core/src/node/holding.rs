@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use super::ending::Reading;
 use super::partial::PartialPayload;
 use crate::Uptime;
 use crate::payload::{Branch, MerkleCap, Node, Nodes, PayloadId, PayloadSpec, ProofError, SUBTREE_HEIGHT, Span, Tree};
@@ -20,6 +21,7 @@ pub struct Holding {
     pub received: u64,
     /// Until when it is kept for a neighbour who is fetching it, even if its release is superseded.
     pub leased_until: Uptime,
+    pub ending: Reading,
 }
 
 pub enum PayloadState {
@@ -32,7 +34,7 @@ pub enum PayloadState {
 
 impl Holding {
     pub fn new(spec: PayloadSpec, state: PayloadState, received: u64) -> Self {
-        Self { spec, state, received, leased_until: Uptime::default() }
+        Self { spec, state, received, leased_until: Uptime::default(), ending: Reading::NotBegun }
     }
 
     /// Notes that a neighbour is being served from it.

@@ -171,13 +171,16 @@ impl<'a> Library<'a> {
         Prefix::new(known, earlier.filter(|earlier| !earlier.symbols.is_empty()).collect())
     }
 
-    /// The start of a payload, as far as other payloads and its release's tail give it, and the rest.
+    /// The start of a payload, as far as other payloads and the tail of its release or capsule give it, and the rest.
     fn known(&self, spec: &PayloadSpec) -> Option<(Pieces, Vec<Extent>)> {
         let (release, _, contents) = self.payloads.iter().find(|(_, other, _)| other.id == spec.id)?;
         let (mut known, mut rest) = self.index.find(contents);
-        let unneeded = (release.tail.len() as u64 + known.len()).checked_sub(spec.len);
-        if let Some(unneeded) = unneeded.filter(|_| !rest.is_empty() && release.segments.last() == Some(spec)) {
-            known.push(Piece::Given(release.tail[unneeded as usize..].to_vec()));
+        let signed = (release.segments.last() == Some(spec)).then_some(&release.tail);
+        let mut tails = signed.into_iter().chain(self.partial(spec).map(|partial| &partial.tail));
+        let needed =
+            tails.find_map(|tail| tail.get((tail.len() as u64 + known.len()).checked_sub(spec.len)? as usize..));
+        if let Some(needed) = needed.filter(|_| !rest.is_empty()) {
+            known.push(Piece::Given(needed.to_vec()));
             rest.clear();
         }
         Some((known, rest))

@@ -7,6 +7,7 @@
 
 use std::collections::VecDeque;
 
+use super::chains::Chains;
 use super::holding::{Holdings, tagged};
 use super::link::{Link, Traffic};
 use super::receive;
@@ -34,22 +35,23 @@ pub struct Listener {
     early_roots: VecDeque<(u32, Vec<u8>)>,
     /// The epoch of the last head, if that was a root's. Its pieces follow it.
     root_epoch: Option<u32>,
+    chains: Chains,
 }
 
 impl Listener {
     /// [`receive::take_in`] for a frame, and then for each earlier part that it has made checkable.
     pub fn take_in(&mut self, state: &mut State, link: &mut Link, now: Now, frame: &[u8]) -> Traffic {
         self.hold_early_root(frame, state.catalog.trust.epoch());
-        let mut traffic = receive::take_in(state, link, now, frame);
+        let mut traffic = receive::take_in(state, link, &mut self.chains, now, frame);
         // One root for each frame, since signature checks are rationed.
         let epoch = state.catalog.trust.epoch();
         while let Some(frame) = self.release_root(epoch) {
-            traffic = traffic.max(receive::take_in(state, link, now, &frame));
+            traffic = traffic.max(receive::take_in(state, link, &mut self.chains, now, &frame));
         }
         state.replan_if_stale(now);
         self.hold(frame, &state.payloads.holdings);
         while let Some(part) = self.release(&state.payloads.holdings) {
-            traffic = traffic.max(receive::take_in(state, link, now, &part));
+            traffic = traffic.max(receive::take_in(state, link, &mut self.chains, now, &part));
         }
         traffic
     }

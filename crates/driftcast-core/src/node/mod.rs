@@ -5,14 +5,17 @@
 
 mod admission;
 mod agenda;
+mod capsules;
 mod carried;
 mod carry;
 mod catalog;
+mod chains;
 mod class;
 mod clock;
 mod counters;
 mod dates;
 mod delegates;
+mod ending;
 mod files;
 mod history;
 mod holding;
@@ -54,6 +57,8 @@ pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;
 
 use self::agenda::News;
+use self::capsules::Makings;
+use self::chains::Chains;
 use self::link::Link;
 use self::listener::Listener;
 use self::state::State;
@@ -67,6 +72,8 @@ pub struct Node {
     state: State,
     links: Vec<Option<Link>>,
     listeners: BTreeMap<LinkId, Listener>,
+    /// The shards from all two-way links. Each listener has its own, so that junk from elsewhere cannot push them out.
+    chains: Chains,
     stirred: BTreeSet<LinkId>,
     receipts: Option<receipts::Watch>,
 }
@@ -74,8 +81,8 @@ pub struct Node {
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let (links, listeners, stirred, receipts) = Default::default();
-        Self { state: State::restore(config, recovered, seed, now), links, listeners, stirred, receipts }
+        let (links, listeners, chains, stirred, receipts) = Default::default();
+        Self { state: State::restore(config, recovered, seed, now), links, listeners, chains, stirred, receipts }
     }
 
     /// The id of a removed link may be given out again.
@@ -131,7 +138,7 @@ impl Node {
         link.count_received(now.uptime, frame);
         let traffic = match self.listeners.get_mut(&link.id()) {
             Some(listener) => listener.take_in(&mut self.state, link, now, frame),
-            None => receive::take_in(&mut self.state, link, now, frame),
+            None => receive::take_in(&mut self.state, link, &mut self.chains, now, frame),
         };
         self.state.agenda.news.iter_mut().for_each(|news| news.link = Some(link.id()));
         if let Some(watch) = self.receipts.as_mut().filter(|_| link.takes_requests()) {
@@ -329,6 +336,13 @@ impl Node {
     /// The highest release known of each class, whether or not it is active.
     pub fn newest_releases(&self) -> impl Iterator<Item = &Release> {
         self.state.catalog.classes.values().filter_map(|class| class.newest.as_ref())
+    }
+
+    /// One frame of at most `mtu` bytes that brings `release` to any device with the version before, over any link.
+    /// `None` if it does not fit, or until a short job has read the release's newest payload; then links are stirred.
+    /// Programs that know no capsules skip the frame.
+    pub fn capsule_frame(&self, release: &Release, mtu: usize) -> Option<Vec<u8>> {
+        Makings::of(&self.state.catalog, &self.state.payloads.holdings, release)?.frame(mtu)
     }
 
     /// Releases that contradict the newest of their class: one with an urgent version that it leaves out, another bundle

@@ -33,6 +33,10 @@ pub struct PartialPayload {
     blocks: Vec<Block>,
     /// The start of the payload, as far as the device has it already in other payloads.
     pub prefix: Prefix,
+    /// What a capsule has given as the payload's last bytes, until they are checked.
+    pub claimed: Option<Vec<u8>>,
+    /// Such bytes that have passed. They count as a release's tail does.
+    pub tail: Vec<u8>,
     /// Set once a prefix has given the wrong bytes.
     distrusts_prefix: bool,
     pub journal: Journal,
@@ -177,6 +181,8 @@ impl PartialPayload {
             nodes_after_pruning: 0,
             blocks: (0..geometry.blocks).map(block).collect(),
             prefix: Prefix::default(),
+            claimed: None,
+            tail: Vec::new(),
             distrusts_prefix: false,
             journal: Journal::default(),
             last_useful_at: Uptime::default(),
@@ -281,7 +287,7 @@ impl PartialPayload {
     /// The blocks did not join into the payload. The symbols are verified, so the prefix is to blame if any is.
     pub fn start_again_without_prefix(&mut self) {
         self.stage = if self.distrusts_prefix { Stage::Broken } else { Stage::Collecting };
-        self.distrusts_prefix = true;
+        (self.distrusts_prefix, self.tail) = (true, Vec::new());
         self.set_prefix(Prefix::default());
         self.blocks.iter_mut().for_each(|block| (block.is_solved, block.solved) = (false, None));
     }

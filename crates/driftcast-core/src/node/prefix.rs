@@ -104,7 +104,7 @@ impl Pieces {
         (out.len() as u64 == full_len).then_some(())
     }
 
-    fn to_vec(&self, storage: &dyn Storage) -> Option<Vec<u8>> {
+    pub fn to_vec(&self, storage: &dyn Storage) -> Option<Vec<u8>> {
         let mut bytes = Vec::new();
         self.read(0..self.len(), storage, &mut bytes).map(|()| bytes)
     }
@@ -131,6 +131,11 @@ impl Prefix {
     pub fn new(known: Pieces, mut earlier: Vec<Earlier>) -> Self {
         earlier.sort_by_key(|earlier| earlier.spec.len - earlier.known.len());
         Self { known, earlier: earlier.into() }
+    }
+
+    /// The first bytes.
+    pub fn known(&self) -> &Pieces {
+        &self.known
     }
 
     /// The payloads, whole or partial, that it comes from.

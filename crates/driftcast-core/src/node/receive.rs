@@ -1,29 +1,38 @@
 //! Takes a frame apart. Statements and symbols go to the node's state, which checks them; the link hears of the outcome.
 
+use super::capsules::Base;
+use super::catalog::Class;
+use super::chains::Chains;
 use super::link::{Arrival, Link, Traffic, is_pressing};
 use super::partial::InsertResult;
 use super::state::State;
-use crate::Now;
+use crate::capsule::Shard;
 use crate::payload::Branch;
-use crate::statement::Head;
+use crate::statement::{Head, StatementError};
 use crate::wire::Part;
+use crate::{Now, Uptime};
 
 /// No honest frame has more parts. It bounds the hashing that one frame can cause.
 const MAX_PARTS: usize = 24;
 
 /// Returns whether the frame brought something urgent that was new and passed its check.
-pub fn take_in(state: &mut State, link: &mut Link, clocks: Now, mut frame: &[u8]) -> Traffic {
+pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: Now, mut frame: &[u8]) -> Traffic {
+    // No honest frame has two shards, so only the first is worked on.
+    let mut first_shard = Some(chains);
     let (now, earlier, mut traffic) = (clocks.uptime, state.agenda.new_statements().len(), Traffic::Ordinary);
     link.start_frame(state.for_links(), now, frame);
     for _ in 0..MAX_PARTS {
         let Some(part) = Part::take(&mut frame) else { break };
         match part {
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
-            Part::Head(bytes) => {
-                let Ok(head) = Head::parse(bytes) else { break };
-                state.admit(|admission, cx| admission.hear_head(cx, now, link.id(), &head));
+            Part::Head(_) | Part::Piece(_) => {
+                let Ok(()) = take_piece(state, link, now, &part) else { break };
             }
-            Part::Piece(piece) => state.admit(|admission, cx| admission.hear_piece(cx, now, link.id(), piece)),
+            Part::Shard(shard) => {
+                if let Some(chains) = first_shard.take() {
+                    take_shards(state, link, clocks, &chains.add(shard));
+                }
+            }
             _ => {}
         }
         link.hear(state.for_links(), now, &part);
@@ -35,6 +44,37 @@ pub fn take_in(state: &mut State, link: &mut Link, clocks: Now, mut frame: &[u8]
     }
     state.agenda.counters.refused.malformed += 1;
     traffic
+}
+
+#[inline]
+fn take_piece(state: &mut State, link: &Link, now: Uptime, part: &Part<'_>) -> Result<(), StatementError> {
+    if let Part::Head(bytes) = part {
+        let head = Head::parse(bytes)?;
+        state.admit(|admission, cx| admission.hear_head(cx, now, link.id(), &head));
+    } else if let Part::Piece(piece) = part {
+        state.admit(|admission, cx| admission.hear_piece(cx, now, link.id(), piece));
+    }
+    Ok(())
+}
+
+/// Takes the statement that `shards` give as if it had come by itself, and then their claim to its payload's last bytes.
+fn take_shards(state: &mut State, link: &mut Link, clocks: Now, shards: &[Shard<'_>]) {
+    let (catalog, Some(Shard { shape, .. })) = (&state.catalog, shards.first()) else { return };
+    let bases = Base::all(catalog, &state.payloads.holdings, *shape, shards.len());
+    let Some((statement, capsule)) = bases.iter().find_map(|base| base.open(catalog, shards)) else {
+        return state.agenda.counters.refused.bad_capsules += u64::from(!bases.is_empty());
+    };
+    for (place, piece) in statement.pieces().iter().enumerate() {
+        let part = if place == 0 { Part::Head(piece) } else { Part::Piece(piece) };
+        if take_piece(state, link, clocks.uptime, &part).is_ok() {
+            link.hear(state.for_links(), clocks.uptime, &part);
+        }
+    }
+    state.replan_if_stale(clocks);
+    let known = state.catalog.classes.values().flat_map(Class::known_releases).find(|it| *it.statement() == statement);
+    if let Some(id) = known.and_then(|release| Some(release.capsule_payload()?.0.id)) {
+        state.claim(id, capsule.payload());
+    }
 }
 
 #[inline]

@@ -2,6 +2,7 @@
 
 mod airtime;
 mod beams;
+mod capsules;
 mod clocks;
 mod coding;
 mod coverage;

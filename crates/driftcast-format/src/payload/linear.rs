@@ -22,12 +22,12 @@ fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item 
     (0..=u8::MAX).flat_map(draw).map(|byte| byte.max(1)).take(symbols as usize)
 }
 
-fn row(mut bytes: Vec<u8>, len: usize) -> Symbol {
+pub(crate) fn row(mut bytes: Vec<u8>, len: usize) -> Symbol {
     bytes.resize(len.next_multiple_of(VECTOR_BYTES), 0);
     Symbol::new(bytes)
 }
 
-fn add_scaled(sum: &mut Symbol, term: &Symbol, factor: u8) {
+pub(crate) fn add_scaled(sum: &mut Symbol, term: &Symbol, factor: u8) {
     match factor {
         0 => {}
         1 => *sum += term,
@@ -123,17 +123,17 @@ fn solve_columns(columns: Range<usize>, size: usize, equations: &[Equation], byt
         row(cells, unknowns + columns.len())
     };
     let mut rows: Vec<_> = equations.iter().map(augmented).collect();
-    eliminate(&mut rows, unknowns)?;
+    eliminate(&mut rows, 0..unknowns)?;
     for (symbol, row) in bytes.chunks_mut(size).zip(&rows[..unknowns]) {
         symbol[columns.clone()].copy_from_slice(&row.as_bytes()[unknowns..][..columns.len()]);
     }
     Ok(())
 }
 
-/// Gauss-Jordan elimination. The error is by how much the rank falls short.
-fn eliminate(rows: &mut [Symbol], unknowns: usize) -> Result<(), u32> {
-    let mut rank = 0;
-    for column in 0..unknowns {
+/// Gauss-Jordan elimination of rows that have their coefficients in `columns`. The error is by how much the rank falls short.
+pub(crate) fn eliminate(rows: &mut [Symbol], columns: Range<usize>) -> Result<(), u32> {
+    let (mut rank, unknowns) = (0, columns.len());
+    for column in columns {
         let Some(found) = (rank..rows.len()).find(|row| rows[*row].as_bytes()[column] != 0) else { continue };
         rows.swap(rank, found);
         let (above, rest) = rows.split_at_mut(rank);

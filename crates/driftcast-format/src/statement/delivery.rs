@@ -10,12 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::fields::Fields;
 use super::{StatementError, require};
 use crate::encoding;
-use crate::payload::PayloadSpec;
+use crate::payload::{CODEC_LINEAR, PayloadSpec};
 
 /// The most segments that a release may name.
 pub const MAX_SEGMENTS: usize = 12;
 /// The most gaps that a release's log may have.
 pub const MAX_GAPS: usize = 8;
+/// The most that a capsule has of a payload. Every node keeps that much of each class in memory.
+pub const MAX_ENDING_BYTES: usize = 4096;
 const MAX_POSITION: u64 = 1 << 62;
 
 /// The ids of the delivery's fields. The odd ones are critical.
@@ -133,6 +135,22 @@ impl Delivery {
     /// The segments, newest first, and then the checkpoint: the order in which they are worth keeping.
     pub fn payloads(&self) -> impl Iterator<Item = &PayloadSpec> {
         self.segments.iter().rev().chain([&self.checkpoint.payload])
+    }
+
+    /// The newest payload and how many of its last bytes are steps, if it is a stream or would fit whole in a capsule.
+    pub fn capsule_payload(&self) -> Option<(&PayloadSpec, u64)> {
+        let (offsets, spec) = self.stretches().last().unwrap_or((0..0, &self.checkpoint.payload));
+        (spec.codec == CODEC_LINEAR || spec.len <= MAX_ENDING_BYTES as u64)
+            .then_some((spec, offsets.end - offsets.start))
+    }
+
+    /// The encoding of a delivery up to its last segment, which most releases share with the one before. A delivery
+    /// with no segment has the setting that its first step will give.
+    pub fn setting(&self) -> Vec<u8> {
+        let count = self.segments.len().max(1);
+        let mut bytes = encoding::encode(&(self.checkpoint, self.log_start, count));
+        self.segments[..count - 1].iter().for_each(|segment| encoding::append(&mut bytes, segment));
+        bytes
     }
 
     /// The offsets between one gap and the next, each with what must be added to them to make positions.

@@ -14,7 +14,7 @@ const LINK_BYTES: usize = 16;
 /// Nonce, tag, signer and signature.
 const HEAD_FIXED_BYTES: usize = NONCE_BYTES + 2 + 64;
 /// A frame part's kind and length.
-const PART_OVERHEAD_BYTES: usize = 3;
+pub(super) const PART_OVERHEAD_BYTES: usize = 3;
 const MAX_PIECE_BYTES: usize = 1200;
 const MAX_STATEMENT_BYTES: usize = 16 * 1024;
 const HAS_MORE: u8 = 0b1000;
@@ -90,7 +90,15 @@ impl<'a> Head<'a> {
 
     /// The hash that the stamp's difficulty is judged by. It depends on [`Self::bytes`] alone.
     pub fn work(&self) -> [u8; 32] {
-        work(&hash::sha256(&self.bytes[NONCE_BYTES..]), std::array::from_fn(|i| self.bytes[i]))
+        work(&hash::sha256(&self.bytes[NONCE_BYTES..]), self.nonce())
+    }
+
+    pub(super) fn nonce(&self) -> [u8; NONCE_BYTES] {
+        std::array::from_fn(|i| self.bytes[i])
+    }
+
+    pub(super) fn signature(&self) -> &'a [u8] {
+        &self.bytes[NONCE_BYTES + 2..HEAD_FIXED_BYTES]
     }
 
     pub(super) fn check_signature(&self, fleet: FleetId, key: &PublicKey) -> Result<(), StatementError> {
@@ -234,19 +242,16 @@ pub struct Signer<'a> {
     pub index: u8,
 }
 
-/// A signed statement that still needs its proof of work.
-#[derive(Clone, Debug)]
-pub struct Unstamped {
-    /// The head without its nonce.
-    head: Vec<u8>,
-    digest: [u8; 32],
+/// A body that has been cut up, and still needs its signature.
+pub(super) struct Pieces {
+    tag_and_signer: [u8; 2],
+    /// What the head has after the signature.
+    signed: Vec<u8>,
     rest: Vec<Bytes>,
 }
 
-impl Unstamped {
-    /// Cuts `body` into pieces that each fit a frame of `mtu` bytes, and signs the first. Nothing is checked
-    /// but the size; [`Self::release`], [`Self::heartbeat`] and [`Self::root`] check the rest.
-    pub fn sign(kind: Kind, body: &[u8], signer: Signer<'_>, mtu: usize) -> Result<Self, StatementError> {
+impl Pieces {
+    pub fn cut(kind: Kind, body: &[u8], signer: u8, mtu: usize) -> Result<Self, StatementError> {
         let room = (mtu.max(MIN_MTU) - PART_OVERHEAD_BYTES).min(MAX_PIECE_BYTES);
         let (mut chunks, mut left, mut fixed) = (Vec::new(), body, HEAD_FIXED_BYTES);
         while fixed + left.len() > room {
@@ -264,12 +269,34 @@ impl Unstamped {
         }
         require(room + rest.iter().map(Bytes::len).sum::<usize>() <= MAX_STATEMENT_BYTES, "the statement is too long")?;
 
-        let tag_and_signer = [FORMAT << 4 | if link.is_empty() { 0 } else { HAS_MORE } | kind as u8, signer.index];
+        let tag_and_signer = [FORMAT << 4 | if link.is_empty() { 0 } else { HAS_MORE } | kind as u8, signer];
         let signed = [&link, chunks[0]].concat();
-        let signature = key::sign(signer.key, &signed_message(signer.fleet, &tag_and_signer, &signed))?;
-        let head = [&tag_and_signer[..], &signature.to_bytes(), &signed].concat();
+        Ok(Self { tag_and_signer, signed, rest })
+    }
+
+    pub fn with_signature(self, signature: &[u8; 64]) -> Result<Unstamped, StatementError> {
+        let head = [&self.tag_and_signer[..], signature, &self.signed].concat();
         Head::parse(&[&[0; NONCE_BYTES], &head[..]].concat())?;
-        Ok(Self { digest: hash::sha256(&head), head, rest })
+        Ok(Unstamped { digest: hash::sha256(&head), head, rest: self.rest })
+    }
+}
+
+/// A signed statement that still needs its proof of work.
+#[derive(Clone, Debug)]
+pub struct Unstamped {
+    /// The head without its nonce.
+    head: Vec<u8>,
+    digest: [u8; 32],
+    rest: Vec<Bytes>,
+}
+
+impl Unstamped {
+    /// Cuts `body` into pieces that each fit a frame of `mtu` bytes, and signs the first. Nothing is checked
+    /// but the size; [`Self::release`], [`Self::heartbeat`] and [`Self::root`] check the rest.
+    pub fn sign(kind: Kind, body: &[u8], signer: Signer<'_>, mtu: usize) -> Result<Self, StatementError> {
+        let pieces = Pieces::cut(kind, body, signer.index, mtu)?;
+        let signature = key::sign(signer.key, &signed_message(signer.fleet, &pieces.tag_and_signer, &pieces.signed))?;
+        pieces.with_signature(&signature.to_bytes())
     }
 
     /// The first of `nonces` that gives a stamp of `bits` bits. Callers may search several ranges at once.

@@ -10,12 +10,13 @@ mod heartbeat;
 mod key;
 mod lineage;
 mod opa;
+mod packed;
 mod release;
 mod root;
 mod trust;
 mod trust_file;
 
-pub use delivery::{Checkpoint, Delivery, Gap, MAX_GAPS, MAX_SEGMENTS};
+pub use delivery::{Checkpoint, Delivery, Gap, MAX_ENDING_BYTES, MAX_GAPS, MAX_SEGMENTS};
 pub use ed25519_dalek::SigningKey;
 #[doc(hidden)]
 pub use envelope::meets;

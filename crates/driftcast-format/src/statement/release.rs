@@ -61,7 +61,7 @@ pub struct ReleaseLead<'a> {
 /// Version, how far back the urgent version is, and class.
 type Lead<'a> = (Version, Option<u64>, &'a str);
 /// The version's counter less the issue time, the bundle's length and its hash.
-type Bundle = (i64, u64, [u8; 32]);
+pub(super) type Bundle = (i64, u64, [u8; 32]);
 
 fn urgent_of(version: Version, back: Option<u64>) -> Option<Version> {
     back.map_or(Some(0), |back| version.0.checked_sub(back)).map(Version)

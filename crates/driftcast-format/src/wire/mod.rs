@@ -5,6 +5,7 @@ mod hints;
 use serde::Serialize;
 
 pub use self::hints::{Advert, Awaited, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Standing};
+use crate::capsule::{self, Shard};
 use crate::encoding;
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
 use crate::statement::Statement;
@@ -17,6 +18,7 @@ const REQUEST: u8 = 0x02;
 const HEAD: u8 = 0x03;
 const PIECE: u8 = 0x04;
 const PEER_STATE: u8 = 0x05;
+const SHARD: u8 = capsule::PART_KIND;
 /// These three have the height at which the proof ends in their low five bits.
 const NODES: u8 = 0x20;
 const SYMBOL: u8 = 0x40;
@@ -44,6 +46,8 @@ pub enum Part<'a> {
     Head(&'a [u8]),
     /// A later piece of a statement.
     Piece(&'a [u8]),
+    /// A coded piece of a small release.
+    Shard(Shard<'a>),
     /// The name under which the symbols that follow are sent, so that a request can choose their sender.
     Label(u8),
     /// Symbols or tree nodes, with their proof.
@@ -82,6 +86,7 @@ impl<'a> Part<'a> {
                     }),
                     HEAD => Some(Self::Head(body)),
                     PIECE => Some(Self::Piece(body)),
+                    SHARD => Shard::parse(body).map(Self::Shard),
                     _ => Some(Self::Skipped),
                 }
             }

@@ -54,6 +54,7 @@ impl Tally {
                 Some(Part::Request(_)) => (Use::Wants, 0),
                 Some(Part::Head(_) | Part::Piece(_)) => (Use::Statements, 0),
                 Some(Part::Branch { branch, .. }) if branch.has_symbols => (Use::Proofs, branch.content.len()),
+                Some(Part::Shard(shard)) => (Use::Proofs, shard.shape.symbol_size()),
                 Some(_) => (Use::Proofs, 0),
                 None => {
                     frame = &[];

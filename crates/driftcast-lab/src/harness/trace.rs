@@ -12,6 +12,7 @@ pub(super) fn describe(mut frame: &[u8]) -> String {
         words.push(match part {
             Part::Head(head) => format!("Head({} B)", head.len()),
             Part::Piece(piece) => format!("Piece({} B)", piece.len()),
+            Part::Shard(shard) => format!("Shard({}, {:?})", shard.point, shard.shape),
             Part::Branch { tag, branch } => {
                 format!(
                     "{}({}, {:?})",

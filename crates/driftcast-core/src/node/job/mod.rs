@@ -26,6 +26,8 @@ pub use self::records::{MAX_RECORD_BYTES, first_record};
 pub use self::seal::{Seal, Sealed, Stretch};
 use self::vain::Attempt;
 pub use self::vain::VainWrites;
+use crate::node::ending::Ending;
+use crate::node::prefix::Pieces;
 use crate::parcel::{Candidate, ParcelPayload};
 use crate::payload::{
     CODEC_LINEAR, MerkleCap, Node, PayloadId, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Span, Subtree,
@@ -109,6 +111,12 @@ pub enum Task {
     Solve(Solve),
     Seal(Box<Seal>),
     Index(PayloadSpec),
+    /// Reads a small payload, or the known start of one. Its last `step_bytes` are steps.
+    ReadEnding {
+        spec: PayloadSpec,
+        pieces: Pieces,
+        step_bytes: u64,
+    },
     Mint {
         spec: PayloadSpec,
         subtree: u32,
@@ -176,6 +184,12 @@ pub enum Outcome {
         merkle_cap: Arc<MerkleCap>,
         unsaved: Option<Bytes>,
     },
+    /// `len` bytes were to be read.
+    EndingRead {
+        id: PayloadId,
+        len: u64,
+        ending: Option<Box<Ending>>,
+    },
     Minted {
         id: PayloadId,
         subtree: Arc<Subtree>,
@@ -208,6 +222,7 @@ impl Outcome {
                 | Self::ActiveChecked(..)
                 | Self::Solved { .. }
                 | Self::Indexed { .. }
+                | Self::EndingRead { .. }
                 | Self::Minted { .. }
                 | Self::Sealed { result: Sealed::Unfinished(_), .. }
                 | Self::Installed(_, Installed::Unfinished(_))
@@ -292,7 +307,8 @@ impl Task {
     fn lane(&self) -> Lane {
         match (self, self.measure()) {
             (Self::Vet(_), _) => Lane::Outside,
-            (Self::Diagnose(_), _) | (_, (JobKind::Index | JobKind::Recompress, ..SMALL_BYTES)) => Lane::Compute,
+            (Self::Diagnose(_) | Self::ReadEnding { .. }, _)
+            | (_, (JobKind::Index | JobKind::Recompress, ..SMALL_BYTES)) => Lane::Compute,
             (_, (JobKind::Write | JobKind::Remove | JobKind::Seal | JobKind::Activate, _)) => Lane::Disk,
             (_, (JobKind::Solve | JobKind::Mint | JobKind::Assemble, _)) => Lane::Compute,
             (_, (JobKind::Index | JobKind::Recompress | JobKind::Check, _)) => Lane::Background,
@@ -317,6 +333,7 @@ impl Task {
                     if spec.codec == CODEC_LINEAR { LINEAR_MINT_COST * u64::from(covering_span.count) } else { 1 };
                 (JobKind::Mint, cost * spec.geometry().block_bytes() as u64 + subtree_bytes)
             }
+            Self::ReadEnding { pieces, .. } => (JobKind::Check, pieces.len()),
             Self::Assemble(assemble) => (JobKind::Assemble, assemble.release.len),
             Self::Recompress(job) => (JobKind::Recompress, job.release.checkpoint.payload.len),
             Self::Stage(stage) => (JobKind::Activate, stage.step_bytes()),
@@ -343,7 +360,7 @@ impl Task {
     /// The payload that it works on.
     fn payload(&self) -> Option<&PayloadSpec> {
         match self {
-            Self::Journal { spec, .. } | Self::Solve(Solve { spec, .. }) => Some(spec),
+            Self::Journal { spec, .. } | Self::ReadEnding { spec, .. } | Self::Solve(Solve { spec, .. }) => Some(spec),
             Self::Recompress(job) => Some(&job.release.checkpoint.payload),
             Self::Index(spec) | Self::Mint { spec, .. } | Self::CheckPayload(spec) | Self::Diagnose(spec) => Some(spec),
             Self::Seal(seal) => Some(&seal.spec),
@@ -400,6 +417,10 @@ impl Task {
             }
             Self::Index(spec) => {
                 payload::index(spec, storage).unwrap_or_else(|fault| Outcome::PayloadFailed(spec.id, fault))
+            }
+            Self::ReadEnding { spec, pieces, step_bytes } => {
+                let ending = pieces.to_vec(storage).map(|bytes| Ending::of(&bytes, step_bytes as usize).into());
+                Outcome::EndingRead { id: spec.id, len: pieces.len(), ending }
             }
             Self::Mint { spec, subtree, covering_span } => mint(&spec, subtree, covering_span, None, storage),
             Self::MintSolved { spec, subtree, covering_span, block } => {

@@ -74,6 +74,7 @@ impl State {
             Outcome::Solved { id, block, ticket, result } => self.solved(uptime, id, (block, ticket), result),
             Outcome::Sealed { spec, was_adopted, result } => self.sealed(uptime, spec, was_adopted, result),
             Outcome::Indexed { spec, merkle_cap, unsaved } => self.indexed(spec, merkle_cap, unsaved),
+            Outcome::EndingRead { id, len, ending } => self.ending_read(id, len, ending),
             Outcome::Minted { id, subtree, covering_span, roots } => {
                 return self.is_sound(id, &subtree, covering_span, &roots).then_some(subtree);
             }

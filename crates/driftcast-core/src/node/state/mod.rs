@@ -1,6 +1,7 @@
 //! Everything that a node knows apart from its links. It owns the parts, and hands each only what it needs.
 
 mod activate;
+mod endings;
 mod finish;
 mod in_between;
 mod replan;

@@ -52,6 +52,7 @@ impl State {
         let partial: Vec<_> = admitted.into_values().filter(|(spec, _)| !self.payloads.is_whole(spec.id)).collect();
         partial.iter().for_each(|(spec, class)| self.pursue(now, spec, *class));
         sounded.values().for_each(|spec| _ = self.payloads.begin(spec));
+        self.read_endings();
         self.payloads.partial_tags =
             partial.iter().map(|(spec, _)| spec).chain(sounded.values()).map(|spec| spec.id.tag()).collect();
         // The newest goes first, unless an in-between release gave way to one that was then superseded in its turn.
@@ -132,6 +133,7 @@ impl State {
             self.agenda.queue(Task::Recompress(job));
         }
         self.payloads.advance(now.uptime, spec.id, &mut self.agenda);
+        self.check_claim(spec.id);
     }
 
     fn assemble_if_ready(&mut self, now: Now, id: ClassId, route: Route) {

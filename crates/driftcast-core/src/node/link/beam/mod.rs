@@ -6,6 +6,8 @@ mod claims;
 mod cycle;
 mod demand;
 mod rotation;
+#[expect(dead_code, reason = "no lane sends them yet")]
+mod shards;
 mod shares;
 
 use std::collections::VecDeque;

@@ -1,0 +1,118 @@
+//! Makes a release's capsule from what a node holds, and opens another node's with it.
+
+use super::catalog::{Catalog, Class};
+use super::ending::Ending;
+use super::holding::Holdings;
+use crate::capsule::{self, Capsule, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Shape, Shard, TRAILER_BYTES};
+use crate::statement::{Release, Statement};
+
+fn ending<'a>(holdings: &'a Holdings, release: &Release) -> Option<&'a Ending> {
+    holdings.get(&release.capsule_payload()?.0.id)?.ending.done()
+}
+
+/// How many of the last bytes of a release's newest payload are neighbours in the log.
+fn gapless_bytes(release: &Release) -> usize {
+    let last_run = release.stretches().last().and_then(|(offsets, _)| release.positions(offsets).last());
+    last_run.map_or(0, |run| (run.end - run.start) as usize)
+}
+
+/// What a release's capsules are made from.
+pub struct Makings<'a> {
+    release: &'a Release,
+    class: &'a Class,
+    /// The end of the newest payload, without the tail that the statement has.
+    bytes: &'a [u8],
+    /// How many of those a device lacks that is one version behind, two, and so on.
+    lacks: Vec<usize>,
+}
+
+impl<'a> Makings<'a> {
+    /// `None` if the release's last step is too large, or its payload is not whole and read yet.
+    pub fn of(catalog: &'a Catalog, holdings: &'a Holdings, release: &'a Release) -> Option<Self> {
+        let (class, ending) = (catalog.classes.get(&release.class.id())?, ending(holdings, release)?);
+        let bytes = &ending.bytes[..ending.bytes.len().checked_sub(release.tail.len())?];
+        let gapless_bytes = gapless_bytes(release);
+        let starts = ending.step_starts.iter().filter(|start| **start <= gapless_bytes);
+        let lacks = starts.filter_map(|start| start.checked_sub(release.tail.len()));
+        let lacks: Vec<_> = lacks.chain(release.segments.is_empty().then_some(bytes.len())).collect();
+        (!lacks.is_empty()).then_some(Self { release, class, bytes, lacks })
+    }
+
+    /// The frame that alone brings the release to a device with the version before, if it fits in `mtu`.
+    pub fn frame(&self, mtu: usize) -> Option<Vec<u8>> {
+        let (lacked, mut frame) = (self.lacks[0], Vec::new());
+        let statement = self.statement(lacked)?;
+        self.capsule(lacked, &statement, lacked + statement.len() + TRAILER_BYTES)?.write_shard(&mut frame, 0, &[]);
+        (frame.len() <= mtu).then_some(frame)
+    }
+
+    /// The capsule of which a device with the version before needs the fewest shards, and no padding, with that number.
+    /// Each shard fits in `mtu` with so many `names`. It reaches as many versions back as its limits allow.
+    pub fn coded(&self, mtu: usize, names: usize) -> Option<(Capsule, usize)> {
+        let room = mtu.checked_sub(capsule::part_bytes(mtu, names) - mtu)?.clamp(1, MAX_SYMBOL_BYTES);
+        self.lacks.iter().rev().find_map(|&reach| {
+            let statement = self.statement(reach)?;
+            let [least, most] = [self.lacks[0], reach].map(|lacked| lacked + statement.len() + TRAILER_BYTES);
+            let shards = least.div_ceil(room);
+            let symbol_size = Some(least.div_ceil(shards)).filter(|size| most <= size * MAX_SYMBOLS)?;
+            Some((self.capsule(reach, &statement, symbol_size)?, shards))
+        })
+    }
+
+    /// Where in the log a capsule with `reach` bytes of the payload starts. A checkpoint has its version's position.
+    fn start(&self, reach: usize) -> u64 {
+        let step_bytes = if self.release.segments.is_empty() { 0 } else { reach + self.release.tail.len() };
+        self.release.tip() - step_bytes as u64
+    }
+
+    /// It is abridged unless a version within `reach` is known to have had another setting.
+    fn statement(&self, reach: usize) -> Option<Vec<u8>> {
+        let (release, start) = (self.release, self.start(reach));
+        let is_shared = !release.segments.is_empty()
+            && release.checkpoint.position <= start
+            && self.class.history.other_setting_at < Some(start);
+        release.pack(is_shared)
+    }
+
+    fn capsule(&self, reach: usize, statement: &[u8], symbol_size: usize) -> Option<Capsule> {
+        let bytes = &self.bytes[self.bytes.len() - reach..];
+        Capsule::new(self.release.class.id(), self.start(reach), bytes, statement, symbol_size)
+    }
+}
+
+/// A release that may be an earlier one of a capsule's class, and the capsule's first bytes as it gives them.
+#[derive(Default)]
+pub struct Base<'a> {
+    release: Option<&'a Release>,
+    known: &'a [u8],
+}
+
+impl<'a> Base<'a> {
+    /// One for each class that the capsule may be of, or else one that knows nothing. Those that need more than so
+    /// many `shards` are left out.
+    pub fn all(catalog: &'a Catalog, holdings: &'a Holdings, shape: Shape, shards: usize) -> Vec<Self> {
+        let of_release = |release: &'a Release| {
+            let before = shape.bytes_before(release.tip()).filter(|before| *before <= gapless_bytes(release))?;
+            let bytes = ending(holdings, release).map_or(&[][..], |ending| &ending.bytes);
+            Some(&bytes[bytes.len().checked_sub(before)?..])
+        };
+        let of_class = |class: &'a Class| {
+            let within = class.known_releases().filter_map(|release| Some((Some(release), of_release(release)?)));
+            let (release, known) = within.max_by_key(|(_, known)| known.len()).unwrap_or((class.newest.as_ref(), &[]));
+            Self { release, known }
+        };
+        let classes = catalog.classes.iter().filter(|(id, _)| shape.may_be_of(**id));
+        let mut bases: Vec<_> = classes.map(|(_, class)| of_class(class)).collect();
+        bases.extend(bases.is_empty().then(Self::default));
+        bases.retain(|base| shape.symbols(base.known.len()) <= shards);
+        bases
+    }
+
+    /// The capsule that `shards` give, and its statement, if that has a right stamp. Nothing else has been checked.
+    pub fn open(&self, catalog: &Catalog, shards: &[Shard<'_>]) -> Option<(Statement, Capsule)> {
+        let capsule = Capsule::solve(self.known, shards)?;
+        let statement = Statement::unpack(capsule.statement(), self.release.map(|release| &**release))?;
+        statement.head().stamp(catalog.trust.stamp_bits_of(&statement.head()).ok()?)?;
+        Some((statement, capsule))
+    }
+}

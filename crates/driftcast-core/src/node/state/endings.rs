@@ -1,0 +1,80 @@
+//! Reads the endings of payloads, and checks against them the bytes that capsules claim.
+
+use super::State;
+use crate::node::catalog::Class;
+use crate::node::ending::{Ending, Reading};
+use crate::node::holding::{Holding, PayloadState};
+use crate::node::job::Task;
+use crate::node::partial::Stage;
+use crate::node::prefix::Piece;
+use crate::payload::{MAX_LINEAR_BYTES, PayloadId};
+
+impl State {
+    /// Orders the ending of each release's newest payload, if that is whole and a capsule could have part of it.
+    pub(super) fn read_endings(&mut self) {
+        for release in self.catalog.classes.values().flat_map(Class::known_releases) {
+            let Some((spec, step_bytes)) = release.capsule_payload() else { continue };
+            if let Some(holding) = self.payloads.holdings.get_mut(&spec.id).filter(|it| it.partial().is_none())
+                && matches!(holding.ending, Reading::NotBegun)
+            {
+                holding.ending = Reading::Running;
+                let pieces = Piece::Stored(*spec, 0..spec.len).into();
+                self.agenda.queue(Task::ReadEnding { spec: *spec, pieces, step_bytes });
+            }
+        }
+    }
+
+    /// A read that failed is ordered again by the next plan, or for the next claim.
+    pub(super) fn ending_read(&mut self, id: PayloadId, len: u64, ending: Option<Box<Ending>>) {
+        let is_for_it = |holding: &&mut Holding| holding.partial().is_none() == (len == holding.spec.len);
+        let Some(holding) = self.payloads.holdings.get_mut(&id).filter(is_for_it) else { return };
+        // A damaged file is left to the jobs that check payloads. Its bytes must not be sent.
+        let ending = ending.filter(|it| len < holding.spec.len || it.is_completed_by(&holding.spec, &[]));
+        holding.ending = ending.map_or(Reading::NotBegun, Reading::Done);
+        match (holding.ending.done().is_some(), holding.partial_mut()) {
+            (true, None) => self.agenda.announce_plan(),
+            (true, Some(_)) => self.check_claim(id),
+            (false, Some(partial)) => partial.claimed = None,
+            (false, None) => {}
+        }
+    }
+
+    /// Takes what a capsule gives as the last bytes of a payload. They are used only if they have its signed digest.
+    pub fn claim(&mut self, id: PayloadId, bytes: &[u8]) {
+        let Some(holding) = self.payloads.holdings.get_mut(&id) else { return };
+        // Junk that follows a genuine claim must not take its place while the disk is read.
+        let is_busy = matches!(holding.ending, Reading::Running) || holding.spec.len > MAX_LINEAR_BYTES;
+        if let Some(partial) = holding.partial_mut().filter(|it| !is_busy && it.stage == Stage::Collecting) {
+            partial.claimed = Some(bytes.to_vec());
+            self.check_claim(id);
+        }
+    }
+
+    /// A claim waits until the bytes before it are known. Those are read once, however many claims follow.
+    pub(super) fn check_claim(&mut self, id: PayloadId) {
+        let Some(Holding { spec, ending, state: PayloadState::Partial(partial), .. }) =
+            self.payloads.holdings.get_mut(&id)
+        else {
+            return;
+        };
+        let known = partial.prefix.known();
+        let reaches = |claimed: &Vec<u8>| (1..=claimed.len() as u64).contains(&(spec.len - known.len()));
+        match ending {
+            _ if !partial.claimed.as_ref().is_some_and(reaches) => {}
+            Reading::Running => {}
+            Reading::Done(ending) if ending.len == known.len() => {
+                let mut rest = partial.claimed.take().unwrap_or_default();
+                rest.drain(..rest.len() - (spec.len - ending.len) as usize);
+                if ending.is_completed_by(spec, &rest) {
+                    (partial.tail, self.agenda.plan_is_stale) = (rest, true);
+                } else {
+                    self.agenda.counters.refused.bad_capsules += 1;
+                }
+            }
+            _ => {
+                *ending = Reading::Running;
+                self.agenda.queue(Task::ReadEnding { spec: *spec, pieces: known.clone(), step_bytes: 0 });
+            }
+        }
+    }
+}
