@@ -94,6 +94,7 @@ fn main() -> ExitCode {
         ("transfer", transfer::measure as fn(&mut Sheet)),
         ("footprint", footprint::measure),
         ("small", small::measure),
+        ("flash", small::measure_flash),
         ("junk", junk::measure),
         ("publish", publish::measure),
         ("week", week::measure),

@@ -34,7 +34,6 @@ pub fn measure(sheet: &mut Sheet) {
     {
         sheet.record(&format!("peak memory, patching {what}, limit 32 MB"), &[patching_peak_mb(bundle)], "MB", MAX_MB);
     }
-    slow_flash(sheet);
 }
 
 /// The higher peak of a device that fetches `bundle` and patches it, and of one that is new after the patch.
@@ -75,7 +74,7 @@ fn peaks_mb(bundles: &[Vec<u8>], mtu: &str) -> [f64; 2] {
 }
 
 /// `strace` delays and counts every sync.
-fn slow_flash(sheet: &mut Sheet) {
+pub fn measure_flash(sheet: &mut Sheet) {
     let (fleet, issuer_at) = (Fleet::new(), address());
     let mut bundles: Vec<_> = (0..CLASSES).map(|seed| (format!("c{seed}"), noise(50_000, seed))).collect();
     for (class, bundle) in &bundles {
