@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::backups;
-use crate::disk::{Access, Disk, Inode, if_present, parent, temp_path};
+use crate::disk::{Access, Disk, Inode, Unsynced, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
 use crate::meter::Meter;
@@ -258,25 +258,40 @@ fn decode(body: &[u8]) -> Option<(FloorRecord, Option<Origin>)> {
 impl FloorRecord {
     /// Replaces both copies durably. After a failure each is whole, and either old or new.
     pub fn save(&self, disk: &dyn Disk, paths: &Paths, making: Making) -> io::Result<()> {
-        self.replace_copies(disk, paths, making, 2)
+        self.replace_copies(disk, paths, making, |temps| temps.iter().try_for_each(|temp| disk.sync_file(temp)))
     }
 
     /// As [`Self::save`], with one sync fewer. Until the second copy's sync a power cut may damage that copy, but
-    /// cannot leave it older than the first.
-    pub fn save_for_activation(&self, disk: &Meter, paths: &Paths, making: Making) -> io::Result<()> {
-        self.replace_copies(disk, paths, making, 1)?;
+    /// cannot leave it older than the first. The `staged` bundle is made durable in the same wait as the first copy's bytes.
+    pub fn save_for_activation(
+        &self,
+        disk: &Meter,
+        paths: &Paths,
+        making: Making,
+        staged: &[Unsynced<'_>],
+    ) -> io::Result<()> {
+        self.replace_copies(disk, paths, making, |[first, _]| {
+            disk.sync_together(&[staged, &[Unsynced::File(first)]].concat())
+        })?;
         disk.defer_sync(&paths.floor_copies()[1]);
         Ok(())
     }
 
-    fn replace_copies(&self, disk: &dyn Disk, paths: &Paths, making: Making, synced_copies: usize) -> io::Result<()> {
+    /// `sync` is given the two new files, before either has its name.
+    fn replace_copies(
+        &self,
+        disk: &dyn Disk,
+        paths: &Paths,
+        making: Making,
+        sync: impl FnOnce(&[PathBuf; 2]) -> io::Result<()>,
+    ) -> io::Result<()> {
         let copies = paths.floor_copies();
+        let temps = copies.each_ref().map(|path| temp_path(path));
         // Both are written before either is moved, so a full disk fails before anything changes. Each is a new file,
         // so that a backup which is written over it in place names another inode.
-        let written = copies.iter().map(|path| temp_path(path)).enumerate().try_for_each(|(place, temp)| {
-            disk.write(&temp, Bytes::new(), Access::Public)?;
-            disk.append(&temp, encode(self, making.origin(disk, &temp)?)?)?;
-            if place < synced_copies { disk.sync_file(&temp) } else { Ok(()) }
+        let written = temps.iter().try_for_each(|temp| {
+            disk.write(temp, Bytes::new(), Access::Public)?;
+            disk.append(temp, encode(self, making.origin(disk, temp)?)?)
         });
         let move_in = |path: &PathBuf| {
             if is_worth_marking(disk, path) {
@@ -286,11 +301,9 @@ impl FloorRecord {
             // FAT keeps a file's first cluster with its name, so only a sync of the file makes that rename durable.
             if disk.inode(path)? == Some(Inode::Unnumbered) { disk.sync_file(path) } else { Ok(()) }
         };
-        let moved = written.and_then(|()| copies.iter().try_for_each(move_in));
+        let moved = written.and_then(|()| sync(&temps)).and_then(|()| copies.iter().try_for_each(move_in));
         if moved.is_err() {
-            for path in &copies {
-                let _ = disk.remove(&temp_path(path));
-            }
+            temps.iter().for_each(|temp| drop(disk.remove(temp)));
         }
         moved?;
         disk.sync_dir(&paths.floor)?;

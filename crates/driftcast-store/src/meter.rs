@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftcast_format::Blob;
 use serde::Serialize;
 
-use crate::disk::{Access, Disk, Entry, Inode, Lock, Wait, parent};
+use crate::disk::{Access, Disk, Entry, Inode, Lock, Unsynced, Wait, parent};
 use crate::locked;
 use crate::store::is_out_of_room;
 
@@ -242,6 +242,16 @@ impl Disk for Meter {
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         self.disk.sync_dir(dir)?;
         locked(&self.books).unsynced.remove(dir);
+        Ok(())
+    }
+
+    fn sync_together(&self, syncs: &[Unsynced<'_>]) -> io::Result<()> {
+        self.disk.sync_together(syncs)?;
+        for unsynced in syncs {
+            if let Unsynced::Dir(dir) = unsynced {
+                locked(&self.books).unsynced.remove(*dir);
+            }
+        }
         Ok(())
     }
 

@@ -13,7 +13,7 @@ use driftcast_format::storage::{Cached, Draft, Key, RisenFloor, Storage, Storage
 use driftcast_format::{Blob, ClassName};
 
 use crate::copies::{Disbelief, Making, is_vacant};
-use crate::disk::{Access, Disk, Lock, if_present, parent, temp_path};
+use crate::disk::{Access, Disk, Lock, Unsynced, if_present, parent, temp_path};
 use crate::floor::{FloorRecord, Mark};
 use crate::locked;
 use crate::meter::{Meter, Usage};
@@ -160,19 +160,21 @@ impl Store {
         Ok(())
     }
 
-    /// Makes the bundle durable under its staged name.
-    fn stage(&self, bundle: &VerifiedBundle) -> io::Result<()> {
+    /// Gives the bundle its staged name. Neither is durable yet.
+    fn stage(&self, bundle: &VerifiedBundle, floor: &FloorRecord) -> io::Result<()> {
         let (disk, staged) = (&self.disk, self.paths.staged(&bundle.release().class));
-        if !bundle.is_drafted() {
-            return disk.replace(&staged, bundle.bytes().clone(), Access::Public);
-        }
         let draft = temp_path(&staged);
-        if disk.len_bytes(&draft) != Some(bundle.release().len) {
+        if !bundle.is_drafted() {
+            disk.write(&draft, bundle.bytes().clone(), Access::Public).inspect_err(|_| drop(disk.remove(&draft)))?;
+        } else if disk.len_bytes(&draft) != Some(bundle.release().len) {
             return Err(io::Error::other("the bundle's draft is gone"));
         }
-        disk.sync_file(&draft)?;
-        disk.rename(&draft, &staged)?;
-        disk.sync_dir(&self.paths.staged_dir())
+        // A start that lacks the floor's bundle takes a staged file that it cannot read, which must not be a torn one.
+        let release = bundle.release();
+        let has_active = disk.len_bytes(&self.paths.active(&release.class)).is_some();
+        let is_lacking = floor.mark(&release.class).is_some_and(|mark| mark.sha256 == release.sha256 || !has_active);
+        let synced = if is_lacking { disk.sync_file(&draft) } else { Ok(()) };
+        synced.and_then(|()| disk.rename(&draft, &staged)).inspect_err(|_| drop(disk.remove(&draft)))
     }
 
     fn commit(&self, state: &mut State, bundle: &VerifiedBundle) -> io::Result<()> {
@@ -189,13 +191,15 @@ impl Store {
             || !bundle.is_drafted()
                 && state.floor.mark(&release.class).is_some_and(|m| m.sha256 == release.sha256)
                 && holds(disk, &active, release);
-        if !in_place && let Err(error) = self.stage(bundle) {
+        if !in_place && let Err(error) = self.stage(bundle, &state.floor) {
             let _ = disk.remove(&staged);
             return Err(error);
         }
 
         state.doubt = Some(release.class.clone());
-        let mut raise = || self.write_floor(state, &raised, |making| raised.save_for_activation(disk, paths, making));
+        let unsynced: &[_] = if in_place { &[] } else { &[Unsynced::File(&staged), Unsynced::Dir(parent(&staged))] };
+        let mut raise =
+            || self.write_floor(state, &raised, |making| raised.save_for_activation(disk, paths, making, unsynced));
         if release.retires { disk.uncapped(raise) } else { raise() }?;
         if !in_place {
             disk.rename(&staged, &active)?;

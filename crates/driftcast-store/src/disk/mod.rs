@@ -55,6 +55,11 @@ pub trait Disk: Send + Sync {
     /// Makes the names in a directory durable.
     fn sync_dir(&self, dir: &Path) -> io::Result<()>;
 
+    /// Does several syncs whose order does not matter. A real disk waits for them all at once.
+    fn sync_together(&self, syncs: &[Unsynced<'_>]) -> io::Result<()> {
+        syncs.iter().try_for_each(|unsynced| unsynced.sync(self))
+    }
+
     /// Moves a file, replacing `to` atomically. Durable once the directory of `to` is synced.
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()>;
 
@@ -165,6 +170,24 @@ pub trait Disk: Send + Sync {
             // Another process may be making it too, or an earlier attempt may have stopped before its sync.
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => if_syncable(self.sync_dir(parent(dir))),
             created => created.and_then(|()| self.sync_dir(parent(dir))),
+        }
+    }
+}
+
+/// What one sync makes durable.
+#[derive(Clone, Copy, Debug)]
+pub enum Unsynced<'a> {
+    /// A file's bytes.
+    File(&'a Path),
+    /// A directory's names.
+    Dir(&'a Path),
+}
+
+impl Unsynced<'_> {
+    fn sync(self, disk: &(impl Disk + ?Sized)) -> io::Result<()> {
+        match self {
+            Self::File(path) => disk.sync_file(path),
+            Self::Dir(dir) => disk.sync_dir(dir),
         }
     }
 }

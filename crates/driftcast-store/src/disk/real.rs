@@ -4,12 +4,17 @@ use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::panic::resume_unwind;
 use std::path::Path;
+use std::thread;
 
 use bytes::Bytes;
 use driftcast_format::{Blob, ReadAt};
 
-use super::{Access, Disk, Entry, Inode, Lock, Wait, if_present};
+use super::{Access, Disk, Entry, Inode, Lock, Unsynced, Wait, if_present};
+
+/// A thread that only waits for a sync needs little, and a small device's limit on address space counts all of it.
+const SYNC_STACK_BYTES: usize = 64 << 10;
 
 /// Real files.
 #[derive(Clone, Copy, Debug, Default)]
@@ -110,6 +115,22 @@ impl Disk for RealDisk {
 
     fn sync_dir(&self, dir: &Path) -> io::Result<()> {
         File::open(dir)?.sync_all()
+    }
+
+    fn sync_together(&self, syncs: &[Unsynced<'_>]) -> io::Result<()> {
+        let Some((first, others)) = syncs.split_first() else { return Ok(()) };
+        thread::scope(|scope| {
+            let mut waiting = Vec::new();
+            for other in others {
+                match thread::Builder::new().stack_size(SYNC_STACK_BYTES).spawn_scoped(scope, || other.sync(self)) {
+                    Ok(thread) => waiting.push(thread),
+                    // A hook that has used up the unit's tasks must not hold a revocation back.
+                    Err(_) => other.sync(self)?,
+                }
+            }
+            first.sync(self)?;
+            waiting.into_iter().try_for_each(|thread| thread.join().unwrap_or_else(|panic| resume_unwind(panic)))
+        })
     }
 
     fn rename(&self, from: &Path, to: &Path) -> io::Result<()> {
