@@ -28,6 +28,7 @@ pub struct Files {
     pub saved_epoch: u32,
     pub trust_failed: bool,
     notes_failed: bool,
+    are_notes_put_off: bool,
     /// What the store has apart from the notes, if it was saved in this boot.
     spare_clock: Option<Clock>,
     pub notes_due_at: Uptime,
@@ -52,6 +53,18 @@ impl Files {
     /// Saves them without putting off the next regular save, which keeps the heartbeat that follows a release.
     pub fn save_notes_early(&self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
         agenda.queue(Task::Write(Key::Notes, Notes::of(catalog, clock, now).to_bytes()));
+    }
+
+    /// As [`Self::save_notes_early`], but only after the next activation or a second, so that their syncs delay no revocation.
+    pub fn put_off_notes(&mut self, now: Uptime, agenda: &mut Agenda) {
+        self.are_notes_put_off = true;
+        sync_by(now + SYNC_DELAY_US, agenda);
+    }
+
+    pub fn save_put_off_notes(&mut self, now: Uptime, catalog: &Catalog, clock: &Clock, agenda: &mut Agenda) {
+        if std::mem::take(&mut self.are_notes_put_off) {
+            self.save_notes_early(now, catalog, clock, agenda);
+        }
     }
 
     /// Brings the stored releases into line with the catalog.

@@ -285,7 +285,10 @@ impl Admission {
             u64::from(!class.in_between.has_free_place(release.version) && release.version < class.newest_version());
         class.take(release.clone(), now);
         // If its date turns out to be wrong, nothing else would show how long the device has had it.
-        cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda);
+        match class.lacks_urgent(release.urgent) {
+            true => cx.files.put_off_notes(now, cx.agenda),
+            false => cx.files.save_notes_early(now, cx.catalog, cx.clock, cx.agenda),
+        }
         if !cx.catalog.enrolled {
             cx.catalog.vouch(cx.clock);
         }

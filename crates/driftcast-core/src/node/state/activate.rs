@@ -113,6 +113,7 @@ impl State {
         self.class_of(&release).activated(release.clone());
         self.agenda.counters.activations += 1;
         self.files.stored(now.uptime, &mut self.agenda);
+        self.files.save_put_off_notes(now.uptime, &self.catalog, &self.clock, &mut self.agenda);
         self.report_active(&release);
         self.replan(now);
     }

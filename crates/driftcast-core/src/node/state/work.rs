@@ -52,6 +52,7 @@ impl State {
     pub(super) fn tend_store(&mut self, now: Uptime, even_if_early: bool) {
         self.flush_journals(now, even_if_early);
         if self.agenda.timers.take_due(Timer::Sync, if even_if_early { Uptime(u64::MAX) } else { now }) {
+            self.files.save_put_off_notes(now, &self.catalog, &self.clock, &mut self.agenda);
             self.agenda.queue(Task::Sync);
         }
         self.agenda.plan_is_stale |= self.agenda.timers.take_due(Timer::Setback, now);
