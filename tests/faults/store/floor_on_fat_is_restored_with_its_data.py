@@ -4,17 +4,11 @@ Right: it keeps its floor through all but the last, and after that it waits unti
 Usage: SCRIPT DRIFTCAST.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
-import subprocess
 
-from rigs.disks import active, done, fleet, mounts, must, need, private_mounts, publish, run, shown
+from rigs.disks import active, done, fleet, mounts, must, need, private_mounts, publish, run, sh, shown
 
 RESTORES = ["rm -r lib && tar xf backup.tar", "cp -a backup/. lib", "rsync -aI --inplace backup/ lib"]
 faults = []
-
-
-def sh(line):
-    result = subprocess.run(line, shell=True, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    need(result.returncode == 0, line)
 
 
 def mount_card():

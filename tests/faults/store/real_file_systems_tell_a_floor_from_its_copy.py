@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 
-from rigs.disks import BIN, active, done, fleet, mounts, must, need, private_mounts, publish, run, shown
+from rigs.disks import BIN, active, done, fleet, mounts, must, need, private_mounts, publish, run, sh, shown
 
 EARLIER = os.environ["DRIFTCAST_3F2BD40"]
 # Inodes of 128 bytes have no time of birth.
@@ -19,11 +19,6 @@ RESTORES = [
     "rsync -aI --inplace backup/ at/lib",
 ]
 faults = []
-
-
-def sh(line):
-    result = subprocess.run(line, shell=True, capture_output=True, text=True)
-    need(result.returncode == 0, f"{line}: {result.stderr}")
 
 
 def mount(how, where):
