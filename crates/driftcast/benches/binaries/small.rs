@@ -85,7 +85,7 @@ pub fn measure_flash(sheet: &mut Sheet) {
     succeeds(truck.command("import").arg(&parcel));
     let (run, mut traced) = (truck.run_command(&[udp(address(), &[issuer_at])]), Command::new("strace"));
     // With -D the daemon stays our child, so that it ends with this function.
-    traced.args(["-D", "-f", "--seccomp-bpf", "-e", "trace=fsync,fdatasync", "-e"]);
+    traced.args(["-D", "-f", "-y", "--seccomp-bpf", "-e", "trace=fsync,fdatasync", "-e"]);
     traced.arg(format!("inject=fsync,fdatasync:delay_enter={}", SYNC_DELAY.as_micros())).arg("-o").arg(&trace);
     let daemon = truck.start_as(traced.arg(run.get_program()).args(run.get_args()));
     let _issuer = fleet.start_issuer(&[udp(issuer_at, &[])]);
@@ -103,10 +103,10 @@ pub fn measure_flash(sheet: &mut Sheet) {
     rest();
     let alone = [(); 3].map(|()| {
         let (before, seconds) = (syncs(), revoke());
-        // The activation's last sync is under way by now, and the cache's begin a second later.
-        std::thread::sleep(4 * SYNC_DELAY);
-        let needed = syncs() - before;
         rest();
+        let lines = fs::read_to_string(&trace).unwrap();
+        let mut since = lines.lines().filter(|line| line.contains("sync(")).skip(before as usize);
+        let needed = since.position(|line| line.contains("/active>")).unwrap() as f64 + 1.0;
         (seconds, needed, syncs() - before)
     });
     sheet.record("an urgent patch with syncs of 50 ms", &alone.map(|run| run.0), "s", Target::None);
