@@ -95,17 +95,22 @@ A backup of hard links holds the very inodes that the floor named. These are the
 | Disbelieve a file that has two names | Taking a backup would strip a healthy device. |
 | Empty each replaced file, through a descriptor | A power cut after the rename loses the descriptor. A restore would also lose its minimums, and need `init`. |
 | Mark each file before it is replaced | It needs a sync of each copy in turn, and misses a backup that is taken meanwhile. |
-| **Give the file a second name before the rename. After the sync, append a line if it has a third.** | Chosen. The next start finishes the job. With no backup it costs two links and two removals, and no sync. |
+| **Give the file a second name before the rename. Once the floor has changed, append a line if it has a third.** | Chosen. The next start finishes the job. With no backup it costs two links and two removals, and no sync. |
 
 An image's files are not marked, since several devices may be linked to them.
 
 For a floor without lasting inodes, each write leaves a *witness* in the data, which names its own inode and the floor's hash. The floor is a copy if the witness
 is a copy and names it. The second reader's form, in which the floor names a file of the data, would disbelieve a sound card at each boot of a device whose data is on
-tmpfs. The hash keeps a sound card believed when only the data is restored. The witness costs such a floor two more syncs.
+tmpfs. The hash keeps a sound card believed when older data is restored. Data that is restored or migrated with no release since looks like a restore of both, and costs one wait. The witness costs such a floor two more syncs.
 `floor_on_fat_is_restored_with_its_data` believed three restores of three before, and none now.
 
-Two pairs of runs are left that no design can tell apart.
+A tester broke the first form (15229534) in four ways. A backup that was made read-only refused the mark, and its one fixed second name then blocked all later
+ones. A linked witness was not marked. The twin of a lost copy was marked and the lost one believed. An upgrade's rewrite of an unchanged floor spoilt a backup that was still true.
+Second names are now unique, and stay until the floor differs.
 
+Three pairs of runs are left that no design can tell apart.
+
+- The floor's directory is moved aside or removed, the device takes a revocation on another floor, and the first is moved back or restored from links. Or it is only moved and moved back.
 - A card is restored from Monday, and the data is lost or restored from Sunday. Or the truck was off since Monday, and only its data met that fate. The card has the same bytes,
   and FAT keeps nothing that a program cannot set.
 - Both directories are on FUSE. They are restored, or a file system that makes up numbers and times is mounted again. Either way the bytes are old and the inodes new.

@@ -55,3 +55,21 @@ An urgent patch among 64 classes of 50 KB, with 20 ms added to each sync by `str
 
 The first column is the gain of the syncs by themselves, and the second adds the order. With 50 ms a sync it is 0.24 s alone
 and, before the inversion was fixed, 0.3 to 2.0 s behind 63 patches (`cargo bench -p driftcast --bench binaries -- small`).
+
+## Three waits in place of seven
+
+A later fix saved the notes whenever a release was heard, which put two more syncs before the five above. Two changes took the seven waits to three.
+
+| Each by itself, with syncs of 50 ms | Before | After | Method |
+|---|---|---|---|
+| The bundle, its directory and the floor's first file are synced at once, on three threads | 0.22 s (0.22 to 0.24) | 0.12 (0.11 to 0.14) | `flash`: until a lone patch is visible, three runs |
+| A revocation's notes wait for its activation, or for a second | 0.99, 0.99, 1.00 s | 0.90, 0.90, 0.92 | C99 of `pass-patch` with `sync_ms = 50`, seeds 1 to 3 |
+
+The second gains nothing on a wire (0.12 against 0.13 s), where the patch comes with its statement and already overtakes the notes. Nor did it move that case's trucks, only
+its other devices. With both, a revocation behind 63 patches took 0.24, 0.14 and 0.18 s, against 0.34, 0.38 and 0.47, in alternate runs on a quiet machine.
+
+The first three syncs have no order among them: nothing is committed until the floor is renamed. `strace` delays each by itself, so that is the best case. A
+journalling file system shares one commit among them, but a card that takes one flush at a time may gain less. The simulator therefore still charges all five.
+
+Three syncs in all would need files whose names are durable in advance, and a start that searches them for the floor. A program of the last release would not, and the two named copies would be stale
+for a second. That was not built. Dropping the last sync fails the sweep, which wants a finished activation to need no recovery.

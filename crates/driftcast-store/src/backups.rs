@@ -4,68 +4,82 @@
 //! on FAT or FUSE has no lasting inode, so a *witness* in the data has one for it.
 
 use std::io;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use bytes::Bytes;
 use driftcast_format::sha256;
 
-use crate::disk::{Access, Disk, Inode, if_present, parent};
+use crate::disk::{Access, Disk, Inode};
 use crate::paths::Paths;
 use crate::sealed;
 
 /// It follows the sealed bytes, so an earlier release takes such a file for a damaged one.
 const REPLACED: &[u8] = b"\nA later floor has replaced this file.\n";
+/// The extension of the names that [`hold`] gives.
+const HELD: &str = "held";
 
-/// Gives a file that is about to be replaced a second name, by which [`release`] finds it even after a power cut.
+/// Gives a file that is about to be replaced a second name, by which [`mark_held`] finds it even after a power cut.
 /// A file system that refuses the link has no backups of hard links either.
 pub(crate) fn hold(disk: &dyn Disk, path: &Path) {
-    let _ = release(disk, path).and_then(|()| disk.link(path, &held_path(path)));
-}
-
-/// Takes that second name away, and first marks the file if it has been replaced and something else still names it.
-pub(crate) fn release(disk: &dyn Disk, path: &Path) -> io::Result<()> {
-    let held = held_path(path);
-    let Some(links) = if_present(disk.link_count(&held))?.flatten() else { return Ok(()) };
-    let is_replaced = || Ok::<_, io::Error>(if_present(disk.identity(path))? != Some(disk.identity(&held)?));
-    if links > 1 && is_replaced()? && !disk.read(&held)?.ends_with(REPLACED) {
-        // Otherwise a power cut could bring the marked file back as the floor.
-        disk.sync_dir(parent(path))?;
-        disk.append(&held, Bytes::from_static(REPLACED))?;
-        disk.sync_file(&held)?;
+    if let Ok(Some(identity)) = disk.identity(path) {
+        let _ = disk.link(path, &path.with_added_extension(identity).with_added_extension(HELD));
     }
-    disk.remove(&held)
 }
 
-/// The body of a sealed file that [`release`] has marked.
+/// Marks each held file in `dir` that a backup names too, unless its body `is_current`, and lets go of it. Each start and
+/// each write of the floor tries again.
+pub(crate) fn mark_held(disk: &dyn Disk, dir: &Path, is_current: impl Fn(&[u8]) -> bool) {
+    let mark = |held: &Path| {
+        if disk.link_count(held)? > Some(1)
+            && let Some((_, body)) = sealed::unseal(&disk.read(held)?)
+        {
+            if is_current(&body) {
+                return Ok(());
+            }
+            // Otherwise a power cut could bring the marked file back under its first name.
+            disk.sync_dir(dir)?;
+            disk.allow_writes(held)?;
+            disk.append(held, Bytes::from_static(REPLACED))?;
+            disk.sync_file(held)?;
+        }
+        disk.remove(held)
+    };
+    let paths = disk.list(dir).unwrap_or_default().into_iter().map(|entry| dir.join(entry.name));
+    paths.filter(|path| path.extension().is_some_and(|it| it == HELD)).for_each(|held| drop(mark(&held)));
+}
+
+/// The body of a sealed file that [`mark_held`] has marked.
 pub(crate) fn read_replaced(disk: &dyn Disk, path: &Path) -> Option<Bytes> {
     let bytes = disk.read(path).ok()?;
     let (format, body) = sealed::unseal(&bytes.slice_ref(bytes.strip_suffix(REPLACED)?))?;
     (format == sealed::FORMAT).then_some(body)
 }
 
-fn held_path(path: &Path) -> PathBuf {
-    path.with_added_extension("replaced")
-}
-
-/// Makes a new witness, which names its own inode and the floor's `record`, if the data's file system has lasting inodes.
+/// Makes a new witness, which names the floor's `record` and its own inode, if the data's file system has lasting inodes.
 pub(crate) fn write_witness(disk: &dyn Disk, paths: &Paths, record: &[u8]) -> io::Result<()> {
     let Some(Inode::Numbered { .. }) = disk.inode(&paths.data)? else { return Ok(()) };
     let path = paths.witness();
+    hold(disk, &path);
     disk.write(&path, Bytes::new(), Access::Public)?;
     let body = postcard::to_stdvec(&(sha256(record), disk.inode(&path)?)).map_err(io::Error::other)?;
     let written = disk.append(&path, sealed::seal(&body)).and_then(|()| disk.sync_file(&path));
     disk.sync_dir(&paths.data).and(written)
 }
 
-/// Whether the data is a copy of what the device had when its floor held this very `record`.
-pub(crate) fn is_witness_copied(disk: &dyn Disk, paths: &Paths, record: &[u8]) -> bool {
+/// Marks the witnesses that backups have kept from before the floor held `record`.
+pub(crate) fn mark_older_witnesses(disk: &dyn Disk, paths: &Paths, record: &[u8]) {
+    mark_held(disk, &paths.data, |body| body.starts_with(&sha256(record)));
+}
+
+/// Whether the data has been put back from when the floor held this very `record`.
+pub(crate) fn is_witness_restored(disk: &dyn Disk, paths: &Paths, record: &[u8]) -> bool {
     let path = paths.witness();
     let inode = || disk.inode(&path).ok().flatten();
-    let judge = || {
+    let is_copied = || {
         // A daemon may replace the file between any two looks at it.
         let (before, (_, body), after) = (inode()?, sealed::unseal(&disk.read(&path).ok()?)?, inode()?);
         let (named, made): ([u8; 32], Option<Inode>) = postcard::from_bytes(&body).ok()?;
         Some(named == sha256(record) && !made?.may_be(before) && !made?.may_be(after))
     };
-    judge() == Some(true)
+    is_copied().unwrap_or_else(|| read_replaced(disk, &path).is_some_and(|body| body.starts_with(&sha256(record))))
 }

@@ -112,6 +112,8 @@ struct Intact {
     disbelief: Option<Disbelief>,
     making: Making,
     has_origin: bool,
+    /// Whether the device has marked it as older than a later floor.
+    is_replaced: bool,
 }
 
 /// Whether the floor's directory is missing from beside the data's. Storage that is out would have left its mount point,
@@ -146,6 +148,7 @@ impl File {
             Ok(file) if is_replaced => Self::Intact(Intact {
                 disbelief: file.disbelief.max(Some(Disbelief::Copied)),
                 has_origin: false,
+                is_replaced,
                 ..file
             }),
             Ok(file) => Self::Intact(file),
@@ -170,6 +173,14 @@ impl Found {
         // The floor may be intact, behind a permission or a failing cable: never replace it.
         if let (Some(error), [None, None]) = (failure, &files) {
             return Err(error);
+        }
+        // The twin of a marked file may have been lost before it could be marked too.
+        if let [Some(a), Some(b)] = &mut files
+            && (a.is_replaced || b.is_replaced)
+            && a.record == b.record
+        {
+            a.disbelief = a.disbelief.max(b.disbelief);
+            b.disbelief = a.disbelief;
         }
         // A power cut can leave the old file beside the one that was written to end the disbelief.
         if files.iter().flatten().any(|file| file.disbelief.is_none()) {
@@ -208,7 +219,7 @@ fn judge(
         Some(Origin::Makeshift) => (Some(Disbelief::Makeshift), Making::Makeshift, true),
         Some(Origin::Placed(None)) => (None, Making::Bound, disk.inode(path)?.is_none()),
         Some(Origin::Placed(Some(Inode::Unnumbered)))
-            if backups::is_witness_copied(disk, paths, &record.to_bytes()?) =>
+            if backups::is_witness_restored(disk, paths, &record.to_bytes()?) =>
         {
             (Some(Disbelief::Copied), Making::Bound, false)
         }
@@ -222,7 +233,7 @@ fn judge(
             None => (None, Making::Bound, false),
         },
     };
-    Ok(Intact { record: record.clone(), disbelief, making, has_origin })
+    Ok(Intact { record: record.clone(), disbelief, making, has_origin, is_replaced: false })
 }
 
 /// If an earlier release marked the floor as lying on a bare mount point: whether that release would still believe it.
@@ -308,18 +319,21 @@ impl FloorRecord {
         moved?;
         disk.sync_dir(&paths.floor)?;
         // The floor is durable by now, so a failure of the rest must not take it back.
-        mark_replaced(disk, paths);
         if making == Making::Bound && matches!(disk.inode(&copies[0]), Ok(Some(Inode::Unnumbered))) {
             let _ = self.to_bytes().and_then(|record| backups::write_witness(disk, paths, &record));
         }
+        self.mark_older(disk, paths);
         Ok(())
     }
-}
 
-/// Marks the files that the last write replaced, wherever a backup still names them. Each start and write tries again.
-pub(crate) fn mark_replaced(disk: &dyn Disk, paths: &Paths) {
-    for path in paths.floor_copies() {
-        let _ = backups::release(disk, &path);
+    /// Marks the files of earlier floors that backups still name. Both copies must hold this one.
+    pub fn mark_older(&self, disk: &dyn Disk, paths: &Paths) {
+        if let Ok(Some(_)) = disk.link_count(&paths.floor)
+            && let Ok(record) = self.to_bytes()
+        {
+            backups::mark_held(disk, &paths.floor, |body| decode(body).is_some_and(|(held, _)| held == *self));
+            backups::mark_older_witnesses(disk, paths, &record);
+        }
     }
 }
 

@@ -299,6 +299,10 @@ impl Disk for Meter {
         self.disk.link_count(path)
     }
 
+    fn allow_writes(&self, path: &Path) -> io::Result<()> {
+        self.disk.allow_writes(path)
+    }
+
     fn reverts_at_boot(&self, dir: &Path) -> Option<Bytes> {
         self.disk.reverts_at_boot(dir)
     }

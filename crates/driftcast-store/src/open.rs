@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftcast_format::statement::{Statement, Trust, TrustFile};
 use driftcast_format::storage::Recovered;
 
-use crate::copies::{Disbelief, Found, Making, is_vacant, mark_replaced};
+use crate::copies::{Disbelief, Found, Making, is_vacant};
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
@@ -112,7 +112,11 @@ impl Store {
             claim.require(file);
         }
         let [data_lock, floor_lock] = claim.locks.map(Result::ok);
-        mark_replaced(&*disk, paths);
+        if let [Some(floor), Some(twin)] = &claim.found.copies
+            && floor == twin
+        {
+            floor.mark_older(&*disk, paths);
+        }
         let mut files = all_files(&*disk, paths)?;
         // Whatever has appeared in a directory that could not be made is another process's.
         files.retain(|(path, _)| data_lock.is_some() || !path.starts_with(&paths.data));

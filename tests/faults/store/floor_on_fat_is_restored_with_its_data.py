@@ -5,7 +5,7 @@ Usage: SCRIPT DRIFTCAST.  Exit 0: right; 1: fault; 2: could not test."""
 
 import os
 
-from rigs.disks import active, done, fleet, mounts, must, need, private_mounts, publish, run, sh, shown
+from rigs.disks import active, done, fleet, mounts, must, private_mounts, publish, run, sh, shown
 
 RESTORES = ["rm -r lib && tar xf backup.tar", "cp -a backup/. lib", "rsync -aI --inplace backup/ lib"]
 faults = []

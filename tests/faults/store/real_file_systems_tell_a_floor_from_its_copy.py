@@ -7,7 +7,7 @@ import os
 import subprocess
 import sys
 
-from rigs.disks import BIN, active, done, fleet, mounts, must, need, private_mounts, publish, run, sh, shown
+from rigs.disks import BIN, active, done, fleet, mounts, must, private_mounts, publish, run, sh, shown
 
 EARLIER = os.environ["DRIFTCAST_3F2BD40"]
 # Inodes of 128 bytes have no time of birth.

@@ -96,6 +96,11 @@ pub trait Disk: Send + Sync {
         Ok(None)
     }
 
+    /// Lets a file's owner write to it.
+    fn allow_writes(&self, _path: &Path) -> io::Result<()> {
+        Ok(())
+    }
+
     /// What tells this boot of the machine from others. A simulated disk has none.
     fn boot_id(&self) -> Option<Bytes> {
         None

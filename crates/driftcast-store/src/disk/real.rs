@@ -3,7 +3,7 @@
 use std::fs::{self, DirBuilder, File, OpenOptions};
 use std::io::{self, Read, Seek, SeekFrom, Write};
 use std::ops::Range;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt};
 use std::panic::resume_unwind;
 use std::path::Path;
 use std::thread;
@@ -64,6 +64,10 @@ impl Disk for RealDisk {
 
     fn link_count(&self, path: &Path) -> io::Result<Option<u64>> {
         Ok(Some(fs::metadata(path)?.nlink()))
+    }
+
+    fn allow_writes(&self, path: &Path) -> io::Result<()> {
+        fs::set_permissions(path, fs::Permissions::from_mode(fs::metadata(path)?.mode() | 0o200))
     }
 
     fn pause(&self, time: std::time::Duration) {
@@ -186,8 +190,6 @@ impl Drop for Held {
 
 #[cfg(test)]
 mod tests {
-    use std::os::unix::fs::PermissionsExt;
-
     use super::*;
 
     #[test]

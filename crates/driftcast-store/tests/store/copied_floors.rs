@@ -7,6 +7,7 @@ use std::sync::Arc;
 use driftcast_core::storage::{Recovered, Storage};
 use driftcast_store::{Access, Adoption, Disbelief, Disk, Enrolment, Paths, RealDisk, Store, StoreError};
 use driftcast_store::{inspect, inspect_running};
+use rustix::thread::{CapabilitySet, CapabilitySets, capabilities, set_capabilities};
 use tempfile::TempDir;
 
 use crate::rig::*;
@@ -68,11 +69,23 @@ fn a_restored_floor_gives_only_minimums_however_its_files_are_put_back() {
 
 #[test]
 fn a_floor_that_is_restored_from_hard_links_gives_only_minimums() {
-    for restore in ["rm -r lib && mv backup lib", "rm -r lib && cp -al backup lib"] {
+    let moved = "rm -r lib && mv backup lib";
+    for (meanwhile, restore) in [
+        ("true", moved),
+        ("true", "rm -r lib && cp -al backup lib"),
+        ("rm lib/data.floor/floor-b", moved),
+        ("chmod a-w backup/data.floor/floor-?", moved),
+    ] {
         let real = Real::holding(2);
         let (store, _) = real.start();
-        real.sh("cp -al lib backup");
-        store.activate(&bundle("list", 3)).unwrap();
+        real.sh(&format!("cp -al lib backup && {meanwhile}"));
+        let as_a_user = || {
+            // Root may write to anything. Capabilities belong to a thread, so other tests keep theirs.
+            let held = capabilities(None).unwrap();
+            set_capabilities(None, CapabilitySets { effective: CapabilitySet::empty(), ..held }).unwrap();
+            store.activate(&bundle("list", 3)).unwrap();
+        };
+        std::thread::scope(|scope| scope.spawn(as_a_user).join().unwrap());
         drop(store);
         real.sh(restore);
         assert_eq!((real.counter(), real.counter()), (None, None), "{restore}");
@@ -89,10 +102,24 @@ fn the_next_start_marks_a_linked_floor_that_was_replaced_just_before_a_power_cut
     real.sh("cp -al lib backup && cp --remove-destination backup/data.floor/floor-? lib/data.floor");
     store.activate(&bundle("list", 3)).unwrap();
     drop(store);
-    real.sh("for it in a b; do ln backup/data.floor/floor-$it lib/data.floor/floor-$it.replaced; done");
+    real.sh("for it in a b; do ln backup/data.floor/floor-$it lib/data.floor/floor-$it.held; done");
     assert_eq!(real.counter(), Some(3));
     real.sh("rm -r lib && mv backup lib");
     assert_eq!(real.counter(), None);
+}
+
+#[test]
+fn a_linked_floor_that_an_upgrade_rewrites_is_marked_only_by_the_next_release() {
+    for (has_release, counter) in [(false, Some(1)), (true, None)] {
+        let real = Real(tempfile::tempdir().unwrap());
+        real.sh(&format!("cp -r '{}/tests/format-1' lib && cp -al lib backup", env!("CARGO_MANIFEST_DIR")));
+        assert_eq!(real.counter(), Some(1));
+        if has_release {
+            real.start().0.activate(&signed(&ROTATED, "list", 2, content("list", 2))).unwrap();
+        }
+        real.sh("rm -r lib && mv backup lib");
+        assert_eq!(real.counter(), counter);
+    }
 }
 
 #[test]
@@ -113,7 +140,7 @@ fn a_floor_that_is_moved_linked_touched_or_mended_from_its_twin_is_still_the_ori
         "chmod -R g+w lib && touch -d 1999-01-01 lib/data.floor/*",
         "cp -a lib backup && cp -a backup/. lib",
         "cp -al lib linked",
-        "cd lib/data.floor && ln floor-a floor-a.replaced && ln floor-b floor-b.replaced",
+        "cd lib/data.floor && ln floor-a floor-a.held && ln floor-b floor-b.held",
         "cd lib/data.floor && rm floor-a && cp floor-b floor-a",
         "cd lib/data.floor && rm floor-b",
     ] {
