@@ -17,6 +17,7 @@ mod dates;
 mod delegates;
 mod ending;
 mod files;
+mod gateway;
 mod history;
 mod holding;
 mod job;
@@ -47,11 +48,12 @@ pub use carry::Export;
 pub use clock::ClockTrust;
 pub use counters::{Counters, Coverage, Refusals};
 pub use driftcast_format::relay::{Config, Event};
+pub use gateway::{Told, Untold};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
 pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
-pub use link::{MirrorState, Order};
+pub use link::{MirrorState, Order, PeerReport, Reading, Stock, Template};
 pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
 pub use timers::RETRY_US;
@@ -76,13 +78,14 @@ pub struct Node {
     chains: Chains,
     stirred: BTreeSet<LinkId>,
     receipts: Option<receipts::Watch>,
+    noted: gateway::Noted,
 }
 
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let (links, listeners, chains, stirred, receipts) = Default::default();
-        Self { state: State::restore(config, recovered, seed, now), links, listeners, chains, stirred, receipts }
+        let (links, listeners, chains, stirred, receipts, noted) = Default::default();
+        Self { state: State::restore(config, recovered, seed, now), links, listeners, chains, stirred, receipts, noted }
     }
 
     /// The id of a removed link may be given out again.
@@ -261,6 +264,7 @@ impl Node {
     /// Takes the result of a job from [`Self::poll_job`]. Every job must be finished, or its lane stays taken.
     pub fn finish(&mut self, now: Now, done: Done) {
         if let Some(minted) = self.state.finish(now, done) {
+            self.noted.note_minted(&minted.links, minted.id, &minted.subtree);
             if let Some((id, index)) = minted.evicted {
                 let holders = self.links.iter_mut().flatten().filter_map(|link| link.evict(id, index));
                 self.stirred.extend(holders);
@@ -365,7 +369,7 @@ impl Node {
 
     /// Equal on nodes that know the same root and the same newest releases.
     pub fn digest(&self) -> u32 {
-        u32::from_be_bytes(self.state.catalog.digest) ^ self.trust().epoch()
+        link::digest_with_epoch(self.state.catalog.digest, self.trust().epoch())
     }
 
     /// The chain of roots, as far as the node has heard it.
@@ -382,6 +386,7 @@ impl Node {
         self.state.replan_if_stale(now);
         self.state.keep_up();
         if let Some(news) = self.state.agenda.news.take() {
+            self.noted.note_news(&news);
             for link in self.links.iter_mut().flatten() {
                 link.on_change(self.state.for_links(), now.uptime, &news);
                 self.stirred.insert(link.id());

@@ -38,7 +38,7 @@ use crate::link::{Link, LinkSpec};
 /// A limit on the process's data counts every thread's whole stack, and no thread of the daemon goes deep.
 const STACK_BYTES: usize = 512 * 1024;
 
-fn thread(name: &str) -> std::thread::Builder {
+pub(crate) fn thread(name: &str) -> std::thread::Builder {
     std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES)
 }
 

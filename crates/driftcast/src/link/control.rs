@@ -6,6 +6,8 @@ use super::cookie::Cookie;
 pub const FRAME_BYTES: usize = 9;
 /// The length of a reply, up to the frame of the node's that may follow.
 pub const REPLY_BYTES: usize = FRAME_BYTES + 1;
+/// The length of a push, up to the frame of the node's that follows.
+pub const PUSH_BYTES: usize = FRAME_BYTES + 1;
 /// The longest pause that a keepalive can announce.
 pub const LONGEST_PAUSE_US: u64 = !IS_QUIET as u64 * PAUSE_UNIT_US;
 /// A reply gives this age for any that is greater.
@@ -16,11 +18,34 @@ const ECHO: u8 = 0xF1;
 const POLL: u8 = 0xF2;
 const REPORT: u8 = 0xF3;
 const REPLY: u8 = 0xF4;
+const PUSH: u8 = 0xF5;
+const ACK: u8 = 0xF6;
 
 /// The top bit of the byte that has a keepalive's pause.
 const IS_QUIET: u8 = 0x80;
 const PAUSE_UNIT_US: u64 = 4_000_000;
 const AGE_UNIT_US: u64 = 16_000_000;
+/// A guest is forgotten this long after its keepalive was due.
+const GRACE_US: u64 = 250_000_000;
+/// The pause of a guest that has announced none.
+pub(super) const USUAL_PAUSE_US: u64 = 50_000_000;
+/// Both ends count each frame with IPv4's headers, since an address translator may change the real ones.
+pub(super) const HEADER_BYTES: usize = 28;
+
+/// Names a push to one address, and shows that whoever acknowledges it hears that address.
+pub type Token = [u8; 8];
+/// The part of a node's digest that these frames have room for.
+pub type Digest = [u8; 3];
+
+/// How long a guest that has announced this pause may be silent.
+pub(super) fn lease_us(pause_us: u64) -> u64 {
+    pause_us.clamp(USUAL_PAUSE_US, LONGEST_PAUSE_US) + GRACE_US
+}
+
+/// Adds a frame of the node's to the count that reports give.
+pub(super) fn count_frame(received_bytes: u32, len: usize) -> u32 {
+    received_bytes.wrapping_add((len + HEADER_BYTES) as u32)
+}
 
 /// A frame that the node never sees.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,6 +63,10 @@ pub enum Control {
     Keepalive { id: u32, terms: Terms },
     /// The answer to a keepalive: a report, and how long ago its sender last got a new heartbeat.
     Reply { id: u32, received_bytes: u32, heartbeat_age_us: u64 },
+    /// Goes before each of the `count` frames, up to 15, that a gateway sends to all its idle guests.
+    Push { token: Token, index: u8, count: u8 },
+    /// The answer to a whole push, with what its sender then knows.
+    Ack { token: Token, digest: Digest },
 }
 
 /// All that a gateway needs to know of an idle truck.
@@ -48,14 +77,14 @@ pub struct Terms {
     /// Whether the sender wants heartbeats only when it asks, and no reports while both ends know the same.
     pub is_quiet: bool,
     /// The [`Terms::digest_of`] what the sender knows.
-    pub digest: [u8; 3],
+    pub digest: Digest,
     /// Asks for a heartbeat, if there is one with a higher counter than this.
     pub heartbeat_after: Option<u64>,
 }
 
 impl Terms {
     /// The part of a node's digest that a keepalive has room for.
-    pub fn digest_of(digest: u32) -> [u8; 3] {
+    pub fn digest_of(digest: u32) -> Digest {
         let [_, low @ ..] = digest.to_be_bytes();
         low
     }
@@ -82,35 +111,53 @@ impl Control {
             (REPLY, &[age, ..]) => {
                 Some(Self::Reply { id, received_bytes, heartbeat_age_us: u64::from(age) * AGE_UNIT_US })
             }
+            (PUSH, &[place, ..]) if place >> 4 < place & 0x0F => {
+                Some(Self::Push { token: cookie, index: place >> 4, count: place & 0x0F })
+            }
+            (ACK, &[i, j, k]) => Some(Self::Ack { token: cookie, digest: [i, j, k] }),
             _ => None,
         }
     }
 
     /// The frame that [`Self::parse`] reads.
     pub fn to_frame(self) -> Vec<u8> {
+        let mut frame = Vec::with_capacity(2 * FRAME_BYTES);
+        self.write(&mut frame);
+        frame
+    }
+
+    /// Appends that frame to `out`.
+    pub fn write(self, out: &mut Vec<u8>) {
+        let mut put = |parts: &[&[u8]]| parts.iter().for_each(|part| out.extend_from_slice(part));
         match self {
-            Self::Challenge(cookie) => [&[CHALLENGE], &cookie[..]].concat(),
-            Self::Echo(cookie) => [&[ECHO], &cookie[..]].concat(),
+            Self::Challenge(cookie) => put(&[&[CHALLENGE], &cookie]),
+            Self::Echo(cookie) => put(&[&[ECHO], &cookie]),
             Self::Poll { id, padded_to } => {
-                let mut frame = [&[POLL], &id.to_be_bytes()[..]].concat();
-                frame.resize(padded_to.max(FRAME_BYTES), 0);
-                frame
+                put(&[&[POLL], &id.to_be_bytes(), &[0; 4], &vec![0; padded_to.saturating_sub(FRAME_BYTES)]]);
             }
-            Self::Report { id, received_bytes } => {
-                [&[REPORT], &id.to_be_bytes()[..], &received_bytes.to_be_bytes()].concat()
-            }
+            Self::Report { id, received_bytes } => put(&[&[REPORT], &id.to_be_bytes(), &received_bytes.to_be_bytes()]),
             Self::Keepalive { id, terms } => {
                 let pause = terms.pause_us.clamp(1, LONGEST_PAUSE_US).div_ceil(PAUSE_UNIT_US) as u8;
                 let pause = if terms.is_quiet { pause | IS_QUIET } else { pause };
-                let mut frame = [&[POLL], &id.to_be_bytes()[..], &[pause], &terms.digest].concat();
-                frame.extend(terms.heartbeat_after.into_iter().flat_map(u64::to_be_bytes));
-                frame
+                put(&[&[POLL], &id.to_be_bytes(), &[pause], &terms.digest]);
+                terms.heartbeat_after.inspect(|after| put(&[&after.to_be_bytes()]));
             }
             Self::Reply { id, received_bytes, heartbeat_age_us } => {
                 let age = (heartbeat_age_us.min(OLDEST_HEARTBEAT_US) / AGE_UNIT_US) as u8;
-                [&[REPLY], &id.to_be_bytes()[..], &received_bytes.to_be_bytes(), &[age]].concat()
+                put(&[&[REPLY], &id.to_be_bytes(), &received_bytes.to_be_bytes(), &[age]]);
             }
+            Self::Push { token, index, count } => put(&[&[PUSH], &token, &[index << 4 | count]]),
+            Self::Ack { token, digest } => put(&[&[ACK], &token, &digest]),
         }
+    }
+
+    /// Its frame. If it is a reply, that ends with the first of `frames`, which is taken out, if both fit in `mtu`.
+    pub(super) fn with_first_of(self, frames: &mut Vec<Vec<u8>>, mtu: usize) -> Vec<u8> {
+        let mut frame = self.to_frame();
+        if matches!(self, Self::Reply { .. }) && frames.first().is_some_and(|first| frame.len() + first.len() <= mtu) {
+            frame.extend(frames.remove(0));
+        }
+        frame
     }
 
     /// Makes a keepalive of a poll, and leaves any other frame as it is.
@@ -132,10 +179,12 @@ mod tests {
     use super::*;
 
     #[test]
-    fn keepalives_and_replies_have_the_documented_bytes() {
+    fn an_idle_trucks_frames_have_the_documented_bytes() {
         let terms = Terms { pause_us: 52_000_000, is_quiet: true, digest: [7, 8, 9], heartbeat_after: None };
         let asking = Terms { is_quiet: false, heartbeat_after: Some(0x0102), ..terms };
-        let frames: [(Control, &[u8]); 3] = [
+        let frames: [(Control, &[u8]); 5] = [
+            (Control::Push { token: [5; 8], index: 1, count: 2 }, &[0xF5, 5, 5, 5, 5, 5, 5, 5, 5, 0x12]),
+            (Control::Ack { token: [5; 8], digest: [7, 8, 9] }, &[0xF6, 5, 5, 5, 5, 5, 5, 5, 5, 7, 8, 9]),
             (Control::Keepalive { id: 1, terms }, &[0xF2, 0, 0, 0, 1, 0x8D, 7, 8, 9]),
             (Control::Keepalive { id: 1, terms: asking }, &[0xF2, 0, 0, 0, 1, 0x0D, 7, 8, 9, 0, 0, 0, 0, 0, 0, 1, 2]),
             (

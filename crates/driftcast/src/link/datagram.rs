@@ -2,7 +2,7 @@
 //! the kernel how a destination would be reached.
 
 use std::io::{self, IoSliceMut};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::os::fd::{AsFd, BorrowedFd};
 
 use driftcast_core::MIN_MTU;
@@ -14,10 +14,13 @@ use socket2::{Domain, Protocol, Socket, Type};
 
 use super::options::MAX_MTU;
 
-const BATCH_DATAGRAMS: usize = 32;
+pub const BATCH_DATAGRAMS: usize = 32;
 const MAX_DATAGRAM_BYTES: usize = 65_536;
 /// About 40 ms of a 400 Mbit/s link; the kernel lowers it to `net.core.rmem_max`.
 const RECEIVE_BUFFER_BYTES: usize = 2_000_000;
+
+/// Where a datagram goes, and the address of ours that the other end expects it from.
+pub type Target = (SocketAddr, Option<IpAddr>);
 
 /// Room for one batch, shared by all links. Only the pages that frames touch become resident.
 pub struct Inbox(Vec<u8>);
@@ -48,12 +51,33 @@ pub fn overhead_bytes(address: SocketAddr) -> usize {
     if address.ip().to_canonical().is_ipv4() { 28 } else { 48 }
 }
 
+/// One subscriber's addresses: an IPv4 address, or an IPv6 /64.
+pub fn host_of(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
+        ip => ip,
+    }
+}
+
 pub fn is_too_long(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::MSGSIZE)
 }
 
 pub fn unbound(family_of: SocketAddr) -> io::Result<Socket> {
     Socket::new(Domain::for_address(family_of), Type::DGRAM, Some(Protocol::UDP))
+}
+
+/// A socket for both IP versions, if its address allows. `is_shared` lets it join others of this process on their port.
+pub fn bound(address: SocketAddr, is_shared: bool) -> io::Result<Socket> {
+    let socket = unbound(address)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    if is_shared {
+        socket.set_reuse_port(true)?;
+    }
+    socket.bind(&address.into())?;
+    Ok(socket)
 }
 
 /// Connects `socket`, which sends nothing, and reads back the route that the kernel chose.
@@ -94,6 +118,14 @@ impl DatagramSocket {
         }
         socket.set_recv_buffer_size(RECEIVE_BUFFER_BYTES)?;
         Ok(Self { socket, state, local })
+    }
+
+    /// So many sockets on this one's port, of which the first is this one. The kernel deals the senders out among them.
+    /// Another daemon still finds the port in use, since its first socket does not ask to share.
+    pub fn share(&self, count: usize) -> io::Result<Vec<Self>> {
+        self.socket.set_reuse_port(true)?;
+        let others = (1..count).map(|_| bound(self.local, true));
+        std::iter::once(self.socket.try_clone()).chain(others).map(|socket| Self::new(socket?)).collect()
     }
 
     pub fn descriptor(&self) -> BorrowedFd<'_> {

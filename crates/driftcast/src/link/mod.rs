@@ -9,6 +9,8 @@ mod budget;
 pub mod control;
 pub mod cookie;
 mod datagram;
+mod door;
+mod gateway;
 mod https;
 pub mod kiss;
 mod line;
@@ -63,6 +65,9 @@ pub struct TransportReport {
     pub named_peer_answers: Option<bool>,
     /// The places that frames can be sent to.
     pub peers: usize,
+    /// Those of them that are only rows of a gateway's table, and have no link in the node.
+    #[serde(default)]
+    pub idle_peers: usize,
     /// The largest frame, in bytes.
     pub mtu: usize,
     /// The rate, in bits a second.
@@ -101,6 +106,11 @@ trait Transport: Send {
     /// Whether any of the peers that the operator named is answering. `None` if it names none.
     fn named_peer_answers(&self, _now: Uptime) -> Option<bool> {
         None
+    }
+
+    /// How many peers it serves without a core link.
+    fn idle_peers(&self) -> usize {
+        0
     }
 
     /// Hands a batch of waiting frames to the node.
@@ -211,7 +221,9 @@ impl Link {
     /// The link's counts and problem.
     pub fn report(&self, now: Now) -> TransportReport {
         let named_peer_answers = self.transport.named_peer_answers(now.uptime);
-        TransportReport { up: self.transport.is_up(), named_peer_answers, ..self.accounts.report(now) }
+        let (report, idle_peers) = (self.accounts.report(now), self.transport.idle_peers());
+        let peers = report.peers + idle_peers;
+        TransportReport { up: self.transport.is_up(), named_peer_answers, peers, idle_peers, ..report }
     }
 
     /// Records exactly what was spent, before a clean stop.

@@ -127,7 +127,6 @@ impl Wiring<'_> {
         &self.accounts.spec
     }
 
-    /// For a transport that carries no frames.
     pub fn node_mut(&mut self) -> &mut Node {
         self.node
     }
@@ -258,6 +257,12 @@ impl Wiring<'_> {
         self.node.receive(self.now, from, frame)
     }
 
+    /// The same for a frame of a push, which the transport acknowledges.
+    pub fn deliver_pushed(&mut self, from: LinkId, frame: &[u8]) -> Traffic {
+        self.stir(from);
+        self.node.receive_pushed(self.now, from, frame)
+    }
+
     /// Brings the budget, and the place of each outlet that was stirred or whose time has come, up to date.
     pub fn refresh(&mut self, transport: &dyn Transport) {
         let accounts = &mut *self.accounts;
@@ -314,10 +319,15 @@ impl Wiring<'_> {
         if self.accounts.budget.as_mut().is_some_and(|budget| !budget.meter.send(wire_bytes, traffic)) {
             return false;
         }
-        self.accounts.pacer.spend(self.now.uptime, wire_bytes, self.accounts.spec.rate_bps);
-        self.accounts.report.sent_frames += 1;
-        self.accounts.report.sent_bytes += wire_bytes as u64;
+        self.count_sent(self.now.uptime, 1, wire_bytes);
         true
+    }
+
+    /// Counts frames that have left `since` then against the rate.
+    pub fn count_sent(&mut self, since: Uptime, frames: u64, wire_bytes: usize) {
+        self.accounts.pacer.spend(since, wire_bytes, self.accounts.spec.rate_bps);
+        self.accounts.report.sent_frames += frames;
+        self.accounts.report.sent_bytes += wire_bytes as u64;
     }
 
     /// Counts a frame from a wire's peer against the budget, since carriers bill both ways.

@@ -128,7 +128,8 @@ impl Overview {
     }
 
     pub fn neighbours(&self) -> u32 {
-        self.report.status.links.iter().map(|link| link.neighbours).sum()
+        let idle_peers = self.report.transports.iter().map(|link| link.idle_peers as u32);
+        self.report.status.links.iter().map(|link| link.neighbours).chain(idle_peers).sum()
     }
 
     /// Why the policy in force may be more than `limit` behind the issuer's.

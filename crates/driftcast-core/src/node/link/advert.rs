@@ -37,6 +37,11 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
     Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking, crowd: 0, awaited }
 }
 
+/// One number that is equal on devices that know the same root and the same newest releases.
+pub fn digest_with_epoch(digest: [u8; 4], epoch: u32) -> u32 {
+    u32::from_be_bytes(digest) ^ epoch
+}
+
 /// What the device knows of roots and urgent versions.
 pub fn standing(catalog: &Catalog) -> Standing {
     let versions = catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.urgent)));

@@ -21,6 +21,8 @@ mod serve;
 mod silence;
 mod source;
 mod statements;
+mod stock;
+mod template;
 mod timers;
 mod trickle;
 mod tuning;
@@ -31,7 +33,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-pub use self::advert::is_pressing;
+pub use self::advert::{digest_with_epoch, is_pressing};
 use self::beam::Carousel;
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
@@ -40,6 +42,8 @@ pub use self::mirror::{MirrorState, Order, next_order};
 use self::radio::Shared;
 pub use self::requests::Arrival;
 pub use self::silence::Silence;
+pub use self::stock::Stock;
+pub use self::template::{PeerReport, Reading, Template};
 use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View};
@@ -118,6 +122,16 @@ impl Link {
     pub fn quieten(&mut self, quiet: Quiet) {
         if let Driver::Peer(peer) = &mut self.driver {
             peer.quiet = quiet;
+        }
+    }
+
+    pub fn wire(&self) -> Option<&Peer> {
+        if let Driver::Peer(peer) = &self.driver { Some(peer) } else { None }
+    }
+
+    pub fn stay_level(&mut self) {
+        if let Driver::Peer(peer) = &mut self.driver {
+            peer.stay_level();
         }
     }
 

@@ -12,10 +12,8 @@ use driftcast_core::node::Path;
 use super::frame_size::FrameSize;
 use super::tally::Tally;
 use super::window::{Sample, Window};
-use crate::link::control::Control;
+use crate::link::control::{self, Control, HEADER_BYTES};
 
-/// Both ends count each frame with IPv4's headers, since an address translator may change the real ones.
-const HEADER_BYTES: usize = 28;
 const POLLS_PER_WINDOW: u64 = 8;
 const MAX_POLL_GAP_FRAMES: u64 = 64;
 /// An end that sends little but requests also polls after receiving this much, since its timers need the round trip.
@@ -222,7 +220,7 @@ impl Flow {
     }
 
     pub fn receive(&mut self, len: usize) {
-        self.received_bytes = self.received_bytes.wrapping_add((len + HEADER_BYTES) as u32);
+        self.received_bytes = control::count_frame(self.received_bytes, len);
         (self.timeouts, self.passes) = (0, 0);
     }
 

@@ -2,17 +2,10 @@
 //! pushes out only itself.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::{IpAddr, SocketAddr};
 
 use super::PeerId;
-
-/// One subscriber's addresses: an IPv4 address, or an IPv6 /64.
-pub fn host_of(address: SocketAddr) -> IpAddr {
-    match address.ip().to_canonical() {
-        IpAddr::V6(ip) => Ipv6Addr::from_bits(ip.to_bits() >> 64 << 64).into(),
-        ip => ip,
-    }
-}
+use crate::link::datagram::host_of;
 
 #[derive(Default)]
 pub struct Guests {

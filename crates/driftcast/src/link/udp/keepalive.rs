@@ -1,15 +1,11 @@
 //! What keeps an idle wire open: the keepalives that go to a configured peer, and the terms that come with its own.
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{ClassState, ClassStatus, Quiet};
+use driftcast_core::node::Quiet;
 
 use crate::link::Wiring;
-use crate::link::control::{self, Terms};
+use crate::link::control::{self, Terms, USUAL_PAUSE_US};
 
-/// A guest is forgotten this long after its keepalive was due.
-const GRACE_US: u64 = 250_000_000;
-/// The pause of a guest that has announced none.
-const USUAL_PAUSE_US: u64 = 50_000_000;
 /// An earlier release forgets a guest after five minutes, whatever it announces. Meeting anew costs more than a poll.
 const EARLIER_PAUSE_US: u64 = 240_000_000;
 /// A gateway that has lost the issuer says so only in a reply, and it takes three minutes to show and to be left. This
@@ -22,6 +18,8 @@ const SECOND_PAUSE_US: u64 = 4_000_000;
 const JITTER_DIVISOR: u64 = 25;
 /// Keepalives and their replies are slowed to take no more than one part in this many of a budget.
 const BUDGET_DIVISOR: u64 = 6;
+/// A link that is sent heartbeats unasked asks for one when it has had none for this long, since one must have been lost.
+const OVERDUE_US: u64 = 125_000_000;
 const DAY_US: u64 = 86_400_000_000;
 
 #[derive(Default)]
@@ -39,9 +37,15 @@ pub struct Keepalive {
 }
 
 impl Keepalive {
+    /// For a guest that stated these terms while it was a row.
+    pub fn of_guest(pause_us: u64, is_quiet: bool) -> Self {
+        let terms = Terms { pause_us, is_quiet, digest: Default::default(), heartbeat_after: None };
+        Self { theirs: Some((terms, false)), ..Self::default() }
+    }
+
     /// How long a guest may be silent.
     pub fn lease_us(&self) -> u64 {
-        self.theirs.map_or(0, |(terms, _)| terms.pause_us).max(USUAL_PAUSE_US) + GRACE_US
+        control::lease_us(self.theirs.map_or(0, |(terms, _)| terms.pause_us))
     }
 
     /// When the next is due to a peer that answers. Each frame costs `overhead_bytes` more than its length.
@@ -62,7 +66,11 @@ impl Keepalive {
     /// Notes that one is sent, and returns its terms. A probe asks for no heartbeat, so that it is the smallest frame.
     pub fn send(&mut self, wiring: &Wiring, overhead_bytes: usize, is_probe: bool) -> Terms {
         let now = wiring.now.uptime;
-        let asks = !is_probe && self.heartbeat_age_us.is_some() && wiring.confirm_at().is_some_and(|at| at <= now);
+        let is_overdue = wiring.spec().confirm_us.is_none()
+            && !wiring.is_holding_back()
+            && now.since(wiring.heartbeat_at()) > OVERDUE_US;
+        let is_due = is_overdue || wiring.confirm_at().is_some_and(|at| at <= now);
+        let asks = !is_probe && self.heartbeat_age_us.is_some() && is_due;
         let pause_us = pause_us(wiring, overhead_bytes);
         let follows = |(at, _)| (SECOND_PAUSE_US * 3 / 4..=pause_us * 6 / 5).contains(&now.since(at));
         self.is_established = self.sent.replace((now, fastrand::f64())).is_some_and(follows) && !is_probe;
@@ -82,22 +90,18 @@ impl Keepalive {
     /// What the node need not send. A peer that sends keepalives says what it wants, and one that only answers them is
     /// given a heartbeat as often as this end would ask for one, since it may have no other source.
     pub fn quiet(&self, wiring: &Wiring) -> Quiet {
-        match (self.theirs, wiring.spec().confirm_us.zip(self.heartbeat_age_us)) {
-            (Some((terms, is_level)), _) => Quiet { heartbeats: terms.is_quiet, reports: terms.is_quiet && is_level },
-            (None, Some((confirm_us, age_us))) => Quiet {
-                heartbeats: age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US),
-                reports: !awaits_offer(wiring),
-            },
+        let awaits_offer = wiring.node().awaits_offer();
+        match (self.theirs, self.heartbeat_age_us) {
+            (Some((terms, is_level)), _) => {
+                Quiet { heartbeats: terms.is_quiet, reports: is_level && (terms.is_quiet || !awaits_offer) }
+            }
+            (None, Some(age_us)) => {
+                let is_fresh = |confirm_us: u64| age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US);
+                Quiet { heartbeats: wiring.spec().confirm_us.is_some_and(is_fresh), reports: !awaits_offer }
+            }
             (None, None) => Quiet::default(),
         }
     }
-}
-
-/// Whether the node needs a statement that only its reports ask for: an older release with a revocation that it lacks,
-/// or a heartbeat that vouches for a class.
-fn awaits_offer(wiring: &Wiring) -> bool {
-    let awaits = |class: &ClassStatus| class.missing_urgent_version.is_some() || class.state == ClassState::Waiting;
-    wiring.node().status(wiring.now).classes.values().any(awaits)
 }
 
 /// A sixth of the NAT's time is left for a keepalive that is lost or late.

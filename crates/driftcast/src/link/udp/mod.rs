@@ -1,8 +1,8 @@
 //! A UDP port and its peers: those that the operator named, and guests that have echoed a cookie.
 
 mod answers;
+mod arrivals;
 mod delay;
-mod door;
 mod flow;
 #[cfg(test)]
 mod flow_tests;
@@ -12,7 +12,9 @@ mod keepalive;
 mod named;
 mod peer;
 mod polls;
+mod pool;
 mod port;
+mod pushes;
 mod spare;
 mod table;
 mod tally;
@@ -27,17 +29,17 @@ use std::os::fd::BorrowedFd;
 use anyhow::bail;
 use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
-use quinn_udp::RecvMeta;
 
-use self::door::Door;
 use self::named::{Knock, Named};
-use self::peer::{Past, Role};
+use self::pool::Pool;
 use self::port::Port;
 use self::spare::Spare;
 use self::table::Table;
-use super::control::{self, Control};
-use super::cookie::Cookies;
+use super::control::Control;
+use super::cookie::{Cookies, KEY_LIFETIME_US};
 use super::datagram;
+use super::door::Door;
+use super::gateway::Gateway;
 use super::options::MAX_MTU;
 use super::resolve::{Name, look_up};
 use super::{Direction, Inbox, Transport, Wiring, at_start, outcome_of};
@@ -72,7 +74,10 @@ pub struct Udp {
     checked: PeerId,
     /// Where frames from everyone else go: they are verified like any others, and never answered.
     strangers: Option<LinkId>,
+    /// `None` unless idle guests are rows. Every guest then has a link.
+    pool: Option<Pool>,
     cookies: Cookies,
+    keyed_at: Option<Uptime>,
     door: Door,
     waker: Waker,
 }
@@ -92,9 +97,7 @@ impl Udp {
         {
             bail!("{local} and peer {} are of different IP versions; bind [::] to reach both", peer.text);
         }
-        let mut secret = [0; 64];
-        getrandom::fill(&mut secret)?;
-        let (cookies, door) = (Cookies::new(&secret), Door::new());
+        let (cookies, door) = (Cookies::new(&random_secret()?), Door::new());
         Ok(Self {
             bind,
             port,
@@ -106,7 +109,9 @@ impl Udp {
             table: Table::new(),
             checked: PeerId(0),
             strangers: None,
+            pool: None,
             cookies,
+            keyed_at: None,
             door,
             waker: waker.clone(),
         })
@@ -181,6 +186,21 @@ impl Udp {
         outcome_of(problems)
     }
 
+    /// Replaces the cookies' key when it is old, and looks after the rows. Only a port that others can name has any.
+    fn maintain_guests(&mut self, wiring: &mut Wiring, port: &Port) -> io::Result<()> {
+        let now = wiring.now.uptime;
+        if now.since(*self.keyed_at.get_or_insert(now)) >= KEY_LIFETIME_US {
+            self.cookies.rotate(now, &random_secret()?);
+            self.keyed_at = Some(now);
+        }
+        if self.has_any_port() || !Gateway::suits(wiring.spec()) {
+            return Ok(());
+        }
+        let pool = self.pool.get_or_insert_with(|| Pool::new(Gateway::new(wiring, self.cookies.clone())));
+        pool.maintain(wiring, &mut self.table, port);
+        pool.gateway.maintain(now, &port.socket, &self.cookies, self.owners.keys().copied().collect())
+    }
+
     /// The address in use is polled first, so that it is kept if it was only the coverage that had gone.
     fn knock(&mut self, wiring: &mut Wiring, port: &mut Port, place: usize, knock: Knock) {
         let in_use = self.named[place].peer(&self.table).and_then(|peer| self.table.configured(peer.address));
@@ -217,65 +237,18 @@ impl Udp {
                 let in_use = self.named[place].peer(&self.table).map(|peer| peer.address);
                 self.table.retain(wiring, |peer| Some(peer.address) == in_use);
                 self.named[place].move_to(wiring, &mut self.table, port, meta.addr);
-                self.take(wiring, port, &meta, frame);
+                wiring.count_received(frame.len() + datagram::overhead_bytes(meta.addr));
+                self.take(wiring, port, (meta.addr, meta.dst_ip), frame);
             }
             None => self.spare = Some(spare),
         }
     }
+}
 
-    fn take(&mut self, wiring: &mut Wiring, port: &mut Port, meta: &RecvMeta, frame: &[u8]) {
-        let wire_bytes = frame.len() + datagram::overhead_bytes(meta.addr);
-        wiring.count_received(wire_bytes);
-        let is_two_way = wiring.spec().direction == Direction::Both;
-        let owner = self.owners.get(&meta.addr).copied().filter(|_| is_two_way);
-        if let Some(place) = self.seeker_of(wiring.now.uptime, meta.addr).filter(|_| is_two_way)
-            && self.table.configured(meta.addr).is_none()
-        {
-            self.named[place].move_to(wiring, &mut self.table, port, meta.addr);
-        }
-        if let Some(id) = self.table.at_address(meta.addr, meta.dst_ip).filter(|_| is_two_way) {
-            self.table.update(wiring, id, |peer, wiring| {
-                let may_answer =
-                    |wiring: &Wiring, bytes, traffic| self.door.may_answer(wiring, meta.addr, bytes, traffic);
-                let traffic = peer.take(wiring, port, frame, may_answer);
-                wiring.bill_received(wire_bytes, traffic);
-            });
-            owner.inspect(|&place| self.named[place].judge_trial(wiring, &mut self.table, port));
-            return;
-        }
-        let control = Control::parse(frame);
-        let traffic = self.strangers.filter(|_| control.is_none()).map(|strangers| wiring.deliver(strangers, frame));
-        if owner.is_some() && self.has_any_port() {
-            // Nobody can have named this port, so it is a gateway that has been left and has yet to notice.
-            wiring.bill_received(wire_bytes, traffic.unwrap_or(Traffic::Ordinary));
-        } else if is_two_way {
-            self.admit(wiring, port, meta, frame);
-        }
-    }
-
-    /// Challenges a stranger, or makes a guest of one that has echoed its cookie.
-    fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, meta: &RecvMeta, frame: &[u8]) {
-        let (now, answer_bytes) = (wiring.now.uptime, control::FRAME_BYTES + datagram::overhead_bytes(meta.addr));
-        match Control::parse(frame) {
-            Some(Control::Echo(cookie)) => match self.cookies.age_us(now, meta.addr, &cookie) {
-                rtt_us @ Some(_) => {
-                    let (role, past) = (Role::Guest { reached_at: meta.dst_ip }, Past { rtt_us, ..Past::default() });
-                    // With no route back just now, it is challenged again at its next poll.
-                    if let Err(error) = self.table.add(wiring, port, role, meta.addr, past) {
-                        wiring.count_send_error(&error);
-                    }
-                }
-                None => wiring.counts().dropped_frames += 1,
-            },
-            // Never answered, or two daemons could be set to challenge each other for ever.
-            Some(Control::Challenge(_)) => wiring.counts().dropped_frames += 1,
-            _ if frame.len() >= control::FRAME_BYTES && self.door.may_challenge(wiring, meta.addr, answer_bytes) => {
-                let challenge = Control::Challenge(self.cookies.make(now, meta.addr)).to_frame();
-                let _ = port.send(wiring, (meta.addr, meta.dst_ip), &challenge, Traffic::Ordinary);
-            }
-            _ => {}
-        }
-    }
+fn random_secret() -> io::Result<[u8; 64]> {
+    let mut secret = [0; 64];
+    getrandom::fill(&mut secret).map_err(io::Error::other)?;
+    Ok(secret)
 }
 
 /// A name's addresses as a socket bound to `local` sees them, without those that it cannot reach.
@@ -295,7 +268,7 @@ impl Transport for Udp {
         let has_moved = self.bind.poll(wiring.now.uptime, network_changed, &self.waker);
         let is_gone = |port: &mut Port| !self.bind.addresses.iter().any(|new| new.ip() == port.socket.local.ip());
         if has_moved && self.port.take_if(is_gone).is_some() {
-            self.spare = None;
+            (self.spare, self.pool) = (None, None);
             self.table.retain(wiring, |_| false);
         }
         let mut port = self.port.take().map_or_else(|| Port::open(&self.bind), Ok)?;
@@ -305,13 +278,20 @@ impl Transport for Udp {
         if wiring.spec().direction != Direction::Receive {
             self.check_narrow_routes(wiring, &port);
             outcome = self.maintain_named(wiring, &mut port, network_changed);
+            outcome = self.maintain_guests(wiring, &port).and(outcome);
         }
         self.port = Some(port);
         outcome
     }
 
     fn descriptor(&self) -> Option<BorrowedFd<'_>> {
-        self.spare.as_ref().map(Spare::descriptor).or(self.port.as_ref().map(|port| port.socket.descriptor()))
+        let crew = self.pool.as_ref().and_then(|pool| pool.gateway.crew.as_ref()).map(|crew| crew.descriptor());
+        let own = self.port.as_ref().map(|port| port.socket.descriptor());
+        crew.or(self.spare.as_ref().map(Spare::descriptor)).or(own)
+    }
+
+    fn idle_peers(&self) -> usize {
+        self.pool.as_ref().map_or(0, |pool| pool.gateway.rows().saturating_sub(self.table.guests()))
     }
 
     fn named_peer_answers(&self, now: Uptime) -> Option<bool> {
@@ -321,9 +301,7 @@ impl Transport for Udp {
 
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox) {
         let Some(mut port) = self.port.take() else { return };
-        for (meta, frame) in port.socket.receive(inbox) {
-            self.take(wiring, &mut port, &meta, frame);
-        }
+        self.receive_at(wiring, &mut port, inbox);
         self.receive_spare(wiring, &mut port, inbox);
         self.port = Some(port);
     }
@@ -354,13 +332,17 @@ impl Transport for Udp {
     }
 
     fn wake_at(&self) -> Option<Uptime> {
-        self.table.wake_at()
+        self.table.wake_at().into_iter().chain(self.pool.as_ref().and_then(Pool::wake_at)).min()
     }
 
     fn wake(&mut self, wiring: &mut Wiring) {
         if let Some(port) = &mut self.port {
             port.is_full = port.is_full && !port.socket.has_room();
             self.table.wake(wiring, port);
+            match &mut self.pool {
+                Some(pool) => pool.wake(wiring, &mut self.table, port),
+                None => self.table.departed.clear(),
+            }
         }
     }
 }

@@ -9,10 +9,11 @@ use driftcast_core::{Uptime, wire};
 use super::answers::{Answers, PROBE_GAP_US};
 use super::flow::Flow;
 use super::keepalive::Keepalive;
-use super::port::{Port, Target};
+use super::port::Port;
+use super::pushes::Pushes;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
-use crate::link::datagram::{self, Route};
+use crate::link::datagram::{self, Route, Target};
 use crate::link::{Direction, Wiring, padded};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,7 +54,9 @@ pub struct Peer {
     is_muted: bool,
     /// Whether it has brought a heartbeat that was new and genuine.
     pub has_brought_heartbeat: bool,
-    heard_at: Uptime,
+    pub opened_at: Uptime,
+    pub heard_at: Uptime,
+    pushes: Pushes,
     /// What the last frame was each way. Polls and reports are billed as the frames that they pace.
     last_sent: Traffic,
     last_received: Traffic,
@@ -76,7 +79,9 @@ impl Peer {
             keepalive: past.keepalive,
             is_muted: false,
             has_brought_heartbeat: false,
+            opened_at: now,
             heard_at: now,
+            pushes: Pushes::default(),
             last_sent: Traffic::Ordinary,
             last_received: Traffic::Ordinary,
             is_owed_report: false,
@@ -98,7 +103,8 @@ impl Peer {
     }
 
     pub fn ready_at(&self) -> Option<Uptime> {
-        self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at).filter(|_| !self.is_muted)
+        let ready_at = self.flow.as_ref().map_or(Some(Uptime(0)), Flow::ready_at).filter(|_| !self.is_muted);
+        ready_at.map(|at| at.max(self.pushes.held_until))
     }
 
     pub fn urgent_at(&self) -> Option<Uptime> {
@@ -134,7 +140,7 @@ impl Peer {
         wiring: &mut Wiring,
         port: &mut Port,
         frame: &[u8],
-        may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
+        mut may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
     ) -> Traffic {
         self.heard_at = wiring.now.uptime;
         match Control::parse(frame) {
@@ -168,8 +174,30 @@ impl Peer {
                 self.echo(wiring, port, cookie);
                 Traffic::Ordinary
             }
-            Some(Control::Echo(_)) => Traffic::Ordinary,
+            Some(Control::Push { token, index, count }) if self.role == Role::Configured => {
+                let link = self.open(wiring);
+                self.note_answer(wiring);
+                let traffic = wiring.deliver_pushed(link, &frame[control::PUSH_BYTES..]);
+                let ack = Control::Ack { token, digest: Terms::digest_of(wiring.node().digest()) }.to_frame();
+                if self.pushes.note(wiring.now.uptime, token, index, count)
+                    && may_answer(wiring, ack.len() + self.overhead_bytes(), traffic)
+                {
+                    let _ = port.send(wiring, self.target(), &ack, traffic);
+                }
+                traffic
+            }
+            Some(Control::Echo(_) | Control::Push { .. } | Control::Ack { .. }) => Traffic::Ordinary,
         }
+    }
+
+    /// Whether a row would serve it as well as its link does.
+    pub fn is_idle(&self, wiring: &Wiring) -> bool {
+        self.link.is_some_and(|link| wiring.node().is_idle(link))
+    }
+
+    /// What has been measured of the way to it, within the frame size that it has asked for.
+    pub fn path(&self, wiring: &Wiring) -> Path {
+        Path { mtu: Some(self.largest_frame(wiring)), ..self.flow.as_ref().map(Flow::path).unwrap_or_default() }
     }
 
     fn deliver(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {
@@ -222,10 +250,7 @@ impl Peer {
         }
         let received = std::mem::replace(&mut self.last_received, Traffic::Ordinary);
         let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
-        let (mut frame, room) = (answer.to_frame(), self.largest_frame(wiring).saturating_sub(control::REPLY_BYTES));
-        if heartbeat.first().is_some_and(|first| first.len() <= room) {
-            frame.extend(heartbeat.remove(0));
-        }
+        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring));
         if may_answer(wiring, frame.len() + self.overhead_bytes(), traffic) {
             let _ = port.send(wiring, self.target(), &frame, traffic);
         }

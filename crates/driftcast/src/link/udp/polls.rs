@@ -10,8 +10,6 @@ use crate::link::Wiring;
 
 /// While data waits, polls of peers that answer take one part in this many of the rate, and those of silent peers this.
 const POLL_DIVISORS: [u64; 2] = [4, 8];
-/// Answers cannot wait, and are dropped beyond one part in this many.
-const ANSWER_DIVISOR: u64 = 2;
 
 /// The peers whose polls are due: those that answer, which go first, and the silent ones.
 #[derive(Default)]
@@ -43,19 +41,5 @@ impl Polls {
     fn free_at(&self, wiring: &Wiring, kind: usize) -> Option<Uptime> {
         let share_at = if wiring.has_frame() { self.shares[kind].free_at() } else { Uptime(0) };
         self.waiting[kind].front().map(|_| wiring.free_at().max(share_at))
-    }
-}
-
-pub struct Reports(Pacer);
-
-impl Reports {
-    pub fn new() -> Self {
-        Self(Pacer::by_the_second())
-    }
-
-    /// Whether the rate has room for an answer to a poll, which is then counted.
-    pub fn take(&mut self, wiring: &Wiring, wire_bytes: usize) -> bool {
-        let (now, rate_bps) = (wiring.now.uptime, wiring.spec().rate_bps / ANSWER_DIVISOR);
-        (self.0.free_at() <= now).then(|| self.0.spend(now, wire_bytes, rate_bps)).is_some()
     }
 }

@@ -6,11 +6,8 @@ use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 use driftcast_core::node::Traffic;
 
 use crate::link::Wiring;
-use crate::link::datagram::{self, DatagramSocket, Route};
+use crate::link::datagram::{self, DatagramSocket, Route, Target};
 use crate::link::resolve::Name;
-
-/// Where a datagram goes, and the address of ours that the other end expects it from.
-pub type Target = (SocketAddr, Option<IpAddr>);
 
 pub struct Port {
     pub socket: DatagramSocket,
@@ -26,7 +23,12 @@ impl Port {
         // `localhost` has an address in each family, and only one can be bound.
         let address = bind.addresses.iter().min_by_key(|address| address.is_ipv6());
         let address = *address.ok_or_else(|| io::Error::other(format!("cannot look up {}", bind.text)))?;
-        Ok(Self { socket: DatagramSocket::new(bound(address)?)?, is_full: false, batch: Vec::new(), batched: None })
+        Ok(Self {
+            socket: DatagramSocket::new(datagram::bound(address, false)?)?,
+            is_full: false,
+            batch: Vec::new(),
+            batched: None,
+        })
     }
 
     /// Charges a datagram and sends it. An error has been counted already.
@@ -69,20 +71,11 @@ impl Port {
             }
             (SocketAddr::V4(_), from) => (from, 0).into(),
         };
-        datagram::route(&bound(source)?, to)
+        datagram::route(&datagram::bound(source, false)?, to)
     }
 
     /// The interface of a link-local address that the socket is bound to.
     fn scope(&self) -> u32 {
         if let SocketAddr::V6(local) = self.socket.local { local.scope_id() } else { 0 }
     }
-}
-
-fn bound(address: SocketAddr) -> io::Result<socket2::Socket> {
-    let socket = datagram::unbound(address)?;
-    if address.is_ipv6() {
-        socket.set_only_v6(false)?;
-    }
-    socket.bind(&address.into())?;
-    Ok(socket)
 }

@@ -5,16 +5,16 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use driftcast_core::Uptime;
-use driftcast_core::node::LinkId;
+use driftcast_core::node::{LinkId, Path};
 
 use super::PeerId;
 use super::guests::Guests;
 use super::peer::{Past, Peer, Role};
 use super::polls::Polls;
-use super::port::{Port, Target};
+use super::port::Port;
+use crate::link::datagram::Target;
+use crate::link::gateway::MAX_LINKS;
 use crate::link::{Wiring, control, datagram};
-
-pub const MAX_GUESTS: usize = 16_384;
 
 pub struct Table {
     peers: BTreeMap<PeerId, Box<Peer>>,
@@ -25,13 +25,19 @@ pub struct Table {
     /// When the next of those may go.
     polls_at: Option<Uptime>,
     guests: Guests,
+    /// The guests that have been removed, each with its path and whether it was idle. Its owner empties it in each turn.
+    pub departed: Vec<(Target, Path, bool)>,
     last_id: u64,
 }
 
 impl Table {
     pub fn new() -> Self {
-        let (peers, by_address, by_link, alarms, polls, polls_at, guests) = Default::default();
-        Self { peers, by_address, by_link, alarms, polls, polls_at, guests, last_id: 0 }
+        let (peers, by_address, by_link, alarms, polls, polls_at, guests, departed) = Default::default();
+        Self { peers, by_address, by_link, alarms, polls, polls_at, guests, departed, last_id: 0 }
+    }
+
+    pub fn guests(&self) -> usize {
+        self.guests.count()
     }
 
     pub fn get(&self, id: PeerId) -> Option<&Peer> {
@@ -75,7 +81,7 @@ impl Table {
         self.last_id += 1;
         let (id, seed) = (PeerId(self.last_id), getrandom::u64().map_err(io::Error::other)?);
         if role != Role::Configured {
-            if let Some(crowded) = self.guests.most_crowded().filter(|_| self.guests.count() == MAX_GUESTS) {
+            if let Some(crowded) = self.guests.most_crowded().filter(|_| self.guests.count() == MAX_LINKS) {
                 self.remove(wiring, crowded);
                 wiring.counts().evicted_peers += 1;
             }
@@ -93,6 +99,9 @@ impl Table {
         let peer = self.peers.remove(&id)?;
         self.by_address.remove(&peer.target());
         self.guests.remove(peer.address, id);
+        if peer.role != Role::Configured {
+            self.departed.push((peer.target(), peer.path(wiring), peer.is_idle(wiring)));
+        }
         if let Some(link) = peer.link {
             self.by_link.remove(&link);
             wiring.close(link);

@@ -6,6 +6,7 @@
 mod pace;
 mod pages;
 mod portion;
+mod pushed;
 mod reports;
 
 use std::collections::BTreeMap;
@@ -60,6 +61,8 @@ pub struct Peer {
     as_of: Uptime,
     /// The peer has shown that it heard this wire's reports up to then.
     echoed_to: Uptime,
+    /// Whether all that has changed since then came by a push, which the driver has acknowledged.
+    is_excused: bool,
     own: Standing,
     is_metered: bool,
     /// Whether the last report said that this end holds back.
@@ -125,6 +128,7 @@ impl Peer {
             round_trip_us: None,
             as_of: now,
             echoed_to: now,
+            is_excused: false,
             relays_all: false,
             own: Standing::default(),
             is_metered: false,
@@ -415,6 +419,7 @@ impl Peer {
         // A report that was made during a solve asked for nothing. If that solve fails, nothing else has changed.
         if std::mem::replace(&mut self.told, told) != told || (!had_need && self.need.is_some()) {
             self.is_consistent &= !news.changes_inventory();
+            self.is_excused &= self.is_consistent;
             (self.changed_at, self.fruitless) = (now, 0);
             // Routine news is no reason to try harder for a revocation, and no news says anything of a silent peer.
             if !self.is_held() || has_urgent_news || self.best != old_best {
@@ -508,7 +513,7 @@ impl Peer {
     }
 
     fn has_echoed(&self, at: Uptime) -> bool {
-        self.echoed_to + 2 * self.timers.timing.slot_us >= at
+        self.is_excused || self.echoed_to + 2 * self.timers.timing.slot_us >= at
     }
 
     pub fn send_at(&self, allowance: Allowance) -> Option<Uptime> {

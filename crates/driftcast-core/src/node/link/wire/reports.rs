@@ -141,6 +141,7 @@ impl Peer {
             self.pace = Default::default();
             self.report.hurry(now, 0);
         }
+        self.is_excused = false;
         self.review_needs(cx);
         let may_try = payer.is_some() && self.report.is_due(now) && self.paced_until(cx.allowance) <= now;
         let is_try = due == Reason::Try || (due == Reason::Reply && may_try);

@@ -1,0 +1,174 @@
+//! What a node gives a driver that serves idle peers without a link for each: a template of its answers, what is new
+//! since they were last told, and the symbols that they then lack.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use super::agenda::News;
+use super::class::Class;
+use super::link::{Stock, Template};
+use super::{LinkId, Node, Traffic};
+use crate::payload::{PayloadId, Subtree};
+use crate::statement::{Release, Statement};
+use crate::{ClassId, Now, Version, hash};
+
+/// The link in whose name stocks are minted. No real link has this id.
+const STOCKIST: LinkId = LinkId(u32::MAX);
+/// The most minted subtrees that wait to be taken.
+const MAX_MINTED: usize = 16;
+
+/// What the node keeps for such a driver.
+#[derive(Default)]
+pub struct Noted {
+    changes: u64,
+    /// How often the node has sent objections, and the last of them.
+    objections: (u64, Vec<Statement>),
+    minted: VecDeque<(PayloadId, Arc<Subtree>)>,
+}
+
+impl Noted {
+    pub fn note_news(&mut self, news: &News) {
+        self.changes += 1;
+        if news.has_objections {
+            self.objections = (self.objections.0 + 1, news.statements.clone());
+        }
+    }
+
+    pub fn note_minted(&mut self, links: &BTreeSet<LinkId>, id: PayloadId, subtree: &Arc<Subtree>) {
+        if links.contains(&STOCKIST) {
+            self.changes += 1;
+            self.minted.truncate(MAX_MINTED - 1);
+            self.minted.push_front((id, subtree.clone()));
+        }
+    }
+}
+
+/// What a gateway knew when it last told its idle peers. It is the same for all of them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Told {
+    /// The node's [`Node::digest`] at that time.
+    pub digest: u32,
+    epoch: u32,
+    releases: BTreeMap<ClassId, Mark>,
+    #[serde(skip)]
+    objections: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Mark {
+    head_hash: [u8; 8],
+    urgent: Version,
+    position: u64,
+}
+
+impl Mark {
+    fn of(release: &Release) -> Self {
+        let head = release.statement().pieces().first().map_or(&[][..], |head| head);
+        Self { head_hash: hash::cut(&[head]), urgent: release.urgent, position: release.position() }
+    }
+}
+
+/// A statement that idle peers have yet to be told.
+pub struct Untold {
+    /// A root, a release or an objection.
+    pub statement: Statement,
+    /// Whether it is a root, or brings a new urgent version.
+    pub traffic: Traffic,
+    /// What a peer with the release before then lacks, if a [`Stock`] has enough: a payload, and how many symbols.
+    pub lack: Option<(PayloadId, u32)>,
+}
+
+impl Node {
+    /// A number that changes whenever any of this file's answers may have.
+    pub fn changes(&self) -> u64 {
+        self.noted.changes
+    }
+
+    /// What the node's reports would say just now.
+    pub fn template(&mut self) -> Template {
+        // An issuer learns from its neighbours' reports that they exist, and that a release has left it.
+        let is_curious = self.is_issuers() || self.receipts.is_some() || self.awaits_offer();
+        Template::new(self.state.for_links().0, is_curious)
+    }
+
+    /// Whether the node takes no class, as an issuer's does.
+    pub fn is_issuers(&self) -> bool {
+        self.state.config.classes.as_ref().is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Whether the node needs a statement that only its reports ask for: an older release with a revocation that it
+    /// lacks, or a heartbeat that vouches for a class.
+    pub fn awaits_offer(&self) -> bool {
+        let catalog = &self.state.catalog;
+        let awaits = |class: &Class| {
+            class.targets().any(|target| class.lacks_urgent(target.urgent) || !catalog.vouches_for(class, target))
+        };
+        catalog.classes.values().any(awaits)
+    }
+
+    /// What idle peers know once they have been told everything.
+    pub fn told(&self) -> Told {
+        let releases = self.newest_releases().map(|release| (release.class.id(), Mark::of(release))).collect();
+        Told { digest: self.digest(), epoch: self.trust().epoch(), releases, objections: self.noted.objections.0 }
+    }
+
+    /// What is new since `told`: roots in their order, then urgent releases, and then the rest.
+    pub fn untold(&self, told: &Told) -> Vec<Untold> {
+        let bare = |traffic| move |statement: &Statement| Untold { statement: statement.clone(), traffic, lack: None };
+        let roots = self.trust().roots().iter().skip(told.epoch.max(1) as usize).map(bare(Traffic::Urgent));
+        let releases = self.newest_releases().filter_map(|release| {
+            let before = told.releases.get(&release.class.id());
+            (before != Some(&Mark::of(release))).then(|| Untold {
+                statement: release.statement().clone(),
+                traffic: Traffic::of(release.urgent > before.map_or(Version::NONE, |before| before.urgent)),
+                lack: lack_after(before, release),
+            })
+        });
+        let (count, objections) = &self.noted.objections;
+        let objections = objections.iter().filter(|_| *count != told.objections).map(bare(Traffic::Ordinary));
+        let mut untold: Vec<_> = roots.chain(releases).chain(objections).collect();
+        untold.sort_by_key(|untold| untold.traffic != Traffic::Urgent);
+        untold
+    }
+
+    /// A whole payload's stock. If it has not been minted, that is ordered, and [`Self::changes`] says when to ask again.
+    pub fn stock(&mut self, id: PayloadId) -> Option<Stock> {
+        let place = self.noted.minted.iter().position(|(minted, _)| *minted == id);
+        let minted = place.and_then(|place| self.noted.minted.remove(place)).map(|(_, subtree)| subtree);
+        let (view, effects) = self.state.for_links();
+        let holding = view.holdings.get(&id).filter(|holding| holding.partial().is_none())?;
+        let stock = minted.or_else(|| effects.mints.get(holding, 0, STOCKIST)).map(|it| Stock::new(holding, it));
+        self.state.queue_mints();
+        stock
+    }
+
+    /// Whether a wire has nothing to give its peer, so that a template would serve it as well.
+    pub fn is_idle(&self, link: LinkId) -> bool {
+        self.link(link).and_then(|link| link.wire()).is_some_and(|wire| wire.is_idle())
+    }
+
+    /// [`Self::receive`] for a frame that the driver acknowledges. If the wire was level with its peer, it reports
+    /// only to ask for more.
+    pub fn receive_pushed(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
+        let was_level = self.link(link).and_then(|link| link.wire()).is_some_and(|wire| wire.is_level());
+        let traffic = self.receive(now, link, frame);
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize).filter(|_| was_level) {
+            link.stay_level();
+        }
+        traffic
+    }
+}
+
+fn lack_after(before: Option<&Mark>, release: &Release) -> Option<(PayloadId, u32)> {
+    let spec = release.payloads().next()?;
+    let lacked_bytes = match before.and_then(|before| release.position().checked_sub(before.position)) {
+        Some(step_bytes) if step_bytes <= release.tail.len() as u64 => return None,
+        Some(step_bytes) if step_bytes <= release.log_len() => step_bytes.min(spec.len),
+        _ => spec.len,
+    };
+    let symbols = lacked_bytes.div_ceil(spec.symbol_size.into());
+    let is_stocked = release.len > 0 && spec.geometry().blocks == 1 && symbols <= Stock::LEAVES.into();
+    is_stocked.then_some((spec.id, symbols as u32))
+}

@@ -1,0 +1,133 @@
+//! What a gateway says to a peer that has no link in its node. It is the same for all of them, so any thread may use it.
+
+use std::collections::BTreeSet;
+
+use super::requests::needy;
+use super::{LinkConfig, Traffic, View, advert};
+use crate::statement::Statement;
+use crate::wire::{Advert, Part, PeerState, Priority, Request, Standing};
+use crate::{Bytes, Version};
+
+/// No report or frame of statements has more parts.
+const MAX_PARTS: usize = 24;
+
+/// A copy of what a node's reports say, from [`Node::template`](crate::node::Node::template).
+#[derive(Clone, Default)]
+pub struct Template {
+    advert: Advert,
+    standing: Standing,
+    /// The pieces of the statements that a peer with two gateways passes from one to the other.
+    pieces: BTreeSet<Bytes>,
+    /// The issuer's newest heartbeat, if there is one, and then each delegate's.
+    pub heartbeats: Vec<Statement>,
+    /// Whether the node may learn something from a peer that knows the same releases, which only a link can ask for.
+    pub is_curious: bool,
+}
+
+/// What a peer's frame turns out to be. Nothing in it has been checked.
+pub enum Reading {
+    /// Only statements that the node has.
+    Repeat,
+    /// A wire's report.
+    Report(PeerReport),
+    /// Anything else, which only the node can judge.
+    Other,
+}
+
+/// A wire's report, compared with the template.
+pub struct PeerReport {
+    /// What the peer says of the wire.
+    pub state: PeerState,
+    /// The peer's [`Node::digest`](crate::node::Node::digest).
+    pub digest: u32,
+    /// The symbols that it asks for.
+    pub requests: Vec<Request>,
+    /// Whether it knows the same as the node, and waits for nothing that a link would give it.
+    pub is_level: bool,
+    /// Whether the node has a later heartbeat.
+    pub lacks_heartbeat: bool,
+    /// Whether it shows that one of the ends lacks something urgent.
+    pub traffic: Traffic,
+}
+
+impl Template {
+    pub(in crate::node) fn new(view: View<'_>, is_curious: bool) -> Self {
+        let catalog = view.catalog;
+        let releases = catalog.classes.values().filter_map(|class| Some(class.newest.as_ref()?.statement()));
+        let statements = releases.chain(catalog.trust.roots().last()).chain(catalog.heartbeats());
+        Self {
+            advert: advert::compose(catalog, [0; 2], 0),
+            standing: advert::standing(catalog),
+            pieces: statements.flat_map(Statement::pieces).cloned().collect(),
+            heartbeats: catalog.heartbeats().cloned().collect(),
+            is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
+        }
+    }
+
+    /// The node's [`Node::digest`](crate::node::Node::digest).
+    pub fn digest(&self) -> u32 {
+        advert::digest_with_epoch(self.advert.digest, self.advert.epoch)
+    }
+
+    /// The counter of the issuer's newest heartbeat.
+    pub fn heartbeat_counter(&self) -> Version {
+        self.advert.heartbeat
+    }
+
+    /// Reads a frame, whatever its bytes. It costs no hash.
+    pub fn read(&self, mut frame: &[u8]) -> Reading {
+        let (mut state, mut advert, mut requests) = (None, None, Vec::new());
+        for _ in 0..MAX_PARTS {
+            match Part::take(&mut frame) {
+                Some(Part::PeerState(heard)) => state = Some(heard),
+                Some(Part::Advert(heard)) => advert = Some(heard),
+                Some(Part::Request(request)) => requests.push(request),
+                Some(Part::Head(piece) | Part::Piece(piece)) if self.pieces.contains(piece) => {}
+                Some(Part::Skipped) => {}
+                _ => break,
+            }
+            if frame.is_empty() {
+                return match (state, advert) {
+                    (Some(state), Some(advert)) => Reading::Report(self.compare(state, &advert, requests)),
+                    (None, None) if requests.is_empty() => Reading::Repeat,
+                    _ => Reading::Other,
+                };
+            }
+        }
+        Reading::Other
+    }
+
+    fn compare(&self, state: PeerState, advert: &Advert, requests: Vec<Request>) -> PeerReport {
+        let (theirs, digest) = (state.standing, advert::digest_with_epoch(advert.digest, advert.epoch));
+        let lacks_urgent = theirs.urgent_digest != self.standing.urgent_digest
+            || !advert.lacking.is_empty()
+            || requests.iter().any(|request| request.priority == Priority::Urgent);
+        let awaits = theirs.holds_back || theirs.awaits_heartbeat || advert.awaited.is_some() || !requests.is_empty();
+        PeerReport {
+            state,
+            digest,
+            requests,
+            is_level: digest == self.digest() && !lacks_urgent && !awaits,
+            lacks_heartbeat: advert.heartbeat < self.advert.heartbeat,
+            traffic: Traffic::of(lacks_urgent),
+        }
+    }
+
+    /// Appends the answer to a report. An answer from another template gets none, or the two would never stop.
+    pub fn write_answer(&self, config: &LinkConfig, theirs: &PeerState, out: &mut Vec<u8>) {
+        if theirs.wants_reply || theirs.stamp != 0 {
+            self.write_report(config, Some(theirs.stamp), out);
+        }
+    }
+
+    /// Appends a *call*: a report that asks the peer for its own.
+    pub fn write_call(&self, config: &LinkConfig, out: &mut Vec<u8>) {
+        self.write_report(config, None, out);
+    }
+
+    fn write_report(&self, config: &LinkConfig, echo: Option<u64>, out: &mut Vec<u8>) {
+        let (rate_bps, mtu) = (config.rate_bps, config.mtu as u32);
+        PeerState { stamp: 0, echo, wants_reply: echo.is_none(), rate_bps, mtu, standing: self.standing }.write(out);
+        self.advert.write(out);
+    }
+}

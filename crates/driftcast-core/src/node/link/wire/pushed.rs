@@ -1,0 +1,26 @@
+//! News that the peer has pushed needs no report, since the driver acknowledges it in fewer bytes.
+
+use super::Peer;
+use crate::wire::Standing;
+
+impl Peer {
+    /// Whether both ends have shown each other that they know the same.
+    pub fn is_level(&self) -> bool {
+        self.theirs.is_some() && self.is_consistent && !self.disagrees() && self.has_echoed(self.changed_at)
+    }
+
+    /// Whether the wire has nothing to give its peer, which waits for nothing.
+    pub fn is_idle(&self) -> bool {
+        let awaits_heartbeat = self.standing().is_some_and(|theirs| theirs.awaits_heartbeat);
+        self.is_level() && !self.is_asked && !self.is_held() && !awaits_heartbeat
+    }
+
+    /// Follows a push to a wire that was level. The peer knows what it has pushed, unless its advert said otherwise.
+    pub fn stay_level(&mut self) {
+        if let Some((theirs, _)) = self.theirs.as_mut().filter(|_| self.differing_digest.is_none()) {
+            let Standing { urgent_digest, newest_urgent, .. } = self.own;
+            theirs.standing = Standing { urgent_digest, newest_urgent, ..theirs.standing };
+            (self.is_consistent, self.is_excused, self.owes_receipt) = (true, true, false);
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! The threads of a gateway that has many guests. Each has a desk, and a socket of its own on the link's port.
+//!
+//! The kernel gives all of one guest's frames to one socket, so they keep their order.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use driftcast_store::locked;
+use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
+
+use super::desk::Desk;
+use super::seats;
+use super::shared::Shared;
+use super::visit::Pass;
+use crate::daemon::{self, Clock};
+use crate::link::datagram::{BATCH_DATAGRAMS, DatagramSocket, Inbox, Target};
+
+/// More threads than this would send faster than a 25 Gbit/s interface.
+const MAX_THREADS: usize = 8;
+/// Between two batches of a push a thread takes up to this many batches, so that a flood only slows the push.
+const RECEIVED_BATCHES: usize = 4;
+/// After a few frames a thread naps this long, since waking for each would cost more than answering it.
+const NAP_US: u64 = 1_000;
+/// The most that waits for the node's thread. Strangers may fill a quarter of it, and guests three quarters.
+const QUEUE_BYTES: usize = 4_000_000;
+
+/// A frame that the node's thread must see.
+pub type Passed = (Pass, Target, Vec<u8>);
+
+pub struct Crew {
+    post: Arc<Post>,
+    threads: Vec<(Arc<Bell>, JoinHandle<()>)>,
+}
+
+struct Post {
+    /// The frames, and the memory that they take.
+    queue: Mutex<(VecDeque<Passed>, usize)>,
+    bell: Bell,
+    must_stop: AtomicBool,
+}
+
+/// A descriptor that is readable from when it is rung until it is silenced.
+struct Bell(OwnedFd);
+
+impl Bell {
+    fn new() -> io::Result<Self> {
+        Ok(Self(eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?))
+    }
+
+    fn ring(&self) {
+        let _ = rustix::io::write(&self.0, &1u64.to_ne_bytes());
+    }
+
+    fn silence(&self) {
+        let _ = rustix::io::read(&self.0, &mut [0; 8]);
+    }
+}
+
+impl Crew {
+    /// From then on, only the crew may receive from `socket`.
+    pub fn start(shared: &Arc<Shared>, socket: &DatagramSocket) -> io::Result<Self> {
+        let count = std::thread::available_parallelism().map_or(1, usize::from).min(MAX_THREADS);
+        let post = Post { queue: Mutex::default(), bell: Bell::new()?, must_stop: AtomicBool::new(false) };
+        let mut crew = Self { post: post.into(), threads: Vec::new() };
+        for socket in socket.share(count)? {
+            let (shared, post, bell) = (shared.clone(), crew.post.clone(), Arc::new(Bell::new()?));
+            let worker = Worker { desk: Desk::new(shared.clone(), count), shared, post, bell: bell.clone(), socket };
+            crew.threads.push((bell, daemon::thread("gateway").spawn(move || worker.run())?));
+        }
+        Ok(crew)
+    }
+
+    /// What is readable while frames wait for the node's thread.
+    pub fn descriptor(&self) -> BorrowedFd<'_> {
+        self.post.bell.0.as_fd()
+    }
+
+    pub fn take_passed(&self, most: usize) -> Vec<Passed> {
+        let (queue, bytes) = &mut *locked(&self.post.queue);
+        let passed: Vec<_> = queue.drain(..most.min(queue.len())).collect();
+        *bytes -= passed.iter().map(memory_bytes).sum::<usize>();
+        if queue.is_empty() && !passed.is_empty() {
+            self.post.bell.silence();
+        }
+        passed
+    }
+
+    pub fn wake(&self) {
+        self.threads.iter().for_each(|(bell, _)| bell.ring());
+    }
+}
+
+impl Drop for Crew {
+    fn drop(&mut self) {
+        self.post.must_stop.store(true, Ordering::SeqCst);
+        self.wake();
+        self.threads.drain(..).for_each(|(_, thread)| _ = thread.join());
+    }
+}
+
+struct Worker {
+    desk: Desk,
+    shared: Arc<Shared>,
+    post: Arc<Post>,
+    bell: Arc<Bell>,
+    socket: DatagramSocket,
+}
+
+impl Worker {
+    fn run(mut self) {
+        let (mut inbox, mut clock) = (Inbox::default(), Clock::default());
+        while !self.post.must_stop.load(Ordering::SeqCst) {
+            let (mut frames, mut is_drained) = (0, false);
+            for _ in 0..RECEIVED_BATCHES {
+                self.desk.begin(clock.now().uptime);
+                let batch = self.receive(&mut inbox);
+                (frames, is_drained) = (frames + batch, batch < BATCH_DATAGRAMS);
+                if is_drained {
+                    break;
+                }
+            }
+            let now = clock.now().uptime;
+            let wait_us = locked(&self.shared.sweeps).due_at().map(|at| at.since(now));
+            let is_blocked = wait_us == Some(0) && !self.socket.has_room();
+            if wait_us == Some(0) && !is_blocked {
+                self.desk.sweep(now, &self.socket);
+            } else if is_blocked {
+                self.sleep(PollFlags::IN | PollFlags::OUT, None);
+            } else if frames == 0 {
+                self.sleep(PollFlags::IN, wait_us);
+            } else if is_drained {
+                self.sleep(PollFlags::empty(), Some(wait_us.map_or(NAP_US, |wait_us| wait_us.min(NAP_US))));
+            }
+        }
+    }
+
+    /// Takes one batch, and returns how many frames it had.
+    fn receive(&mut self, inbox: &mut Inbox) -> usize {
+        let (mut frames, mut passed) = (0, Vec::new());
+        for (meta, frame) in self.socket.receive(inbox) {
+            let from = (meta.addr, meta.dst_ip);
+            passed.extend(self.desk.take(from, frame).map(|pass| (pass, from, frame.to_vec())));
+            frames += 1;
+        }
+        if !passed.is_empty() {
+            self.hand_over(passed);
+        }
+        self.desk.flush(&self.socket);
+        frames
+    }
+
+    /// What finds no room is lost, as in a full socket. A guest that was about to get a link then waits for one.
+    fn hand_over(&self, passed: Vec<Passed>) {
+        let mut lost = Vec::new();
+        {
+            let (queue, bytes) = &mut *locked(&self.post.queue);
+            if queue.is_empty() {
+                self.post.bell.ring();
+            }
+            for passed in passed {
+                let quarters = match passed.0 {
+                    Pass::Stranger => 1,
+                    Pass::ToLink(_) | Pass::Open(_) => 3,
+                    Pass::Peer => 4,
+                };
+                if *bytes < QUEUE_BYTES / 4 * quarters {
+                    *bytes += memory_bytes(&passed);
+                    queue.push_back(passed);
+                } else if let Pass::ToLink(guest) | Pass::Open(guest) = passed.0 {
+                    lost.extend(guest.is_new.then_some((passed.1, guest.traffic)));
+                }
+            }
+        }
+        lost.into_iter().for_each(|(target, traffic)| seats::defer(&self.shared, target, traffic));
+    }
+
+    fn sleep(&self, until: PollFlags, most_us: Option<u64>) {
+        let timeout = most_us.and_then(|most_us| Timespec::try_from(Duration::from_micros(most_us)).ok());
+        let mut watched =
+            [PollFd::new(&self.bell.0, PollFlags::IN), PollFd::from_borrowed_fd(self.socket.descriptor(), until)];
+        if poll(&mut watched, timeout.as_ref()).is_ok() && !watched[0].revents().is_empty() {
+            self.bell.silence();
+        }
+    }
+}
+
+fn memory_bytes(passed: &Passed) -> usize {
+    size_of::<Passed>() + passed.2.len()
+}

@@ -1,0 +1,152 @@
+//! A *desk*: one thread's share of a gateway's work. It admits strangers, answers idle guests and sends pushes.
+
+use std::sync::Arc;
+
+use driftcast_core::Uptime;
+use driftcast_core::node::Traffic;
+use driftcast_store::locked;
+
+use super::bulletin::Bulletin;
+use super::outbox::Outbox;
+use super::places::Key;
+use super::row::{Habits, Row, Seat};
+use super::rows::{SHARDS, Shard};
+use super::shared::{Counts, Shared};
+use super::visit::{Pass, Visit};
+use crate::link::control::Control;
+use crate::link::datagram::{self, DatagramSocket, Target};
+use crate::link::door::{Door, Limits, Verdict};
+
+/// A sweep sends about this many datagrams at a time. A socket that counts as writable has room for them.
+const SWEEP_DATAGRAMS: usize = 32;
+/// It also stops once it has made as much as the link's rate carries in this time.
+const SWEEP_US: u64 = 2_000;
+
+pub struct Desk {
+    shared: Arc<Shared>,
+    bulletin: Arc<Bulletin>,
+    /// Its share of the link's rate, for what the door limits.
+    rate_bps: u64,
+    door: Door,
+    pub(super) outbox: Outbox,
+    counts: Counts,
+    now: Uptime,
+    /// When the link's rate would next allow a frame, as of [`Self::begin`].
+    free_at: Uptime,
+}
+
+impl Desk {
+    /// It is one of so many `desks`.
+    pub fn new(shared: Arc<Shared>, desks: usize) -> Self {
+        let (bulletin, rate_bps) = (shared.bulletin(), shared.config.rate_bps / desks as u64);
+        let (outbox, counts, now, free_at) = Default::default();
+        Self { shared, bulletin, rate_bps, door: Door::new(), outbox, counts, now, free_at }
+    }
+
+    /// Call it before each batch of frames.
+    pub fn begin(&mut self, now: Uptime) {
+        (self.now, self.bulletin) = (now, self.shared.bulletin());
+        self.free_at = locked(&self.shared.sweeps).pacer.free_at();
+    }
+
+    /// Acts on a frame, whatever its bytes, and says whether the node's thread must see it too.
+    pub fn take(&mut self, from: Target, frame: &[u8]) -> Option<Pass> {
+        self.counts.received_frames += 1;
+        self.counts.received_bytes += (frame.len() + datagram::overhead_bytes(from.0)) as u64;
+        let Self { shared, bulletin, door, outbox, .. } = self;
+        let Some(key) = shared.rows.places.key(from).filter(|_| !bulletin.named.contains(&from.0)) else {
+            return Some(Pass::Peer);
+        };
+        let (mut shard, limits) = (shared.rows.shard_of(key), Limits::of_rate(self.now, self.rate_bps));
+        let Some(row) = shard.get(key) else {
+            match door.judge(&limits, &bulletin.cookies, from.0, frame) {
+                Verdict::Admit { round_trip_us } => {
+                    self.counts.evicted_peers += u64::from(admit(&mut shard, key, bulletin, self.now, round_trip_us));
+                }
+                Verdict::Challenge(challenge) => outbox.write(from, |out| challenge.write(out)),
+                Verdict::Refuse => self.counts.dropped_frames += 1,
+                Verdict::Ignore => {}
+            }
+            return Control::parse(frame).is_none().then_some(Pass::Stranger);
+        };
+        let (habits, free_at) = (row.habits, self.free_at);
+        let pass = Visit { shared, bulletin, door, limits, free_at, outbox, target: from, row }.take(frame);
+        if row.habits != habits {
+            (row.is_saved, shard.has_unsaved) = (false, true);
+        }
+        pass
+    }
+
+    /// Sends the answers to a batch of frames.
+    pub fn flush(&mut self, socket: &DatagramSocket) {
+        if self.outbox.wire_bytes > 0 {
+            locked(&self.shared.sweeps).pacer.spend(self.now, self.outbox.wire_bytes, self.shared.config.rate_bps);
+        }
+        self.send(socket);
+    }
+
+    /// Sends new heartbeats to every idle row that wants them unasked. Those left out get them with their next reply.
+    pub fn offer_heartbeats(&mut self, now: Uptime, socket: &DatagramSocket) {
+        self.begin(now);
+        for number in (0..SHARDS).take_while(|_| socket.has_room()) {
+            let Self { shared, bulletin, door, outbox, .. } = self;
+            for row in shared.rows.shard(number).rows().iter_mut().filter(|row| row.seat != Seat::Linked) {
+                let (target, limits) = (shared.rows.places.target(row.key), Limits::of_rate(now, self.rate_bps));
+                Visit { shared, bulletin, door, limits, free_at: now, outbox, target, row }.offer_heartbeats();
+            }
+            self.flush(socket);
+        }
+    }
+
+    /// Sends the next few datagrams of the pushes that are due.
+    pub fn sweep(&mut self, now: Uptime, socket: &DatagramSocket) {
+        while self.outbox.datagrams().len() < SWEEP_DATAGRAMS && self.fill(now) {}
+        self.send(socket);
+    }
+
+    /// Returns whether a sweep was due.
+    pub(super) fn fill(&mut self, now: Uptime) -> bool {
+        let Some(mut sweep) = locked(&self.shared.sweeps).take(now) else { return false };
+        self.bulletin = self.shared.bulletin();
+        let Self { shared, bulletin, door, outbox, .. } = self;
+        let (is_urgent, limits) = (sweep.push.traffic == Traffic::Urgent, Limits::of_rate(now, self.rate_bps));
+        // Links keep a little of the rate beside a revocation, and half of it beside anything else.
+        let rate_bps = shared.config.rate_bps / 16 * if is_urgent { 15 } else { 8 };
+        let mut shard = shared.rows.shard(sweep.shard);
+        sweep.end = sweep.end.min(shard.rows().len());
+        for row in shard.rows()[..sweep.end].iter_mut().rev() {
+            sweep.end -= 1;
+            let is_owed = row.done & sweep.push.bit() == 0 && row.seat != Seat::Linked;
+            if is_owed && (is_urgent || !row.habits.holds_back) && !sweep.is_early_for(row.round_trip_us().unwrap_or(0))
+            {
+                let target = shared.rows.places.target(row.key);
+                Visit { shared, bulletin, door, limits, free_at: now, outbox, target, row }
+                    .push(&sweep.push, sweep.is_full());
+                let has_used_rate = outbox.wire_bytes as u64 * 8_000_000 >= rate_bps * SWEEP_US;
+                if outbox.datagrams().len() >= SWEEP_DATAGRAMS || has_used_rate {
+                    break;
+                }
+            }
+        }
+        drop(shard);
+        let mut sweeps = locked(&shared.sweeps);
+        sweeps.pacer.spend(now, outbox.wire_bytes, rate_bps);
+        sweeps.give_back(now, sweep);
+        true
+    }
+
+    fn send(&mut self, socket: &DatagramSocket) {
+        self.outbox.send(socket, &mut self.counts);
+        if self.counts != Counts::default() {
+            locked(&self.shared.counts).add(std::mem::take(&mut self.counts));
+        }
+    }
+}
+
+/// A newcomer says what it lacks, so it is owed no push. Returns whether another row had to give way.
+fn admit(shard: &mut Shard, key: Key, bulletin: &Bulletin, now: Uptime, round_trip_us: u64) -> bool {
+    let mut row = Row::new(key, Habits::default(), now);
+    (row.done, row.heartbeats) = (bulletin.bits(), bulletin.heartbeat_serial);
+    row.note_round_trip(round_trip_us);
+    shard.insert(row)
+}

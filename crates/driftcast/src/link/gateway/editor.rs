@@ -1,0 +1,98 @@
+//! Turns what the node learns into bulletins and pushes. It runs on the node's thread.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use driftcast_core::Uptime;
+use driftcast_core::node::{Stock, Told, Traffic, Untold};
+use driftcast_core::payload::PayloadId;
+use driftcast_store::locked;
+
+use super::bulletin::Bulletin;
+use super::push::{self, Push, SLOTS};
+use super::shared::Shared;
+use crate::link::Wiring;
+use crate::link::control::{self, Terms};
+
+/// A statement waits this long for its symbols to arrive and be minted. Guests that are told sooner would all ask for them.
+const STOCK_WAIT_US: u64 = 1_000_000;
+/// Some slots stay free, since a desk may go on using the last bulletin for a moment.
+const MAX_PUSHES: usize = SLOTS as usize - 4;
+/// What does not fit in this many pushes at once is left to links.
+const MAX_NEW_PUSHES: usize = 4;
+/// Each takes at most 360 kB.
+const MAX_STOCKS: usize = 8;
+
+pub struct Editor {
+    told: Told,
+    /// The node's count of changes when it was last looked at.
+    changes: Option<u64>,
+    /// When to push what is untold, even without its symbols.
+    pub due_at: Option<Uptime>,
+    /// The payloads that guests lack, with each stock that has not yet gone into a bulletin.
+    awaited: BTreeMap<PayloadId, Option<Stock>>,
+    pushes: u64,
+}
+
+impl Editor {
+    pub fn new(told: Told) -> Self {
+        Self { told, changes: None, due_at: None, awaited: BTreeMap::new(), pushes: 0 }
+    }
+
+    /// Returns whether it has started a push.
+    pub fn edit(&mut self, wiring: &mut Wiring, shared: &Shared) -> bool {
+        let (now, changes) = (wiring.now.uptime, wiring.node().changes());
+        let is_due = self.due_at.is_some_and(|at| at <= now);
+        if self.changes.replace(changes) == Some(changes) && !is_due {
+            return false;
+        }
+        let mut bulletin = Bulletin { heartbeat_at: wiring.heartbeat_at(), ..Bulletin::clone(&shared.bulletin()) };
+        let node = wiring.node_mut();
+        bulletin.set_template(node.template());
+        let untold = if shared.rows.count() > 0 { node.untold(&self.told) } else { Vec::new() };
+        let lacked = || untold.iter().filter_map(|untold| Some(untold.lack?.0)).take(MAX_STOCKS);
+        if lacked().next().is_some() {
+            self.awaited = lacked().map(|id| (id, self.awaited.remove(&id).flatten())).collect();
+        }
+        self.awaited.iter_mut().filter(|(_, stock)| stock.is_none()).for_each(|(id, stock)| *stock = node.stock(*id));
+        // A revocation does not wait for a routine release's symbols.
+        let mut most_pressing = untold.iter().take_while(|it| it.traffic == untold[0].traffic);
+        let is_awaited = |(id, _)| matches!(self.awaited.get(&id), Some(None));
+        let must_wait = !is_due && most_pressing.any(|untold| untold.lack.is_some_and(is_awaited));
+        self.due_at = must_wait.then(|| self.due_at.unwrap_or(now + STOCK_WAIT_US));
+        let mut new = Vec::new();
+        if !must_wait {
+            new = self.make_pushes(&untold, &mut bulletin, shared);
+            bulletin.stocks.extend(self.awaited.extract_if(.., |_, stock| stock.is_some()).filter_map(|(_, it)| it));
+            bulletin.stocks.drain(..bulletin.stocks.len().saturating_sub(MAX_STOCKS));
+            self.told = node.told();
+        }
+        bulletin.told = Terms::digest_of(self.told.digest);
+        let bits = bulletin.bits();
+        shared.publish(bulletin);
+        locked(&shared.sweeps).start(now, &new, bits, &self.told);
+        !new.is_empty()
+    }
+
+    fn make_pushes(&mut self, untold: &[Untold], bulletin: &mut Bulletin, shared: &Shared) -> Vec<Arc<Push>> {
+        let stocked = untold.iter().map(|it| (it, it.lack.and_then(|(id, _)| self.awaited.get(&id)?.as_ref())));
+        let packed = push::pack(stocked, shared.config.mtu - control::PUSH_BYTES).into_iter().take(MAX_NEW_PUSHES);
+        let number = |packed| {
+            self.pushes += 1;
+            let slot = (self.pushes % u64::from(SLOTS)) as u8;
+            Arc::new(Push::new(slot, packed, bulletin.cookies.secret_for(self.pushes)))
+        };
+        let new: Vec<_> = packed.map(number).collect();
+        if let bits @ 1.. = new.iter().fold(0, |bits, push| bits | push.bit()) {
+            for mut shard in shared.rows.shards() {
+                shard.rows().iter_mut().for_each(|row| (row.done, row.served, row.misses) = (row.done & !bits, 0, 0));
+            }
+            bulletin.before = Some((Terms::digest_of(self.told.digest), bits));
+            bulletin.pushes.extend(new.iter().cloned());
+        }
+        while bulletin.pushes.len() > MAX_PUSHES {
+            bulletin.pushes.pop_front();
+        }
+        new
+    }
+}

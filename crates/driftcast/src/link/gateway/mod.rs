@@ -1,0 +1,204 @@
+//! Serves a UDP link's idle guests from a table of rows, outside the node, so that a million cost no more than their
+//! datagrams.
+//!
+//! Every frame goes to a [`Desk`] first, which answers it from the last bulletin or passes it to the node's thread. That
+//! thread works the desk itself until there are many rows, and then starts a crew. See `journal/gateway-rows.md`.
+
+mod bulletin;
+mod crew;
+mod desk;
+mod editor;
+mod outbox;
+mod places;
+mod push;
+mod row;
+mod rows;
+mod seats;
+mod shared;
+mod sweeps;
+mod visit;
+
+use std::collections::BTreeSet;
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+
+use driftcast_core::Uptime;
+use driftcast_core::node::{LinkConfig, LinkKind, Path, Traffic};
+use driftcast_store::locked;
+
+use self::bulletin::Bulletin;
+pub use self::crew::Crew;
+pub use self::desk::Desk;
+use self::editor::Editor;
+use self::row::Seat;
+use self::rows::SHARDS;
+use self::seats::Seats;
+pub use self::shared::MAX_LINKS;
+use self::shared::Shared;
+pub use self::visit::{Guest, Pass};
+use super::cookie::Cookies;
+use super::datagram::{DatagramSocket, Target};
+use super::{Direction, LinkSpec, Wiring};
+
+/// Up to this many rows, the node's thread works the desk, and each heartbeat is sent at once and not with the next reply.
+const FEW_ROWS: usize = 2_048;
+/// On a slower link even a push's few frames would hold up the rest, and the pool holds all that it can serve.
+const LEAST_RATE_BPS: u64 = 1_000_000;
+/// This many shards are searched for lapsed rows each second.
+const SHARDS_A_SECOND: usize = SHARDS / 8;
+/// When the socket has no room for a push, the node's thread looks again this soon.
+const FULL_SOCKET_US: u64 = 2_000;
+
+pub struct Gateway {
+    shared: Arc<Shared>,
+    editor: Editor,
+    seats: Seats,
+    /// The desk of the node's thread.
+    pub desk: Desk,
+    pub crew: Option<Crew>,
+    blocked_until: Uptime,
+    /// When the link's accounts were last told what the desks have sent.
+    counted_at: Uptime,
+    next_shard: usize,
+}
+
+impl Gateway {
+    /// Whether such a link keeps its idle guests as rows. A budget's rules need a link for each.
+    pub fn suits(spec: &LinkSpec) -> bool {
+        spec.direction == Direction::Both && spec.budget_bytes_per_day.is_none() && spec.rate_bps >= LEAST_RATE_BPS
+    }
+
+    pub fn new(wiring: &mut Wiring, cookies: Cookies) -> Self {
+        let &LinkSpec { rate_bps, mtu, .. } = wiring.spec();
+        let config = LinkConfig { kind: LinkKind::Wire, rate_bps, mtu, frame_overhead: 0 };
+        let shared = Arc::new(Shared::new(config, Bulletin::new(cookies)));
+        let mut editor = Editor::new(wiring.node().told());
+        editor.edit(wiring, &shared);
+        Self {
+            desk: Desk::new(shared.clone(), 1),
+            shared,
+            editor,
+            seats: Seats::default(),
+            crew: None,
+            blocked_until: Uptime(0),
+            counted_at: wiring.now.uptime,
+            next_shard: 0,
+        }
+    }
+
+    /// Call it every second, with the link's cookies and the addresses of its named peers.
+    pub fn maintain(
+        &mut self,
+        now: Uptime,
+        socket: &DatagramSocket,
+        cookies: &Cookies,
+        named: BTreeSet<SocketAddr>,
+    ) -> io::Result<()> {
+        let (shared, bulletin) = (&self.shared, self.shared.bulletin());
+        if named != bulletin.named || !cookies.has_key_of(&bulletin.cookies) {
+            let new: Vec<_> = named.difference(&bulletin.named).copied().collect();
+            shared.publish(Bulletin { named, cookies: cookies.clone(), ..Bulletin::clone(&bulletin) });
+            // A named peer comes in as a guest if its name has yet to be looked up.
+            let keys = new.into_iter().flat_map(|address| shared.rows.places.keys_of(address));
+            keys.for_each(|key| shared.rows.shard_of(key).remove(key));
+        }
+        (0..SHARDS_A_SECOND).for_each(|step| shared.rows.shard(self.next_shard + step).remove_lapsed(now));
+        self.next_shard = (self.next_shard + SHARDS_A_SECOND) % SHARDS;
+        if self.crew.is_none() && self.rows() > FEW_ROWS {
+            let crew = Crew::start(shared, socket);
+            self.crew = Some(crew.map_err(|error| io::Error::other(format!("cannot start threads: {error}")))?);
+        }
+        Ok(())
+    }
+
+    /// Follows the node, and sends what is due unless a crew does. Call it in each turn of the node's thread.
+    pub fn wake(&mut self, wiring: &mut Wiring, socket: &DatagramSocket) {
+        let (now, serial) = (wiring.now.uptime, self.shared.bulletin().heartbeat_serial);
+        if self.editor.edit(wiring, &self.shared) {
+            self.crew.iter().for_each(Crew::wake);
+        }
+        if serial != self.shared.bulletin().heartbeat_serial && (1..=FEW_ROWS).contains(&self.rows()) {
+            self.desk.offer_heartbeats(now, socket);
+        }
+        if self.sweep_at().is_some_and(|at| at <= now) {
+            if socket.has_room() {
+                self.desk.sweep(now, socket);
+            } else {
+                self.blocked_until = now + FULL_SOCKET_US;
+            }
+        }
+        self.count(wiring);
+    }
+
+    pub fn wake_at(&self) -> Option<Uptime> {
+        self.sweep_at().into_iter().chain(self.editor.due_at).min()
+    }
+
+    fn sweep_at(&self) -> Option<Uptime> {
+        let due_at = self.crew.is_none().then(|| locked(&self.shared.sweeps).due_at())??;
+        Some(due_at.max(self.blocked_until))
+    }
+
+    /// Tells the link's accounts what the desks have sent and received.
+    pub fn count(&mut self, wiring: &mut Wiring) {
+        let counts = std::mem::take(&mut *locked(&self.shared.counts));
+        let since = std::mem::replace(&mut self.counted_at, wiring.now.uptime);
+        wiring.count_sent(since, counts.sent_frames, counts.sent_bytes as usize);
+        let report = wiring.counts();
+        report.received_frames += counts.received_frames;
+        report.received_bytes += counts.received_bytes;
+        report.send_errors += counts.send_errors;
+        report.dropped_frames += counts.dropped_frames;
+        report.evicted_peers += counts.evicted_peers;
+    }
+
+    /// How many guests it has, with those that have a link.
+    pub fn rows(&self) -> usize {
+        self.shared.rows.count()
+    }
+
+    /// See [`driftcast_core::node::Template::is_curious`].
+    pub fn is_curious(&self) -> bool {
+        self.shared.bulletin().template.is_curious
+    }
+
+    /// Tells the desks how many guests have a link, and returns the most pressing traffic for which a row may be waiting.
+    pub fn awaited_for(&mut self, links: usize) -> Option<Traffic> {
+        self.shared.links.store(links, Ordering::Relaxed);
+        self.seats.awaited_for(&self.shared)
+    }
+
+    /// The waiting row whose turn it is. It must be given a link, or be deferred or unseated.
+    pub fn next_waiting(&mut self) -> Option<(Target, Guest)> {
+        self.seats.next_waiting(&self.shared)
+    }
+
+    /// The same for any idle row.
+    pub fn next_idle(&mut self) -> Option<(Target, Guest)> {
+        self.seats.next_idle(&self.shared)
+    }
+
+    /// The same for the target's row, if it has one.
+    pub fn seat(&self, target: Target) -> Option<Guest> {
+        seats::with_row(&self.shared, target, |row| Guest::seat(row, Traffic::Urgent))
+    }
+
+    /// Has a row wait for the link that it could not be given.
+    pub fn defer(&self, target: Target, traffic: Traffic) {
+        seats::defer(&self.shared, target, traffic);
+    }
+
+    /// Takes back a guest whose link has closed, with what that measured. `is_idle` says that it lacked nothing.
+    pub fn unseat(&self, target: Target, path: Path, is_idle: bool) {
+        let bulletin = self.shared.bulletin();
+        seats::with_row(&self.shared, target, |row| {
+            (row.seat, row.heartbeats) = (Seat::Idle, bulletin.heartbeat_serial);
+            row.done |= if is_idle { bulletin.bits() } else { 0 };
+            row.habits.holds_back &= !is_idle;
+            path.mtu.inspect(|&mtu| row.habits.mtu = mtu as u16);
+            path.round_trip_us.inspect(|&round_trip_us| row.note_round_trip(round_trip_us));
+        });
+    }
+}

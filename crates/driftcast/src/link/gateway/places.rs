@@ -1,0 +1,66 @@
+//! A guest's address in few bytes. A gateway has only a few addresses of its own, so a row names one by its number.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
+use std::sync::OnceLock;
+
+use crate::link::datagram::Target;
+
+/// The most addresses of its own at which a gateway keeps guests as rows.
+const MAX_PLACES: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Key {
+    ip: Ipv6Addr,
+    port: [u8; 2],
+    place: u8,
+}
+
+impl Key {
+    /// The guest's address, whichever way the socket writes it.
+    pub fn address(&self) -> SocketAddr {
+        (self.ip, u16::from_be_bytes(self.port)).into()
+    }
+}
+
+/// Where guests reach the gateway.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Place {
+    reached_at: Option<IpAddr>,
+    /// The interface of link-local guests, or else 0. `None` on an IPv4 socket.
+    scope: Option<u32>,
+}
+
+pub struct Places([OnceLock<Place>; MAX_PLACES]);
+
+impl Default for Places {
+    fn default() -> Self {
+        Self([const { OnceLock::new() }; MAX_PLACES])
+    }
+}
+
+impl Places {
+    /// `None` if the target's place is new, and all numbers are taken.
+    pub fn key(&self, (address, reached_at): Target) -> Option<Key> {
+        let (ip, scope) = match address {
+            SocketAddr::V4(address) => (address.ip().to_ipv6_mapped(), None),
+            SocketAddr::V6(address) => (*address.ip(), Some(address.scope_id())),
+        };
+        let own = Place { reached_at, scope };
+        let place = self.0.iter().position(|place| *place.get_or_init(|| own) == own)?;
+        Some(Key { ip, port: address.port().to_be_bytes(), place: place as u8 })
+    }
+
+    /// The keys that a guest with this address would have, at each place.
+    pub fn keys_of(&self, address: SocketAddr) -> impl Iterator<Item = Key> {
+        self.0.iter().filter_map(move |place| self.key((address, place.get()?.reached_at)))
+    }
+
+    pub fn target(&self, key: Key) -> Target {
+        let (place, port) = (self.0[usize::from(key.place)].get(), u16::from_be_bytes(key.port));
+        let address = match place.and_then(|place| place.scope) {
+            Some(scope) => SocketAddrV6::new(key.ip, port, 0, scope).into(),
+            None => (key.ip.to_canonical(), port).into(),
+        };
+        (address, place.and_then(|place| place.reached_at))
+    }
+}

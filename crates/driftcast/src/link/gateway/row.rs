@@ -1,0 +1,110 @@
+//! All that a gateway keeps of one guest. It has no identity, and no record of which releases the guest has.
+
+use driftcast_core::Uptime;
+use driftcast_core::node::Traffic;
+use serde::{Deserialize, Serialize};
+
+use super::places::Key;
+use crate::link::control::{self, Terms};
+
+/// Whether a guest also has a link in the node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Seat {
+    Idle,
+    /// It needs one for this, and the pool has had no room.
+    Waiting(Traffic),
+    Linked,
+}
+
+/// What a guest has shown of its path and its options. A restart keeps only these.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Habits {
+    /// The longest time until its next keepalive, or 0 if it has announced none.
+    pub pause_s: u16,
+    /// The largest frame that it wants, or that has been found to arrive.
+    pub mtu: u16,
+    /// Whether it sends keepalives. An earlier release does not, and takes a push's frames only without their header.
+    pub acknowledges: bool,
+    /// Whether it wants heartbeats only when it asks.
+    pub is_quiet: bool,
+    /// Whether its budget admits only what is urgent.
+    pub holds_back: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Row {
+    pub key: Key,
+    pub habits: Habits,
+    pub seat: Seat,
+    heard_s: u32,
+    /// The count that answers its polls.
+    pub received_bytes: u32,
+    /// In milliseconds, or 0 if it is unknown.
+    round_trip_ms: u16,
+    /// One bit for each push in progress, which is set once that need not be sent again.
+    pub done: u16,
+    /// The serial of the last heartbeats that it was sent.
+    pub heartbeats: u16,
+    /// How much of the stocks it has been given since the last push, in leaves.
+    pub served: u8,
+    /// How often since the last push it has shown another digest, and was not given a link for that.
+    pub misses: u8,
+    /// Whether its last frame was a keepalive.
+    pub has_just_kept_alive: bool,
+    pub is_saved: bool,
+}
+
+impl Default for Habits {
+    fn default() -> Self {
+        Self { pause_s: 0, mtu: u16::MAX, acknowledges: false, is_quiet: false, holds_back: false }
+    }
+}
+
+impl Habits {
+    pub fn hear(&mut self, terms: Terms) {
+        (self.pause_s, self.acknowledges, self.is_quiet) = ((terms.pause_us / 1_000_000) as u16, true, terms.is_quiet);
+    }
+
+    pub fn pause_us(&self) -> u64 {
+        u64::from(self.pause_s) * 1_000_000
+    }
+}
+
+impl Row {
+    pub fn new(key: Key, habits: Habits, now: Uptime) -> Self {
+        Self {
+            key,
+            habits,
+            seat: Seat::Idle,
+            heard_s: seconds(now),
+            received_bytes: 0,
+            round_trip_ms: 0,
+            done: 0,
+            heartbeats: 0,
+            served: 0,
+            misses: 0,
+            has_just_kept_alive: false,
+            is_saved: false,
+        }
+    }
+
+    pub fn note_heard(&mut self, now: Uptime) {
+        self.heard_s = seconds(now);
+    }
+
+    pub fn has_lapsed(&self, now: Uptime) -> bool {
+        u64::from(seconds(now).saturating_sub(self.heard_s)) * 1_000_000 > control::lease_us(self.habits.pause_us())
+    }
+
+    pub fn round_trip_us(&self) -> Option<u64> {
+        (self.round_trip_ms > 0).then_some(u64::from(self.round_trip_ms) * 1_000)
+    }
+
+    pub fn note_round_trip(&mut self, round_trip_us: u64) {
+        self.round_trip_ms = u16::try_from(round_trip_us / 1_000).unwrap_or(u16::MAX).max(1);
+    }
+}
+
+fn seconds(now: Uptime) -> u32 {
+    (now.0 / 1_000_000) as u32
+}

@@ -1,0 +1,126 @@
+//! The table of rows. It is cut into shards by a secret hash of the address, so that threads rarely wait for each other.
+
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
+use std::net::IpAddr;
+use std::sync::{Mutex, MutexGuard};
+
+use driftcast_core::Uptime;
+use driftcast_store::locked;
+use hashbrown::HashTable;
+
+use super::places::{Key, Places};
+use super::row::Row;
+use crate::link::datagram::host_of;
+
+pub const SHARDS: usize = 64;
+const SHARD_ROWS: usize = 32_768;
+pub const MAX_ROWS: usize = SHARDS * SHARD_ROWS;
+/// A full shard looks among this many rows for the host that has the most.
+const SAMPLE_ROWS: usize = 64;
+
+pub struct Rows {
+    pub places: Places,
+    shards: Vec<Mutex<Shard>>,
+    hasher: RandomState,
+}
+
+#[derive(Default)]
+pub struct Shard {
+    rows: Vec<Row>,
+    /// The place in `rows` of each key.
+    index: HashTable<u16>,
+    hasher: RandomState,
+    /// Whether any of its rows may be unsaved.
+    pub has_unsaved: bool,
+}
+
+impl Default for Rows {
+    fn default() -> Self {
+        let shards = std::iter::repeat_with(Mutex::default).take(SHARDS).collect();
+        Self { places: Places::default(), shards, hasher: RandomState::new() }
+    }
+}
+
+impl Rows {
+    pub fn shard(&self, number: usize) -> MutexGuard<'_, Shard> {
+        locked(&self.shards[number % SHARDS])
+    }
+
+    pub fn shard_of(&self, key: Key) -> MutexGuard<'_, Shard> {
+        self.shard(self.hasher.hash_one(key) as usize)
+    }
+
+    /// Locks each in turn.
+    pub fn shards(&self) -> impl Iterator<Item = MutexGuard<'_, Shard>> {
+        self.shards.iter().map(locked)
+    }
+
+    pub fn count(&self) -> usize {
+        self.shards().map(|shard| shard.rows.len()).sum()
+    }
+}
+
+impl Shard {
+    /// A removal moves the last row forward, so a walk from the end that is interrupted misses none.
+    pub fn rows(&mut self) -> &mut [Row] {
+        &mut self.rows
+    }
+
+    pub fn get(&mut self, key: Key) -> Option<&mut Row> {
+        self.place_of(key).map(|place| &mut self.rows[place])
+    }
+
+    fn place_of(&self, key: Key) -> Option<usize> {
+        let found = self.index.find(self.hasher.hash_one(key), |&place| self.rows[usize::from(place)].key == key);
+        found.map(|&place| place.into())
+    }
+
+    /// Adds a row in place of any with its key. Returns whether another had to give way.
+    pub fn insert(&mut self, row: Row) -> bool {
+        self.remove(row.key);
+        let is_full = self.rows.len() == SHARD_ROWS;
+        if is_full {
+            self.remove_at(self.most_crowded());
+        }
+        self.rows.push(row);
+        let hash_at = |&place: &u16| self.hasher.hash_one(self.rows[usize::from(place)].key);
+        self.index.insert_unique(self.hasher.hash_one(row.key), (self.rows.len() - 1) as u16, hash_at);
+        self.has_unsaved |= !row.is_saved;
+        is_full
+    }
+
+    pub fn remove(&mut self, key: Key) {
+        self.place_of(key).inspect(|&place| self.remove_at(place));
+    }
+
+    pub fn remove_lapsed(&mut self, now: Uptime) {
+        for place in (0..self.rows.len()).rev() {
+            if self.rows[place].has_lapsed(now) {
+                self.remove_at(place);
+            }
+        }
+    }
+
+    fn remove_at(&mut self, place: usize) {
+        let removed = self.rows.swap_remove(place);
+        if let Ok(entry) = self.index.find_entry(self.hasher.hash_one(removed.key), |&it| usize::from(it) == place) {
+            entry.remove();
+        }
+        let last = self.rows.len();
+        if let Some(moved) = self.rows.get(place)
+            && let Some(entry) = self.index.find_mut(self.hasher.hash_one(moved.key), |&it| usize::from(it) == last)
+        {
+            *entry = place as u16;
+        }
+    }
+
+    /// A row of the host that has the most in a sample, so that a host with many addresses pushes out only itself.
+    fn most_crowded(&self) -> usize {
+        let mut hosts = BTreeMap::<IpAddr, (usize, usize)>::new();
+        for place in std::iter::repeat_with(|| fastrand::usize(..self.rows.len())).take(SAMPLE_ROWS) {
+            hosts.entry(host_of(self.rows[place].key.address())).or_insert((0, place)).0 += 1;
+        }
+        hosts.into_values().max().map_or(0, |(_, place)| place)
+    }
+}

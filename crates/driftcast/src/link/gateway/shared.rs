@@ -1,0 +1,74 @@
+//! What a gateway's threads share. No thread takes a shard's lock while it holds another lock.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::{Arc, Mutex};
+
+use driftcast_core::node::{LinkConfig, Traffic};
+use driftcast_store::locked;
+
+use super::bulletin::Bulletin;
+use super::rows::Rows;
+use super::sweeps::Sweeps;
+
+/// The most guests that have a link in the node at one time.
+pub const MAX_LINKS: usize = 16_384;
+
+pub struct Shared {
+    /// The link's own rate and largest frame.
+    pub config: LinkConfig,
+    pub rows: Rows,
+    pub sweeps: Mutex<Sweeps>,
+    /// What the link's accounts have yet to be told.
+    pub counts: Mutex<Counts>,
+    /// How many guests have a link.
+    pub links: AtomicUsize,
+    /// Whether a row has begun to wait for a link since the last search: for something else, or something urgent.
+    has_waiting: [AtomicBool; 2],
+    bulletin: Mutex<Arc<Bulletin>>,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Counts {
+    pub sent_frames: u64,
+    pub sent_bytes: u64,
+    pub received_frames: u64,
+    pub received_bytes: u64,
+    pub send_errors: u64,
+    pub dropped_frames: u64,
+    pub evicted_peers: u64,
+}
+
+impl Counts {
+    pub fn add(&mut self, more: Self) {
+        self.sent_frames += more.sent_frames;
+        self.sent_bytes += more.sent_bytes;
+        self.received_frames += more.received_frames;
+        self.received_bytes += more.received_bytes;
+        self.send_errors += more.send_errors;
+        self.dropped_frames += more.dropped_frames;
+        self.evicted_peers += more.evicted_peers;
+    }
+}
+
+impl Shared {
+    pub fn new(config: LinkConfig, bulletin: Bulletin) -> Self {
+        let (rows, sweeps, counts, links, has_waiting) = Default::default();
+        Self { config, rows, sweeps, counts, links, has_waiting, bulletin: Mutex::new(bulletin.into()) }
+    }
+
+    pub fn bulletin(&self) -> Arc<Bulletin> {
+        locked(&self.bulletin).clone()
+    }
+
+    pub fn publish(&self, bulletin: Bulletin) {
+        *locked(&self.bulletin) = bulletin.into();
+    }
+
+    pub fn note_waiting(&self, traffic: Traffic) {
+        self.has_waiting[usize::from(traffic == Traffic::Urgent)].store(true, Ordering::Relaxed);
+    }
+
+    pub fn take_waiting(&self, traffic: Traffic) -> bool {
+        self.has_waiting[usize::from(traffic == Traffic::Urgent)].swap(false, Ordering::Relaxed)
+    }
+}

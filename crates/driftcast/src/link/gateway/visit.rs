@@ -1,0 +1,277 @@
+//! What a desk says to one guest, and when that guest needs a link in the node instead.
+
+use std::sync::atomic::Ordering;
+
+use driftcast_core::node::{PeerReport, Reading, Stock, Traffic};
+use driftcast_core::{MIN_MTU, Uptime, Version, wire};
+use driftcast_store::locked;
+
+use super::bulletin::Bulletin;
+use super::outbox::Outbox;
+use super::push::{self, Push};
+use super::row::{Habits, Row, Seat};
+use super::shared::{MAX_LINKS, Shared};
+use crate::link::control::{self, Control, Digest, Terms, Token};
+use crate::link::datagram::{self, Target};
+use crate::link::door::{Door, Limits};
+
+/// A curious node gives a link to any guest that reports, while fewer than this have one.
+const CURIOUS_LINKS: usize = 1_024;
+/// A guest that has missed the latest news is sent it again if it has no more frames than this.
+const REPAIR_FRAMES: usize = 3;
+/// The most symbols that answer one report without a window. It is TCP's first window.
+const SERVED_BYTES: usize = 14_000;
+/// They are sent at once, so the rates of both ends must carry them in this time.
+const BURST_US: u64 = 200_000;
+/// Each answer uses up at least this much of a guest's stock, so that one whose path drops them soon gets a link.
+const LEAST_SERVED_LEAVES: u32 = 64;
+
+/// Why the node's thread must see a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Pass {
+    /// Its sender cannot be a row.
+    Peer,
+    /// It may hold something signed, and nobody answers it.
+    Stranger,
+    /// It is for its sender's link, which must be opened if there is none.
+    ToLink(Guest),
+    /// It has been answered, and shows that its sender needs a link.
+    Open(Guest),
+}
+
+/// What a link needs to know of the row that it serves.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Guest {
+    pub habits: Habits,
+    pub round_trip_us: Option<u64>,
+    /// What the link is needed for.
+    pub traffic: Traffic,
+    /// Whether the row did not count as linked before.
+    pub is_new: bool,
+}
+
+impl Guest {
+    /// Marks the row as linked.
+    pub(super) fn seat(row: &mut Row, traffic: Traffic) -> Self {
+        let is_new = std::mem::replace(&mut row.seat, Seat::Linked) != Seat::Linked;
+        Self { habits: row.habits, round_trip_us: row.round_trip_us(), traffic, is_new }
+    }
+}
+
+/// A row and its desk, for the length of one frame.
+pub struct Visit<'a> {
+    pub shared: &'a Shared,
+    pub bulletin: &'a Bulletin,
+    pub door: &'a mut Door,
+    pub limits: Limits<'a>,
+    /// When the link's rate would allow the first frame of the outbox.
+    pub free_at: Uptime,
+    pub outbox: &'a mut Outbox,
+    pub target: Target,
+    pub row: &'a mut Row,
+}
+
+impl Visit<'_> {
+    pub fn take(&mut self, frame: &[u8]) -> Option<Pass> {
+        let control = Control::parse(frame);
+        let follows_keepalive = std::mem::take(&mut self.row.has_just_kept_alive);
+        self.row.note_heard(self.limits.now);
+        match control {
+            Some(Control::Ack { token, digest }) => return self.take_ack(&token, digest),
+            Some(Control::Keepalive { terms, .. }) => {
+                self.row.habits.hear(terms);
+                self.row.has_just_kept_alive = true;
+            }
+            Some(_) => {}
+            None => self.row.received_bytes = control::count_frame(self.row.received_bytes, frame.len()),
+        }
+        match control {
+            _ if self.row.seat == Seat::Linked => Some(Pass::ToLink(Guest::seat(self.row, Traffic::Ordinary))),
+            Some(Control::Poll { id, .. }) => {
+                self.answer_poll(id, None);
+                None
+            }
+            Some(Control::Keepalive { id, terms }) => {
+                self.answer_poll(id, Some(terms));
+                self.compare(terms.digest, Traffic::Ordinary).map(Pass::Open)
+            }
+            Some(_) => None,
+            None => match self.bulletin.template.read(frame) {
+                Reading::Repeat => None,
+                Reading::Report(report) => self.take_report(&report, follows_keepalive).map(Pass::ToLink),
+                Reading::Other => Some(self.ask_for_link(Traffic::Ordinary).map_or(Pass::Stranger, Pass::ToLink)),
+            },
+        }
+    }
+
+    /// Sends the push's frames if `is_full` and they fit the path, and otherwise a call.
+    pub fn push(&mut self, push: &Push, is_full: bool) {
+        let frames = if is_full && push.fits(self.row.habits.mtu) { &push.frames[..] } else { &[] };
+        let (token, count) = (self.row.habits.acknowledges.then(|| push.token(self.target.0)), frames.len().max(1));
+        for index in 0..count {
+            self.outbox.write(self.target, |out| {
+                token.inspect(|&token| Control::Push { token, index: index as u8, count: count as u8 }.write(out));
+                match frames.get(index) {
+                    Some(frame) => out.extend_from_slice(frame),
+                    None => self.bulletin.template.write_call(&self.shared.config, out),
+                }
+            });
+        }
+    }
+
+    /// Sends the heartbeats that are new to a guest which wants them unasked, if the rate allows.
+    pub fn offer_heartbeats(&mut self) {
+        let frames = self.heartbeat_frames(false, false);
+        if !frames.is_empty() {
+            self.answer(&frames);
+        }
+    }
+
+    fn answer_poll(&mut self, id: u32, terms: Option<Terms>) {
+        let (bulletin, mut answer) = (self.bulletin, Control::Report { id, received_bytes: self.row.received_bytes });
+        let asked = terms.and_then(|terms| terms.heartbeat_after);
+        let lacks = asked.is_some_and(|after| bulletin.template.heartbeat_counter().0 > after);
+        let mut frames = self.heartbeat_frames(lacks, false);
+        if terms.is_some() {
+            answer = answer.with_heartbeat_age(self.limits.now.since(bulletin.heartbeat_at));
+        }
+        let first = answer.with_first_of(&mut frames, self.mtu());
+        frames.insert(0, first);
+        self.answer(&frames);
+    }
+
+    /// Sends frames that include the row's new heartbeats, unless answers have had their share of the rate.
+    fn answer(&mut self, frames: &[Vec<u8>]) {
+        let wire_bytes = frames.iter().map(|frame| frame.len() + datagram::overhead_bytes(self.target.0)).sum();
+        if self.door.may_answer(&self.limits, self.target.0, wire_bytes, Traffic::Ordinary) {
+            frames.iter().for_each(|frame| self.outbox.add(self.target, frame));
+            self.row.heartbeats = self.bulletin.heartbeat_serial;
+        }
+    }
+
+    /// The heartbeats that are new to the row, with the issuer's if it `lacks` that, and the delegates' if it `is_new`.
+    fn heartbeat_frames(&self, lacks: bool, is_new: bool) -> Vec<Vec<u8>> {
+        let (bulletin, Habits { is_quiet, holds_back, .. }) = (self.bulletin, self.row.habits);
+        let is_issuers = |place| place == 0 && bulletin.template.heartbeat_counter() != Version::NONE;
+        let is_unsent = |place| bulletin.is_new_heartbeat(place, self.row) || (is_new && !is_issuers(place));
+        let is_owed = |place| (lacks && is_issuers(place)) || (!is_quiet && !holds_back && is_unsent(place));
+        let owed = bulletin.template.heartbeats.iter().enumerate().filter(|(place, _)| is_owed(*place));
+        owed.filter_map(|(_, heartbeat)| wire::statement_frames(heartbeat, self.mtu())).flatten().collect()
+    }
+
+    fn take_ack(&mut self, token: &Token, digest: Digest) -> Option<Pass> {
+        let bulletin = self.bulletin;
+        let push = bulletin.pushes.iter().find(|push| push.is_named_by(token, self.target.0))?;
+        self.row.done |= if bulletin.is_current(digest) { bulletin.bits() } else { push.bit() };
+        let awaits_more = bulletin.bits() & !self.row.done != 0 || self.row.seat == Seat::Linked;
+        if awaits_more { None } else { self.compare(digest, push.traffic).map(Pass::Open) }
+    }
+
+    /// Asks for a link, unless the digest is current or a push will make it so.
+    fn compare(&mut self, digest: Digest, traffic: Traffic) -> Option<Guest> {
+        if self.bulletin.is_current(digest) || self.repair(digest) {
+            return None;
+        }
+        let owed = self.bulletin.pushes.iter().filter(|push| self.row.done & push.bit() == 0);
+        self.ask_for_link(owed.map(|push| push.traffic).fold(traffic, Traffic::max))
+    }
+
+    /// Returns whether a push is on its way that should bring a guest with this digest level. That is believed twice,
+    /// since a keepalive and a report often come together.
+    fn repair(&mut self, digest: Digest) -> bool {
+        let (bulletin, misses) = (self.bulletin, self.row.misses);
+        self.row.misses = misses.saturating_add(1);
+        let missed = bulletin.before.filter(|(before, _)| *before == digest).map_or(0, |(_, bits)| bits);
+        let pushes = || bulletin.pushes.iter().filter(|push| push.bit() & missed != 0);
+        let Habits { mtu, holds_back, .. } = self.row.habits;
+        let frames = pushes().map(|push| push.frames.len()).sum();
+        let is_short = (1..=REPAIR_FRAMES).contains(&frames) && pushes().all(|push| push.fits(mtu));
+        match misses {
+            _ if holds_back => false,
+            0 if is_short && self.has_rate_for(frames * self.mtu()) => {
+                self.row.done &= !missed;
+                pushes().for_each(|push| self.push(push, true));
+                true
+            }
+            1 if is_short => self.row.done & missed != missed,
+            0 | 1 => {
+                let mut owed = bulletin.pushes.iter().filter(|push| self.row.done & push.bit() == 0);
+                owed.any(|push| push.fits(mtu)) && locked(&self.shared.sweeps).is_busy()
+            }
+            _ => false,
+        }
+    }
+
+    fn take_report(&mut self, report: &PeerReport, follows_keepalive: bool) -> Option<Guest> {
+        let (bulletin, state, digest) = (self.bulletin, &report.state, Terms::digest_of(report.digest));
+        let (habits, is_greeting) = (&mut self.row.habits, state.echo.is_none());
+        let mtu = u16::try_from(state.mtu).unwrap_or(u16::MAX).max(MIN_MTU as u16);
+        habits.mtu = if is_greeting { mtu } else { mtu.min(habits.mtu) };
+        habits.holds_back = state.standing.holds_back;
+        // An earlier release may have taken the port over.
+        habits.acknowledges &= !is_greeting || follows_keepalive;
+        if !habits.acknowledges && bulletin.is_current(digest) {
+            self.row.done |= bulletin.bits();
+        }
+        let is_curious = bulletin.template.is_curious && self.shared.links.load(Ordering::Relaxed) < CURIOUS_LINKS;
+        if report.is_level && !is_curious {
+            let mut frames = self.heartbeat_frames(report.lacks_heartbeat, is_greeting);
+            let mut answer = Vec::new();
+            bulletin.template.write_answer(&self.shared.config, state, &mut answer);
+            frames.push(answer);
+            self.answer(&frames);
+            self.row.seat = Seat::Idle;
+            return None;
+        }
+        let is_answered = match report.requests[..] {
+            [] => !bulletin.is_current(digest) && self.repair(digest),
+            _ => !state.standing.holds_back && self.serve(report).is_some(),
+        };
+        if is_answered { None } else { self.ask_for_link(report.traffic) }
+    }
+
+    /// Answers a report's requests from the stocks, if it can answer them all. It starts from each stock's end, since
+    /// pushes have the first leaves.
+    fn serve(&mut self, report: &PeerReport) -> Option<()> {
+        let asked = |request| self.bulletin.stocks.iter().find_map(|stock| Some((stock, stock.asked_by(request)?)));
+        let asked: Vec<_> = report.requests.iter().map(asked).collect::<Option<_>>()?;
+        let bytes: usize = asked.iter().map(|(stock, symbols)| stock.bytes_of(*symbols)).sum();
+        let is_small = bytes <= SERVED_BYTES && airtime_us(bytes, report.state.rate_bps) <= BURST_US;
+        let leaves = asked.iter().map(|(_, symbols)| *symbols).fold(LEAST_SERVED_LEAVES, u32::max);
+        let served = self.row.served.checked_add(leaves.try_into().ok()?);
+        let served = served.filter(|_| is_small && self.has_rate_for(bytes))?;
+        let end = Stock::LEAVES - u32::from(self.row.served);
+        let frames = asked.iter().map(|(stock, symbols)| push::symbol_frames(stock, end - symbols..end, self.mtu()));
+        let frames: Vec<_> = frames.collect::<Option<_>>()?;
+        frames.iter().flatten().for_each(|frame| self.outbox.add(self.target, frame));
+        (self.row.served, self.row.seat) = (served, Seat::Idle);
+        Some(())
+    }
+
+    /// `None` if the pool is full, and the row must wait for its turn.
+    fn ask_for_link(&mut self, traffic: Traffic) -> Option<Guest> {
+        let is_full = self.shared.links.load(Ordering::Relaxed) >= MAX_LINKS;
+        match self.row.seat {
+            Seat::Waiting(earlier) if earlier >= traffic => None,
+            Seat::Idle | Seat::Linked if !is_full => Some(Guest::seat(self.row, traffic)),
+            _ => {
+                self.row.seat = Seat::Waiting(traffic);
+                self.shared.note_waiting(traffic);
+                None
+            }
+        }
+    }
+
+    fn has_rate_for(&self, bytes: usize) -> bool {
+        let owed_us = self.free_at.since(self.limits.now);
+        owed_us + airtime_us(self.outbox.wire_bytes + bytes, self.shared.config.rate_bps) <= BURST_US
+    }
+
+    fn mtu(&self) -> usize {
+        self.shared.config.mtu.min(self.row.habits.mtu.into())
+    }
+}
+
+fn airtime_us(bytes: usize, rate_bps: u64) -> u64 {
+    bytes as u64 * 8_000_000 / rate_bps.max(1)
+}

@@ -1,0 +1,115 @@
+//! Where each frame that arrives goes: to a gateway's desk, to its sender's link, or to the door.
+
+use driftcast_core::node::Traffic;
+
+use super::peer::{Past, Role};
+use super::port::Port;
+use super::{PeerId, Udp};
+use crate::link::control::Control;
+use crate::link::datagram::{self, Target};
+use crate::link::door::{Limits, Verdict};
+use crate::link::gateway::Pass;
+use crate::link::{Direction, Inbox, Wiring};
+
+/// The most frames that the node takes from a crew in one turn.
+const PASSED_FRAMES: usize = 128;
+
+impl Udp {
+    /// Takes one batch of frames.
+    pub(super) fn receive_at(&mut self, wiring: &mut Wiring, port: &mut Port, inbox: &mut Inbox) {
+        let Some(gateway) = self.pool.as_mut().map(|pool| &mut pool.gateway) else {
+            for (meta, frame) in port.socket.receive(inbox) {
+                wiring.count_received(frame.len() + datagram::overhead_bytes(meta.addr));
+                self.take(wiring, port, (meta.addr, meta.dst_ip), frame);
+            }
+            return;
+        };
+        if let Some(passed) = gateway.crew.as_ref().map(|crew| crew.take_passed(PASSED_FRAMES)) {
+            passed.into_iter().for_each(|(pass, from, frame)| self.take_passed(wiring, port, pass, from, &frame));
+        } else {
+            gateway.desk.begin(wiring.now.uptime);
+            let frames = port.socket.receive(inbox).map(|(meta, frame)| ((meta.addr, meta.dst_ip), frame));
+            let passed: Vec<_> =
+                frames.filter_map(|(from, frame)| Some((gateway.desk.take(from, frame)?, from, frame))).collect();
+            gateway.desk.flush(&port.socket);
+            gateway.count(wiring);
+            passed.into_iter().for_each(|(pass, from, frame)| self.take_passed(wiring, port, pass, from, frame));
+        }
+    }
+
+    fn take_passed(&mut self, wiring: &mut Wiring, port: &mut Port, pass: Pass, from: Target, frame: &[u8]) {
+        let (digest, Some(pool)) = (wiring.node().digest(), &mut self.pool) else { return };
+        match pass {
+            Pass::Peer => return self.take(wiring, port, from, frame),
+            Pass::Stranger => _ = self.take_from_stranger(wiring, frame),
+            Pass::Open(guest) => _ = pool.peer_of(wiring, &mut self.table, port, (from, guest)),
+            Pass::ToLink(guest) => match pool.peer_of(wiring, &mut self.table, port, (from, guest)) {
+                Some(id) => self.take_from_peer(wiring, port, id, frame),
+                None => _ = self.take_from_stranger(wiring, frame),
+            },
+        }
+        if let Some(pool) = self.pool.as_mut().filter(|_| wiring.node().digest() != digest) {
+            pool.note_source(wiring, &mut self.table, port, from);
+        }
+    }
+
+    /// Takes a frame of which no desk has said whose it is.
+    pub(super) fn take(
+        &mut self,
+        wiring: &mut Wiring,
+        port: &mut Port,
+        from @ (address, reached_at): Target,
+        frame: &[u8],
+    ) {
+        let wire_bytes = frame.len() + datagram::overhead_bytes(address);
+        let is_two_way = wiring.spec().direction == Direction::Both;
+        let owner = self.owners.get(&address).copied().filter(|_| is_two_way);
+        if let Some(place) = self.seeker_of(wiring.now.uptime, address).filter(|_| is_two_way)
+            && self.table.configured(address).is_none()
+        {
+            self.named[place].move_to(wiring, &mut self.table, port, address);
+        }
+        if let Some(id) = self.table.at_address(address, reached_at).filter(|_| is_two_way) {
+            self.take_from_peer(wiring, port, id, frame);
+            owner.inspect(|&place| self.named[place].judge_trial(wiring, &mut self.table, port));
+            return;
+        }
+        let traffic = self.take_from_stranger(wiring, frame);
+        if owner.is_some() && self.has_any_port() {
+            // Nobody can have named this port, so it is a gateway that has been left and has yet to notice.
+            wiring.bill_received(wire_bytes, traffic.unwrap_or(Traffic::Ordinary));
+        } else if is_two_way {
+            self.admit(wiring, port, from, frame);
+        }
+    }
+
+    fn take_from_peer(&mut self, wiring: &mut Wiring, port: &mut Port, id: PeerId, frame: &[u8]) {
+        self.table.update(wiring, id, |peer, wiring| {
+            let address = peer.address;
+            let may_answer =
+                |wiring: &Wiring, bytes, traffic| self.door.may_answer(&Limits::of(wiring), address, bytes, traffic);
+            let traffic = peer.take(wiring, port, frame, may_answer);
+            wiring.bill_received(frame.len() + datagram::overhead_bytes(address), traffic);
+        });
+    }
+
+    fn take_from_stranger(&self, wiring: &mut Wiring, frame: &[u8]) -> Option<Traffic> {
+        self.strangers.filter(|_| Control::parse(frame).is_none()).map(|strangers| wiring.deliver(strangers, frame))
+    }
+
+    /// Challenges a stranger, or gives a link to one that has echoed its cookie.
+    fn admit(&mut self, wiring: &mut Wiring, port: &mut Port, from @ (address, reached_at): Target, frame: &[u8]) {
+        match self.door.judge(&Limits::of(wiring), &self.cookies, address, frame) {
+            Verdict::Admit { round_trip_us } => {
+                let past = Past { rtt_us: Some(round_trip_us), ..Past::default() };
+                // With no route back just now, it is challenged again at its next poll.
+                if let Err(error) = self.table.add(wiring, port, Role::Guest { reached_at }, address, past) {
+                    wiring.count_send_error(&error);
+                }
+            }
+            Verdict::Challenge(challenge) => _ = port.send(wiring, from, &challenge.to_frame(), Traffic::Ordinary),
+            Verdict::Refuse => wiring.counts().dropped_frames += 1,
+            Verdict::Ignore => {}
+        }
+    }
+}
