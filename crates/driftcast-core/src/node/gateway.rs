@@ -81,7 +81,7 @@ pub struct Untold {
 }
 
 impl Node {
-    /// A number that changes whenever any of this file's answers may have.
+    /// A number that changes whenever the template, what is untold or a stock may have.
     pub fn changes(&self) -> u64 {
         self.noted.changes
     }
@@ -142,6 +142,18 @@ impl Node {
         let stock = minted.or_else(|| effects.mints.get(holding, 0, STOCKIST)).map(|it| Stock::new(holding, it));
         self.state.queue_mints();
         stock
+    }
+
+    /// Asks for part of the storage cap, for a file that `owner` keeps. Only former releases give way to it.
+    pub fn ask_for_room(&mut self, now: Now, owner: &str, bytes: u64) {
+        self.state.asked_room.insert(owner.into(), bytes);
+        self.state.agenda.plan_is_stale = true;
+        self.settle(now);
+    }
+
+    /// The bytes that `owner` may use just now.
+    pub fn room_of(&self, owner: &str) -> u64 {
+        self.state.lent_room.get(owner).copied().unwrap_or(0)
     }
 
     /// Whether a wire has nothing to give its peer, so that a template would serve it as well.

@@ -13,13 +13,14 @@ use crate::daemon::settings::{self, Saved};
 
 /// What a device may have made before its store.
 const EARLY_NAMES: [&str; 2] = ["budgets", "lock"];
-const OTHER_NAMES: [&str; 16] = [
+const OTHER_NAMES: [&str; 17] = [
     "active",
     "cache",
     "checks",
     "control.sock",
     "floor-storage",
     "format",
+    "guests",
     "home",
     "hooks",
     "hooks.json",

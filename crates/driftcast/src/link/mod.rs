@@ -10,7 +10,8 @@ pub mod control;
 pub mod cookie;
 mod datagram;
 mod door;
-mod gateway;
+#[doc(hidden)]
+pub mod gateway;
 mod https;
 pub mod kiss;
 mod line;
@@ -157,7 +158,7 @@ impl Link {
     /// or serial port is no failure: the link comes up when it does.
     pub fn new(spec: LinkSpec, data: &Path, waker: &Waker, now: Now) -> Result<Self> {
         let transport: Result<Box<dyn Transport>> = match &spec.medium {
-            Medium::Udp { bind, peers } => udp::Udp::new(bind, peers, waker).map(|udp| Box::new(udp) as _),
+            Medium::Udp { bind, peers } => udp::Udp::new(bind, peers, data, waker).map(|udp| Box::new(udp) as _),
             Medium::Multicast { group, interface } => {
                 multicast::Multicast::new(*group, interface.clone()).map(|group| Box::new(group) as _)
             }

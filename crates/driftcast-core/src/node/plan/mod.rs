@@ -36,6 +36,8 @@ pub struct Inputs<'a> {
     pub setbacks: &'a Setbacks,
     /// The payloads of a parcel that is being imported.
     pub offered: &'a [Candidate],
+    /// What the driver would like for files of its own.
+    pub asked_bytes: u64,
     pub now: Uptime,
 }
 
@@ -59,6 +61,8 @@ pub struct Plan {
     pub expires_at: Option<Uptime>,
     /// The payloads to ask for, best first.
     pub wanted: Vec<Wanted>,
+    /// Whether the driver has the room that it asked for.
+    pub has_lent_room: bool,
     /// The most that this plan can have on disk.
     pub planned_bytes: u64,
 }
@@ -154,15 +158,17 @@ impl Inputs<'_> {
         if is_contested || !room.sounded.is_empty() {
             room.wanted.sort_by_key(|wanted| (wanted.instead_of.is_some(), !wanted.urgent));
         }
-        self.admit_the_rest(&mut room, &plan.short_of_memory);
+        self.admit_for_neighbours(&mut room, &plan.short_of_memory);
+        plan.has_lent_room = room.lend(self.asked_bytes);
+        self.admit_former(&mut room);
         plan.chosen = chosen.iter().map(|bid| (bid.id, bid.route.clone())).collect();
         let planned_bytes = room.planned_bytes();
         let Room { admitted, frozen, sounded, watched, wanted, .. } = room;
         Plan { planned_bytes, admitted, frozen, sounded, watched, wanted, ..plan }
     }
 
-    /// Gives what the device does not need for itself to its neighbours, and then to former releases.
-    fn admit_the_rest(&self, room: &mut Room<'_>, short_of_memory: &BTreeMap<ClassId, u64>) {
+    /// Gives what the device does not need for itself to its neighbours.
+    fn admit_for_neighbours(&self, room: &mut Room<'_>, short_of_memory: &BTreeMap<ClassId, u64>) {
         let classes = |takes| self.catalog.classes.iter().filter(move |(_, class)| class.takes == takes);
         for takes in [true, false] {
             // Every neighbour may have dropped an in-between release, so a long one gets only what the newest ones leave.
@@ -188,6 +194,10 @@ impl Inputs<'_> {
             room.admit_relayed(*id, class, class.fallback(), u64::MAX);
         }
         room.hasten_relayed(self.catalog);
+    }
+
+    /// Gives what is left to former releases.
+    fn admit_former(&self, room: &mut Room<'_>) {
         // No class's distant past may crowd out another's recent one.
         let mut former = Vec::new();
         for (id, class) in &self.catalog.classes {

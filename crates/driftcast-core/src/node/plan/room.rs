@@ -103,6 +103,13 @@ impl<'a> Room<'a> {
         self.lasting_bytes + self.passing_bytes
     }
 
+    /// Sets bytes aside for the driver, and returns whether they fit.
+    pub fn lend(&mut self, bytes: u64) -> bool {
+        let fits = self.planned_bytes() + bytes <= self.cap_bytes;
+        self.lasting_bytes += if fits { bytes } else { 0 };
+        fits
+    }
+
     /// Admits the way to a release and asks for it, or says by how many bytes it does not fit.
     pub fn admit_bid(&mut self, bid: &Bid<'_>) -> Result<(), u64> {
         let &Bid { id, class, ref route, scratch_bytes, .. } = bid;

@@ -9,6 +9,8 @@ mod take_back;
 mod upkeep;
 mod work;
 
+use std::collections::BTreeMap;
+
 use fastrand::Rng;
 
 use self::upkeep::Upkeep;
@@ -49,6 +51,9 @@ pub struct State {
     wanted: Vec<Wanted>,
     /// The most that the last plan can have on disk.
     planned_bytes: u64,
+    /// The bytes that each of the driver's parts has asked for, and those that the last plan has left it.
+    pub asked_room: BTreeMap<String, u64>,
+    pub lent_room: BTreeMap<String, u64>,
     pub agenda: Agenda,
     pub rng: Rng,
 }
@@ -104,6 +109,8 @@ impl State {
             offered,
             wanted,
             planned_bytes,
+            asked_room: BTreeMap::new(),
+            lent_room: BTreeMap::new(),
             agenda,
             rng,
         };

@@ -29,7 +29,9 @@ impl State {
         self.forget_superseded(now.uptime);
         self.readmit_active_checkpoints();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
-        let plan = Inputs { config, catalog, holdings: &payloads.holdings, setbacks, offered, now: now.uptime }.plan();
+        let (holdings, asked_bytes) = (&payloads.holdings, self.asked_room.values().sum());
+        let plan = Inputs { config, catalog, holdings, setbacks, offered, asked_bytes, now: now.uptime }.plan();
+        self.lent_room = if plan.has_lent_room { self.asked_room.clone() } else { BTreeMap::new() };
         let Plan { mut chosen, short, short_of_memory, admitted, frozen, sounded, wanted, planned_bytes, .. } = plan;
         self.payloads.watched = plan.watched;
         self.agenda.timers.set(Timer::Turn, plan.expires_at);

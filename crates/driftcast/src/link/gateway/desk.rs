@@ -28,7 +28,7 @@ pub struct Desk {
     /// Its share of the link's rate, for what the door limits.
     rate_bps: u64,
     door: Door,
-    pub(super) outbox: Outbox,
+    pub outbox: Outbox,
     counts: Counts,
     now: Uptime,
     /// When the link's rate would next allow a frame, as of [`Self::begin`].
@@ -104,8 +104,8 @@ impl Desk {
         self.send(socket);
     }
 
-    /// Returns whether a sweep was due.
-    pub(super) fn fill(&mut self, now: Uptime) -> bool {
+    /// Adds some of those datagrams to the outbox, and returns whether a sweep was due.
+    pub fn fill(&mut self, now: Uptime) -> bool {
         let Some(mut sweep) = locked(&self.shared.sweeps).take(now) else { return false };
         self.bulletin = self.shared.bulletin();
         let Self { shared, bulletin, door, outbox, .. } = self;

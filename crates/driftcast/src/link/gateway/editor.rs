@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{Stock, Told, Traffic, Untold};
+use driftcast_core::node::{Node, Stock, Told, Untold};
 use driftcast_core::payload::PayloadId;
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
 use super::push::{self, Push, SLOTS};
 use super::shared::Shared;
-use crate::link::Wiring;
+use super::sweeps::Sweeps;
 use crate::link::control::{self, Terms};
 
 /// A statement waits this long for its symbols to arrive and be minted. Guests that are told sooner would all ask for them.
@@ -35,19 +35,20 @@ pub struct Editor {
 }
 
 impl Editor {
-    pub fn new(told: Told) -> Self {
+    /// The rows have been `told` so much already.
+    pub fn new(told: Told, shared: &Shared) -> Self {
+        *locked(&shared.sweeps) = Sweeps::new(told.clone());
         Self { told, changes: None, due_at: None, awaited: BTreeMap::new(), pushes: 0 }
     }
 
-    /// Returns whether it has started a push.
-    pub fn edit(&mut self, wiring: &mut Wiring, shared: &Shared) -> bool {
-        let (now, changes) = (wiring.now.uptime, wiring.node().changes());
+    /// Returns whether it has started a push. `heartbeat_at` is when the node last got a new heartbeat.
+    pub fn edit(&mut self, node: &mut Node, now: Uptime, heartbeat_at: Uptime, shared: &Shared) -> bool {
+        let changes = node.changes();
         let is_due = self.due_at.is_some_and(|at| at <= now);
         if self.changes.replace(changes) == Some(changes) && !is_due {
             return false;
         }
-        let mut bulletin = Bulletin { heartbeat_at: wiring.heartbeat_at(), ..Bulletin::clone(&shared.bulletin()) };
-        let node = wiring.node_mut();
+        let mut bulletin = Bulletin { heartbeat_at, ..Bulletin::clone(&shared.bulletin()) };
         bulletin.set_template(node.template());
         let untold = if shared.rows.count() > 0 { node.untold(&self.told) } else { Vec::new() };
         let lacked = || untold.iter().filter_map(|untold| Some(untold.lack?.0)).take(MAX_STOCKS);

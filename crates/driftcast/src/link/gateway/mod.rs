@@ -13,6 +13,8 @@ mod places;
 mod push;
 mod row;
 mod rows;
+pub mod saved;
+mod saver;
 mod seats;
 mod shared;
 mod sweeps;
@@ -28,15 +30,15 @@ use driftcast_core::Uptime;
 use driftcast_core::node::{LinkConfig, LinkKind, Path, Traffic};
 use driftcast_store::locked;
 
-use self::bulletin::Bulletin;
+pub use self::bulletin::Bulletin;
 pub use self::crew::Crew;
 pub use self::desk::Desk;
-use self::editor::Editor;
+pub use self::editor::Editor;
 use self::row::Seat;
 use self::rows::SHARDS;
+use self::saver::Saver;
 use self::seats::Seats;
-pub use self::shared::MAX_LINKS;
-use self::shared::Shared;
+pub use self::shared::{MAX_LINKS, Shared};
 pub use self::visit::{Guest, Pass};
 use super::cookie::Cookies;
 use super::datagram::{DatagramSocket, Target};
@@ -51,10 +53,12 @@ const SHARDS_A_SECOND: usize = SHARDS / 8;
 /// When the socket has no room for a push, the node's thread looks again this soon.
 const FULL_SOCKET_US: u64 = 2_000;
 
-pub struct Gateway {
+pub(super) struct Gateway {
     shared: Arc<Shared>,
     editor: Editor,
     seats: Seats,
+    /// An issuer has none, since it keeps nothing about recipients.
+    saver: Option<Saver>,
     /// The desk of the node's thread.
     pub desk: Desk,
     pub crew: Option<Crew>,
@@ -70,20 +74,24 @@ impl Gateway {
         spec.direction == Direction::Both && spec.budget_bytes_per_day.is_none() && spec.rate_bps >= LEAST_RATE_BPS
     }
 
-    pub fn new(wiring: &mut Wiring, cookies: Cookies) -> Self {
+    pub fn new(wiring: &mut Wiring, cookies: Cookies, data: &std::path::Path) -> Self {
         let &LinkSpec { rate_bps, mtu, .. } = wiring.spec();
         let config = LinkConfig { kind: LinkKind::Wire, rate_bps, mtu, frame_overhead: 0 };
         let shared = Arc::new(Shared::new(config, Bulletin::new(cookies)));
-        let mut editor = Editor::new(wiring.node().told());
-        editor.edit(wiring, &shared);
+        let (now, heartbeat_at) = (wiring.now.uptime, wiring.heartbeat_at());
+        let saver = (!wiring.node().is_issuers()).then(|| Saver::new(data, wiring.spec().label()));
+        let told = saver.as_ref().and_then(|saver| saver.load(&shared, now));
+        let mut editor = Editor::new(told.unwrap_or_else(|| wiring.node().told()), &shared);
+        editor.edit(wiring.node_mut(), now, heartbeat_at, &shared);
         Self {
             desk: Desk::new(shared.clone(), 1),
             shared,
             editor,
             seats: Seats::default(),
+            saver,
             crew: None,
             blocked_until: Uptime(0),
-            counted_at: wiring.now.uptime,
+            counted_at: now,
             next_shard: 0,
         }
     }
@@ -91,12 +99,12 @@ impl Gateway {
     /// Call it every second, with the link's cookies and the addresses of its named peers.
     pub fn maintain(
         &mut self,
-        now: Uptime,
+        wiring: &mut Wiring,
         socket: &DatagramSocket,
         cookies: &Cookies,
         named: BTreeSet<SocketAddr>,
     ) -> io::Result<()> {
-        let (shared, bulletin) = (&self.shared, self.shared.bulletin());
+        let (shared, bulletin, now) = (&self.shared, self.shared.bulletin(), wiring.now);
         if named != bulletin.named || !cookies.has_key_of(&bulletin.cookies) {
             let new: Vec<_> = named.difference(&bulletin.named).copied().collect();
             shared.publish(Bulletin { named, cookies: cookies.clone(), ..Bulletin::clone(&bulletin) });
@@ -104,19 +112,21 @@ impl Gateway {
             let keys = new.into_iter().flat_map(|address| shared.rows.places.keys_of(address));
             keys.for_each(|key| shared.rows.shard_of(key).remove(key));
         }
-        (0..SHARDS_A_SECOND).for_each(|step| shared.rows.shard(self.next_shard + step).remove_lapsed(now));
+        (0..SHARDS_A_SECOND).for_each(|step| shared.rows.shard(self.next_shard + step).remove_lapsed(now.uptime));
         self.next_shard = (self.next_shard + SHARDS_A_SECOND) % SHARDS;
         if self.crew.is_none() && self.rows() > FEW_ROWS {
             let crew = Crew::start(shared, socket);
             self.crew = Some(crew.map_err(|error| io::Error::other(format!("cannot start threads: {error}")))?);
         }
-        Ok(())
+        self.saver.as_mut().map_or(Ok(()), |saver| saver.maintain(wiring.node_mut(), now, shared))
     }
 
     /// Follows the node, and sends what is due unless a crew does. Call it in each turn of the node's thread.
     pub fn wake(&mut self, wiring: &mut Wiring, socket: &DatagramSocket) {
         let (now, serial) = (wiring.now.uptime, self.shared.bulletin().heartbeat_serial);
-        if self.editor.edit(wiring, &self.shared) {
+        let heartbeat_at = wiring.heartbeat_at();
+        self.saver.iter_mut().for_each(|saver| saver.follow(wiring.node()));
+        if self.editor.edit(wiring.node_mut(), now, heartbeat_at, &self.shared) {
             self.crew.iter().for_each(Crew::wake);
         }
         if serial != self.shared.bulletin().heartbeat_serial && (1..=FEW_ROWS).contains(&self.rows()) {

@@ -3,6 +3,8 @@
 use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::sync::OnceLock;
 
+use serde::{Deserialize, Serialize};
+
 use crate::link::datagram::Target;
 
 /// The most addresses of its own at which a gateway keeps guests as rows.
@@ -23,11 +25,28 @@ impl Key {
 }
 
 /// Where guests reach the gateway.
-#[derive(Clone, Copy, PartialEq, Eq)]
-struct Place {
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Place {
     reached_at: Option<IpAddr>,
     /// The interface of link-local guests, or else 0. `None` on an IPv4 socket.
     scope: Option<u32>,
+}
+
+impl Place {
+    pub fn target(&self, ip: IpAddr, port: u16) -> Target {
+        let address = match self.scope {
+            Some(scope) => SocketAddrV6::new(as_ipv6(ip), port, 0, scope).into(),
+            None => (ip.to_canonical(), port).into(),
+        };
+        (address, self.reached_at)
+    }
+}
+
+fn as_ipv6(ip: IpAddr) -> Ipv6Addr {
+    match ip {
+        IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+        IpAddr::V6(ip) => ip,
+    }
 }
 
 pub struct Places([OnceLock<Place>; MAX_PLACES]);
@@ -41,13 +60,10 @@ impl Default for Places {
 impl Places {
     /// `None` if the target's place is new, and all numbers are taken.
     pub fn key(&self, (address, reached_at): Target) -> Option<Key> {
-        let (ip, scope) = match address {
-            SocketAddr::V4(address) => (address.ip().to_ipv6_mapped(), None),
-            SocketAddr::V6(address) => (*address.ip(), Some(address.scope_id())),
-        };
+        let scope = if let SocketAddr::V6(address) = address { Some(address.scope_id()) } else { None };
         let own = Place { reached_at, scope };
         let place = self.0.iter().position(|place| *place.get_or_init(|| own) == own)?;
-        Some(Key { ip, port: address.port().to_be_bytes(), place: place as u8 })
+        Some(Key { ip: as_ipv6(address.ip()), port: address.port().to_be_bytes(), place: place as u8 })
     }
 
     /// The keys that a guest with this address would have, at each place.
@@ -55,12 +71,11 @@ impl Places {
         self.0.iter().filter_map(move |place| self.key((address, place.get()?.reached_at)))
     }
 
+    pub fn place(&self, key: Key) -> Place {
+        self.0[usize::from(key.place)].get().copied().unwrap_or_default()
+    }
+
     pub fn target(&self, key: Key) -> Target {
-        let (place, port) = (self.0[usize::from(key.place)].get(), u16::from_be_bytes(key.port));
-        let address = match place.and_then(|place| place.scope) {
-            Some(scope) => SocketAddrV6::new(key.ip, port, 0, scope).into(),
-            None => (key.ip.to_canonical(), port).into(),
-        };
-        (address, place.and_then(|place| place.reached_at))
+        self.place(key).target(key.ip.into(), u16::from_be_bytes(key.port))
     }
 }

@@ -27,7 +27,7 @@ pub struct Push {
 }
 
 impl Push {
-    pub fn new(slot: u8, (traffic, frames): (Traffic, Vec<Vec<u8>>), secret: Secret) -> Self {
+    pub(super) fn new(slot: u8, (traffic, frames): (Traffic, Vec<Vec<u8>>), secret: Secret) -> Self {
         Self { slot, traffic, frames, secret }
     }
 

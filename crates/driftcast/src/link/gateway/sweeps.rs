@@ -49,14 +49,18 @@ pub struct Sweeps {
     pub pacer: Pacer,
     /// What the rows will have been told after each push that is in its full rounds, oldest first.
     unsettled: VecDeque<Arc<Told>>,
-    settled: Option<Told>,
+    settled: Told,
 }
 
 impl Sweeps {
+    pub fn new(settled: Told) -> Self {
+        Self { settled, ..Self::default() }
+    }
+
     /// Starts the `new` pushes, which bring rows to `told`, and ends those that are not among `bits`.
     pub fn start(&mut self, now: Uptime, new: &[Arc<Push>], bits: u16, told: &Told) {
-        let last = self.unsettled.back().map(Arc::as_ref).or(self.settled.as_ref());
-        if new.is_empty() && last == Some(told) {
+        let last = self.unsettled.back().map_or(&self.settled, Arc::as_ref);
+        if new.is_empty() && last == told {
             return;
         }
         let told = Arc::new(told.clone());
@@ -100,13 +104,13 @@ impl Sweeps {
     }
 
     /// What a restart need not push again.
-    pub fn settled(&self) -> Option<&Told> {
-        self.settled.as_ref()
+    pub fn settled(&self) -> &Told {
+        &self.settled
     }
 
     fn settle(&mut self) {
         while let Some(told) = self.unsettled.pop_front_if(|told| Arc::strong_count(told) == 1) {
-            self.settled = Arc::into_inner(told);
+            self.settled = Arc::unwrap_or_clone(told);
         }
     }
 

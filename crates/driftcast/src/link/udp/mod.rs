@@ -25,6 +25,7 @@ use std::collections::btree_map::Entry;
 use std::io;
 use std::net::SocketAddr;
 use std::os::fd::BorrowedFd;
+use std::path::{Path, PathBuf};
 
 use anyhow::bail;
 use driftcast_core::Uptime;
@@ -79,11 +80,12 @@ pub struct Udp {
     cookies: Cookies,
     keyed_at: Option<Uptime>,
     door: Door,
+    data: PathBuf,
     waker: Waker,
 }
 
 impl Udp {
-    pub fn new(bind: &str, peers: &[String], waker: &Waker) -> anyhow::Result<Self> {
+    pub fn new(bind: &str, peers: &[String], data: &Path, waker: &Waker) -> anyhow::Result<Self> {
         let mut bind = Name::new(bind);
         // Looked up in place this once, so that a port in use stops the daemon before it starts.
         bind.addresses = look_up(&bind.text);
@@ -113,6 +115,7 @@ impl Udp {
             cookies,
             keyed_at: None,
             door,
+            data: data.into(),
             waker: waker.clone(),
         })
     }
@@ -196,9 +199,9 @@ impl Udp {
         if self.has_any_port() || !Gateway::suits(wiring.spec()) {
             return Ok(());
         }
-        let pool = self.pool.get_or_insert_with(|| Pool::new(Gateway::new(wiring, self.cookies.clone())));
+        let pool = self.pool.get_or_insert_with(|| Pool::new(Gateway::new(wiring, self.cookies.clone(), &self.data)));
         pool.maintain(wiring, &mut self.table, port);
-        pool.gateway.maintain(now, &port.socket, &self.cookies, self.owners.keys().copied().collect())
+        pool.gateway.maintain(wiring, &port.socket, &self.cookies, self.owners.keys().copied().collect())
     }
 
     /// The address in use is polled first, so that it is kept if it was only the coverage that had gone.

@@ -1,0 +1,147 @@
+//! Keeps a gateway's file of rows up to date, on a thread of its own, within the room that the node's plan gives it.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use driftcast_core::node::{Node, Told};
+use driftcast_core::{Now, Uptime, sha256};
+use driftcast_store::disk::parent;
+use driftcast_store::locked;
+use tracing::warn;
+
+use super::saved::{self, MAX_FILE_BYTES, ROW_BYTES, TOLD_BYTES};
+use super::shared::Shared;
+use crate::daemon;
+
+/// The file is written afresh this often, which drops the rows that have lapsed.
+const REWRITE_PERIOD: Duration = Duration::from_secs(300);
+/// In an older file every row has lapsed.
+const STALE_AFTER: Duration = Duration::from_secs(1_200);
+/// Room is first asked for so many rows.
+const LEAST_ROWS: u64 = 256;
+
+pub struct Saver {
+    link: String,
+    path: PathBuf,
+    /// For how many rows room has been asked, and the bytes that the last order allowed.
+    asked_rows: u64,
+    room_bytes: u64,
+    /// Each order has the thread save what is new, within so many bytes.
+    thread: Option<(SyncSender<u64>, JoinHandle<()>)>,
+}
+
+impl Saver {
+    pub fn new(data: &Path, link: String) -> Self {
+        let path = data.join("guests").join(hex::encode(&sha256(link.as_bytes())[..8]));
+        Self { link, path, asked_rows: 0, room_bytes: 0, thread: None }
+    }
+
+    /// See [`saved::read`].
+    pub fn load(&self, shared: &Shared, now: Uptime) -> Option<Told> {
+        let age = self.path.metadata().ok()?.modified().ok()?.elapsed().unwrap_or_else(|ahead| ahead.duration());
+        let bytes = (age < STALE_AFTER).then(|| crate::files::read(&self.path, MAX_FILE_BYTES).ok()).flatten();
+        let told = saved::read(&bytes.unwrap_or_default(), &shared.rows, now);
+        if shared.rows.count() == 0 {
+            let _ = fs::remove_file(&self.path);
+        }
+        told
+    }
+
+    /// Has what is new saved. Call it every second.
+    pub fn maintain(&mut self, node: &mut Node, now: Now, shared: &Arc<Shared>) -> io::Result<()> {
+        // Room that is asked for now is used only at the next call, by when the node has freed it.
+        self.room_bytes = node.room_of(&self.link);
+        let rows = shared.rows.count() as u64;
+        if rows * 5 / 4 > self.asked_rows || (2 * rows).max(LEAST_ROWS) < self.asked_rows {
+            self.asked_rows = (rows * 3 / 2).max(LEAST_ROWS);
+            node.ask_for_room(now, &self.link, TOLD_BYTES + self.asked_rows * ROW_BYTES);
+        }
+        match &self.thread {
+            Some((orders, _)) => _ = orders.try_send(self.room_bytes),
+            None if rows > 0 => {
+                let ((orders, ordered), path, shared) = (sync_channel(1), self.path.clone(), shared.clone());
+                self.thread = Some((orders, daemon::thread("guests").spawn(move || run(&path, &shared, ordered))?));
+            }
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Gives the room up at once if the node needs it.
+    pub fn follow(&mut self, node: &Node) {
+        if let Some((orders, _)) = self.thread.as_ref().filter(|_| self.room_bytes > 0 && node.room_of(&self.link) == 0)
+        {
+            self.room_bytes = 0;
+            let _ = orders.try_send(0);
+        }
+    }
+}
+
+impl Drop for Saver {
+    fn drop(&mut self) {
+        if let Some((orders, thread)) = self.thread.take().filter(|_| self.room_bytes > 0) {
+            let _ = orders.send(self.room_bytes);
+            drop(orders);
+            let _ = thread.join();
+        }
+    }
+}
+
+/// A file that has all rows which count as saved.
+struct Written {
+    file: File,
+    len: u64,
+    began: Instant,
+    told: Told,
+}
+
+fn run(path: &Path, shared: &Shared, orders: Receiver<u64>) {
+    let (mut written, mut failures) = (None, 0u64);
+    for room_bytes in orders {
+        match save(path, shared, written.take(), room_bytes) {
+            Ok(saved) => (written, failures) = (saved, 0),
+            Err(error) => {
+                let _ = fs::remove_file(path);
+                failures += 1;
+                // Room comes a few seconds late while a crowd arrives.
+                if failures == 60 {
+                    warn!(
+                        "cannot save {}: {error}; after a restart, guests wait for their next keepalive",
+                        path.display()
+                    );
+                }
+            }
+        }
+    }
+}
+
+fn save(path: &Path, shared: &Shared, written: Option<Written>, room_bytes: u64) -> io::Result<Option<Written>> {
+    let told = locked(&shared.sweeps).settled().clone();
+    if shared.rows.count() == 0 {
+        return written.map_or(Ok(()), |_| fs::remove_file(path)).map(|()| None);
+    }
+    if let Some(mut written) = written.filter(|written| written.began.elapsed() < REWRITE_PERIOD) {
+        let more = saved::write(&shared.rows, Some(&told).filter(|_| told != written.told), false);
+        written.len += more.len() as u64;
+        if written.len <= room_bytes {
+            return written.file.write_all(&more).map(|()| Some(Written { told, ..written }));
+        }
+    }
+    if shared.rows.count() as u64 * ROW_BYTES / 2 > room_bytes {
+        return Err(io::Error::other("the storage cap leaves no room for it"));
+    }
+    let mut whole = saved::write(&shared.rows, Some(&told), true);
+    // A file that is cut short is still of use, and is written again with the next order.
+    let len = whole.len() as u64;
+    whole.truncate(room_bytes as usize);
+    let _ = fs::create_dir(parent(path));
+    let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+    file.write_all(&whole)?;
+    Ok(Some(Written { file, len, began: Instant::now(), told }))
+}
