@@ -3,11 +3,11 @@
 //! It follows one class, and is never more than one release behind. The benchmark prints how many frames it sends and
 //! gets beside the real nodes' counts, which shows when the two have drifted apart.
 
-use driftcast::link::control::{self, Control, Terms};
+use driftcast::link::control::{self, Control, Terms, Token};
 use driftcast_core::wire::{Advert, Part, PeerState};
 use driftcast_core::{Now, Uptime, Version};
 
-use super::witness::{News, Witness};
+use super::witness::{News, Witness, statements_in};
 use crate::support::crowd::Goal;
 
 const NEVER: Uptime = Uptime(u64::MAX);
@@ -18,7 +18,6 @@ const FIRST_ECHO_GAP_US: u64 = 100_000;
 /// What a wire allows its peer for an answer, beside one and a half round trips.
 const ANSWER_US: u64 = 15_000;
 const LONGEST_RETRY_US: u64 = 2_000_000;
-const IDLE_REPORT_US: u64 = 120_000_000;
 const HEADER_BYTES: usize = 28;
 
 /// What a truck needs from its thread for one call, and what it leaves there.
@@ -49,6 +48,8 @@ struct Wire {
     /// Since when the truck has had news that the gateway has not echoed.
     changed_at: Option<Uptime>,
     tries: u8,
+    /// The last push, with a bit for each of its frames that has come.
+    push: (Token, u16),
 }
 
 #[derive(Default)]
@@ -109,6 +110,19 @@ impl Truck {
                 self.take_answer(turn, gateway, id);
                 self.take_parts(turn, gateway, &frame[control::REPLY_BYTES..]);
             }
+            Some(Control::Push { token, index, count }) => {
+                let was_level = wire.changed_at.is_none();
+                wire.push = (token, if wire.push.0 == token { wire.push.1 } else { 0 } | 1 << index);
+                self.take_parts(turn, gateway, &frame[control::PUSH_BYTES..]);
+                let (wire, digest) =
+                    (&mut self.wires[gateway], Terms::digest_of(turn.witness.steps[self.knows].digest));
+                if was_level && self.holds == self.knows {
+                    (wire.changed_at, wire.report_at) = (None, NEVER);
+                }
+                if wire.push.1.trailing_ones() >= count.into() {
+                    (turn.send)(gateway, &Control::Ack { token, digest }.to_frame());
+                }
+            }
             Some(_) => {}
         }
     }
@@ -144,6 +158,7 @@ impl Truck {
     /// Compares each signed byte of one of the relay's frames, and acts on the gateway's report.
     fn take_parts(&mut self, turn: &mut Turn, gateway: usize, frame: &[u8]) {
         let (now, before, mut rest, mut state) = (turn.now.uptime, (self.knows, self.holds), frame, None);
+        let heartbeat = self.heartbeat;
         while let (from, Some(part)) = (rest, Part::take(&mut rest)) {
             match part {
                 Part::Head(piece) | Part::Piece(piece) => match turn.witness.judge_piece(turn.now, frame, piece) {
@@ -172,11 +187,7 @@ impl Truck {
                     (self.wires[gateway].theirs, state) = (Some((theirs.stamp, now)), Some(theirs));
                 }
                 Part::Advert(advert) if advert.digest == turn.witness.steps[self.holds].asking.advert.digest => {
-                    self.wires[gateway].note_agreement(
-                        now,
-                        state.and_then(|state| state.echo),
-                        self.holds == self.knows,
-                    );
+                    self.wires[gateway].note_agreement(state.and_then(|state| state.echo), self.holds == self.knows);
                 }
                 _ => {}
             }
@@ -187,6 +198,13 @@ impl Truck {
             (self.holds, self.leaves) = (self.knows, Vec::new());
             turn.goals.push(Goal::Holds(step.release.sha256));
         }
+        if (before.0, heartbeat) != (self.knows, self.heartbeat) {
+            for other in
+                (0..self.wires.len()).filter(|&other| other != gateway && self.wires[other].opened_at.is_some())
+            {
+                (turn.send)(other, &statements_in(frame));
+            }
+        }
         if before != (self.knows, self.holds) {
             self.wires.iter_mut().filter(|wire| wire.opened_at.is_some()).for_each(|wire| wire.note_change(now));
         } else if state.is_some_and(|state| state.wants_reply) {
@@ -196,12 +214,11 @@ impl Truck {
 
     fn try_report(&mut self, turn: &mut Turn, gateway: usize) {
         let wire = &mut self.wires[gateway];
-        let (first_us, is_waiting) = (ANSWER_US + wire.round_trip_us * 3 / 2, wire.changed_at.is_some());
+        let first_us = ANSWER_US + wire.round_trip_us * 3 / 2;
         let retry_us = (first_us << wire.tries).min(LONGEST_RETRY_US.max(first_us));
-        wire.report_at =
-            turn.now.uptime + if is_waiting { fastrand::u64(retry_us..2 * retry_us) } else { IDLE_REPORT_US };
-        wire.tries = (wire.tries + 1).min(10);
-        self.report(turn, gateway, is_waiting);
+        (wire.report_at, wire.tries) =
+            (turn.now.uptime + fastrand::u64(retry_us..2 * retry_us), (wire.tries + 1).min(10));
+        self.report(turn, gateway, true);
     }
 
     fn report(&self, turn: &mut Turn, gateway: usize, wants_reply: bool) {
@@ -231,11 +248,10 @@ impl Wire {
     }
 
     /// The gateway knows the release that the truck holds.
-    fn note_agreement(&mut self, now: Uptime, echo: Option<u64>, wants_nothing: bool) {
+    fn note_agreement(&mut self, echo: Option<u64>, wants_nothing: bool) {
         let echoed_to = self.opened_at.zip(echo).map(|(opened_at, echo)| opened_at + echo);
-        self.changed_at.take_if(|at| wants_nothing && Some(*at) <= echoed_to);
-        if self.changed_at.is_none() {
-            self.report_at = self.report_at.max(now + fastrand::u64(IDLE_REPORT_US / 2..=IDLE_REPORT_US));
+        if self.changed_at.take_if(|at| wants_nothing && Some(*at) <= echoed_to).is_some() {
+            self.report_at = NEVER;
         }
     }
 }

@@ -71,13 +71,7 @@ impl Witness {
         let find = |pieces: &[(Bytes, News)]| pieces.iter().rev().find(|(known, _)| known == piece).map(|it| it.1);
         find(&self.pieces).or_else(|| {
             // Symbols are left out, so that the next report shows what a node lacks without them.
-            let mut statements = Vec::new();
-            for part in wire::parts(frame) {
-                if let Part::Head(piece) | Part::Piece(piece) = part {
-                    wire::write_piece(&mut statements, matches!(part, Part::Head(_)), piece);
-                }
-            }
-            self.hear(now, &statements);
+            self.hear(now, &statements_in(frame));
             find(&self.pieces)
         })
     }
@@ -147,4 +141,15 @@ impl Witness {
         }
         report
     }
+}
+
+/// A frame with only the statements of this one.
+pub fn statements_in(frame: &[u8]) -> Vec<u8> {
+    let mut statements = Vec::new();
+    for part in wire::parts(frame) {
+        if let Part::Head(piece) | Part::Piece(piece) = part {
+            wire::write_piece(&mut statements, matches!(part, Part::Head(_)), piece);
+        }
+    }
+    statements
 }

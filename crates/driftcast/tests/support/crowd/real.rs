@@ -24,6 +24,7 @@ struct Truck {
     tick_at: Uptime,
     alarm: Uptime,
     is_admitted: bool,
+    sent_frames: u64,
     active: BTreeMap<ClassName, Version>,
 }
 
@@ -43,8 +44,8 @@ impl RealTrucks {
         let truck = |(number, link): (usize, String)| {
             let link = Link::new(link.parse().unwrap(), Path::new("/nonexistent"), &waker, clock.now()).unwrap();
             watch.add(link.descriptor().expect("the truck has a socket"), number);
-            let (tick_at, alarm, is_admitted, active) = Default::default();
-            Truck { cab: cab(clock.now()), link, tick_at, alarm, is_admitted, active }
+            let (tick_at, alarm, is_admitted, sent_frames, active) = Default::default();
+            Truck { cab: cab(clock.now()), link, tick_at, alarm, is_admitted, sent_frames, active }
         };
         let trucks = links.enumerate().map(truck).collect();
         Self { trucks, watch, alarms: BTreeSet::new(), with_chores: BTreeSet::new(), inbox: Inbox::default(), clock }
@@ -107,11 +108,15 @@ impl Truck {
         link::refresh(std::slice::from_mut(&mut self.link), &mut self.cab.node, now);
         self.alarm = self.link.send_at().into_iter().fold(self.tick_at.min(self.cab.node.wake_at()), Uptime::min);
 
-        board.received_frames.fetch_add(received, Relaxed);
-        board.sent_frames.fetch_add(sent, Relaxed);
-        if !self.is_admitted && received > 0 && self.link.report(now).named_peer_answers == Some(true) {
-            self.is_admitted = true;
-            board.note([Goal::Admitted]);
+        if received + sent > 0 {
+            let report = self.link.report(now);
+            board.received_frames.fetch_add(received, Relaxed);
+            board.sent_frames.fetch_add(report.sent_frames - self.sent_frames, Relaxed);
+            self.sent_frames = report.sent_frames;
+            if !self.is_admitted && report.named_peer_answers == Some(true) {
+                self.is_admitted = true;
+                board.note([Goal::Admitted]);
+            }
         }
         activations
     }
