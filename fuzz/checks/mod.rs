@@ -7,10 +7,11 @@ mod cookies;
 mod files;
 mod formats;
 mod frames;
+pub mod gateway;
 mod mirrors;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
-mod support;
+pub mod support;
 mod wrappers;
 
 use arbitrary::{Arbitrary, Unstructured};
@@ -18,6 +19,7 @@ pub use cookies::cookies;
 pub use files::{device_files, issuer_files};
 pub use formats::{links, parcels, patches, statements};
 pub use frames::frames;
+pub use gateway::gateway;
 pub use mirrors::mirrors;
 pub use wrappers::wrappers;
 

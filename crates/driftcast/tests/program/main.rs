@@ -1,6 +1,8 @@
 //! The program, run as its users run it.
 
 mod bucket;
+#[path = "../../../../fuzz/checks/mod.rs"]
+mod checks;
 mod clocks_and_floors;
 mod custody;
 mod device;

@@ -1,14 +1,13 @@
 //! The fuzz targets' checks on random input, and on every input that once made one of them fail.
 
-#[path = "../../../../fuzz/checks/mod.rs"]
-mod checks;
-
 use std::fs;
 use std::path::Path;
 
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::test_runner::{Config, RngSeed, TestRunner};
+
+use crate::checks;
 
 fn holds(target: &str, check: fn(&[u8])) {
     let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../fuzz/regressions");
@@ -76,4 +75,9 @@ fn link_parsers_survive_any_bytes() {
 #[test]
 fn only_the_cookie_that_an_address_was_just_sent_admits_it() {
     holds("cookies", checks::cookies);
+}
+
+#[test]
+fn a_gateway_keeps_and_serves_only_addresses_that_have_echoed_a_cookie() {
+    holds("gateway", checks::gateway);
 }

@@ -35,13 +35,15 @@ pub use self::crew::Crew;
 pub use self::desk::Desk;
 pub use self::editor::Editor;
 use self::row::Seat;
+pub use self::rows::MAX_ROWS;
 use self::rows::SHARDS;
 use self::saver::Saver;
 use self::seats::Seats;
 pub use self::shared::{MAX_LINKS, Shared};
 pub use self::visit::{Guest, Pass};
 use super::cookie::Cookies;
-use super::datagram::{DatagramSocket, Target};
+use super::datagram::DatagramSocket;
+pub use super::datagram::Target;
 use super::{Direction, LinkSpec, Wiring};
 
 /// Up to this many rows, the node's thread works the desk, and each heartbeat is sent at once and not with the next reply.

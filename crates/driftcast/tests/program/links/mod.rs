@@ -2,6 +2,7 @@
 
 mod budgets;
 mod cellular;
+mod desks;
 mod gateways;
 mod kiss;
 mod namespaces;

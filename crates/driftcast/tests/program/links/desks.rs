@@ -1,0 +1,260 @@
+//! A gateway's rows and pushes, frame by frame, with real nodes and no sockets.
+
+use std::collections::BTreeSet;
+use std::net::{Ipv6Addr, SocketAddr};
+
+use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms};
+use driftcast::link::gateway::{MAX_ROWS, Pass, Target};
+use driftcast_core::Bytes;
+use driftcast_core::node::{LinkId, Quiet};
+use driftcast_issuer::Change;
+
+use crate::checks::gateway::{Office, WIRE, guest};
+use crate::checks::support::station::Station;
+use crate::checks::support::{Rig, noise};
+
+const SECOND: u64 = 1_000_000;
+
+struct Truck {
+    station: Station,
+    link: LinkId,
+    at: Target,
+    /// An earlier release has no keepalives and no acknowledgements.
+    is_earlier: bool,
+    is_deaf: bool,
+    up: Vec<Vec<u8>>,
+    down: Vec<Vec<u8>>,
+    passes: Vec<Pass>,
+}
+
+impl Truck {
+    fn say(&mut self, office: &mut Office, frame: Vec<u8>) {
+        self.passes.extend(office.take(self.at, &frame));
+        self.up.push(frame);
+    }
+
+    fn keep_alive(&mut self, office: &mut Office) {
+        let digest = Terms::digest_of(self.station.node.digest());
+        let (poll, terms) = (
+            Control::Poll { id: 1, padded_to: 0 },
+            Terms { pause_us: 50 * SECOND, is_quiet: false, digest, heartbeat_after: None },
+        );
+        self.say(office, if self.is_earlier { poll } else { poll.with_terms(terms) }.to_frame());
+    }
+
+    fn hear(&mut self, office: &mut Office, frame: &[u8]) {
+        let Station { node, now, .. } = &mut self.station;
+        match Control::parse(frame) {
+            None => _ = node.receive(*now, self.link, frame),
+            Some(Control::Reply { .. }) => _ = node.receive(*now, self.link, &frame[REPLY_BYTES..]),
+            Some(Control::Push { token, index, count }) if !self.is_earlier => {
+                node.receive_pushed(*now, self.link, &frame[PUSH_BYTES..]);
+                let ack = Control::Ack { token, digest: Terms::digest_of(node.digest()) };
+                (index + 1 == count).then(|| self.say(office, ack.to_frame()));
+            }
+            Some(_) => {}
+        }
+    }
+}
+
+struct Yard {
+    rig: Rig,
+    office: Office,
+    trucks: Vec<Truck>,
+    list: Vec<u8>,
+}
+
+impl Yard {
+    /// Trucks that are up to date have joined: first one of an earlier release, and then two of this one.
+    fn new() -> Self {
+        let (rig, list) = (Rig::new(1), noise(1, 5_000));
+        rig.publish("list", &list);
+        let holder = || {
+            let mut station = Station::device(&rig.trust());
+            station.import(rig.issuer.export().unwrap());
+            station.pass(2 * SECOND);
+            station
+        };
+        let mut office = Office::open(holder(), &[]);
+        let join = |number| {
+            let (mut station, at, is_earlier) = (holder(), guest(number), number == 0);
+            let link = station.node.add_link(station.now, WIRE);
+            station.node.quieten(link, Quiet { heartbeats: false, reports: !is_earlier });
+            let mut truck =
+                Truck { station, link, at, is_earlier, is_deaf: false, up: vec![], down: vec![], passes: vec![] };
+            office.admit(at);
+            truck.keep_alive(&mut office);
+            truck
+        };
+        let trucks = (0..3).map(join).collect();
+        let mut yard = Self { rig, office, trucks, list: list.into() };
+        yard.run(5);
+        yard.trucks.iter_mut().for_each(|truck| (truck.up, truck.down) = Default::default());
+        yard
+    }
+
+    /// Adds so many bytes to the list, and gives the gateway that release.
+    fn publish(&mut self, bytes: usize, is_urgent: bool) {
+        self.list.extend(noise(self.list.len() as u64, bytes));
+        let publish = if is_urgent { Rig::publish_urgent } else { Rig::publish };
+        publish(&self.rig, "list", &Bytes::from(self.list.clone()));
+        self.office.station.import(self.rig.issuer.export().unwrap());
+        self.office.pass(0);
+    }
+
+    fn run(&mut self, seconds: u64) {
+        let mut frame = Vec::new();
+        for _ in 0..seconds * 100 {
+            self.office.pass(SECOND / 100);
+            let sent = std::mem::take(&mut self.office.sent);
+            for truck in &mut self.trucks {
+                truck.station.pass(SECOND / 100);
+                let own = Vec::from_iter(sent.iter().filter(|(to, _)| *to == truck.at).map(|(_, frame)| frame.clone()));
+                if !truck.is_deaf {
+                    own.iter().for_each(|frame| truck.hear(&mut self.office, frame));
+                    while truck.station.node.poll_frame(truck.station.now, truck.link, &mut frame).is_some() {
+                        truck.say(&mut self.office, frame.clone());
+                    }
+                    truck.station.run_jobs();
+                }
+                truck.down.extend(own);
+            }
+        }
+    }
+
+    fn assert_all_current_without_links(&self) {
+        for (number, truck) in self.trucks.iter().enumerate() {
+            assert!(truck.station.active("list").is_some_and(|active| active == self.list), "truck {number}");
+            assert_eq!((truck.station.node.digest(), &truck.passes[..]), (self.office.station.node.digest(), &[][..]));
+        }
+    }
+}
+
+#[test]
+fn a_small_revocation_costs_one_frame_and_an_acknowledgement() {
+    let mut yard = Yard::new();
+    for count in 1..=3 {
+        yard.publish(400, true);
+        yard.run(20);
+        yard.assert_all_current_without_links();
+        assert_eq!((yard.trucks[1].down.len(), yard.trucks[1].up.concat().len()), (count, 12 * count));
+    }
+}
+
+#[test]
+fn longer_releases_and_two_in_a_row_need_no_link() {
+    let mut yard = Yard::new();
+    for releases in [&[(1_800, true)][..], &[(9_000, true)], &[(3_000, false)], &[(300, true), (300, true)]] {
+        releases.iter().for_each(|&(bytes, is_urgent)| yard.publish(bytes, is_urgent));
+        yard.run(10);
+        yard.trucks[0].passes.clear();
+        yard.assert_all_current_without_links();
+    }
+}
+
+#[test]
+fn new_keys_need_no_link() {
+    let mut yard = Yard::new();
+    yard.rig.rotate(&Change::default());
+    yard.office.station.import(yard.rig.issuer.export().unwrap());
+    yard.run(10);
+    yard.assert_all_current_without_links();
+}
+
+#[test]
+fn a_silent_guest_is_sent_a_revocation_three_times_and_then_only_a_few_calls_until_it_lapses() {
+    let mut yard = Yard::new();
+    yard.trucks[1].is_deaf = true;
+    yard.publish(400, true);
+    yard.run(400);
+    let (long, short): (Vec<_>, Vec<_>) = yard.trucks[1].down.iter().partition(|frame| frame.len() > 100);
+    assert_eq!((long.len(), short.len()), (3, 8));
+    assert!(!yard.office.guests().contains(&yard.trucks[1].at));
+}
+
+#[test]
+fn a_truck_that_missed_a_push_gets_it_after_a_call_or_its_next_keepalive() {
+    for (is_urgent, deaf_s) in [(true, 20), (false, 100)] {
+        let mut yard = Yard::new();
+        yard.trucks[1].is_deaf = true;
+        yard.publish(400, is_urgent);
+        yard.run(deaf_s);
+        yard.trucks[1].is_deaf = false;
+        if !is_urgent {
+            yard.trucks[1].keep_alive(&mut yard.office);
+        }
+        yard.run(20);
+        yard.assert_all_current_without_links();
+    }
+}
+
+#[test]
+fn only_a_guests_own_token_for_that_push_stops_the_repeats() {
+    let mut yard = Yard::new();
+    yard.publish(400, true);
+    yard.run(10);
+    yard.trucks[1].is_deaf = true;
+    yard.publish(400, true);
+    let token_of = |frame: &[u8]| frame[1..9].try_into().unwrap();
+    let others = token_of(&yard.office.sent.iter().find(|(to, _)| *to == guest(2)).unwrap().1);
+    let digest = Terms::digest_of(yard.office.station.node.digest());
+    for token in [others, token_of(&yard.trucks[1].down[0]), [0, 0, 0, 0, 0, 0, 0, others[7]]] {
+        yard.office.take(guest(1), &Control::Ack { token, digest }.to_frame());
+    }
+    yard.run(3);
+    assert_eq!(yard.trucks[1].down.len(), 1 + 3);
+}
+
+#[test]
+fn a_truck_that_is_further_behind_is_given_a_link() {
+    let mut yard = Yard::new();
+    yard.trucks[1].is_deaf = true;
+    for _ in 0..2 {
+        yard.publish(400, false);
+        yard.run(20);
+    }
+    yard.trucks[1].keep_alive(&mut yard.office);
+    assert!(matches!(yard.trucks[1].passes[..], [Pass::Open(_)]));
+}
+
+#[test]
+fn a_restart_pushes_again_what_was_in_progress_and_nothing_older() {
+    let mut yard = Yard::new();
+    yard.publish(400, true);
+    for _ in 0..2 {
+        let file = yard.office.file();
+        yard.office = Office::open(yard.office.station, &file);
+        yard.run(10);
+        yard.assert_all_current_without_links();
+        assert_eq!(yard.trucks[1].down.len(), 1);
+    }
+}
+
+#[test]
+fn a_heartbeat_goes_once_with_the_next_reply() {
+    let mut yard = Yard::new();
+    let heartbeat = yard.rig.issuer.heartbeat(yard.rig.tick()).unwrap();
+    assert_eq!(yard.office.station.node.take_fetched(yard.office.station.now, heartbeat), Ok(true));
+    for _ in 0..2 {
+        yard.run(1);
+        yard.trucks.iter_mut().for_each(|truck| truck.keep_alive(&mut yard.office));
+    }
+    yard.run(1);
+    assert!(yard.trucks.iter().all(|truck| truck.station.node.heartbeat().is_some()));
+    assert!(matches!(&yard.trucks[1].down[..], [first, second] if first.len() > second.len()));
+    yard.assert_all_current_without_links();
+}
+
+#[test]
+fn a_host_that_fills_the_table_pushes_out_only_itself() {
+    let mut yard = Yard::new();
+    let of_host = |host: u128, number: u128| (SocketAddr::from((Ipv6Addr::from_bits(host << 64 | number), 1)), None);
+    let honest: BTreeSet<Target> = (2..20_000).map(|host| of_host(host, 1)).collect();
+    honest.iter().for_each(|&guest| yard.office.admit(guest));
+    (0..MAX_ROWS as u128 * 21 / 20).for_each(|number| yard.office.admit(of_host(1, number)));
+    let rows = &yard.office.shared.rows;
+    assert_eq!(rows.count(), MAX_ROWS);
+    assert!(
+        honest.iter().all(|&guest| rows.places.key(guest).is_some_and(|key| rows.shard_of(key).get(key).is_some()))
+    );
+}

@@ -1,0 +1,157 @@
+//! A gateway's table of rows, the desk that answers from it, and the file that it is saved in. No socket is involved.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::sync::Arc;
+
+use arbitrary::Arbitrary;
+use driftcast::link::control::{Control, Terms};
+use driftcast::link::cookie::Cookies;
+use driftcast::link::gateway::{Bulletin, Desk, Editor, Pass, Shared, Target, saved};
+use driftcast_core::Uptime;
+use driftcast_core::node::{LinkConfig, LinkKind};
+use driftcast_store::locked;
+
+use super::scene::SCENE;
+use super::support::station::Station;
+use super::{Edit, edited, input, pick};
+
+pub const WIRE: LinkConfig = LinkConfig { kind: LinkKind::Wire, rate_bps: 100_000_000, mtu: 1_400, frame_overhead: 28 };
+
+/// A gateway whose datagrams go into a list.
+pub struct Office {
+    pub station: Station,
+    pub shared: Arc<Shared>,
+    pub sent: Vec<(Target, Vec<u8>)>,
+    editor: Editor,
+    desk: Desk,
+}
+
+impl Office {
+    pub fn open(station: Station, file: &[u8]) -> Self {
+        let shared = Arc::new(Shared::new(WIRE, Bulletin::new(Cookies::new(&[file.len() as u8; 64]))));
+        let told = saved::read(file, &shared.rows, station.now.uptime).unwrap_or_else(|| station.node.told());
+        let (editor, desk) = (Editor::new(told, &shared), Desk::new(shared.clone(), 1));
+        let mut office = Self { station, shared, sent: Vec::new(), editor, desk };
+        office.pass(0);
+        office
+    }
+
+    pub fn file(&self) -> Vec<u8> {
+        let told = locked(&self.shared.sweeps).settled().clone();
+        saved::write(&self.shared.rows, Some(&told), true)
+    }
+
+    pub fn take(&mut self, from: Target, frame: &[u8]) -> Option<Pass> {
+        self.desk.begin(self.station.now.uptime);
+        let pass = self.desk.take(from, frame);
+        self.collect();
+        pass
+    }
+
+    /// Lets time pass, and then does what is due.
+    pub fn pass(&mut self, micros: u64) {
+        self.station.pass(micros);
+        let now = self.station.now.uptime;
+        // The first edit may order a stock.
+        for _ in 0..2 {
+            self.editor.edit(&mut self.station.node, now, Uptime(0), &self.shared);
+            self.station.run_jobs();
+        }
+        self.shared.rows.shards().for_each(|mut shard| shard.remove_lapsed(now));
+        while self.desk.fill(now) {
+            self.collect();
+        }
+    }
+
+    pub fn admit(&mut self, guest: Target) {
+        let cookie = self.shared.bulletin().cookies.make(self.station.now.uptime, guest.0);
+        self.take(guest, &Control::Echo(cookie).to_frame());
+    }
+
+    pub fn guests(&self) -> BTreeSet<Target> {
+        let rows = &self.shared.rows;
+        let keys = rows.shards().flat_map(|mut shard| Vec::from_iter(shard.rows().iter().map(|row| row.key)));
+        let keys: Vec<_> = keys.collect();
+        assert!(keys.iter().all(|&key| rows.shard_of(key).get(key).is_some_and(|row| row.key == key)));
+        keys.into_iter().map(|key| rows.places.target(key)).collect()
+    }
+
+    fn collect(&mut self) {
+        self.sent.extend(std::mem::take(&mut self.desk.outbox).datagrams().map(|(to, frame)| (to, frame.to_vec())));
+    }
+}
+
+/// Guests of both IP versions, at two addresses of the gateway's.
+pub fn guest(number: u16) -> Target {
+    let v4 = Ipv4Addr::new(192, 0, 2, 1);
+    let ip = *pick(&[v4.into(), v4.to_ipv6_mapped().into(), Ipv6Addr::LOCALHOST.into()], number);
+    (SocketAddr::new(ip, number / 6), Some(Ipv4Addr::new(198, 51, 100, number as u8 % 2).into()))
+}
+
+#[derive(Arbitrary, Debug)]
+enum Step {
+    Wait {
+        micros: u32,
+        shift: u8,
+    },
+    Admit(u8),
+    Import(u8),
+    Datagram(u8, Vec<u8>),
+    Genuine(u8, u16, Vec<Edit>),
+    Keepalive(u8, (u32, bool, [u8; 3], Option<u64>)),
+    /// Acknowledges the last push that went to one guest, perhaps as another.
+    Ack {
+        pushed: u8,
+        from: Option<u8>,
+        edits: Vec<Edit>,
+    },
+    Restart(Vec<Edit>),
+}
+
+/// No address that has not echoed a cookie becomes a row, or is sent more than it sent.
+pub fn gateway(data: &[u8]) {
+    let (mut office, mut admitted) = (Office::open(SCENE.start_device(), data), BTreeSet::new());
+    let (few, mut tokens) = (|number: u8| guest((number % 8).into()), BTreeMap::new());
+    for step in input::<Vec<Step>>(data).into_iter().take(24) {
+        let mut heard = None;
+        match step {
+            Step::Wait { micros, shift } => office.pass((micros >> (shift % 32)).into()),
+            Step::Admit(number) => {
+                admitted.insert(few(number));
+                office.admit(few(number));
+            }
+            Step::Import(parcel) => {
+                office.station.import(pick(&SCENE.parcels, parcel).clone());
+                office.pass(0);
+            }
+            Step::Datagram(from, frame) => heard = Some((from, frame)),
+            Step::Genuine(from, frame, edits) => heard = Some((from, edited(pick(&SCENE.frames, frame), &edits))),
+            Step::Keepalive(from, (pause_us, is_quiet, digest, heartbeat_after)) => {
+                let terms = Terms { pause_us: pause_us.into(), is_quiet, digest, heartbeat_after };
+                heard = Some((from, Control::Keepalive { id: 1, terms }.to_frame()));
+            }
+            Step::Ack { pushed, from, edits } => {
+                let digest = Terms::digest_of(office.station.node.digest());
+                let ack = Control::Ack { token: tokens.get(&few(pushed)).copied().unwrap_or_default(), digest };
+                heard = Some((from.unwrap_or(pushed), edited(&ack.to_frame(), &edits)));
+            }
+            Step::Restart(edits) => {
+                office.pass(0);
+                let (guests, file) = (office.guests(), edited(&office.file(), &edits));
+                office = Office::open(office.station, &file);
+                assert!(!edits.is_empty() || office.guests() == guests);
+            }
+        }
+        heard.iter().for_each(|(from, frame)| _ = office.take(few(*from), frame));
+        let mut owed = heard.map(|(from, frame)| (few(from), frame.len()));
+        for (to, frame) in std::mem::take(&mut office.sent) {
+            assert!(admitted.contains(&to) || owed.take().is_some_and(|(from, len)| from == to && frame.len() <= len));
+            assert!(frame.len() <= WIRE.mtu);
+            if let Some(Control::Push { token, .. }) = Control::parse(&frame) {
+                tokens.insert(to, token);
+            }
+        }
+        assert!(office.guests().is_subset(&admitted));
+    }
+}
