@@ -126,7 +126,9 @@ pub fn gateway(data: &[u8]) {
                 office.pass(0);
             }
             Step::Datagram(from, frame) => heard = Some((from, frame)),
-            Step::Genuine(from, frame, edits) => heard = Some((from, edited(pick(&SCENE.frames, frame), &edits))),
+            Step::Genuine(from, frame, edits) => {
+                heard = Some((from, edited(pick::<Vec<_>>(&SCENE.frames, frame), &edits)))
+            }
             Step::Keepalive(from, (pause_us, is_quiet, digest, heartbeat_after)) => {
                 let terms = Terms { pause_us: pause_us.into(), is_quiet, digest, heartbeat_after };
                 heard = Some((from, Control::Keepalive { id: 1, terms }.to_frame()));

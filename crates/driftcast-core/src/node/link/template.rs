@@ -42,7 +42,9 @@ pub struct PeerReport {
     pub digest: u32,
     /// The symbols that it asks for.
     pub requests: Vec<Request>,
-    /// Whether it knows the same as the node, and waits for nothing that a link would give it.
+    /// Whether it knows the same as the node, and asks for nothing.
+    pub knows_all: bool,
+    /// Whether it also has every urgent version that it knows of, so that a link would give it nothing.
     pub is_level: bool,
     /// Whether the node has a later heartbeat.
     pub lacks_heartbeat: bool,
@@ -99,15 +101,18 @@ impl Template {
 
     fn compare(&self, state: PeerState, advert: &Advert, requests: Vec<Request>) -> PeerReport {
         let (theirs, digest) = (state.standing, advert::digest_with_epoch(advert.digest, advert.epoch));
-        let lacks_urgent = theirs.urgent_digest != self.standing.urgent_digest
+        let disagrees = theirs.urgent_digest != self.standing.urgent_digest;
+        let lacks_urgent = disagrees
             || !advert.lacking.is_empty()
             || requests.iter().any(|request| request.priority == Priority::Urgent);
         let awaits = theirs.holds_back || theirs.awaits_heartbeat || advert.awaited.is_some() || !requests.is_empty();
+        let knows_all = digest == self.digest() && !disagrees && !awaits;
         PeerReport {
             state,
             digest,
             requests,
-            is_level: digest == self.digest() && !lacks_urgent && !awaits,
+            knows_all,
+            is_level: knows_all && advert.lacking.is_empty(),
             lacks_heartbeat: advert.heartbeat < self.advert.heartbeat,
             traffic: Traffic::of(lacks_urgent),
         }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use driftcast_core::Uptime;
 use driftcast_core::node::{Stock, Template};
 
-use super::push::Push;
+use super::push::{self, Push};
 use super::row::Row;
 use crate::link::control::{Digest, Terms};
 use crate::link::cookie::Cookies;
@@ -70,7 +70,7 @@ impl Bulletin {
 
     /// The bits of all pushes in progress.
     pub fn bits(&self) -> u16 {
-        self.pushes.iter().fold(0, |bits, push| bits | push.bit())
+        push::bits(&self.pushes)
     }
 
     /// Whether the heartbeat at this place in the template came after the last that the row was sent.

@@ -84,7 +84,7 @@ impl Editor {
             Arc::new(Push::new(slot, packed, bulletin.cookies.secret_for(self.pushes)))
         };
         let new: Vec<_> = packed.map(number).collect();
-        if let bits @ 1.. = new.iter().fold(0, |bits, push| bits | push.bit()) {
+        if let bits @ 1.. = push::bits(&new) {
             for mut shard in shared.rows.shards() {
                 shard.rows().iter_mut().for_each(|row| (row.done, row.served, row.misses) = (row.done & !bits, 0, 0));
             }

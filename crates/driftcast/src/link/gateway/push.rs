@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
+use std::sync::Arc;
 
 use driftcast_core::node::{Stock, Traffic, Untold};
 use driftcast_core::wire;
@@ -50,6 +51,10 @@ impl Push {
     pub fn is_named_by(&self, token: &Token, from: SocketAddr) -> bool {
         token[7] == self.slot && self.secret.has_made(&token[..7], 0, from)
     }
+}
+
+pub fn bits<'a>(pushes: impl IntoIterator<Item = &'a Arc<Push>>) -> u16 {
+    pushes.into_iter().fold(0, |bits, push| bits | push.bit())
 }
 
 /// The frames of the pushes that tell `untold`, in its order. `mtu` leaves out the header.

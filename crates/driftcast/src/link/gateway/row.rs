@@ -47,7 +47,7 @@ pub struct Row {
     pub heartbeats: u16,
     /// How much of the stocks it has been given since the last push, in leaves.
     pub served: u8,
-    /// How often since the last push it has shown another digest, and was not given a link for that.
+    /// How often since the last push it has seemed to need a link.
     pub misses: u8,
     /// Whether its last frame was a keepalive.
     pub has_just_kept_alive: bool,
@@ -86,6 +86,13 @@ impl Row {
             has_just_kept_alive: false,
             is_saved: false,
         }
+    }
+
+    /// Returns how many there had been.
+    pub fn count_miss(&mut self) -> u8 {
+        let before = self.misses;
+        self.misses = before.saturating_add(1);
+        before
     }
 
     pub fn note_heard(&mut self, now: Uptime) {

@@ -54,6 +54,7 @@ impl Guest {
     /// Marks the row as linked.
     pub(super) fn seat(row: &mut Row, traffic: Traffic) -> Self {
         let is_new = std::mem::replace(&mut row.seat, Seat::Linked) != Seat::Linked;
+        row.misses = u8::MAX;
         Self { habits: row.habits, round_trip_us: row.round_trip_us(), traffic, is_new }
     }
 }
@@ -161,8 +162,10 @@ impl Visit<'_> {
 
     fn take_ack(&mut self, token: &Token, digest: Digest) -> Option<Pass> {
         let bulletin = self.bulletin;
-        let push = bulletin.pushes.iter().find(|push| push.is_named_by(token, self.target.0))?;
-        self.row.done |= if bulletin.is_current(digest) { bulletin.bits() } else { push.bit() };
+        let place = bulletin.pushes.iter().position(|push| push.is_named_by(token, self.target.0))?;
+        // A guest that is current needs no earlier push either. An old token says nothing of a later one.
+        let (push, first) = (&bulletin.pushes[place], if bulletin.is_current(digest) { 0 } else { place });
+        self.row.done |= push::bits(bulletin.pushes.range(first..=place));
         let awaits_more = bulletin.bits() & !self.row.done != 0 || self.row.seat == Seat::Linked;
         if awaits_more { None } else { self.compare(digest, push.traffic).map(Pass::Open) }
     }
@@ -179,8 +182,7 @@ impl Visit<'_> {
     /// Returns whether a push is on its way that should bring a guest with this digest level. That is believed twice,
     /// since a keepalive and a report often come together.
     fn repair(&mut self, digest: Digest) -> bool {
-        let (bulletin, misses) = (self.bulletin, self.row.misses);
-        self.row.misses = misses.saturating_add(1);
+        let (bulletin, misses) = (self.bulletin, self.row.count_miss());
         let missed = bulletin.before.filter(|(before, _)| *before == digest).map_or(0, |(_, bits)| bits);
         let pushes = || bulletin.pushes.iter().filter(|push| push.bit() & missed != 0);
         let Habits { mtu, holds_back, .. } = self.row.habits;
@@ -214,7 +216,9 @@ impl Visit<'_> {
             self.row.done |= bulletin.bits();
         }
         let is_curious = bulletin.template.is_curious && self.shared.links.load(Ordering::Relaxed) < CURIOUS_LINKS;
-        if report.is_level && !is_curious {
+        // A guest that reports as soon as a push has come still lacks its urgent version, and reports again once it has it.
+        let is_activating = !report.is_level && report.knows_all && self.is_excused_by_push();
+        if (report.is_level || is_activating) && !is_curious {
             let mut frames = self.heartbeat_frames(report.lacks_heartbeat, is_greeting);
             let mut answer = Vec::new();
             bulletin.template.write_answer(&self.shared.config, state, &mut answer);
@@ -228,6 +232,14 @@ impl Visit<'_> {
             _ => !state.standing.holds_back && self.serve(report).is_some(),
         };
         if is_answered { None } else { self.ask_for_link(report.traffic) }
+    }
+
+    /// Whether a push is in progress or has just been repaired, and the guest has not often been excused already.
+    fn is_excused_by_push(&mut self) -> bool {
+        match self.row.count_miss() {
+            0 => locked(&self.shared.sweeps).is_busy(),
+            misses => misses <= 3,
+        }
     }
 
     /// Answers a report's requests from the stocks, if it can answer them all. It starts from each stock's end, since

@@ -7,6 +7,7 @@ use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms};
 use driftcast::link::gateway::{MAX_ROWS, Pass, Target};
 use driftcast_core::Bytes;
 use driftcast_core::node::{LinkId, Quiet};
+use driftcast_core::wire::parts;
 use driftcast_issuer::Change;
 
 use crate::checks::gateway::{Office, WIRE, guest};
@@ -125,7 +126,9 @@ impl Yard {
     fn assert_all_current_without_links(&self) {
         for (number, truck) in self.trucks.iter().enumerate() {
             assert!(truck.station.active("list").is_some_and(|active| active == self.list), "truck {number}");
-            assert_eq!((truck.station.node.digest(), &truck.passes[..]), (self.office.station.node.digest(), &[][..]));
+            assert_eq!(truck.station.node.digest(), self.office.station.node.digest());
+            let said = Vec::from_iter(truck.up.iter().flat_map(|frame| parts(frame)));
+            assert_eq!(truck.passes.first(), None, "truck {number} said {said:?}");
         }
     }
 }
@@ -147,7 +150,6 @@ fn longer_releases_and_two_in_a_row_need_no_link() {
     for releases in [&[(1_800, true)][..], &[(9_000, true)], &[(3_000, false)], &[(300, true), (300, true)]] {
         releases.iter().for_each(|&(bytes, is_urgent)| yard.publish(bytes, is_urgent));
         yard.run(10);
-        yard.trucks[0].passes.clear();
         yard.assert_all_current_without_links();
     }
 }
@@ -196,7 +198,7 @@ fn only_a_guests_own_token_for_that_push_stops_the_repeats() {
     yard.trucks[1].is_deaf = true;
     yard.publish(400, true);
     let token_of = |frame: &[u8]| frame[1..9].try_into().unwrap();
-    let others = token_of(&yard.office.sent.iter().find(|(to, _)| *to == guest(2)).unwrap().1);
+    let others: [u8; 8] = token_of(&yard.office.sent.iter().find(|(to, _)| *to == guest(2)).unwrap().1);
     let digest = Terms::digest_of(yard.office.station.node.digest());
     for token in [others, token_of(&yard.trucks[1].down[0]), [0, 0, 0, 0, 0, 0, 0, others[7]]] {
         yard.office.take(guest(1), &Control::Ack { token, digest }.to_frame());
