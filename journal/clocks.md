@@ -90,10 +90,36 @@ replay a heartbeat that matches it.
 
 ## Two clocks that go back alike
 
-In 2 of 10,500 histories (seeds 23002915 and 23003766) an age is too low. A device's clock and one issuer machine's are both set back by two days, two
-heartbeats keep pace, and the device believes the step. It then first hears a release that a right clock dated. Two runs give the device the same readings and frames:
+History seeds 23002915, 23003766 and 31001427 gave ages that were too low. This entry used to say that no design could notice that. A model that had
+written none of it read the claim, and found it false for all three.
 
-- its clock was right and was set back, as was the clock that signs heartbeats;
-- its clock was two days fast and was corrected, the heartbeats are right, and the release is from a clock that is two days fast.
+Seed 31001427, with T the true time at its start:
 
-Not believing the step would leave every corrected device's ages days too high for good. So this is a limit in the threat model. The explorer's check has no waiver for it, and still reports those seeds.
+| Step | The device |
+|---|---|
+| It is enrolled at T, with a root that is dated T | keeps T |
+| One issuer machine is set back two days, and meets it | hears a heartbeat of T - 2 days |
+| The other machine publishes at T, unheard | |
+| Its own clock is set back two days | still keeps T |
+| Three days pass, and it meets the slow machine | hears a second heartbeat in pace, believes its wall clock, and calls the release one day old, not three |
+
+The claim's other run had a device that began two days fast, and a release from a clock as fast. But that release is three days old too, so the answer was
+wrong in both runs. The run in which one day is right has a fast device and right issuers, which publish two days later. That run has other frames: its
+root cannot be dated T. A signed date is a lower bound on the time, and the device had one which the step contradicted. A device in service has many, since it hears
+right heartbeats before any clock goes back. The issuer need not even err: a relay that replays heartbeats two days late had the same effect.
+
+| Option, each worked through by reasoning | |
+|---|---|
+| Never believe a step back, as for those of under a day | A clock that was decades fast, and is set by hand, gives absurd ages for good |
+| Believe it, and give no ages until a time service confirms it | Never too low, but that same healthy device fails `--max-age` for good |
+| Refuse a step that puts any signed date in the future | One statement dated 2090 blocks every correction |
+| **Refuse it if a signed date, or a time service, has borne out the kept time** | Built. All three seeds pass |
+
+The *proven* time is the latest such date, carried on by the uptime. A date that is over a day ahead of the kept time does not count. A step of over a day is
+believed only if the proven time is nearer to the wall clock than to the kept time. Time with the power off counts only once the proof has refuted a step. Otherwise
+a hardware clock that leaps ahead at a boot would carry the proof along, and could never be corrected. The notes keep it where the last release skips it.
+
+The price is on the safe side. If a device and the issuer were both days fast and are set by hand, the device's ages stay too high until it is synchronised.
+
+Two runs remain that no design can tell apart. A device is off for three days, and its clock and the issuer's go back two days before it hears a recent date. Or it is off for one
+day, its hardware clock gains two, and it is corrected. Only the second option is right in both, by giving no age in either.

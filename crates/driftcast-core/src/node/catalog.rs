@@ -325,15 +325,26 @@ impl Catalog {
         if let Some(heartbeat) = &self.heartbeat {
             return heartbeat.time;
         }
-        let releases = self.classes.values().filter_map(|class| Some(class.newest.as_ref()?.issued));
-        let mut dates: Vec<_> = releases.chain([self.trust.root().issued]).collect();
+        let mut dates: Vec<_> = self.issue_dates().collect();
         let middle = dates.len() / 2;
         *dates.select_nth_unstable(middle).1
+    }
+
+    fn issue_dates(&self) -> impl Iterator<Item = Timestamp> {
+        let releases = self.classes.values().filter_map(|class| Some(class.newest.as_ref()?.issued));
+        releases.chain([self.trust.root().issued])
+    }
+
+    /// Gives the clock the dates of the newest statements.
+    pub fn tell_dates(&self, clock: &mut Clock, now: Uptime) {
+        let heartbeat = self.heartbeat.as_ref().map(|heartbeat| heartbeat.time);
+        self.issue_dates().chain(heartbeat).for_each(|date| clock.hear_date(now, date));
     }
 
     /// Gives the clock the time of a heartbeat that has just come. Returns whether the clock is worth saving.
     pub fn tell_time(&mut self, clock: &mut Clock, now: Uptime) -> bool {
         let before = *clock;
+        self.tell_dates(clock, now);
         self.date_heartbeats(now);
         if self.heartbeat.as_ref().is_some_and(|heartbeat| clock.hear(now, heartbeat.time)) {
             self.fresh_heartbeat = self.heartbeat.clone();

@@ -11,6 +11,9 @@ use crate::{ClassId, Timestamp, Uptime, Version, encoding, sha256};
 const FORMAT: u8 = 2;
 /// Format 2 with the rumours before it. It is written only while there are some.
 const FORMAT_WITH_RUMOURS: u8 = 3;
+/// The clock's proven time is saved among the heartbeats' dates, under this one. Earlier releases skip a date that they
+/// do not hold, and would refuse a new field.
+const PROOF: Timestamp = Timestamp(u64::MAX);
 const CHECKSUM_BYTES: usize = 8;
 
 type Confirmed = Vec<(ClassId, (Version, Timestamp))>;
@@ -33,19 +36,22 @@ pub struct Notes {
 impl Notes {
     pub fn of(catalog: &Catalog, clock: &Clock, now: Uptime) -> Self {
         let heard = catalog.classes.iter().map(|(id, class)| (*id, class.dates.saved(clock)));
+        let own = Self::of_clock(clock, now);
         Self {
-            clock: Some(clock.saved(now)),
+            clock: own.clock,
             heartbeat: catalog.heartbeat.as_ref().map(|heartbeat| heartbeat.statement().clone()),
             confirmed: catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.confirmed?))).collect(),
             heard: heard.filter(|(_, dates)| !dates.is_empty()).collect(),
-            heartbeats_heard: catalog.heartbeat_dates.saved(clock),
+            heartbeats_heard: [catalog.heartbeat_dates.saved(clock), own.heartbeats_heard].concat(),
             twin_root: catalog.twin_root.clone(),
             rumours: catalog.rumours().collect(),
         }
     }
 
     pub fn of_clock(clock: &Clock, now: Uptime) -> Self {
-        Self { clock: Some(clock.saved(now)), ..Self::default() }
+        let saved = clock.saved(now);
+        let proof = saved.proven_ms.map(|proven_ms| (PROOF, Timestamp::from_unix_ms(proven_ms)));
+        Self { clock: Some(saved), heartbeats_heard: proof.into_iter().collect(), ..Self::default() }
     }
 
     /// Gives a catalog everything but the clock. If the notes were read late, what it has heard since stands.
@@ -106,7 +112,8 @@ impl Notes {
         let notes: Self = encoding::take(&mut bytes)?;
         let lone_step = if bytes.is_empty() { LoneStep::None } else { encoding::take(&mut bytes)? };
         let twin_root = if bytes.is_empty() { None } else { Some(encoding::decode(bytes)?) };
-        Some(Self { clock: notes.clock.map(|clock| SavedClock { lone_step, ..clock }), twin_root, ..notes })
+        let proven_ms = notes.heartbeats_heard.iter().find(|(date, _)| *date == PROOF).map(|(_, it)| it.unix_ms());
+        Some(Self { clock: notes.clock.map(|clock| SavedClock { lone_step, proven_ms, ..clock }), twin_root, ..notes })
     }
 
     /// Format 1 saved how far the wall clock was behind, the time reached, and last a margin if it had one.
@@ -124,6 +131,7 @@ impl Notes {
             is_timed,
             signed: None,
             lone_step: LoneStep::None,
+            proven_ms: None,
         };
         Some(Self { clock: Some(clock), heartbeat, confirmed, ..Self::default() })
     }

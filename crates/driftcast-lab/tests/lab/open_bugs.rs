@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use driftcast_lab::explore::{explore, histories};
+use driftcast_lab::explore::explore;
 use driftcast_lab::liar::{Arena, scripted};
 use driftcast_lab::scenario::{Behaviour, HostileSpec};
 
@@ -45,10 +45,4 @@ fn a_restored_device_waits_while_its_clock_and_the_issuers_are_a_day_slow() {
 #[test]
 fn a_moment_of_full_disk_costs_a_contact_seconds() {
     expect_explorer_failure(12_000_016, "pair");
-}
-
-#[test]
-fn ages_are_too_low_if_two_clocks_go_back_alike() {
-    let failure = histories(23_002_915..23_002_916, 1, &|_, _| {}).pop().map(|(_, failure)| failure.to_string());
-    expect_failure("explore --histories --seed 23002915", failure);
 }

@@ -67,6 +67,9 @@ pub struct SavedClock {
     /// It follows the rest of the notes, and only if there is one.
     #[serde(skip)]
     pub lone_step: LoneStep,
+    /// The proven time. The notes keep it elsewhere.
+    #[serde(skip)]
+    pub proven_ms: Option<i64>,
 }
 
 impl SavedClock {
@@ -83,7 +86,7 @@ impl SavedClock {
     /// Whether sums with these numbers are safe from overflow.
     pub fn is_sane(&self) -> bool {
         let times = [self.uptime_ms, self.wall_ms, self.kept_ms, self.signed.unwrap_or_default().0];
-        times.iter().all(|ms| ms.unsigned_abs() < 1 << 58)
+        times.iter().chain(&self.proven_ms).all(|ms| ms.unsigned_abs() < 1 << 58)
     }
 }
 
@@ -98,6 +101,9 @@ pub struct Clock {
     is_timed: bool,
     /// The signed time's offset, and the newest heartbeat's own time.
     signed: Option<(i64, Timestamp)>,
+    /// The offset of the latest time that a signed date or a time service has shown. Unlike the signed time, no
+    /// heartbeat lowers it.
+    proven_ms: Option<i64>,
     pace: Pace,
     lone_step: LoneStep,
     /// How much of the kept time's advance at this start may be owed to a step that the boot undid.
@@ -108,6 +114,11 @@ pub struct Clock {
 
 pub fn millis(uptime: Uptime) -> i64 {
     (uptime.0 / 1000) as i64
+}
+
+/// Whether the wall clock has gone back by over a day, and the proven time is nearer to the kept one.
+fn refutes(proven_ms: Option<i64>, kept_ms: i64, wall_ms: i64) -> bool {
+    kept_ms > wall_ms + WILD_MS && proven_ms.is_some_and(|proven_ms| 2 * proven_ms > wall_ms + kept_ms)
 }
 
 impl Clock {
@@ -125,6 +136,7 @@ impl Clock {
             kept_ms,
             is_timed,
             signed,
+            proven_ms: None,
             pace,
             lone_step,
             doubted_ms,
@@ -159,6 +171,9 @@ impl Clock {
         let shift_ms = passed_ms.unwrap_or(if is_known { uptime_ms } else { 0 }) - uptime_ms;
         self.kept_ms = saved.kept_ms + shift_ms;
         self.signed = saved.signed.map(|(signed_ms, time)| (signed_ms + shift_ms, time));
+        // A hardware clock may leap ahead, so it carries only a proof that has already refuted a step.
+        let is_carried = is_same_boot || refutes(saved.proven_ms, saved.kept_ms, saved.wall_ms);
+        self.proven_ms = saved.proven_ms.map(|proven_ms| proven_ms + if is_carried { shift_ms } else { -uptime_ms });
         self.is_timed = saved.is_timed && passed_ms.is_some();
         let signed_lead_ms = saved.signed.filter(|_| !saved.is_timed).map_or(0, |signed| signed.0 - saved.kept_ms);
         self.lag_before_gap_ms = passed_ms.is_none().then_some(signed_lead_ms.max(0));
@@ -182,6 +197,7 @@ impl Clock {
         if now.wall_trusted {
             // A hardware clock that ran fast has carried the signed time too far as well.
             self.signed.iter_mut().for_each(|(signed_ms, _)| *signed_ms -= (self.kept_ms - wall_ms).max(0));
+            self.proven_ms = Some(wall_ms);
             self.believe_wall();
         }
         self.differs_from(&before)
@@ -202,11 +218,23 @@ impl Clock {
         (self.kept_ms, self.is_timed, self.lone_step) = (self.wall_ms, true, LoneStep::None);
     }
 
+    /// Takes the date of a statement that had been heard by `now`. One that is far ahead of the kept time does not bear
+    /// that out.
+    pub fn hear_date(&mut self, now: Uptime, date: Timestamp) {
+        let heard_ms = Some(date.unix_ms() - millis(now)).filter(|heard_ms| *heard_ms <= self.kept_ms + WILD_MS);
+        self.proven_ms = self.proven_ms.max(heard_ms);
+    }
+
+    fn is_step_refuted(&self) -> bool {
+        refutes(self.proven_ms, self.kept_ms, self.wall_ms)
+    }
+
     /// Takes the time of a new heartbeat. Returns whether it is [fresh](Self::is_fresh), or shows that it is by keeping
     /// pace with an earlier one: a stale neighbour has only one heartbeat to give.
     pub fn hear(&mut self, now: Uptime, time: Timestamp) -> bool {
         let heard_ms = time.unix_ms() - millis(now);
         let paced_ms = self.pace.hear(now, time);
+        self.hear_date(now, time);
         let agrees = |offset_ms: i64| (offset_ms - heard_ms).abs() <= SKEW_MS;
 
         // A wall clock that has been set is believed for good once a heartbeat bears it out.
@@ -216,7 +244,7 @@ impl Clock {
         // Heartbeats can be replayed at their pace, so something else must show that the kept time is the wrong one.
         let is_doubted = self.lone_step == LoneStep::Undone && 2 * heard_ms < self.wall_ms + self.kept_ms;
         let is_ahead = self.kept_ms > self.wall_ms + if is_doubted { 0 } else { WILD_MS };
-        let is_set_back = is_ahead && paced_ms.is_some() && agrees(self.wall_ms);
+        let is_set_back = is_ahead && paced_ms.is_some() && agrees(self.wall_ms) && !self.is_step_refuted();
         if is_set_forward || is_set_back {
             self.believe_wall();
         }
@@ -317,6 +345,7 @@ impl Clock {
     pub fn differs_from(&self, earlier: &Self) -> bool {
         let moved_ms = (self.wall_ms - earlier.wall_ms).abs().max((self.kept_ms - earlier.kept_ms).abs());
         (self.trust(), self.lone_step) != (earlier.trust(), earlier.lone_step)
+            || self.is_step_refuted() != earlier.is_step_refuted()
             || moved_ms.max(self.latest_ms() - earlier.latest_ms()) >= JITTER_MS
     }
 
@@ -330,6 +359,7 @@ impl Clock {
             is_timed: self.is_timed,
             signed: self.signed.map(|(signed_ms, time)| (signed_ms + uptime_ms, time)),
             lone_step: self.lone_step,
+            proven_ms: self.proven_ms.map(|proven_ms| proven_ms + uptime_ms),
         }
     }
 }

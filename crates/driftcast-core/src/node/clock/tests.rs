@@ -210,6 +210,26 @@ fn a_clock_that_began_decades_fast_is_right_once_it_is_set_and_heartbeats_bear_i
 }
 
 #[test]
+fn heartbeats_that_are_days_late_bear_out_no_step_back_from_a_time_that_was_shown_to_be_right() {
+    let late = [Pass(72 * HOUR), Hear(48 * HOUR), Pass(60 * SECOND), Hear(48 * HOUR)];
+    for proof in [Hear(0), Hear(12 * HOUR), Synchronise] {
+        for pause in [Pass(0), Restart(72 * HOUR), Reboot(72 * HOUR)] {
+            let story = [proof, Restart(72 * HOUR), Reboot(HOUR), Step(-48 * HOUR), pause];
+            let world = after(after(World::new(true, 0), &story), &late);
+            assert_eq!(world.time_ms(), Some(world.true_ms), "{proof:?} {pause:?}");
+        }
+    }
+}
+
+#[test]
+fn a_hardware_clock_that_leaps_ahead_at_a_boot_can_be_put_right_although_the_time_was_once_shown_to_be_right() {
+    let mut world = after(World::new(true, 0), &[Hear(0), Reboot(YEAR)]);
+    world.true_ms -= YEAR - SECOND;
+    let world = after(world, &[HearWrongDate(60 * YEAR), Step(-YEAR), Pass(60 * SECOND), Hear(0)]);
+    assert_eq!(world.time_ms(), Some(world.true_ms));
+}
+
+#[test]
 fn a_slow_clock_takes_the_second_of_two_live_heartbeats_for_fresh_unless_its_date_is_wrong() {
     for (error_ms, is_fresh) in [(-5 * SECOND, true), (-HOUR, true), (-YEAR, false)] {
         let mut world = after(World::new(true, error_ms), &[Pass(SECOND)]);

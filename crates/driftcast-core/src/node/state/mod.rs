@@ -81,7 +81,7 @@ impl State {
             spare.clock.filter(|saved| saved.boot == boot.id).map(|saved| Clock::new(Some(saved), boot, now));
         let files = Files::restore(&releases, trust.epoch(), spare_of_this_boot);
         let mut catalog = Catalog::restore(&config, trust, floor, active, releases, now.uptime);
-        let clock = match spare.clock.into_iter().chain(notes.clock).reduce(SavedClock::later) {
+        let mut clock = match spare.clock.into_iter().chain(notes.clock).reduce(SavedClock::later) {
             None if has_run => Clock::forgotten(boot, now),
             saved => Clock::new(saved, boot, now),
         };
@@ -89,6 +89,7 @@ impl State {
             [notes.clock, spare.clock].iter().any(|saved| saved.is_none_or(|saved| saved.boot != boot.id))
                 && clock.is_lost_at_boot();
         notes.remind(&mut catalog, &clock, now.uptime);
+        catalog.tell_dates(&mut clock, now.uptime);
         catalog.note_awaited(&clock);
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
