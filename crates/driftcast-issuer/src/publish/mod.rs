@@ -4,7 +4,7 @@ pub mod advice;
 pub mod guard;
 mod routine;
 
-use driftcast_format::statement::{BlindSpot, Lineage, Release, ReleaseBody, Trust};
+use driftcast_format::statement::{Lineage, Release, ReleaseBody, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
 use crate::build::stage::Stage;
@@ -366,15 +366,10 @@ fn plan(
     // Only the issuer overrules a revoked key by a routine release. Otherwise the field matters only if an earlier epoch
     // could have a higher urgent version, so it costs an urgent release nothing.
     let crosses_roots = urgent.epoch().max(1) < epoch;
-    let revoked_in = ledger.state.revocations.last().filter(|_| !routine::is_delegates(&ledger.trust, key));
-    // A plain revocation leaves a blind spot, from which devices go on reporting until the operator has decided.
-    let is_open = |last: &&Release| {
-        let reaches_back = |spot: &BlindSpot| Some(&spot.after.epoch()) < revoked_in;
-        !is_urgent && revoked_in <= Some(&last.decision().epoch()) && last.lineage.blind_spots.iter().any(reaches_back)
-    };
-    let revoked_before = match own.map(|(_, last)| last).filter(is_open) {
-        Some(last) => last.lineage.revoked_before,
-        None => revoked_in.copied(),
+    let revoked_before = match is_urgent {
+        _ if routine::is_delegates(&ledger.trust, key) => None,
+        true => ledger.state.revocations.last().copied(),
+        false => routine::revoked_before(ledger, class),
     };
     lineage.revoked_before = revoked_before.or(crosses_roots.then_some(1));
     Ok(Plan {

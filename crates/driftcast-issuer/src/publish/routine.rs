@@ -40,6 +40,16 @@ pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, key: 
     }
 }
 
+/// The revocation of keys that a routine release may claim. Devices give up an urgent release from before that, and
+/// report nothing, so the operator must have vouched for it: by overruling, or by an urgent release of the class since.
+pub(super) fn revoked_before(ledger: &Ledger, class: &ClassName) -> Option<u32> {
+    let overruled_in = ledger.state.revocations.difference(&ledger.state.plain_revocations).max().copied();
+    // A thief may have written the last one to a shared store.
+    let is_true =
+        |last: &Release, epoch: &u32| ledger.state.revocations.contains(epoch) && *epoch <= last.decision().epoch();
+    ledger.own(class).and_then(|(_, last)| last.lineage.revoked_before.filter(|it| is_true(last, it))).max(overruled_in)
+}
+
 /// Whether the publication starts the log of a class, as after a handover, with the very bundle that the class holds.
 fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content) -> bool {
     let is_kept = |winner: &Release| match content {
@@ -53,8 +63,8 @@ fn repeats_what_was_heard(ledger: &Ledger, class: &ClassName, content: &Content)
         && ledger.winner(class).is_some_and(is_kept)
 }
 
-/// Whether the last revocation of keys left a class undecided, since another signer may have published it. The issuer's next
-/// release overrules whatever is older than that revocation, and no device reports it.
+/// Whether the last revocation of keys left a class undecided, since another signer may have published it. A device of an
+/// earlier release gives up whatever is older than that revocation for the issuer's next one, and does not report it.
 fn is_left_by_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName) -> bool {
     let Some(&revoked_in) = ledger.state.revocations.last() else { return false };
     let was_delegated = ledger.trust.root_at(revoked_in.saturating_sub(1)).is_ok_and(|root| is_delegated(root, class));

@@ -176,6 +176,8 @@ fn hidden_since_restore(state: &State, release: &Release) -> Option<Mark> {
 /// An issuer wrote the file, so no thief is suspected of what it lists.
 pub(crate) fn learn_from_file(state: &mut State, file: &TrustFile, keys: Keys<'_>, paths: &Paths) -> Result<()> {
     state.extend_roots(&signed_roots(&file.trust)).ok_or(IssuerError::OtherFleet(paths.trust()))?;
+    // The file does not say whether the operator overruled.
+    state.plain_revocations.extend(file.revocations.iter().filter(|epoch| !state.revocations.contains(epoch)));
     state.revocations.extend(&file.revocations);
     for release in &file.newest {
         if !state.history(&release.class).knows(&Mark::from(&**release)) {

@@ -305,16 +305,19 @@ impl Machine {
         if let Some(file) = trust_file::parse(handed_out, paths)? {
             hearing::learn_from_file(&mut state, &file, &|| self.keyring(), paths)?;
         }
-        // Only a floor can show that a shared store was set back, and one that is lost may have done so. A machine that
-        // confirms nothing, such as a runner, need not keep its floor.
+        // Only a floor can show that a shared store was set back, and one that is lost may have done so. So may the
+        // original of a copy. A machine that confirms nothing, such as a runner, need not keep its floor.
         let is_restored = match &stores.remote {
             Some(_) => {
-                (is_floor_lost && self.may_sign_heartbeats(&state)?)
+                ((is_floor_lost || floor.is_copy) && self.may_sign_heartbeats(&state)?)
                     || kept.as_ref().zip(stored.as_ref()).is_some_and(|(kept, stored)| kept.is_ahead_of(stored))
             }
             None => !is_floor_sound && !is_migrated,
         };
-        if is_restored {
+        if is_restored && stores.is_cut_off {
+            // The store may hold the operator's answer to an earlier restore, which says nothing of this one.
+            state.restores.notice_another();
+        } else if is_restored {
             state.restores.notice();
         }
         let is_floor_whole = floor.is_whole && (stores.remote.is_none() || floor.address.is_some());

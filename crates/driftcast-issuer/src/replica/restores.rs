@@ -32,9 +32,13 @@ impl Restores {
     pub fn notice(&mut self) {
         let answers = || self.published.values().chain([&self.resumed, &self.heard, &self.rotated]);
         if self.found.iter().all(|found| answers().any(|answered| answered.contains(found))) {
-            // The id need only differ from every other, and nothing that is left of the state can make it.
-            self.found.insert(RandomState::new().hash_one(()));
+            self.notice_another();
         }
+    }
+
+    pub fn notice_another(&mut self) {
+        // The id need only differ from every other, and nothing that is left of the state can make it.
+        self.found.insert(RandomState::new().hash_one(()));
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -32,6 +32,9 @@ pub(crate) struct State {
     pub rotations: BTreeSet<u32>,
     /// The epochs that began with a revocation. A release from before one counts only if the newest root upholds it.
     pub revocations: BTreeSet<u32>,
+    /// Those of them in which the operator did not ask to overrule what the log may lack.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub plain_revocations: BTreeSet<u32>,
     /// The epochs for which two different roots are known.
     pub twins: BTreeSet<u32>,
     /// Those roots, as far as they are known. Earlier programs kept only the epochs.
@@ -142,6 +145,7 @@ impl State {
         merged.extend_roots(&other.roots)?;
         merged.rotations.extend(other.rotations);
         merged.revocations.extend(other.revocations);
+        merged.plain_revocations.extend(other.plain_revocations);
         merged.twins.extend(other.twins);
         merged.twin_roots.merge(other.twin_roots);
         merged.heartbeat = merged.heartbeat.max(other.heartbeat);
@@ -234,7 +238,7 @@ impl State {
     /// Drops whatever speaks of an epoch that has not begun. Only a forger writes that, and no rotation would outrank it.
     pub fn drop_forgeries(&mut self) {
         let epoch = self.roots.len() as u32;
-        for epochs in [&mut self.rotations, &mut self.revocations, &mut self.twins] {
+        for epochs in [&mut self.rotations, &mut self.revocations, &mut self.plain_revocations, &mut self.twins] {
             epochs.retain(|at| *at <= epoch);
         }
         self.twin_roots.abandoned_through = self.twin_roots.abandoned_through.min(epoch);

@@ -165,6 +165,7 @@ pub(crate) fn carry_over(
 ) -> Result<(Vec<Candidate>, Vec<Record>)> {
     let (trust, mut candidates, mut records) = (machine.trust_of(state)?, judge(machine, old, revocation), Vec::new());
     state.revocations.insert(trust.epoch());
+    state.plain_revocations.extend((!revocation.overrule).then(|| trust.epoch()));
     let version = Version::new(trust.epoch(), trust.root().issued.0);
     // What another machine has published without the store looks just like a thief's release.
     let is_log_whole = !machine.may_have_partner(&old.state);

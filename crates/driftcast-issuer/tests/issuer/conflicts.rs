@@ -215,6 +215,20 @@ fn a_machine_that_has_lost_its_floor_cannot_tell_that_the_bucket_was_not_set_bac
 }
 
 #[test]
+fn a_machine_whose_floor_is_a_copy_cannot_tell_that_the_bucket_was_not_set_back() {
+    let [v1, v2] = versions();
+    let ([first, second], _) = pair(&v1);
+    first.disk.set_identity(1);
+    first.publish("list", &v2);
+    assert!(second.vouched("list").is_some());
+    first.disk.set_identity(2);
+    first.issuer.finish().unwrap();
+    assert_eq!((first.vouched("list"), second.vouched("list")), (None, None));
+    first.issuer.resume().unwrap();
+    assert!(first.vouched("list").is_some() && second.vouched("list").is_some());
+}
+
+#[test]
 fn a_job_that_began_before_a_revocation_was_heard_fails_and_only_an_urgent_one_that_begins_after_replaces_it() {
     let [v1, deny, routine] = versions();
     let ([first, second], _) = pair(&v1);
