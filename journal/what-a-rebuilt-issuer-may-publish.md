@@ -87,16 +87,12 @@ Leaving the field out of that job would also have kept the revocation, but only 
 ## A second reading, by a model that wrote none of this
 
 - **The snapshot's two runs hold.** The root key's note is the only record outside the snapshot, and no publication writes to it. The report was weaker than it sounded:
-  a truck that was first heard after the class's next job had none to make. So a plain `revoke` now leaves a blind spot, which routine releases hand on without
-  claiming the revocation of keys. That costs each about 10 bytes until the next rotation, and the thief can raise conflicts until an urgent publication or `--overrule`.
+  a truck that was first heard after the class's next job had none to make. So a plain `revoke` now leaves a blind spot, which routine releases hand on. They claim a revocation of keys only after
+  `--overrule`, or if the class's last release did. That costs each about 10 bytes until the next rotation, and the thief can raise conflicts until an urgent publication or `--overrule`.
 - **An earlier gateway passes on no report across a rotation.** Behind one, an upgraded truck kept its revocation and failed its own status, an earlier truck gave
   it up, and `issuer status` passed. An urgent publication brought all three to one version. So gateways are upgraded first.
 - **The ported scripts are as strict.** Each only adds a flag that the issuer now asks for, and three have a stricter verdict.
-- **Both checkers' excuse for a later root is narrower.** It still goes by epochs, so it covers a delegate that a revocation has spared. The issuer's `thefts.rs` tests that case.
-- **The history explorer let the issuer refuse any routine job as unsure,** which was looser than before. Each history now ends with a job of each class, which must pass.
-  Its other changes let it take a suspected theft for an alarm, which `issuer status` does too, and settle only what was first heard after the remedy.
-- **`bench/checker` excuses such a refusal with a bucket until both machines have published urgently,** though one is enough. That can hide a needless refusal, and no undone revocation.
 
-A third model read the three rules that the second had loosened in the checkers, and accepted them. The two that excuse a refusal after a revocation of keys
-can hide only a needless refusal, and each history must still end with routine jobs that pass. The one that lets a job pass beside a revocation of keys
-requires the same class, bundle and date as an earlier decision, so nothing that the job replaces is new.
+That reader also loosened both checkers, and a third accepted the changes, on the ground that they could hide only needless refusals. That was wrong.
+Any revocation of keys excused a lost urgent release, which hid [a plain `revoke` that let a job undo one](bugs/plain-revoke-let-a-first-job-undo-a-revocation.md).
+A job could pass beside a decision that was made again, even if its machine had never seen the original. [The checkers are strict again](stricter-checkers.md).

@@ -8,9 +8,20 @@ from itertools import accumulate, combinations, pairwise
 from typing import Any
 
 from .air import BUDGET_BYTES, STAMP_BITS
+from .doubts import Doubts
 from .knowledge import FOLLOW_S, Knowledge, is_urgent
-from .office import IN_DOUBT, MAY_LACK, NO_KEY, NO_STORE, OVERTAKEN, UNREVIEWED
-from .record import BUCKET, ISSUER, STANDBY, WITNESS, Event, group
+from .office import (
+    IN_DOUBT,
+    MAY_LACK,
+    MISSED_EPOCH,
+    NO_KEY,
+    NO_STORE,
+    OVERTAKEN,
+    RESTORED,
+    UNDECIDED,
+    UNREVIEWED,
+)
+from .record import AIR, BUCKET, ISSUER, STANDBY, WITNESS, Event, group
 
 # Signed times are in centiseconds.
 TICK_S = 0.02
@@ -18,12 +29,14 @@ TICK_S = 0.02
 CLOCK_STEP_S = 1.0
 # A write that a full disk refused is tried again within this time.
 RETRY_S = 2.0
+# How long a publication without the bucket waits for a neighbour to take it.
+NEIGHBOUR_S = 30
 DAY_S = 86_400
 ISSUERS = (ISSUER, STANDBY)
 # After these faults a budget's file is older than its spending, or gone.
-LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor")
+LOSE_BUDGET = ("wipe", "wipe_all", "restore", "restore_without_floor", "restore_with_floor")
 # After these a device's disks no longer show what it had.
-FORGET = ("wipe_all", "restore_without_floor")
+FORGET = ("wipe_all", "restore_without_floor", "restore_with_floor")
 LOSE_FLOOR = (*FORGET, "lose_floor")
 # After these a device may not remember how its clock has moved.
 LOSE_CLOCK = (*FORGET, "full_disk")
@@ -40,6 +53,7 @@ class History:
         self.submitted = {(publish["cls"], publish["sha"]): publish for publish in self.of["publish"]}
         self.releases = {(one["cls"], one["version"], one["sha"]): one for one in self.of["signed"]}
         self.knowledge = Knowledge(self.of)
+        self.doubts = Doubts(self.of, self.knowledge.has_bucket)
         self.bundles = group(self.of["signed"], "cls", "sha")
         self.damage = group(self.of["damage"], "node")
         self.reads = [read for read in self.of["read"] if read["sha"]] + list(self.hook_files())
@@ -201,6 +215,8 @@ def conflicts_are_loud(history: History) -> Faults:
     for shown in history.of["verdict"]:
         if shown["code"] or shown["is_doubted"]:
             yield "status fails after the operator has done what it asks", shown
+    for shown in (shown for shown in history.of["prepared"] if shown["is_doubted"]):
+        yield "a class is still in doubt after the operator has published it", shown
     for same in group(history.of["republished"], "cls").values():
         if len(same) > len(history.of["device"]):
             yield "publishing again does not settle the class", same[-1]
@@ -211,6 +227,10 @@ def atomic_and_durable(history: History) -> Faults:
     for (node, cls), reads in group((r for r in history.of["read"] if r["via"] == "active"), "node", "cls").items():
         whole = [read for read in reads if history.bundles[cls, read["sha"]]]
         damage = [one for one in history.damage[node] if one["cls"] in (cls, None)]
+        # Only a start withdraws the bundles of a makeshift floor, the last time just after `init`.
+        spans = [one for one in history.of["makeshift"] if one["node"] == node]
+        starts = (one for one in history.of["ready"] if one["node"] == node)
+        damage += [one for one in starts if any(span["t0"] < one["t0"] < span["t1"] for span in spans)]
         for gap in (read for read in reads if not read["sha"]):
             last = max((read["t0"] for read in whole if read["t1"] < gap["t0"]), default=None)
             if last and not any(one["t1"] > last and one["t0"] < gap["t1"] for one in damage):
@@ -430,17 +450,6 @@ def publications_stand(history: History) -> Faults:
         is_revoked = any(history.suffered(node, ("revoke",), urgent["t0"], publish["t1"]) for node in ISSUERS)
         return is_revoked or not all(knowledge.are_in_order(urgent, one) for one in [publish, *others])
 
-    def may_have_forgotten(publish: Event) -> bool:
-        """Whether the issuer's records were damaged, or a bucket's keys revoked, and some machine has not published the class
-        urgently since."""
-        knowledge = history.knowledge
-        mishaps = [one for place in (*ISSUERS, BUCKET) for one in knowledge.damage[place]]
-        mishaps += history.of["keys-revoked"] if knowledge.has_bucket else []
-        losses = [one["t1"] for one in mishaps if one["t0"] < publish["t1"]]
-        since = (one for one in history.acked if max(losses, default=0) < one["t0"] and one["t1"] < publish["t0"])
-        reviewers = {one["node"] for one in since if one["cls"] == publish["cls"] and one["flags"] == ["--urgent"]}
-        return bool(losses) and len(reviewers) < (len(ISSUERS) if knowledge.has_bucket else 1)
-
     for publish in history.of["publish"]:
         during = [fault for fault in faults if fault["t0"] < publish["t1"] and publish["t0"] < fault["t1"]]
         rivals = (other for other in history.of["publish"] if other["cls"] == publish["cls"] and other is not publish)
@@ -462,11 +471,14 @@ def publications_stand(history: History) -> Faults:
                 and not history.bundles[one["cls"], one["sha"]]
                 and history.suffered(one["node"], ("rebuild",), one["t0"], publish["t1"])
             ]
+        is_doubted = MAY_LACK in publish["error"] and not is_urgent(publish)
         causes = {
             OVERTAKEN: overlaps
             or any(not history.knowledge.are_in_order(one, publish) or is_undated(one, publish) for one in apart),
             UNREVIEWED: not is_urgent(publish) and any(is_unreviewed(one, publish) for one in apart),
-            MAY_LACK: not is_urgent(publish) and MAY_LACK in publish["error"] and may_have_forgotten(publish),
+            RESTORED: is_doubted and history.doubts.may_be_restored(publish),
+            MISSED_EPOCH: is_doubted and history.doubts.may_have_missed_epoch(publish),
+            UNDECIDED: is_doubted and history.doubts.may_be_undecided(publish),
             IN_DOUBT: "begun_by" in publish,
             NO_STORE: BUCKET in history.knowledge.places(publish)
             and any(one["t0"] - CLOCK_STEP_S < publish["t1"] and publish["t0"] < one["t1"] for one in outages),
@@ -478,6 +490,25 @@ def publications_stand(history: History) -> Faults:
             yield "refused with a sound disk", publish
         if publish["code"] == 0 and publish["replied_sha"] != publish["sha"]:
             yield "the reply has another hash", publish
+
+
+def jobs_wait_for_review(history: History) -> Faults:
+    return (("taken by an issuer that had lost its floor", one) for one in history.acked if history.doubts.must_refuse(one))
+
+
+def honest_delivery(history: History) -> Faults:
+    """Both machines have a wire to the witness, so only a fault of their own keeps one of its classes from every neighbour."""
+    witnessed = next(device["classes"] for device in history.of["device"] if device["node"] == WITNESS)
+    for publish in history.acked:
+        node, t0, t1 = publish["node"], publish["t0"], publish["t1"]
+        cuts = [cut for cut in history.of["cut"] if (cut["node"], cut["of"]) == (node, AIR) and cut["t0"] < t1 and t0 < cut["t1"]]
+        is_hindered = publish["cls"] not in witnessed or bool(cuts) or history.suffered(node, ("pause", "full_disk"), t0, t1)
+        is_hindered |= any(stop["node"] == node and t0 < stop["t1"] and stop["t0"] < t1 for stop in history.of["stopped"])
+        must_wait = "--without-store" in publish["flags"] and not publish["is_warned"]
+        if publish["is_unsent"] and not (must_wait and is_hindered and t1 - t0 >= NEIGHBOUR_S):
+            yield "it gave up on a neighbour without cause", publish
+        if must_wait and not publish["is_unsent"] and any(cut["t0"] < t0 and t1 < cut["t1"] for cut in cuts):
+            yield "it succeeded, and cannot have left its machine", publish
 
 
 def decisions_survive(history: History) -> Faults:
@@ -518,5 +549,7 @@ CLAIMS: list[Claim] = [
     nothing_crashes,
     no_version_signed_twice,
     publications_stand,
+    jobs_wait_for_review,
+    honest_delivery,
     issuer_ignores_fleet,
 ]

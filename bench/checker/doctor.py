@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from . import claims
 from .claims import ISSUERS, Claim, History
-from .office import MAY_LACK, OVERTAKEN, UNREVIEWED
+from .office import MAY_LACK, MISSED_EPOCH, OVERTAKEN, RESTORED, UNDECIDED, UNREVIEWED
 from .record import AIR, BUCKET, ISSUER, STANDBY, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
@@ -35,64 +35,67 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     growth = history.of["growth"][0]
 
     yield claims.only_signed_bytes, "never signed", [at(1, file | {"sha": NOBODYS})]
-    yield claims.only_signed_bytes, "never signed", [at(1, file | {"sha": other["sha"]})]
+    yield (claims.only_signed_bytes, "never signed", [at(1, file | {"sha": other["sha"]})])
     yield claims.only_signed_bytes, "nobody submitted", [release | {"sha": NOBODYS}]
     yield claims.only_signed_bytes, "ETag", [body | {"etag": old["sha"]}]
-    yield claims.only_signed_bytes, "does not take", [file | {"node": "sensor", "cls": "maps"}]
+    yield (claims.only_signed_bytes, "does not take", [file | {"node": "sensor", "cls": "maps"}])
     yield claims.never_backward, "older", [at(1, file | {"sha": old["sha"]})]
     yield claims.never_backward, "older", [at(1, status | stale)]
     yield claims.never_backward, "older", [at(1, body | {"sha": old["sha"]})]
     urgent = at(1, accepted | {"flags": ["--urgent"]})
     revoked = file | {"node": "new-c", "sha": NOBODYS}
-    urgent, routine = urgent | {"sha": NOBODYS}, at(2, accepted | {"flags": [], "sha": SOMEBODYS, "begun_by": last})
+    urgent, routine = (urgent | {"sha": NOBODYS}, at(2, accepted | {"flags": [], "sha": SOMEBODYS, "begun_by": last}))
     early = [urgent, routine, release | {"sha": SOMEBODYS, "version": 1}]
-    yield claims.urgent_stands, "gave way", [*early, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})]
+    yield (claims.urgent_stands, "gave way", [*early, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})])
     # The routine one is made apart from the urgent one, and under a later root that revoked nothing.
     rotated = [release | {"sha": NOBODYS, "version": 90 << 40}, release | {"sha": SOMEBODYS, "version": 91 << 40}]
     rotated += [urgent, routine, at(1, {"kind": "damage", "node": urgent["node"], "cls": None, "sha": None})]
     rotated += [rotated[-1] | {"node": BUCKET}]
-    yield claims.urgent_stands, "gave way", [*rotated, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})]
+    yield (claims.urgent_stands, "gave way", [*rotated, at(3, revoked), at(4, revoked | {"sha": SOMEBODYS})])
     merged = at(5, newest | {"kind": "merged", "version": 1, "code": 0})
     yield claims.merges_keep_urgent, "did not know", [*early, merged]
-    yield claims.merges_keep_urgent, "had replaced", [early[-1], at(0, routine), urgent, merged]
+    yield (claims.merges_keep_urgent, "had replaced", [early[-1], at(0, routine), urgent, merged])
     apart = [
         {"kind": "cut", "node": node, "of": end, "refusing": last, "t0": last, "t1": last + 3}
         for node in (ISSUER, STANDBY)
         for end in (AIR, BUCKET)
     ]
     rival = at(2, accepted | {"flags": ["--without-store"], "sha": SOMEBODYS, "node": STANDBY})
-    yield claims.conflicts_are_loud, "on a conflict", [*apart, urgent | {"node": ISSUER}, rival, merged]
+    yield (claims.conflicts_are_loud, "on a conflict", [*apart, urgent | {"node": ISSUER}, rival, merged])
     yield claims.conflicts_are_loud, "done what it asks", [newest | {"code": 1}]
+    yield (claims.conflicts_are_loud, "still in doubt", [newest | {"kind": "prepared", "is_doubted": True}])
     yield claims.atomic_and_durable, "gone", [at(1, file | {"sha": None})]
+    makeshift = {"kind": "makeshift", "node": file["node"], "t0": last, "t1": last + 2}
+    yield claims.atomic_and_durable, "gone", [makeshift, at(1, file | {"sha": None})]
     for witness in (ready, status):
-        yield claims.damage_is_withdrawn, "vouched", [at(1, damage), at(2, witness), at(3, file | {"sha": NOBODYS})]
+        yield (claims.damage_is_withdrawn, "vouched", [at(1, damage), at(2, witness), at(3, file | {"sha": NOBODYS})])
     yield claims.honest_version, "no release", [status | {"sha": old["sha"]}]
     yield claims.honest_version, "state", [status | {"newest": status["version"] + 1}]
-    yield claims.honest_age, "since issue", [status | {"age_s": status["t0"] - release["issued"] - 0.1}]
+    yield (claims.honest_age, "since issue", [status | {"age_s": status["t0"] - release["issued"] - 0.1}])
     yield claims.honest_age, "no age", [status | {"age_s": None, "node": "new-c"}]
     lost = {"kind": "clock-lost", "node": "new-c"}
-    yield claims.honest_age, "no age", [at(10, lost), at(11, status | {"age_s": None, "node": "new-c"})]
-    yield claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})]
+    yield (claims.honest_age, "no age", [at(10, lost), at(11, status | {"age_s": None, "node": "new-c"})])
+    yield (claims.honest_age, "superseded", [at(1, accepted), at(2, status | {"confirmed_age_s": 0.5})])
     yield claims.honest_age, "issue time", [release | {"issued": publish["t1"] + 1}]
-    yield claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})]
+    yield (claims.converges, "not the newest", [at(1, newest | {"version": old["version"]})])
     yield claims.converges, "not the newest", [at(1, status | {"state": "fetching"})]
-    yield claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}]
+    yield (claims.converges, "ten minutes", [history.of["settled"][0] | {"late": ["sensor"]}])
     yield claims.hooks_run, "last hook", [at(1, newest | {"version": old["version"]})]
     yield claims.hooks_run, "out of order", [at(1, hook), at(2, hook | stale)]
-    yield claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}]
-    yield claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": 2_000_001})]
+    yield (claims.hooks_run, "before its bundle", [hook | {"file": old["sha"], "t0": 1, "t1": 2}])
+    yield (claims.storage_is_capped, "cap", [at(1, {"kind": "stored", "node": "sensor", "bytes": 2_000_001})])
     budget = history.of["budget"][-1]
     refill = at(2, budget | {"left_bytes": budget["left_bytes"] + 100_000})
     full = {"kind": "data-full", "node": budget["node"], "has_budget": True}
     yield claims.budgets_never_refill, "more is left", [refill]
     yield claims.budgets_never_refill, "more is left", [at(1, full), refill]
     checks = history.of["junk"][0]["frames"] // 10
-    yield claims.junk_costs_hashes, "checks", [at(1, {"kind": "counters", "signature_checks": checks})]
-    yield claims.nothing_crashes, "sensor", [at(1, {"kind": "trouble", "node": "sensor", "what": "panicked"})]
+    yield (claims.junk_costs_hashes, "checks", [at(1, {"kind": "counters", "signature_checks": checks})])
+    yield (claims.nothing_crashes, "sensor", [at(1, {"kind": "trouble", "node": "sensor", "what": "panicked"})])
     yield claims.no_version_signed_twice, "one version", [release | {"body": NOBODYS}]
-    yield claims.no_version_signed_twice, "lower version", [at(1, accepted | {"version": 1})]
-    yield claims.decisions_survive, "not in the log", [at(1, accepted), at(2, history.of["log"][-1])]
-    yield claims.publications_stand, "refused", [at(1, publish | {"code": 1, "error": "no"})]
+    yield (claims.no_version_signed_twice, "lower version", [at(1, accepted | {"version": 1})])
+    yield (claims.decisions_survive, "not in the log", [at(1, accepted), at(2, history.of["log"][-1])])
+    yield (claims.publications_stand, "refused", [at(1, publish | {"code": 1, "error": "no"})])
     overheard = publish | {"code": 1, "flags": ["--urgent"], "error": f"could undo the urgent version {newest['version']}"}
     yield claims.publications_stand, "refused", [at(1, overheard)]
     first = at(1, accepted | {"flags": ["--urgent"]})
@@ -101,11 +104,17 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     unreviewed, overtaken = (refused | {"error": words.format(first["version"])} for words in REFUSALS)
     yield claims.publications_stand, "refused", [first, review, at(3, unreviewed)]
     reviews = [review | {"node": node} for node in ISSUERS]
-    yield claims.publications_stand, "refused", [*reviews, at(3, refused | {"error": MAY_LACK})]
+    reviews += [at(3, review), at(4, damage | {"node": review["node"], "cls": None})]
+    for cause in (RESTORED, f"{MISSED_EPOCH} 1 ended", UNDECIDED):
+        yield (claims.publications_stand, "refused", [*reviews, at(5, refused | {"error": f"{cause}, {MAY_LACK}"})])
+    no_floor = at(1, {"kind": "floor-replaced", "node": accepted["node"]})
+    yield (claims.jobs_wait_for_review, "lost its floor", [no_floor, at(2, accepted | {"flags": []})])
+    yield (claims.honest_delivery, "cannot have left", [*apart, rival | {"is_unsent": False, "is_warned": False}])
+    yield (claims.honest_delivery, "gave up", [rival | {"is_unsent": True, "is_warned": False, "t1": last + 60}])
     killed = [first | {"code": -9}, {"kind": "log", "entries": [(first["cls"], first["version"], first["sha"])], "t1": last}]
-    yield claims.publications_stand, "refused", [*killed, at(2, overtaken), at(3, overtaken)]
-    yield claims.issuer_ignores_fleet, "files", [growth | {"t1": 0, "after": growth["after"] | {"guest": 9}}]
-    yield claims.issuer_ignores_fleet, "sent", [growth | {"t1": 0, "sent_bytes": growth["fetched_bytes"]}]
+    yield (claims.publications_stand, "refused", [*killed, at(2, overtaken), at(3, overtaken)])
+    yield (claims.issuer_ignores_fleet, "files", [growth | {"t1": 0, "after": growth["after"] | {"guest": 9}}])
+    yield (claims.issuer_ignores_fleet, "sent", [growth | {"t1": 0, "sent_bytes": growth["fetched_bytes"]}])
 
 
 def complaints(claim: Claim, words: str, events: list[Event]) -> int:

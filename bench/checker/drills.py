@@ -5,7 +5,6 @@ One thread deals them all, one at a time. Each drill has a class of its own, whi
 
 import os
 import random
-import shutil
 import threading
 import time
 from collections.abc import Callable, Iterator, Sequence
@@ -72,12 +71,6 @@ class OfficeFaults(Faults):
         for office in self.offices:
             office.start()
 
-    def back_up(self) -> None:
-        super().back_up()
-        backup = self.machine.backups[-1]
-        with suppress(shutil.Error):
-            shutil.copytree(self.machine.floor, backup.with_suffix(".floor"))
-
     def overlap(self) -> None:
         with self.job_under_way(self.machine, "revocations"):
             self.rng.choice(self.offices).publish("revocations", self.rng, urgent=True)
@@ -93,10 +86,10 @@ class OfficeFaults(Faults):
         with self.machine.switched_off(lose_power=False):
             self.machine.rebuild()
             self.damaged(began)
+            # A machine that joins a bucket is a new one, and has forgotten nothing.
+            if not self.machine.gate:
+                self.machine.record.add("floor-replaced", began, node=self.machine.name)
         self.come_back()
-
-    def restore_with_floor(self) -> None:
-        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.machine.backups), with_floor=True)
 
     def kill_publishers(self) -> None:
         for _ in range(3):
@@ -151,9 +144,12 @@ class OfficeFaults(Faults):
 
     def drill(self, play: Callable[[str], None], cls: str) -> None:
         """Plays one, and notes what each machine says of its class once they agree, or have had the time to."""
-        if self.machine.standing(self.machine.status(), cls)["is_doubted"]:
-            self.deliver(self.machine, cls)
+        # Each machine looks, so that none notices an earlier mishap in the middle of the drill.
+        standings = [office.standing(office.status(), cls) for office in self.offices]
+        if any(standing["is_doubted"] for standing in standings):
+            self.machine.publish_again(cls, self.rng)
         self.deliver(self.machine, cls, urgent=False)
+        self.machine.note_status("prepared", [cls])
         began = time.time()
         play(cls)
         deadline = time.time() + MERGE_S

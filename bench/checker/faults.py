@@ -151,6 +151,8 @@ class Faults:
         backup = self.machine.folder / f"backup-{time.time_ns()}"
         with suppress(shutil.Error):
             shutil.copytree(self.machine.data, backup, ignore=shutil.ignore_patterns("*.sock"))
+        with suppress(shutil.Error):
+            shutil.copytree(self.machine.floor, backup.with_suffix(".floor"))
         self.machine.backups.append(backup)
         if len(self.machine.backups) > 3:
             shutil.rmtree(self.machine.backups.pop(1))
@@ -165,7 +167,12 @@ class Faults:
             if backup and with_floor:
                 shutil.copytree(backup.with_suffix(".floor"), self.machine.floor)
             self.damaged(began)
+            if self.machine.floor in lost:
+                self.machine.record.add("floor-replaced", began, node=self.machine.name)
         self.come_back()
+
+    def restore_with_floor(self) -> None:
+        self.replace([self.machine.data, self.machine.floor], self.rng.choice(self.machine.backups), with_floor=True)
 
     def restore(self) -> None:
         self.replace([self.machine.data], self.rng.choice(self.machine.backups))
@@ -197,7 +204,7 @@ class Faults:
     def corrupt(self) -> None:
         """A third of the files, and one copy of the floor."""
         with self.machine.switched_off(lose_power=False):
-            files, copies = sorted(self.fragile()), sorted(self.machine.floor.glob("*-[ab]"))
+            files, copies = (sorted(self.fragile()), sorted(self.machine.floor.glob("*-[ab]")))
             # With one copy left, that would be the loss of the floor, which is a fault of its own.
             spare = self.rng.sample(copies, 1) if len(copies) == 2 else []
             for path in self.rng.sample(files, len(files) // 3) + spare:
@@ -207,9 +214,13 @@ class Faults:
 
 class DeviceFaults(Faults):
     machine: Device
+    # Since when the floor may be one that the daemon had to begin.
+    makeshift_since: float | None = None
 
     def deck(self) -> list[Fault]:
         own = [self.wipe, self.wipe_all, self.restore_without_floor, self.corrupt_running, self.old_parcel]
+        # The floors of an earlier build name no inode, so their copies are believed.
+        own += [self.restore_with_floor] * (not self.machine.site.earlier)
         return [*super().deck(), *own, *[self.power_cut_once_read] * 3, *[self.pause_once_read] * 2]
 
     def come_back(self) -> None:
@@ -260,15 +271,19 @@ class DeviceFaults(Faults):
         waking.join()
 
     def replace(self, lost: list[Path], backup: Path | None = None, with_floor: bool = False) -> None:
-        """A floor that the daemon had to begin withdraws the bundles at every start, so the operator does as the warning says."""
+        if self.machine.floor in lost and not self.makeshift_since:
+            self.makeshift_since = time.time()
+            self.plan(self.rng.uniform(0, 10), self.enrol)
         super().replace(lost, backup, with_floor)
-        if self.machine.floor in lost:
-            self.linger(3)
-            began = time.time()
+
+    def enrol(self) -> None:
+        """The operator runs `init` only if status asks for it. Otherwise each start must have kept the bundles."""
+        since, self.makeshift_since = self.makeshift_since, None
+        if "device init" in (self.machine.read_status().get("floor_trouble") or ""):
             with self.machine.switched_off(lose_power=False):
                 self.machine.must(*self.machine.enrolment)
-                self.damaged(began)
             self.come_back()
+            self.machine.record.add("makeshift", since, node=self.machine.name)
 
     def wipe(self) -> None:
         self.replace([self.machine.data])
@@ -281,7 +296,7 @@ class DeviceFaults(Faults):
 
     def corrupt_running(self) -> None:
         device = self.machine
-        cls, cached = self.rng.choice(device.classes), sorted(device.data.glob("cache/*"))
+        cls, cached = (self.rng.choice(device.classes), sorted(device.data.glob("cache/*")))
         for path in [*self.rng.sample(cached, len(cached) // 3), device.data / "active" / cls]:
             self.flip(path)
         device.read_api(f"/bundles/{cls}")

@@ -18,8 +18,10 @@ from .machine import Machine, Site
 from .record import STANDBY, Event
 
 # From the refusals that a sound issuer may give.
-IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = "--unheard", "began later", "is unavailable", "no intact key"
-UNREVIEWED, MAY_LACK = "could undo the urgent version", "so the fleet may have a revocation"
+IN_DOUBT, OVERTAKEN, NO_STORE, NO_KEY = ("--unheard", "began later", "is unavailable", "no intact key")
+UNREVIEWED, MAY_LACK = ("could undo the urgent version", "so the fleet may have a revocation")
+# The three causes of that last one.
+RESTORED, MISSED_EPOCH, UNDECIDED = ("rebuilt, restored or copied", "has no record of how epoch", "keys were revoked since")
 
 
 @dataclass(frozen=True)
@@ -52,7 +54,7 @@ class Office(Machine):
     def __init__(self, site: Site, name: str, links: list[str], gate: Gate | None, first: "Office | None" = None) -> None:
         """With `first`, it joins that machine's fleet."""
         super().__init__(site, name)
-        self.gate, self.place = gate, ["--floor", str(self.floor), *(["--state", STATE] if gate else [])]
+        self.gate, self.place = (gate, ["--floor", str(self.floor), *(["--state", STATE] if gate else [])])
         self.arguments = ["issuer", "run", self.data, *(f"--link={link}" for link in links)]
         self.sources: dict[str, bytes] = first.sources if first else {}
         self.acked: list[Event] = []
@@ -72,7 +74,7 @@ class Office(Machine):
         stream, old = STREAMS.get(cls, DRILL), self.sources.get(cls)
         if old is None or rng.random() < stream.rewrite_share:
             old = fresh(stream.size_bytes, rng)
-        at, removed = rng.randrange(len(old) - stream.edit_bytes), rng.randrange(stream.edit_bytes * 3 // 2)
+        at, removed = (rng.randrange(len(old) - stream.edit_bytes), rng.randrange(stream.edit_bytes * 3 // 2))
         new = old[:at] + fresh(stream.edit_bytes, rng) + old[at + removed :]
         self.sources[cls] = new
         return new
@@ -83,8 +85,9 @@ class Office(Machine):
         error = self.try_publishing(cls, rng, flags)["error"]
         if NO_STORE in error and flags:
             self.try_publishing(cls, rng, [*flags, "--without-store"])
-        # Otherwise the first restore would end the load of a class that is never urgent.
-        if MAY_LACK in error and urgent is None and not flags:
+        # Otherwise the first restore would end the load of a class that is never urgent. The operator is not always
+        # there at once, so that a refusal must also hold for the jobs that follow.
+        if MAY_LACK in error and urgent is None and not flags and rng.random() < 0.5:
             self.publish(cls, rng, urgent=True)
 
     def publish_again(self, cls: str, rng: random.Random) -> None:
@@ -112,13 +115,14 @@ class Office(Machine):
             began = time.time()
             done = self.run("issuer", "publish", self.data, cls, file, "--json", "--allow-shrink", *flags, variables=variables)
         # A release that no neighbour took in time is said to be saved, so it is held to every promise of an acknowledged one.
-        if done.returncode == 1 and "is saved on this machine" in done.stderr:
-            done.returncode = 0
+        is_unsent = done.returncode == 1 and "is saved on this machine" in done.stderr
+        done.returncode = 0 if is_unsent else done.returncode
         reply = json.loads(done.stdout) if done.returncode == 0 else {}
         sent = {"t0": began, "t1": time.time(), "cls": cls, "sha": hashlib.sha256(bundle).hexdigest(), "flags": flags}
         error = done.stderr[-1000:] if done.returncode else ""
         answer = {"version": reply.get("version"), "replied_sha": reply.get("sha256"), "error": error}
-        return sent | answer | {"code": done.returncode, "node": self.name}
+        delivery = {"is_unsent": is_unsent, "is_warned": "nothing sends it" in done.stderr}
+        return sent | answer | delivery | {"code": done.returncode, "node": self.name}
 
     def note(self, publish: Event) -> None:
         self.record.add("publish", **publish)
@@ -191,7 +195,9 @@ class Office(Machine):
     def note_status(self, kind: str, classes: list[str]) -> None:
         began, status = time.time(), self.status()
         for cls in classes:
-            self.record.add(kind, began, node=self.name, cls=cls, code=status["code"], said=status["said"], **self.standing(status, cls))
+            self.record.add(
+                kind, began, node=self.name, cls=cls, code=status["code"], said=status["said"], **self.standing(status, cls)
+            )
 
     def classes_in_doubt(self, classes: list[str]) -> Iterator[str]:
         status = self.status()

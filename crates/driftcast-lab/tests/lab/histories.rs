@@ -75,6 +75,23 @@ fn a_revocation_during_an_outage_outlasts_a_routine_release_through_the_bucket()
 }
 
 #[test]
+fn a_plain_revocation_of_keys_lets_no_job_undo_a_revocation_in_a_class_that_the_log_lacks() {
+    let cut_off = [Share, Connect { site: 1, reach: Reach::Out }];
+    let revoke = [Publish { site: 1, class: 0, urgent: true, again: false }, Meet(Who::Site(1), TRUCK)];
+    let job = Publish { site: 0, class: 0, urgent: false, again: false };
+    for apart in [&cut_off[..], &[Copy(Level::Blocks)]] {
+        holds(&[apart, &revoke, &[Revoke { site: 0, overrule: false }, job, job, MEET]].concat());
+    }
+}
+
+#[test]
+fn a_restore_during_an_outage_is_not_ended_by_the_buckets_answer_to_an_earlier_one() {
+    let doubt = [Lose(ISSUER, Parts::Floor), Share, Connect { site: 0, reach: Reach::Out }];
+    let answer = Publish { site: 1, class: 0, urgent: true, again: false };
+    holds(&[&doubt[..], &[answer, BackUp(ISSUER), PUBLISH, Restore(ISSUER, Parts::Floor, Level::Files)]].concat());
+}
+
+#[test]
 fn a_second_root_for_an_epoch_raises_an_alarm_and_a_further_rotation_heals_it() {
     let (restore, rotate) = (Restore(ISSUER, Parts::Both, Level::Blocks), Rotate { site: 0 });
     holds(&[PUBLISH, BackUp(ISSUER), rotate, MEET, restore, LoseNote, rotate, Meet(ISSUER, Who::Device(1))]);
@@ -112,6 +129,15 @@ fn a_device_whose_clock_erred_as_the_issuers_did_remembers_how_long_it_has_had_a
 }
 
 #[test]
+fn no_age_is_too_low_although_two_clocks_go_back_alike() {
+    let [truck, issuer] = [TRUCK, ISSUER].map(|of| SetClock { of, error_ms: -172_800_000 });
+    let (rightly_dated, wait) = (Publish { site: 1, class: 0, urgent: true, again: false }, Pass { ms: 259_200_000 });
+    let story = [Share, issuer, PUBLISH, MEET, rightly_dated, truck, wait];
+    holds(&[&story[..], &[MEET]].concat());
+    holds(&[&story[..], &[PowerCut(TRUCK), MEET, Pass { ms: 61_000 }, MEET]].concat());
+}
+
+#[test]
 fn a_device_that_has_lost_its_data_still_tells_the_issuer_which_decision_its_floor_keeps() {
     let forgotten = [Publish { site: 1, class: 0, urgent: false, again: false }, Meet(Who::Site(1), TRUCK)];
     holds(&[&[PUBLISH, Copy(Level::Blocks), Rotate { site: 0 }][..], &forgotten, &[Lose(TRUCK, Parts::Data)]].concat());
@@ -132,9 +158,11 @@ fn a_winner_that_is_signed_again_unaware_of_its_successor_does_not_displace_that
 
 #[test]
 fn no_conflict_outlasts_its_remedy() {
+    // These were found in histories without cards.
+    let steps = |seed| draw(seed).into_iter().filter(|step| !matches!(step, SwapCard(_))).collect::<Vec<_>>();
     let failures = [11_000_001, 11_000_451, 12_001_541, 12_001_655, 12_002_656, 22_001_231, 23_001_524]
         .into_iter()
-        .filter_map(|seed| check(&draw(seed)).map(|failure| format!("seed {seed}: {failure}")));
+        .filter_map(|seed| check(&steps(seed)).map(|failure| format!("seed {seed}: {failure}")));
     assert_eq!(Vec::from_iter(failures), [""; 0]);
 }
 

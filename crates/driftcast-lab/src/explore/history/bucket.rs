@@ -8,7 +8,7 @@ use driftcast_issuer::store::{Directory, Head, Store};
 use driftcast_store::{Access, Disk, FakeDisk, Snapshot};
 
 use super::Reach;
-use super::oracle::Known;
+use super::records::Records;
 use crate::locked;
 
 const DIR: &str = "/bucket";
@@ -18,15 +18,15 @@ type Result<T> = std::result::Result<T, IssuerError>;
 pub(super) struct Bucket {
     disk: FakeDisk,
     /// What the oracle knows to be in it.
-    pub known: Mutex<Known>,
-    backup: Mutex<Option<(Snapshot, Known)>>,
+    pub records: Mutex<Records>,
+    backup: Mutex<Option<(Snapshot, Records)>>,
 }
 
 impl Bucket {
     pub fn new() -> std::io::Result<Arc<Self>> {
         let disk = FakeDisk::new(0);
         disk.create_dir_all(DIR.as_ref(), Access::Public)?;
-        Ok(Arc::new(Self { disk, known: Mutex::default(), backup: Mutex::default() }))
+        Ok(Arc::new(Self { disk, records: Mutex::default(), backup: Mutex::default() }))
     }
 
     pub fn is_in_use(&self) -> bool {
@@ -35,14 +35,15 @@ impl Bucket {
 
     pub fn back_up(&self) {
         *locked(&self.backup) =
-            self.is_in_use().then(|| (self.disk.snapshot(DIR.as_ref()), locked(&self.known).clone()));
+            self.is_in_use().then(|| (self.disk.snapshot(DIR.as_ref()), locked(&self.records).clone()));
     }
 
-    pub fn restore(&self) {
-        if let Some((snapshot, known)) = &*locked(&self.backup) {
+    pub fn restore(&self, true_ms: i64) {
+        if let Some((snapshot, records)) = &*locked(&self.backup) {
             self.disk.remove_tree(DIR.as_ref());
             self.disk.restore(snapshot);
-            locked(&self.known).clone_from(known);
+            locked(&self.records).clone_from(records);
+            locked(&self.records).mishaps.insert(true_ms);
         }
     }
 }

@@ -1,20 +1,28 @@
 //! One device, and the audit of what it shows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use driftcast_core::Bytes;
 use driftcast_core::node::{ClassState, Config};
 use driftcast_core::statement::{Release, Trust};
+use driftcast_core::{Bytes, ClassName};
 use driftcast_issuer::ClassReport;
-use driftcast_store::{Paths, Store};
+use driftcast_store::{Access, Disk, Paths, Store};
 
 use super::machine::{Backup, Machine};
 use super::oracle::{Held, Oracle, Publication, require};
-use super::{DELEGATED_CLASS, Parts};
+use super::{DELEGATED_CLASS, Level, Parts};
+
+/// What a device's data or floor holds.
+#[derive(Clone, Default)]
+pub(super) struct Stored {
+    held: Held,
+    /// Whether a daemon may have begun it on a bare mount point, so that it gives only minimums at each start.
+    is_makeshift: bool,
+}
 
 pub(super) struct Device {
-    pub machine: Machine<Held>,
+    pub machine: Machine<Stored>,
     name: String,
     trust: Trust,
     /// What it must not go back from.
@@ -25,8 +33,13 @@ pub(super) struct Device {
     pub has_erred: bool,
     /// Whether it remembers a time at which its clock was right.
     has_the_time: bool,
-    /// Whether its floor was ever lost.
+    /// Whether its floor was ever lost, copied or out.
     pub is_floorless: bool,
+    is_card_out: bool,
+    /// The floor on the card while that is out, and otherwise the one on the mount point under it.
+    hidden_floor: Option<Backup<Stored>>,
+    /// The classes that it has shown since its disk was last tampered with.
+    must_keep: BTreeSet<ClassName>,
 }
 
 fn paths() -> Paths {
@@ -36,27 +49,71 @@ fn paths() -> Paths {
 impl Device {
     pub fn enrol(number: usize, trust: Trust, true_ms: i64) -> Result<Self> {
         let machine = Machine::new([paths().data, paths().floor]);
+        machine.disk.set_identity(0);
         Store::enrol(&machine.disk, &paths(), &trust)?;
         let (name, (had, since_ms)) = (format!("device {number}"), Default::default());
-        let mut device =
-            Self { machine, name, trust, had, since_ms, has_erred: false, has_the_time: true, is_floorless: false };
+        let mut device = Self {
+            machine,
+            name,
+            trust,
+            had,
+            since_ms,
+            has_erred: false,
+            has_the_time: true,
+            is_floorless: false,
+            is_card_out: false,
+            hidden_floor: None,
+            must_keep: BTreeSet::new(),
+        };
         device.restart(true_ms)?;
         Ok(device)
     }
 
     pub fn restart(&mut self, true_ms: i64) -> Result<()> {
         self.machine.cut_power();
+        // A floor on a bare mount point gives only minimums at each start.
+        if self.is_card_out {
+            self.machine.disk.create_dir_all(&paths().floor, Access::Public)?;
+            self.machine.contents.floor.is_makeshift = true;
+        }
+        if self.machine.contents.floor.is_makeshift {
+            self.must_keep.clear();
+        }
         self.machine.start(true_ms, &paths(), &self.trust, Config::default())
     }
 
     /// Puts back `parts` of a backup, or with none loses them.
-    pub fn restore(&mut self, backup: Option<&Backup<Held>>, parts: Parts, true_ms: i64) -> Result<()> {
+    pub fn restore(&mut self, backup: Option<&Backup<Stored>>, parts: Parts, level: Level, true_ms: i64) -> Result<()> {
         self.machine.restore(backup, parts);
         self.has_the_time &= parts == Parts::Floor || !self.has_erred;
-        self.is_floorless |= backup.is_none() && parts != Parts::Data;
         self.since_ms.clear();
-        // A floor that is old, and not missing, looks like a good one.
-        if backup.is_some() && parts != Parts::Data {
+        self.must_keep.clear();
+        if parts != Parts::Data {
+            match backup.filter(|_| level == Level::Blocks) {
+                // An old floor with its old inodes looks like a good one.
+                Some(backup) => {
+                    self.machine.disk.set_identity(backup.identity);
+                    self.forget();
+                }
+                None => {
+                    self.machine.disk.set_identity(true_ms as u64);
+                    self.is_floorless = true;
+                }
+            }
+        }
+        self.restart(true_ms)
+    }
+
+    /// What a daemon wrote on the bare mount point is there again when the card is next out.
+    pub fn swap_card(&mut self, true_ms: i64) -> Result<()> {
+        let uncovered = self.hidden_floor.replace(self.machine.back_up()?);
+        self.machine.restore(uncovered.as_ref(), Parts::Floor);
+        uncovered.iter().for_each(|floor| self.machine.disk.set_identity(floor.identity));
+        (self.is_card_out, self.is_floorless) = (!self.is_card_out, true);
+        self.since_ms.clear();
+        self.must_keep.clear();
+        if !self.is_card_out {
+            // The card's floor is an original, so only the data can show what came while it was out.
             self.forget();
         }
         self.restart(true_ms)
@@ -72,8 +129,8 @@ impl Device {
     /// From now on, holds the device only to what its disk shows.
     pub fn forget(&mut self) {
         let contents = &self.machine.contents;
-        self.had = contents.floor.clone();
-        for (class, held) in &contents.data {
+        self.had = contents.floor.held.clone();
+        for (class, held) in &contents.data.held {
             self.had.entry(class.clone()).and_modify(|had| *had = *held.max(had)).or_insert(*held);
         }
     }
@@ -82,10 +139,11 @@ impl Device {
         self.machine.disk.peek(&paths().active(&release.class))
     }
 
-    /// It has what an issuer that has met it, and raises no alarm, calls current. Without its floor it may still be waiting.
+    /// It has what an issuer that has met it calls current or a suspected theft. Without its floor it may still be waiting.
     pub fn check_agrees(&self, report: &ClassReport) -> Result<()> {
         let has = self.had.get(&report.class).map(|(version, _)| *version);
-        require(self.is_floorless || has == Some(report.version), "silent", || {
+        let is_suspected = has.is_some() && has == report.suspected_theft;
+        require(self.is_floorless || has == Some(report.version) || is_suspected, "silent", || {
             format!("{} has {has:?}, and no alarm says that it differs from {report:?}", self.name)
         })
     }
@@ -107,8 +165,14 @@ impl Device {
 
     pub fn audit(&mut self, true_ms: i64, oracle: &Oracle) -> Result<()> {
         let status = self.machine.node().status(self.machine.now(true_ms));
-        let found = driftcast_store::inspect_running(&self.machine.disk, &paths())?.state;
-        self.machine.contents.data.clear();
+        let is_makeshift = self.machine.contents.floor.is_makeshift;
+        // With any other floor, a device may show only what its next start would find.
+        let inspect = if is_makeshift { driftcast_store::inspect_running } else { driftcast_store::inspect };
+        let found = inspect(&self.machine.disk, &paths())?.state;
+        let shown: BTreeSet<_> = found.active.iter().map(|it| it.class.clone()).collect();
+        require(self.must_keep.is_subset(&shown), "durable", || format!("{} has lost an activation", self.name))?;
+        let was_shown = std::mem::replace(&mut self.must_keep, shown);
+        self.machine.contents.data.held.clear();
         for (class, status) in &status.classes {
             let (name, active) = (format!("{}: {class}", self.name), found.active.iter().find(|it| it.class == *class));
             require(status.version == active.filter(|it| !it.retires).map(|it| it.version), "status", || {
@@ -118,10 +182,14 @@ impl Device {
             let held = (active.version, oracle.check_content(&name, active, self.shown(active))?);
             if let Some(had) = self.had.insert(class.clone(), held) {
                 oracle.check_move(&name, had, held, active)?;
+                let is_reported = self.machine.node().rival_releases().any(|it| it.class == *class);
+                require(is_reported || !was_shown.contains(class) || !oracle.must_report(had, held), "silent", || {
+                    format!("{name} gave up an urgent release for a plain revocation of keys, and does not say so")
+                })?;
             }
             // A retirement leaves nothing in the data by which an old floor could be noticed.
-            self.machine.contents.data.extend((!active.retires).then(|| (class.clone(), held)));
-            self.machine.contents.floor.insert(class.clone(), held);
+            self.machine.contents.data.held.extend((!active.retires).then(|| (class.clone(), held)));
+            self.machine.contents.floor.held.insert(class.clone(), held);
             let since_ms = *self.since_ms.entry(held.1).or_insert(true_ms);
             if self.has_the_time {
                 oracle.check_ages(&name, status, held.1, since_ms, true_ms)?;

@@ -8,7 +8,7 @@ use driftcast_core::node::{Config, Node};
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::Trust;
 use driftcast_core::{Now, Uptime};
-use driftcast_store::{FakeDisk, Paths, Snapshot, Store, settle};
+use driftcast_store::{Disk, FakeDisk, Paths, Snapshot, Store, settle};
 
 use super::Parts;
 
@@ -35,6 +35,8 @@ pub(super) struct Machine<T> {
 pub(super) struct Backup<T> {
     snapshots: [Snapshot; 2],
     contents: Contents<T>,
+    /// What the files had, and have again if their blocks are put back.
+    pub identity: u64,
 }
 
 impl<T: Clone + Default> Machine<T> {
@@ -95,8 +97,10 @@ impl<T: Clone + Default> Machine<T> {
         Ok(node.export().open(store).load()?)
     }
 
-    pub fn back_up(&self) -> Backup<T> {
-        Backup { snapshots: self.dirs.each_ref().map(|dir| self.disk.snapshot(dir)), contents: self.contents.clone() }
+    pub fn back_up(&self) -> Result<Backup<T>> {
+        let identity = self.disk.identity(&self.dirs[0])?.map_or(Ok(0), |identity| identity.parse())?;
+        let snapshots = self.dirs.each_ref().map(|dir| self.disk.snapshot(dir));
+        Ok(Backup { snapshots, contents: self.contents.clone(), identity })
     }
 
     /// Puts back `parts` of a backup, or with none loses them.

@@ -9,6 +9,7 @@ mod bucket;
 mod device;
 mod machine;
 mod oracle;
+mod records;
 mod signatures;
 mod site;
 mod world;
@@ -97,6 +98,8 @@ pub enum Step {
     BackUp(Who),
     Restore(Who, Parts, Level),
     Lose(Who, Parts),
+    /// Restarts a device without its floor's storage, which leaves a bare mount point, or with it again.
+    SwapCard(Who),
     /// Puts a copy of the first site on the second machine.
     Copy(Level),
     /// Makes a site anew from its keys and a trust file, the first one or the newest.
@@ -155,6 +158,9 @@ pub fn draw(seed: u64) -> Vec<Step> {
     if rng.bool() {
         scatter(&mut steps, delegated, &mut rng);
         steps.insert(0, Step::Delegate);
+    }
+    for _ in 0..if rng.u8(..4) == 0 { 6 } else { 0 } {
+        steps.insert(rng.usize(1..=steps.len()), Step::SwapCard(Who::Device(0)));
     }
     steps
 }

@@ -11,6 +11,7 @@ use driftcast_core::statement::{Heartbeat, Release};
 use driftcast_core::{Bytes, ClassName, Version, sha256};
 
 use super::super::Failure;
+use super::records::Records;
 
 /// Publications, by their place in the true order.
 pub(super) type Known = BTreeSet<usize>;
@@ -29,6 +30,14 @@ pub(super) struct Publication {
     pub outranks: Known,
     /// The latest moment, by the true clock or by its own date, at which the issuer called it the newest.
     pub confirmed_ms: i64,
+    /// The earlier one that it makes anew, as a revocation of keys does.
+    pub remakes: Option<usize>,
+}
+
+impl Publication {
+    pub fn is_urgent(&self) -> bool {
+        self.release.urgent == self.release.version
+    }
 }
 
 #[derive(Default)]
@@ -38,6 +47,10 @@ pub(super) struct Oracle {
     signed: Vec<Release>,
     /// The epochs that began with a revocation of keys.
     pub revocations: BTreeSet<u32>,
+    /// Those for which the operator chose to replace whatever was signed elsewhere.
+    pub overrulings: BTreeSet<u32>,
+    /// The thief's publications.
+    pub forged: Known,
 }
 
 pub(super) fn require(holds: bool, kind: &str, detail: impl FnOnce() -> String) -> Result<()> {
@@ -64,7 +77,7 @@ impl Oracle {
             })?;
         }
         let confirmed_ms = at_ms.max(release.issued.unix_ms());
-        self.publications.push(Publication { release, bundle, at_ms, outranks, confirmed_ms });
+        self.publications.push(Publication { release, bundle, at_ms, outranks, confirmed_ms, remakes: None });
         Ok(self.publications.len() - 1)
     }
 
@@ -85,7 +98,22 @@ impl Oracle {
         self.publications.iter().any(|it| it.release.class == *class && it.release.urgent == version)
     }
 
-    fn is_superseded(&self, place: usize, known: &Known) -> bool {
+    /// Whether this version was signed, and an issuer with these records did not publish it.
+    pub fn is_strange(&self, class: &ClassName, version: Version, records: &Records) -> bool {
+        let signed = self.publications.iter().map(|publication| &publication.release).chain(&self.signed);
+        let bundles: BTreeSet<_> =
+            signed.filter(|it| (&it.class, it.version) == (class, version)).map(|it| it.sha256).collect();
+        bundles.len() > usize::from(records.logged.contains(&(class.clone(), version)))
+    }
+
+    /// Whether a publication is no news to one who has `seen` these.
+    pub fn is_seen(&self, place: usize, seen: &Known) -> bool {
+        seen.contains(&place)
+            || self.is_superseded(place, seen)
+            || self.publications[place].remakes.is_some_and(|original| self.is_seen(original, seen))
+    }
+
+    pub fn is_superseded(&self, place: usize, known: &Known) -> bool {
         known.iter().any(|later| self.publications[*later].outranks.contains(&place))
     }
 
@@ -124,6 +152,18 @@ impl Oracle {
         Ok(place.unwrap_or_default())
     }
 
+    /// Whether a plain revocation of keys takes an urgent publication of the epoch before off a device, unknown to its
+    /// issuer. Only the operator can tell whether that was a thief's.
+    pub fn must_report(&self, from: (Version, usize), to: (Version, usize)) -> bool {
+        let (left, taken) = (&self.publications[from.1], &self.publications[to.1]);
+        let epoch = taken.release.version.epoch();
+        taken.remakes.is_some()
+            && !self.overrulings.contains(&epoch)
+            && left.is_urgent()
+            && left.release.version.epoch() + 1 == epoch
+            && !taken.outranks.contains(&from.1)
+    }
+
     /// Checks a device's move from one version and publication to another.
     pub fn check_move(
         &self,
@@ -135,12 +175,14 @@ impl Oracle {
         require(to.0 > from.0 || to == from, "monotonic", || format!("{name} went from {from:?} to {to:?}"))?;
         let includes = |place: usize| &self.publications[place].outranks | &Known::from([place]);
         let (had, has) = (includes(from.1), includes(to.1));
-        let is_urgent =
-            |place: &usize| self.publications[*place].release.urgent == self.publications[*place].release.version;
-        // Only a revocation of its key overrules an urgent one without being or including another.
+        let is_urgent = |place: &usize| self.publications[*place].is_urgent();
         let is_rivalled = |lacked: &usize| has.difference(&includes(*lacked)).any(is_urgent);
-        let is_answered = had.difference(&has).filter(|it| is_urgent(it)).all(is_rivalled)
-            || self.revocations.iter().any(|epoch| from.0.epoch() < *epoch && *epoch <= release.decision().epoch());
+        // The operator's own urgent one gives way to a revocation of keys only at the operator's word.
+        let is_overruled = |lacked: &usize| {
+            let epochs = if self.forged.contains(lacked) { &self.revocations } else { &self.overrulings };
+            epochs.iter().any(|epoch| from.0.epoch() < *epoch && *epoch <= release.decision().epoch())
+        };
+        let is_answered = had.difference(&has).filter(|it| is_urgent(it)).all(|it| is_rivalled(it) || is_overruled(it));
         // A device knows its release's parents. It tells a more distant forebear that was signed again only by dates.
         let is_parent =
             self.publications[from.1].release.lineage.replaces.iter().flatten().any(|id| *id == release.place().id());

@@ -15,30 +15,31 @@ use driftcast_store::{Disk, Store};
 use super::bucket::{Bucket, Port};
 use super::machine::{Backup, Machine};
 use super::oracle::{Known, Oracle, require};
+use super::records::Records;
 use super::{CLASSES, Level, Parts};
 use crate::locked;
 
-/// What a site's records hold.
+/// What a site's directory or floor holds.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Records {
-    known: Known,
+pub(super) struct Kept {
+    records: Records,
     /// The classes that it has not published since files showed that it may have forgotten something.
     unsure: BTreeSet<String>,
 }
 
 pub(super) struct Site {
-    pub machine: Machine<Records>,
+    pub machine: Machine<Kept>,
     pub port: Arc<Port>,
     feed: Arc<Feed>,
-    /// Slow publications, oldest first, each with the number of publications that had been made when it began.
-    jobs: Vec<(Start, ClassName, usize)>,
+    /// Slow publications, oldest first, each with the publications that the site knew when it began.
+    jobs: Vec<(Start, ClassName, Known)>,
 }
 
 fn paths() -> Paths {
     Paths::beside("/issuer")
 }
 
-fn new_machine() -> Machine<Records> {
+fn new_machine() -> Machine<Kept> {
     Machine::new([paths().dir, paths().floor])
 }
 
@@ -61,7 +62,7 @@ impl Site {
         Self::start(machine, Port::to(bucket), true_ms)
     }
 
-    fn start(mut machine: Machine<Records>, port: Arc<Port>, true_ms: i64) -> Result<Self> {
+    fn start(mut machine: Machine<Kept>, port: Arc<Port>, true_ms: i64) -> Result<Self> {
         let issuer = Issuer::open_with(Arc::new(machine.disk.clone()), &paths().dir, |_| Ok(port.clone()))?;
         let (relay, trust) = (paths().relay(), issuer.without_store().trust()?);
         Store::enrol(&machine.disk, &relay, &trust)?;
@@ -88,37 +89,44 @@ impl Site {
     }
 
     /// Puts back `parts` of a backup, or with none loses them.
-    pub fn restore(
-        mut self,
-        backup: Option<&Backup<Records>>,
-        parts: Parts,
-        level: Level,
-        true_ms: i64,
-    ) -> Result<Self> {
+    pub fn restore(mut self, backup: Option<&Backup<Kept>>, parts: Parts, level: Level, true_ms: i64) -> Result<Self> {
         // With a bucket, the directory is only a cache.
         if self.is_shared() {
-            self.machine.contents.data = Records::default();
+            self.machine.contents.data = Kept::default();
         }
         self.machine.restore(backup, parts);
-        if parts != Parts::Data && (backup.is_none() || level == Level::Files) {
-            self.machine.disk.set_identity(true_ms as u64);
-            self.update(|records| records.unsure = CLASSES.map(String::from).into());
+        match backup.filter(|_| level == Level::Blocks) {
+            _ if parts == Parts::Data => {}
+            Some(backup) => self.machine.disk.set_identity(backup.identity),
+            None => {
+                self.machine.disk.set_identity(true_ms as u64);
+                self.note_mishap(true_ms);
+            }
         }
-        Self::start(self.machine, self.port, true_ms)
+        let mut site = Self::start(self.machine, self.port, true_ms)?;
+        if site.is_shared() && site.records().mishaps.contains(&true_ms) && site.has_heartbeat_key()? {
+            site.update(|kept| kept.records.noticed.extend([true_ms]));
+        }
+        Ok(site)
+    }
+
+    fn has_heartbeat_key(&self) -> Result<bool> {
+        let file = self.trust_file()?;
+        Ok(self.listed_keys(&file)?.iter().any(|key| key.public() == file.trust.root().heartbeat_key))
     }
 
     pub fn copy(&self, level: Level, true_ms: i64) -> Result<Self> {
-        let (machine, port) = (new_machine(), Port::to(&self.port.bucket));
-        machine.disk.set_identity(self.machine.disk.identity(&paths().dir)?.unwrap_or_default().parse()?);
+        let (machine, port, backup) = (new_machine(), Port::to(&self.port.bucket), self.machine.back_up()?);
+        machine.disk.set_identity(backup.identity);
         let blank = Self { machine, port, feed: self.feed.clone(), jobs: Vec::new() };
-        blank.restore(Some(&self.machine.back_up()), Parts::Both, level, true_ms)
+        blank.restore(Some(&backup), Parts::Both, level, true_ms)
     }
 
     /// Moves the state to the bucket, and returns this site with a second one that has joined it.
     pub fn share(mut self, true_ms: i64) -> Result<[Self; 2]> {
         self.port = Port::to(&self.port.bucket);
         self.issuer().move_to(self.port.clone())?;
-        *locked(&self.port.bucket.known) = self.known();
+        *locked(&self.port.bucket.records) = self.records();
         let first = self.restart(true_ms)?;
         let second = first.partner(true_ms)?;
         Ok([first, second])
@@ -137,6 +145,7 @@ impl Site {
 
     fn join(joining: Joining, port: Arc<Port>, file: &TrustFile, keys: &[Key], true_ms: i64) -> Result<Self> {
         let machine = new_machine();
+        machine.disk.set_identity(true_ms as u64);
         Issuer::join(Arc::new(machine.disk.clone()), &paths(), joining, file, keys)?;
         Self::start(machine, port, true_ms)
     }
@@ -175,13 +184,27 @@ impl Site {
         let held = self.listed_keys(&if is_sharing { self.trust_file()? } else { file.clone() })?;
         let joining = if is_sharing { Joining::Sharing(self.port.clone()) } else { Joining::Alone { mtu: MIN_MTU } };
         self.machine.restore(None, Parts::Both);
-        self.update(|records| records.unsure = CLASSES.map(String::from).into());
+        // A machine that joins a bucket has forgotten nothing of it.
+        if !is_sharing {
+            self.note_mishap(true_ms);
+        }
         Issuer::join(Arc::new(self.machine.disk.clone()), &paths(), joining, file, &held)?;
         Self::start(self.machine, self.port, true_ms)
     }
 
+    pub fn note_rotation(&mut self, epoch: u32) {
+        self.update(|kept| kept.records.rotations.extend([epoch]));
+    }
+
+    fn note_mishap(&mut self, true_ms: i64) {
+        self.update(|kept| {
+            kept.unsure = CLASSES.map(String::from).into();
+            kept.records.mishaps.insert(true_ms);
+        });
+    }
+
     /// With a bucket, only the floor records anything.
-    fn update(&mut self, change: impl Fn(&mut Records)) {
+    fn update(&mut self, change: impl Fn(&mut Kept)) {
         if !self.is_shared() {
             change(&mut self.machine.contents.data);
         }
@@ -189,23 +212,25 @@ impl Site {
     }
 
     /// Merges what the oracle knows of the site's records with the bucket's, as the site's next request will.
-    pub fn known(&mut self) -> Known {
+    pub fn records(&mut self) -> Records {
         let (is_shared, contents) = (self.is_shared(), &mut self.machine.contents);
         if !is_shared {
-            return &contents.data.known | &contents.floor.known;
+            contents.floor.records.merge(&contents.data.records);
+            contents.data.records.clone_from(&contents.floor.records);
+        } else if !self.port.is_out() {
+            let mut stored = locked(&self.port.bucket.records);
+            stored.merge(&contents.floor.records);
+            contents.floor.records.clone_from(&stored);
         }
-        if !self.port.is_out() {
-            let mut stored = locked(&self.port.bucket.known);
-            stored.extend(&contents.floor.known);
-            contents.floor.known.clone_from(&stored);
-        }
-        contents.floor.known.clone()
+        contents.floor.records.clone()
     }
 
-    /// A bucket is sure of itself whatever becomes of a machine.
     fn is_unsure(&self, class: &str) -> bool {
         let contents = &self.machine.contents;
-        !self.is_shared() && contents.data.unsure.contains(class) && contents.floor.unsure.contains(class)
+        match self.is_shared() {
+            true => class.parse().is_ok_and(|class| contents.floor.records.must_doubt(&class)),
+            false => contents.data.unsure.contains(class) && contents.floor.unsure.contains(class),
+        }
     }
 
     pub fn lacks_keys(&self, class: &ClassName, true_ms: i64) -> bool {
@@ -218,23 +243,18 @@ impl Site {
         Timestamp::from_unix_ms(self.machine.now(true_ms).wall_ms)
     }
 
-    pub fn begin(&mut self, class: &ClassName, oracle: &Oracle) -> Result<()> {
-        let start = unless_refused(self.issuer().begin(class))?;
-        self.jobs.extend(start.map(|start| (start, class.clone(), oracle.publications.len())));
+    pub fn begin(&mut self, class: &ClassName) -> Result<()> {
+        let (start, known) = (unless_refused(self.issuer().begin(class))?, self.records().known);
+        self.jobs.extend(start.map(|start| (start, class.clone(), known)));
         Ok(())
     }
 
     /// Commits the oldest slow publication.
     pub fn finish(&mut self, bundle: Bytes, true_ms: i64, oracle: &mut Oracle) -> Result<()> {
-        let Some((start, class, earlier)) = self.jobs.drain(..self.jobs.len().min(1)).next() else { return Ok(()) };
-        // A revocation of keys that only makes a decision from before the job again has changed nothing.
-        let is_made_again = |later: &Release| {
-            let key = |it: &Release| (it.class.clone(), it.sha256, it.issued);
-            oracle.revocations.contains(&later.version.epoch())
-                && oracle.publications[..earlier].iter().any(|it| key(&it.release) == key(later))
-        };
-        let is_rival = |later: &Release| later.class == class && !is_made_again(later);
-        let is_overtaken = self.known().range(earlier..).any(|it| is_rival(&oracle.publications[*it].release));
+        let Some((start, class, seen)) = self.jobs.drain(..self.jobs.len().min(1)).next() else { return Ok(()) };
+        let is_news =
+            |place: &usize| oracle.publications[*place].release.class == class && !oracle.is_seen(*place, &seen);
+        let is_overtaken = self.records().known.iter().any(is_news);
         let is_acknowledged = self.decide(start, (bundle, false), true_ms, oracle)?;
         require(!is_acknowledged || !is_overtaken, "overtaken", || "a slow publication undid a later one".into())
     }
@@ -255,10 +275,18 @@ impl Site {
     ) -> Result<bool> {
         let content = if bundle.is_empty() { Content::Nothing } else { Content::Bundle(bundle.clone()) };
         let decision = Decision { content, urgent, now: self.date(true_ms) };
+        let records = self.records();
         let outcome = match self.issuer().decide(start, &decision, &|_| ()) {
             Err(IssuerError::Unreviewed { class, version, .. }) if !urgent && oracle.is_urgent(&class, version) => None,
-            Err(IssuerError::Restored(_) | IssuerError::MissedEpoch { .. }) if !urgent => None,
-            Err(IssuerError::NotOverruled(_)) if !urgent && !oracle.revocations.is_empty() => None,
+            Err(IssuerError::Restored(class)) if !urgent && records.may_doubt(&class) => None,
+            Err(IssuerError::MissedEpoch { class, epoch }) if !urgent && records.has_missed(&class, epoch) => None,
+            Err(IssuerError::NotOverruled(class))
+                if !urgent
+                    && self.is_shared()
+                    && oracle.revocations.last().is_some_and(|epoch| !records.has_published_since(&class, *epoch)) =>
+            {
+                None
+            }
             Err(IssuerError::Apart) if !urgent && !self.is_shared() && self.port.bucket.is_in_use() => None,
             outcome => unless_refused(outcome)?,
         };
@@ -267,23 +295,53 @@ impl Site {
         require(urgent || !self.is_unsure(class.as_str()), "unheard", || {
             format!("an issuer that had forgotten takes a routine publication of {class}")
         })?;
-        let place = oracle.publish(made.release, bundle, true_ms, &self.known())?;
-        self.update(|records| {
-            records.known.insert(place);
-            records.unsure.remove(class.as_str());
-        });
+        if urgent {
+            self.update(|kept| {
+                kept.records.review(&class, &records.mishaps);
+                kept.unsure.remove(class.as_str());
+            });
+        }
+        self.note_publication(made.release, bundle, true_ms, oracle)?;
         Ok(true)
     }
 
-    /// A revocation that overrules makes each decision anew, with its bundle and its date.
-    pub fn note_overruling(&mut self, resigned: &[Record], oracle: &mut Oracle) -> Result<()> {
-        for release in self.trust_file()?.newest.into_iter().filter(|release| release.repeats.is_none()) {
-            let is_resigned = resigned.iter().any(|it| (&it.class, it.version) == (&release.class, release.version));
-            let key = |it: &Release| (it.class.clone(), it.sha256, it.issued);
-            let first = oracle.publications.iter().find(|it| is_resigned && key(&it.release) == key(&release));
-            let Some((bundle, at_ms)) = first.map(|first| (first.bundle.clone(), first.at_ms)) else { continue };
-            let place = oracle.publish(release, bundle, at_ms, &self.known())?;
-            self.update(|records| records.known.extend([place]));
+    fn note_publication(&mut self, release: Release, bundle: Bytes, at_ms: i64, oracle: &mut Oracle) -> Result<usize> {
+        let line = (release.class.clone(), release.version);
+        let place = oracle.publish(release, bundle, at_ms, &self.records().known)?;
+        self.update(|kept| {
+            kept.records.known.insert(place);
+            kept.records.logged.insert(line.clone());
+        });
+        Ok(place)
+    }
+
+    /// A revocation of keys repeats each decision, or makes it anew to overrule others. Either way it keeps the bundle
+    /// and the date. Without the operator's word to `overrule`, it must have no sign of a later decision.
+    pub fn note_resigned(&mut self, resigned: &[Record], overrule: bool, oracle: &mut Oracle) -> Result<()> {
+        let is_resigned =
+            |new: &Release| resigned.iter().any(|it| (&it.class, it.version) == (&new.class, new.version));
+        for release in self.trust_file()?.newest.into_iter().filter(is_resigned) {
+            let (key, known) = (|it: &Release| (it.class.clone(), it.sha256, it.issued), self.records().known);
+            let original = match release.repeats {
+                Some(_) => oracle.identify(&release),
+                None => known.iter().copied().rfind(|it| key(&oracle.publications[*it].release) == key(&release)),
+            };
+            let is_sound = original.is_some_and(|original| {
+                key(&oracle.publications[original].release) == key(&release)
+                    && (overrule || !oracle.is_superseded(original, &known))
+            });
+            require(is_sound && !self.is_unsure(release.class.as_str()), "undone", || {
+                format!(
+                    "a revocation of keys signs {} {}, which may not be the last decision",
+                    release.class, release.version
+                )
+            })?;
+            if let Some(original) = original.filter(|_| release.repeats.is_none()) {
+                let (bundle, at_ms) =
+                    (oracle.publications[original].bundle.clone(), oracle.publications[original].at_ms);
+                let place = self.note_publication(release, bundle, at_ms, oracle)?;
+                oracle.publications[place].remakes = Some(original);
+            }
         }
         Ok(())
     }
@@ -296,8 +354,8 @@ impl Site {
             unless_refused(self.feed.hear(&Heard::of(node)))?;
             let heard: Known =
                 node.newest_releases().chain(node.rival_releases()).filter_map(|it| oracle.identify(it)).collect();
-            self.update(|records| records.known.extend(&heard));
-            let known = self.known();
+            self.update(|kept| kept.records.known.extend(&heard));
+            let known = self.records().known;
             let parcel = unless_refused(self.feed.poll(self.machine.now(true_ms)))?.flatten();
             let Some(parcel) = parcel.or_else(|| self.is_shared().then(|| self.feed.cached_news())?) else {
                 return Ok(());

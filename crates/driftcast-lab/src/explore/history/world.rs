@@ -1,18 +1,19 @@
 //! Carries out a history's steps.
 
+use std::slice;
 use std::sync::Arc;
 
 use anyhow::Result;
 use driftcast_core::parcel::Parcel;
 use driftcast_core::statement::{ReleaseKey, TrustFile};
-use driftcast_core::{Bytes, ClassName, Version};
-use driftcast_issuer::{Change, ClassReport, Conflict, EpochNote, Revocation, Standing, keys};
+use driftcast_core::{Bytes, ClassName};
+use driftcast_issuer::{Change, Conflict, Contender, EpochNote, Revocation, Standing, keys};
 use driftcast_store::FakeDisk;
 use fastrand::Rng;
 
 use super::bucket::Bucket;
 use super::device::Device;
-use super::oracle::{Known, Oracle, require};
+use super::oracle::{Known, Oracle, Publication, require};
 use super::site::{Site, unless_refused};
 use super::{CLASSES, DELEGATE, DELEGATED_CLASS, DEVICES, Level, Reach, SECOND_MS, SITES, Step, THIEF, Who};
 use crate::locked;
@@ -35,8 +36,6 @@ pub(super) struct World {
     noted_epoch: u32,
     /// Whether every issuer's clock and memory have been sound, so that a fresh statement names the newest version.
     is_issuer_sound: bool,
-    /// The thief's publications.
-    forged: Known,
     passed_on: Vec<Parcel>,
     bundles: usize,
     rng: Rng,
@@ -76,7 +75,6 @@ impl World {
             offline: FakeDisk::new(0),
             noted_epoch: 1,
             is_issuer_sound: true,
-            forged: Known::new(),
             passed_on: Vec::new(),
             bundles: 0,
             rng,
@@ -100,6 +98,7 @@ impl World {
             | Step::PowerCut(Who::Device(number))
             | Step::BackUp(Who::Device(number))
             | Step::Restore(Who::Device(number), ..)
+            | Step::SwapCard(Who::Device(number))
             | Step::Lose(Who::Device(number), _) => self.befall_device(number, step)?,
             Step::LoseNote => (self.offline, self.noted_epoch) = (FakeDisk::new(0), 1),
             Step::Share if !std::mem::replace(&mut self.has_shared, true) => {
@@ -108,7 +107,7 @@ impl World {
                 }
             }
             Step::Delegate if self.true_ms == START_MS + STEP_MS => self.delegate()?,
-            Step::Share | Step::Delegate => {}
+            Step::Share | Step::Delegate | Step::SwapCard(Who::Site(_)) => {}
             Step::Steal => {
                 if let Some(site) = self.sites[0].as_ref().filter(|site| site.is_shared() && !site.port.is_out()) {
                     self.sites[THIEF] = Some(site.partner(self.true_ms)?);
@@ -121,7 +120,7 @@ impl World {
             }
             Step::BackUpBucket => self.bucket.back_up(),
             Step::RestoreBucket => {
-                self.bucket.restore();
+                self.bucket.restore(self.true_ms);
                 self.is_issuer_sound = false;
             }
             Step::Copy(level) => {
@@ -143,7 +142,7 @@ impl World {
             | Step::Rotate { site: number } => {
                 let earlier = self.oracle.publications.len();
                 self.sites[number] = self.sites[number].take().map(|site| self.befall_site(site, step)).transpose()?;
-                self.forged.extend((earlier..self.oracle.publications.len()).filter(|_| number == THIEF));
+                self.oracle.forged.extend((earlier..self.oracle.publications.len()).filter(|_| number == THIEF));
             }
         }
         for site in self.sites.iter_mut().flatten() {
@@ -184,10 +183,11 @@ impl World {
                 (device.machine.clock_error_ms, device.machine.is_synchronised) = (0, true);
                 device.regain_the_time();
             }
-            Step::BackUp(_) => device.machine.backup = Some(device.machine.back_up()),
-            Step::Lose(_, parts) => device.restore(None, parts, true_ms)?,
-            Step::Restore(_, parts, _) if device.machine.backup.is_some() => {
-                device.restore(device.machine.backup.clone().as_ref(), parts, true_ms)?;
+            Step::BackUp(_) => device.machine.backup = Some(device.machine.back_up()?),
+            Step::Lose(_, parts) => device.restore(None, parts, Level::Files, true_ms)?,
+            Step::SwapCard(_) => device.swap_card(true_ms)?,
+            Step::Restore(_, parts, level) if device.machine.backup.is_some() => {
+                device.restore(device.machine.backup.clone().as_ref(), parts, level, true_ms)?;
             }
             _ => device.restart(true_ms)?,
         }
@@ -201,7 +201,7 @@ impl World {
         match step {
             Step::SetClock { error_ms, .. } => site.machine.clock_error_ms = error_ms,
             Step::Synchronise(_) => site.machine.clock_error_ms = 0,
-            Step::BackUp(_) => site.machine.backup = Some(site.machine.back_up()),
+            Step::BackUp(_) => site.machine.backup = Some(site.machine.back_up()?),
             Step::Lose(_, parts) => return site.restore(None, parts, Level::Files, true_ms),
             Step::Restore(_, parts, level) if site.machine.backup.is_some() => {
                 let backup = site.machine.backup.clone();
@@ -219,7 +219,7 @@ impl World {
                     .iter()
                     .enumerate()
                     .rev()
-                    .filter(|(place, it)| it.release.class == class && !self.forged.contains(place));
+                    .filter(|(place, it)| it.release.class == class && !self.oracle.forged.contains(place));
                 let bundle = earlier.nth(1).filter(|_| again).map(|(_, it)| it.bundle.clone());
                 let bundle = bundle.unwrap_or_else(|| self.new_bundle());
                 site.publish(&class, (bundle, urgent), true_ms, &mut self.oracle)?;
@@ -227,7 +227,7 @@ impl World {
             Step::Retire { class: number, .. } => {
                 site.publish(&class(number)?, (Bytes::new(), false), true_ms, &mut self.oracle)?;
             }
-            Step::Begin { class: number, .. } => site.begin(&class(number)?, &self.oracle)?,
+            Step::Begin { class: number, .. } => site.begin(&class(number)?)?,
             Step::Finish { .. } => site.finish(self.new_bundle(), true_ms, &mut self.oracle)?,
             Step::Rotate { .. } => self.rotate(&mut site, Change::default())?,
             Step::Revoke { overrule, .. } => self.rotate(&mut site, revoking(overrule))?,
@@ -252,16 +252,19 @@ impl World {
         let Some(proposal) = unless_refused(proposal)? else { return Ok(()) };
         note.record(&self.offline, &proposal)?;
         let rotation = issuer.accept(&proposal)?;
-        let forged = || self.forged.iter().map(|place| &self.oracle.publications[*place].release);
+        let forged = || self.oracle.forged.iter().map(|place| &self.oracle.publications[*place].release);
         for candidate in rotation.candidates.iter().filter(|candidate| candidate.is_signed_again()) {
             let is_forged = forged().any(|it| !it.retires && it.sha256.starts_with(&candidate.decision.sha256_start));
             require(!is_forged, "laundered", || format!("a revocation signs the thief's {candidate:?}"))?;
         }
         if proposal.revokes() {
             self.oracle.revocations.insert(rotation.trust.epoch());
-            site.note_overruling(&rotation.resigned, &mut self.oracle)?;
+            let overrule = change.revocation.is_some_and(|it| it.overrule);
+            self.oracle.overrulings.extend(overrule.then(|| rotation.trust.epoch()));
+            site.note_resigned(&rotation.resigned, overrule, &mut self.oracle)?;
         }
         let epoch = rotation.trust.epoch();
+        site.note_rotation(epoch);
         require(epoch > std::mem::replace(&mut self.noted_epoch, epoch), "forked", || {
             format!("a second root was signed for epoch {epoch}, against the root key's note")
         })?;
@@ -310,11 +313,16 @@ impl World {
         status.classes.retain(|report| !lost.contains(&report.class));
         let is_split = self.devices.iter().any(|device| device.machine.node().trust().root() != status.trust.root());
         require(!is_split || status.has_twin_roots, "forked", || "the fleet is split, and no alarm says so".into())?;
-        let is_quiet = |report: &&ClassReport| {
-            report.standing == Standing::Current && report.conflict.is_none() && report.suspected_theft.is_none()
-        };
-        for report in status.classes.iter().filter(|_| !is_split).filter(is_quiet) {
-            self.devices.iter().try_for_each(|device| device.check_agrees(report))?;
+        let records = site.records();
+        for report in &status.classes {
+            require(
+                report.suspected_theft.is_none_or(|it| self.oracle.is_strange(&report.class, it, &records)),
+                "needless",
+                || format!("the issuer suspects a theft without cause: {report:?}"),
+            )?;
+            if !is_split && report.standing == Standing::Current && report.conflict.is_none() {
+                self.devices.iter().try_for_each(|device| device.check_agrees(report))?;
+            }
         }
         if was_robbed || status.has_twin_roots || site.lacks_keys(&class(0)?, self.true_ms) {
             // Every device has been heard, so a later root that the note knows of never reached one.
@@ -324,39 +332,64 @@ impl World {
                 Change { unheard: true, ..if was_robbed { revoking(true) } else { Change::default() } },
             )?;
         }
-        let heard: Vec<_> = site.known().iter().map(|it| self.oracle.publications[*it].release.version).collect();
+        let heard = site.records().known;
         self.sites[0] = Some(site);
         let mut first = self.publish_each_class()?;
-        // A parcel carries a release that a root has left behind only once another has displaced it, which is after the remedy.
-        let remedy = self.oracle.publications[first].release.version;
-        let is_news = |version: &Version| version.epoch() < remedy.epoch() && !heard.contains(version);
-        if let Some(issuer) = self.sites[0].as_ref().map(Site::issuer) {
-            let mut has_news_won = false;
-            for report in issuer.status()?.classes {
-                let Some(Conflict { winner: Some(winner), losers, .. }) = report.conflict else { continue };
-                let over: Vec<_> = losers.iter().map(|loser| loser.version).collect();
-                if is_news(&winner.version) {
-                    has_news_won = true;
-                } else if over.iter().all(is_news) {
-                    issuer.settle_over(&report.class, winner.version, &over)?;
-                }
-            }
-            // A fast clock has dated it after the remedy, so the issuer asks for one more publication.
-            if has_news_won {
-                first = self.publish_each_class()?;
-            }
+        if self.settle_late_news(first, &heard)? {
+            first = self.publish_each_class()?;
         }
         for status in self.sites.iter().flatten().map(|site| site.issuer().status()) {
             let status = status?;
             let is_quiet = !status.has_twin_roots && status.classes.iter().all(|report| report.conflict.is_none());
             require(is_quiet, "convergence", || format!("an alarm outlasts its remedy: {:?}", status.classes))?;
         }
-        let remedies = &self.oracle.publications[first..];
-        self.devices.iter().try_for_each(|device| device.check_settled(self.true_ms, remedies))?;
+        self.check_settled(&self.oracle.publications[first..])?;
         self.check_jobs_pass()
     }
 
-    /// While things go wrong the oracle lets any routine job be refused as unsure, so this shows that those refusals end.
+    /// A parcel carries a release that a root has left behind only once another has displaced it, which is after the
+    /// remedies from `first` on. Returns whether one has beaten its remedy, so that the issuer asks for one more.
+    fn settle_late_news(&self, first: usize, heard: &Known) -> Result<bool> {
+        let Some(issuer) = self.sites[0].as_ref().map(Site::issuer) else { return Ok(false) };
+        let ((earlier, remedies), reports) = (self.oracle.publications.split_at(first), issuer.status()?.classes);
+        let mut has_news_won = false;
+        for remedy @ Publication { release, .. } in remedies {
+            let news = |side: &Contender| {
+                let mut unheard = (0..first).filter(|it| !heard.contains(it)).map(|it| &earlier[it]);
+                unheard.find(|Publication { release: it, .. }| {
+                    (&it.class, it.version) == (&release.class, side.version)
+                        && it.sha256.starts_with(&side.sha256_start)
+                        && it.version.epoch() < release.version.epoch()
+                })
+            };
+            let conflict = reports.iter().find(|it| it.class == release.class).and_then(|it| it.conflict.as_ref());
+            let Some(Conflict { winner: Some(winner), losers, .. }) = conflict else {
+                self.check_settled(slice::from_ref(remedy))?;
+                continue;
+            };
+            // Only a revocation that a fast clock has dated after the remedy may beat it.
+            let is_later = |it: &Publication| it.is_urgent() && it.release.issued > release.issued;
+            if news(winner).is_some_and(|won| is_later(won) || won.outranks.iter().any(|it| is_later(&earlier[*it]))) {
+                has_news_won = true;
+                continue;
+            }
+            self.check_settled(slice::from_ref(remedy))?;
+            require(
+                winner.version == release.version && losers.iter().all(|it| news(it).is_some()),
+                "convergence",
+                || format!("a conflict of {} outlasts its remedy: {conflict:?}", release.class),
+            )?;
+            let over: Vec<_> = losers.iter().map(|loser| loser.version).collect();
+            issuer.settle_over(&release.class, winner.version, &over)?;
+        }
+        Ok(has_news_won)
+    }
+
+    fn check_settled(&self, remedies: &[Publication]) -> Result<()> {
+        self.devices.iter().try_for_each(|device| device.check_settled(self.true_ms, remedies))
+    }
+
+    /// Every refusal of a routine job must end with the remedy.
     fn check_jobs_pass(&mut self) -> Result<()> {
         let (first, Some(mut site)) = (self.oracle.publications.len(), self.sites[0].take()) else { return Ok(()) };
         for number in 0..CLASSES.len() {
