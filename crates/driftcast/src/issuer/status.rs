@@ -43,7 +43,9 @@ impl StatusArgs {
             }
             status => (status?, None),
         };
-        if let Some(trouble) = relay_trouble(issuer) {
+        let relay = relay_report(issuer);
+        let down_mirrors: Vec<_> = relay.iter().flat_map(describe_down_mirrors).collect();
+        if let Some(trouble) = relay.and_then(|report| report.status.storage_trouble) {
             eprintln!("warning: the daemon cannot keep its copy of a release, so devices may be waiting: {trouble}");
         }
         let failure = outage.or_else(|| if may_write { store_failure(issuer) } else { issuer.check_store().err() });
@@ -65,6 +67,7 @@ impl StatusArgs {
                 "suspected_theft": classes.iter().any(is_suspect) || unrecorded.is_some_and(|it| it.suspected_theft),
                 "classes": classes,
                 "leftover_classes": status.leftovers,
+                "mirror_failures": down_mirrors,
             });
             writeln!(out, "{json}")?;
         } else {
@@ -74,6 +77,7 @@ impl StatusArgs {
         }
         let mut alarms = alarms(&status);
         alarms.extend(unrecorded.map(describe_unrecorded).into_iter().chain(daemon.and_then(run::outdated)));
+        alarms.extend(down_mirrors);
         if let Some(failure) = failure {
             alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
             return Err(failure.into());
@@ -141,9 +145,14 @@ fn key_warnings(issuer: &Issuer, root: &RootBody) -> impl Iterator<Item = String
 }
 
 /// `None` also if no daemon answers.
-fn relay_trouble(issuer: &Issuer) -> Option<String> {
+fn relay_report(issuer: &Issuer) -> Option<Report> {
     let answer = control::call(&issuer.paths().relay().data, Request::Status, RELAY_PATIENCE).ok()??;
-    serde_json::from_slice::<Report>(&answer).ok()?.status.storage_trouble
+    serde_json::from_slice(&answer).ok()
+}
+
+fn describe_down_mirrors(report: &Report) -> impl Iterator<Item = String> {
+    let down = report.transports.iter().filter(|it| !it.up && it.name.starts_with(crate::mirror::NAME_START));
+    down.filter_map(|it| Some(format!("the {} is not up to date: {}", it.name, it.problem.as_ref()?)))
 }
 
 /// A sentence for each reason why devices may not have what this issuer takes them to have.

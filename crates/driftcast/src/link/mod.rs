@@ -165,7 +165,9 @@ impl Link {
             Medium::Kiss { line, first_rate_bps } => {
                 tnc::Tnc::new(line, *first_rate_bps, waker).map(|tnc| Box::new(tnc) as _)
             }
-            Medium::Mirror(source) => https::Https::new(source, waker).map(|https| Box::new(https) as _),
+            Medium::Mirror(source) => {
+                https::Https::new(source, spec.budget_bytes_per_day, waker).map(|https| Box::new(https) as _)
+            }
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;

@@ -62,9 +62,12 @@ pub struct LinkSpec {
     pub mtu: usize,
     /// Its budget, if it has one.
     pub budget_bytes_per_day: Option<u64>,
-    /// How long the NAT on the way to a UDP peer keeps an idle entry.
+    /// How long the NAT keeps an entry. Ten minutes cut an idle month from 4.8 to 1.3 MB. The default is short, since a
+    /// time that is too long delays revocations, so raise it only to what the carrier states. See `journal/idle-trucks.md`.
     pub nat_us: u64,
-    /// How often to ask a UDP peer for a heartbeat. `None` if the peer should send each one unasked.
+    /// How often to ask for a heartbeat, if not every one is wanted. 15 minutes cut an idle month from 17 to 4.8 MB. It is off
+    /// without a tight budget, since a unit that relays must pass fresh heartbeats on. Set it on trucks that pay by the byte.
+    /// See `journal/idle-trucks.md`.
     pub confirm_us: Option<u64>,
     /// Whether the budget also pays for the classes that the device does not take.
     pub relays_all: bool,

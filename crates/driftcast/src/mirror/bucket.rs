@@ -52,7 +52,7 @@ impl Site for Bucket {
         Ok(self.store.swap(self.last_head.as_ref(), new)?)
     }
 
-    fn get(&mut self, path: &str) -> Result<Option<Bytes>> {
+    fn get(&mut self, path: &str, _: usize) -> Result<Option<Bytes>> {
         Ok(self.store.get(path)?)
     }
 

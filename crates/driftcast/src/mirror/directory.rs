@@ -67,7 +67,7 @@ impl Site for Directory {
     }
 
     fn head(&mut self) -> Result<Option<Bytes>> {
-        self.last_head = self.get(HEAD)?;
+        self.last_head = self.get(HEAD, MAX_FILE_BYTES)?;
         Ok(self.last_head.clone())
     }
 
@@ -78,7 +78,7 @@ impl Site for Directory {
             Err(TryLockError::WouldBlock) => return Ok(false),
             locked => locked?,
         }
-        if self.get(HEAD)? != self.last_head {
+        if self.get(HEAD, MAX_FILE_BYTES)? != self.last_head {
             return Ok(false);
         }
         // Web servers make the ETag from the length and the time in whole seconds, so no two heads may share a second.
@@ -89,9 +89,9 @@ impl Site for Directory {
         Ok(true)
     }
 
-    fn get(&mut self, path: &str) -> Result<Option<Bytes>> {
+    fn get(&mut self, path: &str, most_bytes: usize) -> Result<Option<Bytes>> {
         let (path, mut bytes) = (self.root.join(path), Vec::new());
-        let read = File::open(&path).and_then(|file| file.take(MAX_FILE_BYTES as u64 + 1).read_to_end(&mut bytes));
+        let read = File::open(&path).and_then(|file| file.take(most_bytes as u64 + 1).read_to_end(&mut bytes));
         Ok(if_present(read).with_context(|| format!("cannot read {}", path.display()))?.map(|_| bytes.into()))
     }
 

@@ -5,6 +5,7 @@
 mod bucket;
 mod directory;
 mod leftovers;
+mod scrub;
 mod server;
 mod site;
 mod writer;
@@ -19,6 +20,9 @@ use driftcast_core::statement::FleetId;
 use self::directory::Directory;
 use self::site::Site;
 use crate::daemon::{Handle, Setup};
+
+/// How the name of each mirror begins, among the links of a report.
+pub const NAME_START: &str = "mirror ";
 
 #[derive(Debug, Args)]
 pub struct MirrorArgs {
@@ -59,7 +63,7 @@ impl MirrorArgs {
     fn sites(&self, setup: &Setup, issuers: Option<&str>) -> Result<Vec<(String, Box<dyn Site>)>> {
         let mut sites = Vec::<(String, _)>::new();
         for place in &self.mirror {
-            let name = format!("mirror {}", place.trim_end_matches('/'));
+            let name = format!("{NAME_START}{}", place.trim_end_matches('/'));
             ensure!(sites.iter().all(|(other, _)| *other != name), "{name} is given twice");
             let others = self.mirror.iter().filter(|other| *other != place && !other.contains("://")).map(Path::new);
             let own: Vec<_> = others.chain([&*setup.paths.data, &*setup.paths.floor]).collect();
@@ -87,7 +91,7 @@ impl Mirrors {
     /// Their threads end when the daemon stops.
     pub fn start(mut self, handle: &Handle) -> Result<()> {
         if let Some(listener) = self.listener {
-            let name = format!("mirror at {}", listener.local_addr()?);
+            let name = format!("{NAME_START}at {}", listener.local_addr()?);
             self.sites.push((name, Box::new(server::start(listener, self.memory_bytes)?)));
         }
         self.sites.into_iter().try_for_each(|(name, site)| writer::start(name, site, handle.clone()))

@@ -22,8 +22,8 @@ pub trait Site: Send {
     /// Replaces the head in one step, if it is still what [`Self::head`] last gave, and says whether it did.
     fn swap_head(&mut self, new: Bytes) -> Result<bool>;
 
-    /// A small file, or `None` if there is none.
-    fn get(&mut self, path: &str) -> Result<Option<Bytes>>;
+    /// A file, or `None` if there is none. One that has more than `most_bytes` may be cut short after those.
+    fn get(&mut self, path: &str, most_bytes: usize) -> Result<Option<Bytes>>;
 
     /// Saves a file durably. No reader sees a part of it.
     fn put(&mut self, path: &str, bytes: Bytes) -> Result<()>;

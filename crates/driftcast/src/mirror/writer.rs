@@ -15,6 +15,7 @@ use driftcast_core::statement::{Release, Statement, Trust};
 use tracing::{info, warn};
 
 use super::leftovers::Leftovers;
+use super::scrub::{Content, Scrub};
 use super::site::{self, Block, Site};
 use crate::daemon::Handle;
 use crate::link::TransportReport;
@@ -41,6 +42,7 @@ struct Writer {
     /// When each of the node's releases was first seen.
     seen_at: BTreeMap<StatementFile, Instant>,
     leftovers: Leftovers,
+    scrub: Scrub,
     started_at: Instant,
     races: u32,
     /// The blocks that could not be written, with the cause and when to try again.
@@ -49,8 +51,19 @@ struct Writer {
 
 pub fn start(name: String, site: Box<dyn Site>, handle: Handle) -> Result<()> {
     let (files, verified, seen_at, leftovers, races, unwritten) = Default::default();
-    let writer =
-        Writer { site, handle, files, verified, seen_at, leftovers, started_at: Instant::now(), races, unwritten };
+    let scrub = Scrub::new();
+    let writer = Writer {
+        site,
+        handle,
+        files,
+        verified,
+        seen_at,
+        leftovers,
+        scrub,
+        started_at: Instant::now(),
+        races,
+        unwritten,
+    };
     std::thread::Builder::new().name("mirror".into()).spawn(move || writer.run(&name))?;
     Ok(())
 }
@@ -103,7 +116,8 @@ impl Writer {
         };
         let trust = self.longest_chain(&offer.trust, old.as_ref())?;
         let theirs = self.releases_of(old.as_ref(), &trust, &mut files)?;
-        let old_heartbeats = self.site.get(HEARTBEATS)?.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
+        let old_heartbeats =
+            self.site.get(HEARTBEATS, MAX_FILE_BYTES)?.and_then(|bytes| Heartbeats::from_bytes(&bytes).ok());
         let known = offer.heartbeats.iter().chain(old_heartbeats.iter().flat_map(|old| &old.0));
         let heartbeats = merge_heartbeats(&trust, known.cloned());
 
@@ -136,15 +150,39 @@ impl Writer {
 
         let payloads = releases.iter().chain(&intended).flat_map(|release| release.payloads());
         let blocks = payloads.flat_map(BlockFile::all).map(|file| file.path());
-        let named = statements.map(|statement| StatementFile::of(statement).path()).chain(blocks).collect();
+        let named = statements.clone().map(|statement| StatementFile::of(statement).path()).chain(blocks).collect();
         let expired = self.leftovers.expired(&files, &named, Instant::now());
         self.site.remove(&expired)?;
+        if is_written && self.scrub.due_in().is_zero() {
+            self.mend_damage(offer, statements, &releases)?;
+        }
         self.files = (!is_written && expired.is_empty()).then_some(files);
         Ok(match (is_written, unripe.is_empty()) {
             (false, _) => Duration::ZERO,
             (true, false) => RIPENING / 4,
-            (true, true) => MEND_PERIOD,
+            (true, true) => self.scrub.due_in(),
         })
+    }
+
+    fn mend_damage<'a>(
+        &mut self,
+        offer: &Offer,
+        statements: impl Iterator<Item = &'a Statement>,
+        releases: &[Release],
+    ) -> Result<()> {
+        let statement = |it: &Statement| (StatementFile::of(it).path(), Content::Statement(it.to_bytes().into()));
+        let mut contents: BTreeMap<_, _> = statements.map(statement).collect();
+        for file in releases.iter().flat_map(|release| release.payloads()).flat_map(BlockFile::all) {
+            if let Some(merkle_cap) = offer.payloads.get(&file.spec.id).cloned() {
+                contents
+                    .insert(file.path(), Content::Block(Block { file, merkle_cap, storage: self.handle.storage() }));
+            }
+        }
+        for (path, right) in self.scrub.damaged(&mut *self.site, &contents) {
+            warn!("the mirror's file {path} is damaged, and is written again");
+            self.site.put(&path, right)?;
+        }
+        Ok(())
     }
 
     /// Whether no other writer has added to the head since this one's last step.
@@ -162,7 +200,7 @@ impl Writer {
     }
 
     fn read(&mut self, file: StatementFile) -> Result<Option<Statement>> {
-        Ok(self.site.get(&file.path())?.and_then(|bytes| file.open(&bytes)))
+        Ok(self.site.get(&file.path(), MAX_FILE_BYTES)?.and_then(|bytes| file.open(&bytes)))
     }
 
     /// The node's roots, and any later ones that another writer has left.

@@ -1,12 +1,13 @@
 //! Requests to one mirror, directly or through a proxy. Every wait has a limit, and no redirect is followed.
 
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use driftcast_core::mirror::{FormatError, MAX_FILE_BYTES};
+use driftcast_core::mirror::{FormatError, HEAD, MAX_FILE_BYTES};
 use driftcast_store::locked;
 use http_body_util::{BodyExt, Empty};
 use hyper::body::{Body, Bytes, Incoming};
@@ -34,6 +35,12 @@ const LEAST_BYTES: usize = 1_000;
 const STALE_LIMIT: Duration = Duration::from_secs(5);
 const MAX_BUFFER_BYTES: usize = 65_536;
 const MAX_TOKEN_BYTES: u64 = 8_192;
+/// A server can fill the receive window unasked, so with a small budget the window is at most this part of a day's.
+const WINDOWS_IN_BUDGET: u64 = 16;
+/// The system's own first window is no larger, and grows only as bytes are read.
+const USUAL_WINDOW_BYTES: u64 = 131_072;
+/// The window after a page that was not a mirror's, which is about two packets.
+const WARY_WINDOW_BYTES: usize = 1_500;
 
 type Sender = SendRequest<Empty<Bytes>>;
 
@@ -44,6 +51,9 @@ pub struct Client {
     tls: Option<Arc<ClientConfig>>,
     token: Option<PathBuf>,
     idle: Mutex<Option<Sender>>,
+    window_bytes: Option<usize>,
+    /// Whether a long page that is not a mirror's has come since the last file that was.
+    is_wary: AtomicBool,
     pub network: watch::Receiver<u64>,
     pub tally: Arc<Tally>,
     /// See [`tls`].
@@ -72,14 +82,17 @@ impl std::fmt::Display for Refusal {
 }
 
 impl Client {
-    pub fn new(source: &Source, network: watch::Receiver<u64>) -> Result<Self> {
+    pub fn new(source: &Source, budget_bytes: Option<u64>, network: watch::Receiver<u64>) -> Result<Self> {
         let (base, signed_s) = (source.url.parse::<Uri>()?, Arc::<AtomicU64>::default());
         let proxy = proxy_for(&base)?;
         let schemes = [Some(&base), proxy.as_ref().map(Intercept::uri)].map(|uri| uri.and_then(Uri::scheme_str));
         let tls = schemes.contains(&Some("https")).then(|| tls::config(source.ca.as_deref(), signed_s.clone()));
         source.token.as_deref().map(read_token).transpose()?;
         let (tls, token) = (tls.transpose()?.map(Arc::new), source.token.clone());
-        Ok(Self { base, proxy, tls, token, idle: Mutex::default(), network, tally: Arc::default(), signed_s })
+        let window_bytes = budget_bytes.map(|bytes| bytes / WINDOWS_IN_BUDGET);
+        let window_bytes = window_bytes.filter(|bytes| *bytes < USUAL_WINDOW_BYTES).map(|bytes| bytes as usize);
+        let (idle, is_wary, tally) = Default::default();
+        Ok(Self { base, proxy, tls, token, idle, window_bytes, is_wary, network, tally, signed_s })
     }
 
     /// Asks for a file of the mirror. The server may take `wait` longer to answer than otherwise.
@@ -92,9 +105,10 @@ impl Client {
         let mut idle = locked(&self.idle).take();
         let (sender, response) = loop {
             let (is_reused, request) = (idle.is_some(), self.request(path, header.clone())?);
+            let is_narrow = !is_reused && self.is_wary.load(Relaxed);
             let mut sender = match idle.take() {
                 Some(sender) => sender,
-                None => self.connect().await?,
+                None => self.connect(is_narrow.then_some(WARY_WINDOW_BYTES).or(self.window_bytes)).await?,
             };
             let began = Instant::now();
             let exchange = async {
@@ -102,18 +116,21 @@ impl Client {
                 sender.send_request(request).await
             };
             match timeout(wait + ANSWER_LIMIT, exchange).await {
-                Ok(Ok(response)) => break (sender, response),
+                // A window cannot be widened enough once the connection is open, so a narrow one is used once.
+                Ok(Ok(response)) => break ((!is_narrow).then_some(sender), response),
                 Ok(Err(_)) if is_reused && began.elapsed() < STALE_LIMIT => {}
                 Ok(Err(error)) => return Err(error).context("no answer came"),
                 Err(_) => bail!("no answer came in {} s", (wait + ANSWER_LIMIT).as_secs()),
             }
         };
         let owed = (LEAST_BYTES, Instant::now() + ANSWER_LIMIT);
-        let mut reply = Reply { client: self, sender: Some(sender), response, owed };
+        let mut reply = Reply { client: self, sender, response, owed };
         let Some(error) = complaint(&reply.response) else { return Ok(reply) };
         // A new connection costs more than to read a short page.
         if reply.response.body().size_hint().upper().is_some_and(|bytes| bytes <= LEAST_BYTES as u64) {
             let _ = timeout(STALE_LIMIT, reply.whole(b"")).await;
+        } else if !error.is::<Refusal>() || path.starts_with(HEAD) {
+            self.is_wary.store(true, Relaxed);
         }
         Err(error)
     }
@@ -132,8 +149,8 @@ impl Client {
         Ok(request)
     }
 
-    async fn connect(&self) -> Result<Sender> {
-        let opened = timeout(ANSWER_LIMIT, self.open(Dialer::new(self.tally.clone()))).await;
+    async fn connect(&self, window_bytes: Option<usize>) -> Result<Sender> {
+        let opened = timeout(ANSWER_LIMIT, self.open(Dialer::new(self.tally.clone(), window_bytes))).await;
         let opened = opened.unwrap_or_else(|_| Err(anyhow!("no answer came in {} s", ANSWER_LIMIT.as_secs())));
         opened.with_context(|| match self.proxy.as_ref().and_then(|proxy| proxy.uri().authority()) {
             Some(proxy) => format!("cannot connect through the proxy {proxy}"),
@@ -184,6 +201,7 @@ impl Reply<'_> {
             };
             let Some(frame) = frame else {
                 *locked(&self.client.idle) = self.sender.take();
+                self.client.is_wary.fetch_and(complaint(&self.response).is_some(), Relaxed);
                 return Ok(None);
             };
             let Ok(bytes) = frame.map_err(|_| anyhow!("the answer was cut short"))?.into_data() else { continue };
@@ -202,7 +220,8 @@ impl Reply<'_> {
             ensure!(body.len() + bytes.len() <= MAX_FILE_BYTES, FormatError::TooLong);
             body.extend_from_slice(&bytes);
             if body.len() >= start.len() && !body.starts_with(start) {
-                break;
+                self.client.is_wary.store(true, Relaxed);
+                return Ok(body);
             }
         }
         Ok(body)

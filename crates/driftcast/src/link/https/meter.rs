@@ -53,13 +53,15 @@ impl Tally {
 #[derive(Clone)]
 pub struct Dialer {
     tally: Arc<Tally>,
+    /// About how much the server can send that is never read, if that is limited.
+    window_bytes: Option<usize>,
     /// Its own address and its peer's, once it is open.
     ends: Arc<OnceLock<(IpAddr, SocketAddr)>>,
 }
 
 impl Dialer {
-    pub fn new(tally: Arc<Tally>) -> Self {
-        Self { tally, ends: Arc::default() }
+    pub fn new(tally: Arc<Tally>, window_bytes: Option<usize>) -> Self {
+        Self { tally, window_bytes, ends: Arc::default() }
     }
 
     /// Whether packets to the peer would no longer leave from the connection's address. It sends nothing.
@@ -82,9 +84,10 @@ impl Service<Uri> for Dialer {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let (Self { tally, ends }, mut connector) = (self.clone(), HttpConnector::new());
+        let (Self { tally, window_bytes, ends }, mut connector) = (self.clone(), HttpConnector::new());
         connector.enforce_http(false);
         connector.set_nodelay(true);
+        connector.set_recv_buffer_size(window_bytes);
         connector.set_keepalive(Some(PROBE_GAP));
         connector.set_keepalive_interval(Some(PROBE_RETRIES.0));
         connector.set_keepalive_retries(Some(PROBE_RETRIES.1));

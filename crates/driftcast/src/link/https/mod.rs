@@ -44,14 +44,15 @@ pub struct Https {
 impl Source {
     /// Fails if its token, its certificates or a proxy variable cannot be used.
     pub fn check(&self) -> Result<()> {
-        Client::new(self, watch::channel(0).1).map(drop)
+        Client::new(self, None, watch::channel(0).1).map(drop)
     }
 }
 
 impl Https {
-    pub fn new(source: &Source, waker: &Waker) -> Result<Self> {
+    pub fn new(source: &Source, budget_bytes: Option<u64>, waker: &Waker) -> Result<Self> {
         let ((asker, questions), (network, mut changes)) = (channel(), watch::channel(0));
-        let session = Session::new(source.clone(), Client::new(source, changes.clone())?, asker, waker.clone());
+        let session =
+            Session::new(source.clone(), Client::new(source, budget_bytes, changes.clone())?, asker, waker.clone());
         let (health, tally) = (session.health.clone(), session.client.tally.clone());
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let run = async move {

@@ -142,7 +142,7 @@ impl Site for Served {
         Ok(true)
     }
 
-    fn get(&mut self, path: &str) -> Result<Option<Bytes>> {
+    fn get(&mut self, path: &str, _: usize) -> Result<Option<Bytes>> {
         Ok(if let Some(File::Small(bytes)) = locked(&self.shelf.files).get(path) { Some(bytes.clone()) } else { None })
     }
 

@@ -262,13 +262,25 @@ fn an_answer_that_overdraws_the_budget_stops_no_poll() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_login_page_takes_no_day_over_its_budget() {
     let rig = Rig::new();
     rig.web.behave(|_, _| Answer::new(200, vec![b' '; 60_000]));
     let truck = rig.truck("truck", &[&format!("{}&budget=8kB", rig.web.link())]);
     truck.wait_for_problem("login page");
-    assert!(truck.device.link_count("received_bytes") <= 8_000, "an open bug");
+    assert!(truck.device.link_count("received_bytes") <= 8_000);
+}
+
+#[test]
+fn a_login_page_is_paid_for_in_full_only_once_and_the_mirror_is_used_when_it_has_gone() {
+    let rig = Rig::new();
+    rig.publish("maps", &noise(300_000, 1), &[]);
+    rig.web.behave(|_, _| Answer::new(200, vec![b' '; 40_000]));
+    let truck = rig.truck("truck", &[&format!("{}&budget=10MB", rig.web.link())]);
+    wait_until("it has asked six times", || rig.web.requests("head").len() >= 6);
+    let (received, requests) = (truck.device.link_count("received_bytes"), rig.web.requests("head").len() as u64);
+    assert!(received <= 45_000 + 6_000 * requests, "{received} bytes in {requests} requests");
+    rig.web.behave(Answer::honest);
+    truck.device.wait_for("maps", &noise(300_000, 1));
 }
 
 #[test]

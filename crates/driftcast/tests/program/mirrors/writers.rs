@@ -111,6 +111,34 @@ fn a_mirror_that_cannot_be_written_shows_in_status_and_catches_up() {
 }
 
 #[test]
+fn issuer_status_fails_while_a_mirror_cannot_be_written() {
+    let rig = Rig::new();
+    let passes = || rig.fleet.issuer("status").output().unwrap().status.success();
+    wait_until("there is a head", || head(&rig.dir).is_some());
+    fs::write(rig.dir.join("payloads"), "").unwrap();
+    rig.fleet.publish("list", &list(1_000, 0));
+    wait_until("status fails", || !passes());
+    fails(&mut rig.fleet.issuer("status"), "mirror is not up to date");
+    fs::remove_file(rig.dir.join("payloads")).unwrap();
+    wait_until("status passes", passes);
+}
+
+#[test]
+fn damaged_payloads_and_statements_are_written_again() {
+    let fleet = Fleet::new();
+    let (dir, version) = (fleet.path("mirror"), fleet.publish("maps", &noise(100_000, 1)));
+    let start = |device| Truck::start(device, NO_LINKS, |command| _ = command.arg("--mirror").arg(&dir));
+    let writer = start(fleet.holder("gateway", "maps", &noise(100_000, 1)));
+    wait_for_release(&dir, version);
+    writer.daemon.stop();
+    let paths = ["payloads", "statements"].into_iter().flat_map(|name| fs::read_dir(dir.join(name)).unwrap());
+    let files: Vec<_> = paths.map(|it| it.unwrap().path()).map(|path| (fs::read(&path).unwrap(), path)).collect();
+    files.iter().for_each(|(bytes, path)| fs::write(path, vec![0; bytes.len()]).unwrap());
+    let _writer = start(writer.device);
+    wait_until("each file is right", || files.iter().all(|(bytes, path)| fs::read(path).unwrap() == *bytes));
+}
+
+#[test]
 #[ignore = "needs root"]
 fn a_release_that_does_not_fit_the_disk_leaves_room_for_a_revocation() {
     let fleet = Fleet::new();
