@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """The contact that revocations need on the beam of `day-real`, for many trucks that have no other link.
 
-beam_day.py [--lab PROGRAM] [--seeds N...] [--hours N] [--trucks N] [--jobs N]
+beam_day.py [--lab PROGRAM] [--seeds N...] [--hours N] [--trucks N] [--jobs N] [--loss SHARE] [--junk BEHAVIOUR]
 
 The beam serves about 4% of that day's trucks, and they are nearly all of its slowest 1%. So the day's C99 is about the
 C75 that this prints. Each seed publishes what `day-real` does with that seed, and runs in seconds.
@@ -34,6 +34,12 @@ def plan_day(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     plan.rows = []
     plan.devices("truck", "t", args.trucks, classes=["revocations"])
     plan.meet(0, plan.duration, "sat", "issuer", "beam")
+    if args.loss is not None:
+        plan.tables = [(title, it | {"loss": args.loss} if title == "[links.sat]" else it) for title, it in plan.tables]
+    if args.junk:
+        plan.devices("truck", "h", 1)
+        plan.meet(0, plan.duration, "sat", "h0", "beam")
+        plan.hostile("h0", args.junk, 50)
     revoked_s = [table["at_s"] for _, table in plan.tables if table.get("urgent")]
     returns: list[float] = []
     while len(returns) < args.trucks:
@@ -81,6 +87,8 @@ def main() -> None:
     parser.add_argument("--hours", type=float, default=3)
     parser.add_argument("--trucks", type=int, default=500)
     parser.add_argument("--jobs", type=int, default=4, help="how many seeds run at once")
+    parser.add_argument("--loss", type=float, help="the share of frames lost, in place of the day's")
+    parser.add_argument("--junk", help="the behaviour of a flooder that adds 50 frames to each of the beam's")
     args = parser.parse_args()
     rows = []
     with ProcessPoolExecutor(args.jobs) as pool:

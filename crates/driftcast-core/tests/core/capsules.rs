@@ -1,6 +1,6 @@
 //! Capsules: a small release in one frame on any link, or in a few shards on a beam.
 
-use driftcast_core::capsule::{Capsule, Name};
+use driftcast_core::capsule::Capsule;
 use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_core::statement::Statement;
 
@@ -24,14 +24,6 @@ fn device(signer: &Signer, kind: LinkKind) -> Device {
 fn capsule(published: &Published, stream: &[u8]) -> Capsule {
     let release = &published.release;
     Capsule::new(release.class.id(), release.log_start, stream, &release.pack(true).unwrap(), 290).unwrap()
-}
-
-fn chain(capsule: Capsule) -> impl Iterator<Item = Vec<u8>> {
-    (0..=u8::MAX).cycle().scan(Name::default(), move |last, point| {
-        let mut frame = Vec::new();
-        *last = capsule.write_shard(&mut frame, point, &[*last]);
-        Some(frame)
-    })
 }
 
 #[test]
@@ -86,7 +78,7 @@ fn false_bytes_under_a_genuine_statement_are_never_stored_and_need_no_second_rea
     let mut truck = device(&signer, LinkKind::ReceiveOnly).holding(&versions[2]);
     let lie = |truck: &mut Device, flip: u8| {
         let altered = [&stream[..stream.len() - 1], &[stream[stream.len() - 1] ^ flip]].concat();
-        chain(capsule(newest, &altered)).take(2).for_each(|frame| truck.hear(&frame));
+        shards(capsule(newest, &altered)).take(2).for_each(|frame| truck.hear(&frame));
     };
     lie(&mut truck, 1);
     let (changes, refused) = (truck.files().changes, truck.node.counters().refused.bad_capsules);
@@ -98,7 +90,7 @@ fn false_bytes_under_a_genuine_statement_are_never_stored_and_need_no_second_rea
     assert!(truck.files().active.values().all(|(release, _)| *release == versions[2].release));
 
     truck.files().reads_fail = false;
-    chain(capsule(newest, stream)).take(2).for_each(|frame| truck.hear(&frame));
+    shards(capsule(newest, stream)).take(2).for_each(|frame| truck.hear(&frame));
     assert!(truck.has(newest));
 }
 
@@ -110,7 +102,7 @@ fn junk_shards_fill_a_bounded_memory() {
     let held = allocation_counter::measure(|| {
         for seed in 0..30_000 {
             let junk = Capsule::new(name("revocations").id(), seed, &noise(seed, 900), &[], 300).unwrap();
-            chain(junk).take(1).for_each(|frame| truck.hear(&frame));
+            shards(junk).take(1).for_each(|frame| truck.hear(&frame));
         }
     });
     assert!((1_000_000..3_000_000).contains(&held.bytes_max), "{held:?}");

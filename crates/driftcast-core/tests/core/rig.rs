@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 
+use driftcast_core::capsule::{Capsule, Name};
 use driftcast_core::node::{ClassStatus, Config, Lane, LinkConfig, LinkId, LinkKind, Node};
 use driftcast_core::parcel::{Parcel, ParcelPayload};
 use driftcast_core::payload::{
@@ -267,6 +268,15 @@ pub fn forgeries(signer: &Signer, genuine: &Published, count: u64, bits: u8) -> 
         wire::statement_frames(&statement, 1400).unwrap().remove(0)
     };
     (0..count).map(forge).collect()
+}
+
+/// Endless frames of one shard each, which names the one before.
+pub fn shards(capsule: Capsule) -> impl Iterator<Item = Vec<u8>> {
+    (0..=u8::MAX).cycle().scan(Name::default(), move |last, point| {
+        let mut frame = Vec::new();
+        *last = capsule.write_shard(&mut frame, point, &[*last]);
+        Some(frame)
+    })
 }
 
 #[derive(Default)]

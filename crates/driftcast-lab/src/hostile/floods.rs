@@ -8,6 +8,7 @@ use fastrand::Rng;
 use super::arsenal::{Derived, Purpose};
 use super::choice::Choice;
 use super::frames::{self, Aim, Battery, Cycle, Frames};
+use super::shards::{ShardForger, Tactic};
 use super::{Arsenal, Hostile};
 
 /// Small enough to stay in the cache. Random frames are windows of it, of any start and length.
@@ -17,7 +18,7 @@ static NOISE: LazyLock<Vec<u8>> = LazyLock::new(|| {
     noise
 });
 
-/// Random bytes, and symbols with a true proof and a wrong payload.
+/// Random bytes, symbols with a true proof and a wrong payload, and shards with a true header.
 pub(super) struct Junk {
     mtu: usize,
     rng: Rng,
@@ -25,23 +26,29 @@ pub(super) struct Junk {
     battery: Derived<Battery>,
     /// The last frame of symbols overheard. Its proof may end at an anchor that the neighbours already trust.
     overheard: Vec<u8>,
+    shards: ShardForger,
 }
 
 impl Junk {
     pub fn new(mtu: usize, rng: Rng) -> Self {
-        Self { mtu, rng, aim: Aim::default(), battery: Derived::NONE, overheard: Vec::new() }
+        let shards = ShardForger::new(&[Tactic::Altered, Tactic::Successor, Tactic::FalseBytes]);
+        Self { mtu, rng, aim: Aim::default(), battery: Derived::NONE, overheard: Vec::new(), shards }
     }
 }
 
 impl Hostile for Junk {
     fn overhear(&mut self, _: u64, frame: &[u8]) {
         self.aim.overhear(frame);
+        self.shards.overhear(frame);
         if wire::parts(frame).any(|part| matches!(part, Part::Branch { branch, .. } if branch.has_symbols)) {
             frame.clone_into(&mut self.overheard);
         }
     }
 
     fn frame<'a>(&'a mut self, _: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
+        if self.shards.write(arsenal, &mut self.rng, out).is_some() {
+            return out;
+        }
         let battery = self.battery.get(arsenal, |all| Battery::new(all.current_targets(), Choice::Sample, self.mtu));
         match self.rng.u8(..8) {
             0..3 => {}
@@ -96,20 +103,32 @@ pub(super) struct Replayer {
     old: Derived<(Cycle, Battery)>,
     /// The old heartbeats, and the counter of the one that outdated them.
     heartbeats: Option<(u64, Cycle)>,
+    shards: ShardForger,
 }
 
 impl Replayer {
     pub fn new(mtu: usize, rng: Rng) -> Self {
-        Self { mtu, rng, aim: Aim::default(), old: Derived::NONE, heartbeats: None }
+        Self {
+            mtu,
+            rng,
+            aim: Aim::default(),
+            old: Derived::NONE,
+            heartbeats: None,
+            shards: ShardForger::new(&[Tactic::Replayed]),
+        }
     }
 }
 
 impl Hostile for Replayer {
     fn overhear(&mut self, _: u64, frame: &[u8]) {
         self.aim.overhear(frame);
+        self.shards.overhear(frame);
     }
 
-    fn frame<'a>(&'a mut self, _: u64, arsenal: &Arsenal, _: &'a mut Vec<u8>) -> &'a [u8] {
+    fn frame<'a>(&'a mut self, _: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8] {
+        if self.shards.write(arsenal, &mut self.rng, out).is_some() {
+            return out;
+        }
         let turn = self.rng.u8(..4);
         if turn == 0
             && let [old @ .., newest] = &arsenal.heartbeats[..]

@@ -10,6 +10,7 @@ use rayon::prelude::*;
 
 use super::arsenal::{Catalogue, Derived, Purpose, apart};
 use super::frames::{Frames, scribble, starts_with_head};
+use super::shards::{ShardForger, Tactic};
 use super::{Arsenal, Hostile};
 
 /// Inside the first half of a head's signature, whether the part's length takes one byte or two.
@@ -22,11 +23,13 @@ pub(super) struct Forger {
     rng: Rng,
     /// Forgeries that reuse a genuine stamp, and those that have a valid one of their own.
     stocks: Derived<(Arc<Frames>, Arc<Frames>)>,
+    shards: ShardForger,
 }
 
 impl Forger {
     pub fn new(least_stock: u32, mtu: usize, rng: Rng) -> Self {
-        Self { least_stock, mtu, rng, stocks: Derived::NONE }
+        let shards = ShardForger::new(&[Tactic::FalseStatement, Tactic::Dearest]);
+        Self { least_stock, mtu, rng, stocks: Derived::NONE, shards }
     }
 }
 
@@ -35,7 +38,9 @@ impl Hostile for Forger {
         self.rng.seed(seed);
     }
 
-    fn overhear(&mut self, _: u64, _: &[u8]) {}
+    fn overhear(&mut self, _: u64, frame: &[u8]) {
+        self.shards.overhear(frame);
+    }
 
     /// A node rations its signature checks over time, so each of them must find a forgery waiting.
     fn picks_its_moments(&self) -> bool {
@@ -52,6 +57,9 @@ impl Hostile for Forger {
             // keep its checks rationed.
             let place = if self.rng.u8(..4) == 0 { self.rng.u64(..) } else { Rng::with_seed(now_us).u64(..) };
             return &stamped[(place % stamped.len() as u64) as usize];
+        }
+        if self.shards.write(arsenal, &mut self.rng, out).is_some() {
+            return out;
         }
         out.extend_from_slice(&cheap[self.rng.usize(..cheap.len())]);
         if starts_with_head(out) {

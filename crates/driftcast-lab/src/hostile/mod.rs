@@ -13,6 +13,7 @@ mod liars;
 mod lies;
 mod mimic;
 mod script;
+mod shards;
 #[cfg(test)]
 mod tests;
 
