@@ -16,6 +16,13 @@ fn gapless_bytes(release: &Release) -> usize {
     last_run.map_or(0, |run| (run.end - run.start) as usize)
 }
 
+/// The size up to `room` that meets all of `needs` in the least airtime, if each symbol costs `overhead` bytes more.
+/// It is one that leaves some need with no padding.
+fn symbol_size(needs: &[usize], room: usize, overhead: usize) -> Option<usize> {
+    let airtime = |size: &usize| needs.iter().map(|need| need.div_ceil(*size) * (size + overhead)).sum::<usize>();
+    needs.iter().map(|need| need.div_ceil(need.div_ceil(room))).min_by_key(airtime)
+}
+
 /// What a release's capsules are made from.
 pub struct Makings<'a> {
     release: &'a Release,
@@ -46,16 +53,19 @@ impl<'a> Makings<'a> {
         (frame.len() <= mtu).then_some(frame)
     }
 
-    /// The capsule of which a device with the version before needs the fewest shards, and no padding, with that number.
-    /// Each shard fits in `mtu` with so many `names`. It reaches as many versions back as its limits allow.
-    pub fn coded(&self, mtu: usize, names: usize) -> Option<(Capsule, usize)> {
-        let room = mtu.checked_sub(capsule::part_bytes(mtu, names) - mtu)?.clamp(1, MAX_SYMBOL_BYTES);
+    /// A capsule that reaches as many versions back as its limits allow, and how many shards bring its last step.
+    /// Each shard fits in `mtu` with so many `names`, and the link adds `overhead` bytes to it.
+    pub fn coded(&self, mtu: usize, overhead: usize, names: usize) -> Option<(Capsule, usize)> {
+        let header = capsule::part_bytes(mtu, names) - mtu;
+        let room = mtu.checked_sub(header)?.clamp(1, MAX_SYMBOL_BYTES);
+        let recent = self.release.recent_bytes.unwrap_or(0).max(self.lacks[0] as u64);
         self.lacks.iter().rev().find_map(|&reach| {
             let statement = self.statement(reach)?;
-            let [least, most] = [self.lacks[0], reach].map(|lacked| lacked + statement.len() + TRAILER_BYTES);
-            let shards = least.div_ceil(room);
-            let symbol_size = Some(least.div_ceil(shards)).filter(|size| most <= size * MAX_SYMBOLS)?;
-            Some((self.capsule(reach, &statement, symbol_size)?, shards))
+            let need = |lacked: &usize| lacked + statement.len() + TRAILER_BYTES;
+            let typical = self.lacks.iter().filter(|lacked| **lacked as u64 <= recent.min(reach as u64));
+            let needs: Vec<_> = typical.map(need).collect();
+            let size = symbol_size(&needs, room, header + overhead).filter(|size| need(&reach) <= size * MAX_SYMBOLS)?;
+            Some((self.capsule(reach, &statement, size)?, needs[0].div_ceil(size)))
         })
     }
 

@@ -26,8 +26,9 @@ impl Offer {
     /// `None` if the release's last step is too large, or its payload has not been read yet. Links hear when it has.
     pub fn of(view: View<'_>, release: &Release, config: &LinkConfig) -> Option<Self> {
         let makings = Makings::of(view.catalog, view.holdings, release)?;
-        let names = if makings.coded(config.mtu, 1)?.1 <= SHORT_CHAIN { 1 } else { 2 };
-        Some(Self { capsule: makings.coded(config.mtu, names)?.0, names, tail_bytes: release.tail.len() as u64 })
+        let coded = |names| makings.coded(config.mtu, config.frame_overhead, names);
+        let names = if coded(1)?.1 <= SHORT_CHAIN { 1 } else { 2 };
+        Some(Self { capsule: coded(names)?.0, names, tail_bytes: release.tail.len() as u64 })
     }
 
     /// The most that a listener may lack of the end of the release's newest payload.
