@@ -209,6 +209,24 @@ def check_stream(release: Release, crown: bytes) -> None:
     require(root == stream.root == crown, "tree of the stream")
 
 
+def check_shards(frames: list[bytes], statement: Statement, release: Release) -> None:
+    """The capsule has the last 100 bytes of the stream but for the statement's tail, and the statement abridged."""
+    body, (stream,) = statement.body.data, release.segments
+    lead, rest = body.split(b"\6policy")
+    bundle, last_segment = rest[: rest.index(h(BUNDLE)) + 32], rest[rest.index(b"\2" + uint(1000) + uint(168)) :]
+    packed = b"\1" + statement.head[:4] + bytes([statement.signer]) + statement.signature + lead + bundle + last_segment
+    capsule = bytes(i % 251 for i in range(900, 997)) + packed + len(packed).to_bytes(2, "little")
+    start, name = stream.length - release.checkpoint.length + 5000 - 100, None
+    for point, frame in enumerate(map(Reader, frames), 2):
+        symbol = bytearray(100)
+        for at, byte in enumerate(capsule, -len(capsule)):
+            symbol[at % 100] = times(symbol[at % 100], point) ^ byte
+        require(frame.u8() == 0x06, "part")
+        shard, sizes = frame.blob(), start.to_bytes(2, "little") + (2**14 + len(capsule)).to_bytes(2, "little")
+        require(shard == release.class_id[:1] + sizes + bytes([point]) + (name or shard[6:12]) + symbol, "shard")
+        name = h(b"driftcast shard\0" + shard, 6)
+
+
 def check_heartbeat(statement: Statement, root: Root, release: Release) -> None:
     statement.verify(root.fleet, [root.heartbeat_key], root.stamp_bits)
     body = statement.body
@@ -271,7 +289,10 @@ def main(path: str) -> None:
     require((repeat.urgent, repeat.fields) == (release.version, {1: uint(release.version)}), "repeat")
     retirement = Release(Statement(vectors.pop("retirement frame"), RELEASE), root, b"")
     require(retirement.fields == {3: b""} and retirement.version > repeat.version > release.version, "retirement")
-    check_stream(Release(Statement(vectors.pop("stream frame"), RELEASE), root), *vectors.pop("stream crown"))
+    statement = Statement(vectors.pop("stream frame"), RELEASE)
+    stream = Release(statement, root)
+    check_stream(stream, *vectors.pop("stream crown"))
+    check_shards(vectors.pop("shard frame"), statement, stream)
     check_heartbeat(Statement(vectors.pop("heartbeat frame"), HEARTBEAT), root, release)
     check_symbol(Reader(*vectors.pop("symbol frame, leaf 5")), release.checkpoint)
     check_beacon(Reader(*vectors.pop("advert and request")), root, release)

@@ -3,6 +3,7 @@
 //!
 //! Random bytes seldom get past a hash, so most inputs are read as edits to something genuine.
 
+mod capsules;
 mod cookies;
 mod files;
 mod formats;
@@ -15,6 +16,7 @@ pub mod support;
 mod wrappers;
 
 use arbitrary::{Arbitrary, Unstructured};
+pub use capsules::capsules;
 pub use cookies::cookies;
 pub use files::{device_files, issuer_files};
 pub use formats::{links, parcels, patches, statements};

@@ -64,7 +64,8 @@ impl<'a> Makings<'a> {
             let need = |lacked: &usize| lacked + statement.len() + TRAILER_BYTES;
             let typical = self.lacks.iter().filter(|lacked| **lacked as u64 <= recent.min(reach as u64));
             let needs: Vec<_> = typical.map(need).collect();
-            let size = symbol_size(&needs, room, header + overhead).filter(|size| need(&reach) <= size * MAX_SYMBOLS)?;
+            let size =
+                symbol_size(&needs, room, header + overhead).filter(|size| need(&reach) <= size * MAX_SYMBOLS)?;
             Some((self.capsule(reach, &statement, size)?, needs[0].div_ceil(size)))
         })
     }

@@ -1,5 +1,6 @@
 //! The vectors of `docs/protocol.md`. If one of these changes, so has the protocol.
 
+use driftcast_core::capsule::Capsule;
 use driftcast_core::payload::{CODEC_LINEAR, Coder};
 use driftcast_core::statement::{Delivery, Gap, ReleaseBody, Trust, Unstamped};
 use driftcast_core::{Now, sha256, wire};
@@ -45,6 +46,9 @@ fn golden_vectors_are_the_ones_on_file() {
     let frames = wire::statement_frames(&statement, 200).unwrap();
     vectors.extend(frames.into_iter().map(|frame| ("stream frame".to_string(), frame)));
     vectors.push(("stream crown".into(), merkle_cap.to_bytes()));
+    let packed = signer.trust.verify_release(&statement).unwrap().pack(true).unwrap();
+    let capsule = Capsule::new(body.class.id(), body.tip() - 100, &counting(997)[900..], &packed, 100).unwrap();
+    vectors.extend(shards(capsule).skip(2).take(2).map(|frame| ("shard frame".to_string(), frame)));
     for (len, symbol_size) in [(0, 1), (1000, 100), (50_001, 239), (300_000, 128)] {
         let (spec, merkle_cap) = Coder::with_symbol_size(counting(len).into(), symbol_size).run();
         let summary = [&spec.digest[..], &spec.root, &sha256(&merkle_cap.to_bytes())[..8]].concat();

@@ -33,6 +33,11 @@ fn no_frames_panic_a_node_or_activate_unsigned_bytes() {
 }
 
 #[test]
+fn no_capsule_activates_unsigned_bytes_or_keeps_a_genuine_one_out() {
+    holds("capsules", checks::capsules);
+}
+
+#[test]
 fn no_edited_statement_verifies_and_no_signed_one_blocks_the_next_root() {
     holds("statements", checks::statements);
 }
