@@ -39,7 +39,7 @@ def plan_day(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     if args.junk:
         plan.devices("truck", "h", 1)
         plan.meet(0, plan.duration, "sat", "h0", "beam")
-        plan.hostile("h0", args.junk, 50)
+        plan.hostile("h0", args.junk, 50, intrudes=True)
     revoked_s = [table["at_s"] for _, table in plan.tables if table.get("urgent")]
     returns: list[float] = []
     while len(returns) < args.trucks:
@@ -60,6 +60,8 @@ def contact_s(args: argparse.Namespace, seed: int) -> list[tuple[int, float]]:
         command = [args.lab, "sim", f"{work}/scenario.toml", "--out", f"{work}/out", "--no-score"]
         subprocess.run(command, capture_output=True, check=True)
         events = [json.loads(line) for line in Path(work, "out/events.jsonl").read_text().splitlines()]
+    if args.junk and not any(event.get("hostile_frames") for event in events):
+        raise SystemExit("no junk reached the trucks")
     events = [event for event in events if event.get("class") == "revocations"]
     published = [event for event in events if event["event"] == "published" and event["t"] > 0]
     pairs = []

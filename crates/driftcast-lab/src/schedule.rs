@@ -118,7 +118,7 @@ fn take_flooders(scenario: &Scenario, itineraries: &mut [Itinerary]) -> Flooders
         let has_ratio = |table: &usize| scenario.spec.hostile[*table].ratio.is_some();
         for &table in tables.iter().filter(|table| has_ratio(table)) {
             let may_send = |stay: &&Stay| scenario.links[itinerary.ports[usize::from(stay.port)].link].may_send(device);
-            for stay in itinerary.stays.iter().filter(may_send) {
+            for stay in itinerary.stays.iter().filter(|stay| scenario.spec.hostile[table].intrudes || may_send(stay)) {
                 flooders.entry(stay.channel).or_default().push((table, *stay));
             }
         }

@@ -137,6 +137,9 @@ pub struct HostileSpec {
     pub ratio: Option<u32>,
     /// The most of the time for which each device sends, if it competes for airtime. The default is all.
     pub airtime: Option<f64>,
+    /// Whether frames that have a ratio also reach links on which the devices may not send, such as a beam.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub intrudes: bool,
     /// What `scripted` does.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub script: Vec<Rule>,

@@ -150,7 +150,7 @@ impl Draft {
             let name = serde_json::json!(behaviour).as_str().unwrap_or_default().to_owned();
             self.traits.insert(ratio.map_or(format!("{name}@{airtime}"), |ratio| format!("{name}*{ratio}")));
             let airtime = ratio.is_none().then_some(airtime);
-            self.spec.hostile.push(HostileSpec { devices: liar, behaviour, ratio, airtime, script: Vec::new() });
+            self.spec.hostile.push(HostileSpec { devices: liar, behaviour, ratio, airtime, ..HostileSpec::default() });
             // A stock of forgeries is minted for each run.
             if behaviour == Behaviour::ForgeStamped {
                 self.spec.stamp_bits = Some(8);
