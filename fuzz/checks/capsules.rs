@@ -66,5 +66,6 @@ pub fn capsules(data: &[u8]) {
     send(newest, &Sending { shortening: 180, shards, jobs: u8::MAX, ..Sending::default() });
     device.run_jobs();
     referee.check(&device);
-    assert_eq!(device.node.status(device.now).classes[&newest.class].version, Some(newest.version));
+    let status = &device.node.status(device.now).classes[&newest.class];
+    assert_eq!(status.version, Some(newest.version), "{status:?} after {:?}", input::<Vec<Sending>>(data));
 }

@@ -71,7 +71,14 @@ fn take_shards(state: &mut State, link: &mut Link, clocks: Now, shards: &[Shard<
         }
     }
     state.replan_if_stale(clocks);
-    let known = state.catalog.classes.values().flat_map(Class::known_releases).find(|it| *it.statement() == statement);
+    // Anyone can give a statement another stamp, and that copy may have come first.
+    let head = statement.head();
+    let known = state
+        .catalog
+        .classes
+        .values()
+        .flat_map(Class::known_releases)
+        .find(|it| it.version == head.version && it.statement().head().is_like(&head));
     if let Some(id) = known.and_then(|release| Some(release.capsule_payload()?.0.id)) {
         state.claim(id, capsule.payload());
     }

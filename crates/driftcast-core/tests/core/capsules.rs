@@ -3,6 +3,7 @@
 use driftcast_core::capsule::Capsule;
 use driftcast_core::node::{LinkConfig, LinkKind};
 use driftcast_core::statement::Statement;
+use driftcast_core::wire;
 
 use crate::rig::*;
 
@@ -92,6 +93,20 @@ fn false_bytes_under_a_genuine_statement_are_never_stored_and_need_no_second_rea
     truck.files().reads_fail = false;
     shards(capsule(newest, stream)).take(2).for_each(|frame| truck.hear(&frame));
     assert!(truck.has(newest));
+}
+
+#[test]
+fn a_copy_of_the_statement_with_another_stamp_does_not_keep_its_capsule_out() {
+    let mut signer = Signer::new(340, 0);
+    let versions = versions(&mut signer, 3);
+    let mut truck = device(&signer, LinkKind::ReceiveOnly).holding(&versions[1]);
+    let (mut head, mut frame) = (versions[3].release.statement().pieces()[0].to_vec(), Vec::new());
+    head[0] ^= 1;
+    wire::write_piece(&mut frame, true, &head);
+    truck.hear(&frame);
+    assert_eq!(truck.status("revocations").newest_version, Some(versions[3].release.version));
+    shards(capsule(&versions[3], &versions[3].payloads[1].1)).take(4).for_each(|frame| truck.hear(&frame));
+    assert!(truck.has(&versions[3]));
 }
 
 #[test]
