@@ -67,5 +67,5 @@ pub fn capsules(data: &[u8]) {
     device.run_jobs();
     referee.check(&device);
     let status = &device.node.status(device.now).classes[&newest.class];
-    assert_eq!(status.version, Some(newest.version), "{status:?} after {:?}", input::<Vec<Sending>>(data));
+    assert_eq!(status.version, Some(newest.version), "{status:?}");
 }

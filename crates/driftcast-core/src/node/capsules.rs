@@ -6,8 +6,9 @@ use super::holding::Holdings;
 use crate::capsule::{self, Capsule, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Shape, Shard, TRAILER_BYTES};
 use crate::statement::{Release, Statement};
 
+/// The ending of a release's newest payload, if that is whole. A partial one's is only that of its known start.
 fn ending<'a>(holdings: &'a Holdings, release: &Release) -> Option<&'a Ending> {
-    holdings.get(&release.capsule_payload()?.0.id)?.ending.done()
+    holdings.get(&release.capsule_payload()?.0.id).filter(|holding| holding.partial().is_none())?.ending.done()
 }
 
 /// How many of the last bytes of a release's newest payload are neighbours in the log.

@@ -21,10 +21,11 @@ fn device(signer: &Signer, kind: LinkKind) -> Device {
     Device::new(signer, 1, LinkConfig { kind, rate_bps: 4000, ..radio(signer.mtu) })
 }
 
-/// A capsule with the statement of `published`, which claims that its whole stream is `stream`.
-fn capsule(published: &Published, stream: &[u8]) -> Capsule {
+/// A capsule with the statement of `published`, which claims that its stream ends with `bytes`.
+fn capsule(published: &Published, bytes: &[u8]) -> Capsule {
     let release = &published.release;
-    Capsule::new(release.class.id(), release.log_start, stream, &release.pack(true).unwrap(), 290).unwrap()
+    Capsule::new(release.class.id(), release.tip() - bytes.len() as u64, bytes, &release.pack(true).unwrap(), 290)
+        .unwrap()
 }
 
 #[test]
@@ -107,6 +108,20 @@ fn a_copy_of_the_statement_with_another_stamp_does_not_keep_its_capsule_out() {
     assert_eq!(truck.status("revocations").newest_version, Some(versions[3].release.version));
     shards(capsule(&versions[3], &versions[3].payloads[1].1)).take(4).for_each(|frame| truck.hear(&frame));
     assert!(truck.has(&versions[3]));
+}
+
+#[test]
+fn the_known_start_of_a_partial_payload_is_not_taken_for_its_end() {
+    let mut signer = Signer::new(340, STAMP_BITS);
+    let versions = versions(&mut signer, 5);
+    let mut truck = device(&signer, LinkKind::ReceiveOnly).holding(&versions[3]);
+    let mut altered = versions[4].payloads[1].1.to_vec();
+    *altered.last_mut().unwrap() ^= 1;
+    shards(capsule(&versions[4], &altered)).take(2).for_each(|frame| truck.hear(&frame));
+    assert_eq!(truck.node.counters().refused.bad_capsules, 1);
+    let last_steps = &versions[5].payloads[1].1[versions[3].payloads[1].1.len()..];
+    shards(capsule(&versions[5], last_steps)).take(4).for_each(|frame| truck.hear(&frame));
+    assert!(truck.has(&versions[5]));
 }
 
 #[test]
