@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use crate::payload::fountain::Edition;
 use crate::statement::{Heartbeat, Release, Statement, Trust};
 use crate::storage::Storage;
 use crate::{ClassName, Now, Version};
@@ -28,6 +29,8 @@ pub struct Knowledge {
     pub twin_root: Option<Statement>,
     /// A number that changes whenever it gives a payload up.
     pub payload_losses: u64,
+    /// The edition of its beam's fountain that waits to be signed.
+    pub unsigned_edition: Option<Edition>,
 }
 
 /// What an operator chooses for a node.
@@ -61,6 +64,8 @@ pub enum Event {
     },
     /// The node has heard a rival release or a twin root, which its [`Knowledge`] lists.
     Contradicted,
+    /// The node's beam has a new edition of its fountain for the issuer to sign, which its [`Knowledge`] gives.
+    EditionMinted,
     /// The active bundle was damaged or has long been unreadable, and is out of use until it has been rebuilt.
     Withdrawn {
         /// Its class.

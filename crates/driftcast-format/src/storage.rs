@@ -24,6 +24,8 @@ pub enum Key {
     Journal(PayloadId),
     /// The last heartbeat, and what is known about the clock.
     Notes,
+    /// What a listener has of a beam's fountain.
+    Fountain,
 }
 
 impl Key {
@@ -265,6 +267,8 @@ pub struct Recovered {
     pub has_more: bool,
     /// The contents of [`Key::Notes`], unchecked.
     pub notes: Option<Bytes>,
+    /// The contents of [`Key::Fountain`], unchecked.
+    pub fountain: Option<Bytes>,
     /// What [`Storage::save_clock`] was last given, unchecked.
     pub spare_clock: Option<Bytes>,
     /// The driver fills this in, since a store does not know it.
@@ -279,6 +283,20 @@ impl Recovered {
         let floor = Floor { enrolled: true, ..Floor::default() };
         let (active, unread, releases, payloads, journals, has_more, notes, spare_clock, boot, fatal) =
             Default::default();
-        Self { trust, floor, active, unread, releases, payloads, journals, has_more, notes, spare_clock, boot, fatal }
+        Self {
+            trust,
+            floor,
+            active,
+            unread,
+            releases,
+            payloads,
+            journals,
+            has_more,
+            notes,
+            fountain: None,
+            spare_clock,
+            boot,
+            fatal,
+        }
     }
 }

@@ -86,7 +86,10 @@ pub(crate) fn read_cache(
 ) -> (Recovered, Rest) {
     let cache_dir = paths.cache_dir();
     let files = files.iter().map(|(path, _)| path.clone()).filter(|path| parent(path) == cache_dir);
-    let (unread_notes, files): (Vec<_>, _) = files.partition(|path| is_unread_notes(path));
+    let (unread_notes, files): (Vec<_>, Vec<_>) = files.partition(|path| is_unread_notes(path));
+    // The beam brings it all again within minutes, so a file that cannot be read now is not kept for later.
+    let fountain = files.iter().find(|path| **path == paths.cached(&Key::Fountain));
+    let fountain = fountain.and_then(|path| patience.read(|| disk.read_if_present(path)).ok().flatten());
     let (Cached { releases, payloads, journals, .. }, mut rest) = read_objects(disk, &trust, floor, files, patience);
     let notes_path = paths.cached(&Key::Notes);
     let notes = patience.read(|| disk.read_if_present(&notes_path));
@@ -95,7 +98,17 @@ pub(crate) fn read_cache(
     let spare_clock = patiently(|| disk.read_if_present(&paths.floor.join(SPARE_CLOCK))).ok().flatten();
     let floor = floor.to_floor(&trust);
     (
-        Recovered { floor, releases, payloads, journals, has_more, notes, spare_clock, ..Recovered::enrolled(trust) },
+        Recovered {
+            floor,
+            releases,
+            payloads,
+            journals,
+            has_more,
+            notes,
+            fountain,
+            spare_clock,
+            ..Recovered::enrolled(trust)
+        },
         rest,
     )
 }

@@ -184,6 +184,7 @@ fn file_name(key: &Key) -> String {
         Key::Payload(id) => format!("{id}.payload"),
         Key::MerkleCap(id) => format!("{id}.crown"),
         Key::Journal(id) => format!("{id}.journal"),
+        Key::Fountain => "node.fountain".to_owned(),
         Key::Notes => "node.notes".to_owned(),
     }
 }
@@ -204,6 +205,7 @@ pub(crate) fn key_of(name: &str) -> Option<Key> {
         "payload" => Key::Payload(stem.parse().ok()?),
         "crown" => Key::MerkleCap(stem.parse().ok()?),
         "journal" => Key::Journal(stem.parse().ok()?),
+        "fountain" => Key::Fountain,
         _ => Key::Notes,
     };
     (file_name(&key) == name).then_some(key)

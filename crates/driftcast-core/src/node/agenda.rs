@@ -21,6 +21,8 @@ pub struct Agenda {
     pub plan_is_stale: bool,
     /// The clock has not been told the newest heartbeat's time yet.
     pub has_new_heartbeat: bool,
+    /// The symbols that wait for a fountain's description have not been looked at since one came.
+    pub has_new_description: bool,
 }
 
 #[derive(Default)]
@@ -42,9 +44,20 @@ impl News {
 
 impl Agenda {
     pub fn new(memory_bytes: u64) -> Self {
-        let (timers, events, counters, news, show_roots_on) = Default::default();
+        let (timers, events, counters, news, show_roots_on, has_new_heartbeat, has_new_description) =
+            Default::default();
         let jobs = Queue::new(memory_bytes);
-        Self { jobs, timers, events, counters, news, show_roots_on, plan_is_stale: true, has_new_heartbeat: false }
+        Self {
+            jobs,
+            timers,
+            events,
+            counters,
+            news,
+            show_roots_on,
+            plan_is_stale: true,
+            has_new_heartbeat,
+            has_new_description,
+        }
     }
 
     pub fn queue(&mut self, task: Task) {

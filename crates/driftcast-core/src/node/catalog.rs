@@ -1,9 +1,11 @@
 //! The statements that a node has accepted, and what follows from them together.
 
+mod descriptions;
 mod orphans;
 
 use std::collections::BTreeMap;
 
+use self::descriptions::Descriptions;
 use self::orphans::Orphans;
 use super::Config;
 pub use super::class::Class;
@@ -29,6 +31,7 @@ pub struct Catalog {
     /// When the heartbeat came, and each earlier one that a class's confirmation is from.
     pub heartbeat_dates: Dates,
     pub delegates: Delegates,
+    pub descriptions: Descriptions,
     /// What the device asks its neighbours for, of the delegates' heartbeats.
     pub awaited: Option<Awaited>,
     pub classes: BTreeMap<ClassId, Class>,
@@ -42,7 +45,7 @@ pub struct Catalog {
     /// On the issuer's node, releases of replaced keys in classes that have none as high.
     pub orphans: Orphans,
     /// Whether the node takes no class, as the issuer's does.
-    is_issuers: bool,
+    pub is_issuers: bool,
 }
 
 impl Catalog {
@@ -60,6 +63,7 @@ impl Catalog {
             fresh_heartbeat: None,
             heartbeat_dates: Dates::default(),
             delegates: Delegates::default(),
+            descriptions: Descriptions::default(),
             awaited: None,
             classes: BTreeMap::new(),
             enrolled: floor.enrolled,
@@ -130,7 +134,7 @@ impl Catalog {
 
     /// Gives up the heartbeat, and every release that the new root does not uphold and that is not active.
     pub fn rotated(&mut self) {
-        (self.delegates, self.awaited) = Default::default();
+        (self.delegates, self.descriptions, self.awaited) = Default::default();
         for (id, class) in &mut self.classes {
             let listed = self.heartbeat.as_ref().and_then(|heartbeat| heartbeat.version_of(*id));
             let dropped = class.newest.take_if(|newest| !self.trust.upholds(newest)).map(|newest| newest.version);
@@ -281,6 +285,12 @@ impl Catalog {
         self.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.version)))
     }
 
+    /// The newest or in-between release that has this statement, with its class.
+    pub fn release_of(&self, statement: &Statement) -> Option<(&Class, &Release)> {
+        let class = self.classes.get(&ClassId::of(ReleaseLead::peek(&statement.head())?.class))?;
+        Some((class, class.releases().find(|release| release.statement() == statement)?))
+    }
+
     /// Whether a statement can never be taken again.
     pub fn has_passed(&self, head: &Head<'_>) -> bool {
         let is_old_release = |lead: ReleaseLead<'_>| {
@@ -299,6 +309,7 @@ impl Catalog {
             _ if head.version.epoch() < self.trust.epoch() => true,
             Kind::Heartbeat if head.signer != 0 => self.delegates.has_passed(head),
             Kind::Heartbeat => head.version <= self.heartbeat_counter(),
+            Kind::Description => self.descriptions.has_passed(head),
             // One is enough to show that the program is too old.
             Kind::Unknown => self.unreadable.is_some(),
         }

@@ -111,7 +111,7 @@ impl Files {
         match key {
             Key::Release(..) => drop(self.releases.remove(&key)),
             Key::Notes => self.notes_failed = true,
-            Key::Payload(_) | Key::MerkleCap(_) | Key::Journal(_) => {}
+            Key::Payload(_) | Key::MerkleCap(_) | Key::Journal(_) | Key::Fountain => {}
         }
     }
 

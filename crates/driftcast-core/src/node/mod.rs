@@ -17,6 +17,7 @@ mod dates;
 mod delegates;
 mod ending;
 mod files;
+mod fountain;
 mod gateway;
 mod history;
 mod holding;
@@ -98,6 +99,7 @@ impl Node {
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
+        link.fountain_shape().into_iter().for_each(|shape| self.state.note_beam(now.uptime, shape));
         // A node that takes no class is there only to relay.
         if self.state.config.classes.as_ref().is_some_and(BTreeSet::is_empty) {
             link.relay_all();

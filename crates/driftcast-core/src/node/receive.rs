@@ -25,6 +25,7 @@ pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: 
         let Some(part) = Part::take(&mut frame) else { break };
         match part {
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
+            Part::Fountain { tag, ref branch } => state.hear_fountain(now, tag, branch),
             Part::Head(_) | Part::Piece(_) => {
                 let Ok(()) = take_piece(state, link, now, &part) else { break };
             }

@@ -14,6 +14,7 @@ impl Relay for Node {
             heartbeat: self.heartbeat().cloned(),
             twin_root: self.twin_root().cloned(),
             payload_losses: self.payload_losses(),
+            unsigned_edition: self.state.spring.unsigned(),
         }
     }
 

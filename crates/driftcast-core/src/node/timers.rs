@@ -23,6 +23,8 @@ pub enum Timer {
     Turn,
     /// A barred payload may be fetched again, or a rejected bundle checked again.
     Setback,
+    /// A fountain's description has come, its symbols are due to be saved, or its next edition to be drafted.
+    Fountain,
     /// A heartbeat or a setback has just come, and the next wake acts on it.
     Soon,
 }

@@ -502,6 +502,7 @@ impl Device {
                 Key::Payload(id) => recovered.payloads.push(*id),
                 Key::Journal(id) => recovered.journals.push((*id, bytes.clone().into())),
                 Key::Notes => recovered.notes = Some(bytes.clone()),
+                Key::Fountain => recovered.fountain = Some(bytes.clone()),
                 Key::MerkleCap(_) => {}
             }
         }

@@ -81,14 +81,14 @@ impl Subtree {
     }
 
     fn mint_with(encoder: &Encoder, geometry: &Geometry, salt: Salt, index: u32) -> Self {
+        Self::over(salt, index, encoder.subtree((index << SUBTREE_HEIGHT) % geometry.block_leaves()))
+    }
+
+    /// The subtree that has these symbols.
+    pub(super) fn over(salt: Salt, index: u32, symbols: Vec<Vec<u8>>) -> Self {
         let first = index << SUBTREE_HEIGHT;
-        let mut symbols = Vec::with_capacity(SUBTREE_LEAVES as usize * geometry.symbol_size);
-        let mut leaves = Vec::with_capacity(SUBTREE_LEAVES as usize);
-        for (leaf, symbol) in (first..).zip(encoder.subtree(first % geometry.block_leaves())) {
-            leaves.push(salt.hash(0, leaf, &symbol));
-            symbols.extend_from_slice(&symbol);
-        }
-        Self { index, symbols: symbols.into(), heap: salt.build(0, first, &leaves).into() }
+        let leaves: Vec<_> = (first..).zip(&symbols).map(|(leaf, symbol)| salt.hash(0, leaf, symbol)).collect();
+        Self { index, symbols: symbols.concat().into(), heap: salt.build(0, first, &leaves).into() }
     }
 
     /// Its place among the payload's subtrees.

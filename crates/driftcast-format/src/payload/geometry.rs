@@ -14,7 +14,7 @@ pub(super) const MAX_SYMBOL_BYTES: usize = 1400;
 /// Larger blocks let a hostile choice of genuine symbols cost seconds to solve.
 const MAX_BLOCK_SYMBOLS: u64 = 1024;
 /// Committed symbols for each source symbol. Blind senders then repeat each other about 3% of the time.
-const EXPANSION: u32 = 16;
+pub(super) const EXPANSION: u32 = 16;
 /// Every device builds a linear payload's whole tree at each release, at a cost of its length for each leaf.
 const MAX_LINEAR_HEIGHT: u8 = 12;
 /// The smallest size chosen for the linear codec's symbols, which is what the smallest MTU has room for.

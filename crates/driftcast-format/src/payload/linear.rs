@@ -16,7 +16,7 @@ const VECTOR_BYTES: usize = 64;
 
 /// One coefficient for each source symbol, none of them zero. The digest differs from release to release: with the
 /// same coefficients again, a later leaf would only repeat an earlier one.
-fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item = u8> {
+pub(super) fn coefficients(digest: &Digest, leaf: u32, symbols: u32) -> impl Iterator<Item = u8> {
     let draw =
         move |counter: u8| hash::cut::<32>(&[b"driftcast coefficients\0", digest, &leaf.to_le_bytes(), &[counter]]);
     (0..=u8::MAX).flat_map(draw).map(|byte| byte.max(1)).take(symbols as usize)
@@ -45,7 +45,15 @@ pub(super) struct Encoder {
 impl Encoder {
     /// `bytes` is the payload, or its start if the rest is to count as zeros.
     pub fn new(geometry: &Geometry, digest: Digest, bytes: &[u8]) -> Self {
-        let (symbol_size, padding) = (geometry.symbol_size, geometry.block_bytes() - geometry.len as usize);
+        Self::padded(geometry.symbol_size, digest, geometry.block_bytes() - geometry.len as usize, bytes)
+    }
+
+    /// For all of `bytes`, however many symbols they fill.
+    pub fn of_symbols(symbol_size: usize, digest: Digest, bytes: &[u8]) -> Self {
+        Self::padded(symbol_size, digest, bytes.len().next_multiple_of(symbol_size) - bytes.len(), bytes)
+    }
+
+    fn padded(symbol_size: usize, digest: Digest, padding: usize, bytes: &[u8]) -> Self {
         let padded = [&vec![0; padding], bytes].concat();
         let source = padded.chunks(symbol_size).map(|symbol| row(symbol.to_vec(), symbol_size)).collect();
         Self { digest, symbol_size, source }
@@ -59,6 +67,11 @@ impl Encoder {
         let mut bytes = sum.into_bytes();
         bytes.truncate(self.symbol_size);
         bytes
+    }
+
+    /// What is left of a leaf's `symbol` once these bytes are taken out of it.
+    pub fn leaf_less(&self, leaf: u32, symbol: &[u8]) -> Vec<u8> {
+        self.leaf(leaf).iter().zip(symbol).map(|(known, sent)| known ^ sent).collect()
     }
 }
 
@@ -89,7 +102,7 @@ impl Equations<'_> {
         self.symbols.iter().map(move |(leaf, symbol)| Equation {
             start,
             coefficients: coefficients(&digest, *leaf, geometry.block_symbols).collect(),
-            sum: known.leaf(*leaf).iter().zip(*symbol).map(|(known, sent)| known ^ sent).collect(),
+            sum: known.leaf_less(*leaf, symbol),
         })
     }
 }

@@ -4,6 +4,7 @@
 //! one tree. A [`Subtree`] is 256 leaves, minted in one go; the [`MerkleCap`] is the tree above the subtrees.
 
 mod codec;
+pub mod fountain;
 mod geometry;
 pub mod linear;
 mod merkle_cap;

@@ -24,6 +24,8 @@ type Link = [u8; LINK_BYTES];
 /// What a statement says, and so which key signs it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
+    /// One edition of a beam's fountain.
+    Description = 0,
     /// The keys of an epoch.
     Root = 1,
     /// One version of a class.
@@ -64,6 +66,7 @@ impl<'a> Head<'a> {
         let (next, chunk) = split_link(tag & HAS_MORE != 0, rest).ok_or(StatementError::Malformed)?;
         let number: u64 = encoding::take(&mut &*chunk).ok_or(StatementError::Malformed)?;
         let (kind, version) = match tag & 0b111 {
+            0 if format > 1 => (Kind::Description, Version(number)),
             1 if number < 1 << 24 => (Kind::Root, Version::new(number as u32, 0)),
             2 => (Kind::Release, Version(number)),
             3 => (Kind::Heartbeat, Version(number)),

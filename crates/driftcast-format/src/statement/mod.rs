@@ -1,9 +1,10 @@
-//! The signed statements: roots, releases and heartbeats.
+//! The signed statements: roots, releases, heartbeats and the descriptions of fountains.
 //!
 //! A [`Statement`] is bytes that anyone could have made. Only a [`Trust`] turns one into a [`Release`] or a
 //! [`Heartbeat`].
 
 mod delivery;
+mod description;
 mod envelope;
 mod fields;
 mod heartbeat;
@@ -17,6 +18,7 @@ mod trust;
 mod trust_file;
 
 pub use delivery::{Checkpoint, Delivery, Gap, MAX_ENDING_BYTES, MAX_GAPS, MAX_SEGMENTS};
+pub use description::Description;
 pub use ed25519_dalek::SigningKey;
 #[doc(hidden)]
 pub use envelope::meets;

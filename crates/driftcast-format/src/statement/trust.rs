@@ -179,7 +179,8 @@ impl Trust {
         let key = match head.kind {
             Kind::Root => root.root_keys.get(signer),
             Kind::Release | Kind::Unknown => root.release_keys.get(signer).map(|listed| &listed.key),
-            Kind::Heartbeat if signer == 0 => Some(&root.heartbeat_key),
+            Kind::Heartbeat | Kind::Description if signer == 0 => Some(&root.heartbeat_key),
+            Kind::Description => None,
             Kind::Heartbeat => Heartbeat::delegate(root, head).map(|listed| &listed.key),
         };
         head.check_signature(self.fleet, key.ok_or(StatementError::KeyNotAllowed)?)

@@ -1,5 +1,6 @@
 //! Frames. A frame is one or more parts end to end, and a part's first byte says what it is.
 
+pub mod fountain;
 mod hints;
 
 use serde::Serialize;
@@ -57,6 +58,13 @@ pub enum Part<'a> {
         /// The content and its proof.
         branch: Branch<'a>,
     },
+    /// The same for a beam's fountain.
+    Fountain {
+        /// The first bytes of the edition's root.
+        tag: [u8; 2],
+        /// The content and its proof.
+        branch: Branch<'a>,
+    },
     /// Padding, or a part of a later format.
     Skipped,
 }
@@ -84,7 +92,8 @@ impl<'a> Part<'a> {
                     PEER_STATE => encoding::take(&mut body).map(|state| {
                         Self::PeerState(PeerState { standing: encoding::take(&mut body).unwrap_or_default(), ..state })
                     }),
-                    HEAD => Some(Self::Head(body)),
+                    HEAD | fountain::DESCRIPTION => Some(Self::Head(body)),
+                    fountain::BRANCH => fountain::take_branch(body),
                     PIECE => Some(Self::Piece(body)),
                     SHARD => Shard::parse(body).map(Self::Shard),
                     _ => Some(Self::Skipped),

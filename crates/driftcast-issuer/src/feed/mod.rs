@@ -5,6 +5,7 @@
 //! that stamping and disk work can be kept off its thread.
 
 mod delegate;
+mod fountain;
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
@@ -45,7 +46,7 @@ impl Heard {
 
     /// Whether the issuer should hear of the node again after `event`.
     pub fn changes_with(event: &Event) -> bool {
-        matches!(event, Event::Learned { .. } | Event::Rotated { .. } | Event::Contradicted)
+        matches!(event, Event::Learned { .. } | Event::Rotated { .. } | Event::Contradicted | Event::EditionMinted)
     }
 
     /// [`Self::of`] the node, if `event` changed it.
@@ -79,6 +80,7 @@ pub struct Feed {
     /// 0 until the node is first heard.
     heard_epoch: AtomicU32,
     payload_losses: AtomicU64,
+    editions: fountain::Editions,
 }
 
 impl Feed {
@@ -96,6 +98,7 @@ impl Feed {
             is_heartbeat_refused: false.into(),
             heard_epoch: 0.into(),
             payload_losses: 0.into(),
+            editions: fountain::Editions::default(),
         }
     }
 
@@ -104,9 +107,10 @@ impl Feed {
         &self.issuer
     }
 
-    /// When the next heartbeat is due: at once at first, after news, and when the node has a new root.
+    /// When the next heartbeat is due: at once at first, after news, and when the node has a new root. A description is due at
+    /// once too.
     pub fn due_at(&self) -> Uptime {
-        *locked(&self.heartbeat_at)
+        if self.editions.is_due() { Uptime::default() } else { *locked(&self.heartbeat_at) }
     }
 
     /// [`Self::news`] if there is any, and otherwise [`Self::heartbeat`]. Call it until it returns `None`: at the
@@ -116,6 +120,7 @@ impl Feed {
             Ok(None) => self.heartbeat(now),
             Err(error) => {
                 // Otherwise a driver that waits for `due_at` would spin on a broken disk.
+                self.editions.put_off();
                 if self.take_turn(now) {
                     self.retry_soon(now, &error);
                 }
@@ -174,11 +179,13 @@ impl Feed {
         outbox::cached_news(&self.issuer.0, &mut locked(&self.cache_cursor))
     }
 
-    /// A heartbeat, the issuer's or a delegate's, if one is due. Its stamp takes a while, so a real driver calls this on a thread of its own.
+    /// A heartbeat, the issuer's or a delegate's, if one is due, or else the description of a fountain. Their stamps take a
+    /// while, so a real driver calls this on a thread of its own.
     pub fn heartbeat(&self, now: Now) -> Result<Option<Parcel>> {
         if !self.take_turn(now) {
-            return Ok(None);
+            return self.editions.sign(&self.issuer.0);
         }
+        self.editions.try_again();
         let mut yields_since = locked(&self.yields_since);
         if self.issuer.0.stores.shared().is_some_and(turn::is_asked)
             && now.uptime.since(*yields_since.get_or_insert(now.uptime)) < turn::LONGEST_US
@@ -208,6 +215,7 @@ impl Feed {
             // Devices forget the old epoch's heartbeat, and until the next one every bundle looks unconfirmed.
             *locked(&self.heartbeat_at) = Uptime::default();
         }
+        self.editions.hear(&heard.0);
         if self.payload_losses.swap(heard.0.payload_losses, Ordering::Relaxed) != heard.0.payload_losses {
             // The node has dropped a payload, and may have no neighbour to fetch it from.
             self.start_over();

@@ -256,6 +256,7 @@ impl Device {
                     let urgent = (release.urgent != Version::NONE).then_some(release.urgent.0);
                     self.record(now_us, EventKind::Learned { class, version, urgent });
                 }
+                node::Event::EditionMinted => self.trace(now_us, || "minted an edition of the fountain"),
                 node::Event::Contradicted => self.trace(now_us, || "heard a contradiction"),
                 node::Event::Rotated { epoch } => self.trace(now_us, || format!("learned epoch {epoch}")),
             }

@@ -38,6 +38,11 @@ fn no_capsule_activates_unsigned_bytes_or_keeps_a_genuine_one_out() {
 }
 
 #[test]
+fn no_fountain_panics_a_node_or_activates_unsigned_bytes() {
+    holds("fountains", checks::fountains);
+}
+
+#[test]
 fn no_edited_statement_verifies_and_no_signed_one_blocks_the_next_root() {
     holds("statements", checks::statements);
 }

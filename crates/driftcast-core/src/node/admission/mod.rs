@@ -23,7 +23,7 @@ use super::timers::Timer;
 use super::{Config, Event, LinkId};
 use crate::parcel::{Candidate, OpenParcel};
 use crate::statement::{
-    Assembly, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, meets,
+    Assembly, Description, Head, Heartbeat, Kind, Release, ReleaseBody, ReleaseLead, Statement, StatementError, meets,
 };
 use crate::{ClassId, Uptime, Version};
 
@@ -207,6 +207,13 @@ impl Admission {
         match statement.head().kind {
             Kind::Root => self.accept_root(cx, now, statement.clone()),
             Kind::Release => self.accept_release(cx, now, &statement),
+            // It is no news to any link: only a beam that mints its edition passes it on.
+            Kind::Description => {
+                cx.catalog.descriptions.take(Description::open(&statement)?);
+                cx.agenda.has_new_description = true;
+                cx.agenda.timers.set_by(Timer::Fountain, now);
+                return Ok(());
+            }
             Kind::Unknown => Err(StatementError::Unknown("a kind")),
             Kind::Heartbeat if statement.head().signer != 0 => Heartbeat::open(&statement).map(|heartbeat| {
                 cx.catalog.delegates.take(heartbeat, now, cx.catalog.signed_time());

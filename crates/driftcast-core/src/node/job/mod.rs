@@ -2,6 +2,7 @@
 
 mod assemble;
 mod draft;
+pub mod fountain;
 mod install;
 mod payload;
 mod queue;
@@ -97,6 +98,8 @@ pub struct Done {
 
 pub enum Task {
     Write(Key, Bytes),
+    Append(Key, Bytes),
+    Fountain(Box<fountain::Work>),
     Journal {
         spec: PayloadSpec,
         began: Uptime,
@@ -158,6 +161,7 @@ pub struct Recompress {
 
 pub enum Outcome {
     Nothing,
+    Fountain(Box<fountain::Product>),
     Written(Key, Result<(), StorageError>),
     Journaled {
         id: PayloadId,
@@ -214,6 +218,7 @@ impl Outcome {
         !matches!(
             self,
             Self::Nothing
+                | Self::Fountain(_)
                 | Self::Written(..)
                 | Self::Journaled { .. }
                 | Self::Synced(_)
@@ -317,9 +322,10 @@ impl Task {
 
     fn measure(&self) -> (JobKind, u64) {
         match self {
-            Self::Write(_, bytes) | Self::Journal { bytes, .. } | Self::SaveClock(bytes) => {
+            Self::Write(_, bytes) | Self::Append(_, bytes) | Self::Journal { bytes, .. } | Self::SaveClock(bytes) => {
                 (JobKind::Write, bytes.len() as u64)
             }
+            Self::Fountain(work) => work.measure(),
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
             Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
@@ -380,7 +386,7 @@ impl Task {
 
     fn writes(&self, key: &Key) -> bool {
         match self {
-            Self::Write(written, _) => written == key,
+            Self::Write(written, _) | Self::Append(written, _) => written == key,
             Self::Journal { spec, .. } => *key == Key::Journal(spec.id),
             Self::Seal(seal) => *key == Key::Payload(seal.spec.id),
             Self::Recompress(job) => *key == Key::Payload(job.release.checkpoint.payload.id),
@@ -393,6 +399,8 @@ impl Task {
             // No two devices have the same notes.
             Self::Write(Key::Notes, bytes) => Outcome::Written(Key::Notes, storage.write(&Key::Notes, bytes)),
             Self::Write(key, bytes) => Outcome::Written(key.clone(), storage.write(&key, memo::share(bytes))),
+            Self::Append(key, bytes) => Outcome::Written(key.clone(), storage.append(&key, bytes).map(drop)),
+            Self::Fountain(work) => Outcome::Fountain(work.run(storage).into()),
             Self::Journal { spec, began, bytes, afresh } => {
                 let key = Key::Journal(spec.id);
                 let cleared = if afresh { storage.remove(&key) } else { Ok(()) };

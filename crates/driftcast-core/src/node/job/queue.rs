@@ -328,7 +328,7 @@ fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
             return Priority::Prerequisite;
         }
         Task::Sync => return Priority::Idle,
-        Task::Write(..) | Task::SaveClock(_) | Task::CheckActive(_) => return Priority::Bulk,
+        Task::Write(..) | Task::Append(..) | Task::SaveClock(_) | Task::CheckActive(_) => return Priority::Bulk,
         _ => match (task.payload(), task.release()) {
             (Some(spec), _) => (urgency.of_payload(spec.id), spec.len),
             (_, release) => release.map_or((false, 0), |release| (urgency.of_release(release), release.len)),

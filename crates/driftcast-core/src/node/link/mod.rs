@@ -35,6 +35,7 @@ use fastrand::Rng;
 
 pub use self::advert::{digest_with_epoch, is_pressing};
 use self::beam::Carousel;
+pub use self::beam::{FountainShape, OnAir};
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Traffic};
@@ -108,6 +109,10 @@ impl Link {
 
     pub fn id(&self) -> LinkId {
         self.id
+    }
+
+    pub fn fountain_shape(&self) -> Option<FountainShape> {
+        FountainShape::of(&self.config)
     }
 
     pub fn allow(&mut self, allowance: Allowance) {

@@ -22,6 +22,9 @@ pub struct View<'a> {
     pub holdings: &'a BTreeMap<PayloadId, Holding>,
     /// The payloads to ask for, best first.
     pub wanted: &'a [Wanted],
+    /// The edition of the fountain that a beam may send.
+    #[expect(dead_code, reason = "the schedule does not give it a lane yet")]
+    pub fountain: Option<&'a super::OnAir>,
 }
 
 /// All that a link does to the node: it orders symbols to be minted, and it counts.

@@ -53,7 +53,13 @@ impl State {
         let uptime = now.uptime;
         match outcome {
             Outcome::Nothing | Outcome::Synced(Ok(false)) => {}
-            Outcome::Written(key, result) => self.files.written(uptime, key, result, &mut self.agenda),
+            Outcome::Fountain(product) => self.take_from_fountain(now, *product),
+            Outcome::Written(key, result) => {
+                if key == Key::Fountain && result.is_err() {
+                    self.collector.note_unsaved(uptime);
+                }
+                self.files.written(uptime, key, result, &mut self.agenda);
+            }
             Outcome::Journaled { id, began, result } => self.journaled(uptime, id, began, result),
             Outcome::Synced(Ok(true)) => self.agenda.queue(Task::Sync),
             Outcome::Synced(Err(error)) => self.files.sync_failed(uptime, &error, &mut self.agenda),

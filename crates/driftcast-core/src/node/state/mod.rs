@@ -3,6 +3,7 @@
 mod activate;
 mod endings;
 mod finish;
+mod fountain;
 mod in_between;
 mod replan;
 mod take_back;
@@ -19,6 +20,7 @@ use super::agenda::Agenda;
 use super::catalog::{Catalog, Class};
 use super::clock::{Clock, SavedClock};
 use super::files::Files;
+use super::fountain::{Collector, Spring};
 use super::holding::{Holding, PayloadState};
 use super::job::{Task, VainWrites};
 use super::link::{Effects, View};
@@ -41,6 +43,8 @@ pub struct State {
     pub catalog: Catalog,
     pub payloads: Payloads,
     mints: Mints,
+    collector: Collector,
+    pub spring: Spring,
     files: Files,
     setbacks: Setbacks,
     vain_writes: VainWrites,
@@ -70,6 +74,7 @@ impl State {
             journals,
             has_more,
             notes,
+            fountain,
             spare_clock,
             boot,
             fatal,
@@ -97,6 +102,8 @@ impl State {
         let (admission, payloads, mints, vain_writes, upkeep, offered, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
         let mut state = Self {
+            collector: Collector::restore(fountain, catalog.trust.epoch()),
+            spring: Spring::default(),
             config,
             clock,
             admission,
@@ -128,7 +135,8 @@ impl State {
     }
 
     pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
-        let view = View { catalog: &self.catalog, holdings: &self.payloads.holdings, wanted: &self.wanted };
+        let fountain = self.spring.on_air.as_ref();
+        let view = View { catalog: &self.catalog, holdings: &self.payloads.holdings, wanted: &self.wanted, fountain };
         (view, Effects { mints: &mut self.mints, counters: &mut self.agenda.counters })
     }
 
@@ -167,6 +175,7 @@ impl State {
             }
             self.fire_timers(now.uptime);
         }
+        self.tend_fountain(now.uptime, false);
         let has_new_heartbeat = std::mem::take(&mut self.agenda.has_new_heartbeat);
         if has_new_heartbeat {
             clock_changed |= self.catalog.tell_time(&mut self.clock, now.uptime);
@@ -190,6 +199,7 @@ impl State {
 
     pub fn flush(&mut self, now: Now) {
         self.clock.observe(now);
+        self.tend_fountain(now.uptime, true);
         self.tend_store(now.uptime, true);
         self.save_notes(now.uptime);
     }

@@ -75,6 +75,7 @@ impl State {
         if !partial.iter().any(is_storing) && !self.catalog.classes.values().any(|class| class.work.busy) {
             self.offered.clear();
         }
+        self.tend_fountain(now.uptime, false);
         self.agenda.announce_plan();
     }
 

@@ -139,6 +139,7 @@ impl State {
         }
         self.agenda.timers.set_by(Timer::Soon, now);
         !victims.is_empty()
+            || self.collector.give_up_file(now, &mut self.agenda)
             || matches!(blocked, Blocked::Bundle(release) if release.retires && self.free_retired(release))
     }
 }

@@ -5,6 +5,8 @@
 mod claims;
 mod cycle;
 mod demand;
+#[expect(dead_code, reason = "the schedule does not give it a lane yet")]
+mod fountain;
 mod rotation;
 #[expect(dead_code, reason = "no lane sends them yet")]
 mod shards;
@@ -18,6 +20,7 @@ use fastrand::Rng;
 use self::claims::Claim;
 use self::cycle::{Audience, Rhythm};
 use self::demand::Item;
+pub use self::fountain::{FountainShape, OnAir};
 use self::rotation::Rotation;
 use super::fair::{FairQueue, Flow};
 use super::{Allowance, Effects, LinkConfig, LinkId, Traffic, View};

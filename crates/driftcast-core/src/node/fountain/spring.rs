@@ -1,0 +1,135 @@
+//! The edition that a node's own beam sends. The issuer's node drafts it, and any other mints the one that it has solved.
+
+use std::sync::Arc;
+
+use super::Collector;
+use crate::node::Event;
+use crate::node::agenda::Agenda;
+use crate::node::catalog::{Catalog, Class};
+use crate::node::job::Task;
+use crate::node::job::fountain::{Draft, Listed, Work};
+use crate::node::link::{FountainShape, OnAir};
+use crate::node::partial::Stage;
+use crate::node::payloads::Payloads;
+use crate::node::timers::Timer;
+use crate::payload::fountain::{Edition, Minted};
+use crate::statement::Release;
+use crate::{Timestamp, Uptime, Version};
+
+/// Each edition costs the listeners of that moment a table. So after one, a single routine release waits this long for the
+/// next, and `n` of them an `n`th of it. Until then they have lanes of their own.
+const EDITION_US: u64 = 900_000_000;
+/// Releases that are published together go into one edition.
+const SETTLING_US: u64 = 1_000_000;
+/// For this long an urgent version is among the urgent entries.
+const URGENT_MS: i64 = 3_600_000;
+
+#[derive(Default)]
+pub struct Spring {
+    /// What the node's slowest beam has room for, if it has a beam.
+    pub shape: Option<FountainShape>,
+    pub on_air: Option<OnAir>,
+    /// The newest edition, while it has no description.
+    unsigned: Option<Arc<Minted>>,
+    is_minting: bool,
+    /// What the last draft was made of, and when.
+    listed: Vec<Listed>,
+    drafted_at: Option<Uptime>,
+    /// Since when that has been out of date.
+    stale_since: Option<Uptime>,
+    /// The version of the last edition that a job was started for.
+    version: Version,
+}
+
+impl Spring {
+    pub fn unsigned(&self) -> Option<Edition> {
+        self.unsigned.as_ref().map(|minted| minted.edition)
+    }
+
+    pub fn end_mint(&mut self, minted: Option<Minted>, catalog: &Catalog, agenda: &mut Agenda) {
+        (self.is_minting, self.unsigned) = (false, minted.map(Arc::new));
+        agenda.events.extend((self.unsigned.is_some() && catalog.is_issuers).then_some(Event::EditionMinted));
+    }
+
+    /// Puts an edition on the air once it is signed, and starts on the next if that is due.
+    pub fn tend(
+        &mut self,
+        now: Uptime,
+        heard: &Collector,
+        catalog: &Catalog,
+        payloads: &Payloads,
+        agenda: &mut Agenda,
+    ) {
+        let Some(shape) = self.shape else { return };
+        if self.version.epoch() < catalog.trust.epoch() {
+            (self.on_air, self.unsigned, self.listed, self.drafted_at) = Default::default();
+        }
+        let description = catalog.descriptions.iter().find(|it| Some(***it) == self.unsigned()).cloned();
+        if let Some((description, minted)) = description.zip(self.unsigned.clone()) {
+            (self.on_air, self.unsigned) = (Some(OnAir { description, minted }), None);
+            agenda.announce_plan();
+        }
+        if self.is_minting || catalog.classes.len() < shape.least_classes {
+            return;
+        }
+        let work = match heard.done().filter(|(edition, _)| edition.version > self.version) {
+            // A thief of the heartbeat key must not reach the issuer's beam.
+            _ if catalog.is_issuers => self.draft(now, shape, catalog, payloads, agenda).map(Work::Draft),
+            Some((edition, table)) => {
+                self.version = edition.version;
+                Some(Work::Mint(edition, table.clone(), super::stock(catalog, payloads), heard.solved.clone()))
+            }
+            None => None,
+        };
+        self.is_minting = work.is_some();
+        work.into_iter().for_each(|work| agenda.queue(Task::Fountain(work.into())));
+    }
+
+    fn draft(
+        &mut self,
+        now: Uptime,
+        shape: FountainShape,
+        catalog: &Catalog,
+        payloads: &Payloads,
+        agenda: &mut Agenda,
+    ) -> Option<Draft> {
+        let listed = listed(catalog, payloads);
+        let news: Vec<_> = listed.iter().filter(|it| !self.listed.contains(it)).collect();
+        let is_being_stored = |release: &Release| {
+            release
+                .payloads()
+                .take(1)
+                .any(|spec| payloads.partial(spec.id).is_some_and(|it| it.stage == Stage::Finishing))
+        };
+        if news.is_empty() || catalog.classes.values().flat_map(|class| &class.newest).any(is_being_stored) {
+            return None;
+        }
+        let is_revocation =
+            |it: &&Listed| it.is_urgent && self.listed.iter().all(|old| old.release.urgent != it.release.urgent);
+        let wait_us = if news.iter().any(is_revocation) { 0 } else { EDITION_US / news.len() as u64 };
+        let settled_at = *self.stale_since.get_or_insert(now) + SETTLING_US;
+        let due_at = self.drafted_at.map_or(settled_at, |at| settled_at.max(at + wait_us));
+        if now < due_at {
+            agenda.timers.set_by(Timer::Fountain, due_at);
+            return None;
+        }
+        // The issuer's own counters outlast a restart, after which a listener would refuse a version below all that it holds.
+        let own = catalog.classes.values().filter(|class| class.is_newest_imported).map(Class::newest_version);
+        let least = [catalog.heartbeat_counter(), Version::new(catalog.trust.epoch(), 0)];
+        self.version = own.chain(least).fold(Version(self.version.0 + 1), Version::max);
+        (self.listed, self.drafted_at, self.stale_since) = (listed.clone(), Some(now), None);
+        let previous = self.on_air.as_ref().map(|it| it.minted.table.clone()).unwrap_or_default();
+        let FountainShape { symbol_size, room_bytes, .. } = shape;
+        Some(Draft { version: self.version, symbol_size, room_bytes, listed, previous })
+    }
+}
+
+/// The newest releases that the beam may send, and of which the node has the ending.
+fn listed(catalog: &Catalog, payloads: &Payloads) -> Vec<Listed> {
+    let newest = catalog.classes.values().filter(|class| catalog.may_beam(class)).flat_map(|class| &class.newest);
+    let held = newest.filter(|it| it.len == 0 || it.payloads().take(1).all(|spec| payloads.is_whole(spec.id)));
+    let since_ms = catalog.signed_time().unix_ms() - URGENT_MS;
+    let is_urgent =
+        |it: &Release| it.urgent != Version::NONE && Timestamp(it.urgent.counter()).min(it.issued).unix_ms() > since_ms;
+    held.map(|release| Listed { release: release.clone(), is_urgent: is_urgent(release) }).collect()
+}
