@@ -130,7 +130,8 @@ pub fn gateway(data: &[u8]) {
                 heard = Some((from, edited(pick::<Vec<_>>(&SCENE.frames, frame), &edits)))
             }
             Step::Keepalive(from, (pause_us, is_quiet, digest, heartbeat_after)) => {
-                let terms = Terms { pause_us: pause_us.into(), is_quiet, digest, heartbeat_after };
+                let terms =
+                    Terms { pause_us: pause_us.into(), is_quiet, is_metered: from > 127, digest, heartbeat_after };
                 heard = Some((from, Control::Keepalive { id: 1, terms }.to_frame()));
             }
             Step::Ack { pushed, from, edits } => {

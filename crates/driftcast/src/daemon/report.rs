@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use driftcast_core::node::{Counters, Node, Status};
+use driftcast_core::node::{Counters, LinkStatus, Node, Status};
 use driftcast_core::{ClassName, Now, Version};
 use serde::{Deserialize, Serialize};
 
@@ -113,9 +113,11 @@ pub enum DaemonState {
 impl Report {
     /// The node's own part of a report.
     pub fn of(node: &Node, now: Now, daemon: DaemonState) -> Self {
+        let mut status = node.status(now);
+        sum_surplus_links(&mut status.links);
         Self {
             daemon,
-            status: node.status(now),
+            status,
             storage_used_bytes: 0,
             floor_trouble: None,
             transports: Vec::new(),
@@ -125,4 +127,18 @@ impl Report {
             opa_faults: None,
         }
     }
+}
+
+/// Adds all links from the 64th on into one, so that a busy gateway's status stays short.
+fn sum_surplus_links(links: &mut Vec<LinkStatus>) {
+    let sum = links.drain(links.len().min(63)..).reduce(|sum, link| LinkStatus {
+        neighbours: sum.neighbours + link.neighbours,
+        last_heard_s: sum.last_heard_s.into_iter().chain(link.last_heard_s).reduce(f64::min),
+        sent_frames: sum.sent_frames + link.sent_frames,
+        sent_bytes: sum.sent_bytes + link.sent_bytes,
+        received_frames: sum.received_frames + link.received_frames,
+        received_bytes: sum.received_bytes + link.received_bytes,
+        ..sum
+    });
+    links.extend(sum);
 }

@@ -76,6 +76,8 @@ pub struct Terms {
     pub pause_us: u64,
     /// Whether the sender wants heartbeats only when it asks, and no reports while both ends know the same.
     pub is_quiet: bool,
+    /// Whether the sender counts its bytes, and so wants no routine release's symbols unasked. A quiet one always does.
+    pub is_metered: bool,
     /// The [`Terms::digest_of`] what the sender knows.
     pub digest: Digest,
     /// Asks for a heartbeat, if there is one with a higher counter than this.
@@ -99,13 +101,17 @@ impl Control {
         match (kind, rest) {
             (CHALLENGE, []) => Some(Self::Challenge(cookie)),
             (ECHO, []) => Some(Self::Echo(cookie)),
-            (POLL, _) if e & !IS_QUIET == 0 || ![0, size_of::<u64>()].contains(&rest.len()) => {
+            (POLL, _) if e & !IS_QUIET == 0 || !may_end_keepalive(rest, e & IS_QUIET != 0) => {
                 Some(Self::Poll { id, padded_to: frame.len() })
             }
             (POLL, _) => {
                 let (pause_us, is_quiet) = (u64::from(e & !IS_QUIET) * PAUSE_UNIT_US, e & IS_QUIET != 0);
+                let is_metered = is_quiet || rest.len() % 2 == 1;
                 let heartbeat_after = rest.first_chunk().copied().map(u64::from_be_bytes);
-                Some(Self::Keepalive { id, terms: Terms { pause_us, is_quiet, digest: [f, g, h], heartbeat_after } })
+                Some(Self::Keepalive {
+                    id,
+                    terms: Terms { pause_us, is_quiet, is_metered, digest: [f, g, h], heartbeat_after },
+                })
             }
             (REPORT, []) => Some(Self::Report { id, received_bytes }),
             (REPLY, &[age, ..]) => {
@@ -141,6 +147,7 @@ impl Control {
                 let pause = if terms.is_quiet { pause | IS_QUIET } else { pause };
                 put(&[&[POLL], &id.to_be_bytes(), &[pause], &terms.digest]);
                 terms.heartbeat_after.inspect(|after| put(&[&after.to_be_bytes()]));
+                put(&[if terms.is_metered && !terms.is_quiet { &[0] } else { &[] }]);
             }
             Self::Reply { id, received_bytes, heartbeat_age_us } => {
                 let age = (heartbeat_age_us.min(OLDEST_HEARTBEAT_US) / AGE_UNIT_US) as u8;
@@ -174,15 +181,26 @@ impl Control {
     }
 }
 
+/// A counter may follow a keepalive's digest, and then a zero that says that a sender which is not quiet is metered.
+fn may_end_keepalive(rest: &[u8], is_quiet: bool) -> bool {
+    let end = rest.get(size_of::<u64>()..).unwrap_or(rest);
+    end.is_empty() || (end == [0] && !is_quiet)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
     fn an_idle_trucks_frames_have_the_documented_bytes() {
-        let terms = Terms { pause_us: 52_000_000, is_quiet: true, digest: [7, 8, 9], heartbeat_after: None };
-        let asking = Terms { is_quiet: false, heartbeat_after: Some(0x0102), ..terms };
-        let frames: [(Control, &[u8]); 5] = [
+        let terms =
+            Terms { pause_us: 52_000_000, is_quiet: true, is_metered: true, digest: [7, 8, 9], heartbeat_after: None };
+        let asking = Terms { is_quiet: false, is_metered: false, heartbeat_after: Some(0x0102), ..terms };
+        let frames: [(Control, &[u8]); 6] = [
+            (
+                Control::Keepalive { id: 1, terms: Terms { is_quiet: false, ..terms } },
+                &[0xF2, 0, 0, 0, 1, 0x0D, 7, 8, 9, 0],
+            ),
             (Control::Push { token: [5; 8], index: 1, count: 2 }, &[0xF5, 5, 5, 5, 5, 5, 5, 5, 5, 0x12]),
             (Control::Ack { token: [5; 8], digest: [7, 8, 9] }, &[0xF6, 5, 5, 5, 5, 5, 5, 5, 5, 7, 8, 9]),
             (Control::Keepalive { id: 1, terms }, &[0xF2, 0, 0, 0, 1, 0x8D, 7, 8, 9]),

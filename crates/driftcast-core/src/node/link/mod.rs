@@ -44,7 +44,7 @@ use self::radio::Shared;
 pub use self::requests::Arrival;
 pub use self::silence::Silence;
 pub use self::stock::Stock;
-pub use self::template::{PeerReport, Reading, Template};
+pub use self::template::{PeerFrame, PeerReport, Template};
 use self::tuning::Timing;
 use self::view::Context;
 pub use self::view::{Effects, View};

@@ -276,6 +276,7 @@ impl Requests {
                 && !(occasion.awaits_news && partial.needed_bytes() > timing.config.brief_bytes())
                 // On a wire nobody else can use symbols that would be refused.
                 && !(others.is_none() && partial.is_full)
+                && !(others.is_none() && view.is_being_checked(wanted.id))
                 // Its peer would send both at once, where on a shared link the better payload takes the air.
                 && !(others.is_none() && shortcuts::is_needless(view, wanted.id, now, is_unanswered))
                 // What comes of the shortcut over another link says nothing of this peer.

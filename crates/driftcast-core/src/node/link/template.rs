@@ -25,11 +25,13 @@ pub struct Template {
 }
 
 /// What a peer's frame turns out to be. Nothing in it has been checked.
-pub enum Reading {
+pub enum PeerFrame {
     /// Only statements that the node has.
     Repeat,
     /// A wire's report.
     Report(PeerReport),
+    /// A report without an advert, which a wire with a budget sends after a silence, and what the two ends differ in.
+    Probe(Traffic),
     /// Anything else, which only the node can judge.
     Other,
 }
@@ -77,7 +79,7 @@ impl Template {
     }
 
     /// Reads a frame, whatever its bytes. It costs no hash.
-    pub fn read(&self, mut frame: &[u8]) -> Reading {
+    pub fn read(&self, mut frame: &[u8]) -> PeerFrame {
         let (mut state, mut advert, mut requests) = (None, None, Vec::new());
         for _ in 0..MAX_PARTS {
             match Part::take(&mut frame) {
@@ -90,23 +92,28 @@ impl Template {
             }
             if frame.is_empty() {
                 return match (state, advert) {
-                    (Some(state), Some(advert)) => Reading::Report(self.compare(state, &advert, requests)),
-                    (None, None) if requests.is_empty() => Reading::Repeat,
-                    _ => Reading::Other,
+                    (Some(state), Some(advert)) => PeerFrame::Report(self.compare(state, &advert, requests)),
+                    (Some(state), None) => PeerFrame::Probe(Traffic::of(self.disagrees_with(&state))),
+                    (None, None) if requests.is_empty() => PeerFrame::Repeat,
+                    _ => PeerFrame::Other,
                 };
             }
         }
-        Reading::Other
+        PeerFrame::Other
+    }
+
+    fn disagrees_with(&self, state: &PeerState) -> bool {
+        state.standing.urgent_digest != self.standing.urgent_digest
     }
 
     fn compare(&self, state: PeerState, advert: &Advert, requests: Vec<Request>) -> PeerReport {
         let (theirs, digest) = (state.standing, advert::digest_with_epoch(advert.digest, advert.epoch));
-        let disagrees = theirs.urgent_digest != self.standing.urgent_digest;
+        let disagrees = self.disagrees_with(&state);
         let lacks_urgent = disagrees
             || !advert.lacking.is_empty()
             || requests.iter().any(|request| request.priority == Priority::Urgent);
         let awaits = theirs.holds_back || theirs.awaits_heartbeat || advert.awaited.is_some() || !requests.is_empty();
-        let knows_all = digest == self.digest() && !disagrees && !awaits;
+        let knows_all = digest == self.digest() && advert.heartbeat <= self.advert.heartbeat && !disagrees && !awaits;
         PeerReport {
             state,
             digest,

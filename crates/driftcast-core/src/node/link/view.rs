@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use super::Allowance;
 use crate::node::Counters;
 use crate::node::catalog::{Catalog, Class};
+use crate::node::ending::Reading;
 use crate::node::history::is_deliverable;
 use crate::node::holding::{Holding, tagged};
 use crate::node::mints::Mints;
@@ -83,6 +84,12 @@ impl<'a> View<'a> {
     /// The payload, if only part of it is here.
     pub fn partial(&self, id: PayloadId) -> Option<&'a PartialPayload> {
         self.holdings.get(&id)?.partial()
+    }
+
+    /// Whether a capsule seems to have brought all that is lacking of the payload, and one read will tell.
+    pub fn is_being_checked(&self, id: PayloadId) -> bool {
+        let is_read = |holding: &Holding| matches!(holding.ending, Reading::Running) && holding.partial().is_some();
+        self.holdings.get(&id).is_some_and(is_read)
     }
 
     pub fn is_whole(&self, id: PayloadId) -> bool {

@@ -31,11 +31,14 @@ impl State {
         // A damaged file is left to the jobs that check payloads. Its bytes must not be sent.
         let ending = ending.filter(|it| len < holding.spec.len || it.is_completed_by(&holding.spec, &[]));
         holding.ending = ending.map_or(Reading::NotBegun, Reading::Done);
+        // A wire has asked for nothing of a partial payload during the read, so it must look again.
+        if holding.ending.done().is_some() || holding.partial().is_some() {
+            self.agenda.announce_plan();
+        }
         match (holding.ending.done().is_some(), holding.partial_mut()) {
-            (true, None) => self.agenda.announce_plan(),
             (true, Some(_)) => self.check_claim(id),
             (false, Some(partial)) => partial.claimed = None,
-            (false, None) => {}
+            (_, None) => {}
         }
     }
 

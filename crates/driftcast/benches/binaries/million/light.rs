@@ -4,7 +4,7 @@
 //! gets beside the real nodes' counts, which shows when the two have drifted apart.
 
 use driftcast::link::control::{self, Control, Terms, Token};
-use driftcast_core::wire::{Advert, Part, PeerState};
+use driftcast_core::wire::{self, Advert, Part, PeerState};
 use driftcast_core::{Now, Uptime, Version};
 
 use super::witness::{News, Witness, statements_in};
@@ -133,7 +133,7 @@ impl Truck {
         (wire.poll_id, wire.polled_at) = (fastrand::u32(..), now);
         wire.poll_at = now + fastrand::u64(gap_us * 4 / 5..=gap_us);
         let digest = Terms::digest_of(turn.witness.steps[self.knows].digest);
-        let terms = Terms { pause_us: KEEPALIVE_US, is_quiet: false, digest, heartbeat_after: None };
+        let terms = Terms { pause_us: KEEPALIVE_US, is_quiet: false, is_metered: false, digest, heartbeat_after: None };
         (turn.send)(gateway, &Control::Keepalive { id: wire.poll_id, terms }.to_frame());
     }
 
@@ -158,12 +158,17 @@ impl Truck {
     /// Compares each signed byte of one of the relay's frames, and acts on the gateway's report.
     fn take_parts(&mut self, turn: &mut Turn, gateway: usize, frame: &[u8]) {
         let (now, before, mut rest, mut state) = (turn.now.uptime, (self.knows, self.holds), frame, None);
-        let heartbeat = self.heartbeat;
+        let (heartbeat, mut has_capsule) = (self.heartbeat, false);
         while let (from, Some(part)) = (rest, Part::take(&mut rest)) {
             match part {
                 Part::Head(piece) | Part::Piece(piece) => match turn.witness.judge_piece(turn.now, frame, piece) {
                     Some(News::Step(step)) if step == self.holds + 1 => self.knows = step,
                     Some(News::Heartbeat(counter)) => self.heartbeat = self.heartbeat.max(counter),
+                    Some(_) => {}
+                    None => *turn.wrong += 1,
+                },
+                Part::Shard(_) => match turn.witness.judge_capsule(turn.now, &from[..from.len() - rest.len()]) {
+                    Some(step) if step == self.holds + 1 => (self.knows, has_capsule) = (step, true),
                     Some(_) => {}
                     None => *turn.wrong += 1,
                 },
@@ -194,7 +199,10 @@ impl Truck {
         }
         *turn.wrong += u64::from(!rest.is_empty());
         let step = &turn.witness.steps[self.knows];
-        if self.holds < self.knows && self.leaves.len() >= step.symbols_needed() && step.level.is_some() {
+        if self.holds < self.knows
+            && (has_capsule || self.leaves.len() >= step.symbols_needed())
+            && step.level.is_some()
+        {
             (self.holds, self.leaves) = (self.knows, Vec::new());
             turn.goals.push(Goal::Holds(step.release.sha256));
         }
@@ -202,7 +210,14 @@ impl Truck {
             for other in
                 (0..self.wires.len()).filter(|&other| other != gateway && self.wires[other].opened_at.is_some())
             {
-                (turn.send)(other, &statements_in(frame));
+                (turn.send)(
+                    other,
+                    &if has_capsule {
+                        wire::statement_frames(step.release.statement(), usize::MAX).unwrap().concat()
+                    } else {
+                        statements_in(frame)
+                    },
+                );
             }
         }
         if before != (self.knows, self.holds) {

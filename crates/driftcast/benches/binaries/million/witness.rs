@@ -8,7 +8,7 @@ use driftcast_core::statement::{Release, Trust};
 use driftcast_core::wire::{self, Advert, Part, PeerState, Request};
 use driftcast_core::{Bytes, Now, Version};
 
-use crate::support::crowd::Cab;
+use crate::support::crowd::{Activation, Cab};
 
 const WIRE: LinkConfig = LinkConfig { kind: LinkKind::Wire, rate_bps: 10_000_000_000, mtu: 1_400, frame_overhead: 28 };
 /// So many parts with symbols are remembered. A push has the same for everyone, and any others are verified.
@@ -46,6 +46,10 @@ pub enum News {
 pub struct Witness {
     cab: Cab,
     ear: LinkId,
+    /// A twin that hears each capsule first, so that `cab` can be given its statement alone.
+    opener: Cab,
+    /// The frames that have brought a whole release, each with its step.
+    capsules: Vec<(Vec<u8>, usize)>,
     pub steps: Vec<Step>,
     pieces: Vec<(Bytes, News)>,
 }
@@ -58,9 +62,9 @@ impl Step {
 
 impl Witness {
     pub fn new(trust: &Trust, parcel: &[u8], now: Now) -> Self {
-        let mut cab = Cab::holding(trust, parcel, now);
-        let ear = cab.node.add_link(now, WIRE);
-        let mut witness = Self { cab, ear, steps: Vec::new(), pieces: Vec::new() };
+        let [mut cab, mut opener] = [(); 2].map(|()| Cab::holding(trust, parcel, now));
+        let [ear, _] = [&mut cab, &mut opener].map(|cab| cab.node.add_link(now, WIRE));
+        let mut witness = Self { cab, ear, opener, capsules: Vec::new(), steps: Vec::new(), pieces: Vec::new() };
         witness.take_stock(now);
         witness.steps[0].level = Some(witness.report(now));
         witness
@@ -91,12 +95,21 @@ impl Witness {
         Some(is_genuine)
     }
 
-    fn hear(&mut self, now: Now, frame: &[u8]) {
-        self.cab.node.receive(now, self.ear, frame);
-        let mut activations = self.cab.work(now);
-        while self.cab.do_chore(now) {
-            activations.extend(self.cab.work(now));
+    /// The step that a real node activates from this part alone, if there is one.
+    pub fn judge_capsule(&mut self, now: Now, part: &[u8]) -> Option<usize> {
+        if let Some((_, step)) = self.capsules.iter().rev().find(|(known, _)| known == part) {
+            return Some(*step);
         }
+        take_in(&mut self.opener, now, self.ear, part).pop()?;
+        let statement = self.opener.node.newest_releases().next()?.statement();
+        self.hear(now, &wire::statement_frames(statement, usize::MAX)?.concat());
+        self.hear(now, part);
+        self.capsules.push((part.to_vec(), self.steps.len() - 1));
+        Some(self.steps.len() - 1)
+    }
+
+    fn hear(&mut self, now: Now, frame: &[u8]) {
+        let mut activations = take_in(&mut self.cab, now, self.ear, frame);
         self.take_stock(now);
         if let Some(activation) = activations.pop() {
             let (level, step) = (self.report(now), self.steps.last_mut().unwrap());
@@ -141,6 +154,15 @@ impl Witness {
         }
         report
     }
+}
+
+fn take_in(cab: &mut Cab, now: Now, ear: LinkId, frame: &[u8]) -> Vec<Activation> {
+    cab.node.receive(now, ear, frame);
+    let mut activations = cab.work(now);
+    while cab.do_chore(now) {
+        activations.extend(cab.work(now));
+    }
+    activations
 }
 
 /// A frame with only the statements of this one.

@@ -9,7 +9,7 @@ use driftcast_core::payload::PayloadId;
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
-use super::push::{self, Push, SLOTS};
+use super::push::{self, Item, Push, SLOTS};
 use super::shared::Shared;
 use super::sweeps::Sweeps;
 use crate::link::control::{self, Terms};
@@ -20,6 +20,8 @@ const STOCK_WAIT_US: u64 = 1_000_000;
 const MAX_PUSHES: usize = SLOTS as usize - 4;
 /// What does not fit in this many pushes at once is left to links.
 const MAX_NEW_PUSHES: usize = 4;
+/// No path is measured before a push, so its frames are no larger than nearly all paths carry.
+const LARGEST_FRAME_BYTES: usize = 1_400;
 /// Each takes at most 360 kB.
 const MAX_STOCKS: usize = 8;
 
@@ -63,7 +65,7 @@ impl Editor {
         self.due_at = must_wait.then(|| self.due_at.unwrap_or(now + STOCK_WAIT_US));
         let mut new = Vec::new();
         if !must_wait {
-            new = self.make_pushes(&untold, &mut bulletin, shared);
+            new = self.make_pushes(node, &untold, &mut bulletin, shared);
             bulletin.stocks.extend(self.awaited.extract_if(.., |_, stock| stock.is_some()).filter_map(|(_, it)| it));
             bulletin.stocks.drain(..bulletin.stocks.len().saturating_sub(MAX_STOCKS));
             self.told = node.told();
@@ -75,9 +77,20 @@ impl Editor {
         !new.is_empty()
     }
 
-    fn make_pushes(&mut self, untold: &[Untold], bulletin: &mut Bulletin, shared: &Shared) -> Vec<Arc<Push>> {
-        let stocked = untold.iter().map(|it| (it, it.lack.and_then(|(id, _)| self.awaited.get(&id)?.as_ref())));
-        let packed = push::pack(stocked, shared.config.mtu - control::PUSH_BYTES).into_iter().take(MAX_NEW_PUSHES);
+    fn make_pushes(
+        &mut self,
+        node: &Node,
+        untold: &[Untold],
+        bulletin: &mut Bulletin,
+        shared: &Shared,
+    ) -> Vec<Arc<Push>> {
+        let mtu = shared.config.mtu.min(LARGEST_FRAME_BYTES) - control::PUSH_BYTES;
+        let items = untold.iter().map(|untold| {
+            let release = node.newest_releases().find(|release| *release.statement() == untold.statement);
+            let stock = untold.lack.and_then(|(id, _)| self.awaited.get(&id)?.as_ref());
+            Item { untold, stock, capsule: release.and_then(|release| node.capsule_frame(release, mtu)) }
+        });
+        let packed = push::pack(items, mtu).into_iter().take(MAX_NEW_PUSHES);
         let number = |packed| {
             self.pushes += 1;
             let slot = (self.pushes % u64::from(SLOTS)) as u8;

@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use driftcast_core::node::{Stock, Traffic, Untold};
-use driftcast_core::wire;
+use driftcast_core::wire::{self, Part};
 
+use super::row::Habits;
 use crate::link::control::{self, Token};
 use crate::link::cookie::Secret;
 
@@ -14,31 +15,56 @@ use crate::link::cookie::Secret;
 pub const SLOTS: u8 = u16::BITS as u8;
 /// The most frames that one push has. They leave together, and are fewer than any path's first window.
 const MAX_FRAMES: usize = 6;
-/// An urgent release brings its symbols unasked if they are no longer than this. Each guest pays for them, whatever
-/// its classes, so any others must be asked for.
-const UNASKED_BYTES: usize = 2_000;
+/// A metered guest is sent no more than this unasked, and only of an urgent release, since it may not take the class.
+const METERED_BYTES: usize = 2_000;
+
+/// Who a form of a push is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Audience {
+    /// Guests of an earlier release, which may be metered, and cannot open a capsule.
+    Earlier,
+    Metered,
+    Unmetered,
+}
+
+const AUDIENCES: [Audience; 3] = [Audience::Earlier, Audience::Metered, Audience::Unmetered];
+
+/// Each audience's frames, without their headers. There are none if a statement is too long, and guests are then called.
+type Forms = [Vec<Vec<u8>>; AUDIENCES.len()];
+
+/// A statement, with what is at hand of the bytes that guests lack.
+pub struct Item<'a> {
+    pub untold: &'a Untold,
+    pub stock: Option<&'a Stock>,
+    pub capsule: Option<Vec<u8>>,
+}
 
 pub struct Push {
     slot: u8,
     pub traffic: Traffic,
-    /// Without their headers. It is empty if a statement is too long for a push, and guests are then only called.
-    pub frames: Vec<Vec<u8>>,
+    forms: Forms,
     /// Each push has its own, so that a token is of no use for the next.
     secret: Secret,
 }
 
 impl Push {
-    pub(super) fn new(slot: u8, (traffic, frames): (Traffic, Vec<Vec<u8>>), secret: Secret) -> Self {
-        Self { slot, traffic, frames, secret }
+    pub(super) fn new(slot: u8, (traffic, forms): (Traffic, Forms), secret: Secret) -> Self {
+        Self { slot, traffic, forms, secret }
     }
 
     pub fn bit(&self) -> u16 {
         1 << self.slot
     }
 
-    /// Whether a guest that wants no larger frames than `mtu` can be sent it.
-    pub fn fits(&self, mtu: u16) -> bool {
-        self.frames.iter().map(Vec::len).max().is_some_and(|len| len + control::PUSH_BYTES <= mtu.into())
+    /// The frames for such a guest, or none if its path cannot take them.
+    pub fn frames_for(&self, habits: Habits) -> &[Vec<u8>] {
+        let audience = match habits {
+            Habits { acknowledges: false, .. } => Audience::Earlier,
+            Habits { is_metered: true, .. } => Audience::Metered,
+            _ => Audience::Unmetered,
+        };
+        let frames = &self.forms[audience as usize];
+        if frames.iter().all(|frame| frame.len() + control::PUSH_BYTES <= habits.mtu.into()) { frames } else { &[] }
     }
 
     /// Only someone who hears that address can know it.
@@ -57,47 +83,63 @@ pub fn bits<'a>(pushes: impl IntoIterator<Item = &'a Arc<Push>>) -> u16 {
     pushes.into_iter().fold(0, |bits, push| bits | push.bit())
 }
 
-/// The frames of the pushes that tell `untold`, in its order. `mtu` leaves out the header.
-pub fn pack<'a>(
-    untold: impl Iterator<Item = (&'a Untold, Option<&'a Stock>)>,
-    mtu: usize,
-) -> Vec<(Traffic, Vec<Vec<u8>>)> {
-    let mut pushes: Vec<(Traffic, Vec<Vec<u8>>)> = Vec::new();
-    // Symbols run to the end of their frame, so nothing may follow them.
-    let mut ends_in_symbols = false;
-    for (untold, stock) in untold {
-        let mut frames = wire::statement_frames(&untold.statement, mtu).unwrap_or_default();
-        let is_unasked = |(stock, (_, symbols)): &(&Stock, (_, u32))| {
-            untold.traffic == Traffic::Urgent && !frames.is_empty() && stock.bytes_of(*symbols) <= UNASKED_BYTES
+impl Item<'_> {
+    fn frames_for(&self, audience: Audience, mtu: usize) -> Vec<Vec<u8>> {
+        let unasked_bytes = match (audience, self.untold.traffic) {
+            (Audience::Unmetered, _) => MAX_FRAMES * mtu,
+            (_, Traffic::Urgent) => METERED_BYTES,
+            _ => 0,
         };
-        let unasked = stock.zip(untold.lack).filter(is_unasked);
-        unasked.inspect(|(stock, (_, symbols))| _ = append_symbols(stock, 0..*symbols, mtu, &mut frames));
-        frames.truncate(if frames.len() > MAX_FRAMES { 0 } else { MAX_FRAMES });
-        match pushes.last_mut().filter(|(traffic, _)| *traffic == untold.traffic) {
-            Some((_, earlier)) if !earlier.is_empty() && earlier.len() + frames.len() <= MAX_FRAMES => {
-                let fits = |last: &&mut Vec<u8>| frames.first().is_some_and(|first| last.len() + first.len() <= mtu);
-                if let Some(last) = earlier.last_mut().filter(|_| !ends_in_symbols).filter(fits) {
-                    last.extend(frames.remove(0));
-                }
-                earlier.extend(frames);
-            }
-            _ => pushes.push((untold.traffic, frames)),
+        if let Some(capsule) =
+            self.capsule.clone().filter(|it| audience != Audience::Earlier && it.len() <= unasked_bytes)
+        {
+            return vec![capsule];
         }
-        ends_in_symbols = unasked.is_some();
+        let Some(statement) = wire::statement_frames(&self.untold.statement, mtu) else { return Vec::new() };
+        let lacked = self.stock.zip(self.untold.lack).filter(|(stock, lack)| stock.bytes_of(lack.1) <= unasked_bytes);
+        let whole = lacked.and_then(|(stock, (_, symbols))| with_symbols(statement.clone(), stock, 0..symbols, mtu));
+        whole.into_iter().chain([statement]).find(|frames| frames.len() <= MAX_FRAMES).unwrap_or_default()
+    }
+}
+
+/// The pushes that tell the items, in their order. `mtu` leaves out the header.
+pub fn pack<'a>(items: impl Iterator<Item = Item<'a>>, mtu: usize) -> Vec<(Traffic, Forms)> {
+    let mut pushes: Vec<(Traffic, Forms)> = Vec::new();
+    for item in items {
+        let (traffic, forms) = (item.untold.traffic, AUDIENCES.map(|audience| item.frames_for(audience, mtu)));
+        let join = |(_, last): &(_, Forms)| std::array::from_fn(|place| joined(&last[place], &forms[place], mtu));
+        let both = pushes.last().filter(|(last, _)| *last == traffic).map(join);
+        let both = both.filter(|both: &Forms| both.iter().all(|frames| frames.len() <= MAX_FRAMES));
+        pushes.pop_if(|_| both.is_some());
+        pushes.push((traffic, both.unwrap_or(forms)));
     }
     pushes
 }
 
-/// Adds symbols to the last frame if they all fit there, and otherwise in frames of their own. Returns whether it could.
-fn append_symbols(stock: &Stock, leaves: Range<u32>, mtu: usize, frames: &mut Vec<Vec<u8>>) -> bool {
+/// The two lists of frames, with one frame where they meet if that fits. Nothing can follow symbols in a frame.
+fn joined(first: &[Vec<u8>], mut second: &[Vec<u8>], mtu: usize) -> Vec<Vec<u8>> {
+    let mut frames = first.to_vec();
+    if let Some((last, next)) = frames.last_mut().zip(second.first())
+        && last.len() + next.len() <= mtu
+        && wire::parts(last).all(|part| matches!(part, Part::Head(_) | Part::Piece(_)))
+    {
+        last.extend(next);
+        second = &second[1..];
+    }
+    frames.extend_from_slice(second);
+    frames
+}
+
+/// Adds symbols to the last frame if they all fit there, and otherwise in frames of their own.
+fn with_symbols(mut frames: Vec<Vec<u8>>, stock: &Stock, leaves: Range<u32>, mtu: usize) -> Option<Vec<Vec<u8>>> {
     if let Some(last) = frames.last_mut() {
         let (len, mut rest) = (last.len(), leaves.clone());
         if stock.write(&mut rest, mtu, last) && rest.is_empty() {
-            return true;
+            return Some(frames);
         }
         last.truncate(len);
     }
-    symbol_frames(stock, leaves, mtu).map(|more| frames.extend(more)).is_some()
+    symbol_frames(stock, leaves, mtu).map(|more| [frames, more].concat())
 }
 
 /// `None` if the stock lacks some of the leaves, or a frame has no room for a symbol and its proof.

@@ -27,6 +27,7 @@ pub struct Habits {
     pub acknowledges: bool,
     /// Whether it wants heartbeats only when it asks.
     pub is_quiet: bool,
+    pub is_metered: bool,
     /// Whether its budget admits only what is urgent.
     pub holds_back: bool,
 }
@@ -56,13 +57,14 @@ pub struct Row {
 
 impl Default for Habits {
     fn default() -> Self {
-        Self { pause_s: 0, mtu: u16::MAX, acknowledges: false, is_quiet: false, holds_back: false }
+        Self { pause_s: 0, mtu: u16::MAX, acknowledges: false, is_quiet: false, is_metered: false, holds_back: false }
     }
 }
 
 impl Habits {
     pub fn hear(&mut self, terms: Terms) {
         (self.pause_s, self.acknowledges, self.is_quiet) = ((terms.pause_us / 1_000_000) as u16, true, terms.is_quiet);
+        self.is_metered = terms.is_metered;
     }
 
     pub fn pause_us(&self) -> u64 {

@@ -1,8 +1,9 @@
 //! What a desk says to one guest, and when that guest needs a link in the node instead.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use driftcast_core::node::{PeerReport, Reading, Stock, Traffic};
+use driftcast_core::node::{PeerFrame, PeerReport, Stock, Traffic};
 use driftcast_core::{MIN_MTU, Uptime, Version, wire};
 use driftcast_store::locked;
 
@@ -98,16 +99,17 @@ impl Visit<'_> {
             }
             Some(_) => None,
             None => match self.bulletin.template.read(frame) {
-                Reading::Repeat => None,
-                Reading::Report(report) => self.take_report(&report, follows_keepalive).map(Pass::ToLink),
-                Reading::Other => Some(self.ask_for_link(Traffic::Ordinary).map_or(Pass::Stranger, Pass::ToLink)),
+                PeerFrame::Repeat => None,
+                PeerFrame::Report(report) => self.take_report(&report, follows_keepalive).map(Pass::ToLink),
+                PeerFrame::Probe(traffic) => self.ask_for_link(traffic).map(Pass::ToLink),
+                PeerFrame::Other => Some(Pass::Stranger),
             },
         }
     }
 
     /// Sends the push's frames if `is_full` and they fit the path, and otherwise a call.
     pub fn push(&mut self, push: &Push, is_full: bool) {
-        let frames = if is_full && push.fits(self.row.habits.mtu) { &push.frames[..] } else { &[] };
+        let frames = if is_full { push.frames_for(self.row.habits) } else { &[] };
         let (token, count) = (self.row.habits.acknowledges.then(|| push.token(self.target.0)), frames.len().max(1));
         for index in 0..count {
             self.outbox.write(self.target, |out| {
@@ -185,11 +187,12 @@ impl Visit<'_> {
         let (bulletin, misses) = (self.bulletin, self.row.count_miss());
         let missed = bulletin.before.filter(|(before, _)| *before == digest).map_or(0, |(_, bits)| bits);
         let pushes = || bulletin.pushes.iter().filter(|push| push.bit() & missed != 0);
-        let Habits { mtu, holds_back, .. } = self.row.habits;
-        let frames = pushes().map(|push| push.frames.len()).sum();
-        let is_short = (1..=REPAIR_FRAMES).contains(&frames) && pushes().all(|push| push.fits(mtu));
+        let habits = self.row.habits;
+        let fits = |push: &Arc<Push>| !push.frames_for(habits).is_empty();
+        let frames = pushes().map(|push| push.frames_for(habits).len()).sum();
+        let is_short = (1..=REPAIR_FRAMES).contains(&frames) && pushes().all(fits);
         match misses {
-            _ if holds_back => false,
+            _ if habits.holds_back => false,
             0 if is_short && self.has_rate_for(frames * self.mtu()) => {
                 self.row.done &= !missed;
                 pushes().for_each(|push| self.push(push, true));
@@ -198,7 +201,7 @@ impl Visit<'_> {
             1 if is_short => self.row.done & missed != missed,
             0 | 1 => {
                 let mut owed = bulletin.pushes.iter().filter(|push| self.row.done & push.bit() == 0);
-                owed.any(|push| push.fits(mtu)) && locked(&self.shared.sweeps).is_busy()
+                owed.any(fits) && locked(&self.shared.sweeps).is_busy()
             }
             _ => false,
         }

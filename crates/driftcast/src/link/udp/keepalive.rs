@@ -39,7 +39,8 @@ pub struct Keepalive {
 impl Keepalive {
     /// For a guest that stated these terms while it was a row.
     pub fn of_guest(pause_us: u64, is_quiet: bool) -> Self {
-        let terms = Terms { pause_us, is_quiet, digest: Default::default(), heartbeat_after: None };
+        let terms =
+            Terms { pause_us, is_quiet, is_metered: is_quiet, digest: Default::default(), heartbeat_after: None };
         Self { theirs: Some((terms, false)), ..Self::default() }
     }
 
@@ -78,6 +79,7 @@ impl Keepalive {
         Terms {
             pause_us,
             is_quiet: wiring.spec().confirm_us.is_some(),
+            is_metered: wiring.spec().confirm_us.or(wiring.spec().budget_bytes_per_day).is_some(),
             digest: Terms::digest_of(wiring.node().digest()),
             heartbeat_after: asks.then(|| wiring.heartbeat_counter().0),
         }

@@ -55,6 +55,8 @@ const CLASS: &[Column<ClassStatus>] = &[
 
 const LINK: &[Column<TransportReport>] = &[
     ("link_up", "1 if the socket or port is open", |link| Some(link.up.into())),
+    ("link_peers", "The places that frames can be sent to", |link| Some(link.peers as f64)),
+    ("link_idle_peers", "Those that are only rows of a gateway's table", |link| Some(link.idle_peers as f64)),
     ("link_budget_left_bytes", "What is left of the daily budget", |link| Some(link.budget_left_bytes? as f64)),
     ("link_sent_bytes_total", "Bytes sent, with headers", |link| Some(link.sent_bytes as f64)),
     ("link_received_bytes_total", "Bytes received, with headers", |link| Some(link.received_bytes as f64)),

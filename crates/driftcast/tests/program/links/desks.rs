@@ -38,7 +38,13 @@ impl Truck {
         let digest = Terms::digest_of(self.station.node.digest());
         let (poll, terms) = (
             Control::Poll { id: 1, padded_to: 0 },
-            Terms { pause_us: 50 * SECOND, is_quiet: false, digest, heartbeat_after: None },
+            Terms {
+                pause_us: 50 * SECOND,
+                is_quiet: false,
+                is_metered: self.at == guest(2),
+                digest,
+                heartbeat_after: None,
+            },
         );
         self.say(office, if self.is_earlier { poll } else { poll.with_terms(terms) }.to_frame());
     }
@@ -66,7 +72,7 @@ struct Yard {
 }
 
 impl Yard {
-    /// Trucks that are up to date have joined: first one of an earlier release, and then two of this one.
+    /// Trucks that are up to date have joined: one of an earlier release, one with default options, and one with a budget.
     fn new() -> Self {
         let (rig, list) = (Rig::new(1), noise(1, 5_000));
         rig.publish("list", &list);
@@ -152,6 +158,21 @@ fn longer_releases_and_two_in_a_row_need_no_link() {
         yard.run(10);
         yard.assert_all_current_without_links();
     }
+}
+
+#[test]
+fn a_routine_releases_bytes_go_unasked_only_to_a_truck_without_a_budget() {
+    let mut yard = Yard::new();
+    yard.publish(900, false);
+    let bytes_to = |number| yard.office.sent.iter().filter(|(to, _)| *to == guest(number)).map(|it| it.1.len()).sum();
+    assert_eq!([0, 1, 2].map(bytes_to).map(|bytes: usize| bytes > 900), [false, true, false]);
+}
+
+#[test]
+fn junk_from_a_guest_gets_no_link() {
+    let mut yard = Yard::new();
+    let passes = (0..2_000).filter_map(|seed| yard.office.take(guest(1), &noise(seed, 9 + seed as usize % 300)));
+    assert_eq!(passes.filter(|pass| *pass != Pass::Stranger).count(), 0);
 }
 
 #[test]

@@ -456,7 +456,8 @@ impl Peer {
 
     fn review_needs(&mut self, cx: &Context<'_>) {
         let admission = Admission::new(cx.view, cx.allowance, self.relays_all);
-        let verdicts = || needy(cx.view).map(|payload| (payload.0, self.requests.judge(&admission, payload)));
+        let lacked = || needy(cx.view).filter(|(wanted, _)| !cx.view.is_being_checked(wanted.id));
+        let verdicts = || lacked().map(|payload| (payload.0, self.requests.judge(&admission, payload)));
         let is_asked = |verdict| matches!(verdict, Verdict::Symbols | Verdict::Shortcut);
         let best = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| wanted);
         (self.need, self.best) = (best.map(priority), best.filter(|it| it.urgent).map(|it| it.id));
