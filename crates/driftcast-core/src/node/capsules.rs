@@ -96,7 +96,7 @@ impl<'a> Makings<'a> {
 #[derive(Default)]
 pub struct Base<'a> {
     release: Option<&'a Release>,
-    pub known: &'a [u8],
+    known: &'a [u8],
 }
 
 impl<'a> Base<'a> {

@@ -24,13 +24,11 @@ pub struct Chains {
     first: u64,
     by_name: BTreeMap<Name, u64>,
     latest: BTreeMap<Shape, u64>,
-    rounds: BTreeMap<(Name, u8), u64>,
 }
 
 struct Held {
     bytes: Box<[u8]>,
     name: Name,
-    round: (Name, u8),
     shape: Shape,
     /// The latest of its shape when it came.
     guess: Option<u64>,
@@ -45,9 +43,7 @@ impl Chains {
         let (number, name, shape) = (self.first + self.held.len() as u64, shard.name(), shard.shape);
         self.by_name.insert(name, number);
         let guess = self.latest.insert(shape, number);
-        let round = (if crate::capsule::design() == "tree" { shard.root() } else { name }, shard.point);
-        self.rounds.extend((crate::capsule::design() == "tree").then_some((round, number)));
-        self.held.push_back(Held { bytes: shard.bytes.into(), name, round, shape, guess });
+        self.held.push_back(Held { bytes: shard.bytes.into(), name, shape, guess });
         self.held_bytes += shard.bytes.len() + ENTRY_BYTES;
         while self.held_bytes > MAX_HELD_BYTES {
             self.drop_oldest();
@@ -65,37 +61,8 @@ impl Chains {
         distinct.take(shape.symbols(0)).collect()
     }
 
-    /// The other sets to try with the latest shard, for a listener that needs so many.
-    pub fn rivals(&self, need: usize, rng: &mut fastrand::Rng) -> Vec<Vec<Shard<'_>>> {
-        let Some(last) = self.held.back() else { return Vec::new() };
-        if crate::capsule::design() == "tree" {
-            let round = self.rounds.range((last.round.0, 0)..=(last.round.0, u8::MAX));
-            return vec![
-                round.filter_map(|(_, at)| Shard::parse(&self.held[(at - self.first) as usize].bytes)).collect(),
-            ];
-        }
-        if crate::capsule::design() != "tags" || need < 2 {
-            return Vec::new();
-        }
-        // The window spans the genuine frames needed and two more. All pairs are tried, and as many larger sets at random.
-        let window = self.held.iter().rev().take(51 * (need + 1) + 1).filter(|held| held.shape == last.shape);
-        let alike: Vec<_> = window.filter_map(|held| Shard::parse(&held.bytes)).collect();
-        let set = |second: &Shard<'_>| {
-            let place = alike.iter().position(|it| std::ptr::eq(it.bytes, second.bytes));
-            [0].into_iter()
-                .chain(place)
-                .chain((2..need).map(|_| rng.usize(1..alike.len())))
-                .map(|at| alike[at])
-                .collect()
-        };
-        alike.iter().skip(1).take(153).map(set).collect()
-    }
-
     fn drop_oldest(&mut self) {
-        let Some(Held { bytes, name, shape, round, .. }) = self.held.pop_front() else { return };
-        if self.rounds.get(&round) == Some(&self.first) {
-            self.rounds.remove(&round);
-        }
+        let Some(Held { bytes, name, shape, .. }) = self.held.pop_front() else { return };
         if self.by_name.get(&name) == Some(&self.first) {
             self.by_name.remove(&name);
         }

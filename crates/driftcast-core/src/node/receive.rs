@@ -32,11 +32,6 @@ pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: 
             Part::Shard(shard) => {
                 if let Some(chains) = first_shard.take() {
                     take_shards(state, link, clocks, &chains.add(shard));
-                    let bases = Base::all(&state.catalog, &state.payloads.holdings, shard.shape, usize::MAX);
-                    let need = bases.iter().map(|base| shard.shape.symbols(base.known.len())).min().unwrap_or(0);
-                    for shards in chains.rivals(need, &mut state.rng) {
-                        take_shards(state, link, clocks, &shards);
-                    }
                 }
             }
             _ => {}

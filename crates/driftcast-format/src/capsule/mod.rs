@@ -34,18 +34,6 @@ const HEADER_BYTES: usize = 6;
 /// The count of names has the bits above these.
 const LEN_BITS: u32 = 14;
 
-/// A trial of other ways to tell shards from junk, chosen by `DC_DESIGN`: `guess`, `tags`, `tree`, `chain1` or `chain2`.
-pub fn design() -> &'static str {
-    static DESIGN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("DC_DESIGN").unwrap_or_default());
-    &DESIGN
-}
-
-/// A node of a round's tree.
-pub fn parent(height: usize, first_point: u8, left: &Name, right: &Name) -> Name {
-    hash::cut(&[&[height as u8, first_point], left, right])
-}
-
 /// The start of a hash of a whole shard.
 pub type Name = [u8; NAME_BYTES];
 
@@ -208,15 +196,6 @@ impl<'a> Shard<'a> {
         let (names, symbol) = rest.split_at_checked((sizes >> LEN_BITS) * NAME_BYTES)?;
         let shape = Shape { class_tag, start, len: sizes % (1 << LEN_BITS), symbol_size: symbol.len() }.checked()?;
         Some(Self { bytes, shape, point, follows: names.as_chunks().0, symbol })
-    }
-
-    /// The root of the round that its path implies.
-    pub fn root(&self) -> Name {
-        let leaf = hash::cut(&[&encoding::encode(&(self.shape.start, self.shape.len, self.point)), self.symbol]);
-        self.follows.iter().enumerate().fold(leaf, |node, (height, sibling)| {
-            let (left, right) = if self.point >> height & 1 == 0 { (&node, sibling) } else { (sibling, &node) };
-            parent(height, self.point >> (height + 1), left, right)
-        })
     }
 
     /// What later shards call it.

@@ -28,13 +28,6 @@ impl Offer {
         let makings = Makings::of(view.catalog, view.holdings, release)?;
         let coded = |names| makings.coded(config.mtu, config.frame_overhead, names);
         let names = if coded(1)?.1 <= SHORT_CHAIN { 1 } else { 2 };
-        let names = match capsule::design() {
-            "guess" | "tags" => 0,
-            "chain1" => 1,
-            "chain2" => 2,
-            "tree" => 3,
-            _ => names,
-        };
         Some(Self { capsule: coded(names)?.0, names, tail_bytes: release.tail.len() as u64 })
     }
 
@@ -69,30 +62,8 @@ impl Shards {
         Self { offer, point: rng.u8(..), sent }
     }
 
-    /// The next shard's path in the tree over its round of eight.
-    fn path(&self) -> Vec<Name> {
-        let leaf = |point| {
-            let mut frame = Vec::new();
-            self.offer.capsule.write_shard(&mut frame, point, &[]);
-            let crate::wire::Part::Shard(shard) = crate::wire::parts(&frame).next()? else { return None };
-            Some(shard.root())
-        };
-        let mut level: Vec<_> = (self.point & !7..=self.point | 7).filter_map(leaf).collect();
-        let sibling = |height: usize| {
-            let sibling = level[usize::from((self.point & 7) >> height) ^ 1];
-            let places = (self.point & !7) >> (height + 1)..;
-            level =
-                level.chunks(2).zip(places).map(|(two, at)| capsule::parent(height, at, &two[0], &two[1])).collect();
-            sibling
-        };
-        (0..3).map(sibling).collect()
-    }
-
     pub fn next_frame(&mut self, counters: &mut Counters) -> Vec<u8> {
         let (mut frame, symbol_size) = (Vec::new(), self.offer.capsule.shape().symbol_size());
-        if capsule::design() == "tree" {
-            self.sent = self.path();
-        }
         let name = self.offer.capsule.write_shard(&mut frame, self.point, &self.sent);
         self.point = self.point.wrapping_add(1);
         self.sent.insert(0, name);
