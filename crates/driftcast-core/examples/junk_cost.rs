@@ -50,7 +50,7 @@ fn main() {
         symbols.iter_mut().filter_map(|frame| frame.last_mut()).for_each(|byte| *byte ^= 1);
         // Each of these completes a capsule, whose statement then fails its stamp.
         let shards = |symbols: usize| {
-            let (mut statement, size) = (new.release.pack(true).expect("it is of format 2"), mtu.min(300) - 20);
+            let (mut statement, size) = (new.release.pack(false).expect("it is of format 2"), mtu.min(300) - 20);
             statement[20] ^= 1;
             let bytes = noise(3, (symbols * size - statement.len() - TRAILER_BYTES).min(MAX_ENDING_BYTES));
             let capsule = Capsule::new(new.release.class.id(), 9, &bytes, &statement, size).expect("it is short");
