@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use driftcast_core::capsule::{Capsule, MAX_SYMBOLS, TRAILER_BYTES};
+use driftcast_core::capsule::{Capsule, MAX_STATEMENT_BYTES, MAX_SYMBOLS, TRAILER_BYTES};
 use driftcast_core::statement::{Kind, MAX_ENDING_BYTES, ReleaseBody, Signer as Key, SigningKey, Unstamped};
 use driftcast_core::wire;
 
@@ -49,9 +49,10 @@ fn main() {
         let mut symbols = new.frames(0..2000);
         symbols.iter_mut().filter_map(|frame| frame.last_mut()).for_each(|byte| *byte ^= 1);
         // Each of these completes a capsule, whose statement then fails its stamp.
-        let shards = |symbols: usize| {
+        let shards = |symbols: usize, least_statement_bytes: usize| {
             let (mut statement, size) = (new.release.pack(false).expect("it is of format 2"), mtu.min(300) - 20);
             statement[20] ^= 1;
+            statement.resize(statement.len().max(least_statement_bytes), 0);
             let bytes = noise(3, (symbols * size - statement.len() - TRAILER_BYTES).min(MAX_ENDING_BYTES));
             let capsule = Capsule::new(new.release.class.id(), 9, &bytes, &statement, size).expect("it is short");
             rig::shards(capsule).take(2000).collect()
@@ -60,8 +61,8 @@ fn main() {
             ("symbol with a true proof and wrong bytes", symbols),
             ("random bytes", (0..2000).map(|seed| noise(seed, 1400)).collect()),
             ("forged release", (0..2000).map(forge).collect()),
-            ("false shard of a capsule of 2 symbols", shards(2)),
-            ("false shard of the longest capsule", shards(MAX_SYMBOLS)),
+            ("false shard of a capsule of 2 symbols", shards(2, 0)),
+            ("false shard of the longest capsule", shards(MAX_SYMBOLS, MAX_STATEMENT_BYTES)),
             ("replayed release", vec![frame(old.release.statement())]),
             ("replayed heartbeat", vec![frame(&old_heartbeat)]),
             ("replayed symbol", old.frames(0..200)),

@@ -3,7 +3,7 @@
 use super::catalog::{Catalog, Class};
 use super::ending::Ending;
 use super::holding::Holdings;
-use crate::capsule::{self, Capsule, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Shape, Shard, TRAILER_BYTES};
+use crate::capsule::{self, Capsule, MAX_SYMBOL_BYTES, MAX_SYMBOLS, Shape, Shard, Solver, TRAILER_BYTES};
 use crate::statement::{Release, Statement};
 
 /// The ending of a release's newest payload, if that is whole. A partial one's is only that of its known start.
@@ -121,8 +121,8 @@ impl<'a> Base<'a> {
     }
 
     /// The capsule that `shards` give, and its statement, if that has a right stamp. Nothing else has been checked.
-    pub fn open(&self, catalog: &Catalog, shards: &[Shard<'_>]) -> Option<(Statement, Capsule)> {
-        let capsule = Capsule::solve(self.known, shards)?;
+    pub fn open(&self, catalog: &Catalog, shards: &[Shard<'_>]) -> Option<(Statement, Solver)> {
+        let capsule = Solver::new(self.known, shards)?;
         let statement = Statement::unpack(capsule.statement(), self.release.map(|release| &**release))?;
         statement.head().stamp(catalog.trust.stamp_bits_of(&statement.head()).ok()?)?;
         Some((statement, capsule))

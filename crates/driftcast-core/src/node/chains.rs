@@ -30,8 +30,8 @@ struct Held {
     bytes: Box<[u8]>,
     name: Name,
     shape: Shape,
-    /// The latest of its shape when it came.
-    guess: Option<u64>,
+    /// The nearest that it names, or else the latest of its shape when it came.
+    earlier: Option<u64>,
 }
 
 impl Chains {
@@ -41,24 +41,23 @@ impl Chains {
             return vec![shard];
         }
         let (number, name, shape) = (self.first + self.held.len() as u64, shard.name(), shard.shape);
+        let mut named = shard.follows.iter().filter_map(|name| self.by_name.get(name)).copied();
+        let named = named.find(|number| self.get(*number).is_some_and(|held| held.shape == shape));
+        let earlier = named.or(self.latest.insert(shape, number));
         self.by_name.insert(name, number);
-        let guess = self.latest.insert(shape, number);
-        self.held.push_back(Held { bytes: shard.bytes.into(), name, shape, guess });
+        self.held.push_back(Held { bytes: shard.bytes.into(), name, shape, earlier });
         self.held_bytes += shard.bytes.len() + ENTRY_BYTES;
         while self.held_bytes > MAX_HELD_BYTES {
             self.drop_oldest();
         }
-        let get = |number: u64| {
-            let held = self.held.get(number.checked_sub(self.first)? as usize).filter(|held| held.shape == shape)?;
-            Some((Shard::parse(&held.bytes)?, held.guess))
-        };
-        let earlier = |(later, guess): &(Shard<'_>, Option<u64>)| {
-            later.follows.iter().filter_map(|name| self.by_name.get(name)).chain(guess).copied().find_map(get)
-        };
-        let mut is_taken = [false; 256];
-        let chain = std::iter::successors(get(number), earlier).take(MAX_STEPS).map(|(shard, _)| shard);
+        let chain = std::iter::successors(self.held.back(), |held| self.get(held.earlier?));
+        let (chain, mut is_taken) = (chain.take(MAX_STEPS).filter_map(|held| Shard::parse(&held.bytes)), [false; 256]);
         let distinct = chain.filter(|shard| !std::mem::replace(&mut is_taken[usize::from(shard.point)], true));
         distinct.take(shape.symbols(0)).collect()
+    }
+
+    fn get(&self, number: u64) -> Option<&Held> {
+        self.held.get(number.checked_sub(self.first)? as usize)
     }
 
     fn drop_oldest(&mut self) {

@@ -12,6 +12,7 @@ use super::job::{Seal, Solve, Solved, Stretch};
 use super::journal::Journal;
 use super::prefix::Prefix;
 use crate::Uptime;
+use crate::capsule::Solver;
 use crate::memo;
 use crate::parcel::Candidate;
 use crate::payload::rank::RankTracker;
@@ -33,8 +34,8 @@ pub struct PartialPayload {
     blocks: Vec<Block>,
     /// The start of the payload, as far as the device has it already in other payloads.
     pub prefix: Prefix,
-    /// What a capsule has given as the payload's last bytes, until they are checked.
-    pub claimed: Option<Vec<u8>>,
+    /// A capsule that claims to have the payload's last bytes, until they can be checked.
+    pub claimed: Option<Box<Solver>>,
     /// Such bytes that have passed. They count as a release's tail does.
     pub tail: Vec<u8>,
     /// Set once a prefix has given the wrong bytes.

@@ -81,7 +81,7 @@ fn take_shards(state: &mut State, link: &mut Link, clocks: Now, shards: &[Shard<
         .flat_map(Class::known_releases)
         .find(|it| it.version == head.version && it.statement().head().is_like(&head));
     if let Some(id) = known.and_then(|release| Some(release.capsule_payload()?.0.id)) {
-        state.claim(id, capsule.payload());
+        state.claim(id, capsule);
     }
 }
 

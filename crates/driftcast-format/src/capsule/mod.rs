@@ -8,21 +8,24 @@
 //! bytes against that statement's digest. Each shard [names](Shard::follows) those sent just before it, which lets a
 //! listener tell them from junk.
 
+mod solver;
 #[cfg(test)]
 mod tests;
 
-use raptorq::{Octet, Symbol};
+use raptorq::Symbol;
 
-use crate::payload::linear::{add_scaled, eliminate, row};
+pub use self::solver::Solver;
+use self::solver::times;
+use crate::payload::linear::{add_scaled, row};
 use crate::statement::MAX_ENDING_BYTES;
 use crate::{ClassId, encoding, hash};
 
 /// The first byte of a part that has a shard.
 pub(crate) const PART_KIND: u8 = 0x06;
-/// Junk can make a listener solve for this many symbols with each frame, which must cost far less than a signature check.
+/// Junk can make a listener combine this many shards with each frame, which must cost far less than a signature check.
 pub const MAX_SYMBOLS: usize = 16;
-/// The longest packed statement.
-pub const MAX_STATEMENT_BYTES: usize = 1024;
+/// The longest packed statement. Junk is solved for and hashed as far as this.
+pub const MAX_STATEMENT_BYTES: usize = 512;
 /// The largest symbol.
 pub const MAX_SYMBOL_BYTES: usize = 1450;
 /// The statement's length ends the capsule.
@@ -89,39 +92,8 @@ impl Capsule {
     pub fn new(class: ClassId, start: u64, payload: &[u8], statement: &[u8], symbol_size: usize) -> Option<Self> {
         let bytes = [payload, statement, &u16::try_from(statement.len()).ok()?.to_le_bytes()].concat();
         let shape = Shape { class_tag: class.0[0], start: start as u16, len: bytes.len(), symbol_size };
-        Self::from_bytes(shape.checked()?, bytes)
-    }
-
-    fn from_bytes(shape: Shape, bytes: Vec<u8>) -> Option<Self> {
-        let (rest, trailer) = bytes.split_last_chunk()?;
-        let statement_bytes = usize::from(u16::from_le_bytes(*trailer));
-        let payload_bytes = rest.len().checked_sub(statement_bytes)?;
-        let fits = payload_bytes <= MAX_ENDING_BYTES && statement_bytes <= MAX_STATEMENT_BYTES;
-        fits.then_some(Self { shape, bytes, payload_bytes })
-    }
-
-    /// Solves for a capsule that starts with `known`, from as many of the first `shards` as that takes.
-    /// `None` if they are too few, are of two shapes, or repeat a point. Wrong input mostly gives a wrong capsule.
-    pub fn solve(known: &[u8], shards: &[Shard<'_>]) -> Option<Self> {
-        let shape = shards.first()?.shape;
-        let (size, unknowns) = (shape.symbol_size, shape.symbols(known.len()));
-        let shards = shards.get(..unknowns).filter(|shards| shards.iter().all(|shard| shard.shape == shape))?;
-        let known = known.get(..shape.len.saturating_sub(unknowns * size))?;
-        // Each row is a symbol and then its coefficients, which are zeros in the known ones.
-        let known_symbols = symbols(known, size, size + unknowns);
-        let equation = |shard: &Shard<'_>| {
-            let mut powers = powers(shard.point);
-            let cells = shard.symbol.iter().copied().chain(powers.by_ref().take(unknowns));
-            let mut equation = row(cells.collect(), size + unknowns);
-            known_symbols.iter().zip(powers).for_each(|(symbol, power)| add_scaled(&mut equation, symbol, power));
-            equation
-        };
-        let mut rows: Vec<_> = shards.iter().map(equation).collect();
-        eliminate(&mut rows, size..size + unknowns).ok()?;
-        let mut bytes = known.to_vec();
-        rows.iter().rev().for_each(|row| bytes.extend_from_slice(&row.as_bytes()[..size]));
-        bytes.drain(..bytes.len() - shape.len);
-        Self::from_bytes(shape, bytes)
+        let fits = payload.len() <= MAX_ENDING_BYTES && statement.len() <= MAX_STATEMENT_BYTES;
+        fits.then_some(Self { shape: shape.checked()?, bytes, payload_bytes: payload.len() })
     }
 
     /// What its shards say about it.
@@ -134,16 +106,11 @@ impl Capsule {
         &self.bytes[..self.payload_bytes]
     }
 
-    /// The packed statement.
-    pub fn statement(&self) -> &[u8] {
-        &self.bytes[self.payload_bytes..self.bytes.len() - TRAILER_BYTES]
-    }
-
     /// Appends the shard at `point` to a frame, and returns its name. It follows up to three others, latest first.
     pub fn write_shard(&self, out: &mut Vec<u8>, point: u8, follows: &[Name]) -> Name {
         let Shape { class_tag, start, len, symbol_size } = self.shape;
-        let mut sum = row(Vec::new(), symbol_size);
-        for (symbol, power) in symbols(&self.bytes, symbol_size, symbol_size).iter().zip(powers(point)) {
+        let mut sum = padded(&[], symbol_size);
+        for (symbol, power) in symbols(&self.bytes, symbol_size).iter().zip(powers(point)) {
             add_scaled(&mut sum, symbol, power);
         }
         let sizes = (follows.len() << LEN_BITS | len) as u16;
@@ -160,13 +127,20 @@ pub fn part_bytes(symbol_size: usize, names: usize) -> usize {
     1 + encoding::size(&shard_bytes) + shard_bytes
 }
 
-/// The symbols of `bytes`, last first, as rows of `row_bytes`. Zeros go in front of the one that is not full.
-fn symbols(bytes: &[u8], size: usize, row_bytes: usize) -> Vec<Symbol> {
-    bytes.rchunks(size).map(|chunk| row([&vec![0; size - chunk.len()], chunk].concat(), row_bytes)).collect()
+/// The symbols of `bytes`, last first.
+fn symbols(bytes: &[u8], size: usize) -> Vec<Symbol> {
+    bytes.rchunks(size).map(|chunk| padded(chunk, size)).collect()
+}
+
+/// A symbol of `size` that ends with `bytes`, and has zeros before them.
+fn padded(bytes: &[u8], size: usize) -> Symbol {
+    let mut symbol = row(Vec::new(), size).into_bytes();
+    symbol[size - bytes.len()..size].copy_from_slice(bytes);
+    Symbol::new(symbol)
 }
 
 fn powers(point: u8) -> impl Iterator<Item = u8> {
-    std::iter::successors(Some(1), move |power| Some((Octet::new(*power) * Octet::new(point)).byte()))
+    std::iter::successors(Some(1), move |power| Some(times(*power, point)))
 }
 
 fn name_of(shard: &[u8]) -> Name {

@@ -1,6 +1,7 @@
 //! Reads the endings of payloads, and checks against them the bytes that capsules claim.
 
 use super::State;
+use crate::capsule::Solver;
 use crate::node::catalog::Class;
 use crate::node::ending::{Ending, Reading};
 use crate::node::holding::{Holding, PayloadState};
@@ -43,12 +44,12 @@ impl State {
     }
 
     /// Takes what a capsule gives as the last bytes of a payload. They are used only if they have its signed digest.
-    pub fn claim(&mut self, id: PayloadId, bytes: &[u8]) {
+    pub fn claim(&mut self, id: PayloadId, capsule: Solver) {
         let Some(holding) = self.payloads.holdings.get_mut(&id) else { return };
         // Junk that follows a genuine claim must not take its place while the disk is read.
         let is_busy = matches!(holding.ending, Reading::Running) || holding.spec.len > MAX_LINEAR_BYTES;
         if let Some(partial) = holding.partial_mut().filter(|it| !is_busy && it.stage == Stage::Collecting) {
-            partial.claimed = Some(bytes.to_vec());
+            partial.claimed = Some(capsule.into());
             self.check_claim(id);
         }
     }
@@ -61,12 +62,12 @@ impl State {
             return;
         };
         let known = partial.prefix.known();
-        let reaches = |claimed: &Vec<u8>| (1..=claimed.len() as u64).contains(&(spec.len - known.len()));
+        let reaches = |claimed: &Solver| (1..=claimed.payload_bytes() as u64).contains(&(spec.len - known.len()));
         match ending {
-            _ if !partial.claimed.as_ref().is_some_and(reaches) => {}
+            _ if !partial.claimed.as_deref().is_some_and(reaches) => {}
             Reading::Running => {}
             Reading::Done(ending) if ending.len == known.len() => {
-                let mut rest = partial.claimed.take().unwrap_or_default();
+                let mut rest = partial.claimed.take().map(|capsule| capsule.payload()).unwrap_or_default();
                 rest.drain(..rest.len() - (spec.len - ending.len) as usize);
                 if ending.is_completed_by(spec, &rest) {
                     (partial.tail, self.agenda.plan_is_stale) = (rest, true);
