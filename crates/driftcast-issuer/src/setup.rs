@@ -14,6 +14,7 @@ use crate::files::{self, Found};
 use crate::keys::{Custody, Key, Keyring, NewKeys};
 use crate::replica::ledger::Ledger;
 use crate::replica::machine::{Machine, read_head};
+use crate::replica::restores::new_id;
 use crate::replica::state::{Signed, State, signed_roots};
 use crate::replica::stores::Stores;
 use crate::replica::{authorship, floor, format1, hearing, trust_file};
@@ -349,7 +350,7 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
     let [floor_file, _] = paths.floor_copies();
     let [local, floor] = [paths.catalog(), floor_file].map(|head| Directory::new(disk.clone(), head));
     let stores = Stores { local, floor, remote, is_cut_off: false, failed_swap: Default::default() };
-    Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None, only_looks: false })
+    Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None, only_looks: false, run: new_id() })
 }
 
 /// Makes and locks the directory.

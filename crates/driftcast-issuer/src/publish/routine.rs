@@ -69,8 +69,11 @@ fn is_left_by_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName) 
     let Some(&revoked_in) = ledger.state.revocations.last() else { return false };
     let was_delegated = ledger.trust.root_at(revoked_in.saturating_sub(1)).is_ok_and(|root| is_delegated(root, class));
     let decided_in = ledger.state.history(class).last_decided_in();
+    // A device that has an urgent release of such a class would refuse a routine one.
+    let is_only_heard =
+        ledger.state.suspicions.leftovers.contains(class) && ledger.state.plain_revocations.contains(&revoked_in);
     decided_in.is_none_or(|epoch| epoch < revoked_in)
-        && (was_delegated || (decided_in.is_some() && machine.may_have_partner(&ledger.state)))
+        && (was_delegated || is_only_heard || (decided_in.is_some() && machine.may_have_partner(&ledger.state)))
 }
 
 /// An epoch that ended without this log, in which its signer may have published the class.

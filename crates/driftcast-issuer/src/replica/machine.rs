@@ -45,6 +45,8 @@ pub(crate) struct Machine {
     pub name: Option<String>,
     /// Whether a read leaves every file as it is, even one of an earlier format.
     pub only_looks: bool,
+    /// Tells the restores that this run of the program finds from those that others do.
+    pub run: u64,
 }
 
 /// The state, and the replicas that it was merged from.
@@ -314,9 +316,8 @@ impl Machine {
             }
             None => !is_floor_sound && !is_migrated,
         };
-        if is_restored && stores.is_cut_off {
-            // The store may hold the operator's answer to an earlier restore, which says nothing of this one.
-            state.restores.notice_another();
+        if is_restored && stores.remote.is_some() && !is_floor_sound {
+            state.restores.notice_another(self.run);
         } else if is_restored {
             state.restores.notice();
         }

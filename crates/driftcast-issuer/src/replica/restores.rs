@@ -9,6 +9,9 @@ use std::hash::{BuildHasher, RandomState};
 use driftcast_format::ClassName;
 use serde::{Deserialize, Serialize};
 
+/// A floor that cannot be written is found lost at every read.
+const MAX_UNANSWERED: usize = 8;
+
 type Ids = BTreeSet<u64>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,18 +30,29 @@ pub(crate) struct Restores {
     pub shared_in: u32,
 }
 
+/// An id need only differ from every other, and nothing that is left of the state can make it.
+pub(crate) fn new_id() -> u64 {
+    RandomState::new().hash_one(())
+}
+
 impl Restores {
     /// A restore that nothing has followed yet stands for the next one too.
     pub fn notice(&mut self) {
-        let answers = || self.published.values().chain([&self.resumed, &self.heard, &self.rotated]);
-        if self.found.iter().all(|found| answers().any(|answered| answered.contains(found))) {
-            self.notice_another();
-        }
+        self.notice_up_to(1, new_id());
     }
 
-    pub fn notice_another(&mut self) {
-        // The id need only differ from every other, and nothing that is left of the state can make it.
-        self.found.insert(RandomState::new().hash_one(()));
+    /// As [`Self::notice`], where another machine may have answered the earlier restore unheard. A `run` of the program
+    /// that tries a write again finds the same restore again.
+    pub fn notice_another(&mut self, run: u64) {
+        self.notice_up_to(MAX_UNANSWERED, run);
+    }
+
+    fn notice_up_to(&mut self, max_unanswered: usize, first_id: u64) {
+        let answers = || self.published.values().chain([&self.resumed, &self.heard, &self.rotated]);
+        let is_unanswered = |id: &u64| !answers().any(|answered| answered.contains(id));
+        if self.found.iter().copied().filter(is_unanswered).count() < max_unanswered {
+            self.found.extend((0..).map(|step| first_id.wrapping_add(step)).find(is_unanswered));
+        }
     }
 
     pub fn merge(&mut self, other: Self) {

@@ -80,15 +80,41 @@ fn a_plain_revocation_of_keys_lets_no_job_undo_a_revocation_in_a_class_that_the_
     let revoke = [Publish { site: 1, class: 0, urgent: true, again: false }, Meet(Who::Site(1), TRUCK)];
     let job = Publish { site: 0, class: 0, urgent: false, again: false };
     for apart in [&cut_off[..], &[Copy(Level::Blocks)]] {
-        holds(&[apart, &revoke, &[Revoke { site: 0, overrule: false }, job, job, MEET]].concat());
+        for jobs in [[job, job], [Meet(Who::Site(1), ISSUER), job]] {
+            holds(&[apart, &revoke, &[Revoke { site: 0, overrule: false }], &jobs, &[MEET]].concat());
+        }
     }
 }
 
 #[test]
-fn a_restore_during_an_outage_is_not_ended_by_the_buckets_answer_to_an_earlier_one() {
+fn a_restore_during_an_outage_is_not_ended_by_an_unheard_answer_to_an_earlier_one() {
     let doubt = [Lose(ISSUER, Parts::Floor), Share, Connect { site: 0, reach: Reach::Out }];
     let answer = Publish { site: 1, class: 0, urgent: true, again: false };
     holds(&[&doubt[..], &[answer, BackUp(ISSUER), PUBLISH, Restore(ISSUER, Parts::Floor, Level::Files)]].concat());
+    let lose = Lose(ISSUER, Parts::Floor);
+    holds(&[Share, lose, Connect { site: 1, reach: Reach::Out }, answer, lose]);
+}
+
+#[test]
+fn a_revocation_of_keys_hides_no_revocation_from_a_job_that_began_before_both() {
+    let (begin, revoke) = (Begin { site: 0, class: 0 }, Revoke { site: 0, overrule: false });
+    holds(&[PUBLISH, begin, PUBLISH, revoke, Finish { site: 0 }]);
+}
+
+#[test]
+fn a_plain_revocation_of_keys_displaces_no_urgent_release_in_silence() {
+    let (copy, revoke) = (Who::Site(1), Revoke { site: 0, overrule: false });
+    let apart = [PUBLISH, Copy(Level::Blocks), Publish { site: 1, class: 0, urgent: true, again: false }];
+    for hearer in [TRUCK, ISSUER] {
+        holds(&[&apart[..], &[Meet(copy, hearer), revoke, MEET]].concat());
+    }
+}
+
+#[test]
+fn a_floor_on_a_bare_mount_point_brings_no_revoked_bundle_back() {
+    let (swap, other) = (SwapCard(TRUCK), Who::Device(1));
+    let before = [swap, Pass { ms: 61_000 }, PUBLISH, MEET, Meet(ISSUER, other)];
+    holds(&[&before[..], &[swap, PUBLISH, MEET, Lose(TRUCK, Parts::Data), swap, Meet(other, TRUCK)]].concat());
 }
 
 #[test]

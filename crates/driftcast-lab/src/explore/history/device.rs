@@ -182,10 +182,13 @@ impl Device {
             let held = (active.version, oracle.check_content(&name, active, self.shown(active))?);
             if let Some(had) = self.had.insert(class.clone(), held) {
                 oracle.check_move(&name, had, held, active)?;
-                let is_reported = self.machine.node().rival_releases().any(|it| it.class == *class);
-                require(is_reported || !was_shown.contains(class) || !oracle.must_report(had, held), "silent", || {
-                    format!("{name} gave up an urgent release for a plain revocation of keys, and does not say so")
-                })?;
+                if was_shown.contains(class) && oracle.must_report(had, held) {
+                    let (sent, trust) = (self.machine.export()?.statements, self.machine.node().trust());
+                    let mut releases = sent.iter().filter_map(|statement| trust.verify_release(statement).ok());
+                    require(releases.any(|it| oracle.identify(&it) == Some(had.1)), "silent", || {
+                        format!("{name} gave up an urgent release for a plain revocation of keys, and does not say so")
+                    })?;
+                }
             }
             // A retirement leaves nothing in the data by which an old floor could be noticed.
             self.machine.contents.data.held.extend((!active.retires).then(|| (class.clone(), held)));

@@ -106,6 +106,12 @@ impl Oracle {
         bundles.len() > usize::from(records.logged.contains(&(class.clone(), version)))
     }
 
+    /// Whether an issuer with these records knows of a class, and has never published it.
+    pub fn is_only_heard(&self, class: &ClassName, records: &Records) -> bool {
+        records.known.iter().any(|it| self.publications[*it].release.class == *class)
+            && !records.has_published_since(class, 0)
+    }
+
     /// Whether a publication is no news to one who has `seen` these.
     pub fn is_seen(&self, place: usize, seen: &Known) -> bool {
         seen.contains(&place)

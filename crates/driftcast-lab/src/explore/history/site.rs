@@ -282,7 +282,7 @@ impl Site {
             Err(IssuerError::MissedEpoch { class, epoch }) if !urgent && records.has_missed(&class, epoch) => None,
             Err(IssuerError::NotOverruled(class))
                 if !urgent
-                    && self.is_shared()
+                    && (self.is_shared() || oracle.is_only_heard(&class, &records))
                     && oracle.revocations.last().is_some_and(|epoch| !records.has_published_since(&class, *epoch)) =>
             {
                 None
