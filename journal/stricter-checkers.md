@@ -23,3 +23,25 @@ says nothing about a fault which it excuses. A model that had written none of th
 
 - [After a plain `revoke`, a class's first job undid a revocation.](bugs/plain-revoke-let-a-first-job-undo-a-revocation.md)
 - [A copied floor vouched for a bucket.](bugs/copied-floor-vouched-for-a-bucket.md)
+
+## Broken on purpose
+
+Each fault was put into the product for one run. "Seed" is the first history from 0 that failed; the earlier explorer passed all seeds up to it.
+
+| The product | Caught by |
+|---|---|
+| suspects its own release | seed 1 |
+| refuses a job after any rotation | seed 4, and `publications_stand` |
+| signs again what may be superseded | seed 6 |
+| takes a wiped device's floor for makeshift | seed 7 |
+| believes a copied floor beside a bucket | seed 7, and `jobs_wait_for_review` |
+| believes a device's copied floor | seed 18, and `never_backward` |
+| takes jobs after a restore | `jobs_wait_for_review` |
+| keeps its floor makeshift after `init` | `atomic_and_durable` |
+| gives up on a neighbour at once | `honest_delivery` |
+| lets a job undo a decision that a revocation of keys made again | a story in `histories.rs` |
+| lets an earlier epoch's release beat the remedy | likewise |
+| believes a makeshift floor | likewise, and none of 251 seeds |
+| has a plain `revoke` displace a release unreported | likewise, and none of 251 seeds |
+
+Random histories seldom reach those last two. My first check of the report asked the device for the wrong list, and only its story showed that.

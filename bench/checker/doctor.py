@@ -4,7 +4,15 @@ from collections.abc import Iterator
 
 from . import claims
 from .claims import ISSUERS, Claim, History
-from .office import MAY_LACK, MISSED_EPOCH, OVERTAKEN, RESTORED, UNDECIDED, UNREVIEWED
+from .office import (
+    DRILLED,
+    MAY_LACK,
+    MISSED_EPOCH,
+    OVERTAKEN,
+    RESTORED,
+    UNDECIDED,
+    UNREVIEWED,
+)
 from .record import AIR, BUCKET, ISSUER, STANDBY, Event
 
 NOBODYS, SOMEBODYS = "0" * 64, "1" * 64
@@ -110,7 +118,7 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     no_floor = at(1, {"kind": "floor-replaced", "node": accepted["node"]})
     yield (claims.jobs_wait_for_review, "lost its floor", [no_floor, at(2, accepted | {"flags": []})])
     yield (claims.honest_delivery, "cannot have left", [*apart, rival | {"is_unsent": False, "is_warned": False}])
-    yield (claims.honest_delivery, "gave up", [rival | {"is_unsent": True, "is_warned": False, "t1": last + 60}])
+    yield (claims.honest_delivery, "gave up", [rival | {"cls": DRILLED[0], "is_unsent": True, "is_warned": False, "t1": last + 60}])
     killed = [first | {"code": -9}, {"kind": "log", "entries": [(first["cls"], first["version"], first["sha"])], "t1": last}]
     yield (claims.publications_stand, "refused", [*killed, at(2, overtaken), at(3, overtaken)])
     yield (claims.issuer_ignores_fleet, "files", [growth | {"t1": 0, "after": growth["after"] | {"guest": 9}}])

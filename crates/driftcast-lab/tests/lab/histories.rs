@@ -113,8 +113,22 @@ fn a_plain_revocation_of_keys_displaces_no_urgent_release_in_silence() {
 #[test]
 fn a_floor_on_a_bare_mount_point_brings_no_revoked_bundle_back() {
     let (swap, other) = (SwapCard(TRUCK), Who::Device(1));
-    let before = [swap, Pass { ms: 61_000 }, PUBLISH, MEET, Meet(ISSUER, other)];
-    holds(&[&before[..], &[swap, PUBLISH, MEET, Lose(TRUCK, Parts::Data), swap, Meet(other, TRUCK)]].concat());
+    let before = [swap, Pass { ms: 61_000 }, PUBLISH, MEET, Meet(ISSUER, other), BackUp(TRUCK)];
+    holds(
+        &[&before[..], &[swap, PUBLISH, MEET, Restore(TRUCK, Parts::Both, Level::Blocks), Meet(other, TRUCK)]].concat(),
+    );
+}
+
+#[test]
+fn the_first_remedy_beats_a_forgotten_revocation_that_is_heard_only_after_it() {
+    holds(&[
+        Rotate { site: 0 },
+        BackUp(ISSUER),
+        PUBLISH,
+        MEET,
+        Restore(ISSUER, Parts::Both, Level::Files),
+        Rotate { site: 0 },
+    ]);
 }
 
 #[test]

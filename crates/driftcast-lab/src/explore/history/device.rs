@@ -17,7 +17,7 @@ use super::{DELEGATED_CLASS, Level, Parts};
 #[derive(Clone, Default)]
 pub(super) struct Stored {
     held: Held,
-    /// Whether a daemon may have begun it on a bare mount point, so that it gives only minimums at each start.
+    /// Whether a daemon began it on a bare mount point, so that it gives only minimums at each start.
     is_makeshift: bool,
 }
 
@@ -72,7 +72,7 @@ impl Device {
     pub fn restart(&mut self, true_ms: i64) -> Result<()> {
         self.machine.cut_power();
         // A floor on a bare mount point gives only minimums at each start.
-        if self.is_card_out {
+        if self.is_card_out && self.machine.disk.list(&paths().floor).is_err() {
             self.machine.disk.create_dir_all(&paths().floor, Access::Public)?;
             self.machine.contents.floor.is_makeshift = true;
         }
@@ -93,7 +93,9 @@ impl Device {
                 // An old floor with its old inodes looks like a good one.
                 Some(backup) => {
                     self.machine.disk.set_identity(backup.identity);
-                    self.forget();
+                    if !self.machine.contents.floor.is_makeshift {
+                        self.forget();
+                    }
                 }
                 None => {
                     self.machine.disk.set_identity(true_ms as u64);
