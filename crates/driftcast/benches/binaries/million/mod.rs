@@ -1,7 +1,7 @@
 //! One gateway on four cores with a million connected trucks, beside two message brokers.
 //!
 //! It needs root, iproute2 and nftables, and `mosquitto` and `nats-server` on the path. `DRIFTCAST_TRUCKS` sets the size,
-//! and `DRIFTCAST_SCENES` picks some of [`SCENES`], with commas between them.
+//! and `DRIFTCAST_SCENES` picks some of [`SCENES`], with commas between them. Each figure follows the lines of its rounds.
 
 mod brokers;
 mod convoy;
@@ -18,7 +18,7 @@ use std::time::{Duration, Instant};
 
 use self::brokers::Broker;
 use self::flood::Flood;
-use self::scene::{Counts, Round, Scene, gateway_at};
+use self::scene::{Round, Scene, gateway_at};
 use self::site::Cores;
 use crate::support::crowd::most_open_files;
 use crate::{Sheet, Target, usage};
@@ -93,8 +93,8 @@ fn measure_one(sheet: &mut Sheet, cores: &Cores, trucks: usize, chosen: &[&str],
         let before = scene.counts();
         std::thread::sleep(IDLE);
         let spent = scene.counts().since(before);
+        println!("    {}", scene.describe(&spent));
         sheet.record("an idle minute", &[100.0 * spent.cpu_s / IDLE.as_secs_f64()], "% core", Target::None);
-        println!("    {}", describe(&scene, &spent));
     }
     if chosen.contains(&"junk") {
         measure_junk(sheet, &mut scene);
@@ -149,22 +149,11 @@ fn measure_pair(sheet: &mut Sheet, cores: &Cores, trucks: usize) {
     record_faults(sheet, &scene);
 }
 
-/// Records the time and the processor time, and returns the latter. A line for each round shows what limited it.
+/// Records the time and the processor time, and returns the latter.
 fn record(sheet: &mut Sheet, scene: &Scene, what: &str, rounds: &[Round], [time, cpu]: [Target; 2]) -> f64 {
     sheet.record(what, &Vec::from_iter(rounds.iter().map(|round| round.most_s)), "s", time);
-    for Round { kinds_s: [light, real, behind, daemons], first_s, busy_cores, lag_s, spent, .. } in rounds {
-        let times =
-            format!("first {first_s:.2}, light {light:.2}, real {real:.2}, behind {behind:.2}, daemons {daemons:.2} s");
-        println!("    {times}; {busy_cores:.1} cores; lag {lag_s:.2} s; {}", describe(scene, spent));
-    }
     let cpu_us = rounds.iter().map(|round| round.spent.cpu_s * 1e6 / scene.load.trucks() as f64);
     sheet.record("  the gateway's CPU for each truck", &Vec::from_iter(cpu_us), "µs", cpu)
-}
-
-fn describe(scene: &Scene, spent: &Counts) -> String {
-    let each = |place: usize| spent.frames[place] as f64 / scene.load.kinds[place / 2].trucks as f64;
-    let ([up, down, real_up, real_down], [gateway, trucks]) = (std::array::from_fn(each), spent.overflows);
-    format!("frames up/down {up:.1}/{down:.1}, real {real_up:.1}/{real_down:.1}; overflows {gateway}/{trucks}")
 }
 
 fn record_faults(sheet: &mut Sheet, scene: &Scene) {

@@ -39,14 +39,8 @@ pub struct Counts {
 }
 
 pub struct Round {
-    /// Until 99% of all trucks had reached the goal, and until 99% of each kind had.
+    /// Until 99% of all trucks had reached the goal.
     pub most_s: f64,
-    pub kinds_s: [f64; 4],
-    pub first_s: f64,
-    /// How many cores the gateway kept busy between the first truck and those 99%.
-    pub busy_cores: f64,
-    /// The longest that a thread of light trucks was behind.
-    pub lag_s: f64,
     pub spent: Counts,
 }
 
@@ -129,6 +123,8 @@ impl<'a> Scene<'a> {
         trucks.saturating_sub(self.load.count(goal))
     }
 
+    /// It prints what limited the round: how many cores the gateway kept busy from the first truck to 99% of them, and
+    /// the longest that a thread of light trucks kept a frame waiting.
     fn finish_round(&mut self, goal: Goal, started: Instant, before: Counts) -> Round {
         let trucks = self.load.trucks();
         let [(first_s, first_cpu_s), (seen_s, most_cpu_s)] = [1, most_of(trucks)].map(|trucks| {
@@ -141,9 +137,24 @@ impl<'a> Scene<'a> {
         self.left_behind += self.wait_for(goal, trucks, started);
         let times = self.load.kinds.each_ref().map(|kind| kind.board.times(goal));
         let most_s = until_most_s(started, times.concat(), trucks);
-        let kinds_s =
+        let [light, real, behind, daemons] =
             std::array::from_fn(|kind| until_most_s(started, times[kind].clone(), self.load.kinds[kind].trucks));
-        Round { most_s, kinds_s, first_s, busy_cores: (most_cpu_s - first_cpu_s) / (seen_s - first_s), lag_s, spent }
+        let (busy_cores, all_s) = (
+            (most_cpu_s - first_cpu_s) / (seen_s - first_s),
+            times.iter().flatten().max().map_or(0.0, |at| (*at - started).as_secs_f64()),
+        );
+        println!(
+            "    first {first_s:.2}, light {light:.2}, real {real:.2}, behind {behind:.2}, daemons {daemons:.2}, last {all_s:.1} s; \
+             {busy_cores:.1} cores; lag {lag_s:.2} s; {}",
+            self.describe(&spent)
+        );
+        Round { most_s, spent }
+    }
+
+    pub fn describe(&self, spent: &Counts) -> String {
+        let each = |place: usize| spent.frames[place] as f64 / self.load.kinds[place / 2].trucks as f64;
+        let ([up, down, real_up, real_down], [gateway, trucks]) = (std::array::from_fn(each), spent.overflows);
+        format!("frames up/down {up:.1}/{down:.1}, real {real_up:.1}/{real_down:.1}; overflows {gateway}/{trucks}")
     }
 }
 
