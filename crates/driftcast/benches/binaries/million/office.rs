@@ -9,7 +9,8 @@ use crate::support::{Fleet, Process, noise, succeeds};
 
 pub const CLASS: &str = "revoked";
 pub const ISSUER_AT: &str = "127.0.0.1:7401";
-const FIRST_LIST_BYTES: usize = 20_000;
+/// A truck takes longer to patch a longer list, and here a thousand real nodes share each core.
+const FIRST_LIST_BYTES: usize = 1_000;
 /// Too much to travel inside the release, so each truck needs symbols too.
 const CHANGE_BYTES: usize = 400;
 

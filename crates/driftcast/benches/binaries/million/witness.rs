@@ -109,6 +109,7 @@ impl Witness {
     }
 
     fn hear(&mut self, now: Now, frame: &[u8]) {
+        take_in(&mut self.opener, now, self.ear, frame);
         let mut activations = take_in(&mut self.cab, now, self.ear, frame);
         self.take_stock(now);
         if let Some(activation) = activations.pop() {
