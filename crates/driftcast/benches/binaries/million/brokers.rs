@@ -115,7 +115,7 @@ impl Broker {
     /// With as many of `trucks` clients as one process may have connections.
     pub fn measure(self, cores: &Cores, trucks: usize) -> Figures {
         let (folder, clients) = (tempfile::tempdir().unwrap(), trucks.min(most_open_files() - OTHER_FILES));
-        let broker = site::on(&cores.servers[0], || self.start(folder.path()));
+        let broker = site::on(cores.of_server(0), || self.start(folder.path()));
         let (empty_mb, message) = (usage::resident_mb(&broker), noise(MESSAGE_BYTES, 1));
         let (mut crew, board, goal) = (Crew::default(), Arc::new(Board::default()), Goal::Holds(sha256(&message)));
         for first in 0..THREADS {
@@ -128,7 +128,7 @@ impl Broker {
                 board.note(std::iter::repeat_n(goal, served));
                 readable.len() < Watch::MOST_READABLE
             };
-            site::on(&cores.load, || crew.hire("subscribers", turn));
+            site::on(cores.beside_servers(1), || crew.hire("subscribers", turn));
         }
         let mut publisher = self.connect(clients, false);
         // NATS pings each new client after about two seconds.

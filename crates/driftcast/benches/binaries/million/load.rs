@@ -22,7 +22,9 @@ const TRUCKS_A_REAL_NODE: usize = 100;
 pub const SHIFTS: usize = 4;
 const REAL_NODES_A_SLEEPER: usize = 20;
 const LIGHT_THREADS: usize = 10;
-const REAL_THREADS: usize = 8;
+/// Each real node takes about 5 ms to apply a patch.
+const REAL_THREADS: usize = 16;
+const THREADS_A_SHIFT: usize = 3;
 const FIRST_HOST: u32 = Ipv4Addr::new(127, 1, 0, 1).to_bits();
 /// With a fixed port, a link opens no spare socket while a gateway is silent.
 const REAL_PORT: u16 = 7400;
@@ -71,7 +73,8 @@ impl Load {
             RealTrucks::new(links, |now| Cab::holding(&office.trust, parcel, now))
         };
         let level = deal(&mut next, real, REAL_THREADS).into_iter().map(|hosts| (hosts, &office.parcel, None));
-        let behind = deal(&mut next, SHIFTS * sleepers, SHIFTS).into_iter().zip(0..);
+        let behind = (0..SHIFTS)
+            .flat_map(|shift| deal(&mut next, sleepers, THREADS_A_SHIFT).into_iter().map(move |hosts| (hosts, shift)));
         let groups = level.chain(behind.map(|(hosts, shift)| (hosts, &office.old_parcel, Some(shift))));
         let groups: Vec<_> = std::thread::scope(|scope| {
             let makers: Vec<_> =

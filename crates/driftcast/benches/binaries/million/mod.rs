@@ -35,7 +35,7 @@ const SETTLING: Duration = Duration::from_secs(5);
 pub fn measure(sheet: &mut Sheet) {
     let trucks = std::env::var("DRIFTCAST_TRUCKS").map_or(TRUCKS, |trucks| trucks.parse().unwrap());
     let chosen = std::env::var("DRIFTCAST_SCENES").unwrap_or(SCENES.join(","));
-    let (chosen, cores) = (Vec::from_iter(chosen.split(',')), Cores::share_out());
+    let (chosen, cores) = (Vec::from_iter(chosen.split(',')), Cores::allowed());
     assert!(chosen.iter().all(|scene| SCENES.contains(scene)), "unknown scene in {chosen:?}");
     most_open_files();
     let brokers = [Broker::Mosquitto, Broker::Nats];
@@ -119,7 +119,7 @@ fn measure_one(sheet: &mut Sheet, cores: &Cores, trucks: usize, chosen: &[&str],
 fn measure_junk(sheet: &mut Sheet, scene: &mut Scene) {
     let checks = |scene: &Scene| scene.gateways[0].0.status()["counters"]["signature_checks"].as_f64().unwrap();
     let (per_s, checks_before) = (scene.load.trucks(), checks(scene));
-    let flood = site::on(&scene.cores.servers[1], || {
+    let flood = site::on(scene.cores.beside_servers(1), || {
         Flood::start(gateway_at(0), per_s, &scene.office.parcel, &scene.load.lanes)
     });
     let percent = usage::cpu_percent(&scene.gateways[0].1, || std::thread::sleep(SETTLING));

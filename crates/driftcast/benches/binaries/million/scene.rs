@@ -51,13 +51,13 @@ pub fn gateway_at(number: usize) -> SocketAddr {
 fn run_gateway(cores: &Cores, number: usize, device: &Device) -> Process {
     let links = [format!("udp://[::]:{}", gateway_at(number).port()), format!("udp://[::]:0?peer={ISSUER_AT}")];
     let log = device.data.with_added_extension("log");
-    site::on(&cores.servers[number], || Process::spawn(&mut device.run_command(&links), log))
+    site::on(cores.of_server(number), || Process::spawn(&mut device.run_command(&links), log))
 }
 
 impl<'a> Scene<'a> {
     /// Returns once all trucks are level, with the round in which they were admitted.
     pub fn open(cores: &'a Cores, trucks: usize, gateways: usize) -> (Self, Round) {
-        let office = site::on(&cores.issuer, Office::open);
+        let office = site::on(cores.of_issuer(), Office::open);
         let start = |number| {
             let device = office.fleet.device(&format!("gateway-{number}"));
             let daemon = run_gateway(cores, number, &device);
@@ -67,7 +67,7 @@ impl<'a> Scene<'a> {
         let (addresses, gateways): (Vec<_>, _) =
             (0..gateways).map(|number| (gateway_at(number), start(number))).unzip();
         site::start_losing();
-        let load = site::on(&cores.load, || Load::start(&office, trucks, &addresses));
+        let load = site::on(cores.beside_servers(addresses.len()), || Load::start(&office, trucks, &addresses));
         let mut scene = Self { load, gateways, office, cores, left_behind: 0 };
         let arrival = scene.finish_round(Goal::Admitted, scene.load.started, Counts::default());
         let [_, _, behind, daemons] = &scene.load.kinds;
@@ -83,7 +83,7 @@ impl<'a> Scene<'a> {
         if self.gateways[0].1.id() != gateway {
             (before.cpu_s, before.overflows[0]) = (0.0, 0);
         }
-        let goal = site::on(&self.cores.issuer, || self.office.publish(flags));
+        let goal = site::on(self.cores.of_issuer(), || self.office.publish(flags));
         self.load.change_shift();
         self.finish_round(goal, started, before)
     }

@@ -39,24 +39,29 @@ pub fn overflows() -> BTreeMap<u16, u64> {
     overflows
 }
 
-pub struct Cores {
-    /// For a gateway or a broker, and for a second gateway or a flood.
-    pub servers: [Vec<usize>; 2],
-    pub issuer: Vec<usize>,
-    pub load: Vec<usize>,
-}
+/// The cores that this process may use.
+pub struct Cores(Vec<usize>);
 
 impl Cores {
-    /// With fewer than 16 cores, all but the first server share what that leaves.
-    pub fn share_out() -> Self {
+    pub fn allowed() -> Self {
         let allowed = sched_getaffinity(None).unwrap();
-        let mut load: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
-        assert!(load.len() > CORES_OF_A_SERVER, "this needs more than {CORES_OF_A_SERVER} cores");
-        let first = load.drain(..CORES_OF_A_SERVER).collect();
-        let has_enough = load.len() >= 3 * CORES_OF_A_SERVER;
-        let [second, issuer] =
-            [(); 2].map(|()| if has_enough { load.drain(..CORES_OF_A_SERVER).collect() } else { load.clone() });
-        Self { servers: [first, second], issuer, load }
+        let cores: Vec<_> = (0..CpuSet::MAX_CPU).filter(|&core| allowed.is_set(core)).collect();
+        assert!(cores.len() >= 3 * CORES_OF_A_SERVER, "this needs {} cores", 3 * CORES_OF_A_SERVER);
+        Self(cores)
+    }
+
+    /// Those of a gateway or a broker, on which nothing else runs.
+    pub fn of_server(&self, number: usize) -> &[usize] {
+        &self.beside_servers(number)[..CORES_OF_A_SERVER]
+    }
+
+    pub fn beside_servers(&self, servers: usize) -> &[usize] {
+        &self.0[servers * CORES_OF_A_SERVER..]
+    }
+
+    /// The load may use them too, since it has little to do until the issuer has published.
+    pub fn of_issuer(&self) -> &[usize] {
+        &self.0[self.0.len() - CORES_OF_A_SERVER..]
     }
 }
 

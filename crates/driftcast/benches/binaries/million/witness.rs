@@ -159,11 +159,7 @@ impl Witness {
 
 fn take_in(cab: &mut Cab, now: Now, ear: LinkId, frame: &[u8]) -> Vec<Activation> {
     cab.node.receive(now, ear, frame);
-    let mut activations = cab.work(now);
-    while cab.do_chore(now) {
-        activations.extend(cab.work(now));
-    }
-    activations
+    cab.settle(now)
 }
 
 /// A frame with only the statements of this one.

@@ -12,8 +12,7 @@ pub struct Cab {
     pub node: Node,
     store: Store,
     disk: Arc<FakeDisk>,
-    /// Work that only prepares it to serve others. A real truck has a processor of its own for that, so here it waits
-    /// until the thread is idle.
+    /// Jobs that take milliseconds. A daemon answers frames beside them, so here they wait until the thread is idle.
     pub chores: Vec<Job>,
 }
 
@@ -43,10 +42,7 @@ impl Cab {
     pub fn holding(trust: &Trust, parcel: &[u8], now: Now) -> Self {
         let mut cab = Self::new(trust, now);
         cab.node.import(now, Parcel::from_bytes(parcel).unwrap());
-        assert!(!cab.work(now).is_empty(), "the parcel activated nothing");
-        while cab.do_chore(now) {
-            cab.work(now);
-        }
+        assert!(!cab.settle(now).is_empty(), "the parcel activated nothing");
         cab
     }
 
@@ -58,7 +54,7 @@ impl Cab {
         let mut activations = Vec::new();
         while let Some(job) = self.node.poll_job() {
             match job.kind() {
-                JobKind::Index | JobKind::Recompress => self.chores.push(job),
+                JobKind::Assemble | JobKind::Index | JobKind::Recompress => self.chores.push(job),
                 _ => self.node.finish(now, job.run(&self.store)),
             }
             while let Some(event) = self.node.poll_event() {
@@ -69,6 +65,15 @@ impl Cab {
                     activations.push(Activation { class, version, sha256, release_bytes });
                 }
             }
+        }
+        activations
+    }
+
+    /// [`Self::work`], with the chores too.
+    pub fn settle(&mut self, now: Now) -> Vec<Activation> {
+        let mut activations = self.work(now);
+        while self.do_chore(now) {
+            activations.extend(self.work(now));
         }
         activations
     }
