@@ -1,6 +1,6 @@
 //! Turns what the node learns into bulletins and pushes. It runs on the node's thread.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use driftcast_core::Uptime;
@@ -16,6 +16,8 @@ use crate::link::control::{self, Terms};
 
 /// A statement waits this long for its symbols to arrive and be minted. Guests that are told sooner would all ask for them.
 const STOCK_WAIT_US: u64 = 1_000_000;
+/// A push is forgotten this long after it began, by when its rounds are over and most guests have sent a keepalive.
+const PUSH_LIFE_US: u64 = 320_000_000;
 /// Some slots stay free, since a desk may go on using the last bulletin for a moment.
 const MAX_PUSHES: usize = SLOTS as usize - 4;
 /// What does not fit in this many pushes at once is left to links.
@@ -34,20 +36,25 @@ pub struct Editor {
     /// The payloads that guests lack, with each stock that has not yet gone into a bulletin.
     awaited: BTreeMap<PayloadId, Option<Stock>>,
     pushes: u64,
+    /// When each of the bulletin's pushes began.
+    began: VecDeque<Uptime>,
 }
 
 impl Editor {
     /// The rows have been `told` so much already.
     pub fn new(told: Told, shared: &Shared) -> Self {
         *locked(&shared.sweeps) = Sweeps::new(told.clone());
-        Self { told, changes: None, due_at: None, awaited: BTreeMap::new(), pushes: 0 }
+        Self { told, changes: None, due_at: None, awaited: BTreeMap::new(), pushes: 0, began: VecDeque::new() }
     }
 
     /// Returns whether it has started a push. `heartbeat_at` is when the node last got a new heartbeat.
     pub fn edit(&mut self, node: &mut Node, now: Uptime, heartbeat_at: Uptime, shared: &Shared) -> bool {
         let changes = node.changes();
         let is_due = self.due_at.is_some_and(|at| at <= now);
-        if self.changes.replace(changes) == Some(changes) && !is_due {
+        let old = self.began.iter().take_while(|at| now.since(**at) >= PUSH_LIFE_US).count();
+        // On a slow link, the first round may still be going on.
+        let over = if old > 0 && !locked(&shared.sweeps).is_busy() { old } else { 0 };
+        if self.changes.replace(changes) == Some(changes) && !is_due && over == 0 {
             return false;
         }
         let mut bulletin = Bulletin { heartbeat_at, ..Bulletin::clone(&shared.bulletin()) };
@@ -71,8 +78,15 @@ impl Editor {
             self.told = node.told();
         }
         bulletin.told = Terms::digest_of(self.told.digest);
+        self.began.extend(new.iter().map(|_| now));
+        let over = over.max(self.began.len().saturating_sub(MAX_PUSHES));
+        self.began.drain(..over);
+        bulletin.pushes.drain(..over);
         let bits = bulletin.bits();
         shared.publish(bulletin);
+        if over > 0 {
+            shared.rows.shards().for_each(|mut shard| shard.rows().iter_mut().for_each(|row| row.done &= bits));
+        }
         locked(&shared.sweeps).start(now, &new, bits, &self.told);
         !new.is_empty()
     }
@@ -103,9 +117,6 @@ impl Editor {
             }
             bulletin.before = Some((Terms::digest_of(self.told.digest), bits));
             bulletin.pushes.extend(new.iter().cloned());
-        }
-        while bulletin.pushes.len() > MAX_PUSHES {
-            bulletin.pushes.pop_front();
         }
         new
     }

@@ -196,6 +196,19 @@ fn a_silent_guest_is_sent_a_revocation_three_times_and_then_only_a_few_calls_unt
 }
 
 #[test]
+fn a_row_keeps_nothing_of_a_push_that_is_over() {
+    let mut yard = Yard::new();
+    yard.publish(400, true);
+    let bits = [0, 1].map(|_| {
+        yard.run(170);
+        yard.trucks[1].keep_alive(&mut yard.office);
+        let rows = &yard.office.shared.rows;
+        rows.places.key(guest(1)).and_then(|key| Some(rows.shard_of(key).get(key)?.done.count_ones()))
+    });
+    assert_eq!(bits, [Some(1), Some(0)]);
+}
+
+#[test]
 fn a_truck_that_missed_a_push_gets_it_after_a_call_or_its_next_keepalive() {
     for (is_urgent, deaf_s) in [(true, 20), (false, 100)] {
         let mut yard = Yard::new();
