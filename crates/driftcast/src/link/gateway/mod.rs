@@ -15,6 +15,7 @@ mod row;
 mod rows;
 pub mod saved;
 mod saver;
+mod scatter;
 mod seats;
 mod shared;
 mod sweeps;

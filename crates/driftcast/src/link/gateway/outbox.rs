@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use super::scatter::scatter;
 use super::shared::Counts;
 use crate::link::datagram::{self, DatagramSocket, Target};
 
@@ -34,8 +35,10 @@ impl Outbox {
 
     /// A datagram that the kernel refuses counts as lost.
     pub fn send(&mut self, socket: &DatagramSocket, counts: &mut Counts) {
-        let refused = self.datagrams().filter(|((to, from), frame)| socket.send(*to, *from, frame).is_err()).count();
-        counts.send_errors += refused as u64;
+        for run in self.datagrams.chunk_by(|((_, first), _), ((_, second), _)| first == second) {
+            let datagrams: Vec<_> = run.iter().map(|((to, _), range)| (*to, &self.bytes[range.clone()])).collect();
+            counts.send_errors += scatter(socket.descriptor(), run[0].0.1, &datagrams) as u64;
+        }
         counts.sent_frames += self.datagrams.len() as u64;
         counts.sent_bytes += std::mem::take(&mut self.wire_bytes) as u64;
         self.bytes.clear();
