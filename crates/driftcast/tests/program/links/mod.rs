@@ -8,6 +8,7 @@ mod kiss;
 mod namespaces;
 mod program;
 pub mod rigs;
+mod rows;
 mod udp;
 
 use std::fs::File;

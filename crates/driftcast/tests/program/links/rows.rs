@@ -1,0 +1,117 @@
+//! Real daemons whose gateway keeps them as rows: across a crash, beside a crowd, and while its pool of links is full.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::time::Duration;
+
+use driftcast::link::control::{Control, Terms};
+
+use super::earn_cookie;
+use super::rigs::Balancer;
+use crate::support::{Device, Fleet, Process, address, fails, noise, udp, wait_until};
+
+struct Site {
+    fleet: Fleet,
+    gateway: Device,
+    at: SocketAddr,
+    links: [String; 2],
+    _issuer: Process,
+}
+
+impl Site {
+    fn open() -> (Self, Process) {
+        let (fleet, issuer_at, at) = (Fleet::new(), address(), address());
+        fleet.publish("list", &list(0));
+        let (_issuer, gateway) = (fleet.start_issuer(&[udp(issuer_at, &[])]), fleet.device("gateway"));
+        let links = [format!("udp://{at}"), format!("udp://127.0.0.1:0?peer={issuer_at}")];
+        let daemon = gateway.start(&links);
+        gateway.wait_for("list", &list(0));
+        (Self { fleet, gateway, at, links, _issuer }, daemon)
+    }
+
+    /// It has sent its last keepalive for longer than a test waits, and has no link at the gateway.
+    fn idle_truck(&self, name: &str) -> (Device, Process, Balancer) {
+        let (truck, nat_at, idle) = (self.fleet.device(name), address(), self.gateway.link_count("idle_peers"));
+        let nat = Balancer::new(nat_at, self.at);
+        let daemon = truck.start(&[format!("udp://127.0.0.1:0?peer={nat_at}&nat=10m")]);
+        truck.wait_for("list", &list(0));
+        wait_until("it is silent", || {
+            nat.state().up.clear();
+            std::thread::sleep(Duration::from_secs(5));
+            nat.state().up.is_empty()
+        });
+        wait_until("it is a row", || self.gateway.link_count("idle_peers") == idle + 1);
+        (truck, daemon, nat)
+    }
+
+    /// Guests that each ask for a link, and then never answer.
+    fn admit_idlers(&self, count: u32) {
+        let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: None };
+        for number in 0..count {
+            let socket = UdpSocket::bind((Ipv4Addr::from_bits(0x7F02_0001 + number), 0)).unwrap();
+            for frame in [earn_cookie(&socket, self.at), Control::Keepalive { id: 1, terms }.to_frame()] {
+                socket.send_to(&frame, self.at).unwrap();
+            }
+        }
+    }
+
+    fn revoke(&self, version: usize) {
+        self.fleet.publish_with("list", &list(version), &["--urgent"]);
+    }
+}
+
+fn list(version: usize) -> Vec<u8> {
+    noise(20_000, 1)[..5_000 + 400 * version].to_vec()
+}
+
+fn saved_bytes(device: &Device) -> u64 {
+    let files = fs::read_dir(device.data.join("guests")).into_iter().flatten().flatten();
+    files.filter_map(|file| Some(file.metadata().ok()?.len())).sum()
+}
+
+#[test]
+fn a_gateway_that_was_killed_pushes_to_a_truck_that_has_not_spoken_since_and_an_issuer_saves_no_guests() {
+    let (site, mut daemon) = Site::open();
+    let (truck, _truck, _nat) = site.idle_truck("truck");
+    for version in 1..=2 {
+        wait_until("the row is saved", || saved_bytes(&site.gateway) > 0);
+        if version == 1 {
+            daemon.kill()
+        } else {
+            daemon.stop()
+        }
+        site.revoke(version);
+        daemon = site.gateway.start(&site.links);
+        truck.wait_for("list", &list(version));
+    }
+    assert_eq!(saved_bytes(&site.fleet.unenrolled("issuer/relay")), 0);
+}
+
+#[test]
+fn guests_that_hold_every_link_keep_nothing_from_an_idle_truck_or_a_new_one() {
+    let (site, _daemon) = Site::open();
+    let (idle, _idle, _nat) = site.idle_truck("idle");
+    site.admit_idlers(17_000);
+    wait_until("the pool is full", || {
+        let link = &site.gateway.status()["transports"][0];
+        link["peers"].as_u64().unwrap() - link["idle_peers"].as_u64().unwrap() == 16_384
+    });
+    site.revoke(1);
+    idle.wait_for("list", &list(1));
+    let new = site.fleet.device("new");
+    // The gateway's threads share its port by now, and another daemon still may not.
+    fails(&mut new.run_command(&site.links[..1]), "in use");
+    let _new = new.start(&[format!("udp://127.0.0.1:0?peer={}", site.at)]);
+    new.wait_for("list", &list(1));
+}
+
+#[test]
+fn an_issuer_that_dials_its_gateway_is_heard_again_after_both_have_been_idle() {
+    let (fleet, at) = (Fleet::new(), address());
+    fleet.publish("list", &list(0));
+    let gateway = fleet.holder("gateway", "list", &list(0));
+    let _daemons = [gateway.start(&[udp(at, &[])]), fleet.start_issuer(&[format!("udp://127.0.0.1:0?peer={at}")])];
+    wait_until("the issuer is a row", || gateway.link_count("idle_peers") == 1);
+    fleet.publish("maps", &noise(300_000, 2));
+    gateway.wait_for("maps", &noise(300_000, 2));
+}
