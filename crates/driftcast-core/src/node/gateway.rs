@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::News;
 use super::class::Class;
-use super::link::{Stock, Template};
+use super::link::{Link, Stock, Template};
 use super::{LinkId, Node, Traffic};
 use crate::payload::{PayloadId, Subtree};
 use crate::statement::{Release, Statement};
@@ -164,10 +164,13 @@ impl Node {
     /// [`Self::receive`] for a frame that the driver acknowledges. If the wire was level with its peer, it reports
     /// only to ask for more.
     pub fn receive_pushed(&mut self, now: Now, link: LinkId, frame: &[u8]) -> Traffic {
-        let was_level = self.link(link).and_then(|link| link.wire()).is_some_and(|wire| wire.is_level());
+        let knows_it = |other: &&Link| {
+            other.wire().is_some_and(|wire| (other.id() == link || wire.quiet.pushed_news) && wire.is_level())
+        };
+        let level = Vec::from_iter(self.links.iter().flatten().filter(knows_it).map(Link::id));
         let traffic = self.receive(now, link, frame);
-        if let Some(Some(link)) = self.links.get_mut(link.0 as usize).filter(|_| was_level) {
-            link.stay_level();
+        for id in level {
+            self.links[id.0 as usize].iter_mut().for_each(|link| link.stay_level(now.uptime));
         }
         traffic
     }

@@ -11,7 +11,7 @@ pub const PUSH_BYTES: usize = FRAME_BYTES + 1;
 /// The longest pause that a keepalive can announce.
 pub const LONGEST_PAUSE_US: u64 = !IS_QUIET as u64 * PAUSE_UNIT_US;
 /// A reply gives this age for any that is greater.
-pub const OLDEST_HEARTBEAT_US: u64 = u8::MAX as u64 * AGE_UNIT_US;
+pub const OLDEST_HEARTBEAT_US: u64 = !IS_CROWDED as u64 * AGE_UNIT_US;
 
 const CHALLENGE: u8 = 0xF0;
 const ECHO: u8 = 0xF1;
@@ -23,6 +23,8 @@ const ACK: u8 = 0xF6;
 
 /// The top bit of the byte that has a keepalive's pause.
 const IS_QUIET: u8 = 0x80;
+/// The top bit of the byte that has a reply's age.
+const IS_CROWDED: u8 = 0x80;
 const PAUSE_UNIT_US: u64 = 4_000_000;
 const AGE_UNIT_US: u64 = 16_000_000;
 /// A guest is forgotten this long after its keepalive was due.
@@ -61,8 +63,9 @@ pub enum Control {
     Report { id: u32, received_bytes: u32 },
     /// A poll with terms in place of its padding, so an earlier release answers it with a report.
     Keepalive { id: u32, terms: Terms },
-    /// The answer to a keepalive: a report, and how long ago its sender last got a new heartbeat.
-    Reply { id: u32, received_bytes: u32, heartbeat_age_us: u64 },
+    /// The answer to a keepalive: a report, and how long ago its sender last got a new heartbeat. A *crowded* gateway
+    /// has thousands of idle guests, and is not to be told by each of them what another gateway has pushed.
+    Reply { id: u32, received_bytes: u32, heartbeat_age_us: u64, is_crowded: bool },
     /// Goes before each of the `count` frames, up to 15, that a gateway sends to all its idle guests.
     Push { token: Token, index: u8, count: u8 },
     /// The answer to a whole push, with what its sender then knows.
@@ -114,9 +117,12 @@ impl Control {
                 })
             }
             (REPORT, []) => Some(Self::Report { id, received_bytes }),
-            (REPLY, &[age, ..]) => {
-                Some(Self::Reply { id, received_bytes, heartbeat_age_us: u64::from(age) * AGE_UNIT_US })
-            }
+            (REPLY, &[age, ..]) => Some(Self::Reply {
+                id,
+                received_bytes,
+                heartbeat_age_us: u64::from(age & !IS_CROWDED) * AGE_UNIT_US,
+                is_crowded: age & IS_CROWDED != 0,
+            }),
             (PUSH, &[place, ..]) if place >> 4 < place & 0x0F => {
                 Some(Self::Push { token: cookie, index: place >> 4, count: place & 0x0F })
             }
@@ -149,8 +155,9 @@ impl Control {
                 terms.heartbeat_after.inspect(|after| put(&[&after.to_be_bytes()]));
                 put(&[if terms.is_metered && !terms.is_quiet { &[0] } else { &[] }]);
             }
-            Self::Reply { id, received_bytes, heartbeat_age_us } => {
+            Self::Reply { id, received_bytes, heartbeat_age_us, is_crowded } => {
                 let age = (heartbeat_age_us.min(OLDEST_HEARTBEAT_US) / AGE_UNIT_US) as u8;
+                let age = if is_crowded { age | IS_CROWDED } else { age };
                 put(&[&[REPLY], &id.to_be_bytes(), &received_bytes.to_be_bytes(), &[age]]);
             }
             Self::Push { token, index, count } => put(&[&[PUSH], &token, &[index << 4 | count]]),
@@ -173,9 +180,9 @@ impl Control {
     }
 
     /// Makes a reply of a report, and leaves any other frame as it is.
-    pub fn with_heartbeat_age(self, heartbeat_age_us: u64) -> Self {
+    pub fn into_reply(self, heartbeat_age_us: u64, is_crowded: bool) -> Self {
         match self {
-            Self::Report { id, received_bytes } => Self::Reply { id, received_bytes, heartbeat_age_us },
+            Self::Report { id, received_bytes } => Self::Reply { id, received_bytes, heartbeat_age_us, is_crowded },
             other => other,
         }
     }
@@ -206,8 +213,8 @@ mod tests {
             (Control::Keepalive { id: 1, terms }, &[0xF2, 0, 0, 0, 1, 0x8D, 7, 8, 9]),
             (Control::Keepalive { id: 1, terms: asking }, &[0xF2, 0, 0, 0, 1, 0x0D, 7, 8, 9, 0, 0, 0, 0, 0, 0, 1, 2]),
             (
-                Control::Reply { id: 1, received_bytes: 2, heartbeat_age_us: 48_000_000 },
-                &[0xF4, 0, 0, 0, 1, 0, 0, 0, 2, 3],
+                Control::Reply { id: 1, received_bytes: 2, heartbeat_age_us: 48_000_000, is_crowded: true },
+                &[0xF4, 0, 0, 0, 1, 0, 0, 0, 2, 0x83],
             ),
         ];
         for (control, frame) in frames {

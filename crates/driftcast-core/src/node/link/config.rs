@@ -58,6 +58,8 @@ pub struct Quiet {
     pub heartbeats: bool,
     /// The reports of an end that has no news and waits for nothing. The driver must know that the peer is still there.
     pub reports: bool,
+    /// What another wire's peer has pushed. The driver must find out whether this wire's peer has it too.
+    pub pushed_news: bool,
 }
 
 /// The bytes that a link's budget has left, to send and to ask for.

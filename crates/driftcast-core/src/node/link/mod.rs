@@ -134,9 +134,9 @@ impl Link {
         if let Driver::Peer(peer) = &self.driver { Some(peer) } else { None }
     }
 
-    pub fn stay_level(&mut self) {
+    pub fn stay_level(&mut self, now: Uptime) {
         if let Driver::Peer(peer) = &mut self.driver {
-            peer.stay_level();
+            peer.stay_level(now);
         }
     }
 

@@ -17,6 +17,7 @@ pub struct Bulletin {
     pub cookies: Cookies,
     /// The addresses of the peers that the operator named, which are never rows.
     pub named: BTreeSet<SocketAddr>,
+    pub is_crowded: bool,
     pub template: Template,
     /// The digest of a guest that has had every push. It differs from the template's while the next is being made.
     pub told: Digest,
@@ -36,11 +37,12 @@ pub struct Bulletin {
 
 impl Bulletin {
     pub fn new(cookies: Cookies) -> Self {
-        let (named, template, told, pushes, before, stocks) = Default::default();
+        let (named, is_crowded, template, told, pushes, before, stocks) = Default::default();
         let (heartbeat_serial, heartbeat_serials, heartbeat_at) = Default::default();
         Self {
             cookies,
             named,
+            is_crowded,
             template,
             told,
             pushes,

@@ -108,16 +108,17 @@ impl Gateway {
         named: BTreeSet<SocketAddr>,
     ) -> io::Result<()> {
         let (shared, bulletin, now) = (&self.shared, self.shared.bulletin(), wiring.now);
-        if named != bulletin.named || !cookies.has_key_of(&bulletin.cookies) {
+        let is_crowded = self.rows() > FEW_ROWS;
+        if named != bulletin.named || is_crowded != bulletin.is_crowded || !cookies.has_key_of(&bulletin.cookies) {
             let new: Vec<_> = named.difference(&bulletin.named).copied().collect();
-            shared.publish(Bulletin { named, cookies: cookies.clone(), ..Bulletin::clone(&bulletin) });
+            shared.publish(Bulletin { named, is_crowded, cookies: cookies.clone(), ..Bulletin::clone(&bulletin) });
             // A named peer comes in as a guest if its name has yet to be looked up.
             let keys = new.into_iter().flat_map(|address| shared.rows.places.keys_of(address));
             keys.for_each(|key| shared.rows.shard_of(key).remove(key));
         }
         (0..SHARDS_A_SECOND).for_each(|step| shared.rows.shard(self.next_shard + step).remove_lapsed(now.uptime));
         self.next_shard = (self.next_shard + SHARDS_A_SECOND) % SHARDS;
-        if self.crew.is_none() && self.rows() > FEW_ROWS {
+        if self.crew.is_none() && is_crowded {
             let crew = Crew::start(shared, socket);
             self.crew = Some(crew.map_err(|error| io::Error::other(format!("cannot start threads: {error}")))?);
         }

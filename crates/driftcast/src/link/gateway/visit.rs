@@ -136,7 +136,7 @@ impl Visit<'_> {
         let lacks = asked.is_some_and(|after| bulletin.template.heartbeat_counter().0 > after);
         let mut frames = self.heartbeat_frames(lacks, false);
         if terms.is_some() {
-            answer = answer.with_heartbeat_age(self.limits.now.since(bulletin.heartbeat_at));
+            answer = answer.into_reply(self.limits.now.since(bulletin.heartbeat_at), bulletin.is_crowded);
         }
         let first = answer.with_first_of(&mut frames, self.mtu());
         frames.insert(0, first);

@@ -4,7 +4,7 @@ use driftcast_core::Uptime;
 use driftcast_core::node::Quiet;
 
 use crate::link::Wiring;
-use crate::link::control::{self, Terms, USUAL_PAUSE_US};
+use crate::link::control::{self, Digest, Terms, USUAL_PAUSE_US};
 
 /// An earlier release forgets a guest after five minutes, whatever it announces. Meeting anew costs more than a poll.
 const EARLIER_PAUSE_US: u64 = 240_000_000;
@@ -20,6 +20,8 @@ const JITTER_DIVISOR: u64 = 25;
 const BUDGET_DIVISOR: u64 = 6;
 /// A link that is sent heartbeats unasked asks for one when it has had none for this long, since one must have been lost.
 const OVERDUE_US: u64 = 125_000_000;
+/// A crowded gateway is given between these times to push news that this node already has, and is then sent a keepalive.
+const TELLING_US: (u64, u64) = (5_000_000, 15_000_000);
 const DAY_US: u64 = 86_400_000_000;
 
 #[derive(Default)]
@@ -32,6 +34,9 @@ pub struct Keepalive {
     asked_at: Uptime,
     /// What the last reply said. `None` before the first, and for an earlier release.
     pub heartbeat_age_us: Option<u64>,
+    pub is_crowded: bool,
+    /// The digest that the peer was last told, and when to tell it the one since.
+    stated: (Digest, Option<Uptime>),
     /// The peer's own terms, and whether it then knew what this node knew.
     theirs: Option<(Terms, bool)>,
 }
@@ -61,7 +66,20 @@ impl Keepalive {
         let kept_at = sent_at + (pause_us - (jitter * (pause_us / JITTER_DIVISOR) as f64) as u64);
         let again_at = self.asked_at + USUAL_PAUSE_US.max(affordable_us(wiring, overhead_bytes));
         let ask_at = wiring.confirm_at().filter(|_| self.heartbeat_age_us.is_some());
-        ask_at.map_or(kept_at, |at| at.max(again_at).min(kept_at))
+        ask_at.map(|at| at.max(again_at)).into_iter().chain(self.stated.1).fold(kept_at, Uptime::min)
+    }
+
+    /// The node's digest, which the peer is about to be told.
+    pub fn state_digest(&mut self, wiring: &Wiring) -> Digest {
+        self.stated = (Terms::digest_of(wiring.node().digest()), None);
+        self.stated.0
+    }
+
+    /// Brings the next keepalive forward, if the node has news that it may have kept from a crowded gateway.
+    pub fn notice_news(&mut self, wiring: &Wiring) {
+        if self.is_crowded && self.stated.0 != Terms::digest_of(wiring.node().digest()) {
+            self.stated.1.get_or_insert_with(|| wiring.now.uptime + fastrand::u64(TELLING_US.0..=TELLING_US.1));
+        }
     }
 
     /// Notes that one is sent, and returns its terms. A probe asks for no heartbeat, so that it is the smallest frame.
@@ -80,7 +98,7 @@ impl Keepalive {
             pause_us,
             is_quiet: wiring.spec().confirm_us.is_some(),
             is_metered: wiring.spec().confirm_us.or(wiring.spec().budget_bytes_per_day).is_some(),
-            digest: Terms::digest_of(wiring.node().digest()),
+            digest: self.state_digest(wiring),
             heartbeat_after: asks.then(|| wiring.heartbeat_counter().0),
         }
     }
@@ -94,12 +112,19 @@ impl Keepalive {
     pub fn quiet(&self, wiring: &Wiring) -> Quiet {
         let awaits_offer = wiring.node().awaits_offer();
         match (self.theirs, self.heartbeat_age_us) {
-            (Some((terms, is_level)), _) => {
-                Quiet { heartbeats: terms.is_quiet, reports: is_level && (terms.is_quiet || !awaits_offer) }
-            }
+            (Some((terms, is_level)), _) => Quiet {
+                heartbeats: terms.is_quiet,
+                reports: is_level && (terms.is_quiet || !awaits_offer),
+                pushed_news: false,
+            },
             (None, Some(age_us)) => {
                 let is_fresh = |confirm_us: u64| age_us < confirm_us.min(control::OLDEST_HEARTBEAT_US);
-                Quiet { heartbeats: wiring.spec().confirm_us.is_some_and(is_fresh), reports: !awaits_offer }
+                let confirm_us = wiring.spec().confirm_us.or(self.is_crowded.then_some(OVERDUE_US));
+                Quiet {
+                    heartbeats: confirm_us.is_some_and(is_fresh),
+                    reports: !awaits_offer,
+                    pushed_news: self.is_crowded,
+                }
             }
             (None, None) => Quiet::default(),
         }

@@ -182,6 +182,9 @@ impl Udp {
             named.look_up(wiring, &self.waker, is_lost, may_be_back);
             problems.extend(named.connect(wiring, table, port).err());
             named.seek_fresher(wiring, table, port);
+            for id in Vec::from_iter(named.in_use().filter_map(|address| Some(table.configured(address)?.0))) {
+                table.update(wiring, id, |peer, wiring| peer.keepalive.notice_news(wiring));
+            }
             if let Some(knock) = named.knock(wiring, table, may_move_port) {
                 self.knock(wiring, port, place, knock);
             }

@@ -159,10 +159,11 @@ impl Peer {
                     Traffic::Ordinary
                 }
             }
-            Some(Control::Reply { id, received_bytes, heartbeat_age_us }) => {
+            Some(Control::Reply { id, received_bytes, heartbeat_age_us, is_crowded }) => {
                 let is_ours = self.take_report(wiring, id, received_bytes);
                 if is_ours {
                     self.keepalive.heartbeat_age_us = Some(heartbeat_age_us);
+                    self.keepalive.is_crowded = is_crowded;
                     self.quieten(wiring);
                 }
                 if frame.len() > control::REPLY_BYTES {
@@ -178,7 +179,7 @@ impl Peer {
                 let link = self.open(wiring);
                 self.note_answer(wiring);
                 let traffic = wiring.deliver_pushed(link, &frame[control::PUSH_BYTES..]);
-                let ack = Control::Ack { token, digest: Terms::digest_of(wiring.node().digest()) }.to_frame();
+                let ack = Control::Ack { token, digest: self.keepalive.state_digest(wiring) }.to_frame();
                 if self.pushes.note(wiring.now.uptime, token, index, count)
                     && may_answer(wiring, ack.len() + self.overhead_bytes(), traffic)
                 {
@@ -242,7 +243,7 @@ impl Peer {
         }
         let (mut answer, mut heartbeat) = (flow.report(id), Vec::new());
         if let Some(terms) = terms {
-            answer = answer.with_heartbeat_age(wiring.now.uptime.since(wiring.heartbeat_at()));
+            answer = answer.into_reply(wiring.now.uptime.since(wiring.heartbeat_at()), false);
             heartbeat =
                 terms.heartbeat_after.and_then(|after| self.heartbeat_frames(wiring, after)).unwrap_or_default();
             self.keepalive.hear(wiring, terms);
@@ -304,7 +305,7 @@ impl Peer {
     /// Heartbeats for a silent peer would only pile up, and it asks for the newest when it is back.
     fn quieten(&self, wiring: &mut Wiring) {
         let quiet =
-            if self.is_muted { Quiet { heartbeats: true, reports: false } } else { self.keepalive.quiet(wiring) };
+            if self.is_muted { Quiet { heartbeats: true, ..Quiet::default() } } else { self.keepalive.quiet(wiring) };
         self.link.inspect(|&link| wiring.quieten(link, quiet));
     }
 

@@ -5,6 +5,8 @@ use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
 use driftcast::link::control::{Control, Terms};
+use driftcast_core::statement::{Head, Kind};
+use driftcast_core::wire::{Part, parts};
 
 use super::earn_cookie;
 use super::rigs::Balancer;
@@ -35,29 +37,33 @@ impl Site {
         let nat = Balancer::new(nat_at, self.at);
         let daemon = truck.start(&[format!("udp://127.0.0.1:0?peer={nat_at}&nat=10m")]);
         truck.wait_for("list", &list(0));
-        wait_until("it is silent", || {
-            nat.state().up.clear();
-            std::thread::sleep(Duration::from_secs(5));
-            nat.state().up.is_empty()
-        });
+        wait_for_silence(&nat);
         wait_until("it is a row", || self.gateway.link_count("idle_peers") == idle + 1);
         (truck, daemon, nat)
-    }
-
-    /// Guests that each ask for a link, and then never answer.
-    fn admit_idlers(&self, count: u32) {
-        let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: None };
-        for number in 0..count {
-            let socket = UdpSocket::bind((Ipv4Addr::from_bits(0x7F02_0001 + number), 0)).unwrap();
-            for frame in [earn_cookie(&socket, self.at), Control::Keepalive { id: 1, terms }.to_frame()] {
-                socket.send_to(&frame, self.at).unwrap();
-            }
-        }
     }
 
     fn revoke(&self, version: usize) {
         self.fleet.publish_with("list", &list(version), &["--urgent"]);
     }
+}
+
+/// Guests that each ask for a link, and then never answer.
+fn admit_idlers(at: SocketAddr, count: u32) {
+    let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest: [0; 3], heartbeat_after: None };
+    for number in 0..count {
+        let socket = UdpSocket::bind((Ipv4Addr::from_bits(0x7F02_0001 + number), 0)).unwrap();
+        for frame in [earn_cookie(&socket, at), Control::Keepalive { id: 1, terms }.to_frame()] {
+            socket.send_to(&frame, at).unwrap();
+        }
+    }
+}
+
+fn wait_for_silence(nat: &Balancer) {
+    wait_until("it is silent", || {
+        nat.state().up.clear();
+        std::thread::sleep(Duration::from_secs(5));
+        nat.state().up.is_empty()
+    });
 }
 
 fn list(version: usize) -> Vec<u8> {
@@ -91,7 +97,7 @@ fn a_gateway_that_was_killed_pushes_to_a_truck_that_has_not_spoken_since_and_an_
 fn guests_that_hold_every_link_keep_nothing_from_an_idle_truck_or_a_new_one() {
     let (site, _daemon) = Site::open();
     let (idle, _idle, _nat) = site.idle_truck("idle");
-    site.admit_idlers(17_000);
+    admit_idlers(site.at, 17_000);
     wait_until("the pool is full", || {
         let link = &site.gateway.status()["transports"][0];
         link["peers"].as_u64().unwrap() - link["idle_peers"].as_u64().unwrap() == 16_384
@@ -103,6 +109,27 @@ fn guests_that_hold_every_link_keep_nothing_from_an_idle_truck_or_a_new_one() {
     fails(&mut new.run_command(&site.links[..1]), "in use");
     let _new = new.start(&[format!("udp://127.0.0.1:0?peer={}", site.at)]);
     new.wait_for("list", &list(1));
+}
+
+#[test]
+fn a_truck_brings_a_crowded_gateway_that_has_lost_the_issuer_what_another_has_pushed() {
+    let (site, _daemon) = Site::open();
+    let (cut_off, at, truck) =
+        (site.fleet.holder("cut-off", "list", &list(0)), address(), site.fleet.holder("truck", "list", &list(0)));
+    let _cut_off = cut_off.start(&[udp(at, &[])]);
+    admit_idlers(at, 2_100);
+    let nat_at = address();
+    let nat = Balancer::new(nat_at, at);
+    let _truck = truck.start(&[format!("udp://127.0.0.1:0?peer={nat_at}&peer={}&nat=10m", site.at)]);
+    let is_crowded = |frame: &Vec<u8>| matches!(Control::parse(frame), Some(Control::Reply { is_crowded: true, .. }));
+    wait_until("the gateway says that it is crowded", || nat.state().down.iter().any(is_crowded));
+    wait_for_silence(&nat);
+    site.revoke(1);
+    cut_off.wait_for("list", &list(1));
+    let is_heartbeat =
+        |part: Part<'_>| matches!(part, Part::Head(head) if Head::parse(head).unwrap().kind == Kind::Heartbeat);
+    let first = nat.state().up.iter().find(|(_, frame)| !parts(frame).any(is_heartbeat)).unwrap().1.clone();
+    assert!(matches!(Control::parse(&first), Some(Control::Keepalive { .. })), "it does not offer the release unasked");
 }
 
 #[test]

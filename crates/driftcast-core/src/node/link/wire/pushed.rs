@@ -1,6 +1,7 @@
 //! News that the peer has pushed needs no report, since the driver acknowledges it in fewer bytes.
 
 use super::Peer;
+use crate::Uptime;
 use crate::wire::Standing;
 
 impl Peer {
@@ -15,12 +16,13 @@ impl Peer {
         self.is_level() && !self.is_asked && !self.is_held() && !awaits_heartbeat
     }
 
-    /// Follows a push to a wire that was level. The peer knows what it has pushed, unless its advert said otherwise.
-    pub fn stay_level(&mut self) {
+    /// Follows a push to a wire that was level. The peer knows what was pushed, unless its advert said otherwise.
+    pub fn stay_level(&mut self, now: Uptime) {
         if let Some((theirs, _)) = self.theirs.as_mut().filter(|_| self.differing_digest.is_none()) {
             let Standing { urgent_digest, newest_urgent, .. } = self.own;
             theirs.standing = Standing { urgent_digest, newest_urgent, ..theirs.standing };
             (self.is_consistent, self.is_excused, self.owes_receipt) = (true, true, false);
+            self.outbox.statements.forget_all_but_those_sent_since(now);
         }
     }
 }

@@ -61,10 +61,13 @@ fn carry(front: &UdpSocket, gateway: SocketAddr, wanted: &Weak<Mutex<State>>) {
         for (client, session) in &sessions {
             while let Ok(len) = session.recv(&mut buffer) {
                 let mut frame = buffer[..len].to_vec();
-                if let (Some(Control::Reply { id, received_bytes, .. }), Some(heartbeat_age_us)) =
+                if let (Some(Control::Reply { id, received_bytes, is_crowded, .. }), Some(heartbeat_age_us)) =
                     (Control::parse(&frame), state.heartbeat_age_us)
                 {
-                    frame.splice(..REPLY_BYTES, Control::Reply { id, received_bytes, heartbeat_age_us }.to_frame());
+                    frame.splice(
+                        ..REPLY_BYTES,
+                        Control::Reply { id, received_bytes, heartbeat_age_us, is_crowded }.to_frame(),
+                    );
                 }
                 if !state.stuck.contains(client) {
                     let _ = front.send_to(&frame, client);
