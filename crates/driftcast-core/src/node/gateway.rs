@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::agenda::News;
 use super::class::Class;
+use super::ending::Reading;
+use super::holding::Holding;
 use super::link::{Link, Stock, Template};
 use super::{LinkId, Node, Traffic};
 use crate::payload::{PayloadId, Subtree};
@@ -135,10 +137,12 @@ impl Node {
 
     /// A whole payload's stock. If it has not been minted, that is ordered, and [`Self::changes`] says when to ask again.
     pub fn stock(&mut self, id: PayloadId) -> Option<Stock> {
+        let (view, effects) = self.state.for_links();
+        // It waits for the payload's ending to be read, so that the release's capsule is ready too.
+        let is_ready = |holding: &&Holding| holding.partial().is_none() && !matches!(holding.ending, Reading::Running);
+        let holding = view.holdings.get(&id).filter(is_ready)?;
         let place = self.noted.minted.iter().position(|(minted, _)| *minted == id);
         let minted = place.and_then(|place| self.noted.minted.remove(place)).map(|(_, subtree)| subtree);
-        let (view, effects) = self.state.for_links();
-        let holding = view.holdings.get(&id).filter(|holding| holding.partial().is_none())?;
         let stock = minted.or_else(|| effects.mints.get(holding, 0, STOCKIST)).map(|it| Stock::new(holding, it));
         self.state.queue_mints();
         stock

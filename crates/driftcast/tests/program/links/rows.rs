@@ -114,8 +114,12 @@ fn guests_that_hold_every_link_keep_nothing_from_an_idle_truck_or_a_new_one() {
 #[test]
 fn a_truck_brings_a_crowded_gateway_that_has_lost_the_issuer_what_another_has_pushed() {
     let (site, _daemon) = Site::open();
-    let (cut_off, at, truck) =
-        (site.fleet.holder("cut-off", "list", &list(0)), address(), site.fleet.holder("truck", "list", &list(0)));
+    let ([cut_off, truck], at) = (["cut-off", "truck"].map(|name| site.fleet.device(name)), address());
+    for device in [&cut_off, &truck] {
+        let daemon = device.start(&[udp(address(), &[site.at])]);
+        device.wait_for("list", &list(0));
+        daemon.stop();
+    }
     let _cut_off = cut_off.start(&[udp(at, &[])]);
     admit_idlers(at, 2_100);
     let nat_at = address();
