@@ -24,8 +24,9 @@ use crate::link::datagram::{BATCH_DATAGRAMS, DatagramSocket, Inbox, Target};
 const MAX_THREADS: usize = 8;
 /// Between two batches of a push a thread takes up to this many batches, so that a flood only slows the push.
 const RECEIVED_BATCHES: usize = 4;
-/// After a few frames a thread naps this long, since waking for each would cost more than answering it.
-const NAP_US: u64 = 1_000;
+/// A thread naps once its socket is empty, since waking for each frame would cost more than answering it. The longer nap
+/// follows less than a batch, if the node needed none of it.
+const NAP_US: (u64, u64) = (1_000, 4_000);
 /// The most that waits for the node's thread. Strangers may fill a quarter of it, and guests three quarters.
 const QUEUE_BYTES: usize = 4_000_000;
 
@@ -69,7 +70,14 @@ impl Crew {
         let mut crew = Self { post: post.into(), threads: Vec::new() };
         for socket in socket.share(count)? {
             let (shared, post, bell) = (shared.clone(), crew.post.clone(), Arc::new(Bell::new()?));
-            let worker = Worker { desk: Desk::new(shared.clone(), count), shared, post, bell: bell.clone(), socket };
+            let worker = Worker {
+                desk: Desk::new(shared.clone(), count),
+                shared,
+                post,
+                bell: bell.clone(),
+                socket,
+                has_passed: false,
+            };
             crew.threads.push((bell, daemon::thread("gateway").spawn(move || worker.run())?));
         }
         Ok(crew)
@@ -109,6 +117,8 @@ struct Worker {
     post: Arc<Post>,
     bell: Arc<Bell>,
     socket: DatagramSocket,
+    /// Whether it has passed a frame to the node since its last nap.
+    has_passed: bool,
 }
 
 impl Worker {
@@ -134,7 +144,9 @@ impl Worker {
             } else if frames == 0 {
                 self.sleep(PollFlags::IN, wait_us);
             } else if is_drained {
-                self.sleep(PollFlags::empty(), Some(wait_us.map_or(NAP_US, |wait_us| wait_us.min(NAP_US))));
+                let nap_us = if frames < BATCH_DATAGRAMS && !self.has_passed { NAP_US.1 } else { NAP_US.0 };
+                self.has_passed = false;
+                self.sleep(PollFlags::empty(), Some(wait_us.map_or(nap_us, |wait_us| wait_us.min(nap_us))));
             }
         }
     }
@@ -148,6 +160,7 @@ impl Worker {
             frames += 1;
         }
         if !passed.is_empty() {
+            self.has_passed = true;
             self.hand_over(passed);
         }
         self.desk.flush(&self.socket);
