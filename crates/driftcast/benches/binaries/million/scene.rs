@@ -136,6 +136,12 @@ impl<'a> Scene<'a> {
         let spent = self.counts().since(before);
         self.left_behind += self.wait_for(goal, trucks, started);
         let times = self.load.kinds.each_ref().map(|kind| kind.board.times(goal));
+        if self.load.count(goal) < trucks {
+            println!(
+                "    not reached, of each kind: {:?}",
+                self.load.kinds.each_ref().map(|kind| kind.trucks.saturating_sub(kind.board.count(goal)))
+            );
+        }
         let most_s = until_most_s(started, times.concat(), trucks);
         let [light, real, behind, daemons] =
             std::array::from_fn(|kind| until_most_s(started, times[kind].clone(), self.load.kinds[kind].trucks));

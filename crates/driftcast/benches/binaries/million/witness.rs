@@ -46,10 +46,13 @@ pub enum News {
 pub struct Witness {
     cab: Cab,
     ear: LinkId,
-    /// A twin that hears each capsule first, so that `cab` can be given its statement alone.
-    opener: Cab,
-    /// The frames that have brought a whole release, each with its step.
-    capsules: Vec<(Vec<u8>, usize)>,
+    trust: Trust,
+    /// What `cab` started with.
+    parcel: Vec<u8>,
+    /// Each frame that it has heard since, with the step that it then knew.
+    heard: Vec<(usize, Vec<u8>)>,
+    /// The parts that claim to bring a whole release, each with its step if it does.
+    capsules: Vec<(Vec<u8>, Option<usize>)>,
     pub steps: Vec<Step>,
     pieces: Vec<(Bytes, News)>,
 }
@@ -62,9 +65,17 @@ impl Step {
 
 impl Witness {
     pub fn new(trust: &Trust, parcel: &[u8], now: Now) -> Self {
-        let [mut cab, mut opener] = [(); 2].map(|()| Cab::holding(trust, parcel, now));
-        let [ear, _] = [&mut cab, &mut opener].map(|cab| cab.node.add_link(now, WIRE));
-        let mut witness = Self { cab, ear, opener, capsules: Vec::new(), steps: Vec::new(), pieces: Vec::new() };
+        let ((cab, ear), trust, parcel) = (listener(trust, parcel, now), trust.clone(), parcel.to_vec());
+        let mut witness = Self {
+            cab,
+            ear,
+            trust,
+            parcel,
+            heard: Vec::new(),
+            capsules: Vec::new(),
+            steps: Vec::new(),
+            pieces: Vec::new(),
+        };
         witness.take_stock(now);
         witness.steps[0].level = Some(witness.report(now));
         witness
@@ -98,20 +109,33 @@ impl Witness {
     /// The step that a real node activates from this part alone, if there is one.
     pub fn judge_capsule(&mut self, now: Now, part: &[u8]) -> Option<usize> {
         if let Some((_, step)) = self.capsules.iter().rev().find(|(known, _)| known == part) {
-            return Some(*step);
+            return *step;
         }
-        take_in(&mut self.opener, now, self.ear, part).pop()?;
-        let statement = self.opener.node.newest_releases().next()?.statement();
-        self.hear(now, &wire::statement_frames(statement, usize::MAX)?.concat());
-        self.hear(now, part);
-        self.capsules.push((part.to_vec(), self.steps.len() - 1));
-        Some(self.steps.len() - 1)
+        // The release may be new, or have come by a truck's link already.
+        let release = (0..self.steps.len()).rev().take(2).find_map(|before| self.open_capsule(now, before, part));
+        let step = release.and_then(|release| {
+            self.hear(now, &wire::statement_frames(release.statement(), usize::MAX)?.concat());
+            self.hear(now, part);
+            self.steps.iter().position(|step| step.release.version == release.version)
+        });
+        self.capsules.push((part.to_vec(), step));
+        step
+    }
+
+    fn open_capsule(&self, now: Now, before: usize, part: &[u8]) -> Option<Release> {
+        let (mut twin, ear) = listener(&self.trust, &self.parcel, now);
+        self.heard
+            .iter()
+            .filter(|(step, _)| *step <= before)
+            .for_each(|(_, frame)| _ = take_in(&mut twin, now, ear, frame));
+        take_in(&mut twin, now, ear, part).pop()?;
+        twin.node.newest_releases().next().cloned()
     }
 
     fn hear(&mut self, now: Now, frame: &[u8]) {
-        take_in(&mut self.opener, now, self.ear, frame);
         let mut activations = take_in(&mut self.cab, now, self.ear, frame);
         self.take_stock(now);
+        self.heard.push((self.steps.len() - 1, frame.to_vec()));
         if let Some(activation) = activations.pop() {
             let (level, step) = (self.report(now), self.steps.last_mut().unwrap());
             assert!(activation.sha256 == step.release.sha256, "the wrong bytes became active");
@@ -155,6 +179,12 @@ impl Witness {
         }
         report
     }
+}
+
+fn listener(trust: &Trust, parcel: &[u8], now: Now) -> (Cab, LinkId) {
+    let mut cab = Cab::holding(trust, parcel, now);
+    let ear = cab.node.add_link(now, WIRE);
+    (cab, ear)
 }
 
 fn take_in(cab: &mut Cab, now: Now, ear: LinkId, frame: &[u8]) -> Vec<Activation> {
