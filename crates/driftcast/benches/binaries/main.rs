@@ -4,6 +4,7 @@
 //! `million`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
+mod bulk;
 mod footprint;
 mod junk;
 mod links;
@@ -98,6 +99,7 @@ fn main() -> ExitCode {
         ("junk", junk::measure),
         ("publish", publish::measure),
         ("week", week::measure),
+        ("bulk", bulk::measure),
         ("gateway", links::measure_gateway),
         ("sharing", links::measure_sharing),
         ("paths", links::measure_paths),
