@@ -28,13 +28,20 @@ enum Slot {
     Running(BTreeSet<LinkId>),
     /// The job failed, and is ordered again with the store's other retries.
     Failed(BTreeSet<LinkId>),
-    /// Its memory is freed when the last link has sent it.
-    Ready(Weak<Subtree>),
+    /// Its memory is freed when the last link has sent it. Only these links have been given it.
+    Ready(Weak<Subtree>, BTreeSet<LinkId>),
+}
+
+/// A subtree that must be let go of, and the links that may have it.
+pub struct Evicted {
+    pub id: PayloadId,
+    pub index: u32,
+    pub links: BTreeSet<LinkId>,
 }
 
 impl Slot {
     fn is_freed(&self) -> bool {
-        matches!(self, Self::Ready(subtree) if subtree.strong_count() == 0)
+        matches!(self, Self::Ready(subtree, _) if subtree.strong_count() == 0)
     }
 }
 
@@ -49,9 +56,10 @@ impl Mints {
     }
 
     /// The subtree that every link must let go of, if there are too many.
-    pub fn evict(&mut self) -> Option<(PayloadId, u32)> {
-        let oldest = if self.ready.len() > MAX_READY { self.ready.pop_front() } else { None };
-        oldest.inspect(|key| drop(self.slots.remove(key)))
+    pub fn evict(&mut self) -> Option<Evicted> {
+        let (id, index) = if self.ready.len() > MAX_READY { self.ready.pop_front() } else { None }?;
+        let Slot::Ready(_, links) = self.slots.remove(&(id, index))? else { return None };
+        Some(Evicted { id, index, links })
     }
 
     /// The subtree, if some link has it in hand. If not, it is ordered, and `link` is given it when it is ready.
@@ -59,7 +67,10 @@ impl Mints {
     pub fn get(&mut self, holding: &Holding, index: u32, link: LinkId) -> Option<Arc<Subtree>> {
         match self.slots.get_mut(&(holding.spec.id, index)) {
             Some(Slot::Running(waiting) | Slot::Failed(waiting)) => drop(waiting.insert(link)),
-            Some(Slot::Ready(subtree)) if subtree.strong_count() > 0 => return subtree.upgrade(),
+            Some(Slot::Ready(subtree, given)) if subtree.strong_count() > 0 => {
+                given.insert(link);
+                return subtree.upgrade();
+            }
             _ => self.order(holding, index, [link].into()),
         }
         None
@@ -80,10 +91,10 @@ impl Mints {
     pub fn finish(&mut self, id: PayloadId, index: u32, subtree: Option<&Arc<Subtree>>) -> BTreeSet<LinkId> {
         let Some(Slot::Running(waiting)) = self.slots.remove(&(id, index)) else { return BTreeSet::new() };
         self.slots.retain(|_, slot| !slot.is_freed());
-        self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(_))));
+        self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(..))));
         self.ready.extend(subtree.map(|_| (id, index)));
         let (slot, served) = match subtree {
-            Some(subtree) => (Slot::Ready(Arc::downgrade(subtree)), waiting),
+            Some(subtree) => (Slot::Ready(Arc::downgrade(subtree), waiting.clone()), waiting),
             None => (Slot::Failed(waiting), BTreeSet::new()),
         };
         self.slots.insert((id, index), slot);

@@ -64,6 +64,7 @@ use self::capsules::Makings;
 use self::chains::Chains;
 use self::link::Link;
 use self::listener::Listener;
+use self::mints::Evicted;
 use self::state::State;
 use crate::parcel::OpenParcel;
 use crate::statement::{Heartbeat, Release, Trust};
@@ -74,6 +75,8 @@ use crate::{Now, Uptime};
 pub struct Node {
     state: State,
     links: Vec<Option<Link>>,
+    /// The places in `links` that are empty.
+    free_links: BTreeSet<LinkId>,
     listeners: BTreeMap<LinkId, Listener>,
     /// The shards from all two-way links. Each listener has its own, so that junk from elsewhere cannot push them out.
     chains: Chains,
@@ -85,19 +88,19 @@ pub struct Node {
 impl Node {
     /// `seed` must differ between devices and between starts: it decides which symbols this node sends.
     pub fn restore(config: Config, recovered: Recovered, seed: u64, now: Now) -> Self {
-        let (links, listeners, chains, stirred, receipts, noted) = Default::default();
-        Self { state: State::restore(config, recovered, seed, now), links, listeners, chains, stirred, receipts, noted }
+        let (links, free_links, listeners, chains, stirred, receipts, noted) = Default::default();
+        let state = State::restore(config, recovered, seed, now);
+        Self { state, links, free_links, listeners, chains, stirred, receipts, noted }
     }
 
     /// The id of a removed link may be given out again.
     pub fn add_link(&mut self, now: Now, config: LinkConfig) -> LinkId {
-        let place = self.links.iter().position(Option::is_none).unwrap_or_else(|| {
+        let id = self.free_links.pop_first().unwrap_or_else(|| {
             self.links.push(None);
-            self.links.len() - 1
+            LinkId(self.links.len() as u32 - 1)
         });
-        let id = LinkId(place as u32);
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
-        let link = self.links[place].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
+        let link = self.links[id.0 as usize].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
         link.fountain_shape().into_iter().for_each(|shape| self.state.note_beam(now.uptime, shape));
         // A node that takes no class is there only to relay.
@@ -119,8 +122,8 @@ impl Node {
     /// Forgets a link, and what its neighbours had asked for.
     pub fn remove_link(&mut self, link: LinkId) {
         self.listeners.remove(&link);
-        if let Some(place) = self.links.get_mut(link.0 as usize) {
-            *place = None;
+        if self.links.get_mut(link.0 as usize).and_then(Option::take).is_some() {
+            self.free_links.insert(link);
         }
     }
 
@@ -267,9 +270,9 @@ impl Node {
     pub fn finish(&mut self, now: Now, done: Done) {
         if let Some(minted) = self.state.finish(now, done) {
             self.noted.note_minted(&minted.links, minted.id, &minted.subtree);
-            if let Some((id, index)) = minted.evicted {
-                let holders = self.links.iter_mut().flatten().filter_map(|link| link.evict(id, index));
-                self.stirred.extend(holders);
+            if let Some(Evicted { id, index, links }) = minted.evicted {
+                let evict = |link: LinkId| self.links.get_mut(link.0 as usize)?.as_mut()?.evict(id, index);
+                self.stirred.extend(links.into_iter().filter_map(evict));
             }
             for link in minted.links {
                 let Some(Some(waiting)) = self.links.get_mut(link.0 as usize) else { continue };

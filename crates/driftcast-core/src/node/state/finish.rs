@@ -10,6 +10,7 @@ use super::work::Blocked;
 use crate::node::LinkId;
 use crate::node::holding::PayloadState;
 use crate::node::job::{Done, Fault, Outcome, Recompress, Sealed, Solved, Task};
+use crate::node::mints::Evicted;
 use crate::node::partial::Stage;
 use crate::node::timers::{RETRY_US, Timer};
 use crate::parcel::Candidate;
@@ -23,7 +24,7 @@ pub struct Minted {
     pub subtree: Arc<Subtree>,
     pub links: BTreeSet<LinkId>,
     /// The subtree that it displaces, which every link must let go of.
-    pub evicted: Option<(PayloadId, u32)>,
+    pub evicted: Option<Evicted>,
 }
 
 impl State {
