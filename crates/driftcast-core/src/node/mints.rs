@@ -1,7 +1,8 @@
 //! The minted subtrees that links are sending or waiting for. Links that need the same one share a job and its result.
 //!
 //! Their number is bounded however many links there are. Past half of the bound, links make do with subtrees that are
-//! in hand. At the bound, the oldest is taken back from the links that have it.
+//! in hand. At the bound, the oldest is taken back from the links that have it. A gateway's [`Stock`] has a bound of
+//! its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
@@ -10,13 +11,17 @@ use std::sync::{Arc, Weak};
 use super::LinkId;
 use super::holding::Holding;
 use super::job::Task;
+use super::stock::Stock;
+use crate::Uptime;
 use crate::payload::{PayloadId, Subtree};
 
 /// At most 36 MB, and four times what one stream on the fastest link keeps ahead.
 const MAX_READY: usize = 96;
 
-#[derive(Default)]
 pub struct Mints {
+    pub stock: Stock,
+    /// The slots whose subtrees go into the stock once they are minted.
+    for_stock: BTreeSet<(PayloadId, u32)>,
     slots: BTreeMap<(PayloadId, u32), Slot>,
     /// The slots that are ready, oldest first.
     ready: VecDeque<(PayloadId, u32)>,
@@ -46,6 +51,11 @@ impl Slot {
 }
 
 impl Mints {
+    pub fn new(stock: Stock) -> Self {
+        let (for_stock, slots, ready, ordered) = Default::default();
+        Self { stock, for_stock, slots, ready, ordered }
+    }
+
     /// The subtrees `among` these that are in hand or ordered, if a link should rather send one of them than order
     /// `index`.
     pub fn substitutes(&self, id: PayloadId, index: u32, among: Range<u32>) -> impl Iterator<Item = u32> {
@@ -76,6 +86,18 @@ impl Mints {
         None
     }
 
+    /// [`Self::get`] for a wire that sends from the stock. It asks again when it is told that the subtree is ready.
+    pub fn get_stocked(&mut self, now: Uptime, holding: &Holding, index: u32, link: LinkId) -> Option<Weak<Subtree>> {
+        let id = holding.spec.id;
+        self.stock.get(id, index).or_else(|| {
+            match self.get(holding, index, link) {
+                Some(subtree) => self.stock.insert(now, id, &subtree),
+                None => self.for_stock.extend(self.slots.contains_key(&(id, index)).then_some((id, index))),
+            }
+            self.stock.get(id, index)
+        })
+    }
+
     fn order(&mut self, holding: &Holding, index: u32, waiting: BTreeSet<LinkId>) {
         if let Some(covering_span) = holding.covering_span(index) {
             self.ordered.push(Task::Mint { spec: holding.spec, subtree: index, covering_span });
@@ -88,8 +110,18 @@ impl Mints {
     }
 
     /// Takes a job's result, which is `None` if it failed. Returns the links to give it to.
-    pub fn finish(&mut self, id: PayloadId, index: u32, subtree: Option<&Arc<Subtree>>) -> BTreeSet<LinkId> {
+    pub fn finish(
+        &mut self,
+        now: Uptime,
+        id: PayloadId,
+        index: u32,
+        subtree: Option<&Arc<Subtree>>,
+    ) -> BTreeSet<LinkId> {
         let Some(Slot::Running(waiting)) = self.slots.remove(&(id, index)) else { return BTreeSet::new() };
+        if let Some(subtree) = subtree.filter(|_| self.for_stock.contains(&(id, index))) {
+            self.stock.insert(now, id, subtree);
+        }
+        self.for_stock.remove(&(id, index));
         self.slots.retain(|_, slot| !slot.is_freed());
         self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(..))));
         self.ready.extend(subtree.map(|_| (id, index)));

@@ -39,6 +39,7 @@ mod relay;
 mod spill;
 mod state;
 mod status;
+mod stock;
 mod timers;
 mod waypoint;
 
@@ -99,6 +100,7 @@ impl Node {
             self.links.push(None);
             LinkId(self.links.len() as u32 - 1)
         });
+        self.state.mints.stock.wires += usize::from(config.kind == LinkKind::Wire);
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         let link = self.links[id.0 as usize].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
@@ -122,7 +124,8 @@ impl Node {
     /// Forgets a link, and what its neighbours had asked for.
     pub fn remove_link(&mut self, link: LinkId) {
         self.listeners.remove(&link);
-        if self.links.get_mut(link.0 as usize).and_then(Option::take).is_some() {
+        if let Some(removed) = self.links.get_mut(link.0 as usize).and_then(Option::take) {
+            self.state.mints.stock.wires -= usize::from(removed.kind() == LinkKind::Wire);
             self.free_links.insert(link);
         }
     }

@@ -96,6 +96,11 @@ impl Subtree {
         self.index
     }
 
+    /// The size of its symbols and nodes.
+    pub fn memory_bytes(&self) -> u64 {
+        (self.symbols.len() + size_of_val(&*self.heap)) as u64
+    }
+
     /// The node above all of its symbols.
     pub fn root(&self) -> Node {
         self.heap[1]

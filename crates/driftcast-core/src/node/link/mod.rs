@@ -115,6 +115,10 @@ impl Link {
         FountainShape::of(&self.config)
     }
 
+    pub fn kind(&self) -> LinkKind {
+        self.config.kind
+    }
+
     pub fn allow(&mut self, allowance: Allowance) {
         self.allowance = allowance;
         match &mut self.driver {

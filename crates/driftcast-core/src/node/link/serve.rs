@@ -13,7 +13,7 @@ use super::radio::newcomer::Newcomer;
 use super::radio::tenure::Tenure;
 use super::source::SymbolSource;
 use super::tuning::{ANCHOR_FRAMES, DEFERRED_AIRTIMES, LONGEST_SILENCE_US, MAX_STREAMS, Timing, WORN_REPEATS, weight};
-use super::{Context, LinkId, Traffic, View};
+use super::{Context, LinkId, Traffic};
 use crate::Uptime;
 use crate::node::holding::Holding;
 use crate::payload::{Branch, PayloadId, PayloadSpec, SUBTREE_LEAVES, Subtree};
@@ -123,14 +123,13 @@ impl Streams {
         Self { link, seed, all: Vec::new() }
     }
 
-    fn supply(link: LinkId, seed: u64, holding: &Holding, touched: u64, timing: &Timing) -> Supply {
+    fn supply(cx: &Context<'_>, link: LinkId, seed: u64, holding: &Holding, touched: u64, timing: &Timing) -> Supply {
         if holding.partial().is_some() {
             return Supply::Forward(Box::default());
         }
         let mut rng = Rng::with_seed(seed ^ touched ^ u64::from_le_bytes(holding.spec.id.tag()));
-        Supply::Mint(
-            SymbolSource::new(&holding.spec, link, &timing.config, [touched, holding.received], &mut rng).into(),
-        )
+        let (touched, stock_seed) = ([touched, holding.received], cx.effects.mints.stock.seed());
+        Supply::Mint(SymbolSource::new(&holding.spec, link, &timing.config, touched, stock_seed, &mut rng).into())
     }
 
     pub fn link(&self) -> LinkId {
@@ -162,7 +161,7 @@ impl Streams {
             }
             self.all.push(Stream {
                 spec: holding.spec,
-                supply: Self::supply(self.link, self.seed, holding, u64::from_le_bytes(request.touched), timing),
+                supply: Self::supply(cx, self.link, self.seed, holding, u64::from_le_bytes(request.touched), timing),
                 tenure: None,
                 flow: Flow::default(),
                 priority: Priority::Carried,
@@ -203,7 +202,7 @@ impl Streams {
         let (link, seed, is_mapped) = (self.link, self.seed, request.map.len > 0);
         let stream = self.entry(cx, timing, holding, request);
         if std::mem::replace(&mut stream.was_mapped, is_mapped) && !is_mapped && !stream.is_forwarding() {
-            let supply = Self::supply(link, seed, holding, u64::from_le_bytes(request.touched), timing);
+            let supply = Self::supply(cx, link, seed, holding, u64::from_le_bytes(request.touched), timing);
             *stream.supply.owed() = std::mem::take(std::mem::replace(&mut stream.supply, supply).owed());
             stream.is_ready = false;
         }
@@ -211,7 +210,8 @@ impl Streams {
     }
 
     /// Follows the payloads: a stream ends with its payload, and mints once that is whole.
-    pub fn on_change(&mut self, view: View<'_>, timing: &Timing, now: Uptime) {
+    pub fn on_change(&mut self, cx: &Context<'_>, timing: &Timing) {
+        let (now, view) = (cx.now, cx.view);
         self.all.retain_mut(|stream| {
             let Some(holding) = view.holdings.get(&stream.spec.id) else { return false };
             if holding.partial().is_some() != stream.is_forwarding() {
@@ -220,7 +220,7 @@ impl Streams {
                     Supply::Forward(forwarder) if forwarder.is_fed_by_asker => BTreeMap::new(),
                     _ => std::mem::take(stream.supply.owed()),
                 };
-                (stream.supply, stream.is_ready) = (Self::supply(self.link, self.seed, holding, 0, timing), false);
+                (stream.supply, stream.is_ready) = (Self::supply(cx, self.link, self.seed, holding, 0, timing), false);
                 *stream.supply.owed() = owed;
             }
             (stream.rank, stream.refill_at) = (view.rank(stream.spec.id), Some(now));
@@ -458,10 +458,11 @@ impl Stream {
         (self.priority_until, self.is_ready, self.shortest) = (Uptime(0), false, Shortest::default());
     }
 
-    /// Tops up the supply, if that is due.
+    /// Tops up the supply, if that is due or the stock has dropped the subtree that it was sending.
     pub fn refill(&mut self, cx: &mut Context<'_>, timing: &Timing) {
         let now = cx.now;
-        if self.refill_at.take_if(|at| *at <= now).is_none() {
+        let has_lost = || self.is_ready && matches!(&self.supply, Supply::Mint(source) if source.has_lost_subtree());
+        if self.refill_at.take_if(|at| *at <= now).is_none() && !has_lost() {
             return;
         }
         match &mut self.supply {
@@ -472,7 +473,7 @@ impl Stream {
                 let free_at = self.mints_paid_at.earlier_by(MINT_BURST * cost_us);
                 if free_at <= now {
                     source.keep_ahead_of(&timing.config);
-                    source.refill(cx.view, &mut cx.effects);
+                    source.refill(now, cx.view, &mut cx.effects);
                 }
                 (self.is_ready, self.refill_at) =
                     (free_at <= now && source.is_ready(), Some(free_at).filter(|at| *at > now));
@@ -500,7 +501,7 @@ impl Stream {
         }
         self.sent_frames += 1;
         let is_written = match &mut self.supply {
-            Supply::Mint(source) => source.write(cx.view, &mut cx.effects, mtu, out),
+            Supply::Mint(source) => source.write(now, cx.view, &mut cx.effects, mtu, out),
             Supply::Forward(forwarder) => cx.view.partial(self.spec.id).is_some_and(|partial| {
                 forwarder.write(now, self.spec.id, partial, mtu, cx.effects.counters, out).is_some()
             }),

@@ -2,13 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use fastrand::Rng;
 
 use super::leaves::LeafSet;
 use super::proofs::{ProofPlanner, Run, Written};
 use super::{Effects, LinkConfig, LinkId, LinkKind, View};
+use crate::Uptime;
 use crate::node::Counters;
 use crate::node::mints::Mints;
 use crate::payload::{Geometry, PayloadSpec, SUBTREE_HEIGHT, SUBTREE_LEAVES, Subtree};
@@ -19,10 +20,32 @@ const MAX_BATCHES: usize = 24;
 /// The most subtrees that one stream waits for. More would only queue, and be out of date when their turn came.
 const MAX_ORDERS: usize = 8;
 const ORIGIN_DRAWS: usize = 6;
+/// A gateway's wires share this many starts: the first for a new asker, and the others for one that comes back.
+const STOCKED_ORIGINS: usize = 3;
+/// An origin is clear if the asker has no symbols in this many 64ths of a block from there, which is more than it needs.
+const CLEAR_PARTS: u32 = 6;
+
+enum Held {
+    Own(Arc<Subtree>),
+    Stocked(Weak<Subtree>),
+}
+
+impl Held {
+    fn get(&self) -> Option<Arc<Subtree>> {
+        match self {
+            Self::Own(subtree) => Some(subtree.clone()),
+            Self::Stocked(subtree) => subtree.upgrade(),
+        }
+    }
+
+    fn is_dropped(&self) -> bool {
+        matches!(self, Self::Stocked(subtree) if subtree.strong_count() == 0)
+    }
+}
 
 struct Batch {
     leaves: Range<u32>,
-    subtree: Option<Arc<Subtree>>,
+    subtree: Option<Held>,
     /// Whether any of its symbols have been sent.
     is_begun: bool,
 }
@@ -38,6 +61,8 @@ pub struct SymbolSource {
     /// no symbol is repeated before all have been sent.
     cursors: BTreeMap<u32, u32>,
     origin: u32,
+    /// Whether other wires start there too, so that its subtrees are kept in the node's stock.
+    is_stocked: bool,
     /// What the asker had when the stream began: see [`crate::wire::Request::touched`].
     touched: u64,
     /// The first leaf of each subtree that has had a batch.
@@ -60,13 +85,29 @@ fn ahead_leaves(config: &LinkConfig, geometry: &Geometry) -> u32 {
 impl SymbolSource {
     /// `touched` is from the want that asks for it and then, to settle ties, from this device's own download. It only
     /// picks among a few random starts, so a false one cannot steer the source to symbols that others have.
-    pub fn new(spec: &PayloadSpec, link: LinkId, config: &LinkConfig, touched: [u64; 2], rng: &mut Rng) -> Self {
+    /// `stock_seed` draws the starts that a gateway's wires share, which are tried first.
+    pub fn new(
+        spec: &PayloadSpec,
+        link: LinkId,
+        config: &LinkConfig,
+        touched: [u64; 2],
+        stock_seed: Option<u64>,
+        rng: &mut Rng,
+    ) -> Self {
         let geometry = spec.geometry();
         let clear_run = |origin: &u32| {
-            touched.map(|parts| parts.rotate_right(origin >> (geometry.block_height - 6)).trailing_zeros().min(6))
+            touched.map(|parts| {
+                parts.rotate_right(origin >> (geometry.block_height - 6)).trailing_zeros().min(CLEAR_PARTS)
+            })
         };
-        let origins = std::iter::repeat_with(|| rng.u32(..geometry.block_leaves())).take(ORIGIN_DRAWS);
-        let (origin, is_in_order) = (origins.max_by_key(clear_run).unwrap_or(0), config.kind == LinkKind::Wire);
+        let draw = |rng: &mut Rng| [(); ORIGIN_DRAWS].map(|()| rng.u32(..geometry.block_leaves())).into_iter();
+        let is_in_order = config.kind == LinkKind::Wire;
+        let stocked = stock_seed.filter(|_| is_in_order).and_then(|seed| {
+            let mut rng = Rng::with_seed(seed ^ u64::from_le_bytes(spec.id.tag()));
+            let mut origins = (0..STOCKED_ORIGINS).filter_map(|_| draw(&mut rng).max_by_key(|it| clear_run(it)[1]));
+            origins.find(|origin| clear_run(origin)[0] == CLEAR_PARTS)
+        });
+        let origin = stocked.or_else(|| draw(rng).max_by_key(clear_run)).unwrap_or(0);
         // A start inside a subtree costs each block one more mint. But short contacts must not all bring the first leaves
         // of one, which are too few.
         let is_aligned = is_in_order && geometry.blocks > 1 && touched[0] == 0;
@@ -79,6 +120,7 @@ impl SymbolSource {
             owed: BTreeMap::new(),
             cursors: BTreeMap::new(),
             origin,
+            is_stocked: stocked.is_some(),
             touched: touched[0],
             used: LeafSet::default(),
             borrowed: LeafSet::default(),
@@ -109,32 +151,47 @@ impl SymbolSource {
         self.batches
             .iter()
             .position(|batch| self.wanted_of(batch) > 0)
-            .filter(|place| self.batches[*place].subtree.is_some())
+            .filter(|place| self.batches[*place].subtree.as_ref().is_some_and(|held| !held.is_dropped()))
     }
 
     pub fn is_ready(&self) -> bool {
         self.ready().is_some()
     }
 
+    /// Whether a source that was ready has been left without its subtree by the stock.
+    pub fn has_lost_subtree(&self) -> bool {
+        self.is_stocked && !self.is_ready()
+    }
+
     fn pay(&mut self, leaf: u32, symbols: u32) {
         self.owed.entry(self.geometry.block_of(leaf)).and_modify(|owed| *owed -= symbols.min(*owed));
     }
 
+    /// A source that sends from the stock finds the subtree there at its next refill.
     pub fn minted(&mut self, subtree: &Arc<Subtree>) {
-        for batch in self.batches.iter_mut().filter(|batch| batch.leaves.start >> SUBTREE_HEIGHT == subtree.index()) {
-            batch.subtree.get_or_insert_with(|| subtree.clone());
+        let batches = self.batches.iter_mut().filter(|_| !self.is_stocked);
+        for batch in batches.filter(|batch| batch.leaves.start >> SUBTREE_HEIGHT == subtree.index()) {
+            batch.subtree.get_or_insert_with(|| Held::Own(subtree.clone()));
         }
     }
 
     /// Orders whatever subtrees are needed to stay ahead.
-    pub fn refill(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
-        self.plan_batches(view);
+    pub fn refill(&mut self, now: Uptime, view: View<'_>, effects: &mut Effects<'_>) {
+        let is_thrifty = self.is_stocked && effects.mints.stock.is_short_of_room();
+        self.plan_batches(view, if is_thrifty { 1 } else { self.ahead_leaves });
         let Some(holding) = view.holdings.get(&self.spec.id) else { return };
         for place in 0..self.batches.len() {
-            if self.batches[place].subtree.is_none() {
+            if self.batches[place].subtree.as_ref().is_some_and(|held| !held.is_dropped()) {
+                continue;
+            }
+            if self.is_stocked {
+                let index = self.batches[place].leaves.start >> SUBTREE_HEIGHT;
+                self.batches[place].subtree =
+                    effects.mints.get_stocked(now, holding, index, self.link).map(Held::Stocked);
+            } else {
                 let leaves = self.substitute(effects.mints, self.batches[place].leaves.clone());
                 let subtree = effects.mints.get(holding, leaves.start >> SUBTREE_HEIGHT, self.link);
-                (self.batches[place].leaves, self.batches[place].subtree) = (leaves, subtree);
+                (self.batches[place].leaves, self.batches[place].subtree) = (leaves, subtree.map(Held::Own));
             }
         }
     }
@@ -164,7 +221,7 @@ impl SymbolSource {
 
     /// Lets go of a subtree, and returns whether it had it. What is still wanted of it is found at the next refill.
     pub fn evict(&mut self, index: u32) -> bool {
-        let holds = |batch: &Batch| batch.subtree.as_ref().is_some_and(|subtree| subtree.index() == index);
+        let holds = |batch: &Batch| matches!(&batch.subtree, Some(Held::Own(subtree)) if subtree.index() == index);
         let mut had_it = false;
         while let Some(place) = self.batches.iter().position(holds) {
             had_it = true;
@@ -176,9 +233,9 @@ impl SymbolSource {
         had_it
     }
 
-    fn plan_batches(&mut self, view: View<'_>) {
+    fn plan_batches(&mut self, view: View<'_>, ahead_leaves: u32) {
         let mut tries = self.geometry.blocks as usize + MAX_BATCHES;
-        while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < self.ahead_leaves {
+        while tries > 0 && self.batches.iter().map(|batch| self.wanted_of(batch)).sum::<u32>() < ahead_leaves {
             tries -= 1;
             let Some(block) = self.short_block() else { return };
             if !self.make_room() {
@@ -244,11 +301,18 @@ impl SymbolSource {
     }
 
     /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the source can go on.
-    pub fn write(&mut self, view: View<'_>, effects: &mut Effects<'_>, mtu: usize, out: &mut Vec<u8>) -> bool {
+    pub fn write(
+        &mut self,
+        now: Uptime,
+        view: View<'_>,
+        effects: &mut Effects<'_>,
+        mtu: usize,
+        out: &mut Vec<u8>,
+    ) -> bool {
         let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return false };
-        let Some(subtree) = self.batches[place].subtree.as_deref() else { return false };
+        let Some(subtree) = self.batches[place].subtree.as_ref().and_then(Held::get) else { return false };
         let run = self.run_of(&self.batches[place]);
-        let written = self.proofs.write(&run, &(subtree, holding), mtu - out.len(), out);
+        let written = self.proofs.write(&run, &(&*subtree, holding), mtu - out.len(), out);
         let Some(sent) = finish_frame(written, effects.counters, out, |leaves, out| {
             out.extend_from_slice(subtree.symbols(leaves));
         }) else {
@@ -260,7 +324,7 @@ impl SymbolSource {
             self.batches.remove(place);
         }
         self.pay(run.leaves.start, sent);
-        self.refill(view, effects);
+        self.refill(now, view, effects);
         true
     }
 }

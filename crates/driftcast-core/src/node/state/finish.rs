@@ -42,7 +42,7 @@ impl State {
             self.flush_journals(now.uptime, false);
         }
         let (id, index) = done.mint?;
-        let links = self.mints.finish(id, index, subtree.as_ref());
+        let links = self.mints.finish(now.uptime, id, index, subtree.as_ref());
         if subtree.is_none() {
             self.agenda.timers.set_by(Timer::Retry, now.uptime + RETRY_US);
         }

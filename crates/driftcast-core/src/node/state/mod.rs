@@ -28,6 +28,7 @@ use super::mints::Mints;
 use super::notes::Notes;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, Wanted};
+use super::stock::Stock;
 use super::timers::Timer;
 use super::{Config, status};
 use crate::parcel::{Candidate, OpenParcel};
@@ -42,7 +43,7 @@ pub struct State {
     admission: Admission,
     pub catalog: Catalog,
     pub payloads: Payloads,
-    mints: Mints,
+    pub mints: Mints,
     collector: Collector,
     pub spring: Spring,
     files: Files,
@@ -99,8 +100,9 @@ impl State {
         let mut agenda = Agenda::new(config.memory_bytes);
         agenda.timers.set(Timer::Scrub, now.uptime + SCRUB_US);
         let cached = Cached { payloads, journals, has_more, ..Cached::default() };
-        let (admission, payloads, mints, vain_writes, upkeep, offered, wanted, planned_bytes) = Default::default();
+        let (admission, payloads, vain_writes, upkeep, offered, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
+        let mints = Mints::new(Stock::new(config.memory_bytes, seed));
         let mut state = Self {
             collector: Collector::restore(fountain, catalog.trust.epoch()),
             spring: Spring::default(),
@@ -166,6 +168,7 @@ impl State {
     }
 
     pub fn wake(&mut self, now: Now) {
+        self.mints.stock.trim(now.uptime);
         let mut clock_changed = self.clock.observe(now);
         if self.agenda.timers.next() <= now.uptime {
             if self.agenda.timers.take_due(Timer::Scrub, now.uptime) {

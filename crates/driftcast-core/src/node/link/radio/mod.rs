@@ -233,7 +233,7 @@ impl Shared {
     /// Reacts to a change in what the device knows, holds or wants.
     pub fn on_change(&mut self, cx: &mut Context<'_>, news: &News) {
         let now = cx.now;
-        self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
+        self.outbox.streams.on_change(cx, &self.timers.timing);
         self.asker.on_change(cx, &mut self.timers);
         if !self.adverts.is_in_company(now) || !news.changes_inventory() {
             return;

@@ -399,7 +399,7 @@ impl Peer {
         let now = cx.now;
         self.requests.forget_finished(cx.view);
         self.portions.retain(|id, _| cx.view.partial(*id).is_some());
-        self.outbox.streams.on_change(cx.view, &self.timers.timing, now);
+        self.outbox.streams.on_change(cx, &self.timers.timing);
         let is_from_peer = news.link == Some(self.outbox.streams.link());
         let own = Standing { holds_back: self.own.holds_back, ..advert::standing(cx.view.catalog) };
         let has_urgent_news = std::mem::replace(&mut self.own, own).urgent_digest != own.urgent_digest;
