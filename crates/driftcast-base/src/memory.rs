@@ -16,7 +16,7 @@ const FETCHING_BYTES: u64 = 44_000_000;
 /// Enough for any small patch of a small bundle.
 const URGENT_BYTES: u64 = 10_000_000;
 /// A gateway keeps the minted symbols of about ten bundles of 8 MB. Less than those of one would be of no use.
-const STOCK_BYTES: [u64; 2] = [12_000_000, 128_000_000];
+const COMMONS_BYTES: [u64; 2] = [12_000_000, 128_000_000];
 
 /// What patching and expanding may use of a device's limit.
 pub const fn for_jobs(limit_bytes: u64) -> u64 {
@@ -35,9 +35,9 @@ pub fn for_waypoints(limit_bytes: u64) -> u64 {
 }
 
 /// What a gateway may keep of the symbols that it has minted. A small device keeps none.
-pub fn for_stock(limit_bytes: u64) -> u64 {
+pub fn for_commons(limit_bytes: u64) -> u64 {
     let share_bytes = for_jobs(limit_bytes) / 8;
-    if share_bytes < STOCK_BYTES[0] { 0 } else { share_bytes.min(STOCK_BYTES[1]) }
+    if share_bytes < COMMONS_BYTES[0] { 0 } else { share_bytes.min(COMMONS_BYTES[1]) }
 }
 
 /// Whether a device has the memory to solve several blocks at once.

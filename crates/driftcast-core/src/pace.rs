@@ -26,6 +26,11 @@ impl Pacer {
         Self { catch_up_us: 1_000_000, ..Self::default() }
     }
 
+    /// How many frames may go at once, however little time has been saved up.
+    pub fn burst_frames(frame_bytes: usize, rate_bps: u64) -> usize {
+        (rate_bps / 8_000 * (CATCH_UP_US / 1_000) / frame_bytes as u64) as usize
+    }
+
     /// When the next frame may go.
     pub fn free_at(&self) -> Uptime {
         Uptime((self.free_at_ns / 1000) as u64)

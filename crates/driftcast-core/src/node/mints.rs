@@ -1,7 +1,7 @@
 //! The minted subtrees that links are sending or waiting for. Links that need the same one share a job and its result.
 //!
 //! Their number is bounded however many links there are. Past half of the bound, links make do with subtrees that are
-//! in hand. At the bound, the oldest is taken back from the links that have it. A gateway's [`Stock`] has a bound of
+//! in hand. At the bound, the oldest is taken back from the links that have it. A gateway's [`Commons`] has a bound of
 //! its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -9,9 +9,9 @@ use std::ops::Range;
 use std::sync::{Arc, Weak};
 
 use super::LinkId;
+use super::commons::Commons;
 use super::holding::Holding;
 use super::job::Task;
-use super::stock::Stock;
 use crate::Uptime;
 use crate::payload::{PayloadId, Subtree};
 
@@ -19,9 +19,9 @@ use crate::payload::{PayloadId, Subtree};
 const MAX_READY: usize = 96;
 
 pub struct Mints {
-    pub stock: Stock,
-    /// The slots whose subtrees go into the stock once they are minted.
-    for_stock: BTreeSet<(PayloadId, u32)>,
+    pub commons: Commons,
+    /// The slots whose subtrees go into the commons once they are minted.
+    for_commons: BTreeSet<(PayloadId, u32)>,
     slots: BTreeMap<(PayloadId, u32), Slot>,
     /// The slots that are ready, oldest first.
     ready: VecDeque<(PayloadId, u32)>,
@@ -51,9 +51,9 @@ impl Slot {
 }
 
 impl Mints {
-    pub fn new(stock: Stock) -> Self {
-        let (for_stock, slots, ready, ordered) = Default::default();
-        Self { stock, for_stock, slots, ready, ordered }
+    pub fn new(commons: Commons) -> Self {
+        let (for_commons, slots, ready, ordered) = Default::default();
+        Self { commons, for_commons, slots, ready, ordered }
     }
 
     /// The subtrees `among` these that are in hand or ordered, if a link should rather send one of them than order
@@ -86,15 +86,15 @@ impl Mints {
         None
     }
 
-    /// [`Self::get`] for a wire that sends from the stock. It asks again when it is told that the subtree is ready.
-    pub fn get_stocked(&mut self, now: Uptime, holding: &Holding, index: u32, link: LinkId) -> Option<Weak<Subtree>> {
+    /// [`Self::get`] for a wire that sends from the commons. It asks again when it is told that the subtree is ready.
+    pub fn get_common(&mut self, now: Uptime, holding: &Holding, index: u32, link: LinkId) -> Option<Weak<Subtree>> {
         let id = holding.spec.id;
-        self.stock.get(id, index).or_else(|| {
+        self.commons.get(id, index).or_else(|| {
             match self.get(holding, index, link) {
-                Some(subtree) => self.stock.insert(now, id, &subtree),
-                None => self.for_stock.extend(self.slots.contains_key(&(id, index)).then_some((id, index))),
+                Some(subtree) => self.commons.insert(now, id, &subtree),
+                None => self.for_commons.extend(self.slots.contains_key(&(id, index)).then_some((id, index))),
             }
-            self.stock.get(id, index)
+            self.commons.get(id, index)
         })
     }
 
@@ -118,10 +118,10 @@ impl Mints {
         subtree: Option<&Arc<Subtree>>,
     ) -> BTreeSet<LinkId> {
         let Some(Slot::Running(waiting)) = self.slots.remove(&(id, index)) else { return BTreeSet::new() };
-        if let Some(subtree) = subtree.filter(|_| self.for_stock.contains(&(id, index))) {
-            self.stock.insert(now, id, subtree);
+        if let Some(subtree) = subtree.filter(|_| self.for_commons.contains(&(id, index))) {
+            self.commons.insert(now, id, subtree);
         }
-        self.for_stock.remove(&(id, index));
+        self.for_commons.remove(&(id, index));
         self.slots.retain(|_, slot| !slot.is_freed());
         self.ready.retain(|key| matches!(self.slots.get(key), Some(Slot::Ready(..))));
         self.ready.extend(subtree.map(|_| (id, index)));

@@ -12,6 +12,7 @@ mod catalog;
 mod chains;
 mod class;
 mod clock;
+mod commons;
 mod counters;
 mod dates;
 mod delegates;
@@ -39,7 +40,6 @@ mod relay;
 mod spill;
 mod state;
 mod status;
-mod stock;
 mod timers;
 mod waypoint;
 
@@ -54,7 +54,7 @@ pub use gateway::{Told, Untold};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
-pub use link::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
+pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
 pub use link::{MirrorState, Order, PeerFrame, PeerReport, Stock, Template};
 pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
@@ -63,7 +63,7 @@ pub use timers::RETRY_US;
 use self::agenda::News;
 use self::capsules::Makings;
 use self::chains::Chains;
-use self::link::Link;
+use self::link::{Cuts, Link};
 use self::listener::Listener;
 use self::mints::Evicted;
 use self::state::State;
@@ -100,7 +100,7 @@ impl Node {
             self.links.push(None);
             LinkId(self.links.len() as u32 - 1)
         });
-        self.state.mints.stock.wires += usize::from(config.kind == LinkKind::Wire);
+        self.state.mints.commons.wires += usize::from(config.kind == LinkKind::Wire);
         self.listeners.extend((config.kind == LinkKind::ReceiveOnly).then(|| (id, Listener::default())));
         let link = self.links[id.0 as usize].insert(Link::new(id, config, self.state.rng.u64(..), now.uptime));
         link.on_change(self.state.for_links(), now.uptime, &News::default());
@@ -125,7 +125,7 @@ impl Node {
     pub fn remove_link(&mut self, link: LinkId) {
         self.listeners.remove(&link);
         if let Some(removed) = self.links.get_mut(link.0 as usize).and_then(Option::take) {
-            self.state.mints.stock.wires -= usize::from(removed.kind() == LinkKind::Wire);
+            self.state.mints.commons.wires -= usize::from(removed.kind() == LinkKind::Wire);
             self.free_links.insert(link);
         }
     }
@@ -238,9 +238,21 @@ impl Node {
     /// Replaces `out` with the next frame, if one is due, and says what it is for. Call it when the link can take a
     /// frame, since a frame goes stale while it waits. It may also queue jobs.
     pub fn poll_frame(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> Option<Traffic> {
+        self.poll_link(now, link, None, out)
+    }
+
+    /// [`Self::poll_frame`] for a driver that can send up to `most_frames` at once. Only the minted symbols of a wire with
+    /// no budget come in more than one.
+    pub fn poll_burst(&mut self, now: Now, link: LinkId, most_frames: usize, out: &mut Burst) -> Option<Traffic> {
+        out.cuts.most_frames = most_frames;
+        out.cuts.starts.clear();
+        self.poll_link(now, link, Some(&mut out.cuts).filter(|_| most_frames > 1), &mut out.bytes)
+    }
+
+    fn poll_link(&mut self, now: Now, link: LinkId, cuts: Option<&mut Cuts>, out: &mut Vec<u8>) -> Option<Traffic> {
         out.clear();
         let link = self.links.get_mut(link.0 as usize)?.as_mut()?;
-        let traffic = link.poll(self.state.for_links(), now.uptime, out);
+        let traffic = link.poll(self.state.for_links(), now.uptime, cuts, out);
         self.receipts.iter_mut().for_each(|watch| watch.note_sent(out));
         self.state.queue_mints();
         traffic

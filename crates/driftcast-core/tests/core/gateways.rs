@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use driftcast_core::node::{Job, JobKind, LinkConfig, LinkId, LinkKind};
+use driftcast_core::node::{Config, Job, JobKind, LinkConfig, LinkId, LinkKind};
 use driftcast_core::payload::SUBTREE_LEAVES;
 use driftcast_core::wire::{LeafMap, Request};
 
@@ -86,7 +86,9 @@ fn wires_that_claim_nearly_every_subtree_cannot_fill_the_memory() {
 fn wires_that_can_share_nothing_are_all_served_within_the_bound() {
     let mut signer = Signer::new(1400, 0);
     let all: Vec<_> = (0..50).map(|class| signer.whole(&format!("c{class}"), &noise(class, 60_000), false)).collect();
-    let mut gateway = all.iter().fold(Device::new(&signer, 1, wire()), Device::holding);
+    // It has too little memory for a commons, which has a bound and a test of its own.
+    let config = Config { memory_bytes: 100_000_000, ..Config::default() };
+    let mut gateway = all.iter().fold(Device::with_config(&signer, 1, wire(), config), Device::holding);
     let (mut mints, mut sent_bytes) = (0, vec![0; 4 * all.len()]);
     let memory = allocation_counter::measure(|| {
         let requests = all.iter().flat_map(|published| {

@@ -2,6 +2,7 @@
 
 mod airtime;
 mod beams;
+mod bulk;
 mod capsules;
 mod clocks;
 mod coding;

@@ -30,7 +30,7 @@ use std::os::fd::BorrowedFd;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use driftcast_core::node::{LinkId, Node, Traffic};
+use driftcast_core::node::{Burst, LinkId, Node, Traffic};
 use driftcast_core::{Now, Uptime};
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ use crate::daemon::Waker;
 
 /// The most frames sent in one turn, so that a fast link cannot hold up receiving.
 const SEND_BATCH_FRAMES: usize = 64;
+/// A burst counts as this many of them, since each draws a report that must be received.
+const BURST_WEIGHT: usize = 4;
 /// Stands between the problems of one link.
 const PROBLEM_SEPARATOR: &str = "; ";
 
@@ -134,8 +136,14 @@ trait Transport: Send {
 
     fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic);
 
-    /// Sends the frames that it has held back for a batch. Called after each turn of sending.
-    fn flush(&mut self, _wiring: &mut Wiring) {}
+    /// How many frames a core link can take at once. The thread `is_behind` if it cannot send all that is due.
+    fn burst_frames(&self, _link: LinkId, _now: Uptime, _is_behind: bool) -> usize {
+        1
+    }
+
+    fn send_burst(&mut self, wiring: &mut Wiring, to: LinkId, burst: &Burst, traffic: Traffic) {
+        burst.frames().for_each(|frame| self.send(wiring, to, frame, traffic));
+    }
 
     /// When [`Self::wake`] has something to do, other than for a blocker.
     fn wake_at(&self) -> Option<Uptime> {
@@ -150,7 +158,9 @@ trait Transport: Send {
 pub struct Link {
     transport: Box<dyn Transport>,
     accounts: Accounts,
-    frame: Vec<u8>,
+    burst: Burst,
+    /// Whether the last turn of sending left frames that the rate and the medium would have taken.
+    is_behind: bool,
 }
 
 impl Link {
@@ -171,7 +181,7 @@ impl Link {
             Medium::Program { socket } => program::Programs::new(socket).map(|programs| Box::new(programs) as _),
         };
         let transport = transport.with_context(|| format!("cannot open link {spec}"))?;
-        Ok(Self { transport, accounts: Accounts::new(spec, data, now)?, frame: Vec::new() })
+        Ok(Self { transport, accounts: Accounts::new(spec, data, now)?, burst: Burst::default(), is_behind: false })
     }
 
     /// Opens what is closed. Call it every second, and when the network has changed.
@@ -208,16 +218,19 @@ impl Link {
         let before = self.accounts.report.sent_frames;
         let mut wiring = self.accounts.wiring(node, now);
         self.transport.wake(&mut wiring);
-        for _ in 0..SEND_BATCH_FRAMES {
+        let mut frames = 0;
+        while frames < SEND_BATCH_FRAMES {
             wiring.refresh(&*self.transport);
             let Some(turn @ (to, _)) = self.transport.blocker().is_none().then(|| wiring.next_turn()).flatten() else {
                 break;
             };
-            if let Some(traffic) = wiring.poll_frame(turn, self.transport.ready_at(to).is_none(), &mut self.frame) {
-                self.transport.send(&mut wiring, to, &self.frame, traffic);
+            let room = self.transport.ready_at(to).map(|_| self.transport.burst_frames(to, now.uptime, self.is_behind));
+            if let Some(traffic) = wiring.poll_burst(turn, room, &mut self.burst) {
+                self.transport.send_burst(&mut wiring, to, &self.burst, traffic);
             }
+            frames += self.burst.frames().len().min(BURST_WEIGHT);
         }
-        self.transport.flush(&mut wiring);
+        self.is_behind = frames >= SEND_BATCH_FRAMES;
         self.accounts.report.sent_frames - before
     }
 
@@ -245,12 +258,10 @@ pub fn refresh(links: &mut [Link], node: &mut Node, now: Now) {
     }
 }
 
-/// Pads a frame to at least `len` bytes. The zeros go in front, since symbols run to the end of their frame.
-fn padded(frame: &[u8], len: usize) -> Vec<u8> {
-    let mut padded = Vec::with_capacity(len);
-    padded.resize(len.saturating_sub(frame.len()), 0);
-    padded.extend_from_slice(frame);
-    padded
+/// Appends a frame, padded to at least `len` bytes. The zeros go in front, since symbols run to the end of their frame.
+fn append_padded(out: &mut Vec<u8>, frame: &[u8], len: usize) {
+    out.resize(out.len() + len.saturating_sub(frame.len()), 0);
+    out.extend_from_slice(frame);
 }
 
 /// Fails with all of a link's problems, if it has any.

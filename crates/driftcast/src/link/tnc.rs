@@ -124,7 +124,9 @@ impl Transport for Tnc {
             let frame = if modem.backlog.path().is_some() {
                 [&AX25_HEADER, frame].concat()
             } else {
-                super::padded(frame, MIN_FRAME_BYTES)
+                let mut padded = Vec::new();
+                super::append_padded(&mut padded, frame, MIN_FRAME_BYTES);
+                padded
             };
             let mut encoded = Vec::new();
             kiss::encode(&frame, &mut encoded);

@@ -6,7 +6,7 @@ use std::path::Path as FilePath;
 
 use anyhow::Result;
 use driftcast_core::budget::Meter;
-use driftcast_core::node::{Allowance, LinkConfig, LinkId, LinkKind, Node, Path, Quiet, Silence, Traffic};
+use driftcast_core::node::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Node, Path, Quiet, Silence, Traffic};
 use driftcast_core::pace::Pacer;
 use driftcast_core::{Now, Uptime, Version};
 use tracing::{Level, debug, enabled, info, warn};
@@ -295,21 +295,23 @@ impl Wiring<'_> {
         (self.accounts.pacer.free_at() <= self.now.uptime).then(|| self.accounts.turns.pop_next())?
     }
 
-    /// Ends an outlet's turn. It may have had nothing to send after all. Only an urgent frame passes a stall.
-    pub fn poll_frame(
+    /// Ends an outlet's turn. It may have had nothing to send after all. `room` is how many frames the transport can
+    /// take, or `None` in a stall, which only an urgent frame passes.
+    pub fn poll_burst(
         &mut self,
         (link, turn): (LinkId, Traffic),
-        is_stalled: bool,
-        frame: &mut Vec<u8>,
+        room: Option<usize>,
+        burst: &mut Burst,
     ) -> Option<Traffic> {
         let allowance = self.allowance();
         // Its own queue keeps a share for ordinary frames, but those must not pass other outlets' urgent ones.
         let is_reserved = turn == Traffic::Urgent && self.accounts.turns.has_urgent();
-        self.node.allow(link, if is_reserved || is_stalled { allowance.urgent_only() } else { allowance });
-        let traffic = self.node.poll_frame(self.now, link, frame);
+        self.node.allow(link, if is_reserved || room.is_none() { allowance.urgent_only() } else { allowance });
+        let most_frames = room.unwrap_or(1).min(Pacer::burst_frames(self.spec().mtu, self.spec().rate_bps));
+        let traffic = self.node.poll_burst(self.now, link, most_frames, burst);
         self.node.allow(link, allowance);
         self.stir(link);
-        traffic.inspect(|&traffic| self.accounts.turns.count(traffic, frame.len()))
+        traffic.inspect(|&traffic| self.accounts.turns.count(traffic, burst.total_bytes()))
     }
 
     /// Charges a frame that is about to leave. Returns false, and the frame must be dropped, if the budget does not

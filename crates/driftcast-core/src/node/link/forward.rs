@@ -110,7 +110,7 @@ impl Forwarder {
         let count = (first..geometry.leaves_of(block).end).take(MAX_RUN as usize).take_while(is_lacked).count() as u32;
         let run = Run { id, geometry, leaves: first..first + count, limit: count.min(self.owed[&block]) };
         let written = (count > 0).then(|| self.proofs.write(&run, &partial.tree, mtu - out.len(), out))?;
-        let sent = finish_frame(written, counters, out, |leaves, out| {
+        let sent = finish_frame(written, counters, 0, out, |leaves, out| {
             leaves.filter_map(|leaf| partial.symbol(leaf)).for_each(|symbol| out.extend_from_slice(symbol));
         })?;
         for leaf in first..first + sent {

@@ -8,6 +8,7 @@
 mod advert;
 mod beam;
 mod budget;
+mod burst;
 mod config;
 mod fair;
 mod forward;
@@ -38,6 +39,7 @@ use self::beam::Carousel;
 pub use self::beam::{FountainShape, OnAir};
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
+pub use self::burst::{Burst, Cuts};
 pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Traffic};
 pub use self::mirror::{MirrorState, Order, next_order};
 use self::radio::Shared;
@@ -173,7 +175,7 @@ impl Link {
 
     #[inline]
     fn context<'a>(&self, (view, effects): Access<'a>, now: Uptime) -> Context<'a> {
-        Context { now, view, effects, allowance: self.allowance }
+        Context { now, view, effects, allowance: self.allowance, cuts: None }
     }
 
     pub fn largest_frame(&self) -> usize {
@@ -286,7 +288,13 @@ impl Link {
         Some(due_at?.max(self.pacer.free_at()))
     }
 
-    pub fn poll(&mut self, access: Access<'_>, now: Uptime, out: &mut Vec<u8>) -> Option<Traffic> {
+    pub fn poll(
+        &mut self,
+        access: Access<'_>,
+        now: Uptime,
+        cuts: Option<&mut Cuts>,
+        out: &mut Vec<u8>,
+    ) -> Option<Traffic> {
         if let Driver::Shared(shared) = &mut self.driver {
             shared.polled(now);
         }
@@ -308,7 +316,14 @@ impl Link {
                 }
                 (traffic, self.config)
             }
-            Driver::Peer(peer) => (peer.poll(cx, out), peer.ceiling()),
+            Driver::Peer(peer) => {
+                let ceiling = peer.ceiling();
+                cx.cuts = cuts.filter(|_| !cx.allowance.is_metered()).and_then(|cuts| {
+                    cuts.most_frames = cuts.most_frames.min(Pacer::burst_frames(ceiling.mtu, ceiling.rate_bps));
+                    (cuts.most_frames > 1).then_some(cuts)
+                });
+                (peer.poll(cx, out), ceiling)
+            }
             Driver::Carousel(carousel) => {
                 let least = self.config.least_permitted(self.allowance)?;
                 (carousel.poll(cx.view, &mut cx.effects, now, least, out), self.config)
@@ -318,8 +333,10 @@ impl Link {
         if out.is_empty() {
             return None;
         }
+        let more_frames = cx.cuts.as_ref().map_or(0, |cuts| cuts.starts.len());
         self.sent.count(out);
-        self.pacer.spend(now, out.len() + ceiling.frame_overhead, ceiling.rate_bps);
+        self.sent.frames += more_frames as u64;
+        self.pacer.spend(now, out.len() + (1 + more_frames) * ceiling.frame_overhead, ceiling.rate_bps);
         Some(traffic)
     }
 

@@ -16,6 +16,17 @@ const WHOLE_PATH_EVERY: u32 = 8;
 /// An anchor is sent after this many frames, and covers twice as many, so that losing one costs nothing.
 pub const ANCHOR_EVERY: u32 = 8;
 const LEAN_HEIGHT: usize = 2;
+/// A frame of a burst has room for this many nodes. The few that need more leave out a symbol.
+const BURST_NODES: usize = 8;
+/// The most that a part of symbols takes beside them and their proof.
+const HEADER_BYTES: usize = 8;
+
+/// The room for each frame of a burst. All are padded to the longest, so none should be much longer than the usual one.
+pub fn burst_room(geometry: &Geometry, mtu: usize) -> usize {
+    let (size, spare) = (geometry.symbol_size, HEADER_BYTES + BURST_NODES * NODE_BYTES);
+    let with_whole_path = HEADER_BYTES + usize::from(geometry.depth()) * NODE_BYTES + size;
+    (mtu.saturating_sub(spare) / size * size + spare).max(with_whole_path).min(mtu)
+}
 
 #[derive(Default)]
 pub struct ProofPlanner {

@@ -128,8 +128,8 @@ impl Streams {
             return Supply::Forward(Box::default());
         }
         let mut rng = Rng::with_seed(seed ^ touched ^ u64::from_le_bytes(holding.spec.id.tag()));
-        let (touched, stock_seed) = ([touched, holding.received], cx.effects.mints.stock.seed());
-        Supply::Mint(SymbolSource::new(&holding.spec, link, &timing.config, touched, stock_seed, &mut rng).into())
+        let (touched, commons_seed) = ([touched, holding.received], cx.effects.mints.commons.seed());
+        Supply::Mint(SymbolSource::new(&holding.spec, link, &timing.config, touched, commons_seed, &mut rng).into())
     }
 
     pub fn link(&self) -> LinkId {
@@ -458,7 +458,7 @@ impl Stream {
         (self.priority_until, self.is_ready, self.shortest) = (Uptime(0), false, Shortest::default());
     }
 
-    /// Tops up the supply, if that is due or the stock has dropped the subtree that it was sending.
+    /// Tops up the supply, if that is due or the commons has dropped the subtree that it was sending.
     pub fn refill(&mut self, cx: &mut Context<'_>, timing: &Timing) {
         let now = cx.now;
         let has_lost = || self.is_ready && matches!(&self.supply, Supply::Mint(source) if source.has_lost_subtree());
@@ -501,7 +501,7 @@ impl Stream {
         }
         self.sent_frames += 1;
         let is_written = match &mut self.supply {
-            Supply::Mint(source) => source.write(now, cx.view, &mut cx.effects, mtu, out),
+            Supply::Mint(source) => source.write(cx, mtu, out),
             Supply::Forward(forwarder) => cx.view.partial(self.spec.id).is_some_and(|partial| {
                 forwarder.write(now, self.spec.id, partial, mtu, cx.effects.counters, out).is_some()
             }),

@@ -7,8 +7,8 @@ use std::sync::{Arc, Weak};
 use fastrand::Rng;
 
 use super::leaves::LeafSet;
-use super::proofs::{ProofPlanner, Run, Written};
-use super::{Effects, LinkConfig, LinkId, LinkKind, View};
+use super::proofs::{ProofPlanner, Run, Written, burst_room};
+use super::{Context, Effects, LinkConfig, LinkId, LinkKind, View};
 use crate::Uptime;
 use crate::node::Counters;
 use crate::node::mints::Mints;
@@ -21,25 +21,25 @@ const MAX_BATCHES: usize = 24;
 const MAX_ORDERS: usize = 8;
 const ORIGIN_DRAWS: usize = 6;
 /// A gateway's wires share this many starts: the first for a new asker, and the others for one that comes back.
-const STOCKED_ORIGINS: usize = 3;
+const COMMON_ORIGINS: usize = 3;
 /// An origin is clear if the asker has no symbols in this many 64ths of a block from there, which is more than it needs.
 const CLEAR_PARTS: u32 = 6;
 
 enum Held {
     Own(Arc<Subtree>),
-    Stocked(Weak<Subtree>),
+    Common(Weak<Subtree>),
 }
 
 impl Held {
     fn get(&self) -> Option<Arc<Subtree>> {
         match self {
             Self::Own(subtree) => Some(subtree.clone()),
-            Self::Stocked(subtree) => subtree.upgrade(),
+            Self::Common(subtree) => subtree.upgrade(),
         }
     }
 
     fn is_dropped(&self) -> bool {
-        matches!(self, Self::Stocked(subtree) if subtree.strong_count() == 0)
+        matches!(self, Self::Common(subtree) if subtree.strong_count() == 0)
     }
 }
 
@@ -61,8 +61,8 @@ pub struct SymbolSource {
     /// no symbol is repeated before all have been sent.
     cursors: BTreeMap<u32, u32>,
     origin: u32,
-    /// Whether other wires start there too, so that its subtrees are kept in the node's stock.
-    is_stocked: bool,
+    /// Whether other wires start there too, so that its subtrees are kept in the node's commons.
+    is_common: bool,
     /// What the asker had when the stream began: see [`crate::wire::Request::touched`].
     touched: u64,
     /// The first leaf of each subtree that has had a batch.
@@ -85,13 +85,13 @@ fn ahead_leaves(config: &LinkConfig, geometry: &Geometry) -> u32 {
 impl SymbolSource {
     /// `touched` is from the want that asks for it and then, to settle ties, from this device's own download. It only
     /// picks among a few random starts, so a false one cannot steer the source to symbols that others have.
-    /// `stock_seed` draws the starts that a gateway's wires share, which are tried first.
+    /// `commons_seed` draws the starts that a gateway's wires share, which are tried first.
     pub fn new(
         spec: &PayloadSpec,
         link: LinkId,
         config: &LinkConfig,
         touched: [u64; 2],
-        stock_seed: Option<u64>,
+        commons_seed: Option<u64>,
         rng: &mut Rng,
     ) -> Self {
         let geometry = spec.geometry();
@@ -102,12 +102,12 @@ impl SymbolSource {
         };
         let draw = |rng: &mut Rng| [(); ORIGIN_DRAWS].map(|()| rng.u32(..geometry.block_leaves())).into_iter();
         let is_in_order = config.kind == LinkKind::Wire;
-        let stocked = stock_seed.filter(|_| is_in_order).and_then(|seed| {
+        let common = commons_seed.filter(|_| is_in_order).and_then(|seed| {
             let mut rng = Rng::with_seed(seed ^ u64::from_le_bytes(spec.id.tag()));
-            let mut origins = (0..STOCKED_ORIGINS).filter_map(|_| draw(&mut rng).max_by_key(|it| clear_run(it)[1]));
+            let mut origins = (0..COMMON_ORIGINS).filter_map(|_| draw(&mut rng).max_by_key(|it| clear_run(it)[1]));
             origins.find(|origin| clear_run(origin)[0] == CLEAR_PARTS)
         });
-        let origin = stocked.or_else(|| draw(rng).max_by_key(clear_run)).unwrap_or(0);
+        let origin = common.or_else(|| draw(rng).max_by_key(clear_run)).unwrap_or(0);
         // A start inside a subtree costs each block one more mint. But short contacts must not all bring the first leaves
         // of one, which are too few.
         let is_aligned = is_in_order && geometry.blocks > 1 && touched[0] == 0;
@@ -120,7 +120,7 @@ impl SymbolSource {
             owed: BTreeMap::new(),
             cursors: BTreeMap::new(),
             origin,
-            is_stocked: stocked.is_some(),
+            is_common: common.is_some(),
             touched: touched[0],
             used: LeafSet::default(),
             borrowed: LeafSet::default(),
@@ -158,18 +158,18 @@ impl SymbolSource {
         self.ready().is_some()
     }
 
-    /// Whether a source that was ready has been left without its subtree by the stock.
+    /// Whether a source that was ready has been left without its subtree by the commons.
     pub fn has_lost_subtree(&self) -> bool {
-        self.is_stocked && !self.is_ready()
+        self.is_common && !self.is_ready()
     }
 
     fn pay(&mut self, leaf: u32, symbols: u32) {
         self.owed.entry(self.geometry.block_of(leaf)).and_modify(|owed| *owed -= symbols.min(*owed));
     }
 
-    /// A source that sends from the stock finds the subtree there at its next refill.
+    /// A source that sends from the commons finds the subtree there at its next refill.
     pub fn minted(&mut self, subtree: &Arc<Subtree>) {
-        let batches = self.batches.iter_mut().filter(|_| !self.is_stocked);
+        let batches = self.batches.iter_mut().filter(|_| !self.is_common);
         for batch in batches.filter(|batch| batch.leaves.start >> SUBTREE_HEIGHT == subtree.index()) {
             batch.subtree.get_or_insert_with(|| Held::Own(subtree.clone()));
         }
@@ -177,17 +177,17 @@ impl SymbolSource {
 
     /// Orders whatever subtrees are needed to stay ahead.
     pub fn refill(&mut self, now: Uptime, view: View<'_>, effects: &mut Effects<'_>) {
-        let is_thrifty = self.is_stocked && effects.mints.stock.is_short_of_room();
+        let is_thrifty = self.is_common && effects.mints.commons.is_short_of_room();
         self.plan_batches(view, if is_thrifty { 1 } else { self.ahead_leaves });
         let Some(holding) = view.holdings.get(&self.spec.id) else { return };
         for place in 0..self.batches.len() {
             if self.batches[place].subtree.as_ref().is_some_and(|held| !held.is_dropped()) {
                 continue;
             }
-            if self.is_stocked {
+            if self.is_common {
                 let index = self.batches[place].leaves.start >> SUBTREE_HEIGHT;
                 self.batches[place].subtree =
-                    effects.mints.get_stocked(now, holding, index, self.link).map(Held::Stocked);
+                    effects.mints.get_common(now, holding, index, self.link).map(Held::Common);
             } else {
                 let leaves = self.substitute(effects.mints, self.batches[place].leaves.clone());
                 let subtree = effects.mints.get(holding, leaves.start >> SUBTREE_HEIGHT, self.link);
@@ -300,20 +300,34 @@ impl SymbolSource {
         Run { id: self.spec.id, geometry: self.geometry, leaves, limit }
     }
 
-    /// Appends one part, to make a frame of at most `mtu` bytes. Returns whether the source can go on.
-    pub fn write(
-        &mut self,
-        now: Uptime,
-        view: View<'_>,
-        effects: &mut Effects<'_>,
-        mtu: usize,
-        out: &mut Vec<u8>,
-    ) -> bool {
+    /// Appends one part, to make a frame of at most `mtu` bytes, and then any further frames of a burst. Returns whether
+    /// the source can go on.
+    pub fn write(&mut self, cx: &mut Context<'_>, mtu: usize, out: &mut Vec<u8>) -> bool {
+        let room = if cx.cuts.is_some() { burst_room(&self.geometry, mtu) } else { mtu };
+        if !self.write_part(cx.view, cx.effects.counters, 0..room, out) {
+            return false;
+        }
+        while let Some(cuts) = cx.cuts.as_mut().filter(|cuts| cuts.starts.len() + 1 < cuts.most_frames) {
+            if !self.is_ready() {
+                self.refill(cx.now, cx.view, &mut cx.effects);
+            }
+            let start = out.len();
+            if !self.write_part(cx.view, cx.effects.counters, start..start + room, out) {
+                break;
+            }
+            cuts.starts.push(start);
+        }
+        self.refill(cx.now, cx.view, &mut cx.effects);
+        true
+    }
+
+    /// `frame` is the part of `out` that the frame may fill.
+    fn write_part(&mut self, view: View<'_>, counters: &mut Counters, frame: Range<usize>, out: &mut Vec<u8>) -> bool {
         let (Some(place), Some(holding)) = (self.ready(), view.holdings.get(&self.spec.id)) else { return false };
         let Some(subtree) = self.batches[place].subtree.as_ref().and_then(Held::get) else { return false };
-        let run = self.run_of(&self.batches[place]);
-        let written = self.proofs.write(&run, &(&*subtree, holding), mtu - out.len(), out);
-        let Some(sent) = finish_frame(written, effects.counters, out, |leaves, out| {
+        let (run, room) = (self.run_of(&self.batches[place]), frame.end - out.len());
+        let written = self.proofs.write(&run, &(&*subtree, holding), room, out);
+        let Some(sent) = finish_frame(written, counters, frame.start, out, |leaves, out| {
             out.extend_from_slice(subtree.symbols(leaves));
         }) else {
             return false;
@@ -324,16 +338,16 @@ impl SymbolSource {
             self.batches.remove(place);
         }
         self.pay(run.leaves.start, sent);
-        self.refill(now, view, effects);
         true
     }
 }
 
 /// Appends the symbols that a proof planner has left room for, and counts the frame. Returns how many there were, or
-/// `None`, with `out` emptied, if nothing could be sent.
+/// `None`, with the frame that began at `start` removed, if nothing could be sent.
 pub fn finish_frame(
     written: Written,
     counters: &mut Counters,
+    start: usize,
     out: &mut Vec<u8>,
     append: impl FnOnce(Range<u32>, &mut Vec<u8>),
 ) -> Option<u32> {
@@ -342,13 +356,13 @@ pub fn finish_frame(
         Written::Anchor => 0..0,
         Written::TooLarge => {
             counters.refused.too_large_for_link += 1;
-            out.clear();
+            out.truncate(start);
             return None;
         }
     };
-    let (proof_bytes, count) = (out.len(), leaves.len() as u32);
+    let (proof_end, count) = (out.len(), leaves.len() as u32);
     append(leaves, out);
-    counters.sent_proof_bytes += proof_bytes as u64;
-    counters.sent_symbol_bytes += (out.len() - proof_bytes) as u64;
+    counters.sent_proof_bytes += (proof_end - start) as u64;
+    counters.sent_symbol_bytes += (out.len() - proof_end) as u64;
     Some(count)
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Allowance;
+use super::{Allowance, Cuts};
 use crate::node::Counters;
 use crate::node::catalog::{Catalog, Class};
 use crate::node::ending::Reading;
@@ -40,6 +40,8 @@ pub struct Context<'a> {
     pub view: View<'a>,
     pub effects: Effects<'a>,
     pub allowance: Allowance,
+    /// Present if a stream may write several frames.
+    pub cuts: Option<&'a mut Cuts>,
 }
 
 impl Effects<'_> {

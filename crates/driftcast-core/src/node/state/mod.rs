@@ -19,6 +19,7 @@ use super::admission::{self, Admission, ImportReport};
 use super::agenda::Agenda;
 use super::catalog::{Catalog, Class};
 use super::clock::{Clock, SavedClock};
+use super::commons::Commons;
 use super::files::Files;
 use super::fountain::{Collector, Spring};
 use super::holding::{Holding, PayloadState};
@@ -28,7 +29,6 @@ use super::mints::Mints;
 use super::notes::Notes;
 use super::payloads::Payloads;
 use super::plan::{Setbacks, Wanted};
-use super::stock::Stock;
 use super::timers::Timer;
 use super::{Config, status};
 use crate::parcel::{Candidate, OpenParcel};
@@ -102,7 +102,7 @@ impl State {
         let cached = Cached { payloads, journals, has_more, ..Cached::default() };
         let (admission, payloads, vain_writes, upkeep, offered, wanted, planned_bytes) = Default::default();
         let (setbacks, rng) = (Setbacks::new(fatal), Rng::with_seed(seed));
-        let mints = Mints::new(Stock::new(config.memory_bytes, seed));
+        let mints = Mints::new(Commons::new(config.memory_bytes, seed));
         let mut state = Self {
             collector: Collector::restore(fountain, catalog.trust.epoch()),
             spring: Spring::default(),
@@ -168,7 +168,7 @@ impl State {
     }
 
     pub fn wake(&mut self, now: Now) {
-        self.mints.stock.trim(now.uptime);
+        self.mints.commons.trim(now.uptime);
         let mut clock_changed = self.clock.observe(now);
         if self.agenda.timers.next() <= now.uptime {
             if self.agenda.timers.take_due(Timer::Scrub, now.uptime) {

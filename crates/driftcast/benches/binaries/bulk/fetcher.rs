@@ -12,7 +12,7 @@ use driftcast::link::control::Control;
 use driftcast_core::Version;
 use driftcast_core::payload::{Branch, Geometry, PayloadSpec, ProofError, Tree};
 use driftcast_core::statement::{Head, Kind};
-use driftcast_core::wire::{self, Advert, Part, PeerState, Priority, Request};
+use driftcast_core::wire::{self, Advert, Part, PeerState, Priority, Request, Standing};
 use quinn_udp::{RecvMeta, UdpSocketState};
 use rustix::event::epoll::{self, CreateFlags, EventData, EventFlags};
 
@@ -56,8 +56,9 @@ struct Fetcher {
     received_bytes: u32,
     opened_at: Instant,
     theirs: Option<(PeerState, Instant)>,
-    /// The gateway's last advert, which it repeats as its own.
+    /// It repeats what the gateway says that it knows, but claims the revocation only once that has come.
     advert: Advert,
+    standing: Standing,
     geometry: Geometry,
     tree: Tree,
     is_seen: Vec<bool>,
@@ -106,6 +107,7 @@ impl Fetcher {
             opened_at: now,
             theirs: None,
             advert: Advert::default(),
+            standing: Standing::default(),
             geometry,
             tree: Tree::new(&errand.spec),
             is_seen: vec![false; geometry.leaves() as usize],
@@ -147,7 +149,11 @@ impl Fetcher {
             let is_news = |head: Head<'_>| head.kind == Kind::Release && head.version > self.errand.known;
             match part {
                 Part::PeerState(state) => self.theirs = Some((state, now)),
-                Part::Advert(advert) => self.advert = Advert { inventory: None, ..advert },
+                Part::Advert(advert) if self.advert == Advert::default() || self.outcome.revoked_at.is_some() => {
+                    self.advert = Advert { inventory: None, ..advert };
+                    self.standing = self.theirs.map(|(theirs, _)| theirs.standing).unwrap_or_default();
+                }
+                Part::Advert(advert) => self.advert.heartbeat = advert.heartbeat,
                 Part::Head(head) if Head::parse(head).is_ok_and(is_news) => {
                     _ = self.outcome.revoked_at.get_or_insert(now)
                 }
@@ -200,7 +206,7 @@ impl Fetcher {
             wants_reply: self.bytes_since_report == 0,
             rate_bps: 10_000_000_000,
             mtu: 1_400,
-            standing: self.theirs.map(|(theirs, _)| theirs.standing).unwrap_or_default(),
+            standing: self.standing,
         };
         state.write(&mut frame);
         self.advert.write(&mut frame);

@@ -35,8 +35,6 @@ const SPIKE: (f64, f64) = (3_000_000.0, 8.0);
 const CATCH_UP_US: f64 = 2_000.0;
 /// Above this rate, in bytes a microsecond, a system call for each frame takes much of a core. It is 400 Mbit/s.
 const BATCH_RATE: f64 = 50.0;
-/// A batched frame is at most one part in this many padding.
-const PADDING_DIVISOR: usize = 10;
 
 /// Running totals of what has been sent.
 #[derive(Clone, Copy, Debug, Default)]
@@ -142,19 +140,32 @@ impl Flow {
         self.passes += u32::from(!self.is_stalled());
     }
 
-    /// The length to pad a frame to, if the path is so fast that frames should be sent in batches of one length.
-    pub fn batch_len(&self, len: usize) -> Option<usize> {
-        let (full, (rtt_us, _)) = (self.size.bytes(), self.rtt_us?);
-        let is_fast = self.window.bytes() as f64 > BATCH_RATE * rtt_us;
-        Some(full).filter(|_| is_fast && (full - full / PADDING_DIVISOR..=full).contains(&len))
+    /// The largest frame that the path is known to carry.
+    pub fn frame_bytes(&self) -> usize {
+        self.size.bytes()
     }
 
-    /// Counts a frame, and returns the poll that must follow it, if one must.
-    pub fn send(&mut self, now: Uptime, len: usize) -> Option<Control> {
-        let (bytes, rtt_us) = (len + HEADER_BYTES, self.rtt_us.map_or(0.0, |(smoothed, _)| smoothed));
+    /// How many frames may go at once: those whose time has come by the pace, within the window. That saves system calls
+    /// and costs padding, so it is more than one only on a fast path, or while the sender `is_behind`.
+    pub fn burst_frames(&self, now: Uptime, is_behind: bool) -> usize {
+        let is_fast = |rtt_us: f64| self.window.bytes() as f64 > BATCH_RATE * rtt_us;
+        let Some((rtt_us, _)) = self.rtt_us.filter(|(rtt_us, _)| is_behind || is_fast(*rtt_us)) else { return 1 };
+        // The poll that measures the base round trip must not wait behind many frames.
+        if self.has_rested(now, rtt_us) || (self.polls.is_empty() && self.window.needs_base(now)) {
+            return 2;
+        }
+        let bytes = self.size.bytes() + HEADER_BYTES;
+        let due = 1.0 + (now.0 as f64 + 1.0 - self.next_frame_us) / self.window.pause_us(bytes, rtt_us.max(1.0));
+        let room = self.window.bytes().saturating_sub(self.in_flight_bytes()).div_ceil(bytes as u64);
+        (due as usize).min(room as usize)
+    }
+
+    /// Counts some frames of one length, and returns the poll that must follow them, if one must.
+    pub fn send(&mut self, now: Uptime, len: usize, frames: usize) -> Option<Control> {
+        let (bytes, rtt_us) = (frames * (len + HEADER_BYTES), self.rtt_us.map_or(0.0, |(smoothed, _)| smoothed));
         let is_passing = self.is_stalled();
         (self.sent_at, self.passes) = (now, self.passes + u32::from(is_passing));
-        if !self.is_busy() && now.since(self.used_at) > IDLE.0.max((IDLE.1 * rtt_us) as u64) {
+        if self.has_rested(now, rtt_us) {
             self.window.restart(now, self.in_flight_bytes());
             self.used_at = now;
         }
@@ -166,11 +177,11 @@ impl Flow {
         self.is_draining = needs_base && !self.is_refilling && self.is_busy();
         self.sent.bytes += bytes as u64;
         if self.size.is_large(len) {
-            self.sent.large_frames += 1;
+            self.sent.large_frames += frames as u64;
             self.sent.large_bytes += bytes as u64;
         }
         let pause_us = self.window.pause_us(bytes, rtt_us.max(1.0));
-        self.next_frame_us = self.next_frame_us.max(now.0 as f64 - CATCH_UP_US) + pause_us;
+        self.next_frame_us = (self.next_frame_us + pause_us).max(now.0 as f64 - CATCH_UP_US + pause_us / frames as f64);
         if self.is_busy() || self.next_frame_us > now.0 as f64 {
             self.used_at = now.max(Uptime(self.next_frame_us as u64));
         }
@@ -235,6 +246,10 @@ impl Flow {
         let Some(skipped) = self.polls.iter().position(|poll| poll.id == id) else { return false };
         let poll = self.polls[skipped];
         self.polls.drain(..=skipped);
+        if self.is_stalled() {
+            // No burst makes up for the time that the window was full.
+            self.next_frame_us = self.next_frame_us.max(now.0 as f64 - CATCH_UP_US);
+        }
         (self.waiting_since, self.timeouts, self.passes) = (now, 0, 0);
         let rtt_us = now.since(poll.at) as f64;
         self.judge_spike(now, poll.at, rtt_us);
@@ -314,6 +329,10 @@ impl Flow {
 
     fn is_busy(&self) -> bool {
         2 * self.in_flight_bytes() >= self.window.bytes()
+    }
+
+    fn has_rested(&self, now: Uptime, rtt_us: f64) -> bool {
+        !self.is_busy() && now.since(self.used_at) > IDLE.0.max((IDLE.1 * rtt_us) as u64)
     }
 
     fn is_stalled(&self) -> bool {

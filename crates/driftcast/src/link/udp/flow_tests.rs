@@ -226,7 +226,7 @@ fn transfer(road: Road, needed_bytes: usize, seed: u64) -> Outcome {
             }
             cost_bytes += model.send(Event::Frame(len));
             on_its_way += if model.serial > planned { len } else { 0 };
-            cost_bytes += sender.send(now, len).map_or(0, |poll| model.send(Event::Control(poll)));
+            cost_bytes += sender.send(now, len, 1).map_or(0, |poll| model.send(Event::Control(poll)));
         } else if timeout_at.is_some_and(|at| at <= now) {
             cost_bytes += model.send(Event::Control(sender.time_out(now)));
         } else {
@@ -415,7 +415,7 @@ fn frames_shrink_to_fit_a_silent_narrow_hop_and_not_for_an_outage() {
 fn a_receiver_soon_forgets_one_late_answer() {
     let mut flow = Flow::new(Uptime(0), 1_400, Some(500_000), 0);
     (0..20).for_each(|_| flow.receive(1_400));
-    let Some(Control::Poll { id, .. }) = flow.send(Uptime(0), 80) else { panic!("its request drew no poll") };
+    let Some(Control::Poll { id, .. }) = flow.send(Uptime(0), 80, 1) else { panic!("its request drew no poll") };
     assert!(flow.take_report(Uptime(1_000), id, 108));
     assert_eq!(flow.path().round_trip_us, Some(2_000));
 }
@@ -423,9 +423,9 @@ fn a_receiver_soon_forgets_one_late_answer() {
 #[test]
 fn a_transfer_after_a_long_pause_starts_with_a_whole_window() {
     let (mut flow, later) = (Flow::new(Uptime(0), 1_400, Some(600_000), 0), Uptime(3_600_000_000));
-    assert_eq!(flow.send(Uptime(0), 80), None);
-    assert_eq!(flow.send(later, 200), None, "a short frame is not worth a poll");
-    let frames = std::iter::from_fn(|| flow.ready_at().map(|_| flow.send(later, 1_400))).count();
+    assert_eq!(flow.send(Uptime(0), 80, 1), None);
+    assert_eq!(flow.send(later, 200, 1), None, "a short frame is not worth a poll");
+    let frames = std::iter::from_fn(|| flow.ready_at().map(|_| flow.send(later, 1_400, 1))).count();
     assert_eq!(frames, 10);
 }
 
@@ -459,7 +459,7 @@ fn a_receiver_that_restarts_between_transfers_does_not_slow_the_next() {
                 }
                 now = now.max(sender.ready_at().unwrap());
                 receiver.receive(mtu);
-                if let Some(Control::Poll { id, .. }) = sender.send(now, mtu) {
+                if let Some(Control::Poll { id, .. }) = sender.send(now, mtu, 1) {
                     reports.push_back((now + 1_000, receiver.report(id)));
                 }
             }
@@ -476,4 +476,17 @@ fn a_report_that_waited_out_a_sleep_is_checked_again_soon_if_the_first_check_is_
     assert_eq!(flow.timeout_at(50_000_000), Some(woken));
     flow.poll(woken);
     assert_eq!(flow.timeout_at(50_000_000), Some(woken + 3_000_000));
+}
+
+#[test]
+fn a_burst_is_what_the_pace_and_the_window_have_left_to_a_sender_that_is_behind() {
+    let mut flow = Flow::new(Uptime(0), 1_400, Some(50_000), 1);
+    assert_eq!([false, true].map(|is_behind| flow.burst_frames(Uptime(0), is_behind)), [1, 10]);
+    let Some(Control::Poll { id, .. }) = flow.send(Uptime(0), 1_400, 10) else { panic!("a whole window drew no poll") };
+    assert_eq!(flow.ready_at(), None);
+    flow.take_report(Uptime(50_000), id, 14_280);
+    // The window is now 30 frames, paced at 1.8 a millisecond. The wait for the report has earned none of them.
+    assert_eq!([50_000, 60_000, 90_000].map(|now| flow.burst_frames(Uptime(now), true)), [4, 22, 30]);
+    flow.send(Uptime(60_000), 1_400, 22);
+    assert!(flow.ready_at() > Some(Uptime(60_000)));
 }

@@ -29,7 +29,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::bail;
 use driftcast_core::Uptime;
-use driftcast_core::node::{LinkConfig, LinkId, LinkKind, Traffic};
+use driftcast_core::node::{Burst, LinkConfig, LinkId, LinkKind, Traffic};
 
 use self::named::{Knock, Named};
 use self::pool::Pool;
@@ -118,6 +118,15 @@ impl Udp {
             data: data.into(),
             waker: waker.clone(),
         })
+    }
+
+    fn send_frames(&mut self, wiring: &mut Wiring, to: LinkId, frames: &[&[u8]], traffic: Traffic) {
+        let (Some(port), Some(id)) = (&mut self.port, self.table.of_link(to)) else { return };
+        let sent = self.table.update(wiring, id, |peer, wiring| peer.send(wiring, port, frames, traffic));
+        if sent.is_some_and(|sent| sent.is_err_and(|error| datagram::is_too_long(&error))) {
+            // A router has reported a narrower path.
+            self.table.check_route(wiring, port, id);
+        }
     }
 
     /// Whether the operator left the port to the system.
@@ -325,16 +334,16 @@ impl Transport for Udp {
     }
 
     fn send(&mut self, wiring: &mut Wiring, to: LinkId, frame: &[u8], traffic: Traffic) {
-        let (Some(port), Some(id)) = (&mut self.port, self.table.of_link(to)) else { return };
-        let sent = self.table.update(wiring, id, |peer, wiring| peer.send(wiring, port, frame, traffic));
-        if sent.is_some_and(|sent| sent.is_err_and(|error| datagram::is_too_long(&error))) {
-            // A router has reported a narrower path.
-            self.table.check_route(wiring, port, id);
-        }
+        self.send_frames(wiring, to, &[frame], traffic);
     }
 
-    fn flush(&mut self, wiring: &mut Wiring) {
-        self.port.iter_mut().for_each(|port| _ = port.flush(wiring));
+    fn burst_frames(&self, link: LinkId, now: Uptime, is_behind: bool) -> usize {
+        let peer = self.table.of_link(link).and_then(|id| self.table.get(id));
+        peer.zip(self.port.as_ref()).map_or(1, |(peer, port)| peer.burst_frames(port, now, is_behind))
+    }
+
+    fn send_burst(&mut self, wiring: &mut Wiring, to: LinkId, burst: &Burst, traffic: Traffic) {
+        self.send_frames(wiring, to, &Vec::from_iter(burst.frames()), traffic);
     }
 
     fn wake_at(&self) -> Option<Uptime> {

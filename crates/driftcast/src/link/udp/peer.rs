@@ -14,7 +14,7 @@ use super::pushes::Pushes;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route, Target};
-use crate::link::{Direction, Wiring, padded};
+use crate::link::{Direction, Wiring};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
@@ -111,26 +111,34 @@ impl Peer {
         self.flow.as_ref().map(Flow::pass_at)
     }
 
-    /// Fails if the kernel refuses the frame, or the budget does.
-    pub fn send(&mut self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) -> io::Result<()> {
-        let batch_len = self.flow.as_ref().and_then(|flow| flow.batch_len(frame.len()));
-        let batch_len = batch_len.filter(|&len| port.socket.batch_frames(len) > 1);
-        match batch_len {
-            Some(len) => port.queue(wiring, self.target(), &padded(frame, len), traffic)?,
-            None => port.send(wiring, self.target(), frame, traffic)?,
+    /// How many frames it can take at once, which leaves a place in the batch for their poll.
+    pub fn burst_frames(&self, port: &Port, now: Uptime, is_behind: bool) -> usize {
+        let Some(flow) = &self.flow else { return 1 };
+        flow.burst_frames(now, is_behind).min(port.socket.batch_frames(flow.frame_bytes()).saturating_sub(1))
+    }
+
+    /// Sends the frames together, padded to the longest. Fails if the kernel refuses them, or the budget does.
+    pub fn send(&mut self, wiring: &mut Wiring, port: &mut Port, frames: &[&[u8]], traffic: Traffic) -> io::Result<()> {
+        let (now, len) = (wiring.now.uptime, frames.iter().map(|frame| frame.len()).max().unwrap_or(0));
+        match frames {
+            [frame] => port.send(wiring, self.target(), frame, traffic)?,
+            _ => frames.iter().try_for_each(|frame| port.queue(wiring, self.target(), frame, len, traffic))?,
         }
         self.last_sent = traffic;
         self.is_owed_report |= traffic == Traffic::Urgent;
-        let (now, len) = (wiring.now.uptime, batch_len.unwrap_or(frame.len()));
-        let Some(flow) = &mut self.flow else { return Ok(()) };
-        if self.is_muted {
-            flow.count_pass();
-        }
-        if let Some(poll) = flow.send(now, len) {
+        self.flow.iter_mut().filter(|_| self.is_muted).for_each(Flow::count_pass);
+        if let Some(poll) = self.flow.as_mut().and_then(|flow| flow.send(now, len, frames.len())) {
             self.answers.note_poll(now);
-            self.send_control(wiring, port, poll, traffic);
+            // A padded poll is longer than the batch's frames, and a poll that cannot be sent counts as lost.
+            let poll = poll.to_frame();
+            if poll.len() > len || frames.len() == 1 {
+                port.flush(wiring)?;
+                let _ = port.send(wiring, self.target(), &poll, traffic);
+            } else {
+                let _ = port.queue(wiring, self.target(), &poll, poll.len(), traffic);
+            }
         }
-        Ok(())
+        port.flush(wiring)
     }
 
     /// Acts on one of its frames, and says what that was for. `may_answer` is asked before so many bytes answer a
@@ -257,7 +265,7 @@ impl Peer {
         }
         for frame in heartbeat {
             if may_answer(wiring, frame.len() + self.overhead_bytes(), Traffic::Ordinary) {
-                let _ = self.send(wiring, port, &frame, Traffic::Ordinary);
+                let _ = self.send(wiring, port, &[&frame], Traffic::Ordinary);
             }
         }
         received

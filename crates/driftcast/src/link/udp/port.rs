@@ -5,15 +5,15 @@ use std::net::{IpAddr, SocketAddr, SocketAddrV6};
 
 use driftcast_core::node::Traffic;
 
-use crate::link::Wiring;
 use crate::link::datagram::{self, DatagramSocket, Route, Target};
 use crate::link::resolve::Name;
+use crate::link::{Wiring, append_padded};
 
 pub struct Port {
     pub socket: DatagramSocket,
     /// Set when the socket has refused a datagram for lack of room, until it has room again.
     pub is_full: bool,
-    /// Frames that have been charged, and wait for [`Self::flush`]. All have one target and one length.
+    /// Frames that have been charged, and wait for [`Self::flush`]. All have one target, and all but the last one length.
     batch: Vec<u8>,
     batched: Option<(Target, usize)>,
 }
@@ -33,28 +33,39 @@ impl Port {
 
     /// Charges a datagram and sends it. An error has been counted already.
     pub fn send(&mut self, wiring: &mut Wiring, target: Target, frame: &[u8], traffic: Traffic) -> io::Result<()> {
-        self.queue(wiring, target, frame, traffic)?;
+        self.queue(wiring, target, frame, frame.len(), traffic)?;
         self.flush(wiring)
     }
 
-    /// Charges a datagram, and lets it wait for others like it.
-    pub fn queue(&mut self, wiring: &mut Wiring, target: Target, frame: &[u8], traffic: Traffic) -> io::Result<()> {
-        if !wiring.charge(frame.len() + datagram::overhead_bytes(target.0), traffic) {
+    /// Charges a datagram, pads it to `len` bytes, and lets it wait for others like it. A shorter one ends their batch.
+    pub fn queue(
+        &mut self,
+        wiring: &mut Wiring,
+        target: Target,
+        frame: &[u8],
+        len: usize,
+        traffic: Traffic,
+    ) -> io::Result<()> {
+        if !wiring.charge(len + datagram::overhead_bytes(target.0), traffic) {
             return Err(ErrorKind::QuotaExceeded.into());
         }
-        let has_room = self.batch.len() < self.socket.batch_frames(frame.len()) * frame.len();
-        if self.batched != Some((target, frame.len())) || !has_room {
+        let has_room = |each: usize| {
+            self.batch.len().is_multiple_of(each) && self.batch.len() < self.socket.batch_frames(each) * each
+        };
+        if self.batched.is_some_and(|(to, each)| to != target || len > each || !has_room(each)) {
             // The frames before this one count as lost.
             let _ = self.flush(wiring);
         }
-        self.batch.extend_from_slice(frame);
-        self.batched = Some((target, frame.len()));
+        append_padded(&mut self.batch, frame, len);
+        self.batched.get_or_insert((target, len));
         Ok(())
     }
 
     pub fn flush(&mut self, wiring: &mut Wiring) -> io::Result<()> {
         let Some(((to, from), frame_bytes)) = self.batched.take() else { return Ok(()) };
         let sent = self.socket.send_batch(to, from, &self.batch, frame_bytes);
+        // A whole batch would be lost if it found the socket full.
+        self.is_full |= self.batch.len() > frame_bytes && !self.socket.has_room();
         self.batch.clear();
         sent.inspect_err(|error| {
             self.is_full |= error.kind() == ErrorKind::WouldBlock;

@@ -1,6 +1,6 @@
 //! The subtrees that a gateway keeps, so that it mints a payload once for all of its wires.
 //!
-//! Those wires start at the same few leaves of each block. They hold the subtrees weakly, so the stock can drop one
+//! Those wires start at the same few leaves of each block. They hold the subtrees weakly, so the commons can drop one
 //! without visiting them. See `journal/bulk.md`.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -14,7 +14,7 @@ const LEAST_WIRES: usize = 8;
 /// A subtree is minted again after this long. That gives an idle gateway its memory back, and renews the payload's lease.
 const KEPT_US: u64 = 60_000_000;
 
-pub struct Stock {
+pub struct Commons {
     /// How many wires the node has.
     pub wires: usize,
     seed: u64,
@@ -25,14 +25,14 @@ pub struct Stock {
     ages: VecDeque<(Uptime, (PayloadId, u32))>,
 }
 
-impl Stock {
+impl Commons {
     /// `memory_bytes` is the device's limit.
     pub fn new(memory_bytes: u64, seed: u64) -> Self {
         let (subtrees, ages) = Default::default();
-        Self { wires: 0, seed, limit_bytes: memory::for_stock(memory_bytes), held_bytes: 0, subtrees, ages }
+        Self { wires: 0, seed, limit_bytes: memory::for_commons(memory_bytes), held_bytes: 0, subtrees, ages }
     }
 
-    /// Decides where the wires start. `None` if the node has too few wires or too little memory to keep a stock.
+    /// Decides where the wires start. `None` if the node has too few wires or too little memory to keep a commons.
     pub fn seed(&self) -> Option<u64> {
         (self.wires >= LEAST_WIRES && self.limit_bytes > 0).then_some(self.seed)
     }
