@@ -6,34 +6,46 @@ use super::peer::{Past, Role};
 use super::port::Port;
 use super::{PeerId, Udp};
 use crate::link::control::Control;
-use crate::link::datagram::{self, Target};
+use crate::link::datagram::{self, BATCH_DATAGRAMS, Target};
 use crate::link::door::{Limits, Verdict};
 use crate::link::gateway::Pass;
 use crate::link::{Direction, Inbox, Wiring};
 
-/// The most frames that the node takes from a crew in one turn.
+/// The most frames that a gateway's node takes in one turn.
 const PASSED_FRAMES: usize = 128;
 
 impl Udp {
-    /// Takes one batch of frames.
+    /// Takes one batch of frames, or several on a gateway. A queue in its socket would pass for one on each guest's path.
     pub(super) fn receive_at(&mut self, wiring: &mut Wiring, port: &mut Port, inbox: &mut Inbox) {
+        let _ = (0..PASSED_FRAMES / BATCH_DATAGRAMS).all(|_| self.receive_batch(wiring, port, inbox));
+    }
+
+    /// Returns whether a gateway's socket may have more.
+    fn receive_batch(&mut self, wiring: &mut Wiring, port: &mut Port, inbox: &mut Inbox) -> bool {
         let Some(gateway) = self.pool.as_mut().map(|pool| &mut pool.gateway) else {
             for (meta, frame) in port.socket.receive(inbox) {
                 wiring.count_received(frame.len() + datagram::overhead_bytes(meta.addr));
                 self.take(wiring, port, (meta.addr, meta.dst_ip), frame);
             }
-            return;
+            return false;
         };
         if let Some(passed) = gateway.crew.as_ref().map(|crew| crew.take_passed(PASSED_FRAMES)) {
             passed.into_iter().for_each(|(pass, from, frame)| self.take_passed(wiring, port, pass, from, &frame));
+            false
         } else {
             gateway.desk.begin(wiring.now.uptime);
-            let frames = port.socket.receive(inbox).map(|(meta, frame)| ((meta.addr, meta.dst_ip), frame));
+            let mut count = 0;
+            let frames = port
+                .socket
+                .receive(inbox)
+                .inspect(|_| count += 1)
+                .map(|(meta, frame)| ((meta.addr, meta.dst_ip), frame));
             let passed: Vec<_> =
                 frames.filter_map(|(from, frame)| Some((gateway.desk.take(from, frame)?, from, frame))).collect();
             gateway.desk.flush(&port.socket);
             gateway.count(wiring);
             passed.into_iter().for_each(|(pass, from, frame)| self.take_passed(wiring, port, pass, from, frame));
+            count >= BATCH_DATAGRAMS
         }
     }
 
