@@ -39,7 +39,7 @@ fn serve(gateway: &mut Device, links: &[LinkId]) -> u32 {
                 busy_at = gateway.now.uptime;
             }
         }
-        gateway.pass(1_000);
+        gateway.now.uptime.0 += 1_000;
     }
     links.iter().for_each(|link| gateway.node.remove_link(*link));
     mints
