@@ -18,6 +18,7 @@ from pathlib import Path
 
 import numpy as np
 from cases import KB, Plan, id_lists, noise
+from numpy.typing import NDArray
 
 TRUCKS, BURST_S, PUBLISHED_S = 500, 60, 10
 
@@ -32,19 +33,24 @@ def contact_s(args: argparse.Namespace, seed: int, folder: Path) -> list[float]:
     plan.devices("truck", "t", TRUCKS)
     plan.link("sat", mtu=args.mtu, frame_overhead=args.overhead, loss=args.loss)
     plan.meet(0, plan.duration, "sat", "issuer", "beam")
-    for truck, start in np.ndenumerate(starts):
-        plan.meet(start, BURST_S, "sat", f"t{truck[0]}", "beam")
     versions = id_lists(plan.rng, 400 * KB, 20) if args.behind else noise(plan.rng, args.kb * KB)
     for _ in range(args.history + 1 if args.behind else 0):
         plan.bundle("revocations", next(versions))
     for i in range(args.behind or 1):
         plan.bundle("revocations", next(versions), at_s=PUBLISHED_S + 2 * i, urgent=True)
+    return contact_at_activation_s(args.lab, plan, starts, "revocations")
+
+
+def contact_at_activation_s(lab: str, plan: Plan, starts: NDArray[np.float64], policy: str) -> list[float]:
+    """Runs the plan with a burst at each of a truck's `starts`. Returns each truck's contact when it last activated `policy`."""
+    for truck, start in np.ndenumerate(starts):
+        plan.meet(start, BURST_S, "sat", f"t{truck[0]}", "beam")
     plan.write()
-    command = [args.lab, "sim", folder / "scenario.toml", "--out", folder / "out", "--no-score"]
+    command = [lab, "sim", f"{plan.folder}/scenario.toml", "--out", f"{plan.folder}/out", "--no-score"]
     subprocess.run(command, capture_output=True, check=True)
-    events = map(json.loads, (folder / "out/events.jsonl").read_text().splitlines())
-    done = {event["device"]: event["t"] for event in events if event["event"] == "activated"}
-    return [np.clip(done[f"t{i}"] - starts[i], 0, BURST_S).sum() if f"t{i}" in done else np.inf for i in range(TRUCKS)]
+    events = map(json.loads, (plan.folder / "out/events.jsonl").read_text().splitlines())
+    done = {event["device"]: event["t"] for event in events if event["event"] == "activated" and event["class"] == policy}
+    return [np.clip(done[f"t{i}"] - own, 0, BURST_S).sum() if f"t{i}" in done else np.inf for i, own in enumerate(starts)]
 
 
 def main() -> None:

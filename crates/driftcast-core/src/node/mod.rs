@@ -54,7 +54,7 @@ pub use gateway::{Told, Untold};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
 #[cfg(feature = "lab")]
 pub(crate) use journal::share_journal;
-pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Silence, Traffic};
+pub use link::{Allowance, Burst, LinkConfig, LinkId, LinkKind, Listeners, Path, Quiet, Share, Silence, Traffic};
 pub use link::{MirrorState, Order, PeerFrame, PeerReport, Stock, Template};
 pub use receipts::Receipts;
 pub use status::{ClassState, ClassStatus, LinkStatus, Progress, Status};
@@ -199,6 +199,13 @@ impl Node {
     pub fn note_path_back(&mut self, now: Now, link: LinkId) {
         if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
             link.note_path_back(now.uptime);
+        }
+    }
+
+    /// Says whom a beam must serve.
+    pub fn serve(&mut self, link: LinkId, listeners: Listeners) {
+        if let Some(Some(link)) = self.links.get_mut(link.0 as usize) {
+            link.serve(listeners);
         }
     }
 

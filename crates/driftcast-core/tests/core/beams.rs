@@ -1,6 +1,6 @@
 //! One-way links: what a listener makes of whatever stretch of the beam it hears.
 
-use driftcast_core::node::{Allowance, LinkConfig, LinkKind, Traffic};
+use driftcast_core::node::{Allowance, LinkConfig, LinkKind, Listeners, Traffic};
 use driftcast_core::wire::{self, Part};
 
 use crate::rig::*;
@@ -84,8 +84,9 @@ fn a_listener_that_hears_too_little_of_each_release_catches_up_across_restarts()
 fn symbols_that_come_before_their_statement_count_once_it_comes() {
     let mut signer = Signer::new(340, 4);
     let versions = versions(&mut signer, 1);
-    let sent: Vec<_> =
-        frames(&mut sender(&signer, &versions[1])).filter(|frame| is_of(frame, &versions[1], 1)).take(20).collect();
+    let mut sender = sender(&signer, &versions[1]);
+    sender.node.serve(sender.link, Listeners { are_earlier: true, ..Listeners::default() });
+    let sent: Vec<_> = frames(&mut sender).filter(|frame| is_of(frame, &versions[1], 1)).take(20).collect();
     let cycle = sent.iter().rposition(|frame| has_statement(frame)).unwrap();
     for junk in [0, 64] {
         let mut truck = listener(&signer).holding(&versions[0]);
@@ -168,14 +169,16 @@ fn a_statement_whose_payload_is_missing_does_not_fill_a_fast_beam() {
 
 #[test]
 fn a_release_with_a_wrong_date_takes_nothing_from_an_urgent_one() {
-    let mut signer = Signer::new(340, 4);
-    let urgent = signer.whole("urgent", &noise(1, 20_000), true);
-    let heartbeat = signer.heartbeat(START_MS);
-    signer.time.0 += 24 * 360_000;
-    let mut sender = sender(&signer, &urgent).holding(&signer.whole("maps", &noise(2, 3000), false));
-    sender.hear_statement(&heartbeat);
-    let count = frames(&mut sender).take(1000).filter(|frame| is_of(frame, &urgent, 0)).count();
-    assert!(count > 850, "{count} frames of 1000");
+    let [right, wrong] = [0, 24 * 360_000].map(|ahead_cs| {
+        let mut signer = Signer::new(340, 4);
+        let urgent = signer.whole("urgent", &noise(1, 20_000), true);
+        let heartbeat = signer.heartbeat(START_MS);
+        signer.time.0 += ahead_cs;
+        let mut sender = sender(&signer, &urgent).holding(&signer.whole("maps", &noise(2, 3000), false));
+        sender.hear_statement(&heartbeat);
+        frames(&mut sender).take(1000).filter(|frame| is_of(frame, &urgent, 0)).count()
+    });
+    assert!(wrong >= right && right > 800, "{wrong} frames of 1000, and {right} beside a right date");
 }
 
 #[test]
@@ -209,10 +212,10 @@ fn share_after(minutes: &[i64]) -> f64 {
 }
 
 #[test]
-fn an_old_bundle_gives_way_to_a_revocation_but_not_to_a_steady_feed_of_them() {
+fn a_bundle_keeps_its_floor_and_no_more_beside_any_run_of_revocations() {
     let feed = Vec::from_iter((0..9).map(|number| 70 + 20 * number));
-    let [young, old, in_feed] = [&[20][..], &[70], &feed].map(share_after);
-    assert!(young > 0.1 && old < 0.02 && in_feed > 0.1, "{young}, {old} and {in_feed}");
+    let shares = [&[20][..], &[70], &[600], &feed].map(share_after);
+    assert!(shares.iter().all(|share| (0.1..0.25).contains(share)), "{shares:?}");
 }
 
 /// The frames of a stretch of the beam, sent as fast as its rate allows.
@@ -345,9 +348,8 @@ fn stragglers_leave_a_revocation_what_its_listeners_need() {
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn a_shortcut_of_a_few_kilobytes_leaves_ten_minutes_to_a_listener_that_cannot_use_it() {
-    assert!(follows_shortcut_in_ten_minutes(6_000), "an open bug");
+    assert!(follows_shortcut_in_ten_minutes(6_000));
 }
 
 /// Whether a release that needs most of ten minutes arrives in them, beside a revocation that not all listeners can use.

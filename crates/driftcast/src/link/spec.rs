@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use driftcast_core::MIN_MTU;
+use driftcast_core::node::Listeners;
 
 use super::Source;
 use super::options::{MAX_MTU, MAX_RATE_BPS, Options};
@@ -71,6 +72,8 @@ pub struct LinkSpec {
     pub confirm_us: Option<u64>,
     /// Whether the budget also pays for the classes that the device does not take.
     pub relays_all: bool,
+    /// Whom it serves, if it is a beam.
+    pub listeners: Listeners,
     /// The text before the options, under which its budget is saved.
     name: String,
     /// How many earlier links have the same name, as two that bind port 0 may.
@@ -200,9 +203,15 @@ fn parse(text: &str) -> Result<LinkSpec> {
         Some("own") => bail!("relay=own needs a budget, which decides how long a relayed revocation may be"),
         Some(other) => bail!("relay is own or all, not {other:?}"),
     };
+    let listeners =
+        Listeners { are_enrolled: is_off("newcomers", &mut options)?, are_earlier: is_off("capsules", &mut options)? };
+    ensure!(
+        direction == Direction::Send || listeners == Listeners::default(),
+        "newcomers and capsules are for a link with direction=send"
+    );
     options.finish(
         "every link takes rate, mtu, direction, budget and relay, udp takes peer, nat and confirm, multicast takes interface, \
-         serial takes baud and txbuf, kiss takes txbuf, and https takes poll, wait, confirm, ca and token",
+         a beam takes newcomers and capsules, serial takes baud and txbuf, kiss takes txbuf, and https takes poll, wait, confirm, ca and token",
     )?;
     match &medium {
         Medium::Udp { peers, .. } if direction == Direction::Send => {
@@ -218,6 +227,7 @@ fn parse(text: &str) -> Result<LinkSpec> {
         mtu,
         budget_bytes_per_day,
         relays_all,
+        listeners,
         nat_us,
         confirm_us,
         name,
@@ -254,10 +264,16 @@ fn port_of(address: &str) -> Result<u16> {
 }
 
 fn kiss(line: Line, rate_bps: Option<u64>, options: &mut Options) -> Result<Medium> {
-    match options.one("txbuf")?.as_deref() {
-        None | Some("on") => Ok(Medium::Kiss { line, first_rate_bps: rate_bps.or(Some(USUAL_PACKET_RADIO_BPS)) }),
-        Some("off") => Ok(Medium::Kiss { line, first_rate_bps: None }),
-        Some(other) => bail!("txbuf is on or off, not {other:?}"),
+    let first_rate_bps = (!is_off("txbuf", options)?).then(|| rate_bps.unwrap_or(USUAL_PACKET_RADIO_BPS));
+    Ok(Medium::Kiss { line, first_rate_bps })
+}
+
+/// Takes a switch that is on by default.
+fn is_off(name: &str, options: &mut Options) -> Result<bool> {
+    match options.one(name)?.as_deref() {
+        None | Some("on") => Ok(false),
+        Some("off") => Ok(true),
+        Some(other) => bail!("{name} is on or off, not {other:?}"),
     }
 }
 

@@ -199,6 +199,7 @@ impl Wiring<'_> {
         };
         let (rate_bps, mtu) = (spec.rate_bps.min(medium.rate_bps), spec.mtu.min(medium.mtu));
         let link = self.node.add_link(self.now, LinkConfig { kind, rate_bps, mtu, ..medium });
+        self.node.serve(link, spec.listeners);
         if spec.relays_all {
             self.node.relay_all(link);
         }

@@ -62,6 +62,18 @@ pub struct Quiet {
     pub pushed_news: bool,
 }
 
+/// What an operator knows of a beam's listeners. By default it serves them all.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Listeners {
+    /// They got their first bundles elsewhere, so a checkpoint goes out only while no patch leads to its class's newest
+    /// version. Revocations then have the newcomers' floors, which can be over half of a slow beam. It is off because a device
+    /// that is new or wiped would never get a bundle from the beam. See `journal/beam-priorities.md`.
+    pub are_enrolled: bool,
+    /// Most of them run a program that cannot read capsules, so revocations go out as plain symbols. Those programs then need
+    /// seconds and not minutes. It is off because it costs the others a quarter more. See `journal/beam-priorities.md`.
+    pub are_earlier: bool,
+}
+
 /// The bytes that a link's budget has left, to send and to ask for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Allowance {

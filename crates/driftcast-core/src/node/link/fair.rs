@@ -18,6 +18,13 @@ pub struct Flow {
     cost: f64,
 }
 
+impl Flow {
+    /// Adds to the cost of its last turn, for a frame that has not waited for the next.
+    pub fn prolong(&mut self, cost: f64) {
+        self.cost += cost;
+    }
+}
+
 impl FairQueue {
     /// A flow that has just sent something of this cost.
     pub fn owing(&self, cost: f64) -> Flow {

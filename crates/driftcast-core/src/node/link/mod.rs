@@ -40,7 +40,7 @@ pub use self::beam::{FountainShape, OnAir};
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
 pub use self::burst::{Burst, Cuts};
-pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Path, Quiet, Share, Traffic};
+pub use self::config::{Allowance, LinkConfig, LinkId, LinkKind, Listeners, Path, Quiet, Share, Traffic};
 pub use self::mirror::{MirrorState, Order, next_order};
 use self::radio::Shared;
 pub use self::requests::Arrival;
@@ -143,6 +143,12 @@ impl Link {
     pub fn stay_level(&mut self, now: Uptime) {
         if let Driver::Peer(peer) = &mut self.driver {
             peer.stay_level(now);
+        }
+    }
+
+    pub fn serve(&mut self, listeners: Listeners) {
+        if let Driver::Carousel(carousel) = &mut self.driver {
+            carousel.serve(listeners);
         }
     }
 

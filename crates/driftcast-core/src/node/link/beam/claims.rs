@@ -9,7 +9,7 @@ use crate::node::link::{Allowance, LinkConfig, Traffic};
 /// What one programme has had of the beam, and may still count on.
 #[derive(Clone, Copy, Default)]
 pub struct Claim {
-    sent_bytes: u64,
+    pub sent_bytes: u64,
     kept_bytes: u64,
 }
 
@@ -20,7 +20,7 @@ impl Claim {
 }
 
 /// Divides the recent share among the newest payloads of its versions, shortest first. Each that it can finish is kept
-/// twice its bytes, since some are lost, and a few frames.
+/// twice its bytes, since some are lost, and then a few frames more.
 pub fn grant(programmes: &mut [Programme], allowance: Allowance, config: &LinkConfig) {
     let [recent, newest] = allowance.shares;
     if recent.bytes == 0 {
@@ -33,11 +33,13 @@ pub fn grant(programmes: &mut [Programme], allowance: Allowance, config: &LinkCo
     let mut owners: Vec<_> = programmes.iter_mut().filter(is_owner).collect();
     owners.dedup_by(|older, newer| older.item.statement == newer.item.statement);
     owners.sort_by_key(|it| it.item.need_bytes);
-    for Programme { item, claim, .. } in owners {
-        if item.need_bytes <= claim.sent_bytes + claim.kept_bytes + free_bytes {
-            let due_bytes = 2 * item.need_bytes + config.brief_bytes();
-            let more_bytes = due_bytes.saturating_sub(claim.sent_bytes + claim.kept_bytes).min(free_bytes);
-            (claim.kept_bytes, free_bytes) = (claim.kept_bytes + more_bytes, free_bytes - more_bytes);
+    for spare_bytes in [0, config.brief_bytes()] {
+        for Programme { item, claim, .. } in &mut owners {
+            if item.need_bytes <= claim.sent_bytes + claim.kept_bytes + free_bytes {
+                let due_bytes = 2 * item.need_bytes + spare_bytes;
+                let more_bytes = due_bytes.saturating_sub(claim.sent_bytes + claim.kept_bytes).min(free_bytes);
+                (claim.kept_bytes, free_bytes) = (claim.kept_bytes + more_bytes, free_bytes - more_bytes);
+            }
         }
     }
 }

@@ -124,10 +124,10 @@ impl Rhythm {
         Some(parts)
     }
 
-    /// About how long a cycle's symbols take.
-    pub fn airtime_us(&self, config: &LinkConfig) -> u64 {
-        let frame_us = config.airtime_us(self.frame_leaves as usize * self.geometry.symbol_size + FRAME_BYTES);
-        frame_us * u64::from(self.cycle_leaves.div_ceil(self.frame_leaves))
+    /// About what a cycle takes, without a statement.
+    pub fn bytes(&self) -> usize {
+        let frames = self.cycle_leaves.div_ceil(self.frame_leaves) as usize;
+        ANCHOR_BYTES + frames * FRAME_BYTES + self.cycle_leaves as usize * self.geometry.symbol_size
     }
 
     /// Rounds a leaf down to where a frame's proof is shortest.

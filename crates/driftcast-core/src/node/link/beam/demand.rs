@@ -1,125 +1,111 @@
 //! With no requests to go by, a beam guesses from the catalogue who is waiting for what.
 
-use super::cycle;
-use super::shares::{self, Need};
+use super::item::Item;
+use super::shares::{self, Group, Lack, Need};
+use super::urgency::{HOUR_S, URGENT_S, Urgency};
+use crate::Version;
 use crate::node::link::budget::shortcuts;
 use crate::node::link::tuning::DEAR_US;
-use crate::node::link::{LinkConfig, Traffic, View};
-use crate::payload::PayloadSpec;
+use crate::node::link::{LinkConfig, Listeners, Traffic, View};
 use crate::statement::{Release, Statement};
-use crate::{Timestamp, Version};
 
-const HOUR_S: f64 = 3600.0;
-/// The weight of those who lack a new urgent version or root, where a new ordinary release has 1. It leaves the others
-/// little more than their floors at first. It falls with the fourth power of the age after this time.
-const URGENT_WEIGHT: f64 = 4e6;
-const URGENT_FADING_S: f64 = 1200.0;
-/// An ordinary release's weight halves in this time.
-const FADING_S: f64 = 6.0 * HOUR_S;
-/// The weight of those who have no version at all. No need weighs less, however old it is.
-const LEAST_WEIGHT: f64 = 0.03;
-/// For this long an urgent version or a root is urgent traffic, which may spend a budget's reserve.
-const URGENT_S: f64 = 6.0 * HOUR_S;
+/// A release is [news](Lack::News) for this long.
+const NEWS_S: f64 = 2.0 * HOUR_S;
+/// Those who are far behind or new. No routine need weighs less, however old it is.
+const BACKLOG: Group = Group {
+    lack: Lack::Backlog,
+    bytes: 0,
+    later_bytes: 0,
+    weight: 0.03,
+    least_wait_s: 10.0,
+    most_share: 1.0,
+    is_pressing: false,
+};
 /// A typical listener's wait matters only if it is over this part of the release's age, within these limits.
 const WAIT_PER_AGE: f64 = 1.0 / 600.0;
 const LEAST_WAIT_S: [f64; 2] = [0.125, 1.0];
-/// That also holds for those who lack up to this many times as much. For the rest it is this wait.
-const NEAR_LAGS: u64 = 8;
-const FAR_WAIT_S: f64 = 10.0;
-/// It is this for a shortcut, so that a small one leaves the beam to those who cannot use it.
-const SHORTCUT_WAIT_S: f64 = 30.0;
-/// They need the release that has passed it, which keeps this part of the urgent weight: enough to go before ordinary
-/// releases, and too little to slow the shortcut.
+/// The [last few changes](Lack::Changes) are this many typical ones. However small the latest were, they have this size.
+const FEW_CHANGES: u64 = 8;
+const LEAST_CHANGE_BYTES: u64 = 400;
+/// A shortcut past cheap releases is sent while its revocation has this weight.
+const SHORTCUT_WEIGHT: f64 = 0.1;
+/// Few listeners cannot use a shortcut, so the release that has passed it keeps this part of the revocation's weight.
 const PASSED_PART: f64 = 1e-3;
-/// However little the latest releases changed, some listeners lack earlier steps of this size.
-const LEAST_LAG_BYTES: u64 = 400;
-/// A *lull* is this long a time without an urgent release. Whoever still lacks a whole bundle after one is a straggler.
-const LULL_S: f64 = HOUR_S;
-/// On an overloaded beam stragglers give way to an urgent release for this long, while most of a fleet lacks it.
-/// They stop when there has been no lull for a long time, so that a steady feed cannot shut them out.
-const GIVE_WAY_S: f64 = 0.5 * HOUR_S;
-const GIVE_WAY_AFTER_LULL_S: f64 = 2.0 * HOUR_S;
+/// If that release is dear, the shortcut keeps only this share once it has sent this many times its bytes.
+const SHORTCUT_SHARE: f64 = 0.125;
+const HEAD_START_ROUNDS: u64 = 3;
 /// A stream that opens with its checkpoint also serves newcomers, so it is cut as if listeners lacked one part in this
 /// many, or this many times what is typical if that is less.
 const OPENING_PARTS: u64 = 32;
 const OPENING_LAGS: u64 = 4;
-/// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
-/// beyond which longer cycles save little.
-const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..2.0;
-const TIGHT_BYTES: u64 = 1200;
-
 /// Whoever misses one root of a chain waits for the whole chain to come round, so each is sent this many times in a row.
 const ROOT_REPEATS: usize = 2;
-/// Its listeners need the rest of the promised time for their releases, so a chain's floor is that of this many rounds.
-const CHAIN_ROUNDS: f64 = 2.0;
 
-/// Something that the beam repeats.
-pub struct Item {
-    pub statement: Statement,
-    /// The roots that go out before it, in turn, if it is a root.
-    pub before: Vec<Statement>,
-    pub payload: Option<PayloadSpec>,
-    /// The size of the need for which the payload is cut into cycles.
-    pub need_bytes: u64,
-    /// Whether some listeners need about all of its share to be done within the promised time.
-    pub is_tight: bool,
-    pub traffic: Traffic,
-    pub share: f64,
+/// What a schedule must know of its link.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    /// Whether the link's budget holds ordinary data back, so that bytes are scarce however fast the beam is.
+    pub holds_back: bool,
+    pub listeners: Listeners,
+    /// The most that one of a statement's lanes has sent.
+    pub sent_bytes: &'a dyn Fn(&Statement) -> u64,
 }
 
-/// Listeners who lack the same bytes of an item. The fields are those of a [`Need`].
-#[derive(Clone, Copy)]
-struct Group {
-    bytes: u64,
-    weight: f64,
-    least_wait_s: f64,
-    are_stragglers: bool,
+/// The items have no shares yet.
+pub struct Demand {
+    pub items: Vec<Item>,
+    pub needs: Vec<Need>,
+    /// See [`Urgency::most_share`].
+    pub most_urgent: f64,
+}
+
+/// Why a release is on the beam.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// It is the best way to its class's urgent version, if that has one.
+    Usual,
+    /// It is an urgent release that routine ones have followed.
+    Shortcut(Sequel),
+    /// It is the last of those.
+    Passed(Sequel),
+}
+
+/// What has followed a shortcut.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Sequel {
+    /// It takes so long that the shortcut serves every listener that can use it.
+    Dear,
+    /// It has added so many bytes to the same stream. Whoever lacks more of that also lacks the revocation, so the shortcut's
+    /// stream serves them, and their floors hasten the revocation.
+    Appended(u64),
+    /// It is dear, but has its floors or has had hours on the beam. The shortcut only saves typical listeners some time.
+    Bearable,
 }
 
 struct Plan<'a> {
     view: View<'a>,
     config: &'a LinkConfig,
-    /// Whether the link's budget holds ordinary data back, so that bytes are scarce however fast the beam is.
-    holds_back: bool,
-    /// The time of the newest heartbeat, so that the schedule depends neither on this device's clock nor on any other date.
-    now: Timestamp,
+    terms: Terms<'a>,
+    urgency: Urgency<'a>,
     items: Vec<Item>,
     needs: Vec<Need>,
 }
 
-/// What to send, and its shares. `lull_end` is kept between calls: it is the last time that ended a lull.
-pub fn schedule(view: View<'_>, config: &LinkConfig, holds_back: bool, lull_end: &mut Timestamp) -> Vec<Item> {
-    let mut plan =
-        Plan { view, config, holds_back, now: view.catalog.signed_time(), items: Vec::new(), needs: Vec::new() };
-    let urgent_s = releases(view).map(|release| plan.urgent_age_s(release)).fold(f64::INFINITY, f64::min);
-    if urgent_s >= LULL_S {
-        *lull_end = plan.now;
+pub fn demand(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Demand {
+    let urgency = Urgency::new(view.catalog, releases(view));
+    let mut plan = Plan { view, config, terms, urgency, items: Vec::new(), needs: Vec::new() };
+    plan.add_all(&[]);
+    // Where everything has its floor, floors for a shortcut would only take room from what brings its decision anyway.
+    let past_dear =
+        plan.shortcuts(if terms.holds_back { 0 } else { config.bytes_in(DEAR_US) }, |age_s| age_s < URGENT_S);
+    if !past_dear.is_empty() && (terms.holds_back || !shares::all_fit(&plan.needs, plan.items.len())) {
+        plan.add_all(&past_dear);
     }
-    let since_lull_s = plan.age_s(*lull_end);
-    plan.add_all(&[], since_lull_s);
-    // Where everything has its floor, a shortcut would only take room from what brings its decision anyway.
-    let shortcuts = plan.shortcuts();
-    if !shortcuts.is_empty() && (holds_back || !shares::all_fit(&plan.needs, plan.items.len())) {
-        plan.add_all(&shortcuts, since_lull_s);
-    }
-
-    let give_way = urgent_s < GIVE_WAY_S && since_lull_s < GIVE_WAY_AFTER_LULL_S;
-    let Plan { mut items, needs, .. } = plan;
-    let pressing_weight = if give_way { PASSED_PART * urgent_weight(GIVE_WAY_S) } else { f64::INFINITY };
-    let shares = shares::shares(&needs, items.len(), pressing_weight);
-    items.iter_mut().zip(shares).for_each(|(item, share)| item.share = share);
-    for need in &needs {
-        let item = &mut items[need.item];
-        if TIGHT_FLOORS.contains(&(need.floor() / item.share)) {
-            item.is_tight = true;
-            item.need_bytes = item.need_bytes.max(need.bytes.min(TIGHT_BYTES));
-        }
-    }
-    items
+    Demand { most_urgent: plan.urgency.most_share(), items: plan.items, needs: plan.needs }
 }
 
 /// Each class's newest release, and the active one and the stand-in of a relay that does not have the newest yet.
-fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
+pub fn releases(view: View<'_>) -> impl Iterator<Item = &Release> {
     view.catalog.classes.values().filter(|class| view.catalog.may_beam(class)).flat_map(move |class| {
         let is_in_force =
             |active: &&Release| active.version < class.newest_version() && view.catalog.trust.upholds(active);
@@ -141,36 +127,15 @@ fn typical_bytes(release: &Release) -> u64 {
     recent_bytes(release).min(if release.log_len() == 0 { last_bytes(release) } else { release.log_len() })
 }
 
-fn urgent_weight(age_s: f64) -> f64 {
-    URGENT_WEIGHT / (1.0 + (age_s / URGENT_FADING_S).powi(2)).powi(2)
-}
-
 fn least_wait_s(age_s: f64) -> f64 {
     (age_s * WAIT_PER_AGE).clamp(LEAST_WAIT_S[0], LEAST_WAIT_S[1])
 }
 
 impl<'a> Plan<'a> {
-    fn age_s(&self, time: Timestamp) -> f64 {
-        (self.now.unix_ms() - time.unix_ms()).max(0) as f64 / 1e3
-    }
-
-    /// The age of one of a release's dates, by its signer's clock.
-    fn signed_age_s(&self, release: &Release, time: Timestamp) -> f64 {
-        let catalog = self.view.catalog;
-        (self.age_s(time) - catalog.delegates.lag_ms(release, &catalog.trust) as f64 / 1e3).max(0.0)
-    }
-
-    fn urgent_age_s(&self, release: &Release) -> f64 {
-        // A release that is signed again keeps its issue time, but not its counter.
-        let age_s = self.signed_age_s(release, Timestamp(release.urgent.counter()).min(release.issued));
-        if release.urgent == Version::NONE { f64::INFINITY } else { age_s }
-    }
-
-    /// The young urgent releases that something far dearer has replaced.
-    fn shortcuts(&self) -> Vec<&'a Release> {
+    /// The urgent releases of a wanted age that something dearer than `cheap_bytes` has replaced.
+    fn shortcuts(&self, cheap_bytes: u64, is_wanted: impl Fn(f64) -> bool) -> Vec<&'a Release> {
         let catalog = self.view.catalog;
         let classes = catalog.classes.values().filter(|class| catalog.may_beam(class));
-        let cheap_bytes = if self.holds_back { 0 } else { self.config.bytes_in(DEAR_US) };
         let offered = classes.filter_map(|class| {
             let shortcut = class.shortcut().filter(|it| catalog.may_beam_former(class, it))?;
             // No listener can say that it lacks less of the shortcut than most do.
@@ -181,148 +146,138 @@ impl<'a> Plan<'a> {
         let can_give = |release: &Release| {
             // The later release then stops altogether, so an old checkpoint is not enough.
             let may_go_alone = || self.view.deliverable_urgent(release.statement()) != Version::NONE;
-            release.payloads().any(|spec| self.view.is_whole(spec.id)) && (!self.holds_back || may_go_alone())
+            release.payloads().any(|spec| self.view.is_whole(spec.id)) && (!self.terms.holds_back || may_go_alone())
         };
-        offered.filter(|release| self.urgent_age_s(release) < URGENT_S && can_give(release)).collect()
+        offered.filter(|release| is_wanted(self.urgency.urgent_age_s(release)) && can_give(release)).collect()
     }
 
-    /// Makes the plan afresh. Each of `shortcuts` takes over most of the urgency of its class.
-    fn add_all(&mut self, shortcuts: &[&'a Release], since_lull_s: f64) {
+    /// Makes the plan afresh, with these shortcuts past dear releases.
+    fn add_all(&mut self, past_dear: &[&'a Release]) {
         (self.items, self.needs) = Default::default();
         self.add_roots();
-        let others = releases(self.view).filter(|release| !shortcuts.contains(release));
-        for release in shortcuts.iter().copied().chain(others) {
-            let is_passed = shortcuts.iter().any(|it| it.class == release.class && *it != release);
-            let count = self.needs.len();
-            self.add_release(release, is_passed, self.signed_age_s(release, release.issued) >= since_lull_s + LULL_S);
-            // What a shortcut left of a reserve would go to its own checkpoint.
-            if shortcuts.contains(&release) && !self.holds_back {
-                let is_old = self.urgent_age_s(release) >= GIVE_WAY_S;
-                for need in &mut self.needs[count..] {
-                    need.least_wait_s = SHORTCUT_WAIT_S;
-                    need.are_stragglers |= is_old;
-                }
-            }
+        let mut others = self.shortcuts(0, |age_s| self.urgency.weight(age_s) >= Some(SHORTCUT_WEIGHT));
+        others.retain(|shortcut| !past_dear.contains(shortcut));
+        let others = others.into_iter().filter_map(|shortcut| Some((shortcut, self.sequel(shortcut)?)));
+        let shortcuts = Vec::from_iter(past_dear.iter().map(|shortcut| (*shortcut, Sequel::Dear)).chain(others));
+        for (shortcut, sequel) in &shortcuts {
+            self.add_release(shortcut, Role::Shortcut(*sequel));
         }
+        for release in releases(self.view).filter(|release| shortcuts.iter().all(|it| it.0 != *release)) {
+            let passed = shortcuts.iter().find(|(shortcut, _)| shortcut.class == release.class);
+            self.add_release(release, passed.map_or(Role::Usual, |(_, sequel)| Role::Passed(*sequel)));
+        }
+    }
+
+    /// What has followed a shortcut that needs no floors of its own. `None` if the shortcut is not worth a lane.
+    fn sequel(&self, shortcut: &Release) -> Option<Sequel> {
+        let mut own_class = releases(self.view).filter(|later| later.class == shortcut.class);
+        let later = own_class.next().filter(|_| own_class.next().is_none())?;
+        if shortcut.is_shorter_than(later, self.config.bytes_in(DEAR_US)) {
+            return Some(Sequel::Bearable);
+        }
+        let (own, longer) = (shortcut.segments.last()?, later.segments.last()?);
+        let bytes = later.log_len() - later.offset_of(shortcut.tip())?;
+        let is_same = own.len + bytes == longer.len && shortcut.checkpoint == later.checkpoint;
+        (is_same && self.view.is_whole(own.id)).then_some(Sequel::Appended(bytes))
     }
 
     /// The old roots are one item and the young ones another. Each goes out oldest first, since a device can take them
     /// only in that order. It can use nothing else until it has them all.
     fn add_roots(&mut self) {
-        let trust = &self.view.catalog.trust;
-        let roots = (2..).zip(&trust.roots()[1..]).map(|(epoch, root)| {
-            // A root is no younger than a later one, whatever its date says.
-            let from_here = (epoch..=trust.epoch()).flat_map(|epoch| trust.root_at(epoch));
-            (root, from_here.map(|root| self.age_s(root.issued)).fold(0.0, f64::max))
-        });
-        let roots: Vec<_> = roots.collect();
+        let roots: Vec<_> = self.urgency.roots().collect();
         for chain in roots.chunk_by(|(_, one_s), (_, next_s)| (*one_s < URGENT_S) == (*next_s < URGENT_S)) {
-            let ((newest, age_s), repeats) = (chain[chain.len() - 1], if chain.len() > 1 { ROOT_REPEATS } else { 1 });
-            let mut before: Vec<_> = chain.iter().flat_map(|(root, _)| vec![(*root).clone(); repeats]).collect();
+            let (age_s, repeats) = (chain[chain.len() - 1].1, if chain.len() > 1 { ROOT_REPEATS } else { 1 });
+            let statements: Vec<_> = chain.iter().flat_map(|(root, _)| vec![(*root).clone(); repeats]).collect();
             // However many there are, they have one statement's gain between them.
-            let (weight, is_young) = ((1.0 + urgent_weight(age_s)) / before.len() as f64, age_s < URGENT_S);
-            let group = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: !is_young };
-            before.pop();
-            self.add_after(before, newest, None, Traffic::of(is_young), [group]);
+            let (part, is_young) = ((statements.len() as f64).recip(), age_s < URGENT_S);
+            let lack = if is_young { Lack::News } else { Lack::Backlog };
+            let all = Group { lack, weight: part, least_wait_s: least_wait_s(age_s), ..BACKLOG };
+            let urgent = self.revocation(age_s, part).filter(|_| is_young);
+            if let Some(item) = Item::chain(statements, Traffic::of(is_young)) {
+                self.add(item, urgent.into_iter().chain([all]));
+            }
         }
     }
 
-    fn add_release(&mut self, release: &Release, is_passed: bool, has_had_lull: bool) {
-        let (age_s, urgent_s) = (self.signed_age_s(release, release.issued), self.urgent_age_s(release));
-        let traffic = Traffic::of(urgent_s < URGENT_S && !is_passed);
-        let (statement, count) = (release.statement(), self.items.len());
-        let ordinary_weight = (1.0 + age_s / FADING_S).recip().max(LEAST_WEIGHT);
-        let weight = ordinary_weight + urgent_weight(urgent_s) * if is_passed { PASSED_PART } else { 1.0 };
-        let typical = Group { bytes: 0, weight, least_wait_s: least_wait_s(age_s), are_stragglers: false };
-        let far = Group { weight: LEAST_WEIGHT, least_wait_s: FAR_WAIT_S, are_stragglers: true, ..typical };
+    /// One `part` of those who lack a revocation of this age, if there is one.
+    fn revocation(&self, age_s: f64, part: f64) -> Option<Group> {
+        let (weight, least_wait_s) = (part * self.urgency.weight(age_s)?, least_wait_s(age_s));
+        let is_pressing = self.urgency.is_newest(age_s) && part > PASSED_PART;
+        Some(Group { lack: Lack::Revocation, weight, least_wait_s, is_pressing, ..BACKLOG })
+    }
 
-        let (recent_bytes, typical_bytes, log_bytes) =
-            (recent_bytes(release), typical_bytes(release), release.log_len());
-        // The number of those who lack more falls with the square of what they lack.
-        let lag_bytes = typical_bytes.max(LEAST_LAG_BYTES);
-        let lagging = |bytes: u64| weight * (lag_bytes as f64 / (lag_bytes + bytes) as f64).powi(2);
+    fn add_release(&mut self, release: &Release, role: Role) {
+        let (age_s, urgent_s) = (self.urgency.release_age_s(release), self.urgency.urgent_age_s(release));
+        let (typical_bytes, log_bytes, count) = (typical_bytes(release), release.log_len(), self.items.len());
+        let traffic = Traffic::of(urgent_s < URGENT_S && role != Role::Passed(Sequel::Dear));
+        let mut urgent = self.revocation(urgent_s, if matches!(role, Role::Passed(_)) { PASSED_PART } else { 1.0 });
+        let mut head_start_bytes = None;
+        // What a shortcut left of a reserve would go to its own checkpoint.
+        if matches!(role, Role::Shortcut(Sequel::Dear | Sequel::Bearable)) && !self.terms.holds_back {
+            let bytes = HEAD_START_ROUNDS * typical_bytes + self.config.brief_bytes();
+            head_start_bytes = Some(bytes).filter(|bytes| (self.terms.sent_bytes)(release.statement()) < *bytes);
+            urgent = urgent.map(|it| Group { most_share: head_start_bytes.map_or(SHORTCUT_SHARE, |_| 1.0), ..it });
+        }
+        let alone = || Item { head_start_bytes, ..Item::of(release.statement(), traffic) };
+        let is_served = |group: &Group| group.lack == Lack::Revocation || role != Role::Shortcut(Sequel::Bearable);
+
+        let is_pressing = self.urgency.is_newest(urgent_s);
+        let (weight, least_wait_s) = ((1.0 + age_s / URGENT_S).recip().max(BACKLOG.weight), least_wait_s(age_s));
+        let later = if log_bytes > 0 { Lack::Changes } else { Lack::Backlog };
+        let lack = if age_s < NEWS_S { Lack::News } else { later };
+        let typical = Group { lack, weight, least_wait_s, is_pressing, ..BACKLOG };
+        let few_bytes = log_bytes.min(FEW_CHANGES * typical_bytes.max(LEAST_CHANGE_BYTES));
         let mut newer_bytes = 0;
         for spec in release.payloads().take(release.segments.len() + usize::from(!release.opens_with_checkpoint)) {
             // This payload's part in the last bytes of the release.
             let part = |bytes: u64| bytes.saturating_sub(newer_bytes).min(spec.len);
-            let (steps_bytes, near_bytes) = (part(log_bytes), part(log_bytes).min(NEAR_LAGS * lag_bytes));
-            let whole_weight = LEAST_WEIGHT + if steps_bytes > 0 { lagging(newer_bytes + spec.len) } else { 0.0 };
             let groups = [
-                Group { bytes: part(typical_bytes), are_stragglers: has_had_lull && log_bytes == 0, ..typical },
-                Group { bytes: part(recent_bytes), weight: ordinary_weight, are_stragglers: has_had_lull, ..far },
-                Group { bytes: near_bytes, weight: lagging(newer_bytes + near_bytes), are_stragglers: true, ..typical },
-                Group { bytes: steps_bytes, ..far },
-                Group { bytes: spec.len.max(1), weight: whole_weight, ..far },
+                Group { bytes: part(typical_bytes), ..typical },
+                Group { bytes: part(recent_bytes(release)), lack, weight, ..BACKLOG },
+                Group { bytes: part(few_bytes), lack: Lack::Changes, least_wait_s, is_pressing, ..BACKLOG },
+                Group { bytes: part(log_bytes), is_pressing, ..BACKLOG },
+                Group {
+                    bytes: if self.terms.listeners.are_enrolled { 0 } else { spec.len.max(1) },
+                    is_pressing,
+                    ..BACKLOG
+                },
             ];
+            let groups = groups.into_iter().chain(urgent.map(|it| Group { bytes: part(typical_bytes), ..it }));
+            let most_bytes = match role {
+                Role::Passed(Sequel::Appended(bytes)) if newer_bytes == 0 => bytes,
+                Role::Shortcut(Sequel::Appended(_)) if newer_bytes > 0 => 0,
+                _ => u64::MAX,
+            };
+            let is_checkpoint = *spec == release.checkpoint.payload;
+            let later_bytes = if is_checkpoint { log_bytes - release.checkpoint_offset() } else { newer_bytes };
+            let groups = groups.map(|it| Group { bytes: it.bytes.min(most_bytes), later_bytes, ..it });
+            let groups = Vec::from_iter(groups.filter(|group| group.bytes > 0).filter(is_served));
             // A shortcut may have the same checkpoint as the release that has passed it.
-            let is_sent = self.items[..count].iter().any(|item| item.payload == Some(*spec));
-            if self.view.is_whole(spec.id) && release.len > 0 && !(is_sent && newer_bytes > 0) {
+            let has_floor = |need: &Need| need.group.lack != Lack::Revocation;
+            let is_sent = self.needs.iter().any(|it| self.items[it.item].payload == Some(*spec) && has_floor(it));
+            if self.view.is_whole(spec.id) && release.len > 0 && !groups.is_empty() && !(is_sent && newer_bytes > 0) {
                 let opening_bytes = (spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes);
-                let least_bytes = if release.opens_with_checkpoint { opening_bytes } else { 0 };
-                let need_bytes = if newer_bytes == 0 { part(typical_bytes).max(least_bytes) } else { spec.len };
-                let groups = groups.into_iter().filter(|group| group.bytes > 0);
-                self.add(statement, Some((*spec, need_bytes)), traffic, groups);
+                let has_newcomers = release.opens_with_checkpoint && groups.iter().any(|it| it.bytes == spec.len);
+                let least_bytes = if has_newcomers { opening_bytes } else { 0 };
+                let need_bytes = match role {
+                    _ if newer_bytes > 0 => spec.len,
+                    Role::Passed(Sequel::Appended(bytes)) => bytes,
+                    _ => part(typical_bytes).max(least_bytes),
+                };
+                self.add(Item { payload: Some(*spec), need_bytes, ..alone() }, groups);
             }
             newer_bytes += spec.len;
         }
         // An empty bundle needs no payload, and nor does a return to a version that devices have.
-        if release.len == 0 || recent_bytes == 0 {
-            self.add(statement, None, traffic, [typical]);
-        } else if self.items.len() == count {
-            self.add(statement, None, traffic, [far]);
+        if release.len == 0 || typical_bytes == 0 {
+            self.add(alone(), urgent.into_iter().chain([typical]).filter(is_served));
+        } else if self.items.len() == count && is_served(&BACKLOG) {
+            self.add(alone(), [BACKLOG]);
         }
     }
 
-    /// `payload` comes with its [`Item::need_bytes`].
-    fn add(
-        &mut self,
-        statement: &Statement,
-        payload: Option<(PayloadSpec, u64)>,
-        traffic: Traffic,
-        groups: impl IntoIterator<Item = Group>,
-    ) {
-        self.add_after(Vec::new(), statement, payload, traffic, groups);
-    }
-
-    fn add_after(
-        &mut self,
-        before: Vec<Statement>,
-        statement: &Statement,
-        payload: Option<(PayloadSpec, u64)>,
-        traffic: Traffic,
-        groups: impl IntoIterator<Item = Group>,
-    ) {
-        let frame_s = |len: usize| self.config.airtime_us(len) as f64 / 1e6;
-        let airtime_s =
-            |statement: &Statement| statement.pieces().iter().map(|piece| frame_s(piece.len())).sum::<f64>();
-        let (statement_s, before_s) = (airtime_s(statement), before.iter().map(airtime_s).sum::<f64>());
-        let (item, byte_s) = (self.items.len(), frame_s(self.config.mtu) / self.config.mtu as f64);
-        let anchor_bytes = cycle::anchor_bytes(self.config, statement.pieces().last().map_or(0, |piece| piece.len()));
-        let anchor_s = 8.0 * anchor_bytes as f64 / self.config.rate_bps as f64;
-        let (symbol_s, opening_s) =
-            payload.map_or((0.0, 0.0), |(spec, _)| (frame_s(spec.symbol_size as usize), statement_s + anchor_s));
-        self.needs.extend(groups.into_iter().map(|Group { bytes, weight, least_wait_s, are_stragglers }| {
-            let airtime_s = CHAIN_ROUNDS * before_s + statement_s + bytes as f64 * byte_s;
-            Need {
-                item,
-                bytes,
-                airtime_s,
-                frame_s: statement_s.max(symbol_s),
-                opening_s,
-                weight,
-                least_wait_s,
-                are_stragglers,
-            }
-        }));
-        let (payload, need_bytes) = (payload.map(|(spec, _)| spec), payload.map_or(0, |(_, bytes)| bytes));
-        self.items.push(Item {
-            statement: statement.clone(),
-            before,
-            payload,
-            need_bytes,
-            is_tight: false,
-            traffic,
-            share: 0.0,
-        });
+    fn add(&mut self, item: Item, groups: impl IntoIterator<Item = Group>) {
+        self.needs.extend(groups.into_iter().map(|group| item.need(self.items.len(), group, self.config)));
+        self.items.push(item);
     }
 }

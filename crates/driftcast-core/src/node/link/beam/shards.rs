@@ -40,11 +40,6 @@ impl Offer {
     pub fn frame_bytes(&self) -> usize {
         capsule::part_bytes(self.capsule.shape().symbol_size(), self.names)
     }
-
-    /// How many frames bring the release to a listener that lacks `lacked_bytes`, which must be within the reach.
-    pub fn frames(&self, lacked_bytes: u64) -> usize {
-        self.capsule.shape().symbols(self.reach_bytes().saturating_sub(lacked_bytes.max(self.tail_bytes)) as usize)
-    }
 }
 
 pub struct Shards {

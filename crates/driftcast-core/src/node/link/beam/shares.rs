@@ -1,8 +1,9 @@
-//! Divides a beam's airtime by the waiting that it saves, and within promise 4.
+//! Divides a beam's airtime, in one order of priority.
 //!
-//! Listeners who need `t` seconds of an item that has a share `s` wait `t / s`. The weighted sum of all waits is least
-//! when each share goes by the square root of `weight * t`: the *square-root rule* for broadcast schedules. It is applied
-//! by water-filling, since a need also has a *floor*, which brings it within the promised ten minutes, and a *cap*.
+//! 1. *Floors* bring each need within the promised ten minutes.
+//! 2. Small changes get what brings them in about two.
+//! 3. The newest revocations get the rest, up to the share beyond which no listener would notice.
+//! 4. What they leave goes to everything.
 
 /// The contact after which a device is promised the latest version.
 const PROMISE_S: f64 = 600.0;
@@ -21,31 +22,63 @@ const LEAST_FRAME_S: f64 = 0.5;
 pub const OPENING_GAP_S: f64 = 50.0;
 /// Floors are scaled down to this, so that a revocation is never left with its floor alone.
 const MOST_FLOORS: f64 = 0.95;
+/// Floors beyond what is promised leave the newest revocation what brings it in this much bare airtime, within these limits.
+const URGENT_WAIT_S: f64 = 5.0;
+const LEAST_URGENT: [f64; 2] = [1.0 / 3.0, 2.0 / 3.0];
+/// A small need's floor is mostly an allowance for chance, so this many times the floor brings it in about two minutes.
+const CHANGE_FLOORS: f64 = 3.0;
+/// No item is raised above this share for that, and together they take at most this part of what revocations would have.
+const MOST_FOR_CHANGE: f64 = 0.1;
+const CHANGES_PART: f64 = 0.3;
 /// A listener stays about this long. It does not wait for the rest of a larger need, so that adds little to the gain.
 const STAY_S: f64 = 30.0;
-/// An item that stragglers give way to keeps the share that brings its usual need in this much bare airtime.
-const PRESSING_WAIT_S: f64 = 5.0;
-/// They may always take this much.
-const STRAGGLERS_ROOM: f64 = 0.02;
+/// Revocations leave this much, so that nothing stops altogether.
+const LEAST_LEFT: f64 = 0.01;
+
+/// What a group of listeners lacks.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// An urgent version or a young root. This has no floor, since the same listeners also have one of the other needs.
+    Revocation,
+    /// A release that is so new that most of a fleet may lack it.
+    News,
+    /// The last few changes of a class.
+    Changes,
+    /// Older steps, or a whole bundle.
+    Backlog,
+}
 
 /// What one group of listeners lacks of one item.
 #[derive(Clone, Copy, Debug)]
 pub struct Need {
     /// The item's place among the shares.
     pub item: usize,
-    pub bytes: u64,
-    /// The bare airtime of those bytes, with one statement.
+    pub group: Group,
+    /// The bare airtime of the group's bytes, with one statement.
     pub airtime_s: f64,
-    /// The airtime of that statement or of one symbol, whichever is longer.
+    /// The bare airtime of the group's later bytes.
+    pub later_s: f64,
+    /// The airtime of a statement or of one symbol, whichever is longer.
     pub frame_s: f64,
     /// The airtime of the statement and the anchor that symbols need. It is zero for a statement alone.
     pub opening_s: f64,
-    /// How many of them there are, times how much their waiting matters.
+}
+
+/// Listeners who lack the same bytes of an item.
+#[derive(Clone, Copy, Debug)]
+pub struct Group {
+    pub lack: Lack,
+    pub bytes: u64,
+    /// What they lack of later payloads, without which these bytes are of no use.
+    pub later_bytes: u64,
+    /// About how many of them there are. It is 1 for the newest revocation, and for a new routine release.
     pub weight: f64,
     /// A shorter wait would gain them nothing that matters.
     pub least_wait_s: f64,
-    /// Whether they have missed an earlier chance, or are new.
-    pub are_stragglers: bool,
+    /// The most of the beam that they may have beyond their floor.
+    pub most_share: f64,
+    /// Whether these bytes are of the newest revocation's class.
+    pub is_pressing: bool,
 }
 
 impl Need {
@@ -55,93 +88,122 @@ impl Need {
         (MARGIN * self.airtime_s + DEVIATIONS * deviation_s + more_openings_s.max(0.0)) / PROMISE_S
     }
 
-    fn cap(&self) -> f64 {
-        self.airtime_s / self.least_wait_s
+    /// Listeners who need `t` seconds of an item that has a share `s` wait `t / s`. The sum of all waits is least when each
+    /// share goes by the square root of `weight * t`: the *square-root rule* for broadcast schedules.
+    fn vessel(&self) -> Vessel {
+        let gain = (self.group.weight * self.airtime_s / (1.0 + self.airtime_s / STAY_S)).sqrt();
+        Vessel { item: self.item, gain, cap: self.ample_share().min(self.group.most_share) }
     }
 
-    fn gain(&self) -> f64 {
-        (self.weight * self.airtime_s / (1.0 + self.airtime_s / STAY_S)).sqrt()
+    /// The share beyond which no listener would notice a gain.
+    pub fn ample_share(&self) -> f64 {
+        self.airtime_s / self.group.least_wait_s
+    }
+
+    fn least_share(&self) -> f64 {
+        (self.airtime_s / URGENT_WAIT_S).clamp(LEAST_URGENT[0], LEAST_URGENT[1]).min(self.vessel().cap)
+    }
+
+    pub fn lacks(&self, lack: Lack) -> bool {
+        self.group.lack == lack
     }
 }
 
 /// Whether the beam can carry all of `needs` in half of the promised time.
-pub fn all_fit(needs: &[Need], count: usize) -> bool {
-    let mut floors = Floors(vec![None; count]);
-    needs.iter().all(|need| floors.grant(need))
+pub fn all_fit<'a>(needs: impl IntoIterator<Item = &'a Need>, count: usize) -> bool {
+    let mut room = Room(vec![0.0; count]);
+    needs.into_iter().all(|need| need.lacks(Lack::Revocation) || room.admit(need))
 }
 
-/// A share for each of `count` items. They add up to 1.
-///
-/// Every need has its floor if the beam can carry them all in half of the time. If not, floors are granted cheapest first
-/// until that time is full. Those of stragglers come last, and give way to needs of `pressing_weight` or more.
-pub fn shares(needs: &[Need], count: usize, pressing_weight: f64) -> Vec<f64> {
-    let mut cheapest_first: Vec<_> = needs.iter().collect();
-    cheapest_first.sort_by(|a, b| a.airtime_s.total_cmp(&b.airtime_s));
-    let mut floors = Floors(vec![None; count]);
-    if !cheapest_first.iter().all(|need| floors.grant(need)) {
-        floors.0.fill(None);
-        let (stragglers, others): (Vec<_>, Vec<_>) = cheapest_first.into_iter().partition(|need| need.are_stragglers);
-        others.into_iter().for_each(|need| _ = floors.grant(need));
-        let (mut shares, mut taken) = (fill(needs, &floors.shares()), 0.0);
-        let room = stragglers_room(needs, &shares, pressing_weight);
-        for need in stragglers {
-            let more = (need.floor() - shares[need.item]).max(0.0);
-            if taken + more <= room && floors.grant(need) {
-                (shares[need.item], taken) = (shares[need.item] + more, taken + more);
-            }
-        }
-    }
-    fill(needs, &floors.shares())
-}
+/// A share for each item. They add up to 1. Revocations are raised to no more than `most_urgent` between them.
+pub fn shares(needs: &[Need], floors: &[f64], most_urgent: f64) -> Vec<f64> {
+    let mut shares = floors.to_vec();
 
-/// What the pressing items can spare of `shares`. They keep the floors of all their listeners, however far behind.
-fn stragglers_room(needs: &[Need], shares: &[f64], pressing_weight: f64) -> f64 {
-    let spare = |(item, share): (usize, &f64)| {
-        let own = || needs.iter().filter(move |need| need.item == item);
-        let usual = own().max_by(|a, b| a.weight.total_cmp(&b.weight)).filter(|need| need.weight >= pressing_weight)?;
-        Some(share - own().map(Need::floor).fold(usual.airtime_s / PRESSING_WAIT_S, f64::max))
+    let is_small = |need: &&Need| need.floor() < MOST_FOR_CHANGE;
+    let changes = needs.iter().filter(|need| need.lacks(Lack::News) || need.lacks(Lack::Changes)).filter(is_small);
+    let quicken = |need: &Need| {
+        // A listener who leaves without these must fetch them again with the class's next revocation.
+        let haste = if need.group.is_pressing && newest(needs).all(|it| it.item != need.item) { 2.0 } else { 1.0 };
+        Vessel { gain: 1.0, cap: haste * (CHANGE_FLOORS * need.floor()).min(MOST_FOR_CHANGE), item: need.item }
     };
-    let spare = shares.iter().enumerate().filter_map(spare).reduce(|a, b| a + b);
-    spare.map_or(f64::INFINITY, |spare| spare.max(STRAGGLERS_ROOM))
+    let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
+    let had: f64 = revocations.iter().map(|need| need.group.weight * floors[need.item]).sum();
+    let left = |shares: &[f64]| 1.0 - LEAST_LEFT - total(shares);
+    pour(left(&shares).min(CHANGES_PART * (left(&shares) + had)), changes.map(quicken), &mut shares);
+
+    let rest = left(&shares).min(most_urgent - had).max(LEAST_LEFT / 2.0);
+    pour(rest, revocations.into_iter().map(Need::vessel), &mut shares);
+
+    pour(1.0 - total(&shares), others.into_iter().map(Need::vessel), &mut shares);
+    // On a fast link every item may be at its cap.
+    shares.iter().map(|share| share / total(&shares)).collect()
 }
 
-/// By item, the largest need that has its floor. Whatever meets it also meets the smaller ones.
-struct Floors<'a>(Vec<Option<&'a Need>>);
+/// A floor for each of `count` items.
+///
+/// Every need is promised its floor if the beam can carry them all in half of the time. If not, the news is promised its
+/// floors if that fits. The rest fill that time cheapest first, starting with the newest revocation's class.
+pub fn floors(needs: &[Need], count: usize) -> Vec<f64> {
+    let mut order =
+        Vec::from_iter(needs.iter().filter(|it| !it.lacks(Lack::Revocation) && it.airtime_s + it.later_s <= ROOM_S));
+    let news = order.iter().copied().filter(|need| need.lacks(Lack::News));
+    let (is_all_promised, is_news_promised) = (all_fit(needs, count), all_fit(news, count));
+    let is_first = |need: &Need| is_all_promised || (is_news_promised && need.lacks(Lack::News));
+    let rank = |need: &Need| (!is_first(need), !need.group.is_pressing, !need.lacks(Lack::News));
+    order.sort_by(|a, b| rank(a).cmp(&rank(b)).then(a.airtime_s.total_cmp(&b.airtime_s)));
 
-impl<'a> Floors<'a> {
+    let kept = newest(needs).map(Need::least_share).sum::<f64>().min(LEAST_URGENT[1]);
+    let (mut room, mut floors) = (Room(vec![0.0; count]), vec![0.0; count]);
+    for need in order.into_iter().filter(|need| room.admit(need)) {
+        let is_its_own = newest(needs).any(|it| it.item == need.item);
+        let owed = if is_its_own { 0.0 } else { kept - newest(needs).map(|it| floors[it.item]).sum::<f64>() };
+        let spare = (MOST_FLOORS.min(1.0 - owed) - total(&floors)).max(0.0);
+        let most = if is_first(need) { f64::INFINITY } else { spare };
+        floors[need.item] += (need.floor() - floors[need.item]).clamp(0.0, most);
+    }
+    let scale = (MOST_FLOORS / total(&floors)).min(1.0);
+    floors.iter().map(|floor| floor * scale).collect()
+}
+
+/// The needs of those who lack the newest revocation.
+fn newest(needs: &[Need]) -> impl Iterator<Item = &Need> {
+    needs.iter().filter(|need| need.lacks(Lack::Revocation) && need.group.is_pressing)
+}
+
+/// By item, the airtime of the largest need that has a floor. Whatever meets it also meets the smaller ones.
+struct Room(Vec<f64>);
+
+impl Room {
     /// Returns whether there was room.
-    fn grant(&mut self, need: &'a Need) -> bool {
-        let airtime_s = |granted: &Option<&Need>| granted.map_or(0.0, |need| need.airtime_s);
-        let more_s = need.airtime_s - airtime_s(&self.0[need.item]);
-        let has_room = self.0.iter().map(airtime_s).sum::<f64>() + more_s <= ROOM_S;
-        if has_room && more_s > 0.0 {
-            self.0[need.item] = Some(need);
-        }
+    fn admit(&mut self, need: &Need) -> bool {
+        let more_s = (need.airtime_s - self.0[need.item]).max(0.0);
+        let has_room = total(&self.0) + more_s <= ROOM_S;
+        self.0[need.item] += if has_room { more_s } else { 0.0 };
         has_room
     }
-
-    fn shares(&self) -> Vec<f64> {
-        let floors: Vec<_> = self.0.iter().map(|granted| granted.map_or(0.0, Need::floor)).collect();
-        let scale = (MOST_FLOORS / total(&floors)).min(1.0);
-        floors.iter().map(|floor| floor * scale).collect()
-    }
 }
 
-/// Gives each item its floor, or else the most that one of its needs has at the level which uses the whole beam.
-fn fill(needs: &[Need], floors: &[f64]) -> Vec<f64> {
+/// Has an item's share rise with a common level, at the rate `gain`, as far as `cap`.
+struct Vessel {
+    item: usize,
+    gain: f64,
+    cap: f64,
+}
+
+/// Adds up to `amount` to `shares` by water-filling: each item gets the most that one of its vessels holds at the final level.
+fn pour(amount: f64, vessels: impl Iterator<Item = Vessel>, shares: &mut Vec<f64>) {
+    let (vessels, goal) = (Vec::from_iter(vessels), total(shares) + amount);
     let at_level = |level: f64| {
-        let mut shares = floors.to_vec();
-        needs.iter().for_each(|need| shares[need.item] = shares[need.item].max((level * need.gain()).min(need.cap())));
-        shares
+        let mut raised = shares.clone();
+        vessels.iter().for_each(|it| raised[it.item] = raised[it.item].max((level * it.gain).min(it.cap)));
+        raised
     };
-    let (mut low, mut high) = (0.0, needs.iter().map(|need| need.gain().recip()).fold(0.0, f64::max));
+    let (mut low, mut high) = (0.0, vessels.iter().map(|vessel| vessel.gain.recip()).fold(0.0, f64::max));
     for _ in 0..f64::MANTISSA_DIGITS {
         let level = f64::midpoint(low, high);
-        *if total(&at_level(level)) < 1.0 { &mut low } else { &mut high } = level;
+        *if total(&at_level(level)) < goal { &mut low } else { &mut high } = level;
     }
-    // On a fast link every item may be at its cap.
-    let shares = at_level(high);
-    shares.iter().map(|share| share / total(&shares)).collect()
+    *shares = at_level(high);
 }
 
 fn total(shares: &[f64]) -> f64 {
@@ -156,13 +218,19 @@ mod tests {
 
     const ITEMS: usize = 8;
 
+    fn need(item: usize, lack: Lack, airtime_s: f64, weight: f64) -> Need {
+        let is_pressing = lack == Lack::Revocation;
+        let group = Group { lack, bytes: 0, later_bytes: 0, weight, least_wait_s: 0.1, most_share: 1.0, is_pressing };
+        Need { item, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0 }
+    }
+
     /// Needs from a microsecond to an hour, so that they stand for beams of every rate. Each item has one at least.
     fn needs() -> impl Strategy<Value = Vec<Need>> {
-        let drawn = (-3.0..3.5, -2.0..7.0, 0.1..10.0, any::<bool>());
-        (prop::collection::vec(drawn, ITEMS..3 * ITEMS), -3.0..0.0).prop_map(|(drawn, scale): (_, f64)| {
-            let need = |(place, (airtime, weight, least_wait_s, are_stragglers)): (usize, (f64, f64, f64, bool))| {
-                let (item, airtime_s, weight) = (place % ITEMS, 10f64.powf(airtime + scale), 10f64.powf(weight));
-                Need { item, bytes: 0, airtime_s, frame_s: 0.0, opening_s: 0.0, weight, least_wait_s, are_stragglers }
+        let lacks = prop::sample::select(&[Lack::Revocation, Lack::News, Lack::Changes, Lack::Backlog][..]);
+        let drawn = prop::collection::vec((lacks, -3.0..3.5, -2.0..0.0), ITEMS..3 * ITEMS);
+        (drawn, -3.0..0.0).prop_map(|(drawn, scale): (_, f64)| {
+            let need = |(place, (lack, airtime, weight)): (usize, (Lack, f64, f64))| {
+                need(place % ITEMS, lack, 10f64.powf(airtime + scale), 10f64.powf(weight))
             };
             drawn.into_iter().enumerate().map(need).collect()
         })
@@ -175,15 +243,22 @@ mod tests {
         total(&largest)
     }
 
+    fn per_mille(needs: &[Need], most_urgent: f64) -> Vec<f64> {
+        shares(needs, &floors(needs, needs.len()), most_urgent).iter().map(|share| (share * 1e3).round()).collect()
+    }
+
     proptest! {
         #[test]
-        fn whatever_fits_in_half_of_the_time_arrives_with_a_margin(needs in needs(), stragglers_give_way: bool) {
-            let shares = shares(&needs, ITEMS, if stragglers_give_way { 0.0 } else { f64::INFINITY });
+        fn whatever_fits_in_half_of_the_time_arrives_with_a_margin(needs in needs(), most_urgent in 0.5..1.0) {
+            let shares = shares(&needs, &floors(&needs, ITEMS), most_urgent);
             prop_assert!((total(&shares) - 1.0).abs() < 1e-9 && shares.iter().all(|share| *share > 0.0));
-            for need in &needs {
-                let order = |need: &Need| (need.are_stragglers, need.airtime_s);
-                let is_in_turn = load_s(needs.iter().filter(|other| order(other) <= order(need))) <= ROOM_S;
-                if load_s(needs.iter()) <= ROOM_S || (is_in_turn && !(need.are_stragglers && stragglers_give_way)) {
+            let floored = Vec::from_iter(needs.iter().copied().filter(|need| !need.lacks(Lack::Revocation)));
+            for need in &floored {
+                let order = |need: &Need| (!need.lacks(Lack::News), need.airtime_s);
+                let is_in_turn = load_s(floored.iter().filter(|other| order(other) <= order(need))) <= ROOM_S;
+                let news_s = load_s(floored.iter().filter(|other| other.lacks(Lack::News) && other.airtime_s <= ROOM_S));
+                let may_give_way = floored.len() < needs.len() && !(need.lacks(Lack::News) && news_s <= ROOM_S);
+                if load_s(floored.iter()) <= ROOM_S || (is_in_turn && !may_give_way) {
                     prop_assert!(1.3 * need.airtime_s / shares[need.item] <= PROMISE_S, "{need:?} {shares:?}");
                 }
             }
@@ -192,17 +267,16 @@ mod tests {
 
     #[test]
     fn shares_follow_the_square_root_up_to_their_caps() {
-        let need = |item, airtime_s, weight| Need {
-            item,
-            bytes: 0,
-            airtime_s,
-            frame_s: 0.0,
-            opening_s: 0.0,
-            weight,
-            least_wait_s: 0.1,
-            are_stragglers: false,
-        };
-        let shares = shares(&[need(0, 0.01, 1e6), need(1, 1.0, 4.0), need(2, 1.0, 1.0)], 3, f64::INFINITY);
-        assert_eq!(Vec::from_iter(shares.iter().map(|share| (share * 1e3).round())), [100.0, 600.0, 300.0]);
+        let needs = [(0.01, 1e6), (1.0, 4.0), (1.0, 1.0)].into_iter().enumerate();
+        let needs = Vec::from_iter(needs.map(|(item, (airtime_s, weight))| need(item, Lack::News, airtime_s, weight)));
+        assert_eq!(per_mille(&needs, 1.0), [100.0, 600.0, 300.0]);
+    }
+
+    #[test]
+    fn a_revocation_has_what_floors_and_small_changes_leave() {
+        let lacks = [(Lack::Backlog, 50.0), (Lack::Changes, 2.0), (Lack::Revocation, 2.0), (Lack::Backlog, 1000.0)];
+        let needs = Vec::from_iter(lacks.iter().enumerate().map(|(item, it)| need(item, it.0, it.1, 1.0)));
+        assert_eq!(per_mille(&needs, 1.0), [200.0, 52.0, 738.0, 10.0]);
+        assert_eq!(per_mille(&needs, 0.5)[2], 500.0);
     }
 }

@@ -1,0 +1,72 @@
+//! One entry of a beam's schedule, and the airtime that its listeners need.
+
+use super::cycle;
+use super::shards::Offer;
+use super::shares::{Group, Need};
+use crate::Version;
+use crate::node::link::{LinkConfig, Traffic};
+use crate::payload::PayloadSpec;
+use crate::statement::{Kind, Statement};
+
+/// Its listeners need the rest of the promised time for their releases, so a chain's floor is that of this many rounds.
+const CHAIN_ROUNDS: f64 = 2.0;
+
+/// Something that the beam repeats.
+pub struct Item {
+    pub statement: Statement,
+    /// The roots or heartbeats that go out before it, in turn, if it is one itself.
+    pub before: Vec<Statement>,
+    pub payload: Option<PayloadSpec>,
+    /// If this is set, its shards go out in place of the statement.
+    pub capsule: Option<Offer>,
+    /// The size of the need for which the payload is cut into cycles.
+    pub need_bytes: u64,
+    /// Whether some listeners need about all of its share to be done within the promised time.
+    pub is_tight: bool,
+    /// Whether it takes its [turns](super::turns) by the frame.
+    pub is_fast: bool,
+    /// Its share holds until it has sent this much.
+    pub head_start_bytes: Option<u64>,
+    pub traffic: Traffic,
+    pub share: f64,
+}
+
+impl Item {
+    /// A statement alone, which has no share yet.
+    pub fn of(statement: &Statement, traffic: Traffic) -> Self {
+        let (before, payload, capsule, need_bytes, is_tight, is_fast, head_start_bytes, share) = Default::default();
+        let statement = statement.clone();
+        Self { statement, before, payload, capsule, need_bytes, is_tight, is_fast, head_start_bytes, traffic, share }
+    }
+
+    /// Statements that go out in turn. `None` if there are none.
+    pub fn chain(mut before: Vec<Statement>, traffic: Traffic) -> Option<Self> {
+        before.pop().map(|last| Self { before, ..Self::of(&last, traffic) })
+    }
+
+    /// Whether one lane can go on from this item to the other.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let are_heartbeats = [self, other].iter().all(|item| item.statement.head().kind == Kind::Heartbeat);
+        (self.payload, &self.capsule) == (other.payload, &other.capsule)
+            && (self.payload.is_some() || self.statement == other.statement || are_heartbeats)
+    }
+
+    /// Of two statements that must both go next, the one with more goes first.
+    pub fn precedence(&self) -> (Traffic, Version) {
+        (self.traffic, self.statement.head().version)
+    }
+
+    /// What `group` needs of this item, which is at `place` in the schedule.
+    pub fn need(&self, place: usize, group: Group, config: &LinkConfig) -> Need {
+        let frame_s = |len: usize| config.airtime_us(len) as f64 / 1e6;
+        let airtime_s = |it: &Statement| it.pieces().iter().map(|piece| frame_s(piece.len())).sum::<f64>();
+        let (statement_s, before_s) = (airtime_s(&self.statement), self.before.iter().map(airtime_s).sum::<f64>());
+        let anchor_bytes = cycle::anchor_bytes(config, self.statement.pieces().last().map_or(0, |piece| piece.len()));
+        let opening_s = statement_s + 8.0 * anchor_bytes as f64 / config.rate_bps as f64;
+        let (symbol_s, opening_s) = self.payload.map_or((0.0, 0.0), |it| (frame_s(it.symbol_size as usize), opening_s));
+        let byte_s = frame_s(config.mtu) / config.mtu as f64;
+        let airtime_s = CHAIN_ROUNDS * before_s + statement_s + group.bytes as f64 * byte_s;
+        let later_s = group.later_bytes as f64 * byte_s;
+        Need { item: place, group, airtime_s, later_s, frame_s: statement_s.max(symbol_s), opening_s }
+    }
+}

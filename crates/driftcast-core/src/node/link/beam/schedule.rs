@@ -1,0 +1,64 @@
+//! Turns the [demand](super::demand) and its [shares](super::shares) into the list of a beam's lanes.
+
+use super::demand::{self, Demand, Terms};
+use super::item::Item;
+use super::shards::Offer;
+use super::shares::{self, Lack, Need};
+use crate::node::link::{LinkConfig, Traffic, View};
+
+const HEARTBEATS_SHARE: f64 = 0.005;
+/// A need whose floor is this much of its item's share has no airtime to spare. The item is then cut for it, up to a size
+/// beyond which longer cycles save little.
+const TIGHT_FLOORS: std::ops::Range<f64> = 0.6..2.0;
+const TIGHT_BYTES: u64 = 1200;
+/// The least share of a fast lane. With many of them, a short pass would bring only the start of each one's cycle.
+const FAST_SHARE: f64 = 0.1;
+/// Shards and plain symbols do not add up. So a capsule gains only if it can have this part of a revocation's share.
+const LEAST_CAPSULE_PART: f64 = 0.7;
+/// It has no more than this part if some listeners may be beyond its reach, which must then be this many typical needs.
+const SHORT_CAPSULE_PART: f64 = 0.8;
+const CAPSULE_NEEDS: u64 = 8;
+
+/// What to send, and its shares.
+pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
+    let Demand { mut items, needs, most_urgent } = demand::demand(view, config, terms);
+    let floors = shares::floors(&needs, items.len());
+    items.iter_mut().zip(shares::shares(&needs, &floors, most_urgent)).for_each(|(item, share)| item.share = share);
+    let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
+    // A reserve pays only for what every listener can use.
+    let has_capsules = !terms.holds_back && !terms.listeners.are_earlier;
+    for need in revocations {
+        let item = &mut items[need.item];
+        // Where the plain lane is quick enough, it keeps its share, since it also serves newcomers and earlier programs.
+        let is_scarce = need.ample_share() > 1.0;
+        let capsule =
+            (has_capsules && is_scarce).then(|| capsule(view, config, item, need, floors[need.item])).flatten();
+        item.share -= capsule.as_ref().map_or(0.0, |capsule| capsule.share);
+        item.is_fast = item.share >= FAST_SHARE;
+        items.extend(capsule);
+    }
+    for need in others {
+        let item = &mut items[need.item];
+        if TIGHT_FLOORS.contains(&(need.floor() / item.share)) {
+            item.is_tight = true;
+            item.need_bytes = item.need_bytes.max(need.group.bytes.min(TIGHT_BYTES));
+        }
+    }
+    let heartbeats = Item::chain(view.catalog.heartbeats().cloned().collect(), Traffic::Ordinary);
+    items.extend(heartbeats.map(|item| Item { share: HEARTBEATS_SHARE, ..item }));
+    items
+}
+
+/// The capsule that meets a revocation's `need` sooner than its `plain` item, out of what that has above its `floor`.
+fn capsule(view: View<'_>, config: &LinkConfig, plain: &Item, need: &Need, floor: f64) -> Option<Item> {
+    let release = demand::releases(view).find(|release| *release.statement() == plain.statement)?;
+    let is_newest_payload = release.payloads().next() == plain.payload.as_ref();
+    let offer = is_newest_payload.then(|| Offer::of(view, release, config))??;
+    let is_short = offer.reach_bytes() < release.log_len();
+    let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
+    let share = (most_part * plain.share).min(plain.share - floor.max(need.floor()));
+    let reaches = offer.reach_bytes() >= need.group.bytes * if is_short { CAPSULE_NEEDS } else { 1 };
+    let shards = Item { head_start_bytes: plain.head_start_bytes, ..Item::of(&plain.statement, plain.traffic) };
+    let gains = reaches && share >= FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share);
+    gains.then_some(Item { capsule: Some(offer), share, is_fast: true, ..shards })
+}
