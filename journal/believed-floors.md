@@ -108,6 +108,11 @@ A tester broke the first form (15229534) in four ways. A backup that was made re
 ones. A linked witness was not marked. The twin of a lost copy was marked and the lost one believed. An upgrade's rewrite of an unchanged floor spoilt a backup that was still true.
 Second names are now unique, and stay until the floor differs.
 
+The same tester accepted the three pairs below, but not that files which an earlier release replaces are beyond notice. Two designs were tried.
+Holding at each start only the files that a backup names misses a backup that is taken just before the device goes back to that release. So every file has its second name from birth.
+That has a cost: `cp -a` unlinks a file with two names before it copies over it, so to copy the newest floor over itself now costs one wait, as any other restore does. The test of that story
+now copies with `--no-preserve=links`. Files that are replaced and restored while no code of this release runs are the first pair.
+
 Three pairs of runs are left that no design can tell apart.
 
 - The floor's directory is moved aside or removed, the device takes a revocation on another floor, and the first is moved back or restored from links. Or it is only moved and moved back.
