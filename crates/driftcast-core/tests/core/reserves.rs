@@ -255,3 +255,15 @@ fn a_beam_lends_a_revocation_what_a_short_one_before_it_can_spare() {
     beam.take(long.parcel());
     assert!(run(&mut [&mut beam, &mut listener], 0, 10, Some(&long)) && listener.device.has(&short));
 }
+
+#[test]
+fn a_beam_keeps_a_share_for_a_revocation_whose_payload_comes_after_anothers() {
+    let (mut signer, old, mut beam, mut listener) = spent_beam();
+    let [first, second] = [0, 1].map(|place| extend(&mut signer, &old[place], 5_000, true));
+    beam.take(first.parcel());
+    beam.take(Parcel { payloads: vec![], ..second.parcel() });
+    run(&mut [&mut beam, &mut listener], 0, 300, None);
+    beam.take(second.parcel());
+    assert!(listener.device.has(&first));
+    assert!(run(&mut [&mut beam, &mut listener], 0, 10, Some(&second)));
+}

@@ -141,6 +141,40 @@ pub struct Standing {
     pub urgent_digest: [u8; 4],
     /// The highest of those versions, or the start of that root's epoch if that is higher.
     pub newest_urgent: Version,
+    /// It follows the other fields, or is left out if it has its default, as earlier releases always leave it out.
+    #[serde(skip)]
+    pub search: Search,
+}
+
+/// What makes the search for a revocation cheaper while an end holds back.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// The sum of the urgent versions. Of two ends with the same newest one, the lower sum surely lacks something.
+    pub urgent_sum: Option<u64>,
+    /// The only classes whose releases the sender can pay for. An end that hears this says it too, if only with no class.
+    /// Once both say it, their standings cover only the classes that either has named.
+    pub classes: Option<ClassFilter>,
+}
+
+/// A set of classes that may seem to have others too: a Bloom filter of 64 bits, with one for each class.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClassFilter(pub u64);
+
+impl ClassFilter {
+    /// Every class.
+    pub const ALL: Self = Self(u64::MAX);
+    /// No class.
+    pub const NONE: Self = Self(0);
+
+    /// The least filter that has these classes.
+    pub fn of(classes: impl IntoIterator<Item = ClassId>) -> Self {
+        Self(classes.into_iter().fold(0, |bits, class| bits | 1 << (class.0[0] % 64)))
+    }
+
+    /// Whether the class may be in the set.
+    pub fn has(self, class: ClassId) -> bool {
+        self.0 & Self::of([class]).0 != 0
+    }
 }
 
 impl Advert {

@@ -5,7 +5,9 @@ mod hints;
 
 use serde::Serialize;
 
-pub use self::hints::{Advert, Awaited, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Standing};
+pub use self::hints::{
+    Advert, Awaited, ClassFilter, Inventory, Lacking, LeafMap, PeerState, Priority, Request, Search, Standing,
+};
 use crate::capsule::{self, Shard};
 use crate::encoding;
 use crate::payload::{Branch, NODE_BYTES, Nodes, PayloadId, Span};
@@ -90,7 +92,9 @@ impl<'a> Part<'a> {
                     }),
                     REQUEST => encoding::take(&mut body).map(Self::Request),
                     PEER_STATE => encoding::take(&mut body).map(|state| {
-                        Self::PeerState(PeerState { standing: encoding::take(&mut body).unwrap_or_default(), ..state })
+                        let standing = encoding::take(&mut body).unwrap_or_default();
+                        let search = encoding::take(&mut body).unwrap_or_default();
+                        Self::PeerState(PeerState { standing: Standing { search, ..standing }, ..state })
                     }),
                     HEAD | fountain::DESCRIPTION => Some(Self::Head(body)),
                     fountain::BRANCH => fountain::take_branch(body),
@@ -157,7 +161,10 @@ impl Request {
 impl PeerState {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
-        write_part(out, PEER_STATE, &(self, self.standing));
+        match self.standing.search == Search::default() {
+            true => write_part(out, PEER_STATE, &(self, self.standing)),
+            false => write_part(out, PEER_STATE, &(self, self.standing, self.standing.search)),
+        }
     }
 }
 

@@ -209,7 +209,17 @@ fn an_overdue_probe_goes_although_liars_keep_the_windows_shut() {
 #[test]
 fn retries_leave_a_spent_budget_enough_for_the_revocation() {
     // A radio with a long round trip, twice, and then a wire with contacts of a few seconds.
-    for seed in [12_000_112, 12_000_328, 12_000_568] {
+    passes_hold(&[12_000_112, 12_000_328, 12_000_568]);
+}
+
+#[test]
+fn contacts_of_a_few_frames_add_up_although_two_budgets_are_spent() {
+    // Two radios, and then three wires.
+    passes_hold(&[1_344, 41_000_784, 12_000_287, 12_000_318, 41_001_864]);
+}
+
+fn passes_hold(seeds: &[u64]) {
+    for &seed in seeds {
         let failures = driftcast_lab::explore::passes(seed..seed + 1, 1, &|_, _| {});
         assert!(failures.is_empty(), "explore --passes --seed {seed}: {failures:?}");
     }

@@ -22,15 +22,6 @@ fn a_greedy_liar_keeps_a_patch_from_a_hidden_truck_for_a_pass() {
     }
 }
 
-#[test]
-fn contacts_of_a_few_frames_waste_two_spent_budgets() {
-    // Each is near the edge, so any change to a device's draws may let it pass.
-    for seed in [1_344, 12_000_287, 12_000_318] {
-        let failure = driftcast_lab::explore::passes(seed..seed + 1, 1, &|_, _| {}).pop();
-        expect_failure(&format!("explore --passes --seed {seed}"), failure.map(|(_, failure)| failure.to_string()));
-    }
-}
-
 fn expect_explorer_failure(seed: u64, kind: &str) {
     let failure = explore(seed..seed + 1, 1, &|_, _| {}).pop().map(|(_, failure)| failure);
     assert!(failure.iter().all(|it| it.kind == kind), "{failure:?}");

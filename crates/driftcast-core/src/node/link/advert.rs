@@ -3,7 +3,7 @@
 use super::View;
 use crate::node::catalog::{Catalog, Class};
 use crate::statement::{Head, Kind, Release, ReleaseLead, Statement};
-use crate::wire::{Advert, Inventory, Lacking, Priority, Request, Standing};
+use crate::wire::{Advert, ClassFilter, Inventory, Lacking, Priority, Request, Search, Standing};
 use crate::{ClassId, Version, encoding, hash};
 
 /// The most that a class takes in an inventory.
@@ -44,13 +44,23 @@ pub fn digest_with_epoch(digest: [u8; 4], epoch: u32) -> u32 {
 
 /// What the device knows of roots and urgent versions.
 pub fn standing(catalog: &Catalog) -> Standing {
-    let versions = catalog.classes.iter().filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.urgent)));
+    Standing { search: Search::default(), ..standing_in(catalog, ClassFilter::ALL) }
+}
+
+/// The same for only some classes, and with the sum of those versions.
+pub fn standing_in(catalog: &Catalog, classes: ClassFilter) -> Standing {
+    let covered = catalog.classes.iter().filter(|(id, _)| classes.has(**id));
+    let versions = covered.filter_map(|(id, class)| Some((*id, class.newest.as_ref()?.urgent)));
     let (epoch, urgent): (_, Vec<_>) = (catalog.trust.epoch(), versions.filter(|it| it.1 != Version::NONE).collect());
     Standing {
         holds_back: false,
         awaits_heartbeat: catalog.awaits_vouching(),
         urgent_digest: hash::cut(&[&encoding::encode(&(epoch, &urgent))]),
         newest_urgent: urgent.iter().map(|(_, version)| *version).fold(Version::new(epoch, 0), Version::max),
+        search: Search {
+            urgent_sum: Some(urgent.iter().fold(0, |sum, (_, it)| sum.saturating_add(it.0))),
+            classes: None,
+        },
     }
 }
 

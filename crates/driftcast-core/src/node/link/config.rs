@@ -85,9 +85,9 @@ pub struct Allowance {
     pub upkeep_bytes: Option<u64>,
     /// Whether the rest of that should be kept for answering a neighbour.
     pub is_upkeep_scarce: bool,
-    /// The parts of `urgent_bytes` that old urgent versions may not have.
-    pub shares: [Share; 2],
-    /// The part of `urgent_bytes` that is kept for payloads which they can finish. It includes the shares.
+    /// The part of `urgent_bytes` that old urgent versions may not have.
+    pub share: Share,
+    /// The part of `urgent_bytes` that is kept for payloads which they can finish. It includes the share.
     pub kept_bytes: u64,
     /// The part of `ordinary_bytes` that an ordinary payload may have if they cannot finish it.
     pub long_bytes: u64,
@@ -139,7 +139,7 @@ impl Allowance {
         urgent_bytes: u64::MAX,
         upkeep_bytes: None,
         is_upkeep_scarce: false,
-        shares: [Share::NONE; 2],
+        share: Share::NONE,
         kept_bytes: 0,
         long_bytes: u64::MAX,
         spare_bytes: u64::MAX,
@@ -163,7 +163,7 @@ impl Allowance {
 
     /// The same, for what leads to this urgent version.
     pub(super) fn for_version(self, urgent: Version) -> Self {
-        let kept_bytes = self.shares.iter().filter(|share| share.from > urgent).map(|share| share.bytes).sum();
+        let kept_bytes = if urgent < self.share.from { self.share.bytes } else { 0 };
         Self { urgent_bytes: self.urgent_bytes.saturating_sub(kept_bytes), ..self }
     }
 

@@ -241,14 +241,14 @@ impl Link {
             (Driver::Shared(shared), Part::Piece(piece)) => shared.hear_piece(now, false, piece),
             (Driver::Shared(shared), Part::Advert(advert)) => {
                 if cx.allowance.upkeep_bytes.is_some() {
-                    self.upkeep.hear(cx.view.catalog, advert);
+                    self.upkeep.hear(now, cx.view.catalog, advert);
                 }
                 shared.hear_advert(cx, advert);
             }
             (Driver::Shared(shared), Part::Request(request)) => shared.hear_request(cx, request),
             (Driver::Peer(peer), Part::Branch { tag, branch }) if branch.has_symbols => peer.hear_branch(cx, *tag),
             (Driver::Peer(peer), Part::PeerState(state)) => {
-                peer.hear_state(now, *state);
+                peer.hear_state(cx, *state);
                 self.pacer.hasten(now, peer.ceiling().rate_bps);
             }
             (Driver::Peer(peer), Part::Head(_)) => peer.hear_head(now),
@@ -262,7 +262,12 @@ impl Link {
     pub fn hear_symbols(&mut self, access: Access<'_>, now: Uptime, arrival: Arrival) {
         let cx = self.context(access, now);
         match &mut self.driver {
-            Driver::Shared(shared) => shared.hear_symbols(&cx, arrival),
+            Driver::Shared(shared) => {
+                if arrival.traffic() == Traffic::Urgent {
+                    self.upkeep.note_progress(now);
+                }
+                shared.hear_symbols(&cx, arrival);
+            }
             Driver::Peer(peer) => peer.hear_symbols(&cx, &arrival),
             Driver::Carousel(_) | Driver::Listen => {}
         }
@@ -317,7 +322,8 @@ impl Link {
                 let traffic = shared.poll(cx, offer.unwrap_or(Detail::Usual), out);
                 // The reserve pays for an advert that has urgent requests, but it still takes upkeep's turn.
                 let is_paid = offer.is_some() && matches!(crate::wire::parts(out).next(), Some(Part::Advert(_)));
-                if is_paid && self.upkeep.spend(now, catalog, &timing()) {
+                let traffic = if is_paid { traffic.max(self.upkeep.payer(cx.allowance)) } else { traffic };
+                if is_paid && self.upkeep.spend(now, out.len(), catalog, &timing()) {
                     shared.say_next_page(now);
                 }
                 (traffic, self.config)
@@ -351,8 +357,8 @@ impl Link {
         let cx = &mut self.context(access, now);
         match &mut self.driver {
             Driver::Shared(shared) => {
-                if cx.allowance.upkeep_bytes.is_some() && news.changes_inventory() {
-                    self.upkeep.know(cx.view.catalog);
+                if cx.allowance.is_metered() && news.changes_inventory() {
+                    self.upkeep.know(now, cx.view, news.link == Some(self.id));
                 }
                 shared.on_change(cx, news);
             }

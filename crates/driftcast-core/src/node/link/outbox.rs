@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use super::budget::window::Window;
 use super::config::Need;
 use super::fair::{FairQueue, Flow};
 use super::radio::tenure::{Offer, Tenure};
@@ -19,6 +20,7 @@ pub struct Outbox {
     pub streams: Streams,
     /// The urgent version that each stream led to at the last poll, while a budget holds back.
     urgent: BTreeMap<PayloadId, Version>,
+    window: Window,
     queue: FairQueue,
     report: Flow,
     /// Other statements, and pressing ones.
@@ -67,8 +69,17 @@ pub enum Next {
 
 impl Outbox {
     pub fn new(link: LinkId, seed: u64) -> Self {
-        let (statements, urgent, queue, report, statement_flows) = Default::default();
-        Self { statements, streams: Streams::new(link, seed), urgent, queue, report, statement_flows }
+        let (statements, urgent, window, queue, report, statement_flows) = Default::default();
+        Self { statements, streams: Streams::new(link, seed), urgent, window, queue, report, statement_flows }
+    }
+
+    /// An asker has shown that it is within reach. In a new contact, a reserve pays only for what is asked for again, and
+    /// the asker has probably missed the last proofs.
+    pub fn hear_asker(&mut self, cx: &Context<'_>, timing: &Timing) {
+        if self.window.confirm(cx.now, timing) && cx.allowance.upkeep_bytes.is_some() {
+            self.streams.all.iter_mut().for_each(Stream::cancel);
+            self.streams.all.iter_mut().for_each(Stream::restart_proofs);
+        }
     }
 
     /// When the stream is next let through. `None` while the budget holds it back.
@@ -85,7 +96,8 @@ impl Outbox {
                 .map(|other| allowance.spare_beside(other, lacked, &timing.config));
             own.urgent_bytes = spares.fold(allowance.for_need(lacked).urgent_bytes, u64::min);
         }
-        timing.config.permits(own, stream.traffic(timing)).then(|| gate(Load::Symbols(stream)))
+        let is_paid = timing.config.permits(own, stream.traffic(timing)) && self.window.is_open(allowance, timing);
+        is_paid.then(|| gate(Load::Symbols(stream)))
     }
 
     fn stream_at(&self, stream: &Stream, timing: &Timing, allowance: Allowance, gate: impl Gate) -> Option<Uptime> {
@@ -182,6 +194,7 @@ impl Outbox {
                     return Next::Nothing;
                 }
                 self.queue.charge(&mut stream.flow, weight, cost(&timing, out.len()));
+                self.window.count(now, out.len() as u64);
                 Next::Symbols { traffic, place, offer }
             }
         }

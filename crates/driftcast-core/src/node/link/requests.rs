@@ -221,6 +221,11 @@ impl Requests {
         asked.for_each(|transfer| transfer.replies = transfer.replies.saturating_add(1));
     }
 
+    /// A wire's peer has fallen silent, so its lack of answers says nothing of what it can give.
+    pub fn forgive(&mut self) {
+        self.transfers.values_mut().for_each(|transfer| transfer.unanswered = 0);
+    }
+
     /// The verdict on a payload. A peer that has offered no shortcut in a few replies has none.
     pub fn judge(&self, admission: &Admission<'_>, payload: Needy<'_>) -> Verdict {
         let has_had_its_chance = || self.get(payload.0.id).is_some_and(|transfer| transfer.replies >= PATIENT_TRIES);
@@ -296,6 +301,10 @@ impl Requests {
         {
             payloads.retain(|(wanted, _)| wanted.taken);
         }
+        // A contact that a probe finds may be too short for the proofs of two payloads.
+        let is_resuming =
+            occasion.is_probe && payloads.first().is_some_and(|(it, _)| it.urgent && self.has_brought(it.id));
+        payloads.truncate(if is_resuming { 1 } else { usize::MAX });
         let flowing = payloads.iter().position(|(wanted, _)| is_flowing(wanted.id));
         // On a shared link a lesser payload would only take the air from the one that is coming, if that uses it.
         if let Some(place) = flowing.filter(|_| others.is_some()) {
@@ -373,6 +382,12 @@ impl Requests {
 
     pub fn has_brought(&self, id: PayloadId) -> bool {
         self.get(id).is_some_and(|transfer| transfer.useful_at.is_some())
+    }
+
+    /// Whether a payload needs only a few frames more, and has not often been asked for in vain.
+    pub fn may_come(&self, view: View<'_>, id: PayloadId, timing: &Timing) -> bool {
+        let is_short = view.partial(id).is_some_and(|partial| partial.needed_bytes() <= timing.config.brief_bytes());
+        is_short && self.unanswered(id) < PATIENT_TRIES
     }
 
     fn is_given(&self, id: PayloadId) -> bool {

@@ -371,6 +371,12 @@ impl Stream {
         self.supply.owed().retain(|block, _| self.asked_at.contains_key(block));
     }
 
+    /// Makes the next frames useful to an asker that has heard none before.
+    pub fn restart_proofs(&mut self) {
+        self.supply.proofs().restart();
+        self.sent_frames = 0;
+    }
+
     /// Gives the next frame a whole proof, if one fits.
     pub fn prove_in_full(&mut self) {
         self.supply.proofs().forget_recent();
@@ -424,8 +430,7 @@ impl Stream {
         let is_interrupted = self.cancelled.values().any(|owed| *owed > 0);
         let keeps_anchors = is_interrupted && self.supply.proofs().uses_anchors();
         if !self.can_send() && !keeps_anchors {
-            self.supply.proofs().restart();
-            self.sent_frames = 0;
+            self.restart_proofs();
         }
         if self.is_forwarding() && request.map.len == 0 && self.tenure.is_none() {
             return false;

@@ -89,3 +89,18 @@ fn a_long_release_leaves_the_budget_enough_for_short_ones_and_still_comes() {
     }
     assert!(line.deliver(&long, 8 * 60 * MINUTE), "{:?}", line.ends[TRUCK].status("zone1").progress);
 }
+
+#[test]
+fn other_classes_statements_leave_a_spent_budget_to_its_own_revocations_and_come_with_the_refill() {
+    let (mut line, mut signer) = metered_truck();
+    line.spend(TRUCK, 300_000);
+    for round in 0..8 {
+        (2..64).for_each(|class| _ = publish(&mut line, &mut signer, class, 30_000, true));
+        line.run(10 * SECOND);
+        let all = [publish(&mut line, &mut signer, 0, 100, true)];
+        assert!(line.deliver(&all, 5 * SECOND), "round {round}: {:?}", line.sent_bytes);
+    }
+    line.run(36 * 60 * MINUTE);
+    let [given, held] = line.ends.each_ref().map(|end| Vec::from_iter(end.node.newest_releases().map(|it| it.version)));
+    assert_eq!(given, held);
+}

@@ -199,7 +199,13 @@ fn no_stream_of_reports_draws_much_from_a_spent_budget() {
         |_| Standing::default(),
         |now_us| {
             let (urgent_digest, newest_urgent) = ((now_us as u32).to_le_bytes(), driftcast_core::Version(u64::MAX));
-            Standing { holds_back: now_us % 20_000 == 0, urgent_digest, newest_urgent, awaits_heartbeat: true }
+            Standing {
+                holds_back: now_us % 20_000 == 0,
+                urgent_digest,
+                newest_urgent,
+                awaits_heartbeat: true,
+                ..Standing::default()
+            }
         },
     ];
     for (standing, is_echoed) in standings.into_iter().flat_map(|standing| [(standing, false), (standing, true)]) {

@@ -56,7 +56,25 @@ fn a_spent_gateway_sends_few_symbols_after_its_peer_has_left() {
     line.loss = 1.0;
     let before = line.sent_bytes[GATEWAY];
     line.run(5 * MINUTE);
-    assert!(line.sent_bytes[GATEWAY] - before < 5_000, "{:?}", line.sent_bytes);
+    assert!(line.sent_bytes[GATEWAY] - before < 3_500, "{:?}", line.sent_bytes);
     line.loss = 0.0;
     assert!(line.deliver(&all, 5 * MINUTE));
+}
+
+#[test]
+fn a_truck_with_half_of_a_revocation_looks_for_its_gateway_often_and_stays_under_a_quarter_of_its_budget() {
+    for (apart_us, found_us) in [(5 * MINUTE, 20 * SECOND), (24 * 60 * MINUTE, 10 * MINUTE)] {
+        let (mut line, mut signer) = cut_line(400_000, 1);
+        [GATEWAY, TRUCK].into_iter().for_each(|end| line.spend(end, 400_000));
+        line.loss = 0.0;
+        line.run(SECOND);
+        let all = [publish(&mut line, &mut signer, 0, 4_000, true)];
+        assert!(!line.deliver(&all, SECOND / 2));
+        line.loss = 1.0;
+        let before = line.sent_bytes[TRUCK];
+        line.run(apart_us);
+        assert!(line.sent_bytes[TRUCK] - before < 100_000, "{:?}", line.sent_bytes);
+        line.loss = 0.0;
+        assert!(line.deliver(&all, found_us), "after {apart_us} us");
+    }
 }

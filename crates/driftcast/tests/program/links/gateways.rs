@@ -1,7 +1,7 @@
 //! Trucks behind a gateway that is a device, while keys change or the gateway's own uplink has a budget.
 
 use std::net::SocketAddr;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crate::support::{Device, Fleet, Process, address, noise, succeeds, udp, wait_until};
 
@@ -61,7 +61,6 @@ fn a_gateway_on_a_budget_passes_on_another_classs_revocation_and_its_maps_only_i
 }
 
 #[test]
-#[should_panic = "an open bug"]
 fn new_keys_for_many_other_classes_leave_a_small_budget_enough_for_its_own_revocation() {
     let (fleet, issuer_at) = (Fleet::new(), address());
     let publish = |class: &str, seed| fleet.publish_with(class, &noise(500, seed), &["--urgent"]);
@@ -74,8 +73,6 @@ fn new_keys_for_many_other_classes_leave_a_small_budget_enough_for_its_own_revoc
         // The other classes' statements come first, as they do when a person types the commands.
         std::thread::sleep(Duration::from_secs(2));
         publish("class-1", seed);
-        let (began, has_it) = (Instant::now(), || truck.active("class-1") == Some(noise(500, seed)));
-        wait_until("it comes or is late", || has_it() || began.elapsed() > Duration::from_secs(20));
-        assert!(has_it(), "an open bug");
+        truck.wait_for("class-1", &noise(500, seed));
     }
 }

@@ -1,10 +1,11 @@
-//! Keeps a spent budget's recent share for the urgent releases that it was opened for.
+//! Keeps a spent budget's share for the urgent releases that it was opened for.
 //!
-//! The meter cannot tell whom a frame is for, so it pays for the newest release out of the earlier ones' share first. On a
-//! wire that ends with the request. A beam would repeat the newest until the earlier ones had nothing left.
+//! The meter cannot tell whom a frame is for, so several releases draw on the share alike. On a wire each stops with its
+//! request. A beam would repeat one until the others had nothing left.
 
 use super::Programme;
-use crate::node::link::{Allowance, LinkConfig, Traffic};
+use crate::Version;
+use crate::node::link::{Allowance, LinkConfig, Share, Traffic, advert};
 
 /// What one programme has had of the beam, and may still count on.
 #[derive(Clone, Copy, Default)]
@@ -19,17 +20,15 @@ impl Claim {
     }
 }
 
-/// Divides the recent share among the newest payloads of its versions, shortest first. Each that it can finish is kept
+/// Divides the share among the newest payloads of its versions, shortest first. Each that it can finish is kept
 /// twice its bytes, since some are lost, and then a few frames more.
 pub fn grant(programmes: &mut [Programme], allowance: Allowance, config: &LinkConfig) {
-    let [recent, newest] = allowance.shares;
-    if recent.bytes == 0 {
+    if allowance.share.bytes == 0 {
         return;
     }
-    let mut free_bytes = recent.bytes.saturating_sub(kept_bytes(programmes));
-    let is_owner = |it: &&mut Programme| {
-        (recent.from..newest.from).contains(&it.urgent) && it.item.traffic == Traffic::Urgent && !it.is_root()
-    };
+    let mut free_bytes = allowance.share.bytes.saturating_sub(kept_bytes(programmes));
+    let is_owner =
+        |it: &&mut Programme| it.urgent >= allowance.share.from && it.item.traffic == Traffic::Urgent && !it.is_root();
     let mut owners: Vec<_> = programmes.iter_mut().filter(is_owner).collect();
     owners.dedup_by(|older, newer| older.item.statement == newer.item.statement);
     owners.sort_by_key(|it| it.item.need_bytes);
@@ -51,8 +50,13 @@ pub fn judge(
     config: LinkConfig,
 ) -> impl Fn(&Programme) -> bool + use<> {
     let urgent_bytes = allowance.urgent_bytes.saturating_sub(kept_bytes(programmes));
+    // A release whose payload has yet to come can make no claim, so the earlier ones have only theirs.
+    let awaited = programmes.iter().filter(|it| allowance.share.bytes > 0 && it.urgent == Version::NONE);
+    let awaited = awaited.filter_map(|it| Some(advert::lead_of(&it.item.statement.head())?.1));
+    let from = awaited.fold(allowance.share.from, Version::max);
     move |programme| {
-        let left = if programme.is_root() { allowance } else { Allowance { urgent_bytes, ..allowance } };
+        let share = if programme.claim.sent_bytes > 0 { Share { from, ..allowance.share } } else { allowance.share };
+        let left = if programme.is_root() { allowance } else { Allowance { urgent_bytes, share, ..allowance } };
         programme.claim.kept_bytes > 0 || config.permits(left.for_version(programme.urgent), Traffic::Urgent)
     }
 }

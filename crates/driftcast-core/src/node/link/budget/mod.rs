@@ -2,6 +2,8 @@
 
 pub mod admission;
 pub mod orders;
+pub mod pursuit;
 pub mod ration;
 pub mod shortcuts;
 pub mod upkeep;
+pub mod window;

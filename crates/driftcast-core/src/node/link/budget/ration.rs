@@ -30,6 +30,11 @@ impl Ration {
         self.rested_at = self.free_at + pause_us.max(LONGEST_SILENCE_US);
     }
 
+    /// Spends it if it is free, and says whether it was.
+    pub fn grant(&mut self, now: Uptime, timing: &Timing) -> bool {
+        (self.free_at <= now).then(|| self.spend(now, timing)).is_some()
+    }
+
     /// Only something verified and new may call for it.
     pub fn reset(&mut self) {
         *self = Self::new(self.quick_uses, self.longest_us);

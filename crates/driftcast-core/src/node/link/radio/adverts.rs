@@ -175,6 +175,10 @@ impl Adverts {
             let is_settled = self.timer.is_relaxed() && now.since(self.inconsistent_at) > timing.longest_floor_us() / 4;
             let is_worthwhile =
                 !is_settled || self.is_shown || self.beacon_at.is_some() || self.timer.due_at().is_some();
+            // A spent budget pays for each page about once, so none may take another's turn.
+            if detail == Detail::Page {
+                self.pages.forget_behind();
+            }
             if detail == Detail::Page || (detail == Detail::Usual && is_worthwhile) {
                 let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
                 advert.inventory = Some(advert::page(view, timing.config.mtu, number));

@@ -45,6 +45,7 @@ impl Shared {
             self.timers.backoff.repeated(now, Talk::Answer, &timing);
         }
         let held_bytes = spec.len.saturating_sub(partial.map_or(0, |partial| partial.needed_bytes()));
+        self.outbox.hear_asker(cx, &timing);
         self.outbox.streams.reseed(self.timers.rng.u64(..));
         let stream = self.outbox.streams.entry(cx, &timing, holding, request);
         // Many honest askers in a row wear a stream too, and a spent budget would shut them out for as long as they ask.

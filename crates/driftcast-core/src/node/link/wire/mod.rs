@@ -8,6 +8,7 @@ mod pages;
 mod portion;
 mod pushed;
 mod reports;
+mod standing;
 
 use std::collections::BTreeMap;
 use std::hash::{Hash, Hasher};
@@ -20,27 +21,27 @@ use self::pages::Pages;
 use self::portion::Portion;
 use super::budget::admission::{Admission, Verdict};
 use super::budget::ration::{Ration, pause_us};
+use super::budget::window::Window;
 use super::outbox::{Next, Outbox, ungoverned};
 use super::requests::{Arrival, Requests, needy, priority};
-use super::serve::Stream;
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle, doubled};
 use super::tuning::{
-    FIRST_RATIONED_US, LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES,
-    ROUNDS_PER_DOUBLING, SLOWEST_FRAME_S, Timing,
+    LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES, ROUNDS_PER_DOUBLING,
+    SLOWEST_FRAME_S, Timing,
 };
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, advert};
 use crate::node::agenda::News;
 use crate::node::holding::Holding;
 use crate::payload::PayloadId;
 use crate::statement::{Kind, Statement};
-use crate::wire::{Advert, PeerState, Priority, Request, Standing};
+use crate::wire::{Advert, ClassFilter, PeerState, Priority, Request, Standing};
 use crate::{ClassId, Uptime, Version};
 
 /// After this many unanswered reports the inventory is left out, since a peer that cannot answer may still pay for them.
 const FULL_RETRIES: u8 = 3;
-/// While either end holds back, symbols go on for so many slots after the peer's last report, since it may have left.
-const HELD_WINDOW_SLOTS: u64 = 12;
+/// A reserve forgets a stream after this long without a request, or what short contacts lose would wear the stream out.
+const HELD_LAPSE_US: u64 = 8_000_000;
 /// Urgent releases that have begun to come are taken to have come within a first pause that has doubled so often.
 const NEWS_DOUBLINGS: u8 = 3;
 
@@ -63,7 +64,11 @@ pub struct Peer {
     echoed_to: Uptime,
     /// Whether all that has changed since then came by a push, which the driver has acknowledged.
     is_excused: bool,
+    /// This end's standing, and the classes that it covers.
     own: Standing,
+    read_for: ClassFilter,
+    /// Whether the peer has ever given something urgent that was verified and new.
+    has_given_urgent: bool,
     is_metered: bool,
     /// Whether the last report said that this end holds back.
     has_said_held: bool,
@@ -71,8 +76,9 @@ pub struct Peer {
     owes_receipt: bool,
     /// Until then, more urgent releases may follow the last that was learned.
     news_expected_until: Uptime,
-    /// While either end holds back, these bound what the peer's reports can draw: notices, and urgent answers.
+    /// While either end holds back, these bound what the peer's reports can draw: notices, urgent replies, and statements.
     notices: Ration,
+    replies: Ration,
     answers: Ration,
     /// Whether the peer's last report has been granted an urgent answer.
     is_granted: bool,
@@ -85,8 +91,9 @@ pub struct Peer {
     portions: BTreeMap<PayloadId, Portion>,
     /// The best priority among the needs.
     need: Option<Priority>,
-    /// The best urgent payload among them.
+    /// The best urgent payload among them, and what is lacking of it.
     best: Option<PayloadId>,
+    best_bytes: u64,
     /// Whether a long payload waits for the budget.
     pub awaits_refill: bool,
     /// The payloads that the last report asked for, and the best priority among them.
@@ -108,6 +115,8 @@ pub struct Peer {
     reply_at: Option<Uptime>,
     reported_at: Uptime,
     bytes_since_report: u64,
+    /// The symbols that come, as a peer that holds back counts them.
+    inflow: Window,
     pages: Pages,
     parts: usize,
 }
@@ -131,11 +140,14 @@ impl Peer {
             is_excused: false,
             relays_all: false,
             own: Standing::default(),
+            read_for: ClassFilter::ALL,
+            has_given_urgent: false,
             is_metered: false,
             has_said_held: false,
             owes_receipt: false,
             news_expected_until: now,
             notices: Ration::new(0, LONGEST_NOTICE_US),
+            replies: Ration::new(QUICK_ANSWERS, LONGEST_SILENCE_US),
             answers: Ration::new(QUICK_ANSWERS, LONGEST_SILENCE_US),
             is_granted: false,
             pace: Pace::default(),
@@ -145,6 +157,7 @@ impl Peer {
             portions: BTreeMap::new(),
             need: None,
             best: None,
+            best_bytes: 0,
             awaits_refill: false,
             asked: Vec::new(),
             asked_priority: None,
@@ -160,6 +173,7 @@ impl Peer {
             reply_at: None,
             reported_at: now,
             bytes_since_report: 0,
+            inflow: Window::default(),
             parts: 0,
         };
         peer.measure(config, Path::default());
@@ -217,7 +231,8 @@ impl Peer {
         self.parts = 0;
     }
 
-    pub fn hear_state(&mut self, now: Uptime, theirs: PeerState) {
+    pub fn hear_state(&mut self, cx: &Context<'_>, theirs: PeerState) {
+        let now = cx.now;
         // An echo from the future is of an earlier start of this device.
         let echo = theirs.echo.map(|echo| self.opened_at + echo).filter(|echo| *echo <= now);
         if let Some(sample_us) = echo.map(|echo| now.since(echo).min(2 * LONGEST_SILENCE_US)) {
@@ -227,7 +242,8 @@ impl Peer {
         }
         let (old_slot_us, was_held_back) = (self.timers.timing.slot_us, self.is_peer_holding_back());
         let had_agreed = !self.disagrees();
-        (self.theirs, self.is_granted) = (Some((theirs, now)), false);
+        self.theirs = Some((theirs, now));
+        self.review_classes(cx);
         self.measure(self.config, self.path);
         let timing = self.timers.timing;
         // The echo does not allow for a queue that has grown since its stamp, nor for a full frame's airtime.
@@ -242,16 +258,16 @@ impl Peer {
         if theirs.wants_reply || (self.own.holds_back && !self.has_said_held) {
             self.reply_at.get_or_insert(now.max(self.reported_at + timing.slot_us / 2));
         }
-        if theirs.wants_reply && self.disagrees() {
-            self.grant_answer(now);
-        }
+        self.is_granted = theirs.wants_reply && self.is_held() && self.disagrees() && self.replies.grant(now, &timing);
         let is_back = std::mem::take(&mut self.unanswered) >= FULL_RETRIES || (was_held_back && !self.is_held());
         if is_back {
             self.pace.excuse();
         }
         let has_news = had_agreed && self.disagrees() && self.is_held();
         if (is_back || is_faster || has_news) && self.is_waiting() {
-            self.report.hurry(now, 0);
+            // The answer to a request is on its way, and a reserve would pay for another reply ahead of it.
+            let is_answer_due = was_held_back && self.is_held() && self.asked_priority == Some(Priority::Urgent);
+            self.report.hurry(now, if is_answer_due { timing.answer_us() } else { 0 });
         }
     }
 
@@ -260,15 +276,6 @@ impl Peer {
         if self.is_held() {
             self.reply_at.get_or_insert(now + self.timers.timing.answer_us());
         }
-    }
-
-    /// Whether the report in hand may be answered with something urgent. An honest peer that is refused asks again.
-    fn grant_answer(&mut self, now: Uptime) -> bool {
-        if self.is_held() && !self.is_granted && self.answers.free_at() <= now {
-            self.answers.spend(now, &self.timers.timing);
-            self.is_granted = true;
-        }
-        self.is_granted || !self.is_held()
     }
 
     pub fn hear_advert(&mut self, cx: &mut Context<'_>, heard: &Advert) {
@@ -321,9 +328,13 @@ impl Peer {
         let is_worth_sending = |statement: &Statement| {
             !is_held || advert::is_pressing_for(heard, &statement.head()) || is_awaited(theirs, statement)
         };
-        lacked.retain(|statement| is_worth_sending(statement));
-        if !lacked.is_empty() && !self.grant_answer(now) {
-            return;
+        lacked.retain(|statement| is_worth_sending(statement) && self.is_covered(&statement.head()));
+        // An honest peer that is refused asks again.
+        if is_held && !lacked.is_empty() {
+            if !self.answers.grant(now, &self.timers.timing) {
+                return;
+            }
+            self.is_granted = true;
         }
         if self.is_consistent || (is_held && !self.disagrees() && lacked.is_empty() && heard.lacking.is_empty()) {
             self.outbox.statements.forget_all_but_those_sent_since(now);
@@ -344,10 +355,13 @@ impl Peer {
         (self.parts, self.is_asked) = (self.parts + 1, true);
         let Some(holding) = cx.view.tagged(request.tag).filter(|_| self.parts <= 1 + MAX_REQUESTS) else { return };
         let timing = self.timers.timing;
+        self.outbox.hear_asker(cx, &timing);
         // Each stream starts at leaves of its own, or short contacts, and two wires to one peer, would bring the same.
         self.outbox.streams.reseed(self.timers.rng.u64(..));
         let stream = self.outbox.streams.wire_entry(cx, &timing, holding, request);
-        stream.lapses_at = cx.now + 4 * timing.patience_us();
+        let lapse_us =
+            if self.own.holds_back { HELD_LAPSE_US.max(timing.round_us()) } else { 4 * timing.patience_us() };
+        stream.lapses_at = cx.now + lapse_us;
         stream.hear(cx, request, self.as_of);
         stream.place = if stream.priority == Priority::Urgent { self.parts } else { 0 };
     }
@@ -367,15 +381,17 @@ impl Peer {
         self.requests.note(cx, &timing, timing.patience_us(), arrival);
         self.outbox.streams.skip(arrival.id, arrival.leaves.clone());
         self.note_progress();
+        self.has_given_urgent |= arrival.priority == Priority::Urgent;
         self.bytes_since_report += arrival.bytes;
         let stalls_at = self.requests.get(arrival.id).and_then(|transfer| transfer.stalls_at(&timing)).unwrap_or(now);
-        let is_running_out = self.bytes_since_report > REQUEST_BYTES as u64 / 4;
+        self.inflow.count(now, arrival.bytes);
+        let is_running_out = self.bytes_since_report > REQUEST_BYTES as u64 / 4
+            || (self.is_peer_holding_back() && self.inflow.is_half_used(&timing));
         let is_stale =
             cx.view.partial(arrival.id).zip(self.portions.get_mut(&arrival.id)).is_some_and(|(partial, portion)| {
                 portion.count(partial, arrival.bytes / partial.geometry.symbol_size as u64)
             });
-        let window_us = if self.is_held() { self.held_window_us() } else { timing.patience_us() };
-        let renew_at = if is_running_out || is_stale { now } else { self.reported_at + window_us / 2 };
+        let renew_at = if is_running_out || is_stale { now } else { self.reported_at + timing.patience_us() / 2 };
         let starves_at = self.starves_at(cx.view, arrival.id);
         (self.fruitless, self.unanswered) = (if starves_at.is_some() { self.fruitless } else { 0 }, 0);
         self.report.reset(now);
@@ -401,8 +417,9 @@ impl Peer {
         self.portions.retain(|id, _| cx.view.partial(*id).is_some());
         self.outbox.streams.on_change(cx, &self.timers.timing);
         let is_from_peer = news.link == Some(self.outbox.streams.link());
-        let own = Standing { holds_back: self.own.holds_back, ..advert::standing(cx.view.catalog) };
-        let has_urgent_news = std::mem::replace(&mut self.own, own).urgent_digest != own.urgent_digest;
+        let has_urgent_news = self.read_standing(cx);
+        self.review_classes(cx);
+        self.has_given_urgent |= has_urgent_news && is_from_peer;
         if has_urgent_news && self.theirs.is_some() {
             self.news_expected_until = now + pause_us(&self.timers.timing, NEWS_DOUBLINGS, u64::MAX);
             self.note_progress();
@@ -438,7 +455,8 @@ impl Peer {
         let is_routine = !has_urgent_news && advert::lead_of(&head).is_some_and(is_newest);
         let is_pressing = advert::is_pressing(&head);
         let is_left_to_driver = self.quiet.heartbeats && head.kind == Kind::Heartbeat;
-        let is_admitted = (!self.is_held() && !is_left_to_driver) || (is_pressing && !is_routine);
+        let is_admitted =
+            (!self.is_held() && !is_left_to_driver) || (is_pressing && !is_routine && self.is_covered(&head));
         if (is_admitted || is_awaited(self.standing(), statement)) && (is_objection || !self.is_silent()) {
             let times = if is_pressing { u8::MAX } else { 1 };
             self.outbox.statements.push(cx.now, statement, times, &mut self.timers, cx.effects.counters);
@@ -450,6 +468,7 @@ impl Peer {
 
     /// Something has come that was verified and new.
     fn note_progress(&mut self) {
+        self.replies.reset();
         self.answers.reset();
         self.pace = Pace::default();
     }
@@ -461,24 +480,8 @@ impl Peer {
         let is_asked = |verdict| matches!(verdict, Verdict::Symbols | Verdict::Shortcut);
         let best = verdicts().find(|(_, verdict)| is_asked(*verdict)).map(|(wanted, _)| wanted);
         (self.need, self.best) = (best.map(priority), best.filter(|it| it.urgent).map(|it| it.id));
+        self.best_bytes = self.best.and_then(|id| cx.view.partial(id)).map_or(0, |partial| partial.needed_bytes());
         self.awaits_refill = self.is_metered && verdicts().any(|(_, verdict)| verdict == Verdict::AfterRefill);
-    }
-
-    fn standing(&self) -> Option<Standing> {
-        self.theirs.map(|(theirs, _)| theirs.standing)
-    }
-
-    fn is_peer_holding_back(&self) -> bool {
-        self.standing().is_some_and(|theirs| theirs.holds_back)
-    }
-
-    /// Whether either end's budget admits only what is urgent. Both ends pay for each frame.
-    fn is_held(&self) -> bool {
-        self.own.holds_back || self.is_peer_holding_back()
-    }
-
-    fn held_window_us(&self) -> u64 {
-        (HELD_WINDOW_SLOTS * self.timers.timing.slot_us).max(FIRST_RATIONED_US)
     }
 
     /// Whether tries are known to cost somebody a budget.
@@ -494,16 +497,6 @@ impl Peer {
     /// Whether this end's budget has refilled, and the peer has yet to be told.
     fn has_resumed(&self) -> bool {
         self.has_said_held && !self.own.holds_back
-    }
-
-    /// Whether the ends know of different roots or urgent versions.
-    fn disagrees(&self) -> bool {
-        self.standing().is_some_and(|theirs| theirs.urgent_digest != self.own.urgent_digest)
-    }
-
-    /// An end that is ahead first brings the other level.
-    fn may_lack(&self) -> bool {
-        self.disagrees() && self.standing().is_some_and(|theirs| theirs.newest_urgent >= self.own.newest_urgent)
     }
 
     fn is_waiting(&self) -> bool {
@@ -523,9 +516,6 @@ impl Peer {
     }
 
     pub fn poll(&mut self, cx: &mut Context<'_>, out: &mut Vec<u8>) -> Traffic {
-        if self.is_held() && self.theirs.is_some_and(|(_, at)| cx.now.since(at) > self.held_window_us()) {
-            self.outbox.streams.all.iter_mut().filter(|stream| stream.is_owing()).for_each(Stream::cancel);
-        }
         // A busy gateway gives each wire a turn only now and then. If it spent those on telling impatient peers what
         // they already know, none would get what it is waiting for.
         let is_due = |at: Option<Uptime>| at.is_some_and(|at| at <= cx.now);

@@ -5,6 +5,7 @@
 
 use crate::Uptime;
 use crate::node::link::Allowance;
+use crate::node::link::budget::pursuit::{self, Pursuit};
 use crate::node::link::budget::ration::pause_us;
 use crate::node::link::trickle::doubled;
 use crate::node::link::tuning::{FIRST_RATIONED_US, LONGEST_SILENCE_US, Timing};
@@ -26,6 +27,7 @@ pub struct Pace {
     tried_at: Uptime,
     /// What the last one cost.
     tried_bytes: usize,
+    pub pursuit: Pursuit,
     /// From 0 to 1. It keeps trucks that lost their gateway together from probing together.
     jitter: f64,
     /// Whether the next try need not wait.
@@ -39,6 +41,8 @@ pub enum Prospect {
     Answers { longest_us: u64 },
     /// It has left the last try unanswered, and may be back at any moment.
     Silent { holds_back: bool },
+    /// It has more to give, and a [`Pursuit`] pays for the tries.
+    Pursued,
 }
 
 impl Pace {
@@ -47,8 +51,8 @@ impl Pace {
     }
 
     pub fn count(&mut self, now: Uptime, bytes: usize, jitter: f64) {
-        *self =
-            Self { tries: self.tries.saturating_add(1), tried_at: now, tried_bytes: bytes, jitter, is_excused: false };
+        (self.tries, self.tried_at, self.tried_bytes) = (self.tries.saturating_add(1), now, bytes);
+        (self.jitter, self.is_excused) = (jitter, false);
     }
 
     /// Lets one try go at once, because something suggests that it will fare better.
@@ -70,15 +74,15 @@ impl Pace {
         let Some(times) = self.tries.checked_sub(QUICK_TRIES).filter(|_| !self.is_excused) else { return Uptime(0) };
         let affordable_us = allowance.probe_gap_us(self.tried_bytes).unwrap_or(LONGEST_SILENCE_US);
         let longest_us = match prospect {
-            Prospect::Answers { longest_us } => longest_us,
+            Prospect::Answers { longest_us } => longest_us.max(affordable_us),
             Prospect::Silent { holds_back: true } => {
                 doubled(FIRST_RATIONED_US, narrow(self.tries / PROBES_PER_DOUBLING), LONGEST_SILENCE_US)
+                    .max(affordable_us)
             }
-            Prospect::Silent { .. } => timing.longest_retry_us().max(PROBE_US),
+            Prospect::Silent { .. } => timing.longest_retry_us().max(PROBE_US).max(affordable_us),
+            Prospect::Pursued => timing.longest_retry_us().max(pursuit::PAUSE_US),
         };
-        self.tried_at
-            + (pause_us(timing, narrow(times), longest_us.max(affordable_us)) as f64 * (0.75 + self.jitter / 2.0))
-                as u64
+        self.tried_at + (pause_us(timing, narrow(times), longest_us) as f64 * (0.75 + self.jitter / 2.0)) as u64
     }
 }
 

@@ -46,9 +46,9 @@ impl Pages {
         }
     }
 
-    /// Has every page sent without a pause.
-    pub fn sweep(&mut self, catalog: &Catalog, mtu: usize) {
-        self.unswept = advert::pages(catalog, room(mtu));
+    /// Has every page sent without a pause. The contact may end first, so each sweep starts elsewhere.
+    pub fn sweep(&mut self, catalog: &Catalog, mtu: usize, rng: &mut Rng) {
+        (self.last, self.unswept) = (rng.u32(..).into(), advert::pages(catalog, room(mtu)));
     }
 
     /// Has the page go next whose class names the payload.

@@ -69,7 +69,7 @@ impl Peer {
             None if self.timers.timing.permits_report(allowance) => Some(purpose),
             _ => self.admits(allowance, purpose).then_some(purpose),
         };
-        let is_retry = self.is_paced() && (self.pace.is_retrying() || self.is_silent());
+        let is_retry = self.is_paced() && (self.pace.is_retrying() || self.is_silent()) && !self.is_pursuing(allowance);
         // A turn that is kept for urgent frames is not for a probe.
         let may_probe = own.is_some() || (self.theirs.is_none() && self.own.holds_back);
         let probe = allowance.probe_us_per_byte.filter(|_| may_probe).map(|_| Traffic::Probe);
@@ -77,11 +77,18 @@ impl Peer {
         if is_retry { probe.or(own.filter(|_| self.need == Some(Priority::Urgent))) } else { own.or(probe) }
     }
 
+    /// Whether a peer that has given urgent data has left with more to give, and the reserve still pays for looking for it.
+    fn is_pursuing(&self, allowance: Allowance) -> bool {
+        let has_more = (self.need == Some(Priority::Urgent) && self.unanswered > 0) || self.may_lack();
+        has_more && self.has_given_urgent && self.pace.pursuit.is_affordable(allowance, self.best_bytes)
+    }
+
     fn paced_until(&self, allowance: Allowance) -> Uptime {
         let holds_back = self.is_peer_holding_back();
         // Two ends that answer each other and still disagree never will agree.
         let is_hopeless = self.is_held() && self.need != Some(Priority::Urgent);
         let prospect = match self.unanswered {
+            _ if self.is_pursuing(allowance) => Prospect::Pursued,
             0 => Prospect::Answers { longest_us: if is_hopeless { LONGEST_NOTICE_US } else { LONGEST_SILENCE_US } },
             _ => Prospect::Silent { holds_back },
         };
@@ -120,15 +127,18 @@ impl Peer {
         // A reserve pays only for pages that may draw a revocation, or a later release that includes a withheld one.
         let (catalog, mtu) = (cx.view.catalog, self.timers.timing.config.mtu);
         let is_late_try = reason == Reason::Try && self.pace.tries() >= SHORT_TRIES;
-        if !self.may_lack() {
+        // A search would take a short contact from the revocation that has been found already.
+        if !self.may_lack() || self.best.is_some_and(|best| self.requests.may_come(cx.view, best, &self.timers.timing))
+        {
             self.pages.stop();
-            let is_withheld = |id: &PayloadId| is_late_try && is_heard && !self.requests.has_brought(*id);
+            let is_withheld =
+                |id: &PayloadId| is_late_try && is_heard && !self.may_lack() && !self.requests.has_brought(*id);
             let withheld = self.best.filter(is_withheld).filter(|_| !self.is_consistent);
             return withheld.inspect(|id| self.pages.turn_to(catalog, *id, mtu)).is_some();
         }
-        let is_level = self.standing().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent);
-        if (is_level || is_late_try) && self.unanswered == 0 && reason != Reason::Notice && !self.pages.is_sweeping() {
-            self.pages.sweep(catalog, mtu);
+        let is_called_for = self.differs_below_newest() || is_late_try;
+        if is_called_for && self.unanswered == 0 && reason != Reason::Notice && !self.pages.is_sweeping() {
+            self.pages.sweep(catalog, mtu, &mut self.timers.rng);
         }
         self.pages.is_sweeping() && reason != Reason::Notice
     }
@@ -142,6 +152,7 @@ impl Peer {
             self.report.hurry(now, 0);
         }
         self.is_excused = false;
+        self.review_classes(cx);
         self.review_needs(cx);
         let may_try = payer.is_some() && self.report.is_due(now) && self.paced_until(cx.allowance) <= now;
         let is_try = due == Reason::Try || (due == Reason::Reply && may_try);
@@ -149,11 +160,17 @@ impl Peer {
         let (wants_reply, has_page) = (is_try && self.wants_reply(now), self.plan_page(cx, reason));
         let echo = self.theirs.map(|(theirs, at)| theirs.stamp.saturating_add(now.since(at)));
         let (stamp, rate_bps, mtu) = (now.since(self.opened_at), self.config.rate_bps, self.config.mtu as u32);
-        PeerState { stamp, echo, wants_reply, rate_bps, mtu, standing: self.own }.write(out);
+        PeerState { stamp, echo, wants_reply, rate_bps, mtu, standing: self.standing_to_say() }.write(out);
         // A peer that holds back answers a request for a revocation, or an advert that lacks one, but maybe nothing else.
         let lacks_urgent = self.may_lack() || self.need == Some(Priority::Urgent);
-        let is_bare = self.is_silent() && self.is_waiting() && !(lacks_urgent && self.pace.is_turn_to_ask());
+        let is_bare = self.is_silent()
+            && self.is_waiting()
+            && !(lacks_urgent && (self.pace.is_turn_to_ask() || self.is_pursuing(cx.allowance)));
         let mut requests = Vec::new();
+        if self.is_silent() {
+            self.requests.forgive();
+            self.fruitless = 0;
+        }
         if !is_bare {
             let inventory = has_page.then(|| self.pages.take(cx.view, timing.config.mtu));
             Advert { inventory, ..advert::compose(cx.view.catalog, [0; 2], draw) }.write(out);
@@ -164,6 +181,8 @@ impl Peer {
         self.asked_priority = requests.iter().map(|request| request.priority).max();
         (self.reply_at, self.reported_at, self.bytes_since_report) = (None, now, 0);
         (self.has_said_held, self.owes_receipt) = (self.own.holds_back, false);
+        self.inflow.confirm(now, &timing);
+        self.pace.pursuit.spend(out.len() + self.config.frame_overhead);
         self.outbox.charge_report(cx, &timing, out.len());
         let traffic = Traffic::of(self.asked_priority == Some(Priority::Urgent));
         let traffic = if self.is_held() { purpose.max(traffic) } else { traffic };

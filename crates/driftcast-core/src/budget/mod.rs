@@ -1,0 +1,410 @@
+//! A link's daily budget: token buckets that share one refill, with a reserve that only verified urgent data can use.
+//!
+//! The buckets' depths and a day's refill add up to the budget, so no 24 hours carry more. Each kind of traffic has a
+//! bucket of its own to fall back on, so no amount of one kind can stop another.
+
+mod known;
+mod saved;
+#[cfg(test)]
+mod tests;
+
+use self::known::Known;
+pub use self::saved::Saved;
+use crate::node::{Allowance, Node, Share, Traffic};
+use crate::{ClassName, Now, Uptime, Version};
+
+const DAY_US: f64 = 86_400e6;
+/// A wall clock that reads earlier than 2024 has never been set.
+const EARLIEST_WALL_MS: i64 = 1_704_067_200_000;
+/// Ordinary data waits until this much has come in, since a request for less would cost too much beside its answer.
+const RESUME_BYTES: f64 = 8_000.0;
+/// Spending is saved this share of the budget ahead, which is the most that a crash forfeits.
+const SAVED_AHEAD: f64 = 0.01;
+/// A small bucket's part of that is at most this share of its depth, and no more than it has paid since the start.
+const SMALL_SAVED_AHEAD: f64 = 0.05;
+/// The most time that steps of the wall clock are credited with, from one start to the next.
+const MOST_STOPPED_MS: i64 = 2 * 86_400_000;
+
+/// Pays for everything while it lasts. Only this bucket is ever deep in debt.
+const GENERAL: usize = 0;
+/// Then pays for the beacons and handshakes by which urgent releases are found.
+const UPKEEP: usize = 1;
+/// Then pays for urgent data.
+const RESERVE: usize = 2;
+/// Half of it is opened for each new urgent release or root. Otherwise a beam that repeats the last revocation, or a
+/// stranger who keeps asking for it, would leave nothing for the next.
+const SEALED: usize = 3;
+/// Revocations that are heard within this long have one share between them, for as long as it lasts.
+const SHARING_US: u64 = DAY_US as u64;
+/// Each bucket's depth, as a share of the budget.
+const DEPTHS: [f64; 4] = [0.15, 0.01, 0.07, 0.07];
+/// The part of the reserve's depth that is kept for payloads which it can finish. Larger ones still have its refill.
+const KEPT_SHARE: f64 = 0.75;
+/// No limit on what a refill adds to each bucket.
+const ANY: [f64; 4] = [f64::INFINITY; 4];
+/// The most that each of the two reserves takes of the refill. The general one gets the rest.
+const REFILL_SHARE: f64 = 0.1;
+/// Upkeep may take this much, since a small budget must still keep a peer's lease.
+const UPKEEP_REFILL_SHARE: f64 = 0.3;
+
+/// Probes take at most this share of the budget in a day, and the second share in a burst: under a quarter in all.
+const PROBE_SHARES: (f64, f64) = (0.2, 0.02);
+/// A pause after a probe is at most this many times that of their lasting pace.
+const SLOWEST_PROBES: f64 = 16.0;
+/// The part of the general bucket's depth that is kept for statements, and for payloads which it can finish.
+const SHORT_SHARE: f64 = 1.0 / 3.0;
+/// Below that, longer ones still have this share of the refill.
+const LONG_REFILL_SHARE: f64 = 0.6;
+/// The part of the reserve's depth that is kept for the device's own revocations.
+const OWN_SHARE: f64 = 0.5;
+
+/// What a link may still spend.
+#[derive(Clone, Debug)]
+pub struct Meter {
+    bytes_per_day: f64,
+    refill_bytes_per_day: f64,
+    frame_bytes: f64,
+    levels: [f64; 4],
+    /// Whether ordinary data is held back until the general bucket has [`RESUME_BYTES`].
+    is_holding_back: bool,
+    /// The part of the general bucket that long ordinary payloads may have, and whether they wait for it to be that much.
+    long_bytes: f64,
+    is_holding_long: bool,
+    /// What probes have lately taken. It is a limit, and the buckets still pay for them.
+    probed_bytes: f64,
+    /// What the general bucket held when saves began to fail.
+    set_aside_bytes: Option<f64>,
+    refilled_to: Uptime,
+    /// The wall-clock time that matches `refilled_to`, if the clock has ever been set.
+    wall_ms: Option<i64>,
+    /// See [`Saved::behind_ms`].
+    behind_ms: Option<i64>,
+    /// How much of the time that the driver was stopped may still be credited, once the wall clock reveals it.
+    stop_credit_ms: i64,
+    /// The least room that each bucket has had since the start. The time before it could have refilled no more.
+    stop_room_bytes: [f64; 4],
+    known: Known,
+    /// The part of the sealed bucket that is open, and when its lowest version was heard.
+    share: Share,
+    shared_since: Uptime,
+    /// Spent or refilled since the last [`Meter::take_save`], or infinite if a save is due for another reason.
+    unsaved_bytes: f64,
+    /// What each bucket has paid since the start, and how far that may go before a save is due.
+    paid_bytes: [f64; 4],
+    saved_to_bytes: [f64; 4],
+}
+
+impl Saved {
+    /// The state after ordinary spending of so many bytes, so many milliseconds before `wall_ms`, oldest first.
+    pub fn after_spending(bytes_per_day: u64, wall_ms: i64, spending: impl IntoIterator<Item = (u64, u64)>) -> Self {
+        let mut meter = Meter::new(bytes_per_day, 0, Self::default(), Now::default());
+        let mut last_age_ms = u64::MAX;
+        for (age_ms, bytes) in spending.into_iter().chain([(0, 0)]) {
+            meter.refill(last_age_ms.saturating_sub(age_ms) as f64 * 1e3, ANY);
+            meter.take(GENERAL, bytes as f64);
+            last_age_ms = age_ms;
+        }
+        Self { wall_ms: (wall_ms >= EARLIEST_WALL_MS).then_some(wall_ms), ..meter.save() }
+    }
+}
+
+impl Meter {
+    /// `frame_bytes` is the cost of the link's largest frame. A link that has never been used starts from
+    /// `Saved::default()`.
+    pub fn new(bytes_per_day: u64, frame_bytes: usize, saved: Saved, now: Now) -> Self {
+        let day = bytes_per_day as f64;
+        let mut meter = Self {
+            bytes_per_day: day,
+            refill_bytes_per_day: 0.0,
+            levels: std::array::from_fn(|bucket| {
+                (DEPTHS[bucket] * day - saved.deficits[bucket] as f64).clamp(-day, day)
+            }),
+            frame_bytes: 0.0,
+            is_holding_back: true,
+            long_bytes: 0.0,
+            is_holding_long: true,
+            probed_bytes: (saved.probed_bytes as f64).min(PROBE_SHARES.1 * day),
+            set_aside_bytes: None,
+            refilled_to: now.uptime,
+            wall_ms: saved.wall_ms,
+            behind_ms: saved.behind_ms,
+            stop_credit_ms: MOST_STOPPED_MS,
+            stop_room_bytes: saved.deficits.map(|deficit| deficit as f64),
+            known: Known::new(saved.urgent_versions, saved.highest),
+            share: saved.shares[1],
+            shared_since: now.uptime,
+            unsaved_bytes: f64::INFINITY,
+            paid_bytes: [0.0; 4],
+            saved_to_bytes: [0.0; 4],
+        };
+        // The budget may have been lowered.
+        meter.share.bytes = meter.share.bytes.min(meter.levels[SEALED] as u64);
+        meter.fit(frame_bytes);
+        meter.advance(now);
+        meter
+    }
+
+    /// Allows for frames that cost this much, if they are larger than the meter knew of.
+    pub fn fit(&mut self, frame_bytes: usize) {
+        self.frame_bytes = self.frame_bytes.max(frame_bytes as f64);
+        // A frame's size is known only once it is made, so each of three buckets can be overdrawn by one.
+        let refill = self.bytes_per_day * (1.0 - DEPTHS.iter().sum::<f64>()) - 3.0 * self.frame_bytes;
+        self.refill_bytes_per_day = refill.max(self.bytes_per_day / 4.0);
+    }
+
+    /// Refills up to `now`. Call it before anything else, and every second or so while [`Self::is_holding_back`].
+    ///
+    /// Uptime drives the refill. Only the wall clock knows how long the driver was stopped, and it may be set long
+    /// after the start, so its forward steps count too: until it is trusted, for two days in all, and only
+    /// against what was spent before the start.
+    pub fn advance(&mut self, now: Now) {
+        let elapsed_ms = now.uptime.since(self.refilled_to) / 1_000;
+        self.refilled_to = self.refilled_to + elapsed_ms * 1_000;
+        self.count_time(elapsed_ms as i64, ANY);
+        if now.wall_ms < EARLIEST_WALL_MS {
+            return;
+        }
+        let is_behind = self.wall_ms.is_some_and(|wall_ms| wall_ms.saturating_sub(now.wall_ms) > MOST_STOPPED_MS);
+        let expected_ms = if is_behind { self.behind_ms } else { self.wall_ms };
+        let stopped_ms = now.wall_ms.saturating_sub(expected_ms.unwrap_or(now.wall_ms)).clamp(0, self.stop_credit_ms);
+        self.stop_credit_ms -= stopped_ms;
+        self.count_time(stopped_ms, self.stop_room_bytes);
+        if now.wall_trusted {
+            (self.wall_ms, self.behind_ms, self.stop_credit_ms) = (Some(now.wall_ms), None, 0);
+        } else {
+            // A clock that is behind must not earn the same time again when it is put right.
+            let mark_ms = if is_behind { &mut self.behind_ms } else { &mut self.wall_ms };
+            *mark_ms = Some(now.wall_ms).max(*mark_ms);
+        }
+    }
+
+    fn count_time(&mut self, elapsed_ms: i64, most_bytes: [f64; 4]) {
+        self.wall_ms.iter_mut().chain(&mut self.behind_ms).for_each(|ms| *ms = ms.saturating_add(elapsed_ms));
+        self.refill(elapsed_ms as f64 * 1e3, most_bytes);
+    }
+
+    /// Opens a share of the sealed bucket if the node has verified a new root or urgent version.
+    pub fn follow(&mut self, node: &Node) {
+        let root = Some(node.trust().epoch()).filter(|epoch| *epoch > 1).map(|epoch| (None, Version::new(epoch, 0)));
+        self.note_urgent(|| node.newest_releases().map(|release| (Some(&release.class), release.urgent)).chain(root));
+    }
+
+    fn note_urgent<'a, I: Iterator<Item = (Option<&'a ClassName>, Version)>>(&mut self, all: impl Fn() -> I) {
+        let Some(news) = self.known.take_news(all, self.share.from) else { return };
+        self.unsaved_bytes = f64::INFINITY;
+        for version in news {
+            // What is left of the last share is added to the new one only as far as the reserve has been needed.
+            let left_bytes = self.share.bytes.min(self.room(RESERVE) as u64);
+            let is_shared =
+                self.share.bytes as f64 > self.frame_bytes && self.refilled_to.since(self.shared_since) < SHARING_US;
+            if !is_shared {
+                (self.share.from, self.shared_since) = (version, self.refilled_to);
+            }
+            self.share =
+                Share { from: version.min(self.share.from), bytes: (self.levels[SEALED] as u64 + left_bytes) / 2 };
+        }
+    }
+
+    /// Lets the share make up what the reserve lacks of `bytes`. Returns what the reserve then holds.
+    fn draw(&mut self, bytes: usize) -> f64 {
+        let drawn = ((bytes as f64 - self.levels[RESERVE]).ceil() as u64).min(self.share.bytes);
+        self.share.bytes -= drawn;
+        self.levels[SEALED] -= drawn as f64;
+        self.levels[RESERVE] += drawn as f64;
+        self.levels[RESERVE]
+    }
+
+    /// Charges a frame that is about to leave. If it returns false, nothing pays for the frame, and it must be dropped.
+    #[must_use]
+    pub fn send(&mut self, bytes: usize, traffic: Traffic) -> bool {
+        if traffic == Traffic::Probe {
+            if self.probe_bytes() <= 0.0 {
+                return false;
+            }
+            self.probed_bytes += bytes as f64;
+        }
+        let is_reserves = traffic == Traffic::Urgent || (traffic == Traffic::Probe && self.is_upkeep_scarce());
+        let fallback = if is_reserves { RESERVE } else { UPKEEP };
+        let bucket = if self.is_holding_back { fallback } else { GENERAL };
+        let is_covered = if bucket == RESERVE { self.draw(bytes) } else { self.levels[bucket] } > 0.0;
+        if is_covered {
+            self.take(bucket, bytes as f64);
+        }
+        is_covered
+    }
+
+    /// Charges a frame that has arrived, on a link that is billed both ways. Nobody can be stopped from sending, so
+    /// whatever is not urgent data delays only ordinary data.
+    pub fn receive(&mut self, bytes: usize, traffic: Traffic) {
+        let reserved = if traffic == Traffic::Urgent && self.is_holding_back {
+            self.draw(bytes).clamp(0.0, bytes as f64)
+        } else {
+            0.0
+        };
+        self.take(RESERVE, reserved);
+        self.take(GENERAL, bytes as f64 - reserved);
+    }
+
+    /// Takes whether saves succeed. While they do not, each restart would find the same level again, so ordinary data
+    /// has only what has come in since.
+    pub fn note_saving(&mut self, succeeds: bool) {
+        if !succeeds && self.set_aside_bytes.is_none() {
+            self.set_aside_bytes = Some(self.levels[GENERAL].max(0.0));
+            (self.levels[GENERAL], self.is_holding_back) = (self.levels[GENERAL].min(0.0), true);
+        } else if let Some(bytes) = self.set_aside_bytes.take_if(|_| succeeds) {
+            self.levels[GENERAL] += bytes.min(self.room(GENERAL));
+            self.refill(0.0, ANY);
+        }
+    }
+
+    /// Whether ordinary data must wait.
+    pub fn is_holding_back(&self) -> bool {
+        self.is_holding_back
+    }
+
+    /// What may cross at once. A bucket that is not empty pays for a whole frame.
+    pub fn allowance(&self) -> Allowance {
+        let bytes = |level: f64| if level > 0.0 { level.max(self.frame_bytes) as u64 } else { 0 };
+        let ordinary_bytes = if self.is_holding_back { 0 } else { bytes(self.levels[GENERAL]) };
+        let upkeep_bytes = self.is_holding_back.then(|| bytes(self.levels[UPKEEP]));
+        let reserve_bytes = bytes(self.levels[RESERVE] + self.share.bytes as f64);
+        let kept_bytes = reserve_bytes.saturating_sub(bytes(self.unkept_bytes()));
+        let long_bytes = if self.is_holding_long || self.is_holding_back {
+            0
+        } else {
+            bytes(self.long_bytes.min(self.levels[GENERAL]))
+        };
+        let spare_bytes = reserve_bytes.saturating_sub((OWN_SHARE * self.depth(RESERVE)) as u64);
+        // Probes go at twice their lasting pace while their burst is whole, and ever more slowly as it is used.
+        let (lasting, burst) = (PROBE_SHARES.0 * self.bytes_per_day, PROBE_SHARES.1 * self.bytes_per_day);
+        let left_bytes = Some(self.probe_bytes()).filter(|bytes| *bytes > 0.0);
+        let probe_us_per_byte =
+            left_bytes.map(|left| (DAY_US / lasting * (burst / 2.0 / left).min(SLOWEST_PROBES)) as u64);
+        let urgent_bytes = ordinary_bytes + reserve_bytes;
+        Allowance {
+            ordinary_bytes,
+            urgent_bytes,
+            upkeep_bytes,
+            is_upkeep_scarce: self.is_upkeep_scarce(),
+            share: self.share,
+            kept_bytes,
+            long_bytes,
+            spare_bytes,
+            probe_us_per_byte,
+        }
+    }
+
+    /// What the reserve holds beyond what is kept for payloads which it can finish.
+    fn unkept_bytes(&self) -> f64 {
+        self.levels[RESERVE] - KEPT_SHARE * self.depth(RESERVE)
+    }
+
+    /// What probes may take at once. They leave the last of the upkeep to handshakes, and the reserve what it keeps.
+    fn probe_bytes(&self) -> f64 {
+        let general_bytes = if self.is_holding_back { 0.0 } else { self.levels[GENERAL] };
+        let upkeep_bytes = self.levels[UPKEEP] - self.depth(UPKEEP) / 4.0;
+        let payable_bytes = general_bytes + upkeep_bytes.max(0.0) + self.unkept_bytes().max(0.0);
+        payable_bytes.min(PROBE_SHARES.1 * self.bytes_per_day - self.probed_bytes)
+    }
+
+    /// Whether handshakes should be rationed, so that no one stranger takes the last of them.
+    pub fn is_upkeep_low(&self) -> bool {
+        self.is_holding_back && self.levels[UPKEEP] < self.room(UPKEEP)
+    }
+
+    /// Whether the rest of the upkeep should be kept for new contacts.
+    pub fn is_upkeep_scarce(&self) -> bool {
+        self.is_holding_back && 3.0 * self.levels[UPKEEP] < self.room(UPKEEP)
+    }
+
+    /// The most that the next 24 hours could carry.
+    pub fn left_bytes(&self) -> u64 {
+        (self.bytes_per_day - (0..DEPTHS.len()).map(|bucket| self.room(bucket)).sum::<f64>()).round() as u64
+    }
+
+    /// The shortest time between messages of `bytes` each that the upkeep bucket could pay for without end.
+    pub fn upkeep_interval_us(&self, bytes: usize) -> u64 {
+        (bytes as f64 / (self.refill_bytes_per_day * REFILL_SHARE) * DAY_US) as u64
+    }
+
+    /// What to write down now, if anything. It is ahead of the spending, and the next one comes when half of that
+    /// lead is used, so the driver can write in the background.
+    pub fn take_save(&mut self) -> Option<Saved> {
+        let ahead = self.bytes_per_day * SAVED_AHEAD;
+        let is_covered = |bucket: usize| self.paid_bytes[bucket] <= self.saved_to_bytes[bucket];
+        if self.unsaved_bytes < ahead / 2.0 && is_covered(UPKEEP) && is_covered(RESERVE) {
+            return None;
+        }
+        self.unsaved_bytes = 0.0;
+        let mut saved = self.save();
+        saved.deficits[GENERAL] += ahead as i64;
+        // A debt in the general bucket stops neither of these.
+        for (bucket, opened_bytes) in [(UPKEEP, 0), (RESERVE, self.share.bytes)] {
+            let lead = self.paid_bytes[bucket].min(SMALL_SAVED_AHEAD * DEPTHS[bucket] * self.bytes_per_day);
+            self.saved_to_bytes[bucket] = self.paid_bytes[bucket] + lead / 2.0;
+            // More would be a debt after a crash, which the next revocation's share would pay. The general bucket bears it.
+            let lead = lead.min((self.levels[bucket] + opened_bytes as f64).max(0.0));
+            saved.deficits[bucket] += lead as i64;
+            saved.deficits[GENERAL] -= lead as i64;
+        }
+        Some(saved)
+    }
+
+    /// The exact state, for a clean stop.
+    pub fn save(&self) -> Saved {
+        let mut deficits = std::array::from_fn(|bucket| self.room(bucket).ceil() as i64);
+        deficits[GENERAL] -= self.set_aside_bytes.unwrap_or(0.0).min(self.room(GENERAL)) as i64;
+        Saved {
+            wall_ms: self.wall_ms,
+            behind_ms: self.behind_ms,
+            deficits,
+            urgent_versions: self.known.sum,
+            shares: [Share::NONE, self.share],
+            highest: self.known.to_save(),
+            probed_bytes: self.probed_bytes as u64,
+        }
+    }
+
+    fn depth(&self, bucket: usize) -> f64 {
+        DEPTHS[bucket] * self.bytes_per_day
+    }
+
+    fn room(&self, bucket: usize) -> f64 {
+        self.depth(bucket) - self.levels[bucket]
+    }
+
+    /// A debt stops growing at a day's refill, so that a flood's effect ends, and a flood does not wear the flash.
+    fn take(&mut self, bucket: usize, bytes: f64) {
+        let taken = bytes.min(self.levels[bucket] + self.refill_bytes_per_day).max(0.0);
+        self.levels[bucket] -= taken;
+        self.unsaved_bytes += taken;
+        self.paid_bytes[bucket] += taken;
+        self.is_holding_back |= self.levels[GENERAL] <= 0.0;
+        let left_bytes = self.long_bytes - if bucket == GENERAL && !self.is_holding_long { taken } else { 0.0 };
+        self.long_bytes = left_bytes.max(0.0);
+        self.is_holding_long |= self.long_bytes < self.frame_bytes;
+    }
+
+    fn refill(&mut self, elapsed_us: f64, mut most_bytes: [f64; 4]) {
+        let income = self.refill_bytes_per_day * elapsed_us / DAY_US;
+        let mut left = income;
+        let shares = [(SEALED, REFILL_SHARE), (RESERVE, REFILL_SHARE), (UPKEEP, UPKEEP_REFILL_SHARE)];
+        let shares = shares.map(|(bucket, share)| (bucket, income * share));
+        let overflow = [GENERAL, SEALED, RESERVE, UPKEEP].map(|bucket| (bucket, income));
+        for (bucket, most) in shares.into_iter().chain(overflow) {
+            let added = self.room(bucket).min(most).min(most_bytes[bucket]).min(left).max(0.0);
+            self.levels[bucket] += added;
+            most_bytes[bucket] -= added;
+            self.stop_room_bytes[bucket] = self.stop_room_bytes[bucket].min(most_bytes[bucket]).min(self.room(bucket));
+            left -= added;
+            self.unsaved_bytes += added;
+        }
+        self.probed_bytes = (self.probed_bytes - PROBE_SHARES.0 * self.bytes_per_day * elapsed_us / DAY_US).max(0.0);
+        let resume_bytes = RESUME_BYTES.min(self.depth(GENERAL) / 4.0);
+        self.is_holding_back &= self.levels[GENERAL] < resume_bytes;
+        // Long payloads are also sure of a part of the refill, or short messages could starve them.
+        let sure_bytes = (self.long_bytes + income * LONG_REFILL_SHARE).min(resume_bytes);
+        self.long_bytes = sure_bytes.max(self.levels[GENERAL] - SHORT_SHARE * self.depth(GENERAL)).max(0.0);
+        self.is_holding_long &= self.long_bytes < resume_bytes;
+    }
+}

@@ -1,0 +1,38 @@
+//! What a budget's file holds.
+
+use serde::{Deserialize, Serialize};
+
+use crate::node::Share;
+use crate::{ClassId, Version};
+
+/// A meter as it is kept across restarts.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    /// When it was saved, if the wall clock had been set.
+    pub wall_ms: Option<i64>,
+    /// The same by a clock that has been seen days behind that one. Either may be right, so time counts by both.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub behind_ms: Option<i64>,
+    /// How far each bucket is below its depth, so that a new budget takes over the old one's spending.
+    pub deficits: [i64; 4],
+    /// The wrapping sum of the urgent versions that have already opened the sealed bucket.
+    pub urgent_versions: u64,
+    /// What they have left of it is the second. Only earlier releases wrote a first, which is part of the reserve.
+    #[serde(default, skip_serializing_if = "are_empty")]
+    pub shares: [Share; 2],
+    /// The highest of those versions, each with its class unless it is the roots'.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub highest: Vec<(Option<ClassId>, Version)>,
+    /// What probes have lately taken.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub probed_bytes: u64,
+}
+
+/// A file's checksum covers the state as it is written again, so a field that it lacks must stay out.
+fn is_zero(bytes: &u64) -> bool {
+    *bytes == 0
+}
+
+fn are_empty(shares: &[Share; 2]) -> bool {
+    *shares == [Share::NONE; 2]
+}

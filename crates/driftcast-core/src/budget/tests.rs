@@ -1,0 +1,290 @@
+use proptest::prelude::*;
+
+use super::known::SAVED_CLASSES;
+use super::*;
+
+const BUDGET: u64 = 1_000_000;
+const FRAME: usize = 500;
+const TODAY_MS: i64 = 1_800_000_000_000;
+const DAY_S: u64 = 86_400;
+
+fn at(uptime_s: u64, wall_ms: i64) -> Now {
+    Now { uptime: Uptime(uptime_s * 1_000_000), wall_ms, wall_trusted: false }
+}
+
+fn after(seconds: u64) -> Now {
+    at(seconds, TODAY_MS + seconds as i64 * 1_000)
+}
+
+fn fresh() -> Meter {
+    Meter::new(BUDGET, FRAME, Saved::default(), after(0))
+}
+
+fn revoke(meter: &mut Meter, version: u64) {
+    meter.note_urgent(|| [(None, Version(version))].into_iter());
+}
+
+fn note(meter: &mut Meter, versions: &[u64]) {
+    let classes: Vec<ClassName> = (0..versions.len()).map(|n| format!("zone{n}").parse().unwrap()).collect();
+    meter.note_urgent(|| classes.iter().map(Some).zip(versions.iter().copied().map(Version)));
+}
+
+#[test]
+fn revocations_that_came_while_the_link_was_stopped_get_the_shares_that_they_would_have_had() {
+    // What the link first held, what it held when it stopped, and what it holds at its start.
+    let cases =
+        [[[1, 2], [3, 2], [4, 5]], [[1, 2], [1, 2], [3, 4]], [[1, 2], [1, 4], [3, 4]], [[0, 2], [0, 4], [3, 4]]];
+    for (versions, others) in cases.into_iter().flat_map(|case| [(case, 0), (case, 2 * SAVED_CLASSES as u64)]) {
+        let [first, last, new] = versions.map(|two| {
+            Vec::from_iter((1..=others).chain(two.map(|version| if version == 0 { 0 } else { others + version })))
+        });
+        let mut running = fresh();
+        note(&mut running, &first);
+        note(&mut running, &last);
+        drain(&mut running, Traffic::Ordinary);
+        drain(&mut running, Traffic::Urgent);
+        let stopped_at_once = Meter::new(BUDGET, FRAME, running.save(), after(0));
+        let mut started = Meter::new(BUDGET, FRAME, stopped_at_once.save(), after(0));
+        note(&mut running, &new);
+        note(&mut started, &new);
+        assert_eq!(started.share, running.share, "{versions:?}, {others}");
+        let lowest = new.iter().filter(|version| !last.contains(version)).min().unwrap();
+        assert!(started.share.bytes > 8_000 && started.share.from == Version(*lowest), "{:?}", started.share);
+    }
+}
+
+#[test]
+fn a_state_that_lists_no_versions_takes_those_above_the_last_share_for_news() {
+    let mut meter = fresh();
+    note(&mut meter, &[1, 2, 3]);
+    note(&mut meter, &[1, 2, 4]);
+    drain(&mut meter, Traffic::Ordinary);
+    drain(&mut meter, Traffic::Urgent);
+    let mut meter = Meter::new(BUDGET, FRAME, Saved { highest: Vec::new(), ..meter.save() }, after(0));
+    note(&mut meter, &[5, 6, 4]);
+    assert!(meter.share.from == Version(5) && meter.share.bytes > 8_000, "{:?}", meter.share);
+}
+
+#[test]
+fn revocations_of_one_day_have_one_share_until_it_is_spent() {
+    let mut meter = fresh();
+    [[1, 2], [3, 2], [3, 4]].iter().for_each(|versions| note(&mut meter, versions));
+    assert_eq!(meter.share, Share { from: Version(3), bytes: 35_000 });
+    meter.advance(after(DAY_S));
+    note(&mut meter, &[5, 4]);
+    assert_eq!(meter.share, Share { from: Version(5), bytes: 35_000 });
+    drain(&mut meter, Traffic::Urgent);
+    note(&mut meter, &[5, 6]);
+    assert_eq!(meter.share, Share { from: Version(6), bytes: 17_500 });
+}
+
+#[test]
+fn a_state_with_two_shares_keeps_its_bytes() {
+    let shares = [Share { from: Version(3), bytes: 20_000 }, Share { from: Version(4), bytes: 10_000 }];
+    let saved = Saved { deficits: [150_000, 0, 50_000, 50_000], shares, ..Saved::default() };
+    assert_eq!(Meter::new(BUDGET, FRAME, saved, after(0)).allowance().urgent_bytes, 30_000);
+}
+
+/// Sends for as long as the meter allows, and returns the bytes.
+fn drain(meter: &mut Meter, traffic: Traffic) -> u64 {
+    std::iter::repeat_n(FRAME as u64, 1_000_000).take_while(|_| meter.send(FRAME, traffic)).sum()
+}
+
+#[test]
+fn nothing_but_urgent_data_can_spend_the_reserve() {
+    let mut meter = fresh();
+    assert_eq!(drain(&mut meter, Traffic::Ordinary), 160_000);
+    meter.receive(50_000_000, Traffic::Ordinary);
+    for _ in 0..200 {
+        let saved = meter.take_save().unwrap();
+        meter = Meter::new(BUDGET, FRAME, saved, after(0));
+    }
+    assert_eq!((meter.allowance().ordinary_bytes, meter.left_bytes()), (0, 0));
+    assert!((69_500..=70_500).contains(&drain(&mut meter, Traffic::Urgent)));
+}
+
+#[test]
+fn repeating_the_last_revocation_leaves_something_for_each_next_one() {
+    let mut meter = fresh();
+    revoke(&mut meter, 0);
+    for hour in 1..100 {
+        for minute in 0..60 {
+            meter.advance(after(hour * 3_600 + minute * 60));
+            drain(&mut meter, Traffic::Urgent);
+        }
+        revoke(&mut meter, hour);
+        assert!(meter.allowance().urgent_bytes > 2_000, "{hour}: {meter:?}");
+        drain(&mut meter, Traffic::Urgent);
+        meter = Meter::new(BUDGET, FRAME, meter.save(), after(hour * 3_600 + 3_540));
+        revoke(&mut meter, hour);
+        assert_eq!(meter.allowance().urgent_bytes - meter.allowance().ordinary_bytes, 0, "a restart opens nothing");
+    }
+}
+
+#[test]
+fn ordinary_data_flows_every_hour_beside_endless_urgent_data() {
+    let mut meter = fresh();
+    for hour in 0..72 {
+        let mut ordinary_bytes = 0;
+        for minute in 0..60 {
+            meter.advance(after(hour * 3_600 + minute * 60));
+            while meter.allowance().ordinary_bytes > 0 && meter.send(FRAME, Traffic::Ordinary) {
+                ordinary_bytes += FRAME;
+            }
+            drain(&mut meter, Traffic::Urgent);
+        }
+        assert!(ordinary_bytes >= 16_000, "{hour}: {ordinary_bytes}");
+    }
+}
+
+#[test]
+fn the_time_stopped_is_credited_when_a_clock_that_booted_at_1970_is_set() {
+    let mut meter = fresh();
+    drain(&mut meter, Traffic::Ordinary);
+    // A boot that never learns the time must not forget when the spending happened.
+    let saved = Meter::new(BUDGET, FRAME, meter.save(), at(0, 5_000)).save();
+    let mut meter = Meter::new(BUDGET, FRAME, saved, at(0, 5_000));
+    assert_eq!(meter.left_bytes(), 840_000);
+    meter.advance(at(1, TODAY_MS + 3 * 86_400_000));
+    assert_eq!(meter.left_bytes(), BUDGET);
+}
+
+#[test]
+fn a_clock_that_is_set_again_at_each_boot_refills_nothing() {
+    for boot_ms in [5_000, TODAY_MS - 365 * 86_400_000] {
+        let mut meter = fresh();
+        drain(&mut meter, Traffic::Ordinary);
+        for _ in 0..5 {
+            meter = Meter::new(BUDGET, FRAME, meter.save(), at(0, boot_ms));
+            meter.advance(after(0));
+        }
+        assert_eq!(meter.left_bytes(), 840_000);
+    }
+}
+
+#[test]
+fn a_trusted_clock_ends_the_credit_for_steps_and_corrects_a_date_in_the_future() {
+    let trusted = |now| Now { wall_trusted: true, ..now };
+    let mut meter = Meter::new(BUDGET, FRAME, Saved::default(), at(0, 2 * TODAY_MS));
+    meter.advance(trusted(after(0)));
+    drain(&mut meter, Traffic::Ordinary);
+    let saved = meter.save();
+    meter.advance(at(0, 2 * TODAY_MS));
+    assert_eq!(meter.left_bytes(), 840_000);
+    assert_eq!(Meter::new(BUDGET, FRAME, saved, after(DAY_S)).left_bytes(), BUDGET);
+}
+
+#[test]
+fn a_date_far_ahead_does_not_end_the_credit_for_time_stopped() {
+    for is_righted_before_the_stop in [true, false] {
+        let mut meter = fresh();
+        meter.advance(at(0, after(365 * DAY_S).wall_ms));
+        if is_righted_before_the_stop {
+            meter.advance(after(0));
+        }
+        for day in [3, 6, 9] {
+            drain(&mut meter, Traffic::Ordinary);
+            meter = Meter::new(BUDGET, FRAME, meter.save(), after(day * DAY_S));
+            assert!(meter.left_bytes() == BUDGET || (day == 3 && !is_righted_before_the_stop), "day {day}");
+        }
+        drain(&mut meter, Traffic::Ordinary);
+        assert_eq!(Meter::new(BUDGET, FRAME, meter.save(), after(9 * DAY_S)).left_bytes(), 840_000);
+    }
+}
+
+#[test]
+fn crashes_neither_refill_the_small_buckets_nor_empty_them_much_faster() {
+    for (traffic, depth_bytes) in [(Traffic::Urgent, 70_000), (Traffic::Ordinary, 10_000)] {
+        let (mut meter, mut sent_bytes) = (fresh(), 0);
+        meter.receive(200_000, Traffic::Ordinary);
+        let mut on_disk = meter.save();
+        for _crash in 0..400 {
+            meter = Meter::new(BUDGET, FRAME, on_disk.clone(), after(0));
+            on_disk = meter.take_save().unwrap();
+            sent_bytes += if meter.send(FRAME, traffic) { FRAME } else { 0 };
+            on_disk = meter.take_save().unwrap_or(on_disk);
+        }
+        assert!((depth_bytes / 2..=depth_bytes).contains(&sent_bytes), "{traffic:?}: {sent_bytes}");
+    }
+}
+
+#[test]
+fn restarts_that_find_nothing_saved_give_ordinary_data_only_the_refill() {
+    let mut meter = fresh();
+    meter.note_saving(false);
+    assert_eq!((meter.allowance().ordinary_bytes, meter.save()), (0, fresh().save()));
+    meter.advance(after(3_600));
+    assert!((29_000..30_000).contains(&meter.allowance().ordinary_bytes));
+    meter.note_saving(true);
+    assert_eq!(meter.allowance().ordinary_bytes, 150_000);
+}
+
+#[test]
+fn a_step_of_the_clock_makes_up_only_for_what_was_spent_before_the_start() {
+    let mut meter = fresh();
+    drain(&mut meter, Traffic::Ordinary);
+    for (saved, hours) in [(Saved::default(), 0), (meter.save(), 24)] {
+        let mut meter = Meter::new(BUDGET, FRAME, saved, after(0));
+        meter.advance(after(hours * 3_600));
+        drain(&mut meter, Traffic::Ordinary);
+        meter.advance(at(hours * 3_600, after(3 * DAY_S).wall_ms));
+        assert_eq!(meter.left_bytes(), 840_000);
+    }
+}
+
+/// The bytes of a day's probes to so many silent peers, each at the pace that the allowance gives, and the fewest to one.
+fn probe_for_a_day(meter: &mut Meter, peers: usize) -> (u64, u64) {
+    let (mut probed_s, mut bytes) = (vec![0; peers], vec![0; peers]);
+    for now_s in 0..DAY_S {
+        meter.advance(after(now_s));
+        for peer in 0..peers {
+            let gap_us = meter.allowance().probe_gap_us(60);
+            if gap_us.is_some_and(|gap_us| (now_s - probed_s[peer]) * 1_000_000 >= gap_us) {
+                assert!(meter.send(60, Traffic::Probe));
+                (probed_s[peer], bytes[peer]) = (now_s, bytes[peer] + 60);
+            }
+        }
+    }
+    (bytes.iter().sum(), bytes.into_iter().min().unwrap())
+}
+
+#[test]
+fn silent_peers_share_a_quarter_of_the_budget_and_leave_the_reserve_what_it_keeps() {
+    for (peers, junk_bytes) in [(1, 0), (2, 0), (8, 0), (1, 900_000), (8, 900_000)] {
+        let mut meter = fresh();
+        meter.receive(junk_bytes, Traffic::Ordinary);
+        let (all_bytes, least_bytes) = probe_for_a_day(&mut meter, peers);
+        assert!((BUDGET / 6..BUDGET / 4).contains(&all_bytes), "{peers} peers: {all_bytes}");
+        assert!(least_bytes > all_bytes / peers as u64 * 9 / 10, "{peers} peers: {least_bytes}");
+        drain(&mut meter, Traffic::Probe);
+        assert!(meter.levels[RESERVE] > 52_000.0 && meter.levels[UPKEEP] > 2_000.0, "{meter:?}");
+        let mut started = Meter::new(BUDGET, FRAME, meter.save(), after(DAY_S));
+        assert!(drain(&mut started, Traffic::Probe) <= FRAME as u64, "a restart gives no new burst");
+    }
+}
+
+proptest! {
+    #[test]
+    fn no_24_hours_carry_more_than_the_budget_whatever_crashes(
+        steps in proptest::collection::vec((0..20_000u64, any::<bool>(), 0..8u8), 1..60),
+    ) {
+        let (mut meter, mut clock_s, mut on_disk) = (fresh(), 0, Saved::default());
+        let mut sent: Vec<(u64, u64)> = Vec::new();
+        for (pause_s, is_urgent, event) in steps {
+            let traffic = Traffic::of(is_urgent);
+            clock_s += pause_s;
+            match event {
+                0 => meter = Meter::new(BUDGET, FRAME, on_disk.clone(), after(clock_s)),
+                1 => revoke(&mut meter, clock_s),
+                _ => {}
+            }
+            meter.advance(after(clock_s));
+            while meter.send(FRAME, traffic) {
+                on_disk = meter.take_save().unwrap_or(on_disk);
+                sent.push((clock_s, FRAME as u64));
+            }
+            let last_day: u64 = sent.iter().filter(|(at, _)| at + DAY_S >= clock_s).map(|(_, bytes)| bytes).sum();
+            prop_assert!(last_day <= BUDGET, "{last_day}");
+        }
+    }
+}

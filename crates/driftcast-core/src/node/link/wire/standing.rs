@@ -1,0 +1,87 @@
+//! What the ends of a wire tell each other of their budgets and urgent versions, and which of them must search.
+
+use std::cmp::Ordering;
+
+use super::Peer;
+use crate::node::link::{Context, advert};
+use crate::statement::Head;
+use crate::wire::{ClassFilter, Search, Standing};
+
+/// About what a release's statement costs, with its part of a report.
+const STATEMENT_BYTES: u64 = 400;
+
+impl Peer {
+    pub(super) fn standing(&self) -> Option<Standing> {
+        self.theirs.map(|(theirs, _)| theirs.standing)
+    }
+
+    pub(super) fn is_peer_holding_back(&self) -> bool {
+        self.standing().is_some_and(|theirs| theirs.holds_back)
+    }
+
+    /// Whether either end's budget admits only what is urgent. Both ends pay for each frame.
+    pub(super) fn is_held(&self) -> bool {
+        self.own.holds_back || self.is_peer_holding_back()
+    }
+
+    /// Whether the ends know of different roots or urgent versions.
+    pub(super) fn disagrees(&self) -> bool {
+        self.standing().is_some_and(|theirs| theirs.urgent_digest != self.own.urgent_digest)
+    }
+
+    /// Whether they disagree although both know the newest of those versions, so that only an inventory can show why.
+    pub(super) fn differs_below_newest(&self) -> bool {
+        self.disagrees() && self.standing().is_some_and(|theirs| theirs.newest_urgent == self.own.newest_urgent)
+    }
+
+    /// An end that is ahead first brings the other level.
+    pub(super) fn may_lack(&self) -> bool {
+        let Some(theirs) = self.standing().filter(|_| self.disagrees()) else { return false };
+        let by_sum = theirs.search.urgent_sum.map_or(Ordering::Equal, |sum| Some(sum).cmp(&self.own.search.urgent_sum));
+        theirs.newest_urgent.cmp(&self.own.newest_urgent).then(by_sum).is_ge()
+    }
+
+    /// The standing for a report, which has the sum only where that is of use.
+    pub(super) fn standing_to_say(&self) -> Standing {
+        let urgent_sum = self.own.search.urgent_sum.filter(|_| self.is_held() && self.differs_below_newest());
+        Standing { search: Search { urgent_sum, ..self.own.search }, ..self.own }
+    }
+
+    /// The classes that both standings cover.
+    fn covered(&self) -> ClassFilter {
+        let both = self.own.search.classes.zip(self.standing().and_then(|theirs| theirs.search.classes));
+        let either = both.map(|(own, theirs)| ClassFilter(own.0 | theirs.0));
+        either.filter(|either| *either != ClassFilter::NONE).unwrap_or(ClassFilter::ALL)
+    }
+
+    /// False for a release of a class that the standings leave out.
+    pub(super) fn is_covered(&self, head: &Head<'_>) -> bool {
+        advert::lead_of(head).is_none_or(|(class, _)| self.covered().has(class))
+    }
+
+    /// Reads the own standing from the catalog. Returns whether its digest has changed.
+    pub(super) fn read_standing(&mut self, cx: &Context<'_>) -> bool {
+        self.read_for = self.covered();
+        let (old, new) = (self.own, advert::standing_in(cx.view.catalog, self.read_for));
+        let search = Search { classes: old.search.classes, ..new.search };
+        self.own = Standing { holds_back: old.holds_back, search, ..new };
+        old.urgent_digest != new.urgent_digest
+    }
+
+    /// Names the device's own classes once the reserve could not spare a statement for each of the others. A change of
+    /// keys brings that many at once.
+    pub(super) fn review_classes(&mut self, cx: &Context<'_>) {
+        let classes = &cx.view.catalog.classes;
+        let taken = || classes.iter().filter(|(_, class)| class.takes).map(|(id, _)| *id);
+        let is_short = self.own.holds_back
+            && !self.relays_all
+            && cx.allowance.spare_bytes < (classes.len() - taken().count()) as u64 * STATEMENT_BYTES;
+        let own = if is_short { ClassFilter::of(taken()) } else { ClassFilter::NONE };
+        let theirs = self.standing().and_then(|theirs| theirs.search.classes).unwrap_or_default();
+        self.owes_receipt |= own != self.own.search.classes.unwrap_or_default();
+        self.own.search.classes = ([own, theirs] != [ClassFilter::NONE; 2]).then_some(own);
+        if self.read_for != self.covered() {
+            self.read_standing(cx);
+        }
+    }
+}
