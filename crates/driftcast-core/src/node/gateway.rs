@@ -161,8 +161,8 @@ impl Node {
     }
 
     /// Whether a wire has nothing to give its peer, so that a template would serve it as well.
-    pub fn is_idle(&self, link: LinkId) -> bool {
-        self.link(link).and_then(|link| link.wire()).is_some_and(|wire| wire.is_idle())
+    pub fn is_idle(&self, now: Now, link: LinkId) -> bool {
+        self.link(link).and_then(|link| link.wire()).is_some_and(|wire| wire.is_idle(now.uptime))
     }
 
     /// [`Self::receive`] for a frame that the driver acknowledges. If the wire was level with its peer, it reports

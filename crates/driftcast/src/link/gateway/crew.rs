@@ -25,8 +25,8 @@ const MAX_THREADS: usize = 8;
 /// Between two batches of a push a thread takes up to this many batches, so that a flood only slows the push.
 const RECEIVED_BATCHES: usize = 4;
 /// A thread naps once its socket is empty, since waking for each frame would cost more than answering it. The longer nap
-/// follows less than a batch, if the node needed none of it.
-const NAP_US: (u64, u64) = (1_000, 4_000);
+/// follows less than two batches, if the node needed none of it.
+const NAP_US: (u64, u64) = (1_000, 8_000);
 /// The most that waits for the node's thread. Strangers may fill a quarter of it, and guests three quarters.
 const QUEUE_BYTES: usize = 4_000_000;
 
@@ -144,7 +144,7 @@ impl Worker {
             } else if frames == 0 {
                 self.sleep(PollFlags::IN, wait_us);
             } else if is_drained {
-                let nap_us = if frames < BATCH_DATAGRAMS && !self.has_passed { NAP_US.1 } else { NAP_US.0 };
+                let nap_us = if frames < 2 * BATCH_DATAGRAMS && !self.has_passed { NAP_US.1 } else { NAP_US.0 };
                 self.has_passed = false;
                 self.sleep(PollFlags::empty(), Some(wait_us.map_or(nap_us, |wait_us| wait_us.min(nap_us))));
             }

@@ -201,7 +201,7 @@ impl Peer {
 
     /// Whether a row would serve it as well as its link does.
     pub fn is_idle(&self, wiring: &Wiring) -> bool {
-        self.link.is_some_and(|link| wiring.node().is_idle(link))
+        self.link.is_some_and(|link| wiring.node().is_idle(wiring.now, link))
     }
 
     /// What has been measured of the way to it, within the frame size that it has asked for.

@@ -176,8 +176,13 @@ fn junk_from_a_guest_gets_no_link() {
 }
 
 #[test]
-fn new_keys_need_no_link() {
+fn new_classes_and_new_keys_need_no_link() {
     let mut yard = Yard::new();
+    for class in 0..16 {
+        yard.rig.publish(&format!("class-{class}"), &noise(class, 500));
+        yard.publish(10, false);
+        yard.run(1);
+    }
     yard.rig.rotate(&Change::default());
     yard.office.station.import(yard.rig.issuer.export().unwrap());
     yard.run(10);
@@ -264,6 +269,34 @@ fn a_restart_pushes_again_what_was_in_progress_and_nothing_older() {
         yard.assert_all_current_without_links();
         assert_eq!(yard.trucks[1].down.len(), 1);
     }
+}
+
+#[test]
+fn a_link_whose_last_report_was_a_request_becomes_idle() {
+    let mut yard = Yard::new();
+    yard.publish(3_000, false);
+    let (gateway, truck) = (&mut yard.office.station, &mut yard.trucks[1].station);
+    let release = gateway.node.newest_releases().next().unwrap().statement().clone();
+    assert_eq!(truck.node.take_fetched(truck.now, release), Ok(true));
+    let ([served, asking], mut request) =
+        ([&mut *gateway, truck].map(|end| end.node.add_link(end.now, WIRE)), Vec::new());
+    truck.pass(SECOND);
+    truck.node.poll_frame(truck.now, asking, &mut request).unwrap();
+    gateway.node.receive(gateway.now, served, &request);
+    assert!(!gateway.node.is_idle(gateway.now, served));
+    gateway.pass(300 * SECOND);
+    assert!(gateway.node.is_idle(gateway.now, served));
+}
+
+#[test]
+fn the_file_of_rows_gives_its_room_up_to_a_release() {
+    let mut yard = Yard::new();
+    let Station { node, now, .. } = &mut yard.office.station;
+    node.ask_for_room(*now, "rows", 255_000_000);
+    assert_eq!(node.room_of("rows"), 255_000_000);
+    yard.publish(1_000_000, false);
+    assert!(yard.office.station.active("list").is_some_and(|active| active == yard.list));
+    assert_eq!(yard.office.station.node.room_of("rows"), 0);
 }
 
 #[test]
