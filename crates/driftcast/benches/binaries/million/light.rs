@@ -18,6 +18,8 @@ const FIRST_ECHO_GAP_US: u64 = 100_000;
 /// What a wire allows its peer for an answer, beside one and a half round trips.
 const ANSWER_US: u64 = 15_000;
 const LONGEST_RETRY_US: u64 = 2_000_000;
+/// A crowded gateway is told after this time of news that another has pushed, unless it pushes that too.
+const TELLING_US: (u64, u64) = (5_000_000, 15_000_000);
 const HEADER_BYTES: usize = 28;
 
 /// What a truck needs from its thread for one call, and what it leaves there.
@@ -37,6 +39,8 @@ struct Wire {
     polled_at: Uptime,
     awaited_since: Option<Uptime>,
     answers: u8,
+    is_crowded: bool,
+    tell_at: Option<Uptime>,
     echoes: u8,
     echo_at: Uptime,
     round_trip_us: u64,
@@ -71,12 +75,12 @@ impl Truck {
     }
 
     pub fn wake_at(&self) -> Uptime {
-        self.wires.iter().map(|wire| wire.poll_at.min(wire.report_at)).fold(NEVER, Uptime::min)
+        self.wires.iter().map(|wire| wire.poll_at().min(wire.report_at)).fold(NEVER, Uptime::min)
     }
 
     pub fn wake(&mut self, turn: &mut Turn) {
         for gateway in 0..self.wires.len() {
-            if self.wires[gateway].poll_at <= turn.now.uptime {
+            if self.wires[gateway].poll_at() <= turn.now.uptime {
                 self.wires[gateway].echo_at = turn.now.uptime;
                 self.poll(turn, gateway);
             }
@@ -91,7 +95,7 @@ impl Truck {
         match Control::parse(frame) {
             None => {
                 wire.received_bytes = wire.received_bytes.wrapping_add((frame.len() + HEADER_BYTES) as u32);
-                self.take_parts(turn, gateway, frame);
+                self.take_parts(turn, gateway, frame, false);
             }
             Some(Control::Challenge(cookie)) if wire.echo_at <= now => {
                 if wire.echoes == 0 {
@@ -106,20 +110,22 @@ impl Truck {
                 (turn.send)(gateway, &Control::Report { id, received_bytes: wire.received_bytes }.to_frame());
             }
             Some(Control::Report { id, .. }) => self.take_answer(turn, gateway, id),
-            Some(Control::Reply { id, .. }) => {
+            Some(Control::Reply { id, is_crowded, .. }) => {
+                wire.is_crowded = is_crowded;
                 self.take_answer(turn, gateway, id);
-                self.take_parts(turn, gateway, &frame[control::REPLY_BYTES..]);
+                self.take_parts(turn, gateway, &frame[control::REPLY_BYTES..], false);
             }
             Some(Control::Push { token, index, count }) => {
                 let was_level = wire.changed_at.is_none();
                 wire.push = (token, if wire.push.0 == token { wire.push.1 } else { 0 } | 1 << index);
-                self.take_parts(turn, gateway, &frame[control::PUSH_BYTES..]);
+                self.take_parts(turn, gateway, &frame[control::PUSH_BYTES..], true);
                 let (wire, digest) =
                     (&mut self.wires[gateway], Terms::digest_of(turn.witness.steps[self.knows].digest));
                 if was_level && self.holds == self.knows {
                     (wire.changed_at, wire.report_at) = (None, NEVER);
                 }
                 if wire.push.1.trailing_ones() >= count.into() {
+                    wire.tell_at = None;
                     (turn.send)(gateway, &Control::Ack { token, digest }.to_frame());
                 }
             }
@@ -130,7 +136,7 @@ impl Truck {
     fn poll(&mut self, turn: &mut Turn, gateway: usize) {
         let (now, wire) = (turn.now.uptime, &mut self.wires[gateway]);
         let gap_us = (now.since(*wire.awaited_since.get_or_insert(now)) / 2).clamp(PROBE_GAP_US.0, PROBE_GAP_US.1);
-        (wire.poll_id, wire.polled_at) = (fastrand::u32(..), now);
+        (wire.poll_id, wire.polled_at, wire.tell_at) = (fastrand::u32(..), now, None);
         wire.poll_at = now + fastrand::u64(gap_us * 4 / 5..=gap_us);
         let digest = Terms::digest_of(turn.witness.steps[self.knows].digest);
         let terms = Terms { pause_us: KEEPALIVE_US, is_quiet: false, is_metered: false, digest, heartbeat_after: None };
@@ -156,7 +162,7 @@ impl Truck {
     }
 
     /// Compares each signed byte of one of the relay's frames, and acts on the gateway's report.
-    fn take_parts(&mut self, turn: &mut Turn, gateway: usize, frame: &[u8]) {
+    fn take_parts(&mut self, turn: &mut Turn, gateway: usize, frame: &[u8], is_pushed: bool) {
         let (now, before, mut rest, mut state) = (turn.now.uptime, (self.knows, self.holds), frame, None);
         let (heartbeat, mut has_capsule) = (self.heartbeat, false);
         while let (from, Some(part)) = (rest, Part::take(&mut rest)) {
@@ -206,24 +212,32 @@ impl Truck {
             (self.holds, self.leaves) = (self.knows, Vec::new());
             turn.goals.push(Goal::Holds(step.release.sha256));
         }
-        if (before.0, heartbeat) != (self.knows, self.heartbeat) {
-            for other in
-                (0..self.wires.len()).filter(|&other| other != gateway && self.wires[other].opened_at.is_some())
-            {
-                (turn.send)(
-                    other,
-                    &if has_capsule {
-                        wire::statement_frames(step.release.statement(), usize::MAX).unwrap().concat()
-                    } else {
-                        statements_in(frame)
-                    },
-                );
-            }
+        if before != (self.knows, self.holds) || heartbeat != self.heartbeat {
+            self.pass_on(turn, gateway, frame, is_pushed, before);
         }
-        if before != (self.knows, self.holds) {
-            self.wires.iter_mut().filter(|wire| wire.opened_at.is_some()).for_each(|wire| wire.note_change(now));
-        } else if state.is_some_and(|state| state.wants_reply) {
+        if before == (self.knows, self.holds) && state.is_some_and(|state| state.wants_reply) {
             self.report(turn, gateway, false);
+        }
+    }
+
+    /// Acts on news that has come `from` one gateway, on each wire. `before` is what the truck knew and held.
+    fn pass_on(&mut self, turn: &mut Turn, from: usize, frame: &[u8], is_pushed: bool, before: (usize, usize)) {
+        let (now, has_changed) = (turn.now.uptime, before != (self.knows, self.holds));
+        for (gateway, wire) in self.wires.iter_mut().enumerate().filter(|(_, wire)| wire.opened_at.is_some()) {
+            if gateway != from && is_pushed && wire.is_crowded && wire.changed_at.is_none() && self.holds == self.knows
+            {
+                wire.tell_at.get_or_insert(now + fastrand::u64(TELLING_US.0..=TELLING_US.1));
+                continue;
+            }
+            if gateway != from && before.0 != self.knows {
+                let release = turn.witness.steps[self.knows].release.statement();
+                (turn.send)(gateway, &wire::statement_frames(release, usize::MAX).unwrap().concat());
+            } else if gateway != from && !has_changed && !wire.is_crowded {
+                (turn.send)(gateway, &statements_in(frame));
+            }
+            if has_changed {
+                wire.note_change(now);
+            }
         }
     }
 
@@ -251,6 +265,10 @@ impl Truck {
 }
 
 impl Wire {
+    fn poll_at(&self) -> Uptime {
+        self.poll_at.min(self.tell_at.unwrap_or(NEVER))
+    }
+
     fn open(&mut self, now: Uptime) {
         if self.opened_at.is_none() {
             self.opened_at = Some(now);
