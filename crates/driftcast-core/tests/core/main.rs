@@ -8,6 +8,7 @@ mod clocks;
 mod coding;
 mod coverage;
 mod floods;
+mod fountains;
 mod gateways;
 mod golden;
 mod history;

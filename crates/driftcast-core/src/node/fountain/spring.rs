@@ -8,7 +8,7 @@ use crate::node::agenda::Agenda;
 use crate::node::catalog::{Catalog, Class};
 use crate::node::job::Task;
 use crate::node::job::fountain::{Draft, Listed, Work};
-use crate::node::link::{FountainShape, OnAir};
+use crate::node::link::{FountainShape, LONGEST_GAP_US, OnAir};
 use crate::node::partial::Stage;
 use crate::node::payloads::Payloads;
 use crate::node::timers::Timer;
@@ -16,11 +16,12 @@ use crate::payload::fountain::{Edition, Minted};
 use crate::statement::Release;
 use crate::{Timestamp, Uptime, Version};
 
-/// Each edition costs the listeners of that moment a table. So after one, a single routine release waits this long for the
-/// next, and `n` of them an `n`th of it. Until then they have lanes of their own.
-const EDITION_US: u64 = 900_000_000;
+/// This many new releases do not wait for [`LONGEST_GAP_US`], since they would crowd the beam by themselves.
+const MANY_RELEASES: usize = 9;
 /// Releases that are published together go into one edition.
 const SETTLING_US: u64 = 1_000_000;
+/// Until an edition has a revocation, its own lane has most of the beam. In this time that serves whoever is listening.
+const HEAD_START_US: u64 = 8_000_000;
 /// For this long an urgent version is among the urgent entries.
 const URGENT_MS: i64 = 3_600_000;
 
@@ -37,6 +38,8 @@ pub struct Spring {
     drafted_at: Option<Uptime>,
     /// Since when that has been out of date.
     stale_since: Option<Uptime>,
+    /// Since when it has lacked a revocation.
+    revoked_at: Option<Uptime>,
     /// The version of the last edition that a job was started for.
     version: Version,
 }
@@ -101,14 +104,20 @@ impl Spring {
                 .take(1)
                 .any(|spec| payloads.partial(spec.id).is_some_and(|it| it.stage == Stage::Finishing))
         };
-        if news.is_empty() || catalog.classes.values().flat_map(|class| &class.newest).any(is_being_stored) {
+        if news.is_empty()
+            || listed.len() < shape.least_classes
+            || catalog.classes.values().flat_map(|class| &class.newest).any(is_being_stored)
+        {
             return None;
         }
-        let is_revocation =
-            |it: &&Listed| it.is_urgent && self.listed.iter().all(|old| old.release.urgent != it.release.urgent);
-        let wait_us = if news.iter().any(is_revocation) { 0 } else { EDITION_US / news.len() as u64 };
-        let settled_at = *self.stale_since.get_or_insert(now) + SETTLING_US;
-        let due_at = self.drafted_at.map_or(settled_at, |at| settled_at.max(at + wait_us));
+        let is_new = |urgent: Version| self.listed.iter().all(|old| old.release.urgent != urgent);
+        let has_revocation = news.iter().any(|it| it.urgent_at.is_some() && is_new(it.release.urgent));
+        let stale_since = *self.stale_since.get_or_insert(now);
+        let due_at = match self.drafted_at.filter(|_| news.len() < MANY_RELEASES) {
+            Some(_) if has_revocation => *self.revoked_at.get_or_insert(now) + HEAD_START_US,
+            Some(at) => (stale_since + SETTLING_US).max(at + LONGEST_GAP_US),
+            None => stale_since + SETTLING_US,
+        };
         if now < due_at {
             agenda.timers.set_by(Timer::Fountain, due_at);
             return None;
@@ -117,10 +126,11 @@ impl Spring {
         let own = catalog.classes.values().filter(|class| class.is_newest_imported).map(Class::newest_version);
         let least = [catalog.heartbeat_counter(), Version::new(catalog.trust.epoch(), 0)];
         self.version = own.chain(least).fold(Version(self.version.0 + 1), Version::max);
-        (self.listed, self.drafted_at, self.stale_since) = (listed.clone(), Some(now), None);
+        (self.listed, self.drafted_at, self.stale_since, self.revoked_at) = (listed.clone(), Some(now), None, None);
         let previous = self.on_air.as_ref().map(|it| it.minted.table.clone()).unwrap_or_default();
         let FountainShape { symbol_size, room_bytes, .. } = shape;
-        Some(Draft { version: self.version, symbol_size, room_bytes, listed, previous })
+        let (most_ending_bytes, time) = (shape.most_ending_bytes(), catalog.signed_time());
+        Some(Draft { version: self.version, symbol_size, room_bytes, most_ending_bytes, time, listed, previous })
     }
 }
 
@@ -129,7 +139,9 @@ fn listed(catalog: &Catalog, payloads: &Payloads) -> Vec<Listed> {
     let newest = catalog.classes.values().filter(|class| catalog.may_beam(class)).flat_map(|class| &class.newest);
     let held = newest.filter(|it| it.len == 0 || it.payloads().take(1).all(|spec| payloads.is_whole(spec.id)));
     let since_ms = catalog.signed_time().unix_ms() - URGENT_MS;
-    let is_urgent =
-        |it: &Release| it.urgent != Version::NONE && Timestamp(it.urgent.counter()).min(it.issued).unix_ms() > since_ms;
-    held.map(|release| Listed { release: release.clone(), is_urgent: is_urgent(release) }).collect()
+    let urgent_at = |release: &Release| {
+        let at = Timestamp(release.urgent.counter()).min(release.issued);
+        (release.urgent != Version::NONE && at.unix_ms() > since_ms).then_some(at)
+    };
+    held.map(|release| Listed { release: release.clone(), urgent_at: urgent_at(release) }).collect()
 }

@@ -71,6 +71,7 @@ pub struct Listeners {
     pub are_enrolled: bool,
     /// Most of them run a program that cannot read capsules, so revocations go out as plain symbols. Those programs then need
     /// seconds and not minutes. It is off because it costs the others a quarter more. See `journal/beam-priorities.md`.
+    /// The beam then has no fountain either, so one of many classes can miss the ten minutes. See `journal/beam-fountain.md`.
     pub are_earlier: bool,
 }
 

@@ -24,7 +24,6 @@ pub struct View<'a> {
     /// The payloads to ask for, best first.
     pub wanted: &'a [Wanted],
     /// The edition of the fountain that a beam may send.
-    #[expect(dead_code, reason = "the schedule does not give it a lane yet")]
     pub fountain: Option<&'a super::OnAir>,
 }
 

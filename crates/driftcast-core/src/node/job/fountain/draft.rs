@@ -9,26 +9,29 @@ use crate::payload::fountain::{Edition, Entry, Known, Minted, PATTERN_LEAVES, Ta
 use crate::payload::{MAX_LINEAR_BYTES, Node};
 use crate::statement::Release;
 use crate::storage::{Key, Storage};
-use crate::{Version, encoding, hash};
+use crate::{Timestamp, Version, encoding, hash};
 
+/// Fewer changes than this cost less in lanes of their own than a fountain's descriptions and tables do.
+pub const LEAST_ENTRIES: usize = 6;
 /// A listener can use no symbol without the table, and a table of this many comes within a minute's stay.
 const MOST_UNITS: usize = 192;
-/// A unit may take one part in this many of the room. A larger one loses little in a lane of its own, and here it would hold
-/// up all the others.
-const ROOM_PARTS: u64 = 8;
-/// The table has one more leaf in each pattern than it has symbols, up to this many.
-const MOST_TABLE_LEAVES: usize = 4;
+/// The table has this many more leaves in each pattern than it has symbols, within these limits.
+const SPARE_TABLE_LEAVES: usize = 2;
+const LEAST_TABLE_LEAVES: usize = 2;
+const MOST_TABLE_LEAVES: usize = 5;
 /// A listener that lacks all the urgent entries has them after about this many patterns, or a minute and a half at 4 kbit/s.
 const URGENT_PATTERNS: f64 = 2.5;
 /// That allows for chance in what is lost, which grows with the square root of the number of symbols.
-const URGENT_DEVIATIONS: f64 = 4.0;
+const URGENT_DEVIATIONS: f64 = 3.0;
+/// A revocation of this age counts half, as many listeners have it. Its weight then falls with the fourth power of its age.
+const HALF_LACKED_MS: f64 = 1_800_000.0;
 
 /// A release that an edition should have.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Listed {
     pub release: Release,
-    /// Whether it has a recent urgent version.
-    pub is_urgent: bool,
+    /// When its urgent version was issued, if that is recent.
+    pub urgent_at: Option<Timestamp>,
 }
 
 pub struct Draft {
@@ -36,6 +39,9 @@ pub struct Draft {
     pub symbol_size: u16,
     /// The most content.
     pub room_bytes: u64,
+    pub most_ending_bytes: u64,
+    /// The time of the newest heartbeat.
+    pub time: Timestamp,
     pub listed: Vec<Listed>,
     /// The table of the edition before.
     pub previous: Table,
@@ -49,40 +55,54 @@ struct Choice<'a> {
     count: usize,
 }
 
+impl Choice<'_> {
+    /// Its bytes if it is urgent, times about the chance that a slow listener still lacks them.
+    fn lacked_urgent_bytes(&self, time: Timestamp) -> Option<f64> {
+        let age_ms = (time.unix_ms() - self.listed.urgent_at?.unix_ms()).max(0) as f64;
+        Some(
+            self.units[..self.count].iter().map(Bytes::len).sum::<usize>() as f64
+                / (1.0 + (age_ms / HALF_LACKED_MS).powi(4)),
+        )
+    }
+}
+
 impl Draft {
-    /// `None` if nothing fits.
+    /// `None` if too little fits.
     pub(super) fn run(&self, storage: &dyn Storage) -> Option<Minted> {
         let choice = |listed| Some(Choice { listed, units: self.units(listed, storage)?, count: 0 });
         let mut choices: Vec<_> = self.listed.iter().filter_map(choice).collect();
         self.fill(&mut choices);
         choices.retain(|choice| choice.count > 0);
+        let lacked_bytes = choices.iter().filter_map(|choice| choice.lacked_urgent_bytes(self.time)).sum();
         let (table, known) = self.lay_out(choices);
         let bytes = table.to_bytes();
-        let table_leaves = (bytes.len().div_ceil(self.symbol_size.into()) + 1).min(MOST_TABLE_LEAVES) as u8;
+        let [table_leaves, urgent_leaves] = self.leaves(&table, bytes.len(), lacked_bytes);
         let edition = Edition {
             version: self.version,
             symbol_size: self.symbol_size,
             table_len: bytes.len() as u16,
             table_leaves,
-            urgent_leaves: self.urgent_leaves(&table, PATTERN_LEAVES - u32::from(table_leaves)),
+            urgent_leaves,
             digest: hash::cut(&[b"driftcast edition\0", &encoding::encode(&self.version), &bytes]),
             root: Node::default(),
         };
-        (!table.entries.is_empty()).then(|| Minted::new(edition, table, &known))
+        (table.entries.len() >= LEAST_ENTRIES).then(|| Minted::new(edition, table, &known))
     }
 
-    /// How many of the `leaves` of a pattern code only the urgent entries. The others keep what the ten minutes need.
-    fn urgent_leaves(&self, table: &Table, leaves: u32) -> u8 {
-        let (urgent_bytes, leaves) = (table.content_bytes(Window::Urgent), f64::from(leaves));
-        let symbols = urgent_bytes as f64 / f64::from(self.symbol_size);
-        let routine_part = (table.content_bytes(Window::All) - urgent_bytes) as f64 / self.room_bytes as f64;
-        ((symbols + URGENT_DEVIATIONS * symbols.sqrt()) / URGENT_PATTERNS).ceil().min(leaves * (1.0 - routine_part))
-            as u8
+    /// The table's leaves of each pattern, and the urgent entries'. They have only what the routine entries' ten minutes spare.
+    fn leaves(&self, table: &Table, table_bytes: usize, lacked_bytes: f64) -> [u8; 2] {
+        let routine_bytes = table.content_bytes(Window::All) - table.content_bytes(Window::Urgent);
+        let spare = (f64::from(PATTERN_LEAVES) * (1.0 - routine_bytes as f64 / self.room_bytes as f64)) as usize;
+        let wanted = table_bytes.div_ceil(self.symbol_size.into()) + SPARE_TABLE_LEAVES;
+        let table_leaves = wanted.min(spare / 2).clamp(LEAST_TABLE_LEAVES, MOST_TABLE_LEAVES);
+        let symbols = lacked_bytes / f64::from(self.symbol_size);
+        let urgent_leaves = ((symbols + URGENT_DEVIATIONS * symbols.sqrt()) / URGENT_PATTERNS).ceil() as usize;
+        [table_leaves, urgent_leaves.min(spare.saturating_sub(table_leaves))].map(|count| count as u8)
     }
 
     /// As many as could be chosen. `None` if the payload is damaged, or its last unit is too large.
     fn units(&self, Listed { release, .. }: &Listed, storage: &dyn Storage) -> Option<Vec<Bytes>> {
-        let (mut units, mut room_bytes) = (vec![statement_unit(release)], self.room_bytes / ROOM_PARTS);
+        let (mut units, mut room_bytes) = (vec![statement_unit(release)], self.most_ending_bytes);
         let Some(spec) = release.payloads().next().filter(|_| release.len > 0) else { return Some(units) };
         let payload = storage.open(&Key::Payload(spec.id)).ok().filter(|it| it.len() <= MAX_LINEAR_BYTES)?;
         payload.sha256().ok().filter(|sha256| spec.matches(sha256))?;
@@ -133,7 +153,7 @@ impl Draft {
         let (mut urgent, mut routine) = (Vec::new(), Vec::new());
         for Choice { listed, units, count } in choices {
             let ending = units[1..count].iter().rev().map(&mut place).collect();
-            if listed.is_urgent { &mut urgent } else { &mut routine }
+            if listed.urgent_at.is_some() { &mut urgent } else { &mut routine }
                 .push(Entry { ending, statement: place(&units[0]) });
         }
         (Table { urgent_entries: urgent.len() as u8, entries: [urgent, routine].concat() }, known)

@@ -10,9 +10,9 @@ use crate::node::link::{LinkConfig, Listeners, Traffic, View};
 use crate::statement::{Release, Statement};
 
 /// A release is [news](Lack::News) for this long.
-const NEWS_S: f64 = 2.0 * HOUR_S;
+pub const NEWS_S: f64 = 2.0 * HOUR_S;
 /// Those who are far behind or new. No routine need weighs less, however old it is.
-const BACKLOG: Group = Group {
+pub const BACKLOG: Group = Group {
     lack: Lack::Backlog,
     bytes: 0,
     later_bytes: 0,
@@ -123,7 +123,7 @@ fn recent_bytes(release: &Release) -> u64 {
 }
 
 /// What most listeners lack. A checkpoint that steps follow is lacked by few, even if the issuer counts it as recent.
-fn typical_bytes(release: &Release) -> u64 {
+pub fn typical_bytes(release: &Release) -> u64 {
     recent_bytes(release).min(if release.log_len() == 0 { last_bytes(release) } else { release.log_len() })
 }
 

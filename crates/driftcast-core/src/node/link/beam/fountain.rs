@@ -3,6 +3,7 @@
 //! Each frame has one symbol with a short proof. Between them come the description, and anchors that reach both ways, so
 //! that a symbol can be checked if any of several has been heard.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use fastrand::Rng;
@@ -15,6 +16,7 @@ use crate::payload::fountain::{
 use crate::payload::{NODE_BYTES, Span};
 use crate::statement::{Description, Release};
 use crate::wire::fountain::{branch_frame, description_frame};
+use crate::wire::{self, Part};
 
 /// The height at which a symbol's proof ends.
 const PROOF_HEIGHT: u8 = 2;
@@ -22,7 +24,10 @@ const PROOF_HEIGHT: u8 = 2;
 const FRAME_BYTES: usize = 8 + PROOF_HEIGHT as usize * NODE_BYTES;
 /// A *round* is an anchor, the description and this many symbols.
 const ROUND_LEAVES: u32 = 16;
-const ROUND_FRAMES: u32 = ROUND_LEAVES + 2;
+const OPENING_FRAMES: u32 = 2;
+const ROUND_FRAMES: u32 = OPENING_FRAMES + ROUND_LEAVES;
+const PATTERN_FRAMES: u32 = PATTERN_LEAVES / ROUND_LEAVES * ROUND_FRAMES;
+const THIN_SHARE: f64 = 0.5;
 /// An anchor covers up to this many leaves on each side of it.
 const REACH_LEAVES: u32 = 2 * ROUND_LEAVES;
 /// In a lane of its own, the smallest change takes about this much in ten minutes: statements, anchors and spare symbols.
@@ -33,6 +38,13 @@ const CROWDED_PARTS: u64 = 5;
 const LEAST_CLASSES: u64 = 9;
 /// This part of the symbols that a beam could send in ten minutes can be content that reaches a listener at 20% loss.
 const CONTENT_PART: f64 = 0.56;
+/// One class's ending may take one part in this many of the content. A larger one loses little in a lane of its own, and here
+/// it would hold up all the others.
+const ENDING_PARTS: u64 = 8;
+/// The table takes this much more airtime than the statements of a plain lane.
+const TABLE_MARGIN: f64 = 1.07;
+/// Each edition costs the listeners of that moment a table, so a routine release may wait this long for the next.
+pub const LONGEST_GAP_US: u64 = 240_000_000;
 const TEN_MINUTES_US: u64 = 600_000_000;
 
 /// The fountain that suits a beam.
@@ -57,6 +69,10 @@ impl FountainShape {
             room_bytes: ((symbol_bytes as f64 * CONTENT_PART) as u64).min(most_bytes as u64),
         })
     }
+
+    pub fn most_ending_bytes(&self) -> u64 {
+        self.room_bytes / ENDING_PARTS
+    }
 }
 
 /// An edition that has been minted and signed.
@@ -67,27 +83,28 @@ pub struct OnAir {
 }
 
 impl OnAir {
-    /// Whether a beam should send it.
-    pub fn suits(&self, config: &LinkConfig) -> bool {
-        FountainShape::of(config).is_some_and(|shape| {
-            self.minted.table.entries.len() >= shape.least_classes && self.description.symbol_size <= shape.symbol_size
-        })
-    }
-
     /// What it has of a release.
     pub fn entry(&self, release: &Release) -> Option<&Entry> {
         let name = UnitName::of(&release.statement().to_bytes());
         self.minted.table.entries.iter().find(|entry| entry.statement.name() == name)
     }
 
-    /// How long the whole beam takes to send a listener `bytes` of routine entries, if nothing is lost.
+    /// The airtime of a round.
+    pub fn round_s(&self, config: &LinkConfig) -> f64 {
+        f64::from(ROUND_FRAMES) * config.airtime_us(self.frame_bytes()) as f64 / 1e6
+    }
+
+    /// The bare airtime of so much content. Like a payload's, it leaves proofs and anchors to a floor's margin. It does count
+    /// the urgent leaves that a listener hears after it has the urgent entries.
     pub fn airtime_s(&self, bytes: u64, config: &LinkConfig) -> f64 {
-        let round = (0..ROUND_FRAMES).filter_map(|frame| self.frame(LEAVES / 3 + frame, config.mtu));
-        let leaf_s =
-            round.map(|frame| config.airtime_us(frame.len())).sum::<u64>() as f64 / 1e6 / f64::from(ROUND_LEAVES);
-        let edition = &self.minted.edition;
-        let useful = PATTERN_LEAVES - u32::from(edition.table_leaves + edition.urgent_leaves);
-        bytes as f64 / f64::from(edition.symbol_size) * leaf_s * f64::from(PATTERN_LEAVES) / f64::from(useful.max(1))
+        let leaves = PATTERN_LEAVES - u32::from(self.description.table_leaves);
+        let useful = (leaves - u32::from(self.description.urgent_leaves)).max(1);
+        let frames = bytes as f64 / self.frame_bytes() as f64 * f64::from(leaves) / f64::from(useful);
+        TABLE_MARGIN * frames * config.airtime_us(self.frame_bytes()) as f64 / 1e6
+    }
+
+    fn frame_bytes(&self) -> usize {
+        usize::from(self.description.symbol_size) + FRAME_BYTES
     }
 
     /// One of the frames of an endless run.
@@ -96,7 +113,10 @@ impl OnAir {
         match number % ROUND_FRAMES {
             0 => Some(description_frame(&self.description)),
             1 => self.anchor(first, mtu),
-            place => branch_frame(&self.minted, &Span::leaves(first + place - 2..first + place - 1, PROOF_HEIGHT)),
+            place => {
+                let leaf = first + place - OPENING_FRAMES;
+                branch_frame(&self.minted, &Span::leaves(leaf..leaf + 1, PROOF_HEIGHT))
+            }
         }
     }
 
@@ -117,28 +137,47 @@ impl OnAir {
 /// Sends whichever edition is on the air.
 pub struct FountainLane {
     on_air: OnAir,
-    mtu: usize,
+    pub mtu: usize,
+    /// Whether it has so little of the beam that a stay holds under two patterns. It then sends only their first rounds.
+    is_thin: bool,
     next: u32,
+    /// The last frames of the edition before.
+    closing: VecDeque<Vec<u8>>,
 }
 
 impl FountainLane {
-    /// It starts with the description, at a random leaf, so that blind senders seldom repeat each other.
-    pub fn new(on_air: &OnAir, mtu: usize, rng: &mut Rng) -> Self {
-        Self { on_air: on_air.clone(), mtu, next: rng.u32(..LEAVES / ROUND_LEAVES) * ROUND_FRAMES }
+    /// It starts with the description and the table, in a random pattern, so that blind senders seldom repeat each other.
+    pub fn new(on_air: &OnAir, mtu: usize, share: f64, rng: &mut Rng) -> Self {
+        let next = rng.u32(..LEAVES / PATTERN_LEAVES) * PATTERN_FRAMES;
+        Self { on_air: on_air.clone(), mtu, is_thin: share < THIN_SHARE, next, closing: VecDeque::new() }
+    }
+
+    /// An edition ends as it began. Otherwise a listener who came since its last table could never use what it has heard.
+    pub fn go_on_to(self, on_air: &OnAir, share: f64, rng: &mut Rng) -> Self {
+        if self.on_air.description == on_air.description {
+            return Self { is_thin: share < THIN_SHARE, ..self };
+        }
+        let first = self.next.next_multiple_of(PATTERN_FRAMES);
+        let frames = first..first + OPENING_FRAMES + u32::from(self.on_air.description.table_leaves);
+        let closing = frames.filter_map(|number| self.on_air.frame(number, self.mtu)).collect();
+        Self { closing, ..Self::new(on_air, self.mtu, share, rng) }
     }
 
     pub fn next_frame(&mut self, counters: &mut Counters) -> Option<Vec<u8>> {
-        let (frame, place) = (self.on_air.frame(self.next, self.mtu), self.next % ROUND_FRAMES);
-        self.next = (self.next + 1) % (LEAVES / ROUND_LEAVES * ROUND_FRAMES);
-        let (len, symbol_bytes) = (frame.as_ref()?.len() as u64, u64::from(self.on_air.description.symbol_size));
-        match place {
-            0 => counters.sent_statement_bytes += len,
-            1 => counters.sent_proof_bytes += len,
-            _ => {
-                counters.sent_proof_bytes += len - symbol_bytes;
-                counters.sent_symbol_bytes += symbol_bytes;
+        let frame = self.closing.pop_front().or_else(|| {
+            let skips = self.is_thin && self.next % PATTERN_FRAMES == ROUND_FRAMES;
+            let number = if skips { self.next.next_multiple_of(PATTERN_FRAMES) } else { self.next };
+            self.next = (number + 1) % (LEAVES / PATTERN_LEAVES * PATTERN_FRAMES);
+            self.on_air.frame(number, self.mtu)
+        })?;
+        match wire::parts(&frame).next() {
+            Some(Part::Fountain { branch, .. }) => {
+                let symbol_bytes = if branch.has_symbols { branch.content.len() } else { 0 };
+                counters.sent_proof_bytes += (frame.len() - symbol_bytes) as u64;
+                counters.sent_symbol_bytes += symbol_bytes as u64;
             }
+            _ => counters.sent_statement_bytes += frame.len() as u64,
         }
-        frame
+        Some(frame)
     }
 }

@@ -46,9 +46,10 @@ impl Item {
 
     /// Whether one lane can go on from this item to the other.
     pub fn is_like(&self, other: &Self) -> bool {
-        let are_heartbeats = [self, other].iter().all(|item| item.statement.head().kind == Kind::Heartbeat);
+        let kinds = [self, other].map(|item| item.statement.head().kind);
+        let is_successor = kinds == [Kind::Heartbeat; 2] || kinds == [Kind::Description; 2];
         (self.payload, &self.capsule) == (other.payload, &other.capsule)
-            && (self.payload.is_some() || self.statement == other.statement || are_heartbeats)
+            && (self.payload.is_some() || self.statement == other.statement || is_successor)
     }
 
     /// Of two statements that must both go next, the one with more goes first.
@@ -67,6 +68,14 @@ impl Item {
         let byte_s = frame_s(config.mtu) / config.mtu as f64;
         let airtime_s = CHAIN_ROUNDS * before_s + statement_s + group.bytes as f64 * byte_s;
         let later_s = group.later_bytes as f64 * byte_s;
-        Need { item: place, group, airtime_s, later_s, frame_s: statement_s.max(symbol_s), opening_s }
+        Need {
+            item: place,
+            group,
+            airtime_s,
+            later_s,
+            frame_s: statement_s.max(symbol_s),
+            opening_s,
+            is_promised: false,
+        }
     }
 }

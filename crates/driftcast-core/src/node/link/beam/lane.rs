@@ -4,16 +4,19 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
+use super::fountain::FountainLane;
 use super::item::Item;
 use super::plain::Plain;
 use super::shards::Shards;
 use crate::node::Counters;
 use crate::node::link::{Effects, LinkConfig, LinkId, View};
 use crate::payload::{PayloadId, Subtree};
+use crate::statement::Kind;
 
 pub enum Lane {
     Plain(Plain),
     Shards(Shards),
+    Fountain(FountainLane),
 }
 
 /// The link that a lane is for.
@@ -35,8 +38,14 @@ impl Lane {
     ) -> Option<Self> {
         match (kept, &item.capsule) {
             (Some(Self::Shards(kept)), _) => Some(Self::Shards(kept)),
+            (Some(Self::Fountain(kept)), _) => {
+                Some(Self::Fountain(kept.go_on_to(view.fountain?, item.share, &mut site.rng)))
+            }
             (Some(Self::Plain(kept)), _) => Plain::new(item, Some(kept), site, view, effects).map(Self::Plain),
             (None, Some(offer)) => Some(Self::Shards(Shards::new(offer.clone(), &mut site.rng))),
+            (None, None) if item.statement.head().kind == Kind::Description => {
+                Some(Self::Fountain(FountainLane::new(view.fountain?, site.config.mtu, item.share, &mut site.rng)))
+            }
             (None, None) => Plain::new(item, None, site, view, effects).map(Self::Plain),
         }
     }
@@ -45,7 +54,7 @@ impl Lane {
     pub fn is_ready(&self) -> bool {
         match self {
             Self::Plain(plain) => plain.is_ready(),
-            Self::Shards(_) => true,
+            Self::Shards(_) | Self::Fountain(_) => true,
         }
     }
 
@@ -53,7 +62,7 @@ impl Lane {
     pub fn goes_next(&self) -> bool {
         match self {
             Self::Plain(plain) => plain.goes_next(),
-            Self::Shards(_) => false,
+            Self::Shards(_) | Self::Fountain(_) => false,
         }
     }
 
@@ -61,7 +70,7 @@ impl Lane {
     pub fn is_in_cycle(&self) -> bool {
         match self {
             Self::Plain(plain) => plain.is_in_cycle(),
-            Self::Shards(_) => false,
+            Self::Shards(_) | Self::Fountain(_) => false,
         }
     }
 
@@ -69,6 +78,7 @@ impl Lane {
     pub fn cycle_bytes(&self) -> usize {
         match self {
             Self::Plain(plain) => plain.cycle_bytes(),
+            Self::Fountain(fountain) => fountain.mtu,
             Self::Shards(shards) => shards.offer.frame_bytes(),
         }
     }
@@ -77,20 +87,21 @@ impl Lane {
     pub fn announce(&mut self, counters: &mut Counters) -> Vec<usize> {
         match self {
             Self::Plain(plain) => plain.announce(counters),
-            Self::Shards(_) => Vec::new(),
+            Self::Shards(_) | Self::Fountain(_) => Vec::new(),
         }
     }
 
     pub fn minted(&mut self, id: PayloadId, subtree: &Arc<Subtree>) {
         match self {
             Self::Plain(plain) => plain.minted(id, subtree),
-            Self::Shards(_) => {}
+            Self::Shards(_) | Self::Fountain(_) => {}
         }
     }
 
     pub fn next_frame(&mut self, view: View<'_>, effects: &mut Effects<'_>) -> Option<Vec<u8>> {
         match self {
             Self::Plain(plain) => plain.next_frame(view, effects),
+            Self::Fountain(fountain) => fountain.next_frame(effects.counters),
             Self::Shards(shards) => Some(shards.next_frame(effects.counters)),
         }
     }

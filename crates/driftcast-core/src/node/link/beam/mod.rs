@@ -6,7 +6,6 @@
 mod claims;
 mod cycle;
 mod demand;
-#[expect(dead_code, reason = "the schedule does not give it a lane yet")]
 mod fountain;
 mod item;
 mod lane;
@@ -15,6 +14,7 @@ mod rotation;
 mod schedule;
 mod shards;
 mod shares;
+mod takeover;
 mod turns;
 mod urgency;
 
@@ -24,7 +24,7 @@ use fastrand::Rng;
 
 use self::claims::Claim;
 use self::demand::Terms;
-pub use self::fountain::{FountainShape, OnAir};
+pub use self::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::item::Item;
 use self::lane::{Lane, Site};
 use self::turns::{Bid, Turns};
@@ -139,7 +139,7 @@ impl Carousel {
         let Some(bid) = begun.or_else(|| self.turns.next(&due)) else { return allowed };
         let Programme { item, lane, flow, rests_until, claim, .. } = &mut self.programmes[bid.place];
         *out = lane.next_frame(view, effects).unwrap_or_default();
-        if item.payload.is_none() && item.capsule.is_none() && !bid.is_in_cycle {
+        if item.payload.is_none() && matches!(lane, Lane::Plain(_)) && !bid.is_in_cycle {
             *rests_until = now + STATEMENT_US / (item.before.len() as u64 + 1);
         }
         let cost_bytes = out.len() + config.frame_overhead;

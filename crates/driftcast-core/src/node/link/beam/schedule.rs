@@ -4,6 +4,7 @@ use super::demand::{self, Demand, Terms};
 use super::item::Item;
 use super::shards::Offer;
 use super::shares::{self, Lack, Need};
+use super::takeover;
 use crate::node::link::{LinkConfig, Traffic, View};
 
 const HEARTBEATS_SHARE: f64 = 0.005;
@@ -22,7 +23,7 @@ const CAPSULE_NEEDS: u64 = 8;
 /// What to send, and its shares.
 pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
     let Demand { mut items, needs, most_urgent } = demand::demand(view, config, terms);
-    let floors = shares::floors(&needs, items.len());
+    let floors = takeover::floors(view, config, terms, &mut items, &needs);
     items.iter_mut().zip(shares::shares(&needs, &floors, most_urgent)).for_each(|(item, share)| item.share = share);
     let (revocations, others): (Vec<&Need>, Vec<_>) = needs.iter().partition(|need| need.lacks(Lack::Revocation));
     // A reserve pays only for what every listener can use.

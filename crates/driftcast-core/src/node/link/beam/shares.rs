@@ -8,7 +8,7 @@
 /// The contact after which a device is promised the latest version.
 const PROMISE_S: f64 = 600.0;
 /// Floors are granted to needs that take at most this much bare airtime between them.
-const ROOM_S: f64 = PROMISE_S / 2.0;
+pub const ROOM_S: f64 = PROMISE_S / 2.0;
 /// A floor is this many times the bare airtime, which allows for proofs, repeated statements and the mean loss.
 const MARGIN: f64 = 1.7;
 /// This much of that margin is for statements and anchors.
@@ -62,6 +62,8 @@ pub struct Need {
     pub frame_s: f64,
     /// The airtime of the statement and the anchor that symbols need. It is zero for a statement alone.
     pub opening_s: f64,
+    /// Whether it has its floor even if other news does not fit, as it stands for many needs that are cheaper than those.
+    pub is_promised: bool,
 }
 
 /// Listeners who lack the same bytes of an item.
@@ -148,7 +150,7 @@ pub fn floors(needs: &[Need], count: usize) -> Vec<f64> {
         Vec::from_iter(needs.iter().filter(|it| !it.lacks(Lack::Revocation) && it.airtime_s + it.later_s <= ROOM_S));
     let news = order.iter().copied().filter(|need| need.lacks(Lack::News));
     let (is_all_promised, is_news_promised) = (all_fit(needs, count), all_fit(news, count));
-    let is_first = |need: &Need| is_all_promised || (is_news_promised && need.lacks(Lack::News));
+    let is_first = |need: &Need| is_all_promised || need.is_promised || (is_news_promised && need.lacks(Lack::News));
     let rank = |need: &Need| (!is_first(need), !need.group.is_pressing, !need.lacks(Lack::News));
     order.sort_by(|a, b| rank(a).cmp(&rank(b)).then(a.airtime_s.total_cmp(&b.airtime_s)));
 
@@ -221,7 +223,7 @@ mod tests {
     fn need(item: usize, lack: Lack, airtime_s: f64, weight: f64) -> Need {
         let is_pressing = lack == Lack::Revocation;
         let group = Group { lack, bytes: 0, later_bytes: 0, weight, least_wait_s: 0.1, most_share: 1.0, is_pressing };
-        Need { item, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0 }
+        Need { item, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0, is_promised: false }
     }
 
     /// Needs from a microsecond to an hour, so that they stand for beams of every rate. Each item has one at least.
