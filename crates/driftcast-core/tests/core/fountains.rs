@@ -150,6 +150,18 @@ fn revocations_do_not_wait_for_the_routine_changes() {
 }
 
 #[test]
+fn a_revocation_that_is_too_large_for_a_full_fountain_keeps_its_ten_minutes() {
+    let mut uplink = Uplink::new(64, 1700);
+    let mut truck = uplink.newest.iter().fold(uplink.listener(), Device::holding);
+    uplink.add_to(0, 40_000, true);
+    let heartbeat = uplink.signer.heartbeat(START_MS + 300_000);
+    uplink.device.hear_statement(&heartbeat);
+    uplink.send(300);
+    play(&mut truck, &uplink.send(600), 0.2);
+    assert_eq!(uplink.lacked_by(&truck), 0);
+}
+
+#[test]
 fn junk_at_fifty_times_the_traffic_buys_no_signature_check_and_is_never_kept() {
     let mut uplink = Uplink::new(20, 1000);
     let (mut truck, mut rng, frames) = (uplink.listener(), fastrand::Rng::with_seed(1), uplink.fountain(900));

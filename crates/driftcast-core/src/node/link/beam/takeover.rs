@@ -12,12 +12,14 @@ use super::urgency::{HOUR_S, Urgency};
 use crate::node::job::fountain::LEAST_ENTRIES;
 use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::fountain::Entry;
-use crate::statement::Release;
+use crate::statement::{Kind, Release};
 
 /// Changes may come nearly as fast as a truck that listens now and then can take them, and it can solve for none until it has
 /// caught up. So the floor also brings the changes under each of these ages, so many times sooner than in ten minutes.
 const HASTES: [(f64, f64); 2] = [(0.5 * HOUR_S, 8.0), (NEWS_S, 2.5)];
-/// That part of the floor is cut by this factor until it takes no other need's promise.
+/// This earns the largest floor, and leaves room for roots.
+const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
+/// The haste is cut by this factor until it takes no other need's promise.
 const YIELDING: f64 = 0.97;
 /// However little it has, its floor pays for a round in each [`shares::OPENING_GAP_S`], and up to this many out of what it saves.
 const MOST_ROUNDS: f64 = 1.75;
@@ -40,6 +42,8 @@ pub fn floors(
         (0..).zip(&*items).filter_map(|(at, it)| Some((at, takeover.served_bytes(it)?))).collect();
     let is_served = |need: &Need| !need.lacks(Lack::Revocation) && served.get(&need.item) >= Some(&need.group.bytes);
     let mut rest: Vec<_> = needs.iter().copied().filter(|need| !is_served(need)).collect();
+    // The fountain is of no use without the roots, so it must not take their room.
+    rest.iter_mut().for_each(|need| need.is_promised = items[need.item].statement.head().kind == Kind::Root);
     let place = items.len();
     items.push(Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) });
     let by_item = needs.chunk_by(|a, b| a.item == b.item);
@@ -81,18 +85,33 @@ impl<'a> Takeover<'a> {
 
     /// `saved` is the sum of the floors that it replaces.
     fn add_needs(&self, item: usize, saved: f64, needs: &mut Vec<Need>) {
+        let left_out = self.releases.iter().filter(|(_, entry)| entry.is_none());
+        let left_out_s = left_out.map(|(it, _)| self.urgency.urgent_age_s(it)).fold(f64::INFINITY, f64::min);
+        // Beside a revocation that is too large for it, the fountain is only ordinary news.
+        let goes_first = left_out_s >= NEWS_S;
         let need = |lack, airtime_s: f64| {
-            let (group, airtime_s) = (Group { lack, is_pressing: true, ..BACKLOG }, airtime_s.min(shares::ROOM_S));
-            Need { item, group, airtime_s, later_s: 0.0, frame_s: 0.0, opening_s: 0.0, is_promised: lack == Lack::News }
+            let (group, airtime_s) = (Group { lack, is_pressing: true, ..BACKLOG }, airtime_s.min(MOST_AIRTIME_S));
+            Need {
+                item,
+                group,
+                airtime_s,
+                later_s: 0.0,
+                frame_s: 0.0,
+                opening_s: 0.0,
+                is_promised: goes_first && lack == Lack::News,
+            }
         };
         let round_s = self.on_air.round_s(self.config);
         let opening_s = (saved * shares::OPENING_GAP_S).clamp(round_s, MOST_ROUNDS * round_s);
-        if self.releases.iter().any(|(it, entry)| entry.is_none() && self.urgency.urgent_age_s(it) < HEAD_START_S) {
+        if left_out_s < HEAD_START_S {
             return needs.push(Need { opening_s: round_s, ..need(Lack::News, 0.0) });
         }
         needs.push(Need { opening_s, ..need(Lack::News, 0.0) });
         let [news_s, all_s] = [NEWS_S, f64::INFINITY].map(|age_s| self.airtime_s(age_s, |_| u64::MAX));
         needs.extend([need(Lack::News, news_s), need(Lack::Changes, all_s)]);
+        if !goes_first {
+            return;
+        }
         let promises = |more: &Need| {
             let all = || needs.iter().chain([more]);
             let news = all().filter(|it| it.lacks(Lack::News) && it.airtime_s + it.later_s <= shares::ROOM_S);
