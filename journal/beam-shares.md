@@ -1,5 +1,7 @@
 # Sharing a beam by the waiting that it saves
 
+The weights and timers have been replaced: see [beam-priorities.md](beam-priorities.md).
+
 This replaces the shares of [beam-cycles.md](beam-cycles.md), and the beam's limit in [ideal-relay.md](ideal-relay.md).
 
 ## The problem

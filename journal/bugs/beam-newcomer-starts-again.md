@@ -1,4 +1,4 @@
-# A newcomer on a beam starts again when the checkpoint moves (open)
+# A newcomer on a beam starts again when the checkpoint moves
 
 Script: `beam_newcomer_starts_again`.
 
@@ -12,5 +12,11 @@ Script: `beam_newcomer_starts_again`.
   listens from the start, so that would only hide the bug.
 - **Why it failed.** A listener keeps only the former checkpoint of which it has most, and drops the others (`Room::admit_former`). That is seldom
   the one that the beam has chosen. I had guessed that the share was too small.
-- **Left to try.** The same, with a listener that also keeps a former checkpoint while its symbols still come. That changes how every device
-  gives out its room.
+- **Fix.** The beam sends the replaced checkpoint *in place of* the newest, for three times its length. A listener then sees no progress on any
+  other checkpoint, which is when it takes a donor. So it gives room to the one that the beam has chosen, and listeners needed no change. No second floor is needed.
+  The same lane carries the donor of a relay that cannot make the checkpoint. The script's truck had a version after 93 s, in one run.
+- **Not built.** The beam could keep the old checkpoint for as long as new ones keep coming. But some checkpoints move because a small device lacks the
+  memory for the steps, and such a device would then never finish.
+- **What remains.** A listener that comes in the old checkpoint's last round starts again, once, so it can need twice the time. The first form of the test
+  had 50 KB, which took five minutes at its share, and one truck in seven missed the ten. One that listens only for a minute now and then can start again at each move.
+- **Tests.** `driftcast-core/tests/core/beam_newcomers.rs`, in which a truck comes in every minute. Three of its tests fail without the fix.

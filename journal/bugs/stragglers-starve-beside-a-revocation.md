@@ -16,3 +16,4 @@
   to 7.7 s on seed 3 of `day`, whose ceiling is now 8, and from 4.3 to 5.5 s on seed 4 of `day-real`. The six cases of a beam alone did not move. A model that tested the fix on the real
   programs had ten old classes of 10 KB beside it, and trucks that also lacked an earlier step. With a step of 4, 20 and 50 KB they took 67, 249 and 374 s, where they
   had taken 27, 97 and 226, in one run each. They keep their floor, so the fix stays.
+- **Since.** [One order of priority](../beam-priorities.md) has replaced this rule and its timers.

@@ -9,15 +9,15 @@ fn beam(kind: LinkKind, mtu: usize) -> LinkConfig {
     LinkConfig { kind, rate_bps: 4000, ..radio(mtu) }
 }
 
-fn sender(signer: &Signer, published: &Published) -> Device {
+pub fn sender(signer: &Signer, published: &Published) -> Device {
     Device::new(signer, 1, beam(LinkKind::SendOnly, signer.mtu)).holding(published)
 }
 
-fn listener(signer: &Signer) -> Device {
+pub fn listener(signer: &Signer) -> Device {
     Device::new(signer, 2, beam(LinkKind::ReceiveOnly, signer.mtu))
 }
 
-fn frames(sender: &mut Device) -> impl Iterator<Item = Vec<u8>> {
+pub fn frames(sender: &mut Device) -> impl Iterator<Item = Vec<u8>> {
     let speak = || {
         sender.pass(3 * SECOND);
         sender.speak()
@@ -39,7 +39,7 @@ fn has_statement(frame: &[u8]) -> bool {
     wire::parts(frame).any(|part| matches!(part, Part::Head(_)))
 }
 
-fn is_of(frame: &[u8], published: &Published, payload: usize) -> bool {
+pub fn is_of(frame: &[u8], published: &Published, payload: usize) -> bool {
     wire::parts(frame)
         .any(|part| matches!(part, Part::Branch { tag, .. } if tag == published.payloads[payload].0.id.tag()))
 }
@@ -275,7 +275,7 @@ fn a_listener_that_is_many_roots_behind_has_everything_in_ten_minutes() {
 }
 
 /// Lets `trucks` listen for so long, each losing frames of its own.
-fn listen(sender: &mut Device, trucks: &mut [Device], seconds: u64, loss: f64) {
+pub fn listen(sender: &mut Device, trucks: &mut [Device], seconds: u64, loss: f64) {
     let mut dice = fastrand::Rng::with_seed(sender.now.uptime.0);
     for _ in 0..seconds {
         let frames = stretch(sender, 1);

@@ -1,6 +1,7 @@
 //! The core's promises, on nodes joined by a plain lossy channel.
 
 mod airtime;
+mod beam_newcomers;
 mod beams;
 mod bulk;
 mod capsules;

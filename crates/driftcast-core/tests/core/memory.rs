@@ -9,7 +9,7 @@ fn device(signer: &Signer, memory_mb: u64) -> Device {
     Device::with_config(signer, 1, radio(1400), Config { memory_bytes: memory_mb * 1_000_000, ..Config::default() })
 }
 
-fn text(seed: u64, len: usize) -> Vec<u8> {
+pub fn text(seed: u64, len: usize) -> Vec<u8> {
     noise(seed, len).iter().map(|byte| b'a' + byte % 16).collect()
 }
 

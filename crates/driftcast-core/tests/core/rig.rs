@@ -113,6 +113,13 @@ impl Signer {
         self.sign(class, bundle, false, (release.log_start, release.position()), payloads)
     }
 
+    /// [`Self::step`], with a new checkpoint. The log still reaches back to the earlier ones.
+    pub fn step_and_move_checkpoint(&mut self, class: &str, bundle: &[u8], urgent: bool) -> Published {
+        let Published { release, mut payloads, .. } = self.step(class, bundle, false);
+        payloads[0] = self.code(patch::compress(bundle));
+        self.sign(class, bundle, urgent, (release.log_start, release.position()), payloads)
+    }
+
     /// [`Self::step_and_checkpoint`], as an urgent release.
     pub fn urgent_step_and_checkpoint(&mut self, class: &str, bundle: &[u8]) -> Published {
         let Published { release, payloads, .. } = self.step_and_checkpoint(class, bundle);

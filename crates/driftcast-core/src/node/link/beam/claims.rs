@@ -10,7 +10,7 @@ use crate::node::link::{Allowance, LinkConfig, Share, Traffic, advert};
 /// What one programme has had of the beam, and may still count on.
 #[derive(Clone, Copy, Default)]
 pub struct Claim {
-    pub sent_bytes: u64,
+    sent_bytes: u64,
     kept_bytes: u64,
 }
 

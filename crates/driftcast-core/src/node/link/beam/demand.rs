@@ -1,13 +1,14 @@
 //! With no requests to go by, a beam guesses from the catalogue who is waiting for what.
 
-use super::item::Item;
+use super::checkpoints;
+use super::item::{Item, Sent};
 use super::shares::{self, Group, Lack, Need};
 use super::urgency::{HOUR_S, URGENT_S, Urgency};
 use crate::Version;
 use crate::node::link::budget::shortcuts;
 use crate::node::link::tuning::DEAR_US;
 use crate::node::link::{LinkConfig, Listeners, Traffic, View};
-use crate::statement::{Release, Statement};
+use crate::statement::Release;
 
 /// A release is [news](Lack::News) for this long.
 pub const NEWS_S: f64 = 2.0 * HOUR_S;
@@ -47,8 +48,7 @@ pub struct Terms<'a> {
     /// Whether the link's budget holds ordinary data back, so that bytes are scarce however fast the beam is.
     pub holds_back: bool,
     pub listeners: Listeners,
-    /// The most that one of a statement's lanes has sent.
-    pub sent_bytes: &'a dyn Fn(&Statement) -> u64,
+    pub sent: &'a [Sent<'a>],
 }
 
 /// The items have no shares yet.
@@ -211,14 +211,15 @@ impl<'a> Plan<'a> {
         let (typical_bytes, log_bytes, count) = (typical_bytes(release), release.log_len(), self.items.len());
         let traffic = Traffic::of(urgent_s < URGENT_S && role != Role::Passed(Sequel::Dear));
         let mut urgent = self.revocation(urgent_s, if matches!(role, Role::Passed(_)) { PASSED_PART } else { 1.0 });
-        let mut head_start_bytes = None;
+        let mut until_bytes = None;
         // What a shortcut left of a reserve would go to its own checkpoint.
         if matches!(role, Role::Shortcut(Sequel::Dear | Sequel::Bearable)) && !self.terms.holds_back {
             let bytes = HEAD_START_ROUNDS * typical_bytes + self.config.brief_bytes();
-            head_start_bytes = Some(bytes).filter(|bytes| (self.terms.sent_bytes)(release.statement()) < *bytes);
-            urgent = urgent.map(|it| Group { most_share: head_start_bytes.map_or(SHORTCUT_SHARE, |_| 1.0), ..it });
+            let mut own = self.terms.sent.iter().filter(|(item, _)| item.statement == *release.statement());
+            until_bytes = own.all(|(_, sent_bytes)| *sent_bytes < bytes).then_some(bytes);
+            urgent = urgent.map(|it| Group { most_share: until_bytes.map_or(SHORTCUT_SHARE, |_| 1.0), ..it });
         }
-        let alone = || Item { head_start_bytes, ..Item::of(release.statement(), traffic) };
+        let alone = || Item { until_bytes, ..Item::of(release.statement(), traffic) };
         let is_served = |group: &Group| group.lack == Lack::Revocation || role != Role::Shortcut(Sequel::Bearable);
 
         let is_pressing = self.urgency.is_newest(urgent_s);
@@ -252,19 +253,24 @@ impl<'a> Plan<'a> {
             let later_bytes = if is_checkpoint { log_bytes - release.checkpoint_offset() } else { newer_bytes };
             let groups = groups.map(|it| Group { bytes: it.bytes.min(most_bytes), later_bytes, ..it });
             let groups = Vec::from_iter(groups.filter(|group| group.bytes > 0).filter(is_served));
+            let has_newcomers = release.opens_with_checkpoint && groups.iter().any(|it| it.bytes == spec.len);
+            let opening_bytes = (spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes);
+            let need_bytes = match role {
+                _ if newer_bytes > 0 => spec.len,
+                Role::Passed(Sequel::Appended(bytes)) => bytes,
+                _ => part(typical_bytes).max(if has_newcomers { opening_bytes } else { 0 }),
+            };
+            let mut item = Item { payload: Some(*spec), need_bytes, ..alone() };
+            if is_checkpoint && !matches!(role, Role::Shortcut(_) | Role::Passed(Sequel::Dear)) {
+                item = checkpoints::or_former(item, release, self.view, self.terms.sent);
+            }
             // A shortcut may have the same checkpoint as the release that has passed it.
-            let has_floor = |need: &Need| need.group.lack != Lack::Revocation;
-            let is_sent = self.needs.iter().any(|it| self.items[it.item].payload == Some(*spec) && has_floor(it));
-            if self.view.is_whole(spec.id) && release.len > 0 && !groups.is_empty() && !(is_sent && newer_bytes > 0) {
-                let opening_bytes = (spec.len / OPENING_PARTS).min(OPENING_LAGS * typical_bytes);
-                let has_newcomers = release.opens_with_checkpoint && groups.iter().any(|it| it.bytes == spec.len);
-                let least_bytes = if has_newcomers { opening_bytes } else { 0 };
-                let need_bytes = match role {
-                    _ if newer_bytes > 0 => spec.len,
-                    Role::Passed(Sequel::Appended(bytes)) => bytes,
-                    _ => part(typical_bytes).max(least_bytes),
-                };
-                self.add(Item { payload: Some(*spec), need_bytes, ..alone() }, groups);
+            let has_floor =
+                |need: &Need| self.items[need.item].payload == item.payload && !need.lacks(Lack::Revocation);
+            let is_sent = newer_bytes > 0 && self.needs.iter().any(has_floor);
+            let is_whole = item.payload.is_some_and(|spec| self.view.is_whole(spec.id));
+            if is_whole && release.len > 0 && !groups.is_empty() && !is_sent {
+                self.add(item, groups);
             }
             newer_bytes += spec.len;
         }

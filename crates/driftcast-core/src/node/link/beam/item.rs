@@ -25,18 +25,21 @@ pub struct Item {
     pub is_tight: bool,
     /// Whether it takes its [turns](super::turns) by the frame.
     pub is_fast: bool,
-    /// Its share holds until it has sent this much.
-    pub head_start_bytes: Option<u64>,
+    /// The schedule is made again once its lane has sent this much.
+    pub until_bytes: Option<u64>,
     pub traffic: Traffic,
     pub share: f64,
 }
 
+/// An item of the last schedule, and the bytes that its lane has sent.
+pub type Sent<'a> = (&'a Item, u64);
+
 impl Item {
     /// A statement alone, which has no share yet.
     pub fn of(statement: &Statement, traffic: Traffic) -> Self {
-        let (before, payload, capsule, need_bytes, is_tight, is_fast, head_start_bytes, share) = Default::default();
+        let (before, payload, capsule, need_bytes, is_tight, is_fast, until_bytes, share) = Default::default();
         let statement = statement.clone();
-        Self { statement, before, payload, capsule, need_bytes, is_tight, is_fast, head_start_bytes, traffic, share }
+        Self { statement, before, payload, capsule, need_bytes, is_tight, is_fast, until_bytes, traffic, share }
     }
 
     /// Statements that go out in turn. `None` if there are none.

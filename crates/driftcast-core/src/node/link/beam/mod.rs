@@ -3,6 +3,7 @@
 //! Its [schedule] gives each payload and statement a [lane] with a share of the airtime.
 //! It takes one frame at a time from the lane whose [turn](turns) it is.
 
+mod checkpoints;
 mod claims;
 mod cycle;
 mod demand;
@@ -43,6 +44,7 @@ struct Programme {
     lane: Lane,
     flow: Flow,
     rests_until: Uptime,
+    sent_bytes: u64,
     /// The urgent version whose share of a spent budget it may use.
     urgent: Version,
     claim: Claim,
@@ -137,14 +139,15 @@ impl Carousel {
         let begun = due.iter().filter(|bid| self.programmes[bid.place].lane.goes_next());
         let begun = begun.max_by_key(|bid| self.programmes[bid.place].item.precedence());
         let Some(bid) = begun.or_else(|| self.turns.next(&due)) else { return allowed };
-        let Programme { item, lane, flow, rests_until, claim, .. } = &mut self.programmes[bid.place];
+        let Programme { item, lane, flow, rests_until, sent_bytes, claim, .. } = &mut self.programmes[bid.place];
         *out = lane.next_frame(view, effects).unwrap_or_default();
         if item.payload.is_none() && matches!(lane, Lane::Plain(_)) && !bid.is_in_cycle {
             *rests_until = now + STATEMENT_US / (item.before.len() as u64 + 1);
         }
         let cost_bytes = out.len() + config.frame_overhead;
         claim.spend(cost_bytes as u64);
-        self.is_stale |= item.head_start_bytes.is_some_and(|bytes| claim.sent_bytes >= bytes);
+        *sent_bytes += cost_bytes as u64;
+        self.is_stale |= item.until_bytes.is_some_and(|bytes| *sent_bytes >= bytes);
         *flow = self.turns.charge(&due, bid, cost_bytes as f64);
         item.traffic
     }
@@ -164,10 +167,8 @@ impl Carousel {
     fn reschedule(&mut self, view: View<'_>, effects: &mut Effects<'_>) {
         let mut old = std::mem::take(&mut self.programmes);
         let known = old.iter().map(|programme| programme.item.statement.clone()).collect();
-        let sent_bytes = |statement: &Statement| {
-            old.iter().filter(|it| it.item.statement == *statement).map(|it| it.claim.sent_bytes).max().unwrap_or(0)
-        };
-        let terms = Terms { holds_back: self.holds_back(), listeners: self.listeners, sent_bytes: &sent_bytes };
+        let sent = Vec::from_iter(old.iter().map(|programme| (&programme.item, programme.sent_bytes)));
+        let terms = Terms { holds_back: self.holds_back(), listeners: self.listeners, sent: &sent };
         for item in schedule::schedule(view, &self.site.config, terms) {
             let kept = old.iter().position(|it| it.item.is_like(&item)).map(|place| old.swap_remove(place));
             let programme = self.programme(item, kept, view, effects);
@@ -220,12 +221,12 @@ impl Carousel {
         let is_same_need = |kept: &&Programme| kept.urgent == urgent && kept.item.traffic == item.traffic;
         let claim = kept.as_ref().filter(is_same_need).map_or_else(Claim::default, |kept| kept.claim);
         let flow = kept.as_ref().filter(|kept| kept.item.is_fast == item.is_fast).map(|kept| kept.flow);
-        let rests_until = kept.as_ref().map_or(Uptime(0), |kept| kept.rests_until);
+        let (rests_until, sent_bytes) = kept.as_ref().map_or((Uptime(0), 0), |it| (it.rests_until, it.sent_bytes));
         let lane = Lane::new(&item, kept.map(|kept| kept.lane), &mut self.site, view, effects)?;
         // A new lane starts at a random point, as if it had been on the beam for some time. Otherwise all that join together
         // would have a cycle each before any other had its next, and every pass of a satellite would begin alike.
         let at_random = || self.turns.owing(item.is_fast, self.site.rng.f64() * lane.cycle_bytes() as f64);
         let flow = flow.unwrap_or_else(at_random);
-        Some(Programme { item, lane, flow, rests_until, urgent, claim })
+        Some(Programme { item, lane, flow, rests_until, sent_bytes, urgent, claim })
     }
 }

@@ -59,7 +59,7 @@ fn capsule(view: View<'_>, config: &LinkConfig, plain: &Item, need: &Need, floor
     let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
     let share = (most_part * plain.share).min(plain.share - floor.max(need.floor()));
     let reaches = offer.reach_bytes() >= need.group.bytes * if is_short { CAPSULE_NEEDS } else { 1 };
-    let shards = Item { head_start_bytes: plain.head_start_bytes, ..Item::of(&plain.statement, plain.traffic) };
+    let shards = Item { until_bytes: plain.until_bytes, ..Item::of(&plain.statement, plain.traffic) };
     let gains = reaches && share >= FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share);
     gains.then_some(Item { capsule: Some(offer), share, is_fast: true, ..shards })
 }
