@@ -63,6 +63,8 @@ pub struct SymbolSource {
     origin: u32,
     /// Whether other wires start there too, so that its subtrees are kept in the node's commons.
     is_common: bool,
+    /// Whether its last batch had to be minted. A source that follows others through the commons need not plan ahead.
+    is_first: bool,
     /// What the asker had when the stream began: see [`crate::wire::Request::touched`].
     touched: u64,
     /// The first leaf of each subtree that has had a batch.
@@ -121,6 +123,7 @@ impl SymbolSource {
             cursors: BTreeMap::new(),
             origin,
             is_common: common.is_some(),
+            is_first: false,
             touched: touched[0],
             used: LeafSet::default(),
             borrowed: LeafSet::default(),
@@ -177,7 +180,13 @@ impl SymbolSource {
 
     /// Orders whatever subtrees are needed to stay ahead.
     pub fn refill(&mut self, now: Uptime, view: View<'_>, effects: &mut Effects<'_>) {
-        let is_thrifty = self.is_common && effects.mints.commons.is_short_of_room();
+        let is_cramped = self.is_common && effects.mints.commons.is_short_of_room();
+        if is_cramped {
+            // Wires that take the blocks in the same order need fewer subtrees at a time.
+            self.next_block = 0;
+        }
+        let is_thrifty = is_cramped || (self.is_common && !self.is_first);
+        let planned_before = self.mints;
         self.plan_batches(view, if is_thrifty { 1 } else { self.ahead_leaves });
         let Some(holding) = view.holdings.get(&self.spec.id) else { return };
         for place in 0..self.batches.len() {
@@ -193,6 +202,9 @@ impl SymbolSource {
                 let subtree = effects.mints.get(holding, leaves.start >> SUBTREE_HEIGHT, self.link);
                 (self.batches[place].leaves, self.batches[place].subtree) = (leaves, subtree.map(Held::Own));
             }
+        }
+        if self.mints > planned_before {
+            self.is_first = self.batches.back().is_some_and(|batch| batch.subtree.is_none());
         }
     }
 

@@ -115,11 +115,11 @@ fn run(sheet: &mut Sheet, case: &Case) {
 
 /// Starts a gateway that has the bundles and their trees from an earlier run, and has minted nothing yet.
 fn start_holding(gateway: &Device, links: &[String], bundles: &[(String, Vec<u8>)]) -> Process {
-    let first = gateway.start(links);
+    let mut run = gateway.run_command(links);
+    let first = gateway.start_as(run.args(["--storage-cap-mb", "1000"]));
     bundles.iter().for_each(|(class, bundle)| gateway.wait_for(class, bundle));
     crate::support::wait_until("the trees are built", || gateway.merkle_caps().len() >= bundles.len());
     first.stop();
-    let run = gateway.run_command(links);
     gateway.start_as(Command::new("taskset").args(["-c", "0-3"]).arg(run.get_program()).args(run.get_args()))
 }
 
