@@ -42,6 +42,8 @@ struct Totals {
     bytes: u64,
     large_frames: u64,
     large_bytes: u64,
+    /// How long bursts have waited for the sender, after the path was ready for them.
+    waited_us: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -180,6 +182,9 @@ impl Flow {
             self.sent.large_frames += frames as u64;
             self.sent.large_bytes += bytes as u64;
         }
+        if frames > 1 {
+            self.sent.waited_us += (now.0 as f64 - CATCH_UP_US - self.next_frame_us).max(0.0);
+        }
         let pause_us = self.window.pause_us(bytes, rtt_us.max(1.0));
         self.next_frame_us = (self.next_frame_us + pause_us).max(now.0 as f64 - CATCH_UP_US + pause_us / frames as f64);
         if self.is_busy() || self.next_frame_us > now.0 as f64 {
@@ -272,6 +277,7 @@ impl Flow {
             late_bytes: verdict.unwrap_or_default().late_bytes as f64,
             in_flight_bytes: poll.in_flight_bytes as f64,
             finds_base: poll.finds_base,
+            waited_us: poll.sent.waited_us - before.waited_us,
         });
         let (old_size, small_bytes) = (self.size.bytes(), sent_bytes - (poll.sent.large_bytes - before.large_bytes));
         match delivered {

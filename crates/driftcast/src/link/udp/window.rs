@@ -55,6 +55,8 @@ pub struct Sample {
     pub in_flight_bytes: f64,
     /// The poll was the first on a path that had nothing of ours on it.
     pub finds_base: bool,
+    /// How long the path stood ready while the sender was busy with other peers.
+    pub waited_us: f64,
 }
 
 /// Sums the samples of at least one round trip, all sent after the window's last step.
@@ -69,6 +71,7 @@ struct Round {
     train_bytes: f64,
     least_rtt_us: f64,
     most_in_flight_bytes: f64,
+    waited_us: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -127,6 +130,7 @@ impl Round {
             train_bytes: 0.0,
             least_rtt_us: f64::INFINITY,
             most_in_flight_bytes: 0.0,
+            waited_us: 0.0,
         }
     }
 
@@ -196,6 +200,7 @@ impl Window {
         let (_, first_report_at) = *round.first.get_or_insert((sample.polled_at, now));
         round.sent_bytes += sample.sent_bytes;
         round.delivered_bytes += sample.delivered_bytes;
+        round.waited_us += sample.waited_us;
         round.least_rtt_us = round.least_rtt_us.min(rtt_us);
         round.most_in_flight_bytes = round.most_in_flight_bytes.max(sample.in_flight_bytes);
         // A small window that waited for that many frames would grow more slowly than its rival's.
@@ -290,7 +295,9 @@ impl Window {
         }
         // A queue that comes and goes hides from the least round trip, but not from the rate at which reports come.
         let arriving_us = round.first.map_or(0, |(_, first_report_at)| now.since(first_report_at)) as f64;
-        let rate = (self.bytes / round.least_rtt_us).min(2.0 * round.sent_bytes / arriving_us);
+        // If a busy sender's own waits counted, its windows would shrink, and the shorter bursts would make it busier.
+        let rate =
+            (self.bytes / round.least_rtt_us).min(2.0 * round.sent_bytes / (arriving_us - round.waited_us).max(0.0));
         self.delay.follow_base(now, rate);
         let limit = self.delay.limit(now, rate);
         self.delay.judge(rate, round.train_bytes / arriving_us, limit < self.bytes);
