@@ -266,10 +266,7 @@ impl Window {
     fn step(&mut self, now: Uptime) {
         let round = std::mem::replace(&mut self.round, Round::new(now));
         let loss = round.lost_bytes() / round.sent_bytes;
-        // A busy sender is also late in reading its reports.
-        let rtt_us =
-            if round.waited_us > 0.0 { (round.least_rtt_us - TIMER_NOISE_US).max(1.0) } else { round.least_rtt_us };
-        let is_queued = self.delay.is_queued(round.most_in_flight_bytes.min(self.bytes), rtt_us);
+        let is_queued = self.delay.is_queued(round.most_in_flight_bytes.min(self.bytes), round.least_rtt_us);
         let before_cut =
             self.before_cut.take().filter(|before| !before.was_outage && !is_queued && loss <= MAX_OWN_LOSS);
         let is_probing = matches!(self.phase, Phase::Probing { .. });
