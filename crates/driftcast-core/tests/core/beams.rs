@@ -429,3 +429,21 @@ fn roots_that_come_before_a_lost_one_count_once_it_comes() {
         assert_eq!(truck.node.trust().epoch(), if is_forged { 6 } else { 13 });
     }
 }
+
+#[test]
+fn a_revocation_of_any_age_goes_before_the_routine_releases_that_follow_it() {
+    for (hours, earlier_steps) in [(0, 0), (8, 0), (0, 12), (100, 12)] {
+        let mut signer = Signer::new(340, 4);
+        let versions = versions(&mut signer, earlier_steps + 1);
+        let [.., held, revocation] = &versions[..] else { unreachable!() };
+        let mut sender = sender(&signer, held).holding(revocation);
+        let routine = signer.step("policy", &[revocation.bundle.clone(), noise(100, 3_000)].concat(), false);
+        sender = sender.holding(&routine).holding(&signer.whole("maps", &noise(101, 400_000), false));
+        sender.hear_statement(&signer.heartbeat(START_MS + hours * 3_600_000));
+        let (sent, mut truck) = (Vec::from_iter(frames(&mut sender).take(250)), listener(&signer).holding(held));
+        sent[50..62].iter().for_each(|frame| truck.hear(frame));
+        assert!(truck.has(revocation), "after {hours} h and {earlier_steps} steps");
+        sent[62..].iter().for_each(|frame| truck.hear(frame));
+        assert!(truck.has(&routine), "after {hours} h and {earlier_steps} steps");
+    }
+}
