@@ -58,7 +58,7 @@ minutes. A gateway that told its quiet guests when it turned stale would allow t
   truck cannot stop the repeats, and a replay is of no use for the next push. A truck acknowledges only if the frame leaves it wanting nothing. Otherwise
   its relay reports as it does today, and that makes a full link.
 
-The push and its acknowledgement are not built. Three things remain for whoever builds rows:
+The push and its acknowledgement came later, a little longer: see [gateway-rows.md](gateway-rows.md). Three things were left for that:
 
 - After news, a truck's relay reports until its report has been echoed. An acknowledgement must count as that echo, or each push costs two more frames.
 - A truck without `confirm` still sends idle reports, and is sent each heartbeat. A row can put that heartbeat in the next reply unasked, since a truck takes any
