@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use driftcast_core::Uptime;
-use driftcast_core::node::Traffic;
+use driftcast_core::node::{PeerFrame, Traffic};
 use driftcast_store::locked;
 
 use super::bulletin::Bulletin;
@@ -21,6 +21,8 @@ use crate::link::door::{Door, Limits, Verdict};
 const SWEEP_DATAGRAMS: usize = 32;
 /// It also stops once it has made as much as the link's rate carries in this time.
 const SWEEP_US: u64 = 2_000;
+/// While a desk is pressed, its door takes this for the link's rate, which allows about 1,700 challenges a second.
+const PRESSED_RATE_BPS: u64 = 10_000_000;
 
 pub struct Desk {
     shared: Arc<Shared>,
@@ -33,20 +35,24 @@ pub struct Desk {
     now: Uptime,
     /// When the link's rate would next allow a frame, as of [`Self::begin`].
     free_at: Uptime,
+    /// Whether a crowd waits for an urgent push. An answer to junk costs as much as a frame of that, so few are given.
+    is_pressed: bool,
 }
 
 impl Desk {
     /// It is one of so many `desks`.
     pub fn new(shared: Arc<Shared>, desks: usize) -> Self {
         let (bulletin, rate_bps) = (shared.bulletin(), shared.config.rate_bps / desks as u64);
-        let (outbox, counts, now, free_at) = Default::default();
-        Self { shared, bulletin, rate_bps, door: Door::new(), outbox, counts, now, free_at }
+        let (outbox, counts, now, free_at, is_pressed) = Default::default();
+        Self { shared, bulletin, rate_bps, door: Door::new(), outbox, counts, now, free_at, is_pressed }
     }
 
     /// Call it before each batch of frames.
     pub fn begin(&mut self, now: Uptime) {
         (self.now, self.bulletin) = (now, self.shared.bulletin());
-        self.free_at = locked(&self.shared.sweeps).pacer.free_at();
+        let sweeps = locked(&self.shared.sweeps);
+        self.free_at = sweeps.pacer.free_at();
+        self.is_pressed = self.bulletin.is_crowded && self.free_at <= now && sweeps.is_urgent_due(now);
     }
 
     /// Acts on a frame, whatever its bytes, and says whether the node's thread must see it too.
@@ -59,7 +65,13 @@ impl Desk {
         };
         let (mut shard, limits) = (shared.rows.shard_of(key), Limits::of_rate(self.now, self.rate_bps));
         let Some(row) = shard.get(key) else {
-            match door.judge(&limits, &bulletin.cookies, from.0, frame) {
+            let is_control = Control::parse(frame).is_some();
+            // Whoever wants to be served also polls or reports.
+            if bulletin.is_crowded && !is_control && matches!(bulletin.template.read(frame), PeerFrame::Other) {
+                return Some(Pass::Stranger);
+            }
+            let rate_bps = if self.is_pressed { self.rate_bps.min(PRESSED_RATE_BPS) } else { self.rate_bps };
+            match door.judge(&Limits::of_rate(self.now, rate_bps), &bulletin.cookies, from.0, frame) {
                 Verdict::Admit { round_trip_us } => {
                     self.counts.evicted_peers += u64::from(admit(&mut shard, key, bulletin, self.now, round_trip_us));
                 }
@@ -67,8 +79,12 @@ impl Desk {
                 Verdict::Refuse => self.counts.dropped_frames += 1,
                 Verdict::Ignore => {}
             }
-            return Control::parse(frame).is_none().then_some(Pass::Stranger);
+            return (!is_control).then_some(Pass::Stranger);
         };
+        let is_poll = || matches!(Control::parse(frame), Some(Control::Poll { .. } | Control::Keepalive { .. }));
+        if self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll() {
+            return None;
+        }
         let (habits, free_at) = (row.habits, self.free_at);
         let pass = Visit { shared, bulletin, door, limits, free_at, outbox, target: from, row }.take(frame);
         if row.habits != habits {

@@ -101,6 +101,10 @@ impl Row {
         self.heard_s = seconds(now);
     }
 
+    pub fn was_heard_this_second(&self, now: Uptime) -> bool {
+        self.heard_s == seconds(now)
+    }
+
     pub fn has_lapsed(&self, now: Uptime) -> bool {
         u64::from(seconds(now).saturating_sub(self.heard_s)) * 1_000_000 > control::lease_us(self.habits.pause_us())
     }

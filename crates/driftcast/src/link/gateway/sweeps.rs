@@ -80,6 +80,10 @@ impl Sweeps {
         Some(first.0.max(self.pacer.free_at()))
     }
 
+    pub fn is_urgent_due(&self, now: Uptime) -> bool {
+        self.queues[0].keys().next().is_some_and(|(at, _)| *at <= now)
+    }
+
     /// Takes out the most pressing sweep that is due, which must be given back.
     pub fn take(&mut self, now: Uptime) -> Option<Sweep> {
         let mut firsts = self.queues.iter_mut().filter_map(BTreeMap::first_entry);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::net::{Ipv6Addr, SocketAddr};
 
 use driftcast::link::control::{Control, PUSH_BYTES, REPLY_BYTES, Terms};
-use driftcast::link::gateway::{MAX_ROWS, Pass, Target};
+use driftcast::link::gateway::{Bulletin, MAX_ROWS, Pass, Target};
 use driftcast_core::Bytes;
 use driftcast_core::node::{LinkId, Quiet};
 use driftcast_core::wire::parts;
@@ -173,6 +173,24 @@ fn junk_from_a_guest_gets_no_link() {
     let mut yard = Yard::new();
     let passes = (0..2_000).filter_map(|seed| yard.office.take(guest(1), &noise(seed, 9 + seed as usize % 300)));
     assert_eq!(passes.filter(|pass| *pass != Pass::Stranger).count(), 0);
+}
+
+#[test]
+fn junk_draws_few_answers_while_a_crowd_waits_for_a_revocation() {
+    let mut yard = Yard::new();
+    let shared = yard.office.shared.clone();
+    shared.publish(Bulletin { is_crowded: true, ..Bulletin::clone(&shared.bulletin()) });
+    yard.publish(400, true);
+    // The second round is then due.
+    yard.office.station.pass(2 * SECOND);
+    let poll = Control::Poll { id: 1, padded_to: 0 }.to_frame();
+    let mut answers = |from: fn(u16) -> Target, frame: &[u8]| {
+        yard.office.sent.clear();
+        (100..10_100).for_each(|number| _ = yard.office.take(from(number), frame));
+        yard.office.sent.len()
+    };
+    assert_eq!([answers(guest, &[0x33; 40]), answers(|_| guest(1), &poll)], [0, 1]);
+    assert!((1_000..2_000).contains(&answers(guest, &poll)));
 }
 
 #[test]
