@@ -19,6 +19,7 @@ alternating runs on a quiet machine. The others are single runs, so their counts
 | A routine release goes whole to a truck without a budget (ab518ebd) | 50,000 | 16 frames a truck | 2.2 |
 | Status sums its links, and junk gets none (ab518ebd) | 50,000 | 420 kB, after junk | at most 64 entries; 3 to 13 kB were seen |
 | `sendmmsg` (f56f561c) | 300,000 | 14.1 µs (13.6 to 14.5) | 13.5 µs (13.5 to 14.6), which three runs cannot tell from no gain |
+| A truck keeps one gateway's push from another that is crowded (d69be37c) | 1,000,000, each with two gateways | 10.6 s and 43 µs | 4.2 s and 16.4 µs, with `sendmmsg` and longer naps too |
 | A default truck sends no idle reports (`bench/cellular.py`, 30 minutes) | 1 | 17.47 MB a month | 14.78. With `confirm=15m` it stays 4.78 |
 
 The target of 8 µs is missed. The kernel has 80% of the 13.5, and about a quarter of the whole is loopback's delivery to the trucks, which is charged to the sender.
@@ -45,9 +46,10 @@ Those that lost were weighed on paper, and have no commits.
 
 - **Every truck was first treated as metered,** to save a flag. A routine release then drew a request and a report from each, and their retries overflowed the sockets.
 - **An acknowledgement with the current digest first ended all pushes.** A test replayed the last push's token, and stopped the next. It now ends only its own and earlier ones.
-- **A truck with two gateways told each what the other had pushed.** With a million that took 10.6 s and 43 µs, where one gateway took 3.6 s. Holding all such news for some seconds would slow
+- **A truck with two gateways told each what the other had pushed.** Holding all such news for some seconds would slow
   every chain of relays, so it is kept only from a gateway that says it is crowded.
 - **A truck asked for the bytes that a capsule had just brought,** while it read the file to check them. A wire now waits for that read.
+- **Junk was cheap to read, but not to answer.** Challenges and replies for 590,000 datagrams a second took all four cores, and a revocation to a million took 11.6 s. They now give way to an urgent push (b6183b3b).
 - **A link once stayed open** in about 230 runs, and did not again. The likely cause is a guest whose last report was a request, so such a request now lapses.
 
 ## What is left
@@ -55,5 +57,6 @@ Those that lost were weighed on paper, and have no commits.
 - A guest whose frames are smaller than a push's needs a link for each release. The links served 300,000 trucks in 42 s, when a fault of the benchmark sent them all that way.
 - The same holds for a change of over 14 kB, and for trucks that have missed more than the latest news.
 - New keys are tested with 17 classes and three trucks, and not with a crowd. Their statements take about 350 bytes a class, so 64 classes to a million are a computed 36 s at 10 Gbit/s.
+- Guests that send false digests keep the pool full, which took a million from 86 MB to 190.
 - A push follows the link's `rate` and the socket's room. It does not slow down for loss further on.
 - Someone who can forge the address of a guest of an earlier release can stop its repeats. Its next report, within two minutes, repairs that.
