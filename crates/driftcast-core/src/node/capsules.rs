@@ -46,11 +46,6 @@ impl<'a> Makings<'a> {
         (!lacks.is_empty()).then_some(Self { release, class, bytes, lacks })
     }
 
-    /// How many versions back one of its capsules reaches.
-    pub fn versions(&self, capsule: &Capsule) -> usize {
-        self.lacks.iter().filter(|lacked| **lacked <= capsule.payload().len()).count()
-    }
-
     /// The frame that alone brings the release to a device with the version before, if it fits in `mtu`.
     pub fn frame(&self, mtu: usize) -> Option<Vec<u8>> {
         let (lacked, mut frame) = (self.lacks[0], Vec::new());

@@ -16,9 +16,9 @@ const TIGHT_BYTES: u64 = 1200;
 const FAST_SHARE: f64 = 0.1;
 /// Shards and plain symbols do not add up. So a capsule gains only if it can have this part of a revocation's share.
 const LEAST_CAPSULE_PART: f64 = 0.7;
-/// It has no more than this part if some listeners may be beyond its reach, which must then be this many versions.
+/// It has no more than this part if some listeners may be beyond its reach, which must then be this many typical needs.
 const SHORT_CAPSULE_PART: f64 = 0.8;
-const SHORT_CAPSULE_VERSIONS: usize = 8;
+const CAPSULE_NEEDS: u64 = 8;
 
 /// What to send, and its shares.
 pub fn schedule(view: View<'_>, config: &LinkConfig, terms: Terms<'_>) -> Vec<Item> {
@@ -59,7 +59,7 @@ fn capsule(view: View<'_>, config: &LinkConfig, plain: &Item, need: &Need, floor
     let is_short = offer.reach_bytes() < release.log_len();
     let most_part = if is_short { SHORT_CAPSULE_PART } else { 1.0 };
     let share = (most_part * plain.share).min(plain.share - floor.max(need.floor()));
-    let reaches = offer.reach_bytes() >= need.group.bytes && (!is_short || offer.versions >= SHORT_CAPSULE_VERSIONS);
+    let reaches = offer.reach_bytes() >= need.group.bytes * if is_short { CAPSULE_NEEDS } else { 1 };
     let shards = Item { until_bytes: plain.until_bytes, ..Item::of(&plain.statement, plain.traffic) };
     let gains = reaches && share >= FAST_SHARE.max(LEAST_CAPSULE_PART * plain.share);
     gains.then_some(Item { capsule: Some(offer), share, is_fast: true, ..shards })

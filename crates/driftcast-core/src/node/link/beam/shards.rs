@@ -20,8 +20,6 @@ pub struct Offer {
     names: usize,
     /// How much of the payload's end is in the statement.
     tail_bytes: u64,
-    /// How many versions behind a listener may be.
-    pub versions: usize,
 }
 
 impl Offer {
@@ -30,8 +28,7 @@ impl Offer {
         let makings = Makings::of(view.catalog, view.holdings, release)?;
         let coded = |names| makings.coded(config.mtu, config.frame_overhead, names);
         let names = if coded(1)?.1 <= SHORT_CHAIN { 1 } else { 2 };
-        let (capsule, _) = coded(names)?;
-        Some(Self { versions: makings.versions(&capsule), capsule, names, tail_bytes: release.tail.len() as u64 })
+        Some(Self { capsule: coded(names)?.0, names, tail_bytes: release.tail.len() as u64 })
     }
 
     /// The most that a listener may lack of the end of the release's newest payload.
