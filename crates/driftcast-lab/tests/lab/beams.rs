@@ -1,7 +1,7 @@
 //! Promise 4 on a beam, for random catalogues, rates and listeners.
 
 use bytes::Bytes;
-use driftcast_lab::scenario::LinkSpec;
+use driftcast_lab::scenario::{Behaviour, LinkSpec};
 use driftcast_lab::sim::Rig;
 use fastrand::Rng;
 
@@ -91,5 +91,26 @@ fn changes_that_fit_in_half_of_the_time_arrive_beside_bundles_that_do_not() {
         rig.wait(rng.f64() * 3000.0);
         latest.push(("revocations".into(), grow(&mut rig, "revocations", &list, 400, true)));
         assert_promise(rig, &mut rng, &latest, seed);
+    }
+}
+
+#[test]
+fn junk_that_is_aimed_at_shards_buys_no_signature_check_and_keeps_no_revocation_out() {
+    for behaviour in [Behaviour::Junk, Behaviour::ForgeRelease, Behaviour::Replay] {
+        let mut rig = Rig::seeded(1).trucks(2).hostile("t1", behaviour, Some(50));
+        let (senders, loss) = (Some(vec!["issuer".into()]), 0.1);
+        rig.spec
+            .links
+            .insert("v2v".into(), LinkSpec { rate_bps: 4000, mtu: 340, loss, senders, ..LinkSpec::default() });
+        (rig.spec.hostile[0].intrudes, rig.spec.stamp_bits) = (true, Some(20));
+        let list = rig.preinstall("revocations", 200_000);
+        let list = (0..3).fold(list, |list, _| grow(&mut rig, "revocations", &list, 400, true));
+        rig.meet("issuer t0 t1", 30.0);
+        rig.wait(1.0);
+        let story = rig.run();
+        let totals = story.totals("t0");
+        assert!(story.active_bytes("t0", "revocations") == Some(list), "{behaviour:?}");
+        // There are four releases, and a heartbeat or two.
+        assert!(totals.hostile_frames > 1500 && totals.signature_checks <= 6, "{behaviour:?}: {totals:?}");
     }
 }
