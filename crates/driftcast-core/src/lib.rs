@@ -76,6 +76,7 @@ pub mod budget;
 pub mod lab;
 pub mod mirror;
 pub mod node;
+mod offers;
 pub mod pace;
 
 pub use bytes::Bytes;

@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use super::{Heartbeats, StatementFile};
+use crate::offers::{self, Reason};
 use crate::parcel::is_worth_carrying;
 use crate::payload::PayloadSpec;
 use crate::statement::{Kind, Release, Statement, Trust};
@@ -33,12 +34,10 @@ fn of_class(mut releases: Vec<Release>, is_given: &impl Fn(&PayloadSpec) -> bool
     releases.sort_by_cached_key(|release| (Reverse(release.version), StatementFile::of(release.statement())));
     releases.dedup_by_key(|release| release.version);
     let Some((newest, former)) = releases.split_first() else { return Vec::new() };
-    let is_whole = |release: &Release| release.len == 0 || release.whole().all(is_given);
-    let urgent = || former.iter().filter(|release| release.urgent != Version::NONE && !release.retires);
-    let is_shortcut = |release: &&Release| release.urgent == newest.urgent && is_worth_carrying(release, newest);
-    let shortcut = urgent().rfind(is_shortcut);
-    let stand_ins = urgent().filter(|release| !is_whole(newest) && release.payloads().any(is_given));
-    let stand_in = stand_ins.max_by_key(|release| (release.urgent, is_whole(release), release.version));
+    let urgent = || former.iter().filter(|release| release.urgent != Version::NONE);
+    let shortcut =
+        offers::best(Reason::Shortcut, newest, urgent().filter(|it| is_worth_carrying(it, newest)), is_given);
+    let stand_in = offers::best(Reason::StandIn, newest, urgent(), is_given);
     let is_kept = |release: &&Release| [Some(newest), shortcut, stand_in].contains(&Some(*release));
     releases.iter().filter(is_kept).cloned().collect()
 }

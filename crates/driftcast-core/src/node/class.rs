@@ -7,10 +7,11 @@ pub use self::in_between::{Prospect, STUCK_US};
 use super::Config;
 use super::carried::Carried;
 use super::dates::Dates;
-use super::history::{History, is_deliverable, is_shortcut};
-use super::holding::Holdings;
+use super::history::History;
+use super::holding::{Holdings, held_in};
 use super::waypoint::Waypoint;
-use crate::payload::PayloadId;
+use crate::offers::{self, Reason};
+use crate::payload::{PayloadId, PayloadSpec};
 use crate::statement::{Head, Release, ReleaseLead, Trust};
 use crate::{ClassName, Timestamp, Uptime, Version};
 
@@ -33,6 +34,7 @@ pub struct Class {
     /// Set if the node only relays the class.
     pub carried: Option<Carried>,
     pub history: History,
+    shortcut: Option<Version>,
     /// A release that contradicts the newest, for which some device refuses that. It is never fetched.
     pub rival: Option<Release>,
     /// An urgent release that gave way here to one whose signer cannot have known of it. The issuer must hear of it.
@@ -96,6 +98,7 @@ impl Class {
             newest: None,
             in_between: InBetween::new(takes),
             history: History::default(),
+            shortcut: None,
             rival: None,
             displaced: None,
             is_newest_imported: false,
@@ -201,33 +204,43 @@ impl Class {
 
     /// The earliest release that is held of those with the newest's urgent version, unless that is the newest itself.
     pub fn shortcut(&self) -> Option<&Release> {
-        let is_shortcut = |release: &&Release| self.newest.iter().any(|newest| is_shortcut(release, newest));
-        self.history.shortcut().chain(&self.active).filter(is_shortcut).min_by_key(|release| release.version)
+        let version = self.shortcut?;
+        let shortcut = self.history.releases().chain(&self.active).find(|release| release.version == version);
+        shortcut.filter(|it| self.newest.iter().any(|newest| newest.urgent == it.urgent))
     }
 
     /// The best former release that a device can pass on while it lacks the newest, and that is not active: the class is
     /// only relayed, or the release brings an urgent version and has failed its check, say.
     pub fn stand_in(&self, trust: &Trust, holdings: &Holdings) -> Option<&Release> {
-        let is_held = |id| holdings.get(&id).is_some_and(|holding| holding.partial().is_none());
-        let is_whole = |release: &Release| release.len == 0 || release.whole().all(|spec| is_held(spec.id));
-        let newest = self.newest.as_ref().filter(|newest| !is_whole(newest))?;
-        let adds = |it: &Release| is_whole(it) || (is_deliverable(it, holdings) && !is_deliverable(newest, holdings));
-        let former = self.in_between.releases().chain(self.history.releases());
-        let former = former.filter(|it| it.version < newest.version && !it.retires);
-        let former = former.filter(|it| !self.takes || self.is_in_between(it.version, it.urgent));
-        former.filter(|it| trust.upholds(it) && adds(it)).max_by_key(|it| (it.urgent, is_whole(it), it.version))
+        let former = self.former(trust).filter(|it| !self.takes || self.is_in_between(it.version, it.urgent));
+        offers::best(Reason::StandIn, self.newest.as_ref()?, former, held_in(holdings))
     }
 
     /// What a device offers in place of a `checkpoint` that it could not make: the latest former release whose own it
     /// holds, and from which the steps lead on.
     pub fn donor(&self, checkpoint: PayloadId, trust: &Trust, holdings: &Holdings) -> Option<&Release> {
-        let is_held = |id| holdings.get(&id).is_some_and(|holding| holding.partial().is_none());
-        let release = self.releases().find(|it| it.checkpoint.payload.id == checkpoint && !is_held(checkpoint))?;
-        let leads_on = |former: &&Release| {
-            former.version < release.version && release.offset_of(former.checkpoint.position).is_some()
-        };
-        let former = self.in_between.others().chain(self.history.releases()).filter(leads_on);
-        former.filter(|it| trust.upholds(it) && is_held(it.checkpoint.payload.id)).max_by_key(|it| it.version)
+        let is_lacked = |spec: &PayloadSpec| spec.id == checkpoint && !held_in(holdings)(spec);
+        let release = self.releases().find(|it| is_lacked(&it.checkpoint.payload))?;
+        offers::best(Reason::Donor, release, self.former(trust), held_in(holdings))
+    }
+
+    /// The releases that may be offered in place of a later one, apart from the active one.
+    fn former<'a>(&'a self, trust: &Trust) -> impl Iterator<Item = &'a Release> {
+        self.in_between.releases().chain(self.history.releases()).filter(|release| trust.upholds(release))
+    }
+
+    /// Leaves to the history what the class has given up. It keeps what is offered, and what adds something.
+    pub fn review_history(&mut self, trust: &Trust, holdings: &Holdings, now: Uptime) {
+        if self.newest.as_ref().is_some_and(|newest| newest.retires) {
+            self.history = History::default();
+        }
+        self.history.follow(self.releases().chain(self.in_between.others()).cloned().collect(), self.newest.as_ref());
+        let is_held = held_in(holdings);
+        let given = self.history.releases().filter(|it| trust.upholds(it) && it.payloads().any(is_held));
+        let shortcut = |newest| offers::best(Reason::Shortcut, newest, given.chain(&self.active), is_held);
+        self.shortcut = self.newest.as_ref().and_then(shortcut).map(|release| release.version);
+        let offered = [self.shortcut, self.stand_in(trust, holdings).map(|release| release.version)];
+        self.history.prune(offered, holdings, now);
     }
 
     /// Whether a release of this version could be a neighbour's [donor](Self::donor) that is of use here, and new.

@@ -7,11 +7,11 @@
 
 use std::collections::BTreeSet;
 
-use super::holding::Holdings;
+use super::holding::{Holdings, held_in};
 use super::library::{self, Index};
 use crate::log::FORMER_CHECKPOINTS;
 use crate::payload::{PayloadId, PayloadSpec};
-use crate::statement::{Release, Trust};
+use crate::statement::Release;
 use crate::{Uptime, Version};
 
 /// A listener on a slow link may hear a few symbols each of this many releases before it has enough.
@@ -24,8 +24,6 @@ pub struct History {
     /// The catalog's releases when it was last looked at.
     current: Vec<Release>,
     former: Vec<Former>,
-    /// The earliest with the newest's urgent version, which is kept with its whole payloads.
-    shortcut: Option<Version>,
     /// The one that a neighbour has offered for its checkpoint, which may be fetched, and when.
     pub donor: Option<(Version, Uptime)>,
     /// The latest position of a release that was followed by one with another [`crate::statement::Delivery::setting`].
@@ -59,77 +57,50 @@ impl History {
         self.releases().filter(|release| self.is_donor(release))
     }
 
-    pub fn shortcut(&self) -> impl Iterator<Item = &Release> {
-        self.releases().filter(|release| self.shortcut == Some(release.version))
-    }
-
     /// The payloads to keep if there is room, each with how many whole checkpoints are worth more than it.
     pub fn kept(&self) -> impl Iterator<Item = (usize, &PayloadSpec)> {
         self.former.iter().flat_map(|former| former.kept.iter().map(|spec| (former.depth, spec)))
     }
 
-    /// Takes over the releases that the catalog has given up, and forgets those that no longer add anything.
-    pub fn review(
-        &mut self,
-        current: Vec<Release>,
-        newest: Option<&Release>,
-        trust: &Trust,
-        holdings: &Holdings,
-        now: Uptime,
-    ) {
+    /// Takes over the releases that the catalog has given up.
+    pub fn follow(&mut self, current: Vec<Release>, newest: Option<&Release>) {
         let end = newest.map(|newest| newest.position());
         let mut releases = std::mem::replace(&mut self.current, current);
         releases.extend(self.former.drain(..).map(|former| former.release));
         // A log only grows, so a release that lies beyond the newest is of a log that the issuer has abandoned.
         releases.retain(|release| !self.current.contains(release) && end.is_none_or(|end| release.position() <= end));
-        if releases.is_empty() {
-            return;
-        }
         releases.sort_by_key(|release| std::cmp::Reverse(release.version));
         releases.dedup();
-        let setting = newest.map(|newest| newest.setting());
-        let other = releases.iter().find(|release| Some(release.setting()) != setting);
-        self.other_setting_at = self.other_setting_at.max(other.map(|release| release.tip()));
+        self.former.extend(releases.into_iter().map(|release| Former { release, kept: Vec::new(), depth: 0 }));
+    }
 
+    /// Forgets the releases that no longer add anything. Those that are `offered` keep all their whole payloads.
+    pub fn prune(&mut self, offered: [Option<Version>; 2], holdings: &Holdings, now: Uptime) {
+        if self.former.is_empty() {
+            return;
+        }
+        let releases = Vec::from_iter(self.former.drain(..).map(|former| former.release));
         let mut cover = Cover { holdings, index: Index::default(), seen: BTreeSet::new() };
         self.current.iter().for_each(|release| drop(cover.add(release)));
         let leased = leased(&releases, &cover, now);
-        let whole = |cover: &Cover<'_>, release: &Release| -> Vec<_> {
-            release.payloads().filter(|spec| cover.is_whole(spec)).copied().collect()
-        };
-        let shortcuts = releases.iter().filter(|it| newest.is_some_and(|newest| is_shortcut(it, newest)));
-        let can_give = |release: &&Release| trust.upholds(release) && !whole(&cover, release).is_empty();
-        self.shortcut = shortcuts.filter(can_give).map(|release| release.version).min();
-        let can_deliver = |release: &&Release| is_deliverable(release, holdings);
-        let stand_in = releases.iter().find(can_deliver).filter(|_| !self.current.iter().any(|it| can_deliver(&it)));
-        let offered = [self.shortcut, stand_in.map(|release| release.version)];
+        let is_held = held_in(holdings);
+        let whole = |release: &Release| release.payloads().copied().filter(is_held).collect();
         let mut checkpoints = 0;
         for release in releases {
             let (mut kept, mut depth) = (cover.add(&release), checkpoints);
             let checkpoint = &release.checkpoint.payload;
-            checkpoints += usize::from(kept.contains(checkpoint) && cover.is_whole(checkpoint));
+            checkpoints += usize::from(kept.contains(checkpoint) && is_held(checkpoint));
             if leased.contains(&release) {
-                (kept, depth) = (whole(&cover, &release), 0);
+                (kept, depth) = (whole(&release), 0);
             } else if checkpoints > FORMER_CHECKPOINTS || self.former.len() >= MAX_RELEASES {
                 continue;
             } else if offered.contains(&Some(release.version)) {
-                kept = whole(&cover, &release);
+                kept = whole(&release);
             }
             let is_kept = !kept.is_empty() || self.is_donor(&release);
             self.former.extend(is_kept.then_some(Former { release, kept, depth }));
         }
     }
-}
-
-/// Whether what holders of the version before `release` would need is whole here.
-pub fn is_deliverable(release: &Release, holdings: &Holdings) -> bool {
-    let is_whole = |spec: &PayloadSpec| holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none());
-    release.len == 0 || release.recent_bytes == Some(0) || release.payloads().take(1).all(is_whole)
-}
-
-/// Whether `release` is an earlier way to the urgent version of `newest`.
-pub fn is_shortcut(release: &Release, newest: &Release) -> bool {
-    release.urgent == newest.urgent && newest.urgent != Version::NONE && release.version < newest.version
 }
 
 /// For each of a few payloads that have been asked for, the newest release that names it. They are the oldest, so that
@@ -153,10 +124,6 @@ struct Cover<'a> {
 }
 
 impl Cover<'_> {
-    fn is_whole(&self, spec: &PayloadSpec) -> bool {
-        self.holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none())
-    }
-
     /// Returns the release's payloads of which something is held that was not covered before.
     fn add(&mut self, release: &Release) -> Vec<PayloadSpec> {
         let mut new = Vec::new();

@@ -86,3 +86,8 @@ pub fn tagged(tag: &[u8]) -> std::ops::RangeInclusive<PayloadId> {
     let padded = |fill: u8| PayloadId(std::array::from_fn(|i| tag.get(i).copied().unwrap_or(fill)));
     padded(0)..=padded(0xff)
 }
+
+/// Tells whether a payload is whole here.
+pub fn held_in(holdings: &Holdings) -> impl Fn(&PayloadSpec) -> bool + Copy {
+    |spec| holdings.get(&spec.id).is_some_and(|holding| holding.partial().is_none())
+}

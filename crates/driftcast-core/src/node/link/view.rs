@@ -6,11 +6,11 @@ use super::{Allowance, Cuts};
 use crate::node::Counters;
 use crate::node::catalog::{Catalog, Class};
 use crate::node::ending::Reading;
-use crate::node::history::is_deliverable;
-use crate::node::holding::{Holding, tagged};
+use crate::node::holding::{Holding, held_in, tagged};
 use crate::node::mints::Mints;
 use crate::node::partial::PartialPayload;
 use crate::node::plan::Wanted;
+use crate::offers::is_deliverable;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Statement};
 use crate::wire::{Advert, Inventory};
@@ -106,7 +106,9 @@ impl<'a> View<'a> {
     /// The release's urgent version, once what its holders would need next is whole here.
     pub fn deliverable_urgent(&self, statement: &Statement) -> Version {
         let release = self.releases().find(|release| release.statement() == statement);
-        release.filter(|release| is_deliverable(release, self.holdings)).map_or(Version::NONE, |release| release.urgent)
+        release
+            .filter(|release| is_deliverable(release, held_in(self.holdings)))
+            .map_or(Version::NONE, |release| release.urgent)
     }
 
     /// See [`Class::stand_in`].

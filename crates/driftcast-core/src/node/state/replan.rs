@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use super::State;
-use crate::node::history::History;
 use crate::node::job::{Assemble, Origin, Recompress, Task};
 use crate::node::library::Library;
 use crate::node::partial::Stage;
@@ -88,11 +87,7 @@ impl State {
         self.setbacks.retain_releases(|id, version| is_target(id, version) || is_candidate(id, version));
         self.agenda.jobs.cancel(|release| !is_target(release.class.id(), release.version));
         for class in self.catalog.classes.values_mut() {
-            let current = class.releases().chain(class.in_between.others()).cloned().collect();
-            if class.newest.as_ref().is_some_and(|newest| newest.retires) {
-                class.history = History::default();
-            }
-            class.history.review(current, class.newest.as_ref(), &self.catalog.trust, &self.payloads.holdings, now);
+            class.review_history(&self.catalog.trust, &self.payloads.holdings, now);
         }
     }
 
