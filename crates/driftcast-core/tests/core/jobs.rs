@@ -184,6 +184,23 @@ fn an_active_bundle_whose_payload_made_way_for_a_revocation_is_served_again_once
     fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)), &maps, 0.0, 5.0);
 }
 
+#[test]
+fn an_active_release_whose_step_made_way_in_vain_is_served_again_once_there_is_room() {
+    let (mut signer, bytes) = (Signer::new(1400, 0), noise(1, 100_000));
+    let first = signer.whole("maps", &bytes, false);
+    let second = signer.step("maps", &[bytes, noise(2, 10_000)].concat(), true);
+    let revocation = signer.whole("list", &noise(3, 1_000), true);
+    let holder = Device::new(&signer, 1, radio(1400)).holding(&first).holding(&second);
+    holder.files().size_bytes = Some(0);
+    let mut holder = holder.holding(&revocation);
+    (0..20).for_each(|_| holder.pass(SECOND));
+    assert!(!holder.files().objects.contains_key(&Key::Payload(second.release.segments[0].id)));
+
+    holder.files().size_bytes = None;
+    (0..5).for_each(|_| holder.pass(SECOND));
+    fetch(&mut holder, &mut Device::new(&signer, 2, radio(1400)).holding(&first), &second, 0.0, 5.0);
+}
+
 /// A device whose disk was all but full when `revocation` came.
 fn revoked_on_a_full_disk(signer: &Signer, held: [&Published; 2], revocation: &Published) -> Device {
     let device = held.into_iter().fold(Device::new(signer, 1, radio(1400)), Device::holding);

@@ -109,6 +109,8 @@ pub enum Task {
     /// One step towards making the cache durable.
     Sync,
     Remove(Key),
+    /// Reads a payload into memory, ahead of its removal.
+    ReadOut(PayloadSpec),
     SaveTrust(Trust),
     SaveClock(Bytes),
     Solve(Solve),
@@ -170,6 +172,7 @@ pub enum Outcome {
     },
     /// Whether more is left to sync.
     Synced(Result<bool, StorageError>),
+    ReadOut(PayloadId, Candidate),
     Removed(Key, Result<(), StorageError>),
     TrustSaved(u32, Result<(), StorageError>),
     Solved {
@@ -329,6 +332,7 @@ impl Task {
             Self::Sync => (JobKind::Write, 0),
             Self::SaveTrust(_) => (JobKind::Write, 1024),
             Self::Remove(_) | Self::Tidy(_) | Self::Discard(_) => (JobKind::Remove, 0),
+            Self::ReadOut(spec) => (JobKind::Remove, spec.len),
             Self::Solve(solve) => (JobKind::Solve, solve.work_bytes()),
             Self::Seal(seal) => (JobKind::Seal, seal.step_bytes()),
             Self::Index(spec) if spec.codec == CODEC_LINEAR => (JobKind::Index, LINEAR_INDEX_COST * spec.len),
@@ -408,6 +412,9 @@ impl Task {
             }
             Self::Sync => Outcome::Synced(storage.sync_one()),
             Self::Remove(key) => Outcome::Removed(key.clone(), storage.remove(&key)),
+            Self::ReadOut(spec) => storage.read(&Key::Payload(spec.id), None).map_or(Outcome::Nothing, |bytes| {
+                Outcome::ReadOut(spec.id, ParcelPayload { bytes, merkle_cap: None }.into())
+            }),
             Self::SaveTrust(trust) => Outcome::TrustSaved(trust.epoch(), storage.save_trust(&trust)),
             Self::SaveClock(bytes) => {
                 // It is only a spare, and the next start tries again.

@@ -324,7 +324,12 @@ impl Queue {
 /// The jobs of one payload or release all get one priority, so they keep their order.
 fn priority(task: &Task, urgency: &impl Urgency) -> Priority {
     let (is_urgent, bytes) = match task {
-        Task::Remove(_) | Task::Tidy(_) | Task::Discard(_) | Task::SaveTrust(_) | Task::Write(Key::Release(..), _) => {
+        Task::Remove(_)
+        | Task::ReadOut(_)
+        | Task::Tidy(_)
+        | Task::Discard(_)
+        | Task::SaveTrust(_)
+        | Task::Write(Key::Release(..), _) => {
             return Priority::Prerequisite;
         }
         Task::Sync => return Priority::Idle,

@@ -70,6 +70,7 @@ impl State {
                     self.files.failed_removals.insert(key);
                 }
             }
+            Outcome::ReadOut(id, bytes) => self.sheltered.fill(id, bytes),
             Outcome::TrustSaved(epoch, Ok(())) => self.files.saved_epoch = epoch,
             Outcome::TrustSaved(_, Err(error)) => {
                 if let StorageError::NoRoom(_) = error {

@@ -6,6 +6,7 @@ mod finish;
 mod fountain;
 mod in_between;
 mod replan;
+mod sheltered;
 mod take_back;
 mod upkeep;
 mod work;
@@ -14,6 +15,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 
+use self::sheltered::Sheltered;
 use self::upkeep::Upkeep;
 use super::admission::{self, Admission, ImportReport};
 use super::agenda::Agenda;
@@ -52,6 +54,7 @@ pub struct State {
     upkeep: Upkeep,
     /// The payloads of imported parcels that have had no room yet. They wait while other work may free some.
     offered: Vec<Candidate>,
+    sheltered: Sheltered,
     /// The payloads that the last plan asks for, best first.
     wanted: Vec<Wanted>,
     /// The most that the last plan can have on disk.
@@ -117,6 +120,7 @@ impl State {
             vain_writes,
             upkeep,
             offered,
+            sheltered: Sheltered::default(),
             wanted,
             planned_bytes,
             asked_room: BTreeMap::new(),

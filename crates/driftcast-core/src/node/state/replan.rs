@@ -26,7 +26,8 @@ impl State {
         self.agenda.jobs.reconsider();
         self.sort_in_between(now.uptime);
         self.forget_superseded(now.uptime);
-        self.readmit_active_checkpoints();
+        self.readmit_active_payloads();
+        self.offer_sheltered();
         let Self { config, catalog, payloads, setbacks, offered, .. } = &*self;
         let (holdings, asked_bytes) = (&payloads.holdings, self.asked_room.values().sum());
         let plan = Inputs { config, catalog, holdings, setbacks, offered, asked_bytes, now: now.uptime }.plan();

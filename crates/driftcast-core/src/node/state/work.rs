@@ -59,9 +59,9 @@ impl State {
         self.agenda.timers.set(Timer::Setback, self.setbacks.next_change(now));
     }
 
-    /// Neighbours are told that the device can give the checkpoint of an active bundle, so one that made way is made
-    /// again as soon as that work is done. A release that is rejected, or of which nothing has come, is no such work.
-    pub(super) fn readmit_active_checkpoints(&mut self) {
+    /// Neighbours are told that the device can give an active release, so a payload of one that made way comes
+    /// back as soon as that work is done. A release that is rejected, or of which nothing has come, is no such work.
+    pub(super) fn readmit_active_payloads(&mut self) {
         if !self.setbacks.has_bars() {
             return;
         }
@@ -77,9 +77,15 @@ impl State {
         if !classes().any(is_pressed) {
             let is_routine_work_left = classes().any(|class| class.targets().any(|target| is_work(class, target)));
             for active in classes().filter_map(|class| class.active.as_ref()) {
-                self.setbacks.lift_bar(active.checkpoint.payload.id, is_routine_work_left);
+                active.payloads().for_each(|spec| self.setbacks.lift_bar(spec.id, is_routine_work_left));
             }
         }
+    }
+
+    /// Offers the plan the sheltered steps that may come back.
+    pub(super) fn offer_sheltered(&mut self) {
+        let is_needed = |id| active_step(&self.catalog, id).is_some();
+        self.offered.extend(self.sheltered.take(is_needed, |id| !self.setbacks.is_barred(id)));
     }
 
     pub(super) fn flush_journals(&mut self, now: Uptime, even_if_early: bool) {
@@ -132,6 +138,11 @@ impl State {
             if freed_bytes < bytes + MARGIN_BYTES {
                 freed_bytes += victim_bytes;
                 self.agenda.counters.evictions += 1;
+                if let Some(step) = active_step(&self.catalog, *id).filter(|step| self.payloads.is_whole(step.id))
+                    && self.sheltered.reserve(step)
+                {
+                    self.agenda.queue(Task::ReadOut(*step));
+                }
                 self.payloads.remove(*id, &mut self.agenda);
                 self.payloads.losses += 1;
                 self.setbacks.bar(now, *id, is_urgent);
@@ -142,4 +153,13 @@ impl State {
             || self.collector.give_up_file(now, &mut self.agenda)
             || matches!(blocked, Blocked::Bundle(release) if release.retires && self.free_retired(release))
     }
+}
+
+fn active_step(catalog: &Catalog, id: PayloadId) -> Option<&PayloadSpec> {
+    catalog
+        .classes
+        .values()
+        .flat_map(|class| &class.active)
+        .flat_map(|active| &active.segments)
+        .find(|spec| spec.id == id)
 }
