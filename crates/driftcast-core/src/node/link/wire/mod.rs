@@ -67,6 +67,8 @@ pub struct Peer {
     /// This end's standing, and the classes that it covers.
     own: Standing,
     read_for: ClassFilter,
+    /// The newest urgent version when the ends last agreed, or else the first that the peer showed.
+    agreed_urgent: Option<Version>,
     /// Whether the peer has ever given something urgent that was verified and new.
     has_given_urgent: bool,
     is_metered: bool,
@@ -141,6 +143,7 @@ impl Peer {
             relays_all: false,
             own: Standing::default(),
             read_for: ClassFilter::ALL,
+            agreed_urgent: None,
             has_given_urgent: false,
             is_metered: false,
             has_said_held: false,
@@ -244,6 +247,7 @@ impl Peer {
         let had_agreed = !self.disagrees();
         self.theirs = Some((theirs, now));
         self.review_classes(cx);
+        self.agreed_urgent = self.agreed_urgent.filter(|_| self.disagrees()).or(Some(theirs.standing.newest_urgent));
         self.measure(self.config, self.path);
         let timing = self.timers.timing;
         // The echo does not allow for a queue that has grown since its stamp, nor for a full frame's airtime.
@@ -318,6 +322,7 @@ impl Peer {
         let mut lacked = Vec::new();
         if let Some(theirs) = theirs.filter(|_| heard.epoch == catalog.trust.epoch() && !self.is_consistent) {
             lacked.extend(advert::urgent_above(catalog, theirs.newest_urgent));
+            lacked.extend(self.probably_lost(catalog, heard));
         }
         advert::lacked(cx.view, heard, |statement| lacked.push(statement));
         // An advert does not say which of the delegates' heartbeats its sender has, and the next may be a minute away.

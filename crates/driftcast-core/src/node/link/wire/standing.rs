@@ -3,12 +3,15 @@
 use std::cmp::Ordering;
 
 use super::Peer;
+use crate::node::catalog::Catalog;
 use crate::node::link::{Context, advert};
-use crate::statement::Head;
-use crate::wire::{ClassFilter, Search, Standing};
+use crate::statement::{Head, Statement};
+use crate::wire::{Advert, ClassFilter, Search, Standing};
 
 /// About what a release's statement costs, with its part of a report.
 const STATEMENT_BYTES: u64 = 400;
+/// More statements than this would cost more than the peer's pages do.
+const MAX_GUESSES: usize = 4;
 
 impl Peer {
     pub(super) fn standing(&self) -> Option<Standing> {
@@ -39,6 +42,17 @@ impl Peer {
         let Some(theirs) = self.standing().filter(|_| self.disagrees()) else { return false };
         let by_sum = theirs.search.urgent_sum.map_or(Ordering::Equal, |sum| Some(sum).cmp(&self.own.search.urgent_sum));
         theirs.newest_urgent.cmp(&self.own.newest_urgent).then(by_sum).is_ge()
+    }
+
+    /// The few revocations since the ends last agreed, for a peer that has the newest and is searching for another.
+    /// They went after the newest, so the end of a contact has probably cut them off.
+    pub(super) fn probably_lost<'a>(&self, catalog: &'a Catalog, heard: &Advert) -> Vec<&'a Statement> {
+        let is_searching = self.is_held() && self.differs_below_newest() && !self.may_lack();
+        let is_called_for = is_searching && heard.lacking.is_empty() && heard.inventory.is_none();
+        let since = self.agreed_urgent.filter(|_| is_called_for).into_iter();
+        let is_older = |it: &&Statement| advert::lead_of(&it.head()).is_some_and(|(_, it)| it < self.own.newest_urgent);
+        let lost = Vec::from_iter(since.flat_map(|since| advert::urgent_above(catalog, since)).filter(is_older));
+        if lost.len() <= MAX_GUESSES { lost } else { Vec::new() }
     }
 
     /// The standing for a report, which has the sum only where that is of use.
