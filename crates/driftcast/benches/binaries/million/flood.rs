@@ -13,7 +13,7 @@ use super::port::Port;
 use crate::support::crowd::Crew;
 use crate::support::noise;
 
-const DATAGRAMS_A_THREAD: usize = 250_000;
+const DATAGRAMS_A_THREAD: usize = 100_000;
 const FIRST_STRANGER: u32 = Ipv4Addr::new(127, 128, 0, 0).to_bits();
 const STRANGERS: u32 = 1 << 22;
 /// One light truck in this many lends its address to the flood, as a twentieth of a fleet may be hostile.

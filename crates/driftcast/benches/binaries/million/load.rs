@@ -21,11 +21,11 @@ const TRUCKS_A_REAL_NODE: usize = 100;
 /// Further real nodes take turns to be connected, in so many shifts. So each comes back this many releases behind.
 pub const SHIFTS: usize = 4;
 const REAL_NODES_A_SLEEPER: usize = 20;
-const LIGHT_THREADS: usize = 10;
+pub const LIGHT_THREADS: usize = 16;
 /// Each real node takes about 5 ms to apply a patch.
 const REAL_THREADS: usize = 16;
 const THREADS_A_SHIFT: usize = 3;
-const FIRST_HOST: u32 = Ipv4Addr::new(127, 1, 0, 1).to_bits();
+pub const FIRST_HOST: u32 = Ipv4Addr::new(127, 1, 0, 1).to_bits();
 /// With a fixed port, a link opens no spare socket while a gateway is silent.
 const REAL_PORT: u16 = 7400;
 /// The trucks all start within this time, after a pause in which the light ones are made.
@@ -51,7 +51,7 @@ pub struct Load {
 }
 
 /// Cuts `trucks` addresses from `next` on into even shares.
-fn deal(next: &mut u32, trucks: usize, shares: usize) -> Vec<Range<u32>> {
+pub fn deal(next: &mut u32, trucks: usize, shares: usize) -> Vec<Range<u32>> {
     let first = *next;
     *next += trucks as u32;
     let edge = |share| first + (trucks * share / shares) as u32;

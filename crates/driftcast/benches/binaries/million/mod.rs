@@ -6,6 +6,7 @@
 mod brokers;
 mod convoy;
 mod flood;
+mod kernel;
 mod light;
 mod load;
 mod office;
@@ -23,7 +24,7 @@ use self::site::Cores;
 use crate::support::crowd::most_open_files;
 use crate::{Sheet, Target, usage};
 
-const SCENES: [&str; 7] = ["brokers", "revocations", "routine", "idle", "junk", "restart", "pair"];
+const SCENES: [&str; 8] = ["brokers", "kernel", "revocations", "routine", "idle", "junk", "restart", "pair"];
 const TRUCKS: usize = 1_000_000;
 const REVOCATIONS: usize = 3;
 const URGENT: &[&str] = &["--urgent"];
@@ -41,7 +42,11 @@ pub fn measure(sheet: &mut Sheet) {
     let brokers = [Broker::Mosquitto, Broker::Nats];
     let [_, nats_us] =
         brokers.map(|broker| chosen.contains(&"brokers").then(|| measure_broker(sheet, &cores, trucks, broker)));
-    if chosen.iter().any(|scene| !["brokers", "pair"].contains(scene)) {
+    if chosen.contains(&"kernel") {
+        let kernel_us = site::apart(|| kernel::measure(&cores, trucks));
+        sheet.record("the kernel's CPU for a datagram and its answer", &kernel_us, "µs", Target::None);
+    }
+    if chosen.iter().any(|scene| !["brokers", "kernel", "pair"].contains(scene)) {
         site::apart(|| measure_one(sheet, &cores, trucks, &chosen, nats_us));
     }
     if chosen.contains(&"pair") {
