@@ -437,7 +437,7 @@ fn a_revocation_of_any_age_goes_before_the_routine_releases_that_follow_it() {
         let versions = versions(&mut signer, earlier_steps + 1);
         let [.., held, revocation] = &versions[..] else { unreachable!() };
         let mut sender = sender(&signer, held).holding(revocation);
-        let routine = signer.step("policy", &[revocation.bundle.clone(), noise(100, 3_000)].concat(), false);
+        let routine = signer.step("policy", &[revocation.bundle.clone(), noise(100, 5_000)].concat(), false);
         sender = sender.holding(&routine).holding(&signer.whole("maps", &noise(101, 400_000), false));
         sender.hear_statement(&signer.heartbeat(START_MS + hours * 3_600_000));
         let (sent, mut truck) = (Vec::from_iter(frames(&mut sender).take(250)), listener(&signer).holding(held));

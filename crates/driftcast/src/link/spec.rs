@@ -27,7 +27,8 @@ const DAY: Duration = Duration::from_secs(86_400);
 pub struct LinkArgs {
     /// udp://ADDRESS:PORT?peer=HOST:PORT, multicast://GROUP:PORT?interface=NAME, serial://PATH?baud=N,
     /// kiss://HOST:PORT, unix://PATH or https://HOST/PATH; repeat for more links. Any link takes &rate=4kbit, &mtu=BYTES, &direction=send|receive and
-    /// &budget=20MB (a day), with &relay=all to spend it on other classes too. On cellular, udp takes &nat=10m and &confirm=15m
+    /// &budget=20MB (a day), with &relay=all to spend it on other classes too. On cellular, udp takes &nat=10m and &confirm=15m.
+    /// With direction=send, a link takes &newcomers=off and &capsules=off
     #[arg(long, value_name = "LINK")]
     link: Vec<LinkSpec>,
 }

@@ -104,6 +104,8 @@ fn a_mistyped_link_is_told_its_right_form() {
         ("udp://127.0.0.1:7403?peer=127.0.0.1:1,127.0.0.1:2", "each peer its own option"),
         ("udp://127.0.0.1:7403?confirm=15m", "for a two-way udp link with a peer"),
         ("udp://127.0.0.1:0?peer=127.0.0.1:7402&nat=600", "nat is a time from 6s to 1day, with its unit"),
+        ("udp://127.0.0.1:7403?newcomers=off", "for a link with direction=send"),
+        ("udp://127.0.0.1:0?peer=127.0.0.1:7402&direction=send&capsules=no", "capsules is on or off"),
         ("udp://239.255.74.1:7400", "write multicast://239.255.74.1:7400"),
     ] {
         fails(

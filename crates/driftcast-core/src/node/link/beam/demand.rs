@@ -2,6 +2,7 @@
 
 use super::checkpoints;
 use super::item::{Item, Sent};
+use super::shards::Offer;
 use super::shares::{self, Group, Lack, Need};
 use super::urgency::{HOUR_S, URGENT_S, Urgency};
 use crate::Version;
@@ -178,7 +179,11 @@ impl<'a> Plan<'a> {
         let (own, longer) = (shortcut.segments.last()?, later.segments.last()?);
         let bytes = later.log_len() - later.offset_of(shortcut.tip())?;
         let is_same = own.len + bytes == longer.len && shortcut.checkpoint == later.checkpoint;
-        (is_same && self.view.is_whole(own.id)).then_some(Sequel::Appended(bytes))
+        // Listeners who left with the shortcut alone would lack those steps at the next revocation.
+        // That costs them more than one capsule of all the steps does.
+        let offer = Offer::of(self.view, later, self.config).filter(|_| !self.terms.listeners.are_earlier);
+        let fits_capsule = offer.is_some_and(|offer| offer.reach_bytes() >= longer.len);
+        (is_same && !fits_capsule && self.view.is_whole(own.id)).then_some(Sequel::Appended(bytes))
     }
 
     /// The old roots are one item and the young ones another. Each goes out oldest first, since a device can take them

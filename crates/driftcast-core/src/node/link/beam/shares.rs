@@ -26,10 +26,10 @@ const MOST_FLOORS: f64 = 0.95;
 const URGENT_WAIT_S: f64 = 5.0;
 const LEAST_URGENT: [f64; 2] = [1.0 / 3.0, 2.0 / 3.0];
 /// A small need's floor is mostly an allowance for chance, so this many times the floor brings it in about two minutes.
-const CHANGE_FLOORS: f64 = 3.0;
+const CHANGE_FLOORS: f64 = 4.0;
 /// No item is raised above this share for that, and together they take at most this part of what revocations would have.
 const MOST_FOR_CHANGE: f64 = 0.1;
-const CHANGES_PART: f64 = 0.3;
+const CHANGES_PART: f64 = 1.0 / 3.0;
 /// A listener stays about this long. It does not wait for the rest of a larger need, so that adds little to the gain.
 const STAY_S: f64 = 30.0;
 /// Revocations leave this much, so that nothing stops altogether.
@@ -278,7 +278,7 @@ mod tests {
     fn a_revocation_has_what_floors_and_small_changes_leave() {
         let lacks = [(Lack::Backlog, 50.0), (Lack::Changes, 2.0), (Lack::Revocation, 2.0), (Lack::Backlog, 1000.0)];
         let needs = Vec::from_iter(lacks.iter().enumerate().map(|(item, it)| need(item, it.0, it.1, 1.0)));
-        assert_eq!(per_mille(&needs, 1.0), [200.0, 52.0, 738.0, 10.0]);
+        assert_eq!(per_mille(&needs, 1.0), [200.0, 69.0, 721.0, 10.0]);
         assert_eq!(per_mille(&needs, 0.5)[2], 500.0);
     }
 }
