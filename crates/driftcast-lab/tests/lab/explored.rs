@@ -214,8 +214,8 @@ fn retries_leave_a_spent_budget_enough_for_the_revocation() {
 
 #[test]
 fn contacts_of_a_few_frames_add_up_although_two_budgets_are_spent() {
-    // Two radios, and then three wires.
-    passes_hold(&[1_344, 41_000_784, 12_000_287, 12_000_318, 41_001_864]);
+    // Three radios, and then four wires.
+    passes_hold(&[1_344, 41_000_784, 70_000_616, 12_000_287, 12_000_318, 41_001_864, 50_001_225]);
 }
 
 fn passes_hold(seeds: &[u64]) {

@@ -357,7 +357,7 @@ impl Link {
         let cx = &mut self.context(access, now);
         match &mut self.driver {
             Driver::Shared(shared) => {
-                if cx.allowance.is_metered() && news.changes_inventory() {
+                if cx.allowance.is_metered() {
                     self.upkeep.know(now, cx.view, news.link == Some(self.id));
                 }
                 shared.on_change(cx, news);

@@ -65,14 +65,14 @@ impl Upkeep {
     }
 
     pub fn hear(&mut self, now: Uptime, catalog: &Catalog, heard: &Advert) {
-        if advert::is_consistent(catalog, heard) && advert::compose(catalog, [0; 2], 0).lacking.is_empty() {
+        let is_consistent = advert::is_consistent(catalog, heard);
+        if is_consistent && advert::compose(catalog, [0; 2], 0).lacking.is_empty() {
             self.pursuing.until = Uptime(0);
+        } else if !is_consistent && std::mem::take(&mut self.pursuing.has_news) {
+            self.note_progress(now);
         }
-        if !(advert::is_consistent(catalog, heard) || advert::is_only_behind(catalog, heard)) {
+        if !(is_consistent || advert::is_only_behind(catalog, heard)) {
             self.owes_advert = true;
-            if std::mem::take(&mut self.pursuing.has_news) {
-                self.note_progress(now);
-            }
             let is_explained = heard.inventory.as_ref().is_some_and(|page| is_behind(catalog, page));
             if !is_explained && self.swept_for.iter().filter(|digest| **digest == heard.digest).count() < SWEEPS {
                 self.to_sweep_for = Some(heard.digest);
