@@ -28,6 +28,15 @@ The first two were reasoned through and not built. The third needs six numbers o
   low, answers are rationed by host, so one flooding host takes an eighth of its refill.
 - **General.** The only one that can be deep in debt. Received junk and the 1% that a crash forfeits both land here.
 
+## One share
+
+The sealed bucket had two shares. The newest revocation's stayed in it, and those before were poured into the reserve, where they lapsed. A full reserve had no room for
+that, so the earlier of two revocations got nothing. Now one share stays in the sealed bucket, for all the revocations of a day, until it is spent. Pouring and lapsing are gone.
+The second share also kept a beam from spending, on one revocation, what another needed whose payload had yet to come. The beam's claims now do that.
+
+Fewer buckets were reasoned through and not built. Each of the four bounds something that a stranger can cause without end: junk, handshakes, and requests for an old
+revocation. With two buckets, each needs a counter of its own inside them, which is the same four numbers. So the meter is no shorter: 510 lines in three files, where it had 506 in one.
+
 ## Time
 
 Uptime refills the meter. The time for which the daemon was stopped is the wall clock's lead over the saved time, whenever

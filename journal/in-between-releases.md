@@ -44,12 +44,16 @@ the fallback is asked for by its dearer routes. A neighbour that had the checkpo
 liar had pushed into second place. So a member that is offered again still gets a turn as the fallback. The test is
 `an_in_between_release_comes_by_its_checkpoint_...`.
 
+## What a holder offers
+
+The shortcut, the stand-in and the donor were chosen by the class, again by its history, and again by a mirror, each a little differently. `offers.rs` now has one test
+of eligibility and one sort key for all. They did not join the in-between set: that is ordered by signs of life and says what to fetch, where an offer goes by what is held.
+The core grew by 24 lines, so the aim of less code was missed again. The records of `yard-edge`, `pass-lossy`, `hidden-pair`, `platoon`, `churn` and `busy-gate` on seed 1 are unchanged.
+
 ## What is left
 
-- **The shortcut, the stand-in and the donor** are three choices among the former releases, of what to offer. The history repeats the first two to
-  decide what to keep. One function that lists a class's offers could serve the history, adverts, beams, parcels and mirrors.
 - **A holder that never had the revocation's own release** cannot offer it. A parcel brings it, and so does a wire if over 30 KB follow it. A fast
   radio does not. To fetch it afterwards, a device would have to accept a statement below its active version, as it does a donor's, and an advert
-  would have to ask for that. This adds a role unless the offers are made one first.
+  would have to ask for that.
 - **The rival and the displaced release** are evidence for the issuer, and are never fetched. The lost release is the floor's own. None of the three
   competes for a place, so they would gain nothing from the set.

@@ -43,6 +43,7 @@ release of 10 bytes cost 2.8 KB, of which 2 KB were pages that said nothing new.
 
 | Other change | Before | After |
 |---|---|---|
+| An idle month with `confirm=15m&nat=10m`, measured by `bench/cellular.py` over 30 minutes | 12 MB | 1.32 MB |
 | Only a device's own classes: 38 KB after three maps of 3 MB | over 20 minutes | under 1 s |
 | A long payload leaves a third of the general bucket: 30 KB after 300 KB | waits for the refill | under 1 s |
 | A relayed revocation may have what the reserve holds above half, and not a third of it: 45 KB at 1 MB a day | not fetched | under 1 s |
@@ -67,7 +68,7 @@ cannot tell apart revocations of one hour.
 
 ## What was not done
 
-The meter still has four buckets and two shares. A beam repeats verified urgent data for ever, and a stranger can ask for it for ever, so only something that nobody can forge may open
+The meter still has four buckets, and [one share](budgets.md#one-share). A beam repeats verified urgent data for ever, and a stranger can ask for it for ever, so only something that nobody can forge may open
 the last of the budget. Two buckets would need another answer to that, and none was built. So the code grew: the second protocol's 180 lines went, and pacing, admission and probes came.
 
 Three limits stay, each the price of a hard cap. A guest's junk is on the bill, so it must be paid from something. A spent gateway cannot tell a truck that will meet two more from one that

@@ -13,6 +13,7 @@ Script: `unsaved_reserve_refills_at_each_restart`. Of what is still open: `read_
 - **What remains.** Where nothing can be overwritten, as on a read-only disk or a full copy-on-write one, or the blank files are used up, the
   reserve and upkeep start where the file left them, or full. Each such restart can add 8% of the budget. No fix keeps both promises: every start
   finds the same disk, so whatever one may send at once, all may. Starting empty would give a revocation 5 KB in ten minutes on a budget of 1 MB.
-- **Test.** `restarts_that_find_nothing_saved_...` in `driftcast-core/src/budget.rs`, and `spending_that_could_not_be_saved_...` in
+  That was tried: the script held, and each start sent 157 bytes in its 3 s. It was dropped, since a promise outranks the cap.
+- **Test.** `restarts_that_find_nothing_saved_...` in `driftcast-core/src/budget/tests.rs`, and `spending_that_could_not_be_saved_...` in
   `driftcast/src/link/budget/mod.rs`, with `a_first_save_needs_no_new_file_...` in `file.rs` beside it.
 - **Cost.** 16 KiB on each device. On a read-only disk ordinary data goes at the pace of the refill. A start waits for one sync for each budget.
