@@ -15,11 +15,13 @@ use crate::wire;
 const MAX_CYCLE_FRAMES: f64 = 16.0;
 /// At each end of its stay, which may be only a minute, a lost anchor costs a listener part of a cycle.
 const LONG_CYCLE_US: u64 = 6_000_000;
-/// A cycle is sent in one go. However small a payload's share, its cycle may hold up the others for this long.
+/// However small a payload's share, its cycle may hold up the other slow lanes for this much airtime.
 const SHORT_CYCLE_US: u64 = 3_000_000;
 /// A cycle may be missed whole, between two stays or with its anchor. So a share with nothing to spare is spent in many
 /// short cycles: this many for each statement that its floor pays for.
 const TIGHT_CYCLES: f64 = 2.0;
+/// A listener who needs little should hear the statement several times in a stay of a minute, however thin the share.
+const SMALL_NEED_GAP_US: f64 = 15e6;
 /// What a frame of symbols spends on its header and a short proof.
 const FRAME_BYTES: usize = 30;
 /// What a typical anchor takes.
@@ -92,6 +94,9 @@ impl Rhythm {
         };
         let gap_frames = gap_frames.min(TIGHT_CYCLES * tight_frames);
         let frames_in = |micros: u64| (micros / config.airtime_us(frame_bytes + FRAME_BYTES)).max(1) as f64;
+        let stay_frames = frames_in((audience.share * SMALL_NEED_GAP_US) as u64).max(2.0);
+        let is_small = need_frames <= MAX_CYCLE_FRAMES && !audience.is_tight;
+        let gap_frames = if is_small { gap_frames.min(stay_frames) } else { gap_frames };
         let by_share = frames_in(SHORT_CYCLE_US).max(MAX_CYCLE_FRAMES * audience.share).round();
         let most_frames = gap_frames.min(by_share).min(frames_in(LONG_CYCLE_US)).min(tight_frames);
 
