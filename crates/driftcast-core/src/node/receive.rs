@@ -80,8 +80,8 @@ fn take_shards(state: &mut State, link: &mut Link, clocks: Now, shards: &[Shard<
         .values()
         .flat_map(Class::known_releases)
         .find(|it| it.version == head.version && it.statement().head().is_like(&head));
-    if let Some(id) = known.and_then(|release| Some(release.capsule_payload()?.0.id)) {
-        state.claim(id, capsule);
+    if let Some((id, tail)) = known.and_then(|release| Some((release.capsule_payload()?.0.id, &release.tail))) {
+        state.claim(id, capsule.with_tail(tail));
     }
 }
 

@@ -73,6 +73,19 @@ fn one_frame_brings_a_tiny_first_bundle_and_then_a_step_to_a_new_checkpoint() {
 }
 
 #[test]
+fn a_capsule_and_its_statements_tail_bring_two_steps() {
+    let mut signer = Signer::new(340, STAMP_BITS);
+    let versions = versions(&mut signer, 2);
+    let newest = signer.step_as_tail("revocations", &[&versions[2].bundle[..], b"one more id"].concat());
+    let mut truck = device(&signer, LinkKind::ReceiveOnly).holding(&versions[1]);
+    let (release, before_tail) = (&newest.release, &versions[2].payloads[1].1);
+    let capsule = Capsule::new(release.class.id(), release.log_start, before_tail, &release.pack(true).unwrap(), 290);
+    shards(capsule.unwrap()).take(3).for_each(|frame| truck.hear(&frame));
+    assert!(truck.has(&newest));
+    assert_eq!(truck.node.counters().refused.bad_capsules, 0);
+}
+
+#[test]
 fn false_bytes_under_a_genuine_statement_are_never_stored_and_need_no_second_read() {
     let mut signer = Signer::new(340, STAMP_BITS);
     let versions = versions(&mut signer, 3);

@@ -113,6 +113,14 @@ impl Signer {
         self.sign(class, bundle, false, (release.log_start, release.position()), payloads)
     }
 
+    /// [`Self::step`], with the step in the statement as its tail.
+    pub fn step_as_tail(&mut self, class: &str, bundle: &[u8]) -> Published {
+        let tail = log::encode_step(&patch::diff(&self.last[class].bundle, bundle));
+        let Published { release, payloads, .. } = self.step(class, bundle, true);
+        let delivery = Delivery { tail, ..release.delivery.clone() };
+        self.sign_body(ReleaseBody { delivery, ..(*release).clone() }, bundle, payloads)
+    }
+
     /// [`Self::step`], with a new checkpoint. The log still reaches back to the earlier ones.
     pub fn step_and_move_checkpoint(&mut self, class: &str, bundle: &[u8], urgent: bool) -> Published {
         let Published { release, mut payloads, .. } = self.step(class, bundle, false);

@@ -13,6 +13,7 @@ pub struct Solver {
     /// The whole capsule, with zeros where it is still to be solved.
     bytes: Vec<u8>,
     payload_bytes: usize,
+    tail: Vec<u8>,
     symbol_size: usize,
     /// The symbols that were known, last first, each with its factors in the shards.
     known: Vec<(Symbol, Factors)>,
@@ -69,7 +70,8 @@ impl Solver {
         }
         bytes.resize(shape.len, 0);
         let heard = shards.iter().map(|shard| padded(shard.symbol, symbol_size)).collect();
-        let mut solver = Self { bytes, payload_bytes: 0, symbol_size, known, heard, basis: basis(shards)?, solved: 0 };
+        let (tail, basis) = (Vec::new(), basis(shards)?);
+        let mut solver = Self { bytes, payload_bytes: 0, tail, symbol_size, known, heard, basis, solved: 0 };
         solver.solve_last(TRAILER_BYTES);
         let statement_bytes = usize::from(u16::from_le_bytes(*solver.bytes.last_chunk()?));
         let fits = |payload_bytes: &usize| *payload_bytes <= MAX_ENDING_BYTES && statement_bytes <= MAX_STATEMENT_BYTES;
@@ -85,13 +87,19 @@ impl Solver {
 
     /// How much the capsule has of its payload.
     pub fn payload_bytes(&self) -> usize {
-        self.payload_bytes
+        self.payload_bytes + self.tail.len()
+    }
+
+    /// Puts back the payload's last bytes, which the capsule leaves out because its statement has them.
+    pub fn with_tail(self, tail: &[u8]) -> Self {
+        Self { tail: tail.to_vec(), ..self }
     }
 
     /// Solves for the rest, and returns what the capsule has of its payload.
     pub fn payload(mut self) -> Vec<u8> {
         self.solve_last(self.bytes.len());
         self.bytes.truncate(self.payload_bytes);
+        self.bytes.extend(self.tail);
         self.bytes
     }
 
