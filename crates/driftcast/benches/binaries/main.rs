@@ -1,7 +1,7 @@
 //! What the real binaries cost: `cargo bench -p driftcast --bench binaries [-- PART...]`.
 //!
-//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `sharing`, `paths` and
-//! `million`. Every bundle that arrives is compared with the one that was published.
+//! The parts are `transfer`, `footprint`, `small`, `junk`, `publish`, `week`, `gateway`, `bulk`, `sharing`,
+//! `paths` and `million`. Every bundle that arrives is compared with the one that was published.
 //! The exit code is 1 if a target is missed.
 
 mod bulk;
