@@ -15,13 +15,20 @@ PUBLISHED_AT = {"revocations": 1 / 4, "route-bans": 2 / 3}
 
 
 def cut_contacts(source: Path, target: Path, start_s: int, length_s: int) -> None:
+    """A device has a link only if some row names both. One that meets nobody in the slice still beacons, so it gets a row alone."""
     with source.open(newline="") as rows_in, target.open("w", newline="") as rows_out:
         rows, writer = csv.reader(rows_in), csv.writer(rows_out)
         writer.writerow(next(rows))
-        for begin, end, *rest in rows:
+        is_named: dict[tuple[str, str], bool] = {}
+        for begin, end, link, channel, devices, loss in rows:
             begin_s, end_s = float(begin) - start_s, float(end) - start_s
-            if begin_s <= length_s and end_s > 0:
-                writer.writerow([f"{max(begin_s, 0):.3f}", f"{min(end_s, length_s):.3f}", *rest])
+            is_kept = begin_s < length_s - 1 and end_s > 0
+            if is_kept:
+                writer.writerow([f"{max(begin_s, 0):.3f}", f"{min(end_s, length_s):.3f}", link, channel, devices, loss])
+            for device in devices.split():
+                is_named[link, device] = is_kept or is_named.get((link, device), False)
+        unnamed = (pair for pair, is_kept in is_named.items() if not is_kept)
+        writer.writerows([length_s - 1, length_s, link, f"alone-{link}-{device}", device, ""] for link, device in unnamed)
 
 
 def cut_tables(text: str, length_s: int) -> str:
