@@ -16,8 +16,6 @@ use crate::wire::{self, Advert};
 const LULL_PAUSES: u64 = 8;
 /// Whoever still lacks a statement has asked for it again within this long.
 const ABANDONED_US: u64 = 5 * LONGEST_SILENCE_US;
-/// A neighbour's copy of a pressing statement holds this device's answer back for at most this many beacons.
-const PRESSING_BEACONS: u64 = 2;
 
 #[derive(Default)]
 pub struct Statements {
@@ -51,12 +49,17 @@ struct Owed {
 }
 
 impl Owed {
-    /// Only the statement itself suppresses it, so its deadline matters to hidden askers alone. A truck at a yard's edge
-    /// is one, so a pressing statement's deadline stays short. Another's may grow long.
+    /// Only the statement itself suppresses it, so its deadline matters to hidden askers alone. It may grow long,
+    /// unless this device is the source.
     fn limits(&self, timers: &Timers) -> Limits {
-        let limits = timers.limits(self.is_pressing);
-        let floor_us = PRESSING_BEACONS * timers.timing.beacon_us;
-        if self.is_pressing { Limits { floor_us, max_floor_us: floor_us, ..limits } } else { limits }
+        Limits {
+            max_floor_us: if !timers.is_source {
+                timers.routine.max_floor_us
+            } else {
+                timers.limits(self.is_pressing).max_floor_us
+            },
+            ..timers.limits(self.is_pressing)
+        }
     }
 
     fn ask(&mut self, now: Uptime, as_of: Uptime, timers: &mut Timers) {
