@@ -239,7 +239,7 @@ impl<'a> Plan<'a> {
             let part = |bytes: u64| bytes.saturating_sub(newer_bytes).min(spec.len);
             let groups = [
                 Group { bytes: part(typical_bytes), ..typical },
-                Group { bytes: part(recent_bytes(release)), lack, weight, ..BACKLOG },
+                Group { bytes: part(recent_bytes(release)), lack, weight, is_pressing, ..BACKLOG },
                 Group { bytes: part(few_bytes), lack: Lack::Changes, least_wait_s, is_pressing, ..BACKLOG },
                 Group { bytes: part(log_bytes), is_pressing, ..BACKLOG },
                 Group {

@@ -43,7 +43,12 @@ pub fn floors(
     let is_served = |need: &Need| !need.lacks(Lack::Revocation) && served.get(&need.item) >= Some(&need.group.bytes);
     let mut rest: Vec<_> = needs.iter().copied().filter(|need| !is_served(need)).collect();
     // The fountain is of no use without the roots, so it must not take their room.
-    rest.iter_mut().for_each(|need| need.is_promised = items[need.item].statement.head().kind == Kind::Root);
+    // Nor may it take that of the steps to the newest revocation.
+    for need in &mut rest {
+        let Item { statement, payload, .. } = &items[need.item];
+        let is_whole = need.lacks(Lack::Backlog) && payload.is_some_and(|spec| spec.len == need.group.bytes);
+        need.is_promised = statement.head().kind == Kind::Root || (need.group.is_pressing && !is_whole);
+    }
     let place = items.len();
     items.push(Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) });
     let by_item = needs.chunk_by(|a, b| a.item == b.item);
@@ -114,8 +119,11 @@ impl<'a> Takeover<'a> {
         }
         let promises = |more: &Need| {
             let all = || needs.iter().chain([more]);
-            let news = all().filter(|it| it.lacks(Lack::News) && it.airtime_s + it.later_s <= shares::ROOM_S);
-            [shares::all_fit(all(), item + 1), shares::all_fit(news, item + 1)]
+            let fit = |is_counted: fn(&&Need) -> bool| {
+                let possible = all().filter(|it| it.airtime_s + it.later_s <= shares::ROOM_S);
+                shares::all_fit(possible.filter(is_counted), item + 1)
+            };
+            [shares::all_fit(all(), item + 1), fit(|it| it.lacks(Lack::News)), fit(|it| it.is_promised)]
         };
         let hastes = HASTES.map(|(age_s, haste)| haste * self.airtime_s(age_s, demand::typical_bytes));
         let mut haste = need(Lack::News, hastes.into_iter().fold(0.0, f64::max));
