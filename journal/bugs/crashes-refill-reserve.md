@@ -7,5 +7,5 @@ Script: `crashes_refill_urgent_reserve`.
 - **Cause.** Spending was saved ahead only in the general bucket, whose debt stops neither the reserve nor upkeep.
 - **Fix.** Those two are saved ahead too, out of the same 1%, and by no more than they have paid since the start. So crashes alone do not
   empty them.
-- **Test.** `crashes_neither_refill_...` in `driftcast-core/src/budget.rs`.
+- **Test.** `crashes_neither_refill_...` in `driftcast-core/src/budget/tests.rs`.
 - **Cost.** A crash can forfeit a twentieth of the reserve. A link that holds back saves a little more often.
