@@ -54,3 +54,13 @@ new field, but 64 real revocations cost as much.
 - Beginning a radio's pursuit only for a neighbour that may know more. Fresh seed 70000616 has one that is only behind.
 
 Two spent radios still find each other first by a beacon every 4 minutes, so contacts of a second can all be missed.
+
+## Fresh seeds
+
+Of 2,000 seeds of the fleet explorer from 70000000, 7 failed. Only 70000616 had a budget. It is mended, and all 250 stories of passes among those seeds now hold.
+
+| Seeds | Failure |
+|---|---|
+| 70000617 | An ordinary release does not cross a radio with two liars. It passes on 768c490. |
+| 70000550, 70000673, 70001290 | The check of pairs, as on 768c490. Cut down, the first offers a release of replaced keys, and the second's holder has evicted its checkpoint under a small cap. |
+| 70000950, 70001509 | The story's issuer never published some bundles. They were not traced. |
