@@ -260,3 +260,16 @@ fn its_file_keeps_within_the_storage_cap_and_a_listener_that_lacks_nothing_leave
     play(&mut roomy, &frames[800..], 0.0);
     assert_eq!((uplink.lacked_by(&roomy), roomy.files().changes), (0, changes));
 }
+
+#[test]
+fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_floor() {
+    let mut uplink = Uplink::new(20, 1500);
+    let mut truck = uplink.newest.iter().fold(uplink.listener(), Device::holding);
+    uplink.add_to(0, 30_000, false);
+    uplink.add_to(0, 400, true);
+    let heartbeat = uplink.signer.heartbeat(START_MS + 300_000);
+    uplink.device.hear_statement(&heartbeat);
+    assert!(!uplink.fountain(300).is_empty());
+    play(&mut truck, &uplink.send(600), 0.1);
+    assert_eq!(uplink.lacked_by(&truck), 0);
+}
