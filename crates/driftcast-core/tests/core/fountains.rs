@@ -265,7 +265,7 @@ fn its_file_keeps_within_the_storage_cap_and_a_listener_that_lacks_nothing_leave
 fn a_busy_fountain_leaves_the_steps_before_a_revocation_their_floor() {
     let mut uplink = Uplink::new(20, 1500);
     let mut truck = uplink.newest.iter().fold(uplink.listener(), Device::holding);
-    uplink.add_to(0, 30_000, false);
+    (0..60).for_each(|_| uplink.add_to(0, 700, false));
     uplink.add_to(0, 400, true);
     let heartbeat = uplink.signer.heartbeat(START_MS + 300_000);
     uplink.device.hear_statement(&heartbeat);
