@@ -53,16 +53,25 @@ for 16,000 trucks (114 to 140 µs in three runs). An earlier experiment with onl
 |---|---|---|
 | A truck passed each push on to its second gateway, and reported until it was echoed. | 10.6 s, 43 µs | 4.2 s, 16 µs |
 | Threads woke every millisecond. | Task switches took 14 to 22% of the time at 100,000 trucks. | 5% |
-| Junk drew answers, and sending costs several times as much as receiving. | 11.6 s at 29 times | not measured |
+| Junk drew answers, and sending costs several times as much as receiving. | 11.6 s at 29 times | Not known. At 50 times, the run was stopped after over a minute, before the round had reached every truck or printed its times. |
 
 Those are single runs, and other changes landed between them. [gateway-rows.md](gateway-rows.md) has the designs.
 
 ## Why 8 µs is missed
 
 The limit of 3.9 µs had each sender drain its own receivers. Here other cores receive, so each datagram's memory crosses between them. The `kernel` scene
-therefore measures bare `sendmmsg` and `recvmmsg` in this benchmark's own conditions. A gateway moves 1.2 datagrams each way for each truck, with the repeats and
-keepalives. In a profile at 100,000 trucks, 80% of its time was in the kernel, and 60% in `sendmmsg`. Its own largest costs were finding the row, at 3.5%, and the tokens' hashes, at 1.4%.
-A real gain needs a way round the socket layer, such as AF_XDP, which was not tried.
+therefore measures bare `sendmmsg` and `recvmmsg` in this benchmark's own conditions: 6.15 µs. A gateway moves 1.2 datagrams each way for each truck, with the repeats and
+keepalives, so its limit is a computed 7.4 µs. In a profile at 100,000 trucks, 80% of its time was in the kernel, and 60% in `sendmmsg`. Its own largest costs were finding the row, at 3.5%, and the tokens' hashes, at 1.4%.
+
+Each of these changes of a line or two was tried by itself, in turn with the shipped code, at 100,000 trucks on a busy machine. Each figure is one run's median of three rounds.
+
+| | µs for each truck | The shipped code beside it |
+|---|---|---|
+| An IPv4 socket, and no source address with each datagram | 11.8, 10.5, 12.0 | 11.5, 10.6, 10.9 |
+| 256 datagrams between two looks at the socket, in place of 32 | 13.4, 14.2, 12.5 | the same runs |
+| 12 in place of 32 | 11.0, 9.9, 10.8 | 11.3, 10.6 |
+
+I had expected larger batches to gain. No gain is larger than the noise, so none was kept. A real gain probably needs a way round the socket layer, such as AF_XDP, which was not tried.
 
 ## Left out
 
