@@ -133,6 +133,7 @@ impl Desk {
         for row in shard.rows()[..sweep.end].iter_mut().rev() {
             sweep.end -= 1;
             let is_owed = row.done & sweep.push.bit() == 0 && row.seat != Seat::Linked;
+            sweep.count_row(is_owed);
             if is_owed && (is_urgent || !row.habits.holds_back) && !sweep.is_early_for(row.round_trip_us().unwrap_or(0))
             {
                 let target = shared.rows.places.target(row.key);

@@ -26,10 +26,20 @@ pub struct Sweep {
     /// Its place in the queue: when it was due, and a number that no other has.
     turn: (Uptime, u64),
     /// It is held until the last full round has been made.
+    busy: Option<Arc<()>>,
+    /// It is also held while half of the rows are silent, as when the gateway is cut off, so that a restart pushes again.
     unsettled: Option<Arc<Told>>,
+    /// How many rows this round has looked at, and how many of them were silent.
+    rows: usize,
+    silent_rows: usize,
 }
 
 impl Sweep {
+    pub fn count_row(&mut self, is_silent: bool) {
+        self.rows += 1;
+        self.silent_rows += usize::from(is_silent);
+    }
+
     pub fn is_full(&self) -> bool {
         self.round < FULL_ROUNDS
     }
@@ -47,7 +57,9 @@ pub struct Sweeps {
     numbers: u64,
     /// All that the desks send is counted here, and sweeps wait for it.
     pub pacer: Pacer,
-    /// What the rows will have been told after each push that is in its full rounds, oldest first.
+    /// Each sweep that is in its full rounds has a copy.
+    busy: Arc<()>,
+    /// What the rows will have been told after each push that a restart would repeat, oldest first.
     unsettled: VecDeque<Arc<Told>>,
     settled: Told,
 }
@@ -67,8 +79,8 @@ impl Sweeps {
         self.queues.iter_mut().for_each(|queue| queue.retain(|_, sweep| sweep.push.bit() & bits != 0));
         for (push, shard) in new.iter().flat_map(|push| (0..SHARDS).map(move |shard| (push.clone(), shard))) {
             self.numbers += 1;
-            let (turn, unsettled) = ((now, self.numbers), Some(told.clone()));
-            self.queue(Sweep { push, shard, end: usize::MAX, round: 0, turn, unsettled });
+            let (turn, busy, unsettled) = ((now, self.numbers), Some(self.busy.clone()), Some(told.clone()));
+            self.queue(Sweep { push, shard, end: usize::MAX, round: 0, turn, busy, unsettled, rows: 0, silent_rows: 0 });
         }
         self.unsettled.push_back(told);
         self.settle();
@@ -93,10 +105,16 @@ impl Sweeps {
     pub fn give_back(&mut self, now: Uptime, mut sweep: Sweep) {
         if sweep.end == 0 {
             let rounds = if sweep.push.traffic == Traffic::Urgent { GAPS_S.len() + 1 } else { ROUTINE_ROUNDS };
-            let Some(gap_s) = GAPS_S[..rounds - 1].get(sweep.round) else { return };
+            let Some(gap_s) = GAPS_S[..rounds - 1].get(sweep.round) else {
+                drop(sweep);
+                return self.settle();
+            };
             (sweep.turn.0, sweep.round, sweep.end) = (now + gap_s * 1_000_000, sweep.round + 1, usize::MAX);
             let is_full = sweep.is_full();
-            sweep.unsettled.take_if(|_| !is_full);
+            let is_unheard = sweep.silent_rows > 0 && 2 * sweep.silent_rows >= sweep.rows;
+            (sweep.rows, sweep.silent_rows) = (0, 0);
+            sweep.busy.take_if(|_| !is_full);
+            sweep.unsettled.take_if(|_| !is_full && !is_unheard);
             self.settle();
         }
         self.queue(sweep);
@@ -104,7 +122,7 @@ impl Sweeps {
 
     /// Whether any push is still in its full rounds.
     pub fn is_busy(&self) -> bool {
-        !self.unsettled.is_empty()
+        Arc::strong_count(&self.busy) > 1
     }
 
     /// What a restart need not push again.

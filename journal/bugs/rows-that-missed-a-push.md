@@ -1,0 +1,25 @@
+# Rows that missed a push
+
+A row has no link that keeps asking, so a truck that misses a push depends on its later rounds. The figures are single runs of real
+daemons on loopback, with 14 kinds of truck, on a busy machine.
+
+## A restart ended the rounds (fixed)
+
+The saved table called a push finished after its three full rounds, which take 2 s, even if nobody had answered. A gateway that was cut
+off and then restarted never repeated it. Trucks waited for their keepalives, and those of 3f2bd40 took up to 118 s.
+
+Now a push stays unfinished while half of any shard's rows are silent, until its last round. Waiting for every row is simpler, but a large
+table always has dead rows, so each restart would repeat five minutes of pushes ahead of a new one. A few silent rows among many still
+wait for their keepalives. The test is `gateway_killed_in_mid_push_with_a_bad_table`.
+
+## Later pushes end the rounds (open)
+
+The editor keeps 12 pushes and drops the oldest, even if that is urgent and the others are routine. Trucks of 3f2bd40 then took 86 to
+111 s, and under 2 s before there were rows. A fix must choose free slots, since they are now given in turn. The test is
+`routine_pushes_end_a_revocations_rounds`.
+
+## A narrow path is found slowly (open)
+
+Where datagrams of over 1,000 bytes vanish, revocations of 1.2, 2.5 and 2.5 kB took 17, 96 and 51 s, and under 2 s each before there
+were rows. With a limit of 1,252 bytes the first took 4 s. The cause is not proved. Each new link starts its `Tally` at 0 while the truck's
+count runs on, and forgets the losses that its `FrameSize` had counted. The test is `narrow_path_is_found_slowly_for_a_row`.
