@@ -80,7 +80,17 @@ impl Sweeps {
         for (push, shard) in new.iter().flat_map(|push| (0..SHARDS).map(move |shard| (push.clone(), shard))) {
             self.numbers += 1;
             let (turn, busy, unsettled) = ((now, self.numbers), Some(self.busy.clone()), Some(told.clone()));
-            self.queue(Sweep { push, shard, end: usize::MAX, round: 0, turn, busy, unsettled, rows: 0, silent_rows: 0 });
+            self.queue(Sweep {
+                push,
+                shard,
+                end: usize::MAX,
+                round: 0,
+                turn,
+                busy,
+                unsettled,
+                rows: 0,
+                silent_rows: 0,
+            });
         }
         self.unsettled.push_back(told);
         self.settle();
