@@ -14,7 +14,6 @@ use crate::node::agenda::Agenda;
 use crate::node::catalog::Catalog;
 use crate::node::job::Task;
 use crate::node::job::fountain::{Solve, Solved, Stock, Work};
-use crate::node::link::ARE_EDITIONS_APART;
 use crate::node::payloads::Payloads;
 use crate::payload::fountain::{Edition, Known, MAX_SYMBOLS, SYMBOL_BYTES, Table, UnitName, Window};
 use crate::payload::{Branch, ProofError, Span, Tree};
@@ -173,8 +172,7 @@ impl Collector {
         (reception.arrived, reception.stock_mark, self.is_solving) = (Default::default(), Some(stock_mark), true);
         let stock = if reception.distrusts_stock { Stock::default() } else { super::stock(catalog, payloads) };
         let others = self.receptions.values().rev().filter(|it| it.edition != wanted.edition && !it.symbols.is_empty());
-        let (others, solved) =
-            (others.filter(|_| !ARE_EDITIONS_APART).filter_map(Reception::heard).collect(), self.solved.clone());
+        let (others, solved) = (others.filter_map(Reception::heard).collect(), self.solved.clone());
         agenda.queue(Task::Fountain(Work::Solve(Solve { wanted, others, stock, solved }).into()));
     }
 

@@ -8,7 +8,7 @@ use crate::node::agenda::Agenda;
 use crate::node::catalog::{Catalog, Class};
 use crate::node::job::Task;
 use crate::node::job::fountain::{Draft, Listed, Work};
-use crate::node::link::{ARE_EDITIONS_APART, FountainShape, LONGEST_GAP_US, OnAir};
+use crate::node::link::{FountainShape, LONGEST_GAP_US, OnAir};
 use crate::node::partial::Stage;
 use crate::node::payloads::Payloads;
 use crate::node::timers::Timer;
@@ -113,8 +113,8 @@ impl Spring {
         let is_new = |urgent: Version| self.listed.iter().all(|old| old.release.urgent != urgent);
         let has_revocation = news.iter().any(|it| it.urgent_at.is_some() && is_new(it.release.urgent));
         let stale_since = *self.stale_since.get_or_insert(now);
-        let due_at = match self.drafted_at.filter(|_| ARE_EDITIONS_APART || news.len() < MANY_RELEASES) {
-            Some(_) if has_revocation && !ARE_EDITIONS_APART => *self.revoked_at.get_or_insert(now) + HEAD_START_US,
+        let due_at = match self.drafted_at.filter(|_| news.len() < MANY_RELEASES) {
+            Some(_) if has_revocation => *self.revoked_at.get_or_insert(now) + HEAD_START_US,
             Some(at) => (stale_since + SETTLING_US).max(at + LONGEST_GAP_US),
             None => stale_since + SETTLING_US,
         };

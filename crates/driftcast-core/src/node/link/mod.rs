@@ -36,7 +36,7 @@ use fastrand::Rng;
 
 pub use self::advert::{digest_with_epoch, is_pressing};
 use self::beam::Carousel;
-pub use self::beam::{ARE_EDITIONS_APART, FountainShape, LONGEST_GAP_US, OnAir};
+pub use self::beam::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::budget::shortcuts::Shortcuts;
 use self::budget::upkeep::{Detail, Upkeep};
 pub use self::burst::{Burst, Cuts};

@@ -44,11 +44,7 @@ const ENDING_PARTS: u64 = 8;
 /// The table takes this much more airtime than the statements of a plain lane.
 const TABLE_MARGIN: f64 = 1.07;
 /// Each edition costs the listeners of that moment a table, so a routine release may wait this long for the next.
-pub const LONGEST_GAP_US: u64 = if ARE_EDITIONS_APART { 1_800_000_000 } else { 240_000_000 };
-/// Each edition stays on the air for half an hour and is solved alone, while later releases have floors of their own. That
-/// would need no solver across editions. It is off because a truck loses an edition that it has not finished. Turn it on only
-/// to compare the two. See `journal/beam-fountain.md`.
-pub const ARE_EDITIONS_APART: bool = false;
+pub const LONGEST_GAP_US: u64 = 240_000_000;
 const TEN_MINUTES_US: u64 = 600_000_000;
 
 /// The fountain that suits a beam.

@@ -25,7 +25,7 @@ use fastrand::Rng;
 
 use self::claims::Claim;
 use self::demand::Terms;
-pub use self::fountain::{ARE_EDITIONS_APART, FountainShape, LONGEST_GAP_US, OnAir};
+pub use self::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::item::Item;
 use self::lane::{Lane, Site};
 use self::turns::{Bid, Turns};

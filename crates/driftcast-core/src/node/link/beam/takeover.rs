@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use super::demand::{self, BACKLOG, NEWS_S, Terms};
-use super::fountain::{ARE_EDITIONS_APART, FountainShape, LONGEST_GAP_US, OnAir};
+use super::fountain::{FountainShape, LONGEST_GAP_US, OnAir};
 use super::item::Item;
 use super::shares::{self, Group, Lack, Need};
 use super::urgency::{HOUR_S, Urgency};
@@ -82,7 +82,7 @@ impl<'a> Takeover<'a> {
     /// How many of an item's last bytes the fountain has, or will have in its next edition.
     fn served_bytes(&self, item: &Item) -> Option<u64> {
         let (release, entry) = self.releases.iter().find(|(release, _)| *release.statement() == item.statement)?;
-        let is_awaited = !ARE_EDITIONS_APART && self.urgency.release_age_s(release) <= LONGEST_GAP_US as f64 / 1e6;
+        let is_awaited = self.urgency.release_age_s(release) <= LONGEST_GAP_US as f64 / 1e6;
         let bytes = entry.map(|entry| entry.ending.iter().map(|unit| u64::from(unit.len)).sum());
         let has_ending = item.payload.is_none_or(|spec| release.payloads().next() == Some(&spec));
         bytes.or(is_awaited.then_some(self.shape.most_ending_bytes())).filter(|_| has_ending)
