@@ -1,4 +1,4 @@
-"""An issuer beams 10 classes of 300 bytes at 4 kbit/s, which gives its beam a fountain. This program and 3f2bd40 both listen.
+"""An issuer beams 10 classes of 300 bytes and one of 200 KB at 4 kbit/s, which gives its beam a fountain. This program and 3f2bd40 both listen.
 Right: both have everything within ten minutes, and 3f2bd40 finds no frame malformed and asks for no upgrade.
 Usage: earlier_program_listens_beside_a_fountain.py DRIFTCAST, with DRIFTCAST_3F2BD40 set.  Exit 0: right; 1: fault; 2: could not test."""
 
@@ -16,6 +16,7 @@ fleet()
 bundles = {f"zone{n}": os.urandom(300) for n in range(10)}
 for name, data in bundles.items():
     publish(name, data)
+publish("maps", os.urandom(200_000))
 air = socket.socket(type=socket.SOCK_DGRAM)
 air.bind(("127.0.0.1", 7500))
 air.settimeout(60)

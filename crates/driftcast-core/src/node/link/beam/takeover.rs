@@ -14,9 +14,12 @@ use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::fountain::Entry;
 use crate::statement::{Kind, Release};
 
+/// While lanes of their own keep those needs' promise with this much of the beam, it sends no fountain. Every program reads those.
+const MOST_PLAIN: f64 = 2.0 / 3.0;
 /// Changes may come nearly as fast as a truck that listens now and then can take them, and it can solve for none until it has
 /// caught up. So the floor also brings the changes under each of these ages, so many times sooner than in ten minutes.
-const HASTES: [(f64, f64); 2] = [(0.5 * HOUR_S, 8.0), (NEWS_S, 2.5)];
+const HASTES: [(f64, f64); 2] = [(RECENT_S, 8.0), (NEWS_S, 2.5)];
+const RECENT_S: f64 = 0.5 * HOUR_S;
 /// This earns the largest floor, and leaves room for roots.
 const MOST_AIRTIME_S: f64 = 0.96 * shares::ROOM_S;
 /// The haste is cut by this factor until it takes no other need's promise.
@@ -35,12 +38,17 @@ pub fn floors(
     needs: &[Need],
 ) -> Vec<f64> {
     let is_allowed = !terms.holds_back && !terms.listeners.are_earlier;
-    let Some(takeover) = is_allowed.then(|| Takeover::of(view, config)).flatten() else {
-        return shares::floors(needs, items.len());
-    };
+    let plain = shares::floors(needs, items.len());
+    let Some(takeover) = is_allowed.then(|| Takeover::of(view, config)).flatten() else { return plain };
     let served: BTreeMap<_, _> =
         (0..).zip(&*items).filter_map(|(at, it)| Some((at, takeover.served_bytes(it)?))).collect();
     let is_served = |need: &Need| !need.lacks(Lack::Revocation) && served.get(&need.item) >= Some(&need.group.bytes);
+    let by_item = needs.chunk_by(|a, b| a.item == b.item);
+    let saved = by_item.map(|own| own.iter().filter(|it| is_served(it)).map(Need::floor).fold(0.0, f64::max)).sum();
+    let is_kept = needs.iter().filter(|it| is_served(it)).all(|it| plain[it.item] >= 0.99 * it.floor());
+    if is_kept && saved <= MOST_PLAIN && (!takeover.is_busy() || shares::all_fit(needs, items.len())) {
+        return plain;
+    }
     let mut rest: Vec<_> = needs.iter().copied().filter(|need| !is_served(need)).collect();
     // The fountain is of no use without the roots, so it must not take their room.
     // Nor may it take that of the steps to the newest revocation.
@@ -51,8 +59,6 @@ pub fn floors(
     }
     let place = items.len();
     items.push(Item { is_fast: true, ..Item::of(takeover.on_air.description.statement(), Traffic::Ordinary) });
-    let by_item = needs.chunk_by(|a, b| a.item == b.item);
-    let saved = by_item.map(|own| own.iter().filter(|it| is_served(it)).map(Need::floor).fold(0.0, f64::max)).sum();
     takeover.add_needs(place, saved, &mut rest);
     shares::floors(&rest, items.len())
 }
@@ -77,6 +83,12 @@ impl<'a> Takeover<'a> {
             && count >= LEAST_ENTRIES
             && on_air.description.symbol_size <= shape.symbol_size;
         suits.then_some(Self { on_air, config, shape, urgency, releases })
+    }
+
+    /// Whether changes come so fast that trucks would fall behind before their lanes had filled the beam.
+    fn is_busy(&self) -> bool {
+        let listed = self.releases.iter().filter(|(_, entry)| entry.is_some());
+        listed.filter(|(release, _)| self.urgency.release_age_s(release) < RECENT_S).count() >= LEAST_ENTRIES
     }
 
     /// How many of an item's last bytes the fountain has, or will have in its next edition.
