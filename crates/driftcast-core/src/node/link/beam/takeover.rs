@@ -103,8 +103,10 @@ impl<'a> Takeover<'a> {
     /// `saved` is the sum of the floors that it replaces.
     fn add_needs(&self, item: usize, saved: f64, needs: &mut Vec<Need>) {
         let left_out = self.releases.iter().filter(|(_, entry)| entry.is_none());
-        let left_out_s = left_out.map(|(it, _)| self.urgency.urgent_age_s(it)).fold(f64::INFINITY, f64::min);
-        // Beside a revocation that is too large for it, the fountain is only ordinary news.
+        let roots_s = self.urgency.roots().map(|(_, age_s)| age_s).filter(|age_s| *age_s < RECENT_S);
+        let left_out_s =
+            left_out.map(|(it, _)| self.urgency.urgent_age_s(it)).chain(roots_s).fold(f64::INFINITY, f64::min);
+        // Beside a new root, or a revocation that is too large for it, the fountain is only ordinary news.
         let goes_first = left_out_s >= NEWS_S;
         let need = |lack, airtime_s: f64| {
             let (group, airtime_s) = (Group { lack, is_pressing: true, ..BACKLOG }, airtime_s.min(MOST_AIRTIME_S));
