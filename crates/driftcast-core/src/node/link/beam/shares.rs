@@ -160,7 +160,8 @@ pub fn floors(needs: &[Need], count: usize) -> Vec<f64> {
         let is_its_own = newest(needs).any(|it| it.item == need.item);
         let owed = if is_its_own { 0.0 } else { kept - newest(needs).map(|it| floors[it.item]).sum::<f64>() };
         let spare = (MOST_FLOORS.min(1.0 - owed) - total(&floors)).max(0.0);
-        let most = if is_first(need) { f64::INFINITY } else { spare };
+        // With no revocation to make room for, all floors are scaled down alike, which leaves each enough.
+        let most = if is_first(need) || kept == 0.0 { f64::INFINITY } else { spare };
         floors[need.item] += (need.floor() - floors[need.item]).clamp(0.0, most);
     }
     let scale = (MOST_FLOORS / total(&floors)).min(1.0);
@@ -265,6 +266,14 @@ mod tests {
                 }
             }
         }
+    }
+
+    #[test]
+    fn the_last_need_that_fits_is_not_left_with_what_the_others_margins_spare() {
+        let news = [32.0, 0.3, 0.3, 14.0, 134.0, 0.3, 98.0].map(|airtime_s| (Lack::News, airtime_s));
+        let lacks = [(Lack::Changes, 17.0), (Lack::Changes, 374.0)].into_iter().chain(news);
+        let needs = Vec::from_iter(lacks.enumerate().map(|(item, it)| need(item, it.0, it.1, 1.0)));
+        assert!(1.3 * 17.0 / floors(&needs, needs.len())[0] <= PROMISE_S);
     }
 
     #[test]
