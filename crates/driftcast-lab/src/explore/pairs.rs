@@ -21,6 +21,8 @@ const LINK: &str = "pair";
 const TOGETHER_S: f64 = 30.0;
 /// The longest that a publication waits behind others.
 const QUEUED_S: f64 = 2.0;
+/// What each publication that a fault has held up takes afterwards, for its stamp and its syncs.
+const BACKLOG_EACH_S: f64 = 0.5;
 /// What the giver and the taker may each have to do once for a bundle.
 const JOBS: [JobKind; 6] =
     [JobKind::Recompress, JobKind::Index, JobKind::Solve, JobKind::Seal, JobKind::Assemble, JobKind::Activate];
@@ -46,10 +48,16 @@ pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut 
     // One that stays in trouble publishes nothing more, not even what was waiting behind another publication.
     let troubles = plan.spec.faults.iter().filter(|fault| is_in_trouble(&"issuer".into(), fault));
     let mut last_s = troubles.map(|fault| fault.at_s - QUEUED_S).fold(at_s, f64::min);
-    // Nor what an earlier fault has held up until then.
-    while let Some(fault) = plan.spec.faults.iter().find(|fault| {
-        fault.devices == "issuer" && last_s < at_s && (fault.at_s..fault.at_s + fault.for_s).contains(&last_s)
-    }) {
+    // Nor what an earlier fault, or the backlog that it left, has held up until then.
+    let caught_up_s = |fault: &FaultSpec| {
+        let due = plan.spec.bundles.iter().filter(|bundle| bundle.at_s >= Some(fault.at_s - QUEUED_S));
+        fault.at_s + fault.for_s + due.count() as f64 * BACKLOG_EACH_S
+    };
+    while let Some(fault) =
+        plan.spec.faults.iter().find(|fault| {
+            fault.devices == "issuer" && last_s < at_s && (fault.at_s..caught_up_s(fault)).contains(&last_s)
+        })
+    {
         last_s = fault.at_s - QUEUED_S;
     }
     plan.spec.bundles.retain(|bundle| bundle.at_s < Some(last_s));

@@ -232,3 +232,9 @@ fn a_withheld_release_does_not_delay_the_one_that_a_neighbour_has() {
         assert!(failures.is_empty(), "explore --seed {seed}: {failures:?}");
     }
 }
+
+#[test]
+fn a_story_that_is_cut_off_expects_no_backlog_of_a_stopped_issuer() {
+    let failures = driftcast_lab::explore::explore(70_000_950..70_000_951, 1, &|_, _| {});
+    assert!(failures.is_empty(), "{failures:?}");
+}
