@@ -123,3 +123,25 @@ The price is on the safe side. If a device and the issuer were both days fast an
 
 Two runs remain that no design can tell apart. A device is off for three days, and its clock and the issuer's go back two days before it hears a recent date. Or it is off for one
 day, its hardware clock gains two, and it is corrected. Only the second option is right in both, by giving no age in either.
+
+### A second reading of those two runs
+
+A model that had written none of this agrees that no design can tell the two runs apart. The notes, the uptime, each reading of the wall clock and each frame are the same in both.
+The same holds for a new device, if every date that it has heard lies before its clock's new reading. It disagrees on two points.
+
+**The code believes more steps than those runs excuse.** A `Clock` heard a right heartbeat at T, and booted three days later with a right hardware clock. It was then
+set back, and heard four heartbeats that agreed with it. These errors were measured, by a test that was not committed.
+
+| Step back | Its clock then reads | Error of its time |
+|---|---|---|
+| 2 days | T + 1 day | 2 days early, as in the two runs |
+| 4 days | T - 1 day | 4 days early |
+| 5 days | T - 2 days | 5 days early |
+| 7 days | T - 4 days | None |
+
+In the middle rows the clock reads before a signed date that had agreed with it. A hardware clock that leapt cannot explain that, unless the issuer and the device were also
+fast alike before, which the last row already refuses to assume. The rule of the nearer time believes a step of up to twice the time off. Refusing also a step to
+before the proven time would narrow that to the time off. That is not built.
+
+**Runs that look alike do not force an age that is too low.** The first option gives an age that is too high in one run, and the second gives none. Both keep the promise.
+So what remains is a choice, which favours a device whose fast clock is set right by hand. By reasoning, a relay that replays heartbeats two days late can also take the issuer's part in the first run.
