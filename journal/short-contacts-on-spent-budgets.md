@@ -61,6 +61,6 @@ Of 2,000 seeds of the fleet explorer from 70000000, 7 failed. Only 70000616 had 
 
 | Seeds | Failure |
 |---|---|
-| 70000617 | An ordinary release does not cross a radio with two liars. It passes on 768c490. |
+| 70000617 | An ordinary release does not cross a radio with three liars, because its holders [forget the asker](bugs/slow-asker-is-always-new.md). |
 | 70000550, 70000673, 70001290 | The check of pairs, as on 768c490. Cut down, the first offers a release of replaced keys, and the second's holder has evicted its checkpoint under a small cap. |
-| 70000950, 70001509 | The story's issuer never published some bundles. They were not traced. |
+| 70000950, 70001509 | The story's issuer never published some bundles. That was [a fault of the explorer](bugs/explorer-expects-a-backlog.md). |
