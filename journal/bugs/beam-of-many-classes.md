@@ -1,4 +1,4 @@
-# A beam of many small classes misses the ten minutes (open)
+# A beam of many small classes misses the ten minutes
 
 Script: `beam_of_many_classes_misses_ten_minutes`.
 
@@ -46,8 +46,20 @@ number of statements, and one symbol in a frame.
 
 So a listener would have to decode symbols that it cannot check, and still too many would miss.
 
-## Not built
+## The fix
 
-One fountain over the whole catalogue would serve both kinds. By arithmetic it needs over 60% of the beam, which older programs lose. A relay
-cannot sign it, so a listener would gather ten minutes of symbols that it cannot check or store. One forged frame, a restart or a new
-release would cost it all of them. A sound design needs the issuer to sign that fountain's tree, which is a new kind of statement.
+[One signed fountain](../beam-fountain.md) carries all classes. The script's ten listeners then had everything after 484 s. These are 40 new
+listeners in the simulator, on one seed, with the contact after which the last had everything.
+
+| Classes | KB | Loss | Stays | Seconds |
+|---|---|---|---|---|
+| 64 | 96 | 20% | 1 | 499 |
+| 32 | 96 | 20% | 1 | 444 |
+| 16 | 96 | 20% | 1 | 463 |
+| 64, one urgent | 96 | 20% | 1 | 522 |
+| 64 | 115 | 20% | 1 | 541 |
+| 64 | 96 | 10% | of a minute | 433 |
+| 64 | 30 | 20% | of a minute | 227 |
+| 16 | 96 | 20% | of a minute | 464 |
+| 32 | 96 | none | of a minute | 341 |
+| 64 | 96 | 20% | of a minute | 526 |
