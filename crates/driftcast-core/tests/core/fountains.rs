@@ -163,7 +163,7 @@ fn a_revocation_that_is_too_large_for_a_full_fountain_keeps_its_ten_minutes() {
 
 #[test]
 fn junk_at_fifty_times_the_traffic_buys_no_signature_check_and_is_never_kept() {
-    let mut uplink = Uplink::new(25, 770);
+    let mut uplink = Uplink::new(40, 420);
     let (mut truck, mut rng, frames) = (uplink.listener(), fastrand::Rng::with_seed(1), uplink.fountain(900));
     // With no junk it takes 135 frames.
     for frame in &frames[..170] {
@@ -179,12 +179,12 @@ fn junk_at_fifty_times_the_traffic_buys_no_signature_check_and_is_never_kept() {
     }
     let counters = truck.node.counters();
     assert!(counters.refused.forged_symbols > 4000 && counters.symbols_accepted < 170, "{counters:?}");
-    assert_eq!((uplink.lacked_by(&truck), counters.signature_checks), (0, 1 + 25));
+    assert_eq!((uplink.lacked_by(&truck), counters.signature_checks), (0, 1 + 40));
 }
 
 #[test]
 fn replayed_descriptions_buy_one_check_each_and_displace_no_progress() {
-    let mut uplink = Uplink::new(25, 770);
+    let mut uplink = Uplink::new(40, 420);
     let (mut truck, frames) = (uplink.listener(), uplink.fountain(900));
     play(&mut truck, &frames[..90], 0.0);
     let current = frames.iter().find_map(|frame| edition_in(frame)).unwrap();
@@ -196,14 +196,14 @@ fn replayed_descriptions_buy_one_check_each_and_displace_no_progress() {
     };
     let replays: Vec<_> = (1..=100).rev().flat_map(replay).collect();
     (0..3).for_each(|_| play(&mut truck, &replays, 0.0));
-    assert_eq!((uplink.lacked_by(&truck), truck.node.counters().signature_checks), (25, 1 + 100));
+    assert_eq!((uplink.lacked_by(&truck), truck.node.counters().signature_checks), (40, 1 + 100));
     play(&mut truck, &frames[90..160], 0.0);
     assert_eq!(uplink.lacked_by(&truck), 0);
 }
 
 #[test]
 fn a_relay_with_no_key_mints_the_edition_that_it_has_solved() {
-    let mut uplink = Uplink::new(25, 770);
+    let mut uplink = Uplink::new(40, 420);
     let (mut relay, mut truck) = (uplink.listener(), uplink.listener());
     let onward = relay.node.add_link(relay.now, BEAM);
     play(&mut relay, &uplink.send(600), 0.2);
@@ -217,7 +217,7 @@ fn a_relay_with_no_key_mints_the_edition_that_it_has_solved() {
 
 #[test]
 fn a_new_root_gets_a_new_edition() {
-    let mut uplink = Uplink::new(25, 770);
+    let mut uplink = Uplink::new(40, 420);
     let mut statements = vec![uplink.signer.rotate(&[])];
     uplink.newest = uplink.newest.iter().map(|old| uplink.signer.repeat(old)).collect();
     statements.extend(uplink.newest.iter().map(|published| published.release.statement().clone()));
@@ -229,8 +229,8 @@ fn a_new_root_gets_a_new_edition() {
 
 #[test]
 fn a_beam_of_few_classes_has_no_fountain_and_no_other_link_passes_one_on() {
-    assert_eq!(Uplink::new(14, 1500).fountain(600).len(), 0);
-    let mut uplink = Uplink::new(25, 770);
+    assert_eq!(Uplink::new(25, 770).fountain(600).len(), 0);
+    let mut uplink = Uplink::new(40, 420);
     for kind in [LinkKind::Shared, LinkKind::Wire] {
         let mut truck = uplink.listener();
         let other = truck.node.add_link(truck.now, LinkConfig { kind, ..radio(1400) });

@@ -14,8 +14,6 @@ use crate::node::link::{LinkConfig, Traffic, View};
 use crate::payload::fountain::Entry;
 use crate::statement::{Kind, Release};
 
-/// While lanes of their own keep those needs' promise with this much of the beam, it sends no fountain. Every program reads those.
-const MOST_PLAIN: f64 = 2.0 / 3.0;
 /// Changes may come nearly as fast as a truck that listens now and then can take them, and it can solve for none until it has
 /// caught up. So the floor also brings the changes under each of these ages, so many times sooner than in ten minutes.
 const HASTES: [(f64, f64); 2] = [(RECENT_S, 8.0), (NEWS_S, 2.5)];
@@ -46,7 +44,8 @@ pub fn floors(
     let by_item = needs.chunk_by(|a, b| a.item == b.item);
     let saved = by_item.map(|own| own.iter().filter(|it| is_served(it)).map(Need::floor).fold(0.0, f64::max)).sum();
     let is_kept = needs.iter().filter(|it| is_served(it)).all(|it| plain[it.item] >= 0.99 * it.floor());
-    if is_kept && saved <= MOST_PLAIN && (!takeover.is_busy() || shares::all_fit(needs, items.len())) {
+    // Every program reads plain lanes, so they stay for as long as they keep the promise.
+    if is_kept && (!takeover.is_busy() || shares::all_fit(needs, items.len())) {
         return plain;
     }
     let mut rest: Vec<_> = needs.iter().copied().filter(|need| !is_served(need)).collect();
