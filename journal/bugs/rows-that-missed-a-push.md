@@ -18,8 +18,17 @@ The editor keeps 12 pushes and drops the oldest, even if that is urgent and the 
 111 s, and under 2 s before there were rows. A fix must choose free slots, since they are now given in turn. The test is
 `routine_pushes_end_a_revocations_rounds`.
 
-## A narrow path is found slowly (open)
+## A narrow path is found slowly (fixed)
 
 Where datagrams of over 1,000 bytes vanish, revocations of 1.2, 2.5 and 2.5 kB took 17, 96 and 51 s, and under 2 s each before there
-were rows. With a limit of 1,252 bytes the first took 4 s. The cause is not proved. Each new link starts its `Tally` at 0 while the truck's
-count runs on, and forgets the losses that its `FrameSize` had counted. The test is `narrow_path_is_found_slowly_for_a_row`.
+were rows. With a limit of 1,252 bytes the first took 4 s.
+
+A packet trace showed two causes. Each new link started its `Tally` at 0 while the truck's count ran on, so the first report made lost
+frames look delivered. Each link also started at the full frame size, so the search began again while the truck's requests slowed down.
+
+Now a row's link takes its first report only as the start of the count, and begins at the size that the last link found. In six runs the
+first revocation took 4 to 5 s, and the others 1 s at most. The two changes were not measured apart. A row marks whether its size was
+found by loss, since a link that began at a size which the truck had only asked for would probe above it. A restart forgets that mark.
+
+The first revocation is still slower than before there were rows: its whole push vanishes, and the first call comes after 4 s. The test
+is `narrow_path_is_found_slowly_for_a_row`.

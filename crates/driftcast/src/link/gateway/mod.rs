@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{LinkConfig, LinkKind, Path, Traffic};
+use driftcast_core::node::{LinkConfig, LinkKind, Traffic};
 use driftcast_store::locked;
 
 pub use self::bulletin::Bulletin;
@@ -41,7 +41,7 @@ use self::rows::SHARDS;
 use self::saver::Saver;
 use self::seats::Seats;
 pub use self::shared::{MAX_LINKS, Shared};
-pub use self::visit::{Guest, Pass};
+pub use self::visit::{Guest, Parting, Pass};
 use super::cookie::Cookies;
 use super::datagram::DatagramSocket;
 pub use super::datagram::Target;
@@ -204,14 +204,14 @@ impl Gateway {
         seats::defer(&self.shared, target, traffic);
     }
 
-    /// Takes back a guest whose link has closed, with what that measured. `is_idle` says that it lacked nothing.
-    pub fn unseat(&self, target: Target, path: Path, is_idle: bool) {
+    /// Takes back a guest whose link has closed, with what that measured.
+    pub fn unseat(&self, target: Target, Parting { path, is_idle, is_narrowed }: Parting) {
         let bulletin = self.shared.bulletin();
         seats::with_row(&self.shared, target, |row| {
             (row.seat, row.heartbeats) = (Seat::Idle, bulletin.heartbeat_serial);
             row.done |= if is_idle { bulletin.bits() } else { 0 };
             row.habits.holds_back &= !is_idle;
-            path.mtu.inspect(|&mtu| row.habits.mtu = mtu as u16);
+            path.mtu.inspect(|&mtu| (row.habits.mtu, row.is_narrowed) = (mtu as u16, is_narrowed));
             path.round_trip_us.inspect(|&round_trip_us| row.note_round_trip(round_trip_us));
         });
     }

@@ -52,6 +52,8 @@ pub struct Row {
     pub misses: u8,
     /// Whether its last frame was a keepalive.
     pub has_just_kept_alive: bool,
+    /// Whether its last link found that large frames vanish, which the next need not find again.
+    pub is_narrowed: bool,
     pub is_saved: bool,
 }
 
@@ -86,6 +88,7 @@ impl Row {
             served: 0,
             misses: 0,
             has_just_kept_alive: false,
+            is_narrowed: false,
             is_saved: false,
         }
     }

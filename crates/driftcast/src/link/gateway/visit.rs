@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use driftcast_core::node::{PeerFrame, PeerReport, Stock, Traffic};
+use driftcast_core::node::{Path, PeerFrame, PeerReport, Stock, Traffic};
 use driftcast_core::{MIN_MTU, Uptime, Version, wire};
 use driftcast_store::locked;
 
@@ -45,10 +45,22 @@ pub enum Pass {
 pub struct Guest {
     pub habits: Habits,
     pub round_trip_us: Option<u64>,
+    /// The size that its frames start at, if the route allows.
+    pub frame_bytes: u16,
     /// What the link is needed for.
     pub traffic: Traffic,
     /// Whether the row did not count as linked before.
     pub is_new: bool,
+}
+
+/// What a row needs to know of its link, when that closes.
+#[derive(Default)]
+pub struct Parting {
+    pub path: Path,
+    /// Whether the guest lacked nothing.
+    pub is_idle: bool,
+    /// Whether larger frames than the path's vanished.
+    pub is_narrowed: bool,
 }
 
 impl Guest {
@@ -56,7 +68,8 @@ impl Guest {
     pub(super) fn seat(row: &mut Row, traffic: Traffic) -> Self {
         let is_new = std::mem::replace(&mut row.seat, Seat::Linked) != Seat::Linked;
         row.misses = u8::MAX;
-        Self { habits: row.habits, round_trip_us: row.round_trip_us(), traffic, is_new }
+        let frame_bytes = if row.is_narrowed { row.habits.mtu } else { u16::MAX };
+        Self { habits: row.habits, round_trip_us: row.round_trip_us(), frame_bytes, traffic, is_new }
     }
 }
 

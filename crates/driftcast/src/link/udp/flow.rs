@@ -126,6 +126,12 @@ impl Flow {
         }
     }
 
+    /// Takes over from a gateway's row, whose guest has been counting all along. No frame over `frame_bytes` arrived.
+    pub fn follow_row(&mut self, now: Uptime, frame_bytes: usize) {
+        self.size.narrow_to(frame_bytes);
+        (self.tally, self.window) = (Tally::joining(), Window::new(self.size.bytes() + HEADER_BYTES, now));
+    }
+
     /// When the path can take a frame; `None` until a report comes.
     pub fn ready_at(&self) -> Option<Uptime> {
         (!self.is_stalled()).then_some(Uptime(self.next_frame_us as u64))

@@ -37,6 +37,10 @@ impl FrameSize {
         }
     }
 
+    pub fn narrow_to(&mut self, bytes: usize) {
+        self.bytes = self.bytes.min(bytes);
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }

@@ -38,6 +38,8 @@ pub struct Past {
     pub rtt_us: Option<u64>,
     pub awaited_since: Option<Uptime>,
     pub keepalive: Keepalive,
+    /// If it was a row, the largest frame that its path may carry.
+    pub row_frame_bytes: Option<usize>,
 }
 
 pub struct Peer {
@@ -88,7 +90,9 @@ impl Peer {
             alarm: None,
         };
         if wiring.spec().direction == Direction::Both {
-            peer.flow = Some(Flow::new(now, peer.mtu(wiring), past.rtt_us, seed));
+            let mut flow = Flow::new(now, peer.mtu(wiring), past.rtt_us, seed);
+            past.row_frame_bytes.inspect(|&bytes| flow.follow_row(now, bytes));
+            peer.flow = Some(flow);
         }
         if peer.flow.is_none() || role != Role::Configured {
             peer.open(wiring);
@@ -99,7 +103,7 @@ impl Peer {
     /// What still holds on another route. A configured peer is polled at once, and so learns it all again.
     pub fn into_past(self) -> Past {
         let keepalive = if self.role == Role::Configured { Keepalive::default() } else { self.keepalive };
-        Past { rtt_us: self.flow.and_then(|flow| flow.path().round_trip_us), awaited_since: None, keepalive }
+        Past { rtt_us: self.flow.and_then(|flow| flow.path().round_trip_us), keepalive, ..Past::default() }
     }
 
     pub fn ready_at(&self) -> Option<Uptime> {
@@ -207,6 +211,11 @@ impl Peer {
     /// What has been measured of the way to it, within the frame size that it has asked for.
     pub fn path(&self, wiring: &Wiring) -> Path {
         Path { mtu: Some(self.largest_frame(wiring)), ..self.flow.as_ref().map(Flow::path).unwrap_or_default() }
+    }
+
+    /// Whether frames have been made smaller because larger ones vanished.
+    pub fn is_narrowed(&self, wiring: &Wiring) -> bool {
+        self.flow.as_ref().is_some_and(|flow| flow.frame_bytes() < self.mtu(wiring))
     }
 
     fn deliver(&mut self, wiring: &mut Wiring, frame: &[u8]) -> Traffic {

@@ -4,7 +4,7 @@
 //! slice, so no guest can keep another out, however slow or hostile it is. What a guest has fetched adds up.
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{Path, Traffic};
+use driftcast_core::node::Traffic;
 
 use super::PeerId;
 use super::keepalive::Keepalive;
@@ -13,7 +13,7 @@ use super::port::Port;
 use super::table::Table;
 use crate::link::Wiring;
 use crate::link::datagram::Target;
-use crate::link::gateway::{Gateway, Guest, MAX_LINKS};
+use crate::link::gateway::{Gateway, Guest, MAX_LINKS, Parting};
 
 /// An idle link stays open this long after its guest's last frame, for whatever is still on its way.
 const LINGER_US: u64 = 1_000_000;
@@ -111,24 +111,25 @@ impl Pool {
 
     /// With no route back just now, the guest stays a row, and asks again.
     fn open(&self, wiring: &mut Wiring, table: &mut Table, port: &Port, seated: (Target, Guest)) -> Option<PeerId> {
-        let (target @ (address, reached_at), Guest { habits, round_trip_us, .. }) = seated;
+        let (target @ (address, reached_at), Guest { habits, round_trip_us, frame_bytes, .. }) = seated;
         let keepalive = match habits.acknowledges {
             true => Keepalive::of_guest(habits.pause_us(), habits.is_quiet),
             false => Keepalive::default(),
         };
-        let past = Past { rtt_us: round_trip_us, keepalive, ..Past::default() };
+        let past =
+            Past { rtt_us: round_trip_us, keepalive, row_frame_bytes: Some(frame_bytes.into()), ..Past::default() };
         let added = table.add(wiring, port, Role::Guest { reached_at }, address, past).inspect_err(|error| {
             wiring.count_send_error(error);
-            self.gateway.unseat(target, Path::default(), false);
+            self.gateway.unseat(target, Parting::default());
         });
         added.ok()
     }
 
     /// Makes rows again of the guests whose links have closed, for whatever reason.
     fn take_back(&self, table: &mut Table) {
-        for (target, path, was_idle) in std::mem::take(&mut table.departed) {
+        for (target, parting) in std::mem::take(&mut table.departed) {
             if table.at_address(target.0, target.1).is_none() {
-                self.gateway.unseat(target, path, was_idle);
+                self.gateway.unseat(target, parting);
             }
         }
     }

@@ -5,7 +5,7 @@ use std::io;
 use std::net::{IpAddr, SocketAddr};
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{LinkId, Path};
+use driftcast_core::node::LinkId;
 
 use super::PeerId;
 use super::guests::Guests;
@@ -13,7 +13,7 @@ use super::peer::{Past, Peer, Role};
 use super::polls::Polls;
 use super::port::Port;
 use crate::link::datagram::Target;
-use crate::link::gateway::MAX_LINKS;
+use crate::link::gateway::{MAX_LINKS, Parting};
 use crate::link::{Wiring, control, datagram};
 
 pub struct Table {
@@ -25,8 +25,8 @@ pub struct Table {
     /// When the next of those may go.
     polls_at: Option<Uptime>,
     guests: Guests,
-    /// The guests that have been removed, each with its path and whether it was idle. Its owner empties it in each turn.
-    pub departed: Vec<(Target, Path, bool)>,
+    /// The guests that have been removed. Its owner empties it in each turn.
+    pub departed: Vec<(Target, Parting)>,
     last_id: u64,
 }
 
@@ -100,7 +100,8 @@ impl Table {
         self.by_address.remove(&peer.target());
         self.guests.remove(peer.address, id);
         if peer.role != Role::Configured {
-            self.departed.push((peer.target(), peer.path(wiring), peer.is_idle(wiring)));
+            let (path, is_idle, is_narrowed) = (peer.path(wiring), peer.is_idle(wiring), peer.is_narrowed(wiring));
+            self.departed.push((peer.target(), Parting { path, is_idle, is_narrowed }));
         }
         if let Some(link) = peer.link {
             self.by_link.remove(&link);

@@ -6,6 +6,8 @@
 #[derive(Clone, Debug, Default)]
 pub struct Tally {
     reported_bytes: u32,
+    /// The peer's count began before this one, so its next report shows only where it stands.
+    is_joining: bool,
     /// No more than this can overtake a poll, or be overtaken by it.
     largest_window_bytes: u64,
     /// Sent before the last answered poll, and neither counted by the peer nor taken for lost. Frames that overtake a
@@ -25,14 +27,18 @@ pub struct Verdict {
 }
 
 impl Tally {
+    pub fn joining() -> Self {
+        Self { is_joining: true, ..Self::default() }
+    }
+
     /// Takes a report, and what was sent since the poll that was answered before. `None` if the peer has started a new
-    /// count.
+    /// count, or this is the first report of one that was running.
     pub fn take(&mut self, reported_bytes: u32, sent_bytes: u64, window_bytes: u64) -> Option<Verdict> {
         let counted = reported_bytes.wrapping_sub(std::mem::replace(&mut self.reported_bytes, reported_bytes)) as i32;
         self.largest_window_bytes = self.largest_window_bytes.max(window_bytes);
         let (counted, sent, window) = (i64::from(counted), sent_bytes as i64, self.largest_window_bytes as i64);
         // Reordered polls can also make a count fall a little. But if a restart did, its fall would pass for later loss.
-        if !(0..=sent + window).contains(&counted) {
+        if std::mem::take(&mut self.is_joining) || !(0..=sent + window).contains(&counted) {
             (self.missing_bytes, self.most_missing_bytes) = (0, 0);
             return None;
         }
