@@ -49,9 +49,11 @@ pub(super) fn paired(plan: &Plan, at_s: f64, mut honest: Vec<String>, rng: &mut 
     let troubles = plan.spec.faults.iter().filter(|fault| is_in_trouble(&"issuer".into(), fault));
     let mut last_s = troubles.map(|fault| fault.at_s - QUEUED_S).fold(at_s, f64::min);
     // Nor what an earlier fault, or the backlog that it left, has held up until then.
+    let mut times: Vec<f64> = plan.spec.bundles.iter().filter_map(|bundle| bundle.at_s).collect();
+    times.sort_by(f64::total_cmp);
     let caught_up_s = |fault: &FaultSpec| {
-        let due = plan.spec.bundles.iter().filter(|bundle| bundle.at_s >= Some(fault.at_s - QUEUED_S));
-        fault.at_s + fault.for_s + due.count() as f64 * BACKLOG_EACH_S
+        let due = times.iter().filter(|due_s| **due_s >= fault.at_s - QUEUED_S);
+        due.fold(fault.at_s + fault.for_s, |end_s, due_s| if *due_s < end_s { end_s + BACKLOG_EACH_S } else { end_s })
     };
     while let Some(fault) =
         plan.spec.faults.iter().find(|fault| {
