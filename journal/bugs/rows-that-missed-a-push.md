@@ -12,11 +12,15 @@ Now a push stays unfinished while half of any shard's rows are silent, until its
 table always has dead rows, so each restart would repeat five minutes of pushes ahead of a new one. A few silent rows among many still
 wait for their keepalives. The test is `gateway_killed_in_mid_push_with_a_bad_table`.
 
-## Later pushes end the rounds (open)
+## Later pushes ended the rounds (fixed)
 
-The editor keeps 12 pushes and drops the oldest, even if that is urgent and the others are routine. Trucks of 3f2bd40 then took 86 to
-111 s, and under 2 s before there were rows. A fix must choose free slots, since they are now given in turn. The test is
-`routine_pushes_end_a_revocations_rounds`.
+The editor kept 12 pushes and dropped the oldest, even if that was urgent and the others were routine. Trucks of 3f2bd40 then took 86 to
+111 s, and under 2 s before there were rows.
+
+Now the oldest routine push gives way. An urgent one does only if all earlier pushes are urgent, and then their rounds call the truck.
+A new push never gives way, or 12 revocations would keep routine releases from being pushed for five minutes. Slots can no longer be
+given in turn, so free ones wait in a queue. The longest unused goes first, since a desk may still hold a push that has just ended.
+The test is `routine_pushes_end_a_revocations_rounds`. It passed 8 runs of 8 with the fix, and 2 of 5 without, probably through a keepalive.
 
 ## A narrow path is found slowly (fixed)
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use driftcast_core::Uptime;
-use driftcast_core::node::{Node, Stock, Told, Untold};
+use driftcast_core::node::{Node, Stock, Told, Traffic, Untold};
 use driftcast_core::payload::PayloadId;
 use driftcast_store::locked;
 
@@ -19,7 +19,7 @@ const STOCK_WAIT_US: u64 = 1_000_000;
 /// A push is forgotten this long after it began, by when its rounds are over and most guests have sent a keepalive.
 const PUSH_LIFE_US: u64 = 320_000_000;
 /// Some slots stay free, since a desk may go on using the last bulletin for a moment.
-const MAX_PUSHES: usize = SLOTS as usize - 4;
+const MAX_PUSHES: usize = SLOTS as usize - MAX_NEW_PUSHES;
 /// What does not fit in this many pushes at once is left to links.
 const MAX_NEW_PUSHES: usize = 4;
 /// No path is measured before a push, so its frames are no larger than nearly all paths carry.
@@ -36,22 +36,29 @@ pub struct Editor {
     /// The payloads that guests lack, with each stock that has not yet gone into a bulletin.
     awaited: BTreeMap<PayloadId, Option<Stock>>,
     pushes: u64,
-    /// When each of the bulletin's pushes began.
-    began: VecDeque<Uptime>,
+    /// The slots that no push has. The longest unused is first, since a desk may still hold a push that has just ended.
+    free_slots: VecDeque<u8>,
 }
 
 impl Editor {
     /// The rows have been `told` so much already.
     pub fn new(told: Told, shared: &Shared) -> Self {
         *locked(&shared.sweeps) = Sweeps::new(told.clone());
-        Self { told, changes: None, due_at: None, awaited: BTreeMap::new(), pushes: 0, began: VecDeque::new() }
+        Self {
+            told,
+            changes: None,
+            due_at: None,
+            awaited: BTreeMap::new(),
+            pushes: 0,
+            free_slots: (0..SLOTS).collect(),
+        }
     }
 
     /// Returns whether it has started a push. `heartbeat_at` is when the node last got a new heartbeat.
     pub fn edit(&mut self, node: &mut Node, now: Uptime, heartbeat_at: Uptime, shared: &Shared) -> bool {
         let changes = node.changes();
         let is_due = self.due_at.is_some_and(|at| at <= now);
-        let old = self.began.iter().take_while(|at| now.since(**at) >= PUSH_LIFE_US).count();
+        let old = shared.bulletin().pushes.iter().take_while(|push| now.since(push.began) >= PUSH_LIFE_US).count();
         // On a slow link, the first round may still be going on.
         let over = if old > 0 && !locked(&shared.sweeps).is_busy() { old } else { 0 };
         if self.changes.replace(changes) == Some(changes) && !is_due && over == 0 {
@@ -72,28 +79,37 @@ impl Editor {
         self.due_at = must_wait.then(|| self.due_at.unwrap_or(now + STOCK_WAIT_US));
         let mut new = Vec::new();
         if !must_wait {
-            new = self.make_pushes(node, &untold, &mut bulletin, shared);
+            new = self.make_pushes(node, now, &untold, &mut bulletin, shared);
             bulletin.stocks.extend(self.awaited.extract_if(.., |_, stock| stock.is_some()).filter_map(|(_, it)| it));
             bulletin.stocks.drain(..bulletin.stocks.len().saturating_sub(MAX_STOCKS));
             self.told = node.told();
         }
         bulletin.told = Terms::digest_of(self.told.digest);
-        self.began.extend(new.iter().map(|_| now));
-        let over = over.max(self.began.len().saturating_sub(MAX_PUSHES));
-        self.began.drain(..over);
-        bulletin.pushes.drain(..over);
+        let bits_before = bulletin.bits();
+        self.end_pushes(&mut bulletin.pushes, over, new.len());
         let bits = bulletin.bits();
         shared.publish(bulletin);
-        if over > 0 {
+        if bits != bits_before {
             shared.rows.shards().for_each(|mut shard| shard.rows().iter_mut().for_each(|row| row.done &= bits));
         }
         locked(&shared.sweeps).start(now, &new, bits, &self.told);
         !new.is_empty()
     }
 
+    /// Ends the first `over` pushes, and as many more as make room for the last `new` ones. Routine pushes give way
+    /// first, since their few rounds cannot stand in for those of an urgent one.
+    fn end_pushes(&mut self, pushes: &mut VecDeque<Arc<Push>>, over: usize, new: usize) {
+        self.free_slots.extend(pushes.drain(..over).map(|push| push.slot));
+        while pushes.len() > MAX_PUSHES {
+            let routine = pushes.range(..pushes.len() - new).position(|push| push.traffic != Traffic::Urgent);
+            self.free_slots.extend(pushes.remove(routine.unwrap_or(0)).map(|push| push.slot));
+        }
+    }
+
     fn make_pushes(
         &mut self,
         node: &Node,
+        now: Uptime,
         untold: &[Untold],
         bulletin: &mut Bulletin,
         shared: &Shared,
@@ -105,12 +121,12 @@ impl Editor {
             Item { untold, stock, capsule: release.and_then(|release| node.capsule_frame(release, mtu)) }
         });
         let packed = push::pack(items, mtu).into_iter().take(MAX_NEW_PUSHES);
-        let number = |packed| {
+        let slots = self.free_slots.drain(..packed.len());
+        let number = |(packed, slot)| {
             self.pushes += 1;
-            let slot = (self.pushes % u64::from(SLOTS)) as u8;
-            Arc::new(Push::new(slot, packed, bulletin.cookies.secret_for(self.pushes)))
+            Arc::new(Push::new(slot, now, packed, bulletin.cookies.secret_for(self.pushes)))
         };
-        let new: Vec<_> = packed.map(number).collect();
+        let new: Vec<_> = packed.zip(slots).map(number).collect();
         if let bits @ 1.. = push::bits(&new) {
             for mut shard in shared.rows.shards() {
                 shard.rows().iter_mut().for_each(|row| (row.done, row.served, row.misses) = (row.done & !bits, 0, 0));

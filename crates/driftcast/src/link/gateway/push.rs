@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::sync::Arc;
 
+use driftcast_core::Uptime;
 use driftcast_core::node::{Stock, Traffic, Untold};
 use driftcast_core::wire::{self, Part};
 
@@ -40,7 +41,8 @@ pub struct Item<'a> {
 }
 
 pub struct Push {
-    slot: u8,
+    pub(super) slot: u8,
+    pub(super) began: Uptime,
     pub traffic: Traffic,
     forms: Forms,
     /// Each push has its own, so that a token is of no use for the next.
@@ -48,8 +50,8 @@ pub struct Push {
 }
 
 impl Push {
-    pub(super) fn new(slot: u8, (traffic, forms): (Traffic, Forms), secret: Secret) -> Self {
-        Self { slot, traffic, forms, secret }
+    pub(super) fn new(slot: u8, began: Uptime, (traffic, forms): (Traffic, Forms), secret: Secret) -> Self {
+        Self { slot, began, traffic, forms, secret }
     }
 
     pub fn bit(&self) -> u16 {
