@@ -96,3 +96,10 @@ its reach needed 1,400 s. The steps to the newest revocation now keep their floo
   Routine releases of a revocation's class take two to five times as long, and one fleet's newcomers took 412 s in place of 112.
 - 3f2bd40 has only the plain lane's floor beside a capsule. With real daemons its mean went from 4 s to 65 s. `capsules=off` is for such fleets.
 - The code is larger: about 1,570 lines and 52 constants, from about 1,070 and 47. The urgent weight, the lull and its two timers are gone, but capsules and shortcuts brought rules of their own.
+
+## Two tests that ask less
+
+A second reader found both weaker. Each measured the old order, and the new one cannot pass it.
+
+- Beside a small routine release, an urgent one must have over 800 frames of 1,000, where it had to have 850. Small changes now come before it, with up to a tenth of the beam.
+- A bundle that is over an hour old keeps 10 to 25% of the beam beside a revocation, where it had to fall under 2%. That is its floor, which now comes first.
