@@ -141,7 +141,7 @@ set back, and heard four heartbeats that agreed with it. These errors were measu
 
 In the middle rows the clock reads before a signed date that had agreed with it. A hardware clock that leapt cannot explain that, unless the issuer and the device were also
 fast alike before, which the last row already refuses to assume. The rule of the nearer time believes a step of up to twice the time off. Refusing also a step to
-before the proven time would narrow that to the time off. That is not built.
+before the proven time narrows that to the time off, and has replaced the rule of the nearer time.
 
 **Runs that look alike do not force an age that is too low.** The first option gives an age that is too high in one run, and the second gives none. Both keep the promise.
 So what remains is a choice, which favours a device whose fast clock is set right by hand. By reasoning, a relay that replays heartbeats two days late can also take the issuer's part in the first run.

@@ -116,9 +116,9 @@ pub fn millis(uptime: Uptime) -> i64 {
     (uptime.0 / 1000) as i64
 }
 
-/// Whether the wall clock has gone back by over a day, and the proven time is nearer to the kept one.
+/// Whether the wall clock has gone back by over a day, to before the proven time.
 fn refutes(proven_ms: Option<i64>, kept_ms: i64, wall_ms: i64) -> bool {
-    kept_ms > wall_ms + WILD_MS && proven_ms.is_some_and(|proven_ms| 2 * proven_ms > wall_ms + kept_ms)
+    kept_ms > wall_ms + WILD_MS && proven_ms.is_some_and(|proven_ms| proven_ms > wall_ms + SKEW_MS)
 }
 
 impl Clock {

@@ -222,6 +222,15 @@ fn heartbeats_that_are_days_late_bear_out_no_step_back_from_a_time_that_was_show
 }
 
 #[test]
+fn days_of_being_off_excuse_no_step_to_before_a_time_that_was_shown_to_be_right() {
+    for back_ms in [96 * HOUR, 120 * HOUR] {
+        let story = [Hear(0), Reboot(72 * HOUR), Step(-back_ms), Hear(back_ms), Pass(60 * SECOND), Hear(back_ms)];
+        let world = after(World::new(true, 0), &story);
+        assert_eq!(world.time_ms(), Some(world.true_ms), "{back_ms}");
+    }
+}
+
+#[test]
 fn a_hardware_clock_that_leaps_ahead_at_a_boot_can_be_put_right_although_the_time_was_once_shown_to_be_right() {
     let mut world = after(World::new(true, 0), &[Hear(0), Reboot(YEAR)]);
     world.true_ms -= YEAR - SECOND;
