@@ -73,6 +73,8 @@ fn new_keys_for_many_other_classes_leave_a_small_budget_enough_for_its_own_revoc
         // The other classes' statements come first, as they do when a person types the commands.
         std::thread::sleep(Duration::from_secs(2));
         publish("class-1", seed);
-        truck.wait_for("class-1", &noise(500, seed));
+        let (began, has_it) = (std::time::Instant::now(), || truck.active("class-1") == Some(noise(500, seed)));
+        crate::support::wait_until("it comes or is late", || has_it() || began.elapsed() > Duration::from_secs(20));
+        assert!(has_it(), "it waits for the budget to refill");
     }
 }
