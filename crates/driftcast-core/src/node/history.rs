@@ -71,6 +71,9 @@ impl History {
         releases.retain(|release| !self.current.contains(release) && end.is_none_or(|end| release.position() <= end));
         releases.sort_by_key(|release| std::cmp::Reverse(release.version));
         releases.dedup();
+        let setting = newest.map(|newest| newest.setting());
+        let other = releases.iter().find(|release| Some(release.setting()) != setting);
+        self.other_setting_at = self.other_setting_at.max(other.map(|release| release.tip()));
         self.former.extend(releases.into_iter().map(|release| Former { release, kept: Vec::new(), depth: 0 }));
     }
 
