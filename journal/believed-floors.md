@@ -108,10 +108,10 @@ A tester broke the first form (15229534) in four ways. A backup that was made re
 ones. A linked witness was not marked. The twin of a lost copy was marked and the lost one believed. An upgrade's rewrite of an unchanged floor spoilt a backup that was still true.
 Second names are now unique, and stay until the floor differs.
 
-The same tester accepted the three pairs below, but not that files which an earlier release replaces are beyond notice. Two designs were tried.
-Holding at each start only the files that a backup names misses a backup that is taken just before the device goes back to that release. So every file has its second name from birth.
-That has a cost: `cp -a` unlinks a file with two names before it copies over it, so to copy the newest floor over itself now costs one wait, as any other restore does. The test of that story
-now copies with `--no-preserve=links`. Files that are replaced and restored while no code of this release runs are the first pair.
+The same tester accepted the three pairs below, but not that files which an earlier release replaces are beyond notice. Giving every file its second name from birth, and at each start,
+was built (4f663145) and taken out. It stripped healthy devices: `real_file_systems_tell_a_floor_from_its_copy` failed, probably because a link copies an overlay's lower file up under
+another number. `cp -a` of the newest floor over itself cost a wait too. I had not run that script on it, and only the whole of CI showed the fault.
+Naming only the files that this release has just written might spare overlays, and was not tried. So this case is an open bug, and no impossibility.
 
 Three pairs of runs are left that no design can tell apart.
 

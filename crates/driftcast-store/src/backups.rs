@@ -18,16 +18,12 @@ const REPLACED: &[u8] = b"\nA later floor has replaced this file.\n";
 /// The extension of the names that [`hold`] gives.
 const HELD: &str = "held";
 
-/// Gives a file a second name, by which [`mark_held`] finds it once it has been replaced, even after a power cut.
+/// Gives a file that is about to be replaced a second name, by which [`mark_held`] finds it even after a power cut.
 /// A file system that refuses the link has no backups of hard links either.
 pub(crate) fn hold(disk: &dyn Disk, path: &Path) {
     if let Ok(Some(identity)) = disk.identity(path) {
         let _ = disk.link(path, &path.with_added_extension(identity).with_added_extension(HELD));
     }
-}
-
-pub(crate) fn is_held(path: &Path) -> bool {
-    path.extension().is_some_and(|extension| extension == HELD)
 }
 
 /// Marks each held file in `dir` that a backup names too, unless its body `is_current`, and lets go of it. Each start and
@@ -49,7 +45,7 @@ pub(crate) fn mark_held(disk: &dyn Disk, dir: &Path, is_current: impl Fn(&[u8]) 
         disk.remove(held)
     };
     let paths = disk.list(dir).unwrap_or_default().into_iter().map(|entry| dir.join(entry.name));
-    paths.filter(|path| is_held(path)).for_each(|held| drop(mark(&held)));
+    paths.filter(|path| path.extension().is_some_and(|it| it == HELD)).for_each(|held| drop(mark(&held)));
 }
 
 /// The body of a sealed file that [`mark_held`] has marked.

@@ -333,12 +333,6 @@ impl FloorRecord {
         {
             backups::mark_held(disk, &paths.floor, |body| decode(body).is_some_and(|(held, _)| held == *self));
             backups::mark_older_witnesses(disk, paths, &record);
-            // An earlier release may be the one to replace these.
-            paths
-                .floor_copies()
-                .into_iter()
-                .filter(|path| is_worth_marking(disk, path))
-                .for_each(|path| backups::hold(disk, &path));
         }
     }
 }

@@ -8,7 +8,6 @@ use bytes::Bytes;
 use driftcast_format::statement::{Statement, Trust, TrustFile};
 use driftcast_format::storage::Recovered;
 
-use crate::backups::is_held;
 use crate::copies::{Disbelief, Found, Making, is_vacant};
 use crate::disk::{Access, Disk, Entry, Lock, Wait, if_present};
 use crate::error::{StoreError, cannot};
@@ -250,8 +249,6 @@ pub(crate) fn all_files(disk: &dyn Disk, paths: &Paths) -> Result<Vec<(PathBuf, 
         let entries = if_present(disk.list(&dir)).map_err(cannot("list", &dir))?;
         files.extend(entries.into_iter().flatten().map(|entry| (dir.join(&entry.name), entry)));
     }
-    // They are second names, and take no room.
-    files.retain(|(path, _)| !(is_held(path) && path.starts_with(&paths.floor)));
     Ok(files)
 }
 

@@ -95,15 +95,14 @@ fn a_floor_that_is_restored_from_hard_links_gives_only_minimums() {
 }
 
 #[test]
-fn the_next_start_marks_a_linked_floor_that_was_replaced_by_an_earlier_release_or_just_before_a_power_cut() {
+fn the_next_start_marks_a_linked_floor_that_was_replaced_just_before_a_power_cut() {
     let real = Real::holding(2);
     let (store, _) = real.start();
-    real.sh("cp -al lib backup");
-    // The running store sees only copies, so it leaves the originals unmarked.
-    real.sh("cd lib/data.floor && mv *.held .. && cp --remove-destination ../../backup/*/floor-? .");
+    // The running store writes over copies, so the originals are left as a cut after the renames leaves them.
+    real.sh("cp -al lib backup && cp --remove-destination backup/data.floor/floor-? lib/data.floor");
     store.activate(&bundle("list", 3)).unwrap();
     drop(store);
-    real.sh("mv lib/*.held lib/data.floor");
+    real.sh("for it in a b; do ln backup/data.floor/floor-$it lib/data.floor/floor-$it.held; done");
     assert_eq!(real.counter(), Some(3));
     real.sh("rm -r lib && mv backup lib");
     assert_eq!(real.counter(), None);
@@ -139,7 +138,7 @@ fn a_floor_that_is_moved_linked_touched_or_mended_from_its_twin_is_still_the_ori
     for change in [
         "mv lib old && mkdir lib && mv old/* lib",
         "chmod -R g+w lib && touch -d 1999-01-01 lib/data.floor/*",
-        "cp -a lib backup && cp -a --no-preserve=links backup/. lib",
+        "cp -a lib backup && cp -a backup/. lib",
         "cp -al lib linked",
         "cd lib/data.floor && ln floor-a floor-a.held && ln floor-b floor-b.held",
         "cd lib/data.floor && rm floor-a && cp floor-b floor-a",
