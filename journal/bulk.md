@@ -75,3 +75,8 @@ named peer. A guest costs one when its link opens, and when its route is narrow 
 - Behind a policer of 96 Mbit/s, with no `rate` on the link, 1,000 flows lose 60% of what they send. Without bursts they lost 50%.
 - Bundles that need more than the commons holds are served at the rate of minting, which was about 1 Gbit/s.
 - `quinn-udp` turns offload off for a socket after one `EIO` or `EINVAL`. The gateway then sends single frames until it restarts.
+
+## On a quiet host
+
+Three alternate runs compared the mint cache alone (b3d889f5) with all the changes. With all trucks starting together they gave 0.57, 0.65 and 0.57 Gbit/s,
+against 3.87, 4.98 and 4.97. At 2% loss they gave 0.53, 0.57 and 0.45, against 3.38, 4.15 and 4.15.

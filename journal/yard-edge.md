@@ -7,7 +7,7 @@ A neighbour inside the yard had sent the same statement, which the truck could n
 
 ## A short deadline was built, and taken out
 
-In the commit "Hold a revocation's answer back for only two beacons", a pressing statement's deadline is two beacons, or 250 ms on a fast radio, and never grows. That also removes the exception for the source, which alone had a short one.
+In d873b300, a pressing statement's deadline is two beacons, or 250 ms on a fast radio, and never grows. That also removes the exception for the source, which alone had a short one.
 
 These are urgent C99s in seconds, as the mean and the worst of seeds 11 to 60, with no other change.
 
