@@ -98,7 +98,7 @@ pub(crate) fn init(
         issued: machine.store_time().map_or(now, |latest| now.min(latest)),
         threshold: setup.threshold,
         root_keys: roots.iter().map(PublicKey::from).chain(setup.root_keys.iter().copied()).collect(),
-        release_keys: vec![ReleaseKey { key: release.public(), classes: Vec::new() }],
+        release_keys: vec![ReleaseKey::new(release.public(), Vec::new())],
         heartbeat_key: heartbeat.public(),
         stamp_bits: setup.stamp_bits,
     };
@@ -208,7 +208,7 @@ pub(crate) fn join(
     for (role, key) in roles.into_iter().zip(keys) {
         Keyring::add(disk, &paths.keys(), role, key)?;
     }
-    let is_delegated = |key| release_key(key).is_some_and(|listed| !listed.classes.is_empty());
+    let is_delegated = |key| release_key(key).is_some_and(|listed| listed.is_delegated());
     let is_delegate = !keys.is_empty() && keys.iter().all(is_delegated) && machine.stores.remote.is_none();
     match floor::read(disk, paths)? {
         // A new delegate or sharer has forgotten nothing, so its missing floor must not pass for a restore.

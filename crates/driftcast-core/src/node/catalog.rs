@@ -408,5 +408,5 @@ impl Catalog {
 }
 
 fn is_delegates(trust: &Trust, release: &Release) -> bool {
-    trust.signer_of(release).is_some_and(|key| !key.classes.is_empty())
+    trust.signer_of(release).is_some_and(|key| key.is_delegated())
 }

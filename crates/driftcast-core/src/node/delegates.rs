@@ -90,7 +90,7 @@ impl Delegates {
 /// The numbers under which a class's delegates sign heartbeats.
 fn signers(class: &ClassName, trust: &Trust) -> impl Iterator<Item = u8> {
     let keys = (1..=u8::MAX).zip(&trust.root().release_keys);
-    keys.filter(move |(_, key)| key.classes.contains(class)).map(|(signer, _)| signer)
+    keys.filter(move |(_, key)| key.delegates(class)).map(|(signer, _)| signer)
 }
 
 /// A root has at most 16 release keys.

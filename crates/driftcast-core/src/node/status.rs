@@ -225,7 +225,7 @@ impl Sources<'_> {
         let Catalog { trust, heartbeat, .. } = self.catalog;
         let roots = (release.version.epoch()..trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok());
         !trust.upholds(release)
-            && roots.flat_map(|root| &root.release_keys).any(|key| key.classes.contains(&release.class))
+            && roots.flat_map(|root| &root.release_keys).any(|key| key.delegates(&release.class))
             && (!release.retires || heartbeat.iter().any(|it| it.least_of(&release.class) != Version::NONE))
     }
 

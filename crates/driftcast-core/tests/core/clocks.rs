@@ -213,7 +213,7 @@ fn a_relay_passes_a_delegates_heartbeat_on_with_or_after_the_issuers_on_every_ki
     let links = [[Shared, Shared], [Wire, Wire], [SendOnly, ReceiveOnly]];
     for (kinds, has_issuers) in links.into_iter().flat_map(|kinds| [(kinds, false), (kinds, true)]) {
         let (mut signer, mut key) = (Signer::new(1400, 4), SigningKey::from_bytes(&[9; 32]));
-        signer.rotate(&[ReleaseKey { key: key.public(), classes: vec![name("maps")] }]);
+        signer.rotate(&[ReleaseKey::new(key.public(), vec![name("maps")])]);
         let issuers = signer.heartbeat(START_MS + 500);
         std::mem::swap(&mut signer.key, &mut key);
         signer.time = Timestamp::from_unix_ms(START_MS - 60_000);
@@ -246,7 +246,7 @@ fn a_fast_delegate_vouches_with_a_second_heartbeat_that_keeps_pace() {
     for (lead_ms, apart_ms, vouches) in [(90_000, 60_000, true), (90_000, 600_000, false), (90_000_000, 60_000, false)]
     {
         let (mut signer, mut key) = (Signer::new(1400, 4), SigningKey::from_bytes(&[9; 32]));
-        signer.rotate(&[ReleaseKey { key: key.public(), classes: vec![name("maps")] }]);
+        signer.rotate(&[ReleaseKey::new(key.public(), vec![name("maps")])]);
         let issuers = signer.heartbeat(START_MS + 500);
         std::mem::swap(&mut signer.key, &mut key);
         signer.time = Timestamp::from_unix_ms(START_MS - 60_000);

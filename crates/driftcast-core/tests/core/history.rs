@@ -113,7 +113,7 @@ fn a_heartbeat_confirms_one_bundle_of_a_version_and_new_devices_take_that_one() 
 fn a_delegate_that_a_rotation_keeps_is_still_heard_and_one_that_it_drops_is_refused_aloud() {
     let mut signer = Signer::new(1400, 4);
     let key = SigningKey::from_bytes(&[42; 32]);
-    let listed = [ReleaseKey { key: (&key).into(), classes: vec![name("maps")] }];
+    let listed = [ReleaseKey::new((&key).into(), vec![name("maps")])];
     signer.rotate(&listed);
     let mut delegate = Signer::new(1400, 4);
     (delegate.trust, delegate.key) = (signer.trust.clone(), key);
@@ -138,7 +138,7 @@ fn a_delegate_that_a_rotation_keeps_is_still_heard_and_one_that_it_drops_is_refu
 fn a_replaced_keys_bundle_of_a_delegated_class_is_disputed_until_the_class_is_published_again() {
     let mut signer = Signer::new(1400, 4);
     let key = SigningKey::from_bytes(&[42; 32]);
-    let listed = [ReleaseKey { key: (&key).into(), classes: vec![name("maps"), name("routes"), name("old")] }];
+    let listed = [ReleaseKey::new((&key).into(), vec![name("maps"), name("routes"), name("old")])];
     signer.rotate(&listed);
     let mut delegate = Signer::new(1400, 4);
     (delegate.trust, delegate.key) = (signer.trust.clone(), key);
@@ -306,7 +306,7 @@ fn a_defended_release_reaches_the_issuer_through_a_device_that_has_taken_its_riv
 #[test]
 fn a_device_that_cannot_verify_its_neighbours_shows_them_its_root_and_they_note_a_twin() {
     let (mut signer, mut restored) = (Signer::new(1400, 4), Signer::new(1400, 4));
-    let delegate = ReleaseKey { key: (&SigningKey::from_bytes(&[42; 32])).into(), classes: vec![name("maps")] };
+    let delegate = ReleaseKey::new((&SigningKey::from_bytes(&[42; 32])).into(), vec![name("maps")]);
     signer.rotate(&[]);
     let twin = restored.rotate(&[delegate]);
     let mut gateway = Device::new(&signer, 1, radio(1400));

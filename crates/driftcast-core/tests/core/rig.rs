@@ -64,7 +64,7 @@ impl Signer {
             issued: time,
             threshold: 1,
             root_keys: vec![public],
-            release_keys: vec![ReleaseKey { key: public, classes: vec![] }],
+            release_keys: vec![ReleaseKey::new(public, vec![])],
             heartbeat_key: public,
             stamp_bits,
         });
@@ -200,7 +200,7 @@ impl Signer {
     pub fn rotate(&mut self, delegates: &[ReleaseKey]) -> Statement {
         let (epoch, old) = (self.trust.epoch() + 1, Some(&self.trust));
         let key = SigningKey::from_bytes(&[100 + epoch as u8; 32]);
-        let own = ReleaseKey { key: key.public(), classes: vec![] };
+        let own = ReleaseKey::new(key.public(), vec![]);
         let (root_keys, release_keys) = (vec![key.public()], [&[own], delegates].concat());
         let (issued, heartbeat_key) = (self.time, key.public());
         let body = RootBody { epoch, issued, root_keys, release_keys, heartbeat_key, ..self.trust.root().clone() };

@@ -8,7 +8,7 @@ use super::{FleetId, PublicKey, SecretKey, StatementError, key, require};
 use crate::{MIN_MTU, Version, encoding, hash};
 
 /// The format that is signed. Earlier ones verify for good, since floors and trust files hold them.
-const FORMAT: u8 = 2;
+pub(super) const FORMAT: u8 = 2;
 const NONCE_BYTES: usize = 4;
 const LINK_BYTES: usize = 16;
 /// Nonce, tag, signer and signature.
@@ -246,6 +246,7 @@ pub struct Signer<'a> {
 }
 
 /// A body that has been cut up, and still needs its signature.
+#[derive(Clone, Debug)]
 pub(super) struct Pieces {
     tag_and_signer: [u8; 2],
     /// What the head has after the signature.
@@ -277,6 +278,10 @@ impl Pieces {
         Ok(Self { tag_and_signer, signed, rest })
     }
 
+    pub fn message(&self, fleet: FleetId) -> Vec<u8> {
+        signed_message(fleet, &self.tag_and_signer, &self.signed)
+    }
+
     pub fn with_signature(self, signature: &[u8; 64]) -> Result<Unstamped, StatementError> {
         let head = [&self.tag_and_signer[..], signature, &self.signed].concat();
         Head::parse(&[&[0; NONCE_BYTES], &head[..]].concat())?;
@@ -298,7 +303,7 @@ impl Unstamped {
     /// but the size; [`Self::release`], [`Self::heartbeat`] and [`Self::root`] check the rest.
     pub fn sign(kind: Kind, body: &[u8], signer: Signer<'_>, mtu: usize) -> Result<Self, StatementError> {
         let pieces = Pieces::cut(kind, body, signer.index, mtu)?;
-        let signature = key::sign(signer.key, &signed_message(signer.fleet, &pieces.tag_and_signer, &pieces.signed))?;
+        let signature = key::sign(signer.key, &pieces.message(signer.fleet))?;
         pieces.with_signature(&signature.to_bytes())
     }
 

@@ -159,8 +159,7 @@ impl Unstamped {
     ) -> Result<Self, StatementError> {
         body.validate()?;
         let mut keys = trust.root().release_keys.iter();
-        let index =
-            keys.position(|listed| listed.key == key.public() && !listed.classes.is_empty()).map(|place| place + 1);
+        let index = keys.position(|listed| listed.key == key.public() && listed.is_delegated()).map(|place| place + 1);
         Self::sign(Kind::Heartbeat, &body.to_bytes(), trust.signer(key, index, body.counter)?, mtu)
     }
 }
@@ -186,7 +185,7 @@ impl Heartbeat {
     /// The delegated key that a heartbeat's head names. Signer 0 is the heartbeat key, and the release keys follow it.
     #[doc(hidden)]
     pub fn delegate<'a>(root: &'a RootBody, head: &Head<'_>) -> Option<&'a ReleaseKey> {
-        root.release_keys.get(usize::from(head.signer).checked_sub(1)?).filter(|listed| !listed.classes.is_empty())
+        root.release_keys.get(usize::from(head.signer).checked_sub(1)?).filter(|listed| listed.is_delegated())
     }
 
     /// Whether its signer keeps the issuer's state in a store that other machines may share.

@@ -30,7 +30,8 @@ impl From<&SigningKey> for PublicKey {
 }
 
 impl PublicKey {
-    pub(super) fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), StatementError> {
+    /// Checks a signature strictly.
+    pub fn verify(&self, message: &[u8], signature: &Signature) -> Result<(), StatementError> {
         let check = || VerifyingKey::from_bytes(&self.0).and_then(|key| key.verify_strict(message, signature)).is_ok();
         memo::passes(&[&self.0, &signature.to_bytes(), message], check)
             .then_some(())

@@ -3,6 +3,7 @@
 //! A [`Statement`] is bytes that anyone could have made. Only a [`Trust`] turns one into a [`Release`] or a
 //! [`Heartbeat`].
 
+mod approval;
 mod delivery;
 mod description;
 mod envelope;
@@ -13,10 +14,12 @@ mod lineage;
 mod opa;
 mod packed;
 mod release;
+mod release_key;
 mod root;
 mod trust;
 mod trust_file;
 
+pub use approval::{Approval, Unapproved};
 pub use delivery::{Checkpoint, Delivery, Gap, MAX_ENDING_BYTES, MAX_GAPS, MAX_SEGMENTS};
 pub use description::Description;
 pub use ed25519_dalek::SigningKey;
@@ -28,7 +31,8 @@ pub use key::{PublicKey, SecretKey};
 pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};
 pub use opa::{MAX_EMPTY_BUNDLE_BYTES, OpaClass};
 pub use release::{Release, ReleaseBody, ReleaseLead};
-pub use root::{MAX_STAMP_BITS, ReleaseKey, RootBody, RootDraft};
+pub use release_key::{Approver, Holder, MAX_APPROVERS, Panel, ReleaseKey};
+pub use root::{MAX_STAMP_BITS, RootBody, RootDraft};
 pub use trust::{FleetId, Trust};
 pub use trust_file::{TrustFile, TrustFileError};
 

@@ -129,7 +129,7 @@ impl ReleaseBody {
         Self::from_bytes(statement.head().format, &statement.body())
     }
 
-    fn from_bytes(format: u8, mut bytes: &[u8]) -> Result<Self, StatementError> {
+    pub(super) fn from_bytes(format: u8, mut bytes: &[u8]) -> Result<Self, StatementError> {
         let ((version, back, class), (early, len, sha256)): (Lead<'_>, Bundle) =
             encoding::take(&mut bytes).ok_or(StatementError::Malformed)?;
         let (delivery, mut fields) = Delivery::read(format, bytes)?;
@@ -142,7 +142,7 @@ impl ReleaseBody {
         Ok(Self { class, version, urgent, issued, len, sha256, repeats, retires, lineage, opa, delivery })
     }
 
-    fn validate(&self) -> Result<(), StatementError> {
+    pub(super) fn validate(&self) -> Result<(), StatementError> {
         require(self.repeats.is_none_or(|repeated| repeated < self.version), "the release repeats a later version")?;
         require(self.urgent <= self.decision(), "the urgent version is newer than the release's decision")?;
         require(self.len <= MAX_BUNDLE_BYTES, "the bundle is over the limit of 100 MB")?;

@@ -5,33 +5,19 @@ use std::collections::BTreeSet;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
+use super::envelope::FORMAT;
 use super::fields::Fields;
-use super::{FleetId, Kind, PublicKey, SecretKey, Signer, Statement, StatementError, Trust, Unstamped, key, require};
+use super::{
+    FleetId, Holder, Kind, Panel, PublicKey, ReleaseKey, SecretKey, Signer, Statement, StatementError, Trust,
+    Unstamped, key, require,
+};
 use crate::{ClassName, MAX_CLASSES, Timestamp, encoding, hash};
 
 /// Above this, a 32-bit nonce may not be found.
 pub const MAX_STAMP_BITS: u8 = 27;
 const MAX_KEYS: usize = 16;
-
-/// A key that may sign releases.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ReleaseKey {
-    /// Its public half.
-    pub key: PublicKey,
-    /// The classes that it may sign; all of them if empty.
-    pub classes: Vec<ClassName>,
-}
-
-impl ReleaseKey {
-    /// Whether it may sign the class.
-    pub fn allows(&self, class: &ClassName) -> bool {
-        self.allows_name(class.as_str())
-    }
-
-    pub(super) fn allows_name(&self, class: &str) -> bool {
-        self.classes.is_empty() || self.classes.iter().any(|listed| listed.as_str() == class)
-    }
-}
+/// The id of a root's only field. It is optional, since a device that skips it still accepts the same releases.
+const HOLDERS: u32 = 0;
 
 /// The terms of one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +48,30 @@ impl RootBody {
         require((1..=distinct).contains(&threshold), "the threshold must be from 1 to the number of root keys")?;
         let few_classes = self.release_keys.iter().all(|key| key.classes.len() <= MAX_CLASSES);
         require(few_classes, "a release key lists more than 64 classes")?;
+        for listed in self.release_keys.iter().filter(|listed| listed.holder != Holder::Issuer) {
+            require(!listed.classes.is_empty(), "only the issuer's own key may sign every class")?;
+            let Some(panel) = listed.panel() else { continue };
+            panel.validate()?;
+            let has_one_key = |class| self.release_keys.iter().filter(|other| other.allows(class)).count() == 1;
+            require(listed.classes.iter().all(has_one_key), "a class that has a panel can have no other key")?;
+        }
         require(self.stamp_bits <= MAX_STAMP_BITS, "the stamp difficulty is at most 27 bits")
+    }
+
+    /// The panel that must approve a class, after its place among the release keys and its key.
+    pub fn panel_of(&self, class: &ClassName) -> Option<(u8, PublicKey, &Panel)> {
+        let (listed, place) = self.release_keys.iter().zip(0..=u8::MAX).find(|(listed, _)| listed.allows(class))?;
+        Some((place, listed.key, listed.panel()?))
+    }
+
+    fn fields(&self) -> Vec<u8> {
+        let is_implied = |it: &ReleaseKey| *it == ReleaseKey::new(it.key, it.classes.clone());
+        let stated = (0..=u8::MAX).zip(&self.release_keys).filter(|(_, listed)| !is_implied(listed));
+        let holders: Vec<_> = stated.map(|(place, listed)| (place, &listed.holder)).collect();
+        let (mut bytes, mut fields) = (Vec::new(), Fields::default());
+        fields.put(HOLDERS, Some(holders).filter(|holders| !holders.is_empty()));
+        fields.write(&mut bytes);
+        bytes
     }
 }
 
@@ -73,7 +82,7 @@ pub struct RootDraft {
     pub body: RootBody,
     /// Each key's signature, in two halves.
     endorsements: Vec<(PublicKey, [[u8; 32]; 2])>,
-    /// The tail of a root that was read, which its endorsements cover. This program writes none.
+    /// The root's tail, which its endorsements cover.
     #[serde(skip)]
     fields: Vec<u8>,
 }
@@ -81,7 +90,26 @@ pub struct RootDraft {
 impl RootDraft {
     /// A draft with no signature yet.
     pub fn new(body: RootBody) -> Self {
-        Self { body, endorsements: Vec::new(), fields: Vec::new() }
+        Self { fields: body.fields(), body, endorsements: Vec::new() }
+    }
+
+    /// The root's tail. Serialising a draft leaves it out.
+    pub fn fields(&self) -> &[u8] {
+        &self.fields
+    }
+
+    /// Gives a draft that was deserialised its [tail](Self::fields) again.
+    pub fn with_fields(self, tail: &[u8]) -> Result<Self, StatementError> {
+        self.read_fields(FORMAT, tail)
+    }
+
+    fn read_fields(mut self, format: u8, tail: &[u8]) -> Result<Self, StatementError> {
+        let mut fields = Fields::read(format, tail)?;
+        for (place, holder) in fields.take::<Vec<(u8, Holder)>>(HOLDERS)?.unwrap_or_default() {
+            self.body.release_keys.get_mut(usize::from(place)).ok_or(StatementError::Malformed)?.holder = holder;
+        }
+        fields.refuse_critical()?;
+        Ok(Self { fields: tail.to_vec(), ..self })
     }
 
     /// Adds `key`'s signature. `old` is the chain so far, or `None` for a fleet's first root.
@@ -128,8 +156,7 @@ impl RootDraft {
         let mut tail = &body[..];
         let draft: Self =
             encoding::take(&mut tail).filter(|_| head.kind == Kind::Root).ok_or(StatementError::Malformed)?;
-        Fields::read(head.format, tail)?.refuse_critical()?;
-        Ok(Self { fields: tail.to_vec(), ..draft })
+        draft.read_fields(head.format, tail)
     }
 
     /// The fleet that it belongs to, or founds.
@@ -158,6 +185,6 @@ impl Unstamped {
         draft.check(old)?;
         let index = draft.outgoing(old).root_keys.iter().position(|listed| *listed == key.public());
         let signer = Signer { fleet: draft.fleet(old), key, index: index.ok_or(StatementError::KeyNotAllowed)? as u8 };
-        Self::sign(Kind::Root, &encoding::encode(draft), signer, mtu)
+        Self::sign(Kind::Root, &[&encoding::encode(draft), draft.fields()].concat(), signer, mtu)
     }
 }

@@ -15,7 +15,7 @@ const COUNTER_STEP: u64 = 100;
 /// One for each delegated key on this machine that has a class to vouch for. `None` if the machine has no such key.
 pub(crate) fn heartbeats(machine: &Machine, now: Timestamp) -> Result<Option<Vec<Statement>>> {
     let (keyring, Ledger { trust, .. }) = (machine.keyring()?, machine.ledger()?);
-    if !trust.root().release_keys.iter().any(|listed| !listed.classes.is_empty() && keyring.get(listed.key).is_some()) {
+    if !trust.root().release_keys.iter().any(|listed| listed.is_delegated() && keyring.get(listed.key).is_some()) {
         return Ok(None);
     }
     let (ledger, counter) = machine.transact(|state| {
@@ -26,7 +26,7 @@ pub(crate) fn heartbeats(machine: &Machine, now: Timestamp) -> Result<Option<Vec
         Ok((ledger, Version::new(epoch, state.heartbeat.counter() / COUNTER_STEP)))
     })?;
     let (root, mut statements) = (ledger.trust.root(), Vec::new());
-    for listed in root.release_keys.iter().filter(|listed| !listed.classes.is_empty() && !machine.stores.is_cut_off) {
+    for listed in root.release_keys.iter().filter(|listed| listed.is_delegated() && !machine.stores.is_cut_off) {
         let is_sure = |class: &&_| {
             matches!(ledger.standing(class), Standing::Current | Standing::Ended)
                 && ledger.classes[*class].outcome.obstacles.is_empty()

@@ -90,5 +90,5 @@ fn missed_epoch(ledger: &Ledger, class: &ClassName, key: &Key) -> Option<u32> {
 }
 
 pub(super) fn is_delegates(trust: &Trust, key: &Key) -> bool {
-    trust.root().release_keys.iter().any(|listed| listed.key == key.public() && !listed.classes.is_empty())
+    trust.root().release_keys.iter().any(|listed| listed.key == key.public() && listed.is_delegated())
 }

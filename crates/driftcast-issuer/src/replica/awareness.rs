@@ -54,5 +54,5 @@ fn told_by(trust: &Trust, release: &Release) -> Awareness {
 
 /// The issuer's successive keys are one signer.
 fn id(listed: &ReleaseKey) -> SignerId {
-    std::array::from_fn(|place| if listed.classes.is_empty() { 0 } else { listed.key.0[place] })
+    std::array::from_fn(|place| if listed.is_delegated() { listed.key.0[place] } else { 0 })
 }

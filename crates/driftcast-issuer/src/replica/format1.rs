@@ -120,7 +120,7 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
         state.entries.insert(release.class.clone(), Entry { release: Signed(statement), era, files });
     }
     let mut held = trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some()).peekable();
-    let is_delegate = held.peek().is_some() && held.all(|listed| !listed.classes.is_empty());
+    let is_delegate = held.peek().is_some() && held.all(|listed| listed.is_delegated());
     for (class, marks) in &floor.classes {
         let is_anothers = is_delegate || super::ledger::is_delegated(trust.root(), class);
         let heard_from = if is_anothers { Source::Colleague } else { Source::Stranger };

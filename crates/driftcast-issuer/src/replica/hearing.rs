@@ -44,7 +44,7 @@ pub(crate) fn learn_from_fleet(
         }
         // Only a delegate or a restore explains a class that the issuer never knew, and a replaced key must not make one up.
         // But a copy of the issuer may have revoked something in it, which the class's first routine release would undo.
-        let is_delegates = trust.signer_of(release).is_some_and(|key| !key.classes.is_empty());
+        let is_delegates = trust.signer_of(release).is_some_and(|key| key.is_delegated());
         if history.marks.is_empty()
             && !is_upheld
             && !is_delegates
@@ -98,7 +98,7 @@ pub(crate) fn learn_from_fleet(
 pub(crate) fn learn_of_store(machine: &Machine, state: &mut State, epoch: u32) -> Result<()> {
     let (trust, keyring) = (machine.trust_of(state)?, machine.keyring()?);
     let held = || trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some());
-    let is_delegate = held().next().is_some() && held().all(|listed| !listed.classes.is_empty());
+    let is_delegate = held().next().is_some() && held().all(|listed| listed.is_delegated());
     if state.restores.may_lack_anything() && !is_delegate {
         state.restores.shared_in = state.restores.shared_in.max(epoch);
     }
@@ -143,7 +143,7 @@ fn is_late(state: &State, release: &Release) -> bool {
 /// Whether this issuer may have signed a release that its log lacks.
 fn may_be_forgotten(state: &State, release: &Release, key: &ReleaseKey) -> bool {
     let (restores, history, epoch) = (&state.restores, state.history(&release.class), release.version.epoch());
-    let is_delegated = !key.classes.is_empty();
+    let is_delegated = key.is_delegated();
     // Each rotation makes the issuer a new key.
     let is_key_from_after_restores = !is_delegated
         && epoch as usize == state.roots.len()
@@ -199,7 +199,7 @@ fn add(state: &mut State, trust: &Trust, release: &Release, source: Source) {
 /// The key that signed a release, if all that it signs belongs in this state's log.
 fn own_key<'a>(state: &State, trust: &'a Trust, release: &Release, keyring: &Keyring) -> Option<&'a ReleaseKey> {
     let is_own = |key: &&ReleaseKey| {
-        keyring.get(key.key).is_some() || (key.classes.is_empty() && !is_delegates_log(state, trust, keyring))
+        keyring.get(key.key).is_some() || (!key.is_delegated() && !is_delegates_log(state, trust, keyring))
     };
     trust.signer_of(release).filter(is_own)
 }
@@ -214,5 +214,5 @@ pub(crate) fn is_delegates_log(state: &State, trust: &Trust, keyring: &Keyring) 
     };
     listed().any(is_held)
         && state.rotations.is_empty()
-        && !listed().any(|listed| listed.classes.is_empty() && (is_held(listed) || is_logged(listed)))
+        && !listed().any(|listed| !listed.is_delegated() && (is_held(listed) || is_logged(listed)))
 }

@@ -205,7 +205,7 @@ fn is_trusted(state: &State, trust: &Trust, verified: &BTreeMap<Mark, Release>, 
         || verified.get(mark).is_some_and(|it| trust.upholds(it))
 }
 
-/// Whether a key limited to `class` exists, whose holder may have signed releases that are unknown here.
+/// Whether `class` has a delegate, who may have signed releases that are unknown here.
 pub(crate) fn is_delegated(root: &RootBody, class: &ClassName) -> bool {
-    root.release_keys.iter().any(|listed| listed.classes.contains(class))
+    root.release_keys.iter().any(|listed| listed.delegates(class))
 }

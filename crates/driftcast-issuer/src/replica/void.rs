@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_format::statement::{PublicKey, Release, Trust};
+use driftcast_format::statement::{Holder, PublicKey, Release, Trust};
 use driftcast_format::{ClassName, MAX_CLASSES, Version};
 
 use super::ledger::Ledger;
@@ -20,9 +20,9 @@ pub(crate) fn is_revoked(state: &State, trust: &Trust, release: &Release) -> boo
     state.has_revoked(release.version) && !is_spared(state, trust, release)
 }
 
-/// Whether a release is a delegate's whose key no revocation has dropped. A plain rotation may have, before or after one.
+/// Whether a release is a delegate's or a panel's whose key no revocation has dropped. A plain rotation may have.
 fn is_spared(state: &State, trust: &Trust, release: &Release) -> bool {
-    trust.signer_of(release).filter(|signer| !signer.classes.is_empty()).is_some_and(|signer| {
+    trust.signer_of(release).filter(|signer| signer.holder != Holder::Issuer).is_some_and(|signer| {
         let mut later = release.version.epoch() + 1..=trust.epoch();
         let dropped = later.find(|epoch| !lists(trust, *epoch, signer.key, &release.class));
         dropped.is_none_or(|epoch| !state.revocations.contains(&epoch))

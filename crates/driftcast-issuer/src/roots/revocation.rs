@@ -107,7 +107,7 @@ pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation)
     let candidate = |class: &ClassName| {
         let (entry, own) = last_line(ledger, class)?;
         let is_among = |names: &[&DecisionName]| names.iter().any(|name| name.fits(class, &entry.mark));
-        let fate = if ledger.trust.signer_of(own).is_some_and(|key| !key.classes.is_empty()) {
+        let fate = if ledger.trust.signer_of(own).is_some_and(|key| key.is_delegated()) {
             Fate::Delegated
         } else if authorship::is_made_here(machine, class, &entry.mark) {
             hindrance(machine, ledger, entry, own, revocation).unwrap_or(Fate::MadeHere)

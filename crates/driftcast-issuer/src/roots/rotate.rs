@@ -324,7 +324,7 @@ fn next_root(
     let is_redefined = |key| change.delegate.iter().any(|listed| listed.key == key);
     let delegated =
         old.release_keys.iter().filter(|old| !old.classes.is_empty() && stays(&old.key) && !is_redefined(old.key));
-    let own = ReleaseKey { key: release_key, classes: Vec::new() };
+    let own = ReleaseKey::new(release_key, Vec::new());
     Ok(RootBody {
         epoch: old.epoch + 1,
         issued,

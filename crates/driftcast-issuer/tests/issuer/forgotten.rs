@@ -194,7 +194,7 @@ fn a_rebuilt_delegates_routine_job_leaves_a_truck_its_revocation() {
     for is_rotated in [false, true] {
         let (rig, [allow, deny]) = (Rig::new(1), versions());
         let key = rig.key();
-        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
         rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
         let (delegate, mut truck) = (rig.delegate(&key), Station::device(&rig.trust()));
         delegate.publish_urgent("maps", &deny);
@@ -215,7 +215,7 @@ fn a_routine_job_that_takes_a_delegated_class_over_stops_only_at_what_somebody_m
     for urgent in [[false, false], [true, false], [false, true]] {
         let (rig, [first, second, stale]) = (Rig::new(1), versions());
         let key = rig.key();
-        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
         rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
         let delegate = rig.delegate(&key);
         delegate.issuer.publish(&class("maps"), first, urgent[0], rig.tick()).unwrap();
@@ -234,7 +234,7 @@ fn a_new_delegates_jobs_do_not_hide_a_revocation_that_it_never_heard_of() {
     for knows_class in [false, true] {
         let (rig, [allow, deny, first, second]) = (Rig::new(1), versions());
         let key = rig.key();
-        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
         rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
         let delegate = rig.delegate(&key);
         if knows_class {
@@ -258,7 +258,7 @@ fn two_signers_of_a_class_cannot_hide_each_others_revocation_behind_a_release_th
     for (is_swapped, is_heard) in [(false, false), (true, false), (false, true), (true, true)] {
         let (rig, [allow, deny, missed, other]) = (Rig::new(1), versions());
         let key = rig.key();
-        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
         rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
         let delegate = rig.delegate(&key);
         let (one, two) = if is_swapped { (&delegate, &rig) } else { (&rig, &delegate) };
@@ -292,7 +292,7 @@ fn a_delegate_that_is_cut_off_from_the_bucket_has_heard_the_revocation_only_if_i
     for is_read in [true, false] {
         let (rig, buckets, [allow, deny, missed, other]) = (Rig::new(1), FakeDisk::new(2), versions());
         let key = rig.key();
-        let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+        let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
         rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
         let [rig, _] = rig.share(&buckets);
         let (disk, store) = (Arc::new(FakeDisk::new(3)), Joining::Sharing(bucket::at(&buckets, "/bucket")));
@@ -316,7 +316,7 @@ fn a_delegates_successor_revives_no_revocation_that_was_knowingly_replaced() {
     let (revocation, mut remove) = (rig.publish_urgent("maps", &deny), Vec::new());
     for is_first in [true, false] {
         let key = rig.key();
-        let delegate = vec![ReleaseKey { key: (&key).into(), classes: vec![class("maps")] }];
+        let delegate = vec![ReleaseKey::new((&key).into(), vec![class("maps")])];
         let remove = std::mem::replace(&mut remove, vec![key.public()]);
         rig.rotate(&Change { delegate, remove, ..Change::default() });
         let delegate = rig.delegate(&key);
@@ -335,7 +335,7 @@ fn a_delegates_successor_revives_no_revocation_that_was_knowingly_replaced() {
 fn three_signers() -> [Rig; 3] {
     let rig = Rig::new(1);
     let keys = [rig.key(), rig.key()];
-    let delegate = keys.iter().map(|key| ReleaseKey { key: key.into(), classes: vec![class("maps")] }).collect();
+    let delegate = keys.iter().map(|key| ReleaseKey::new(key.into(), vec![class("maps")])).collect();
     rig.rotate(&Change { delegate, ..Change::default() });
     let ([one, two], first) = (keys.map(|key| rig.delegate(&key)), rig.publish_urgent("maps", &noise(0, 100)));
     for delegate in [&one, &two] {

@@ -72,7 +72,7 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     rig.publish("maps", &v1);
     let key = rig.key();
-    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+    let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
     rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
     let delegate = rig.delegate(&key);
     let delegated = rig.trust().verify_release(delegate.publish("maps", &v2).statement()).unwrap();
@@ -94,7 +94,7 @@ fn a_delegate_signs_its_classes_only_and_no_rotation_rolls_them_back() {
 /// Delegates `maps` and gives the delegate's machine, with the change that takes the class back.
 fn delegate_maps(rig: &Rig) -> (Rig, Change) {
     let key = rig.key();
-    let delegate = vec![ReleaseKey { key: key.public(), classes: vec![class("maps")] }];
+    let delegate = vec![ReleaseKey::new(key.public(), vec![class("maps")])];
     rig.rotate(&Change { delegate, ..Change::default() });
     (rig.delegate(&key), Change { remove: vec![key.public()], ..Change::default() })
 }
@@ -108,9 +108,7 @@ fn a_delegates_revocation_that_is_heard_after_its_key_was_dropped_stops_a_routin
         if has_revoked {
             rig.rotate(&revocation());
         }
-        change
-            .delegate
-            .extend(is_replaced.then(|| ReleaseKey { key: rig.key().public(), classes: vec![class("maps")] }));
+        change.delegate.extend(is_replaced.then(|| ReleaseKey::new(rig.key().public(), vec![class("maps")])));
         assert_eq!(rig.rotate(&change).left_behind, [class("maps")]);
         rig.hear(&release);
         assert!(rig.issuer.classes().unwrap().iter().any(|report| report.lapsed));
@@ -153,7 +151,7 @@ fn no_signers_job_is_the_first_to_publish_a_class_whose_delegate_was_dropped() {
         let ((_, mut change), key) = (delegate_maps(&rig), rig.key());
         rig.rotate(&Change { stamp_bits: Some(7), ..Change::default() });
         rig.publish("maps", &routine);
-        change.delegate.extend(is_replaced.then(|| ReleaseKey { key: key.public(), classes: vec![class("maps")] }));
+        change.delegate.extend(is_replaced.then(|| ReleaseKey::new(key.public(), vec![class("maps")])));
         rig.rotate(&change);
         rig.rotate(&Change::default());
         let signer = if is_replaced { rig.delegate(&key) } else { rig };

@@ -133,10 +133,7 @@ fn a_fork_of_the_very_same_length_is_not_taken_for_the_issuers_log() {
 fn a_device_refuses_a_delegates_signature_outside_its_classes_and_after_its_removal() {
     let (rig, [v1, v2]) = (Rig::new(1), versions());
     let key = rig.key();
-    rig.rotate(&Change {
-        delegate: vec![ReleaseKey { key: (&key).into(), classes: vec![class("maps")] }],
-        ..Change::default()
-    });
+    rig.rotate(&Change { delegate: vec![ReleaseKey::new((&key).into(), vec![class("maps")])], ..Change::default() });
     rig.publish("list", &v1);
     let (mut device, delegate) = (holder(&rig), rig.delegate(&key));
     delegate.tick();
@@ -221,10 +218,7 @@ fn a_relay_whose_copy_was_damaged_gets_another_from_the_issuer() {
 fn a_delegate_cannot_hold_up_another_class_by_naming_its_payload_with_a_false_root() {
     let (rig, bundle) = (Rig::new(1), noise(1, 5000));
     let key = rig.key();
-    rig.rotate(&Change {
-        delegate: vec![ReleaseKey { key: (&key).into(), classes: vec![class("maps")] }],
-        ..Change::default()
-    });
+    rig.rotate(&Change { delegate: vec![ReleaseKey::new((&key).into(), vec![class("maps")])], ..Change::default() });
     let genuine = rig.publish("list", &bundle);
     let mut body = ReleaseBody { class: class("maps"), urgent: genuine.version, ..(*genuine).clone() };
     body.delivery.checkpoint.payload.root[0] ^= 1;
@@ -282,7 +276,7 @@ fn no_rotation_from_a_snapshot_that_looks_intact_undoes_a_revocation() {
 fn a_delegates_releases_outlive_a_rotation_reach_new_devices_and_raise_no_alarm() {
     let (rig, [open, ban]) = (Rig::new(1), versions());
     let key = rig.key();
-    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+    let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
     rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
     let delegate = rig.delegate(&key);
     delegate.publish("maps", &open);

@@ -135,7 +135,7 @@ fn a_backup_from_before_the_move_hears_of_the_bucket_and_brings_its_revocation_b
 fn a_shared_heartbeat_stops_neither_a_delegate_nor_an_intact_issuer_nor_one_that_has_rotated_since() {
     let (rig, [v1]) = (Rig::new(1), versions());
     let key = rig.key();
-    let delegation = ReleaseKey { key: (&key).into(), classes: vec![class("maps")] };
+    let delegation = ReleaseKey::new((&key).into(), vec![class("maps")]);
     rig.rotate(&Change { delegate: vec![delegation], ..Change::default() });
     rig.publish("list", &v1);
     let (delegate, intact, restored) = (rig.delegate(&key), rig.stolen(), rig.stolen());

@@ -34,7 +34,7 @@ fn is_alarmed(rig: &Rig) -> bool {
 
 fn delegate_maps(rig: &Rig) -> Key {
     let key = rig.key();
-    let delegate = vec![ReleaseKey { key: key.public(), classes: vec![class("maps")] }];
+    let delegate = vec![ReleaseKey::new(key.public(), vec![class("maps")])];
     rig.rotate(&Change { delegate, ..Change::default() });
     key
 }

@@ -28,7 +28,7 @@ pub fn next_root(old: Option<&Trust>, key: &SigningKey) -> Trust {
         issued: Timestamp(1),
         threshold: 1,
         root_keys: vec![key.into()],
-        release_keys: vec![ReleaseKey { key: key.into(), classes: vec![] }],
+        release_keys: vec![ReleaseKey::new(key.into(), vec![])],
         heartbeat_key: key.into(),
         stamp_bits: 0,
     });

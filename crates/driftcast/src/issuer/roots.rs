@@ -406,5 +406,5 @@ pub(super) fn ask_for_signatures(proposal: &Proposal, path: &Path) -> Result<()>
 fn delegation(text: &str) -> Result<ReleaseKey, String> {
     let (key, classes) = text.split_once('=').ok_or("give a public key, `=`, and classes separated by commas")?;
     let classes = classes.split(',').map(str::parse).collect::<Result<_, _>>().map_err(|error| format!("{error}"))?;
-    Ok(ReleaseKey { key: public_key(key)?, classes })
+    Ok(ReleaseKey::new(public_key(key)?, classes))
 }

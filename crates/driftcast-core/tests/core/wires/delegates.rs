@@ -16,7 +16,7 @@ fn heartbeat_of(delegate: &Signer, newest: &Published) -> Statement {
 fn a_new_peer_is_given_a_delegates_last_heartbeat() {
     let (mut signer, mut delegate, key) =
         (Signer::new(1_400, 0), Signer::new(1_400, 0), SigningKey::from_bytes(&[42; 32]));
-    signer.rotate(&[ReleaseKey { key: (&key).into(), classes: vec![name("maps")] }]);
+    signer.rotate(&[ReleaseKey::new((&key).into(), vec![name("maps")])]);
     (delegate.trust, delegate.key) = (signer.trust.clone(), key);
     let mut line = Line::new(&signer, 1, wire(1_000_000, 1_400), 100_000);
     let maps = delegate.whole("maps", b"open", false);

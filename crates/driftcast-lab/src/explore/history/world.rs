@@ -155,7 +155,7 @@ impl World {
     fn delegate(&mut self) -> Result<()> {
         let Some(mut site) = self.sites[0].take() else { return Ok(()) };
         let key = keys::generate(&mut || std::array::from_fn(|_| self.rng.u8(..)));
-        let delegate = vec![ReleaseKey { key: key.public(), classes: vec![DELEGATED_CLASS.parse()?] }];
+        let delegate = vec![ReleaseKey::new(key.public(), vec![DELEGATED_CLASS.parse()?])];
         self.rotate(&mut site, Change { delegate, ..Change::default() })?;
         (self.first_trust, self.sites[DELEGATE]) = (site.trust_file()?, Some(site.delegate(key, self.true_ms)?));
         self.sites[0] = Some(site);

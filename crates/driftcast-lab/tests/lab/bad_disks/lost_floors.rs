@@ -23,7 +23,7 @@ struct Fleet {
 impl Fleet {
     fn delegating(class: &str) -> Self {
         let (mut truck, key) = (Truck::holding(b"the issuer's"), SigningKey::from_bytes(&[9; 32]));
-        let delegate = vec![ReleaseKey { key: key.public(), classes: vec![class.parse().unwrap()] }];
+        let delegate = vec![ReleaseKey::new(key.public(), vec![class.parse().unwrap()])];
         truck.rotate(&Change { delegate, ..Change::default() });
         truck.import(truck.issuer.export().unwrap());
         let (at, file) = (driftcast_issuer::Paths::beside(Path::new("/office")), truck.issuer.trust().unwrap().into());
@@ -124,7 +124,7 @@ fn a_delegate_that_missed_the_issuers_revocation_does_not_undo_it() {
 fn a_class_with_two_delegates_waits_for_both() {
     let mut fleet = Fleet::delegating("list");
     let allowing = fleet.decide(Content::Bundle("allow 17".into()));
-    let delegate = vec![ReleaseKey { key: SigningKey::from_bytes(&[8; 32]).public(), classes: vec![class()] }];
+    let delegate = vec![ReleaseKey::new(SigningKey::from_bytes(&[8; 32]).public(), vec![class()])];
     fleet.truck.rotate(&Change { delegate, ..Change::default() });
     let trust = fleet.truck.issuer.trust().unwrap();
     let newest = vec![Listing::of(&trust.verify_release(allowing.statements.last().unwrap()).unwrap())];
