@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::arsenal::{Derived, Purpose};
 use super::choice::Choice;
 use super::frames::{self, Aim, Battery, Cycle, Frames};
-use super::shards::{ShardForger, Tactic};
+use super::shards::ShardForger;
 use super::{Arsenal, Hostile};
 
 /// Small enough to stay in the cache. Random frames are windows of it, of any start and length.
@@ -30,8 +30,7 @@ pub(super) struct Junk {
 }
 
 impl Junk {
-    pub fn new(mtu: usize, rng: Rng) -> Self {
-        let shards = ShardForger::new(&[Tactic::Altered, Tactic::Successor, Tactic::FalseBytes]);
+    pub fn new(shards: ShardForger, mtu: usize, rng: Rng) -> Self {
         Self { mtu, rng, aim: Aim::default(), battery: Derived::NONE, overheard: Vec::new(), shards }
     }
 }
@@ -107,15 +106,8 @@ pub(super) struct Replayer {
 }
 
 impl Replayer {
-    pub fn new(mtu: usize, rng: Rng) -> Self {
-        Self {
-            mtu,
-            rng,
-            aim: Aim::default(),
-            old: Derived::NONE,
-            heartbeats: None,
-            shards: ShardForger::new(&[Tactic::Replayed]),
-        }
+    pub fn new(shards: ShardForger, mtu: usize, rng: Rng) -> Self {
+        Self { mtu, rng, aim: Aim::default(), old: Derived::NONE, heartbeats: None, shards }
     }
 }
 

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::arsenal::{Catalogue, Derived, Purpose, apart};
 use super::frames::{Frames, scribble, starts_with_head};
-use super::shards::{ShardForger, Tactic};
+use super::shards::ShardForger;
 use super::{Arsenal, Hostile};
 
 /// Inside the first half of a head's signature, whether the part's length takes one byte or two.
@@ -27,8 +27,7 @@ pub(super) struct Forger {
 }
 
 impl Forger {
-    pub fn new(least_stock: u32, mtu: usize, rng: Rng) -> Self {
-        let shards = ShardForger::new(&[Tactic::FalseStatement, Tactic::Dearest]);
+    pub fn new(least_stock: u32, shards: ShardForger, mtu: usize, rng: Rng) -> Self {
         Self { least_stock, mtu, rng, stocks: Derived::NONE, shards }
     }
 }

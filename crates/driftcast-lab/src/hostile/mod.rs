@@ -24,6 +24,7 @@ use self::liars::Liar;
 pub use self::liars::known_scripts;
 pub use self::lies::{Edit, Source};
 pub use self::script::{Cue, Lie, Rule};
+use self::shards::ShardForger;
 use crate::scenario::{Behaviour, HostileSpec};
 
 /// The least that `forge-stamped` has in stock, which is far more than a node can remember having refused.
@@ -51,22 +52,20 @@ pub trait Hostile: Send {
     fn frame<'a>(&'a mut self, now_us: u64, arsenal: &Arsenal, out: &'a mut Vec<u8>) -> &'a [u8];
 }
 
-/// [`spawn`], with the table's script if it has one.
-pub fn spawn_for(table: &HostileSpec, mtu: usize, seed: u64) -> Box<dyn Hostile> {
-    match table.behaviour {
-        Behaviour::Scripted => Box::new(script::Scripted::new(&table.script, mtu, Rng::with_seed(seed))),
-        behaviour => spawn(behaviour, mtu, seed),
-    }
+/// [`spawn_for`] a table that says nothing but its behaviour.
+pub fn spawn(behaviour: Behaviour, mtu: usize, seed: u64) -> Box<dyn Hostile> {
+    spawn_for(&HostileSpec { behaviour, ..HostileSpec::default() }, mtu, seed)
 }
 
 /// A hostile sender on a link of `mtu` bytes. It does no work until it is asked for a frame.
-pub fn spawn(behaviour: Behaviour, mtu: usize, seed: u64) -> Box<dyn Hostile> {
+pub fn spawn_for(table: &HostileSpec, mtu: usize, seed: u64) -> Box<dyn Hostile> {
     let rng = Rng::with_seed(seed);
-    match behaviour {
-        Behaviour::Junk => Box::new(floods::Junk::new(mtu, rng)),
-        Behaviour::ForgeRelease => Box::new(forgery::Forger::new(0, mtu, rng)),
-        Behaviour::ForgeStamped => Box::new(forgery::Forger::new(STAMPED_STOCK, mtu, rng)),
-        Behaviour::Replay => Box::new(floods::Replayer::new(mtu, rng)),
+    let shards = |tactics| ShardForger::new(if table.ignores_shards { &[] } else { tactics });
+    match table.behaviour {
+        Behaviour::Junk => Box::new(floods::Junk::new(shards(shards::JUNK), mtu, rng)),
+        Behaviour::ForgeRelease => Box::new(forgery::Forger::new(0, shards(shards::FORGERY), mtu, rng)),
+        Behaviour::ForgeStamped => Box::new(forgery::Forger::new(STAMPED_STOCK, shards(shards::FORGERY), mtu, rng)),
+        Behaviour::Replay => Box::new(floods::Replayer::new(shards(shards::REPLAY), mtu, rng)),
         Behaviour::Repeat => Box::new(floods::Stuffer::new(choice::Choice::Few, mtu, rng)),
         Behaviour::Dependent => Box::new(floods::Stuffer::new(choice::Choice::Dependent, mtu, rng)),
         Behaviour::BlackHole => Box::new(Liar::new(liars::BLACK_HOLE, false, mtu, rng)),
@@ -76,6 +75,6 @@ pub fn spawn(behaviour: Behaviour, mtu: usize, seed: u64) -> Box<dyn Hostile> {
         Behaviour::Silencer => Box::new(Liar::new(liars::SILENCER, true, mtu, rng)),
         Behaviour::HalfServer => Box::new(Liar::new(liars::HALF_SERVER, true, mtu, rng)),
         Behaviour::Distractor => Box::new(Liar::new(liars::DISTRACTOR, true, mtu, rng)),
-        Behaviour::Scripted => Box::new(script::Scripted::new(&[], mtu, rng)),
+        Behaviour::Scripted => Box::new(script::Scripted::new(&table.script, mtu, rng)),
     }
 }

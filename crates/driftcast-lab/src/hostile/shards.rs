@@ -32,6 +32,10 @@ pub(super) enum Tactic {
     Dearest,
 }
 
+pub(super) const JUNK: &[Tactic] = &[Tactic::Altered, Tactic::Successor, Tactic::FalseBytes];
+pub(super) const FORGERY: &[Tactic] = &[Tactic::FalseStatement, Tactic::Dearest];
+pub(super) const REPLAY: &[Tactic] = &[Tactic::Replayed];
+
 /// A false capsule that is being sent.
 struct Run {
     capsule: Capsule,

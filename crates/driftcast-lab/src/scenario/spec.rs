@@ -140,6 +140,9 @@ pub struct HostileSpec {
     /// Whether frames that have a ratio also reach links on which the devices may not send, such as a beam.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub intrudes: bool,
+    /// Whether a flooder spends all its frames on plain statements and symbols, even where it hears the shards of capsules.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ignores_shards: bool,
     /// What `scripted` does.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub script: Vec<Rule>,

@@ -94,15 +94,19 @@ fn changes_that_fit_in_half_of_the_time_arrive_beside_bundles_that_do_not() {
     }
 }
 
+/// A slow beam, on which `t1` floods `t0`.
+fn flooded_beam(behaviour: Behaviour) -> Rig {
+    let mut rig = Rig::seeded(1).trucks(2).hostile("t1", behaviour, Some(50));
+    let (senders, loss) = (Some(vec!["issuer".into()]), 0.1);
+    rig.spec.links.insert("v2v".into(), LinkSpec { rate_bps: 4000, mtu: 340, loss, senders, ..LinkSpec::default() });
+    (rig.spec.hostile[0].intrudes, rig.spec.stamp_bits) = (true, Some(20));
+    rig
+}
+
 #[test]
 fn junk_that_is_aimed_at_shards_buys_no_signature_check_and_keeps_no_revocation_out() {
     for behaviour in [Behaviour::Junk, Behaviour::ForgeRelease, Behaviour::Replay] {
-        let mut rig = Rig::seeded(1).trucks(2).hostile("t1", behaviour, Some(50));
-        let (senders, loss) = (Some(vec!["issuer".into()]), 0.1);
-        rig.spec
-            .links
-            .insert("v2v".into(), LinkSpec { rate_bps: 4000, mtu: 340, loss, senders, ..LinkSpec::default() });
-        (rig.spec.hostile[0].intrudes, rig.spec.stamp_bits) = (true, Some(20));
+        let mut rig = flooded_beam(behaviour);
         let list = rig.preinstall("revocations", 200_000);
         let list = (0..3).fold(list, |list, _| grow(&mut rig, "revocations", &list, 400, true));
         rig.meet("issuer t0 t1", 30.0);
@@ -112,5 +116,33 @@ fn junk_that_is_aimed_at_shards_buys_no_signature_check_and_keeps_no_revocation_
         assert!(story.active_bytes("t0", "revocations") == Some(list), "{behaviour:?}");
         // There are four releases, and a heartbeat or two.
         assert!(totals.hostile_frames > 1500 && totals.signature_checks <= 6, "{behaviour:?}: {totals:?}");
+    }
+}
+
+#[test]
+fn junk_that_is_all_aimed_at_plain_frames_buys_no_signature_check_and_keeps_no_bundle_out() {
+    let refusals = [
+        (Behaviour::Junk, "malformed"),
+        (Behaviour::ForgeRelease, "bad_stamp"),
+        (Behaviour::Replay, "unwanted_symbols"),
+    ];
+    for (behaviour, refusal) in refusals {
+        let [divided, undivided] = [false, true].map(|ignores_shards| {
+            let mut rig = flooded_beam(behaviour);
+            rig.spec.hostile[0].ignores_shards = ignores_shards;
+            // The revocation travels in shards, and the rules are too long for that.
+            let list = rig.preinstall("revocations", 200_000);
+            rig.preinstall("rules", 30_000);
+            let list = grow(&mut rig, "revocations", &list, 400, true);
+            let rules = grow(&mut rig, "rules", &[], 30_000, false);
+            rig.meet("issuer t0 t1", 600.0);
+            let story = rig.run();
+            let totals = story.totals("t0");
+            assert!(story.active_bytes("t0", "revocations") == Some(list), "{behaviour:?}");
+            assert!(story.active_bytes("t0", "rules") == Some(rules), "{behaviour:?}");
+            assert!(totals.hostile_frames > 30_000 && totals.signature_checks <= 20, "{behaviour:?}: {totals:?}");
+            totals.extra["counters"]["refused"][refusal].as_u64().unwrap()
+        });
+        assert!(undivided > divided * 3 / 2, "{behaviour:?}: {undivided} plain frames were refused, against {divided}");
     }
 }
