@@ -111,11 +111,20 @@ Second names are now unique, and stay until the floor differs.
 The same tester accepted the three pairs below, but not that files which an earlier release replaces are beyond notice. Giving every file its second name from birth, and at each start,
 was built (4f663145) and taken out. It stripped healthy devices: `real_file_systems_tell_a_floor_from_its_copy` failed, probably because a link copies an overlay's lower file up under
 another number. `cp -a` of the newest floor over itself cost a wait too. I had not run that script on it, and only the whole of CI showed the fault.
-Naming only the files that this release has just written might spare overlays, and was not tried. So this case is an open bug, and no impossibility.
 
-Three pairs of runs are left that no design can tell apart.
+| Option, for files that an earlier release replaces | Result |
+|---|---|
+| A second name from birth, only for files that this release has just written (not built) | It spares overlays, but `cp -a` still unlinks a file that has two names. |
+| A third copy of the floor, rewritten in place at each upgrade (not built) | It needs a test for "older", and a floor does not rise in every respect: a failed activation is taken back. |
+| **A file that is never replaced, and gains a line at each return from an earlier release. Each floor names the count.** | Chosen. A backup of links shares that file, so its floor names too low a count. No two names in the live directory share an inode, and a write costs no more syncs. |
+
+`linked_floor_is_replaced_by_earlier_release` believed three restores of three before, and none now. My wrong guess was that the evidence had to be in the replaced files themselves.
+
+Four pairs of runs are left that no design can tell apart.
 
 - The floor's directory is moved aside or removed, the device takes a revocation on another floor, and the first is moved back or restored from links. Or it is only moved and moved back.
+- A backup of links is taken, an earlier release takes a revocation, and the backup is restored before this release runs again. Or the same is done, with no revocation.
+  The earlier release changes no file in place that holds the floor, and the restore removes all that it made.
 - A card is restored from Monday, and the data is lost or restored from Sunday. Or the truck was off since Monday, and only its data met that fate. The card has the same bytes,
   and FAT keeps nothing that a program cannot set.
 - Both directories are on FUSE. They are restored, or a file system that makes up numbers and times is mounted again. Either way the bytes are old and the inodes new.

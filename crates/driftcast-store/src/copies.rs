@@ -9,13 +9,13 @@ use std::path::{Path, PathBuf};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::backups;
 use crate::disk::{Access, Disk, Inode, Unsynced, if_present, parent, temp_path};
 use crate::error::{StoreError, cannot};
 use crate::floor::FloorRecord;
 use crate::meter::Meter;
 use crate::paths::Paths;
 use crate::sealed::{self, Sealed, patiently};
+use crate::{backups, upgrades};
 
 /// Earlier releases put a file of this name in the data while they used a floor on a bare mount point. They put another
 /// in that floor, named after the first one's identity.
@@ -59,7 +59,7 @@ pub(crate) enum Making {
     Makeshift,
 }
 
-/// What follows the record in each file.
+/// What follows the record in each file. The [count of upgrades](upgrades) comes last, unless it is zero.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 enum Origin {
     Makeshift,
@@ -133,7 +133,8 @@ enum File {
 impl File {
     fn read(disk: &dyn Disk, paths: &Paths, path: &Path) -> Result<Self, StoreError> {
         // A daemon may replace the file between any two looks at it.
-        let earlier_inode = disk.inode(path).ok().flatten();
+        let (earlier_inode, earlier_upgrades) =
+            (disk.inode(path).ok().flatten(), upgrades::count(disk, paths).unwrap_or(0));
         let (body, is_replaced) = match sealed::read(disk, path)? {
             Sealed::Missing => return Ok(Self::Missing),
             Sealed::Damaged => match backups::read_replaced(disk, path) {
@@ -144,6 +145,7 @@ impl File {
             Sealed::Intact(body) => (body, false),
         };
         let decoded = decode(&body).ok_or_else(|| StoreError::UnknownContents { path: path.into() })?;
+        let is_replaced = is_replaced || decoded.origin.is_some() && decoded.upgrades < earlier_upgrades;
         Ok(match patiently(|| judge(disk, paths, path, &decoded, earlier_inode)) {
             Ok(file) if is_replaced => Self::Intact(Intact {
                 disbelief: file.disbelief.max(Some(Disbelief::Copied)),
@@ -212,7 +214,7 @@ fn judge(
     disk: &dyn Disk,
     paths: &Paths,
     path: &Path,
-    (record, origin): &(FloorRecord, Option<Origin>),
+    Body { record, origin, .. }: &Body,
     earlier_inode: Option<Inode>,
 ) -> io::Result<Intact> {
     let (disbelief, making, has_origin) = match origin {
@@ -249,7 +251,7 @@ fn is_stand_in_current(disk: &dyn Disk, paths: &Paths) -> io::Result<Option<bool
 fn is_second_unfinished(disk: &dyn Disk, paths: &Paths, first: &Intact) -> bool {
     let [first_path, path] = paths.floor_copies();
     let whole = match first.has_origin {
-        true => first.making.origin(disk, &path).and_then(|origin| encode(&first.record, origin)),
+        true => encode(disk, paths, &path, &first.record, first.making),
         false => disk.read(&first_path),
     };
     whole.ok().zip(disk.read(&path).ok()).is_some_and(|(whole, file)| {
@@ -257,13 +259,36 @@ fn is_second_unfinished(disk: &dyn Disk, paths: &Paths, first: &Intact) -> bool 
     })
 }
 
-fn encode(record: &FloorRecord, origin: Origin) -> io::Result<Bytes> {
-    Ok(sealed::seal(&postcard::to_extend(&origin, record.to_bytes()?).map_err(io::Error::other)?))
+/// The bytes for the file at `path`, which must exist.
+fn encode(disk: &dyn Disk, paths: &Paths, path: &Path, record: &FloorRecord, making: Making) -> io::Result<Bytes> {
+    let body = postcard::to_extend(&making.origin(disk, path)?, record.to_bytes()?);
+    // A count that cannot be read now must not make this floor look old later.
+    let body = match upgrades::count(disk, paths).unwrap_or(u64::MAX) {
+        0 => body,
+        upgrades => body.and_then(|body| postcard::to_extend(&upgrades, body)),
+    };
+    Ok(sealed::seal(&body.map_err(io::Error::other)?))
 }
 
-fn decode(body: &[u8]) -> Option<(FloorRecord, Option<Origin>)> {
+struct Body {
+    record: FloorRecord,
+    /// `None` if an earlier release wrote the file.
+    origin: Option<Origin>,
+    upgrades: u64,
+}
+
+fn decode(body: &[u8]) -> Option<Body> {
     let (record, rest) = FloorRecord::take_from(body)?;
-    Some((record, if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) }))
+    if rest.is_empty() {
+        return Some(Body { record, origin: None, upgrades: 0 });
+    }
+    let (origin, rest) = postcard::take_from_bytes(rest).ok()?;
+    let upgrades = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).ok()? };
+    Some(Body { record, origin: Some(origin), upgrades })
+}
+
+fn read_body(disk: &dyn Disk, path: &Path) -> Option<Body> {
+    decode(&sealed::unseal(&disk.read(path).ok()?)?.1)
 }
 
 impl FloorRecord {
@@ -298,11 +323,18 @@ impl FloorRecord {
     ) -> io::Result<()> {
         let copies = paths.floor_copies();
         let temps = copies.each_ref().map(|path| temp_path(path));
+        if making == Making::Image {
+            upgrades::forget(disk, paths)?;
+        } else {
+            let first = || copies.iter().find_map(|path| read_body(disk, path));
+            // The count only guards against a restore, so its failure must not hold up a release.
+            let _ = upgrades::note(disk, paths, || first().is_some_and(|body| body.origin.is_none()));
+        }
         // Both are written before either is moved, so a full disk fails before anything changes. Each is a new file,
         // so that a backup which is written over it in place names another inode.
         let written = temps.iter().try_for_each(|temp| {
             disk.write(temp, Bytes::new(), Access::Public)?;
-            disk.append(temp, encode(self, making.origin(disk, temp)?)?)
+            disk.append(temp, encode(disk, paths, temp, self, making)?)
         });
         let move_in = |path: &PathBuf| {
             if is_worth_marking(disk, path) {
@@ -331,7 +363,7 @@ impl FloorRecord {
         if let Ok(Some(_)) = disk.link_count(&paths.floor)
             && let Ok(record) = self.to_bytes()
         {
-            backups::mark_held(disk, &paths.floor, |body| decode(body).is_some_and(|(held, _)| held == *self));
+            backups::mark_held(disk, &paths.floor, |body| decode(body).is_some_and(|held| held.record == *self));
             backups::mark_older_witnesses(disk, paths, &record);
         }
     }
@@ -339,6 +371,6 @@ impl FloorRecord {
 
 /// An image's files may be linked into many new devices, and must stay as they are for the others.
 fn is_worth_marking(disk: &dyn Disk, path: &Path) -> bool {
-    let origin = || decode(&sealed::unseal(&disk.read(path).ok()?)?.1)?.1;
+    let origin = || read_body(disk, path)?.origin;
     matches!(disk.link_count(path), Ok(Some(_))) && !matches!(origin(), Some(Origin::Placed(None)))
 }

@@ -57,6 +57,7 @@ pub mod sealed;
 mod settle;
 mod store;
 mod summed;
+mod upgrades;
 
 pub use copies::Disbelief;
 pub use disk::{Access, Disk, Entry, Lock, RealDisk, Wait};
