@@ -19,6 +19,8 @@ from checker.claims import CLAIMS, History
 from checker.clock import LIBRARY, keep_clocks_apart
 from checker.machine import Site
 from checker.record import Event, Recorder, load
+from checker.remote import RemoteRun
+from checker.remote_claims import REMOTE_CLAIMS
 from checker.run import Run
 
 REPOSITORY = Path(__file__).resolve().parent.parent
@@ -37,7 +39,7 @@ def judge(events: list[Event]) -> bool:
     print(f"junk: {history.of['junk'][0]['frames']} frames")
     print("settled:", ", ".join(f"{one['stage']} in {one['t1'] - one['t0']:.0f} s" for one in history.of["settled"]))
     holds = True
-    for claim in CLAIMS:
+    for claim in CLAIMS + REMOTE_CLAIMS * bool(history.of["remote"]):
         found = list(claim(history))
         print(f"{'BROKEN' if found else 'holds '}  {claim.__name__}" + (f", {len(found)} times" if found else ""))
         # One fault is read many times over, so the examples are spread out.
@@ -51,14 +53,15 @@ def judge(events: list[Event]) -> bool:
     return not missed
 
 
-def play(program: Path, earlier: Path | None, folder: Path, seed: int, duration_s: float, has_bucket: bool) -> None:
+def play(options: argparse.Namespace) -> None:
     # Out of the caller's job control, which may hang up on a daemon that it finds paused.
     os.setsid()
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
     keep_clocks_apart()
     # Otherwise a busy thread keeps the air waiting for 5 ms at each frame.
     sys.setswitchinterval(0.0005)
-    Run(Site(program, folder, Recorder(folder / "record.jsonl"), earlier), seed, has_bucket).play(duration_s)
+    site = Site(options.program, options.inside, Recorder(options.inside / "record.jsonl"), options.earlier)
+    (RemoteRun if options.remote else Run)(site, options.seed, options.bucket).play(options.duration)
 
 
 def main() -> int:
@@ -68,6 +71,7 @@ def main() -> int:
     parser.add_argument("--program", type=Path, help="the driftcast binary; by default it is built")
     parser.add_argument("--earlier", type=Path, help="an earlier release's binary, to start from and to run beside")
     parser.add_argument("--bucket", action="store_true", help="run two issuer machines that share SeaweedFS's S3 server")
+    parser.add_argument("--remote", action="store_true", help="reach the trucks by gateways, mirrors and a slow beam")
     parser.add_argument("--keep", action="store_true", help="keep the record, logs and disks of a run that passes too")
     parser.add_argument("--judge", type=Path, metavar="RECORD", help="check an earlier run's record.jsonl")
     parser.add_argument("--inside", type=Path, help=argparse.SUPPRESS)
@@ -75,7 +79,7 @@ def main() -> int:
     if options.judge:
         return 0 if judge(load(options.judge)) else 1
     if options.inside:
-        play(options.program, options.earlier, options.inside, options.seed, options.duration, options.bucket)
+        play(options)
         return 0
     if os.geteuid() != 0:
         parser.error("it needs root, to mount the disks whose power it cuts")

@@ -5,7 +5,9 @@ import selectors
 import socket
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import dataclass
+from typing import Any
 
 from check_vectors import h, uint
 
@@ -41,6 +43,19 @@ def bound(address: Address) -> socket.socket:
     return udp
 
 
+def arrivals(selector: selectors.BaseSelector) -> Iterator[tuple[Any, bytes, Address]]:
+    """Some of the frames that wait, each with its socket's data and its source."""
+    for key, _ in selector.select(0.1):
+        assert isinstance(key.fileobj, socket.socket)
+        for _ in range(64):
+            try:
+                frame, source = key.fileobj.recvfrom(65536, socket.MSG_DONTWAIT)
+            except BlockingIOError:
+                break
+            if frame:
+                yield key.data, frame, source
+
+
 class Air:
     """Each radio has a multicast port of its own and the air bridges them, so that any one can be cut off."""
 
@@ -52,6 +67,9 @@ class Air:
         self.links: dict[str, list[str]] = {}
         self.ears: dict[str, list[Address]] = {}
         self.cut: set[str] = set()
+        # How many changed copies of each frame a liar puts ahead of it, by receiver.
+        self.lies: dict[str, int] = {}
+        self.loss = LOSS
         self.kept: list[bytes] = []
         self.issuer_wire_bytes = self.junk_frames = self.stamped_forgeries = 0
 
@@ -59,13 +77,13 @@ class Air:
         self.links.setdefault(name, []).append(link)
         self.ears.setdefault(name, []).extend([ear] if ear else [])
 
-    def wire(self, a: str, b: str, one_way: bool = False) -> None:
+    def wire(self, a: str, b: str, one_way: bool = False, beam: str = f"rate={BEAM_BPS}") -> None:
         near, far = bound((LOOPBACK, 0)), bound((LOOPBACK, 0))
         at_a, at_b = (LOOPBACK, next(self.ports)), (LOOPBACK, next(self.ports))
         link_a = f"udp://{LOOPBACK}:{at_a[1]}?peer={LOOPBACK}:{near.getsockname()[1]}"
         link_b = f"udp://{LOOPBACK}:{at_b[1]}?peer={LOOPBACK}:{far.getsockname()[1]}"
         if one_way:
-            self.add_link(a, f"{link_a}&direction=send&rate={BEAM_BPS}", None)
+            self.add_link(a, f"{link_a}&direction=send&{beam}", None)
             self.add_link(b, f"udp://{LOOPBACK}:{at_b[1]}?direction=receive", at_b)
         else:
             self.add_link(a, f"{link_a}&rate={RATE_BPS}", at_a)
@@ -90,35 +108,38 @@ class Air:
     def carry(self, stop: threading.Event) -> None:
         own = self.mouth.getsockname()
         while not stop.is_set():
-            for key, _ in self.selector.select(0.1):
-                assert isinstance(key.fileobj, socket.socket)
-                for _ in range(64):
-                    try:
-                        frame, source = key.fileobj.recvfrom(65536, socket.MSG_DONTWAIT)
-                    except BlockingIOError:
-                        break
-                    if source != own and frame:
-                        self.forward(key.data, frame)
+            for route, frame, source in arrivals(self.selector):
+                if source != own:
+                    self.forward(route, frame)
 
-    def forward(self, route: Route, frame: bytes) -> None:
+    def forward(self, route: Route, frame: bytes) -> int:
+        """Returns how many true copies were delivered."""
         if route.sender in (ISSUER, STANDBY):
             self.tap.hear(frame, time.time())
             self.issuer_wire_bytes += len(frame) * route.is_wire
         # Not even a replay may carry what it says.
         if route.sender in self.cut:
-            return
+            return 0
         if len(self.kept) < KEPT_FRAMES:
             self.kept.append(frame)
         elif self.rng.random() < (0.3 if frame[0] < 0x20 else 0.02):
             self.kept[self.rng.randrange(KEPT_FRAMES)] = frame
+        delivered = 0
         for name, udp, address in route.receivers:
             luck = self.rng.random()
-            if name not in self.cut and luck >= LOSS:
+            if name not in self.cut and luck >= self.loss:
+                for _ in range(self.lies.get(name, 0)):
+                    udp.sendto(mutated(frame, self.rng), address)
+                    self.junk_frames += 1
                 for _ in range(1 + (luck > 1 - REPEATS)):
                     udp.sendto(frame, address)
+                    delivered += 1
+        return delivered
 
     def flood(self, name: str, frames: int, rng: random.Random) -> None:
         """Straight at a daemon's ports, from an address that it does not know."""
+        if not self.ears[name]:
+            return
         heads = list(self.tap.heads)[-20:]
         for _ in range(frames):
             draw = rng.random()

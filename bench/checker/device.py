@@ -29,6 +29,8 @@ class Device(Machine):
         self.classes, self.api_port = classes, api_port
         # How many times less often it is watched. The watchers share one interpreter with the air.
         self.slack = 1
+        # The options that an earlier release would refuse.
+        self.later_options: list[str] = []
         hook = site.folder / "hook.sh"
         if not hook.exists():
             hook.write_text(HOOK)
@@ -39,6 +41,10 @@ class Device(Machine):
         self.arguments += [f"--hook={cls}=sh '{hook}'" for cls in classes]
         self.record.add("device", node=name, classes=classes, cap_bytes=cap_mb * 1_000_000)
         self.must(*self.enrolment)
+
+    def upgrade(self) -> None:
+        super().upgrade()
+        self.arguments += self.later_options
 
     def saw(self, via: str, cls: str, began: float, sha: str | None, **fields: Any) -> None:
         self.record.add("read", began, node=self.name, via=via, cls=cls, sha=sha, **fields)

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from . import claims
+from . import claims, remote_claims
 from .claims import ISSUERS, Claim, History
 from .office import (
     DRILLED,
@@ -125,6 +125,21 @@ def lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
     yield (claims.issuer_ignores_fleet, "sent", [growth | {"t1": 0, "sent_bytes": growth["fetched_bytes"]}])
 
 
+def remote_lies(history: History) -> Iterator[tuple[Claim, str, list[Event]]]:
+    head, bill, push = history.of["head"][-1], history.of["bill"][-1], history.of["push"][-1]
+    later = {"t0": head["t1"] + 1000, "t1": head["t1"] + 1000}
+    lower = {cls: 1 for cls in head["versions"]}
+    yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": lower}]
+    yield remote_claims.mirrors_stay_whole, "went back", [head | later | {"versions": {}}]
+    yield remote_claims.mirrors_stay_whole, "torn", [head | later | {"versions": None}]
+    yield remote_claims.mirrors_stay_whole, "lacks", [head | later | {"missing": [1]}]
+    yield remote_claims.budgets_cap_bills, "billed", [bill | {"t1": bill["t1"] + 1, "bytes": bill["bytes"] + bill["budget"] // 2}]
+    for has_rows, wait_s in ((True, 30), (False, 80)):
+        late = {"earlier": [], "has_rows": has_rows, "arrived_at": push["holds_at"] + wait_s}
+        yield remote_claims.pushes_resume, "waited", [push | late]
+    yield remote_claims.pushes_resume, "ten minutes", [push | {"earlier": [push["node"]], "arrived_at": None}]
+
+
 def complaints(claim: Claim, words: str, events: list[Event]) -> int:
     return sum(words in complaint for complaint, _ in claim(History(events)))
 
@@ -136,7 +151,8 @@ def uncaught(events: list[Event]) -> tuple[int, list[str]]:
     # Each lie is judged with the whole record, so the many readings from before the end are left out.
     end = next(event["t1"] for event in events if event["kind"] == "end")
     events = [event for event in events if event["kind"] not in READINGS or event["t1"] > end or event.get("via") == "hook"]
-    told = list(lies(History(events)))
+    history = History(events)
+    told = [*lies(history), *(remote_lies(history) if history.of["remote"] else [])]
     missed = [
         f"{claim.__name__}: {words}"
         for claim, words, added in told

@@ -43,6 +43,11 @@ STREAMS = {
 # Classes that only a drill publishes.
 DRILLED = [f"drill-{number}" for number in range(7)]
 DRILL = Stream(2_000, 50, 0, 0, 0)
+# Every release of this class is urgent, so it must pass a spent budget.
+KEYS = "keys"
+# A slow beam sends a fountain only if this many small classes change.
+LISTS = {KEYS: Stream(3_000, 40, 6.0, 1.0, 0.0)} | {f"list-{n}": Stream(3_000, 400, 20.0, 0.1, 0.0) for n in range(8)}
+EVERY_STREAM = STREAMS | LISTS
 
 
 def fresh(size_bytes: int, rng: random.Random) -> bytes:
@@ -71,7 +76,7 @@ class Office(Machine):
 
     def next_bundle(self, cls: str, rng: random.Random) -> bytes:
         """No two are equal, so a bundle's hash tells which publication it came from."""
-        stream, old = STREAMS.get(cls, DRILL), self.sources.get(cls)
+        stream, old = EVERY_STREAM.get(cls, DRILL), self.sources.get(cls)
         if old is None or rng.random() < stream.rewrite_share:
             old = fresh(stream.size_bytes, rng)
         at, removed = (rng.randrange(len(old) - stream.edit_bytes), rng.randrange(stream.edit_bytes * 3 // 2))
@@ -81,7 +86,7 @@ class Office(Machine):
 
     def publish(self, cls: str, rng: random.Random, urgent: bool | None = None) -> None:
         """Does as the manual says: an urgent publication goes on without a bucket that is out."""
-        flags = ["--urgent"] * (rng.random() < STREAMS[cls].urgent_share if urgent is None else urgent)
+        flags = ["--urgent"] * (rng.random() < EVERY_STREAM[cls].urgent_share if urgent is None else urgent)
         error = self.try_publishing(cls, rng, flags)["error"]
         if NO_STORE in error and flags:
             self.try_publishing(cls, rng, [*flags, "--without-store"])

@@ -40,6 +40,10 @@ CONTACT_S = 600
 
 
 class Run:
+    """The fleet of a yard, on wires and a radio."""
+
+    mesh, wrong_clocks, never_upgraded = MESH, WRONG_CLOCKS, NEVER_UPGRADED
+
     def __init__(self, site: Site, seed: int, has_bucket: bool) -> None:
         self.site, self.record, self.rng = site, site.record, random.Random(seed)
         self.over = threading.Event()
@@ -48,14 +52,13 @@ class Run:
         air.wire(ISSUER, "gate-b")
         air.wire(ISSUER, "outpost", one_way=True)
         air.wire(STANDBY, "gate-b")
-        for name in (ISSUER, STANDBY, "annex"):
+        for name in (ISSUER, STANDBY):
             air.wire(name, WITNESS)
-        air.wire("truck-b", "sensor")
-        air.radio(["gate-a", "gate-b", "truck-a", "truck-b", "truck-c", *NEWCOMERS])
         self.record.add("site", has_bucket=has_bucket, has_earlier=bool(site.earlier))
         # With a bucket, the time goes to the drills and not to the largest class.
         self.streams = dict(list(STREAMS.items())[: -1 if has_bucket else None])
         self.classes = [*self.streams, *DRILLED[: None if has_bucket else 3]]
+        self.lay_out()
         self.bucket = Bucket(site) if has_bucket else None
         self.offices = [Office(site, ISSUER, air.links[ISSUER], self.gate(ISSUER))]
         if has_bucket:
@@ -63,6 +66,11 @@ class Run:
         self.standby = None if has_bucket else Standby(site, air.links[STANDBY])
         self.devices: list[Device] = []
         self.threads: list[threading.Thread] = []
+
+    def lay_out(self) -> None:
+        self.air.wire("annex", WITNESS)
+        self.air.wire("truck-b", "sensor")
+        self.air.radio(["gate-a", "gate-b", "truck-a", "truck-b", "truck-c", *NEWCOMERS])
 
     def gate(self, name: str) -> Gate | None:
         return Gate(self.bucket, name, self.own_rng()) if self.bucket else None
@@ -82,10 +90,18 @@ class Run:
     def own_rng(self) -> random.Random:
         return random.Random(self.rng.random())
 
+    def make_device(self, name: str, classes: list[str], cap_mb: int, links: list[str]) -> Device:
+        # A record does not say which link a budget is of, so each device has just one.
+        metered = [] if any("budget=" in link for link in links) else [self.air.metered_link()]
+        return Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), [*links, *metered])
+
+    def make_dealer(self, device: Device, calm: threading.Event) -> Faults:
+        return DeviceFaults(device, self.air, calm, self.own_rng())
+
     def add_device(self, name: str, classes: list[str], cap_mb: int, links: list[str]) -> Device:
         classes = [cls for cls in classes if cls in self.classes]
-        device = Device(self.site, name, classes, cap_mb, 8000 + len(self.devices), [*links, self.air.metered_link()])
-        if name not in NEVER_UPGRADED and (name not in MESH or name == WITNESS):
+        device = self.make_device(name, classes, cap_mb, links)
+        if name not in self.never_upgraded and (name not in self.mesh or name == WITNESS):
             device.upgrade()
         self.devices.append(device)
         device.start()
@@ -97,11 +113,11 @@ class Run:
     def drizzle(self, stop: threading.Event, rng: random.Random) -> None:
         while not stop.wait(0.05):
             # Replays would bring news to an issuer that is meant to hear none.
-            if (name := rng.choice([ISSUER, *MESH])) != ISSUER or name not in self.air.cut:
+            if (name := rng.choice([ISSUER, *self.mesh])) != ISSUER or name not in self.air.cut:
                 self.air.flood(name, 25, rng)
 
     def keep_publishing(self, cls: str, stop: threading.Event, rng: random.Random) -> None:
-        while not stop.wait(rng.expovariate(1 / STREAMS[cls].gap_s)):
+        while not stop.wait(rng.expovariate(1 / self.streams[cls].gap_s)):
             rng.choice(self.offices).publish(cls, rng)
 
     def hurt(self, duration_s: float) -> None:
@@ -110,11 +126,11 @@ class Run:
         for cls, stream in self.streams.items():
             work += [partial(self.keep_publishing, cls, calm, self.own_rng()) for _ in range(stream.publishers)]
         hurt = [device for device in self.devices if device.name not in UNHURT]
-        dealers: list[Faults] = [DeviceFaults(device, self.air, calm, self.own_rng()) for device in hurt]
+        dealers = [self.make_dealer(device, calm) for device in hurt]
         for dealer in dealers:
-            if dealer.machine.name in WRONG_CLOCKS:
+            if dealer.machine.name in self.wrong_clocks:
                 dealer.clock_fails_at = 0
-            if self.site.earlier and dealer.machine.name not in NEVER_UPGRADED:
+            if dealer.machine.program == self.site.earlier and dealer.machine.name not in self.never_upgraded:
                 dealer.plan(duration_s * self.rng.uniform(0.1, 0.6), dealer.upgrade)
             work.append(partial(dealer.deal, 1.5))
         due = threading.Event()
@@ -160,6 +176,9 @@ class Run:
             time.sleep(1)
         self.record.add("settled", began, stage=stage, late=[device.name for device in waiting])
         return newest
+
+    def heal(self) -> dict[str, int]:
+        return self.settle("after the faults", self.devices, self.newest)
 
     def await_quiet_issuer(self) -> None:
         """Gateways go on fetching what they only relay, and that is not the newcomers' doing."""
@@ -218,11 +237,11 @@ class Run:
         self.spawn(partial(self.air.carry, self.over))
         for office in self.offices:
             office.start()
-        for name, (classes, cap_mb) in MESH.items():
+        for name, (classes, cap_mb) in self.mesh.items():
             self.add_device(name, classes, cap_mb, self.air.links[name])
         # Twice, so that even the shortest run has a superseded version of each busy class.
         for cls in [*self.streams, *self.classes]:
-            self.offices[0].publish(cls, self.rng, urgent=None if cls in STREAMS else False)
+            self.offices[0].publish(cls, self.rng, urgent=None if cls in self.streams else False)
         self.hurt(duration_s)
-        self.grow(self.settle("after the faults", self.devices, self.newest))
+        self.grow(self.heal())
         self.finish()

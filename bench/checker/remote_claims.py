@@ -1,0 +1,65 @@
+"""The claims of docs/checking.md about gateways, mirrors and carriers' bills."""
+
+from itertools import pairwise
+
+from .claims import DAY_S, LOSE_BUDGET, Claim, Faults, History, unsaved_budgets
+from .record import group
+
+KEEPALIVE_S = 50
+# After a cut of 10 s, a push's next call comes within this time. It is well short of a keepalive's pause.
+CALL_S = 25
+# A budget's buckets hold the first share of it, and gain the second each day.
+HELD_SHARE, REFILL_SHARE = 0.3, 0.7
+# A truck cannot refuse the frames that are on their way, or the revocations that gateways push.
+UNASKED_SHARE = 0.1
+
+
+def pushes_resume(history: History) -> Faults:
+    """Times count from when the gateway is back and has the revocation active, so its slow start is no excuse and no fault."""
+    for push in history.of["push"]:
+        # An earlier gateway saves no rows, and docs/known-issues.md has the wait of an earlier truck that has lost its row.
+        is_bounded = push["node"] not in push["earlier"] and (push["has_rows"] or not push["earlier"])
+        if not push["holds_at"] or not push["arrived_at"]:
+            yield "no revocation within ten minutes", push
+        elif is_bounded and push["arrived_at"] - push["holds_at"] > CALL_S + (0 if push["has_rows"] else KEEPALIVE_S):
+            yield "a truck waited beside a gateway that had its revocation", push
+
+
+def mirrors_stay_whole(history: History) -> Faults:
+    def was_replaced(since: float, by: float) -> bool:
+        return any(since < one["t1"] and one["t0"] < by for one in history.of["head-replaced"])
+
+    def was_lost(version: int, by: float) -> bool:
+        return any(version in one["versions"] and one["t0"] < by for one in history.of["statements-lost"])
+
+    for first, second in pairwise(history.of["head"]):
+        if was_replaced(first["t0"], second["t1"]):
+            continue
+        if second["versions"] is None:
+            yield "the head is torn", second
+        elif not all(was_lost(version, second["t1"]) for version in second["missing"]):
+            yield "the head names a statement that the mirror lacks", second
+        for cls, version in first["versions"].items() if first["versions"] and second["versions"] is not None else []:
+            # A new root may end the key that signed a class.
+            is_ended = cls not in second["versions"] and first["epoch"] < second["epoch"]
+            if second["versions"].get(cls, 0) < version and not is_ended and not was_lost(version, second["t1"]):
+                yield "the head went back", (cls, first, second)
+
+
+def budgets_cap_bills(history: History) -> Faults:
+    """A link that carries more than its buckets hold and gain could pass its budget within the day."""
+    losses = [fault for fault in history.of["fault"] if fault["name"] in LOSE_BUDGET]
+    losses += [*unsaved_budgets(history), *history.of["budget-damage"]]
+    # The time for which a daemon was stopped is judged by the wall clock.
+    losses += [start for start in history.of["ready"] if history.wrong_clocks((start["node"],), start["t1"])]
+    for node, bills in group(history.of["bill"], "node").items():
+        own, first = [loss for loss in losses if loss["node"] == node], bills[0]
+        for bill in bills:
+            if any(first["t0"] < loss["t1"] and loss["t0"] < bill["t1"] for loss in own):
+                first = bill
+            share = HELD_SHARE + UNASKED_SHARE + REFILL_SHARE * (bill["t1"] - first["t0"]) / DAY_S
+            if bill["bytes"] - first["bytes"] > share * bill["budget"]:
+                yield "more was billed than the budget allows", (first, bill)
+
+
+REMOTE_CLAIMS: list[Claim] = [pushes_resume, mirrors_stay_whole, budgets_cap_bills]
