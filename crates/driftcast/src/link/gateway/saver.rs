@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use driftcast_core::node::{Node, Told};
 use driftcast_core::{Now, Uptime, sha256};
 use driftcast_store::disk::parent;
-use driftcast_store::locked;
+use driftcast_store::{Disk, RealDisk, locked};
 use tracing::warn;
 
 use super::saved::{self, MAX_FILE_BYTES, ROW_BYTES, TOLD_BYTES};
@@ -130,7 +130,7 @@ fn save(path: &Path, shared: &Shared, written: Option<Written>, room_bytes: u64)
         let more = saved::write(&shared.rows, Some(&told).filter(|_| told != written.told), false);
         written.len += more.len() as u64;
         if written.len <= room_bytes {
-            return written.file.write_all(&more).map(|()| Some(Written { told, ..written }));
+            return append(&mut written.file, &more).map(|()| Some(Written { told, ..written }));
         }
     }
     if shared.rows.count() as u64 * ROW_BYTES / 2 > room_bytes {
@@ -142,6 +142,12 @@ fn save(path: &Path, shared: &Shared, written: Option<Written>, room_bytes: u64)
     whole.truncate(room_bytes as usize);
     let _ = fs::create_dir(parent(path));
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    file.write_all(&whole)?;
+    append(&mut file, &whole)?;
+    [parent(path), parent(parent(path))].into_iter().try_for_each(|folder| RealDisk.sync_dir(folder))?;
     Ok(Some(Written { file, len, began: Instant::now(), told }))
+}
+
+/// Without the sync, a power cut would leave each guest to wait for its next keepalive.
+fn append(file: &mut File, bytes: &[u8]) -> io::Result<()> {
+    if bytes.is_empty() { Ok(()) } else { file.write_all(bytes).and_then(|()| file.sync_data()) }
 }
