@@ -1,6 +1,7 @@
 //! Failures that the explorer found, each cut down to a story.
 
-use driftcast_lab::scenario::{Behaviour, LinkSpec};
+use driftcast_lab::explore::explore;
+use driftcast_lab::scenario::{Behaviour, LinkSpec, RotationSpec};
 use driftcast_lab::sim::Rig;
 
 /// Trucks on a link of this rate and MTU, which loses a fifth of its frames.
@@ -237,4 +238,30 @@ fn a_withheld_release_does_not_delay_the_one_that_a_neighbour_has() {
 fn a_story_that_is_cut_off_expects_no_backlog_of_a_stopped_issuer() {
     let failures = driftcast_lab::explore::explore(70_000_950..70_000_951, 1, &|_, _| {});
     assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn holders_remember_an_asker_that_a_flood_seldom_lets_speak() {
+    let failures = explore(70_000_617..70_000_618, 1, &|_, _| {});
+    assert!(failures.is_empty(), "{failures:?}");
+}
+
+#[test]
+fn a_long_probe_that_replays_draw_does_not_keep_new_keys_off_a_slow_radio() {
+    assert_delivered(|seed| {
+        let mut rig = slow_fleet(seed, 3, 6_200, 200).hostile("t2", Behaviour::Echo, Some(50));
+        let link = rig.spec.links.get_mut("v2v").unwrap();
+        (link.latency_ms, link.frame_overhead, link.loss) = (50.0, 0, 0.0);
+        let list = rig.preinstall("list", 200);
+        publish_ordinary(&mut rig, "rules", 330);
+        for stolen_s in [None, None, None, None, Some(45.0)] {
+            rig.wait(10.0);
+            rig.spec.rotations.push(RotationSpec { at_s: rig.now_s(), stolen_s });
+        }
+        rig.wait(10.0);
+        rig.publish_bytes("list", [&list[..], b"1234567"].concat().into(), false);
+        rig.wait(10.0);
+        rig.meet("issuer t0..t2", 600.0);
+        rig
+    });
 }

@@ -349,7 +349,12 @@ impl Shared {
         if self.radio.is_blind() && !stream.is_preferred(now) {
             stream.prove_in_full();
         }
+        let (is_urgent, is_source) = (stream.priority == Priority::Urgent, self.timers.is_lone_source());
         match offer {
+            // The floor has let it through. If it added to the debt of answers, a long probe would keep statements out.
+            Offer::Overdue if self.governor.chatter.opens_at(Talk::Answer, is_urgent, is_source) > now => {
+                Charge::Symbols
+            }
             Offer::First | Offer::Overdue => Charge::Chatter(Talk::Answer),
             Offer::None => Charge::Symbols,
         }

@@ -48,10 +48,12 @@ impl Shared {
         self.outbox.hear_asker(cx, &timing);
         self.outbox.streams.reseed(self.timers.rng.u64(..));
         let stream = self.outbox.streams.entry(cx, &timing, holding, request);
+        let lull_us = self.governor.chatter.flood_lull_us();
+        let patience_us = timing.patience_us().max(lull_us);
         // Many honest askers in a row wear a stream too, and a spent budget would shut them out for as long as they ask.
         let is_shut_out = stream.priority == Priority::Urgent && stream.traffic(&timing) == Traffic::Ordinary;
         if !(is_shut_out && cx.allowance.upkeep_bytes.is_some()) {
-            stream.lapses_at = now + timing.patience_us();
+            stream.lapses_at = now + patience_us;
         }
         stream.is_worn_on_air = self.governor.asked(now, spec.id, spec.len, held_bytes, &timing);
         let tenure = stream.tenure.get_or_insert_with(|| Tenure::new(now, &mut self.timers));
@@ -59,7 +61,7 @@ impl Shared {
             tenure.give_way(now, request, &self.timers);
             return false;
         }
-        stream.keep_asked_blocks(now, request, timing.patience_us());
+        stream.keep_asked_blocks(now, request, patience_us);
         let request_age_us = timing.slot_us + REQUEST_ROUND_TRIPS * timing.round_trip_us;
         // The round trip may be far longer than the slots suggest, and a reserve cannot pay for each repeat within it.
         let request_age_us = request_age_us.max(cx.allowance.upkeep_bytes.map_or(0, |_| 2 * FIRST_RATIONED_US));
@@ -72,7 +74,7 @@ impl Shared {
             false,
             &timing,
         );
-        let call = Call { request, priority: stream.priority, bytes, gap_us };
+        let call = Call { request, priority: stream.priority, bytes, gap_us, lull_us };
         stream.tenure.iter_mut().for_each(|tenure| tenure.hear(now, &call, &mut self.timers));
         is_served
     }

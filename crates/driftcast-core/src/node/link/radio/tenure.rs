@@ -89,6 +89,8 @@ pub struct Call<'a> {
     pub bytes: u64,
     /// For how long the governor may keep its asker from asking again.
     pub gap_us: u64,
+    /// For how long a flood may keep it from being heard again.
+    pub lull_us: u64,
 }
 
 /// A liar may call and pose as a sender long before a real asker comes, so this timer's deadline does not grow.
@@ -193,7 +195,7 @@ impl Tenure {
         let (timing, request) = (timers.timing, call.request);
         self.leased_until.take_if(|until| *until <= now);
         // The deadline counts only while somebody keeps calling.
-        let lull_us = 2 * timers.pressing.max_us + timers.pressing.max_floor_us;
+        let lull_us = call.lull_us.max(2 * timers.pressing.max_us + timers.pressing.max_floor_us);
         if self.timer.due_at().is_none() && now.since(self.calls.last_at) > lull_us {
             self.start_afresh(now, timers);
         }

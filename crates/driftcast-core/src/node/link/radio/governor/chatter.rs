@@ -204,6 +204,11 @@ impl Chatter {
         self.load > BUSY_SHARE
     }
 
+    /// For how long a flood may keep an asker from speaking, so that its silence does not show that it has left.
+    pub fn flood_lull_us(&self) -> u64 {
+        if self.is_busy() { LONGEST_GAP_US } else { 0 }
+    }
+
     /// From then on there is room for what may not be needed. It is drawn, so that a crowd does not all think so at once.
     pub fn quiet_at(&self) -> Uptime {
         self.drained_at[1].earlier_by(self.ignored_us).max(self.collided_until)
