@@ -3,6 +3,7 @@
 //!
 //! Random bytes seldom get past a hash, so most inputs are read as edits to something genuine.
 
+mod approvals;
 mod capsules;
 mod cookies;
 mod files;
@@ -16,6 +17,7 @@ mod scene;
 pub mod support;
 mod wrappers;
 
+pub use approvals::approvals;
 use arbitrary::{Arbitrary, Unstructured};
 pub use capsules::capsules;
 pub use cookies::cookies;

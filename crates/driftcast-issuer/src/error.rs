@@ -41,6 +41,24 @@ pub enum IssuerError {
     OtherFleet(PathBuf),
     #[error("{} has no intact key that may sign {what} in epoch {epoch}; restore the key or rotate", dir.display())]
     NoKey { dir: PathBuf, what: String, epoch: u32 },
+    #[error(
+        "{class} needs {threshold} approvers. Run this again with --propose FILE, have them run `driftcast approve FILE`, \
+         and then run `driftcast issuer submit`"
+    )]
+    NeedsApproval { class: ClassName, threshold: u8 },
+    #[error(
+        "{0} has no panel of approvers, so there is nobody to propose it to; `driftcast issuer rotate --panel` gives it one"
+    )]
+    NoPanel(ClassName),
+    #[error(
+        "the root lets no key sign {0}, since a fleet with approvers lists its classes. Add it with `driftcast issuer \
+         rotate` and --allow-class {0}, or --panel FILE={0}"
+    )]
+    UnlistedClass(ClassName),
+    #[error("{0} would have a panel, and also a key that signs it alone; drop one of them with --remove")]
+    BesidePanel(ClassName),
+    #[error("{class} was not published: {cause}. Propose it again")]
+    StaleRelease { class: ClassName, cause: &'static str },
     #[error("the root lists no key {0}")]
     UnlistedKey(String),
     #[error("key {0} was made for another fleet than the trust file's")]
@@ -217,6 +235,8 @@ pub enum KeyError {
     OtherPassphrase,
     #[error("the passphrase is empty, or was not typed the same twice")]
     BadNewPassphrase,
+    #[error("an approver's key cannot be in a token, since it must open their share; use a file with a passphrase")]
+    CannotUnseal,
     #[error("the PKCS#11 URI is malformed: {0}")]
     BadUri(String),
     #[error("{uri}: {cause}")]

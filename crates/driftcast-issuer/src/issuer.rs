@@ -8,6 +8,7 @@ use driftcast_format::statement::{HeartbeatBody, Release, Statement, Trust, Trus
 use driftcast_format::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
+use crate::approval::{ApprovalError, Approved, ReleaseProposal};
 use crate::build::stage::Stage;
 use crate::history::{Mark, Outcome};
 use crate::keys::Key;
@@ -21,9 +22,10 @@ use crate::replica::state::State;
 use crate::replica::status::{self, ClassReport, Contender, Status};
 use crate::replica::upkeep::{self, Losses};
 use crate::replica::{arrivals, hearing, signing};
+use crate::roots::change::Change;
 use crate::roots::proposal::Proposal;
 use crate::roots::revocation::{self, Candidate, Revocation};
-use crate::roots::rotate::{self, Change, Rotation};
+use crate::roots::rotate::{self, Rotation};
 use crate::setup::{self, Joining, Setup};
 use crate::store::{self, Store};
 use crate::{Entropy, Heard, IssuerError, Moment, Paths, Result};
@@ -207,6 +209,22 @@ impl Issuer {
     /// The record that [`Self::decide`] would make now. Nothing is signed, and no version is used.
     pub fn rehearse(&self, class: &ClassName, decision: &Decision, progress: &dyn Fn(Stage)) -> Result<Record> {
         publish::rehearse(&self.only_looking().0, class, decision, progress)
+    }
+
+    /// The release that [`Self::decide`] would make now, for the class's panel to approve. Nothing changes here.
+    pub fn propose_release(
+        &self,
+        class: &ClassName,
+        decision: &Decision,
+        progress: &dyn Fn(Stage),
+    ) -> std::result::Result<ReleaseProposal, ApprovalError> {
+        publish::panels::propose(&self.0, class, decision, "", progress)
+    }
+
+    /// Commits a release that its panel has signed, on any of the issuer's machines. It fails with
+    /// [`IssuerError::StaleRelease`] if the class has been decided since it was proposed.
+    pub fn submit(&self, approved: Approved<'_>) -> Result<Publication> {
+        publish::panels::submit(&self.0, approved)
     }
 
     /// The bundle of one of the class's recent versions, or with `None` of its newest.

@@ -36,6 +36,7 @@
 //! |---|---|
 //! | start a fleet, or add a machine | [`Issuer::init`], [`Issuer::join`], [`Issuer::move_to`] |
 //! | publish, roll back or retire | [`guard::check`], [`Issuer::begin`], [`Issuer::decide`] |
+//! | decide a class that needs several people | [`approval`] |
 //! | accept the outcome of a conflict | [`Issuer::settle`] |
 //! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
 //! | drive a relay node | [`Feed`] |
@@ -45,6 +46,7 @@
 
 #![deny(missing_docs)]
 
+pub mod approval;
 mod build;
 mod clock;
 mod error;
@@ -78,10 +80,11 @@ pub use replica::log::Record;
 pub use replica::shelf::KEPT_VERSIONS;
 pub use replica::status::{ClassReport, Conflict, Contender, Status};
 pub use replica::upkeep::Losses;
+pub use roots::change::Change;
 pub use roots::epoch_note::EpochNote;
 pub use roots::proposal::Proposal;
 pub use roots::revocation::{Candidate, Fate, Revocation};
-pub use roots::rotate::{Change, Rotation};
+pub use roots::rotate::Rotation;
 pub use setup::{Joining, Setup};
 
 /// How many classes devices keep track of in one epoch, counting those that have ended.

@@ -40,6 +40,11 @@ enum Command {
     /// Enrol, run and inspect a device
     #[command(subcommand)]
     Device(device::Command),
+    /// Make the key that several approvers share; needs no issuer directory and no network
+    #[command(subcommand)]
+    Panel(issuer::PanelCommand),
+    /// Show a proposed release with its change, and approve it; needs no issuer directory and no network
+    Approve(issuer::ApproveArgs),
     /// Print a shell's completion script
     Completions {
         /// The shell that will read it
@@ -99,6 +104,8 @@ pub fn main() -> anyhow::Result<ExitCode> {
     match cli.command {
         Command::Issuer(command) => command.run(),
         Command::Device(command) => command.run(),
+        Command::Panel(command) => command.run(),
+        Command::Approve(args) => args.run(),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(&dir),
     }

@@ -56,7 +56,7 @@ impl Notes {
 
     /// Gives a catalog everything but the clock. If the notes were read late, what it has heard since stands.
     pub fn remind(self, catalog: &mut Catalog, clock: &Clock, now: Uptime) {
-        // A heartbeat lists only releases of its own epoch, and its word ends with that.
+        // A heartbeat's word ends with its epoch, and only a release of this epoch was surely confirmed in it.
         let epoch = catalog.trust.epoch();
         for (id, confirmed) in self.confirmed.into_iter().filter(|(_, (version, _))| version.epoch() == epoch) {
             catalog.classes.entry(id).and_modify(|class| class.confirmed = class.confirmed.max(Some(confirmed)));

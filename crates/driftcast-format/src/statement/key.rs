@@ -39,7 +39,8 @@ impl PublicKey {
     }
 }
 
-pub(super) fn sign(key: &dyn SecretKey, message: &[u8]) -> Result<Signature, StatementError> {
+/// Signs a message, which must start with a text that sets it apart from every other kind.
+pub fn sign(key: &dyn SecretKey, message: &[u8]) -> Result<Signature, StatementError> {
     key.try_sign(message)
         .map_err(|error| StatementError::CannotSign(std::error::Error::source(&error).unwrap_or(&error).to_string()))
 }

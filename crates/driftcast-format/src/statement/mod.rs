@@ -27,7 +27,7 @@ pub use ed25519_dalek::SigningKey;
 pub use envelope::meets;
 pub use envelope::{Assembly, Head, Kind, Signer, Statement, Unstamped};
 pub use heartbeat::{Heartbeat, HeartbeatBody, Listing};
-pub use key::{PublicKey, SecretKey};
+pub use key::{PublicKey, SecretKey, sign};
 pub use lineage::{Awareness, BlindSpot, DecisionId, Lineage, Place, Rank, SignerId};
 pub use opa::{MAX_EMPTY_BUNDLE_BYTES, OpaClass};
 pub use release::{Release, ReleaseBody, ReleaseLead};

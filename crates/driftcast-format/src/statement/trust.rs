@@ -5,7 +5,8 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Head, Heartbeat, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement, StatementError,
+    Head, Heartbeat, Holder, Kind, Release, ReleaseKey, RootBody, RootDraft, SecretKey, Signer, Statement,
+    StatementError,
 };
 use crate::Version;
 
@@ -132,6 +133,17 @@ impl Trust {
     /// The key that signed a release, as the root of its epoch lists it.
     pub fn signer_of(&self, release: &Release) -> Option<&ReleaseKey> {
         self.root_at(release.version.epoch()).ok()?.release_keys.get(usize::from(release.statement().head().signer))
+    }
+
+    /// Who held a key of the newest root when a root first listed it. A program that knows no panels takes every key with
+    /// a list of classes for a delegate's, and so does a root that it makes.
+    pub fn first_holder<'a>(&'a self, listed: &'a ReleaseKey) -> &'a Holder {
+        &self.bodies.iter().flat_map(|root| &root.release_keys).find(|it| it.key == listed.key).unwrap_or(listed).holder
+    }
+
+    /// Whether the newest root is such a one, and so lets one key sign the classes that had a panel.
+    pub fn has_lost_panels(&self) -> bool {
+        self.root().release_keys.iter().any(|it| it.is_delegated() && matches!(self.first_holder(it), Holder::Panel(_)))
     }
 
     /// Whether a release still counts under the newest root. One of an older epoch does if every later root lists its

@@ -6,7 +6,7 @@ pub(crate) mod stage;
 
 use driftcast_format::memory::{self, SMALLEST_LIMIT_BYTES};
 use driftcast_format::payload::PayloadSpec;
-use driftcast_format::statement::{Delivery, Release};
+use driftcast_format::statement::{Delivery, Release, ReleaseBody};
 use driftcast_format::{Bytes, Timestamp, sha256};
 use driftcast_patch as patch;
 use driftcast_patch::log::{self, FORMER_CHECKPOINTS};
@@ -123,7 +123,7 @@ pub(crate) fn build(site: &Site<'_>, bundle: &Bytes, progress: &dyn Fn(Stage)) -
 }
 
 /// A release's bundle: the saved one, or else what its payloads give.
-pub(crate) fn bundle_of(release: &Release, shelf: &dyn Shelf) -> Option<Bytes> {
+pub(crate) fn bundle_of(release: &ReleaseBody, shelf: &dyn Shelf) -> Option<Bytes> {
     let is_intact = |bundle: &Bytes| sha256(bundle) == release.sha256;
     let rebuilt = || Material::of(release, release.len, shelf)?.rebuild().filter(is_intact);
     shelf.bundle(&release.sha256).filter(is_intact).or_else(rebuilt)

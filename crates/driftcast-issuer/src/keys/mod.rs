@@ -6,6 +6,7 @@
 mod encrypted;
 mod new;
 mod prompt;
+mod sealing;
 mod token;
 mod uri;
 
@@ -22,6 +23,7 @@ pub use crate::error::KeyError;
 use crate::{Entropy, IssuerError, Result, files};
 use encrypted::Encrypted;
 pub use new::NewKeys;
+pub(crate) use sealing::seal;
 use uri::Uri;
 
 const EXPECTED: &str = "a Driftcast secret key";

@@ -2,9 +2,10 @@
 
 pub mod advice;
 pub mod guard;
+pub(crate) mod panels;
 mod routine;
 
-use driftcast_format::statement::{Lineage, Release, ReleaseBody, Trust};
+use driftcast_format::statement::{Lineage, PublicKey, Release, ReleaseBody, Trust};
 use driftcast_format::{Bytes, ClassName, MAX_BUNDLE_BYTES, MAX_CLASSES, Timestamp, Version, sha256};
 
 use crate::build::stage::Stage;
@@ -184,8 +185,9 @@ pub(crate) fn decide(
                 return Err(IssuerError::Superseded { class: class.clone(), by: unseen.id().version });
             }
         }
-        let key = admit(machine, &ledger, class)?;
-        let plan = plan(machine, &ledger, class, &key, decision, now, past)?;
+        let signer = admit(machine, &ledger, class)?;
+        let key = signing::release_key(machine, ledger.trust.root(), class)?;
+        let plan = plan(machine, &ledger, class, signer, decision, now, past)?;
         let Draft { publication, files, .. } = match draft.take().filter(|draft| draft.plan == plan) {
             Some(same) => draft.insert(same),
             None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
@@ -200,14 +202,18 @@ pub(crate) fn decide(
         // Its writer may not have dated the other decision, and this command must work when it is run again.
         let _ = machine.ledger().and_then(|_| arrivals::conclude(machine, std::slice::from_ref(class), || Ok(())));
     }
-    let publication = publication?;
+    Ok(tidied(machine, publication?))
+}
+
+fn tidied(machine: &Machine, publication: Publication) -> Publication {
+    let class = &publication.release.class;
     let tidy = || {
         if machine.stores.remote.is_some() {
             authorship::note(machine, class, &Mark::from(&*publication.release))?;
         }
         arrivals::conclude(machine, std::slice::from_ref(class), || upkeep::tidy(machine, class))
     };
-    Ok(Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication })
+    Publication { trouble: tidy().err().map(|error| error.to_string()), ..publication }
 }
 
 /// `None` if the content is an earlier bundle that cannot be had.
@@ -233,11 +239,11 @@ pub(crate) fn rehearse(
     decision: &Decision,
     progress: &dyn Fn(Stage),
 ) -> Result<Record> {
-    let (ledger, key) = admit_now(machine, machine.read()?, class)?;
-    let plan = plan(machine, &ledger, class, &key, decision, decision.now, None)?;
+    let (ledger, signer) = admit_now(machine, machine.read()?, class)?;
+    let plan = plan(machine, &ledger, class, signer, decision, decision.now, None)?;
     let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
     let (body, _, built) = build(machine, &plan, &shelf, &decision.content, progress)?;
-    Ok(record(machine, &body, &built, &key))
+    Ok(record(machine, &body, &built, signer))
 }
 
 pub(crate) fn bundle(machine: &Machine, class: &ClassName, version: Option<Version>) -> Result<Bytes> {
@@ -285,7 +291,7 @@ fn earlier_bundle(machine: &Machine, shelf: &Shelf<'_>, name: &DecisionName) -> 
 }
 
 /// As [`admit`], by this machine's own replica if a rotation has overtaken `ledger`.
-fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Ledger, Key)> {
+fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Ledger, PublicKey)> {
     match admit(machine, &ledger, class) {
         Err(error) if machine.has_rotated_past(&error) => {
             let ledger = machine.verify(machine.cached()?)?;
@@ -295,9 +301,12 @@ fn admit_now(machine: &Machine, ledger: Ledger, class: &ClassName) -> Result<(Le
     }
 }
 
-/// Checks that `class` can be published, and finds the key to sign it with.
-fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<Key> {
-    let key = signing::release_key(machine, ledger.trust.root(), class)?;
+/// Checks that `class` can be published, and finds the key that would sign it: its panel's, or one on this machine.
+fn admit(machine: &Machine, ledger: &Ledger, class: &ClassName) -> Result<PublicKey> {
+    let key = match ledger.trust.root().panel_of(class) {
+        Some((_, key, _)) => key,
+        None => signing::release_key(machine, ledger.trust.root(), class)?.public(),
+    };
     // What a revoked key made up does not use up the fleet's classes.
     let in_use = ledger.classes.iter().filter(|(known, verdict)| {
         *known != class && (verdict.newest.0.rank.version.epoch() == ledger.trust.epoch() || verdict.own.is_some())
@@ -322,7 +331,7 @@ fn plan(
     machine: &Machine,
     ledger: &Ledger,
     class: &ClassName,
-    key: &Key,
+    key: PublicKey,
     decision: &Decision,
     now: Timestamp,
     past: Option<Timestamp>,
@@ -371,6 +380,7 @@ fn plan(
         true => ledger.state.revocations.last().copied(),
         false => routine::revoked_before(ledger, class),
     };
+    let revoked_before = revoked_before.filter(|epoch| !routine::outlasted(&ledger.trust, key, class, *epoch));
     lineage.revoked_before = revoked_before.or(crosses_roots.then_some(1));
     Ok(Plan {
         trust: ledger.trust.clone(),
@@ -388,13 +398,17 @@ fn plan(
         urgent,
         lineage,
         opa: guard::opa::Past::of(ledger, class),
-        follows: match (status::conflict(ledger, class), newest) {
-            (Some(conflict), _) => Follows::Conflict(conflict),
-            (None, Some((mark, Source::Stranger))) => Follows::Heard(mark.rank.version),
-            (None, _) if restores.may_lack_release(class) => Follows::Unknown,
-            (None, _) => Follows::Own,
-        },
+        follows: follows(ledger, class),
     })
+}
+
+fn follows(ledger: &Ledger, class: &ClassName) -> Follows {
+    match (status::conflict(ledger, class), ledger.classes.get(class).map(|verdict| &verdict.newest)) {
+        (Some(conflict), _) => Follows::Conflict(conflict),
+        (None, Some((mark, Source::Stranger))) => Follows::Heard(mark.rank.version),
+        (None, _) if ledger.state.restores.may_lack_release(class) => Follows::Unknown,
+        (None, _) => Follows::Own,
+    }
 }
 
 fn sign_draft(
@@ -410,13 +424,13 @@ fn sign_draft(
     progress(Stage::Signing);
     let release = signing::sign(machine, &body, &plan.trust, key)?;
     let shelf = shelf.with_all_of(&plan.trust, &plan.rivals)?;
-    let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key));
+    let (files, record) = (shelf.add(&body, &bundle, &built.added)?, record(machine, &body, &built, key.public()));
     let publication = Publication { release, record, follows: plan.follows.clone(), trouble: None };
     Ok(Draft { publication, plan, files })
 }
 
-fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: &Key) -> Record {
-    Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key.public(), machine.name.as_deref()) }
+fn record(machine: &Machine, body: &ReleaseBody, built: &Built, key: PublicKey) -> Record {
+    Record { memory: Some(built.memory), ..Record::new(body, built.patch_bytes, key, machine.name.as_deref()) }
 }
 
 fn build(

@@ -1,11 +1,10 @@
 //! When a routine publication is refused. Nobody may be watching one, so it must not replace a revocation unseen.
 
-use driftcast_format::statement::{Release, Trust};
+use driftcast_format::statement::{PublicKey, Release, Trust};
 use driftcast_format::{ClassName, sha256};
 
 use super::Content;
 use crate::history::Source;
-use crate::keys::Key;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::machine::Machine;
 use crate::replica::{status, void};
@@ -13,7 +12,13 @@ use crate::roots::rotate;
 use crate::{IssuerError, Result};
 
 /// Fails if a routine release of `content`, signed by `key`, could undo an urgent one.
-pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, key: &Key, content: &Content) -> Result<()> {
+pub(super) fn check(
+    machine: &Machine,
+    ledger: &Ledger,
+    class: &ClassName,
+    key: PublicKey,
+    content: &Content,
+) -> Result<()> {
     if status::is_apart(machine, ledger) {
         return Err(IssuerError::Apart);
     }
@@ -31,7 +36,8 @@ pub(super) fn check(machine: &Machine, ledger: &Ledger, class: &ClassName, key: 
     if rotate::is_newly_taken_back(ledger, class) {
         return Err(IssuerError::TakenBack(class.clone()));
     }
-    if !is_delegates(&ledger.trust, key) && is_left_by_revocation(machine, ledger, class) {
+    let is_spared = ledger.state.revocations.last().is_some_and(|epoch| outlasted(&ledger.trust, key, class, *epoch));
+    if !is_delegates(&ledger.trust, key) && !is_spared && is_left_by_revocation(machine, ledger, class) {
         return Err(IssuerError::NotOverruled(class.clone()));
     }
     match missed_epoch(ledger, class, key) {
@@ -77,18 +83,23 @@ fn is_left_by_revocation(machine: &Machine, ledger: &Ledger, class: &ClassName) 
 }
 
 /// An epoch that ended without this log, in which its signer may have published the class.
-fn missed_epoch(ledger: &Ledger, class: &ClassName, key: &Key) -> Option<u32> {
+fn missed_epoch(ledger: &Ledger, class: &ClassName, key: PublicKey) -> Option<u32> {
     let (trust, rotations) = (&ledger.trust, &ledger.state.rotations);
     let published_in = ledger.own(class).map(|(_, own)| own.version.epoch());
     if is_delegates(trust, key) {
         // A delegate makes no rotation, and one that joins cannot tell whether its key has had another directory.
-        (1..trust.epoch()).find(|epoch| published_in.is_none() && void::lists(trust, *epoch, key.public(), class))
+        (1..trust.epoch()).find(|epoch| published_in.is_none() && void::lists(trust, *epoch, key, class))
     } else {
         let since = published_in.or(rotations.first().copied())?;
         (since..trust.epoch()).find(|epoch| !rotations.contains(&(epoch + 1)))
     }
 }
 
-pub(super) fn is_delegates(trust: &Trust, key: &Key) -> bool {
-    trust.root().release_keys.iter().any(|listed| listed.key == key.public() && listed.is_delegated())
+/// Whether `key` could sign the class before the root of `epoch` too, so that this root has not revoked it.
+pub(super) fn outlasted(trust: &Trust, key: PublicKey, class: &ClassName, epoch: u32) -> bool {
+    void::lists(trust, epoch.saturating_sub(1), key, class)
+}
+
+pub(super) fn is_delegates(trust: &Trust, key: PublicKey) -> bool {
+    trust.root().release_keys.iter().any(|listed| listed.key == key && listed.is_delegated())
 }

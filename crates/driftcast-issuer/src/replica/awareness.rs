@@ -4,18 +4,17 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use driftcast_format::statement::{Awareness, Release, ReleaseKey, SignerId, Trust};
+use driftcast_format::statement::{Awareness, PublicKey, Release, ReleaseKey, SignerId, Trust};
 use driftcast_format::{ClassName, Version};
 
 use super::ledger::Ledger;
 use crate::history::Mark;
-use crate::keys::Key;
 
 /// Each takes about six bytes of a release, which may be a revocation.
 const MAX_SIGNERS: usize = 8;
 
 /// What a new decision that `key` signs has heard of: all that the class's latest releases had, and those themselves.
-pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: &Key) -> Awareness {
+pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: PublicKey) -> Awareness {
     let (mut through, mut latest) = (Version::NONE, BTreeMap::new());
     for mark in ledger.state.history(class).live() {
         let Some(told) = ledger.release(class, &mark).map(|release| told_by(&ledger.trust, release)) else { continue };
@@ -27,7 +26,7 @@ pub(crate) fn of_next(ledger: &Ledger, class: &ClassName, key: &Key) -> Awarenes
             *known = bounded(urgent).max(*known);
         }
     }
-    let own = ledger.trust.root().release_keys.iter().find(|listed| listed.key == key.public()).map(id);
+    let own = ledger.trust.root().release_keys.iter().find(|listed| listed.key == key).map(id);
     let mut signers: Vec<_> = latest.into_iter().filter(|(signer, _)| Some(*signer) != own).collect();
     signers.sort_by_key(|(_, urgent)| Reverse(*urgent));
     through = signers.get(MAX_SIGNERS).map_or(through, |(_, urgent)| through.max(*urgent));

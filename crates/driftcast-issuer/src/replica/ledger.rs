@@ -175,7 +175,9 @@ impl Ledger {
     /// Whether the class's newest known release is one that the newest root has left behind.
     pub fn is_lapsed(&self, class: &ClassName) -> bool {
         let Some(Verdict { newest: (newest, _), verified, .. }) = self.classes.get(class) else { return false };
-        let is_another_keys = is_delegated(self.trust.root(), class) || self.standing(class) == Standing::Delegated;
+        let root = self.trust.root();
+        let is_another_keys =
+            is_delegated(root, class) || root.panel_of(class).is_some() || self.standing(class) == Standing::Delegated;
         let is_void = verified.get(newest).is_some_and(|release| !self.trust.upholds(release));
         newest.rank.version.epoch() < self.trust.epoch() && (is_void || !is_another_keys)
     }

@@ -16,6 +16,12 @@ use crate::stamp::stamp;
 use crate::{IssuerError, Result};
 
 pub(crate) fn release_key(machine: &Machine, root: &RootBody, class: &ClassName) -> Result<Key> {
+    if let Some((.., panel)) = root.panel_of(class) {
+        return Err(IssuerError::NeedsApproval { class: class.clone(), threshold: panel.threshold });
+    }
+    if !root.release_keys.iter().any(|listed| listed.allows(class)) {
+        return Err(IssuerError::UnlistedClass(class.clone()));
+    }
     let keyring = machine.keyring()?;
     let mut allowed = root.release_keys.iter().filter(|listed| listed.allows(class));
     allowed.find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(|| IssuerError::NoKey {
@@ -70,7 +76,7 @@ impl<'a> Repeater<'a> {
             let repeats = Some(rank.decision).filter(|decision| *decision != version);
             let body = ReleaseBody { version, urgent: rank.urgent, repeats, lineage, ..(**own).clone() };
             match self.repeat(state, &ledger.trust, &body, &entry.files) {
-                Err(IssuerError::NoKey { .. }) => {}
+                Err(IssuerError::NoKey { .. } | IssuerError::NeedsApproval { .. } | IssuerError::UnlistedClass(_)) => {}
                 record => records.push(record?),
             }
         }

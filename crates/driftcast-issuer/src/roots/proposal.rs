@@ -21,6 +21,8 @@ use crate::{IssuerError, Result};
 const PLAIN_FORMAT: u32 = 1;
 /// The same, for terms that must not be dropped. Earlier programs refuse it.
 const BINDING_FORMAT: u32 = 2;
+/// The same, for a root with fields, which an earlier program would leave out of what it signs.
+const FIELDS_FORMAT: u32 = 3;
 
 /// A root that is not in force yet.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +62,7 @@ impl Proposal {
     pub fn read(disk: &dyn Disk, path: &Path) -> Result<Self> {
         // The operator names this file, and may have named a catalog or a floor.
         let proposal = match sealed::unseal(&disk.read(path).at(path)?) {
-            Some((PLAIN_FORMAT | BINDING_FORMAT, body)) => Self::parse(&body),
+            Some((PLAIN_FORMAT | BINDING_FORMAT | FIELDS_FORMAT, body)) => Self::parse(&body),
             Some((format, body)) if !body.starts_with(b"{") => {
                 return Err(IssuerError::UnknownFormat { path: path.into(), format });
             }
@@ -76,14 +78,16 @@ impl Proposal {
             if rest.is_empty() { (None, rest) } else { postcard::take_from_bytes(rest).ok()? };
         let name = |(version, (sha256, _)): Fingerprint| DecisionName::new(None, version, &sha256);
         let earlier = Terms { trusted: trusted.map(|it| it.into_iter().map(name).collect()), ..Terms::default() };
-        Some(Self { terms: if rest.is_empty() { earlier } else { postcard::from_bytes(rest).ok()? }, ..proposal })
+        let (terms, fields) = if rest.is_empty() { (earlier, rest) } else { postcard::take_from_bytes(rest).ok()? };
+        Some(Self { terms, draft: proposal.draft.with_fields(fields).ok()?, ..proposal })
     }
 
     /// Replaces the file atomically.
     pub fn write(&self, disk: &dyn Disk, path: &Path) -> Result<()> {
         let body = postcard::to_stdvec(&(self, None::<()>, &self.terms)).expect("our types always serialise");
         let format = if self.revokes() || !self.terms.twins.is_empty() { BINDING_FORMAT } else { PLAIN_FORMAT };
-        disk.replace(path, sealed::seal_as(format, &body), Access::Public).at(path)
+        let format = if self.draft.fields().is_empty() { format } else { FIELDS_FORMAT };
+        disk.replace(path, sealed::seal_as(format, &[&body, self.draft.fields()].concat()), Access::Public).at(path)
     }
 
     /// Whether accepting it will leave the old keys' decisions untrusted.

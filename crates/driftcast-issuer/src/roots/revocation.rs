@@ -46,6 +46,10 @@ pub enum Fate {
     Named,
     /// A delegate signed it, so it stands as long as the delegate's key does.
     Delegated,
+    /// A panel signed it, so it stands as long as the panel's key does.
+    Approved,
+    /// The new root leaves its class to a panel, or to nobody.
+    NeedsApproval,
     /// Another machine made it, and the operator has not named it.
     Untrusted,
     /// The operator's name for it also fits another decision.
@@ -109,6 +113,8 @@ pub(crate) fn judge(machine: &Machine, ledger: &Ledger, revocation: &Revocation)
         let is_among = |names: &[&DecisionName]| names.iter().any(|name| name.fits(class, &entry.mark));
         let fate = if ledger.trust.signer_of(own).is_some_and(|key| key.is_delegated()) {
             Fate::Delegated
+        } else if ledger.trust.signer_of(own).is_some_and(|key| key.panel().is_some()) {
+            Fate::Approved
         } else if authorship::is_made_here(machine, class, &entry.mark) {
             hindrance(machine, ledger, entry, own, revocation).unwrap_or(Fate::MadeHere)
         } else if is_among(&exact) {
@@ -192,6 +198,9 @@ pub(crate) fn carry_over(
             // A thief can make a history that no statement has room for.
             Err(IssuerError::Statement(error)) if !matches!(error, StatementError::CannotSign(_)) => {
                 candidate.fate = Fate::Unsendable;
+            }
+            Err(IssuerError::NeedsApproval { .. } | IssuerError::UnlistedClass(_)) => {
+                candidate.fate = Fate::NeedsApproval
             }
             record => records.push(record?),
         }

@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use driftcast_format::statement::{PublicKey, Release, ReleaseKey, RootBody, Trust};
+use driftcast_format::statement::{Holder, PublicKey, Release, ReleaseKey, RootBody, Trust};
 use driftcast_format::{ClassName, Timestamp};
 
-use super::epoch_note::EpochNote;
+use super::change::Change;
 use super::proposal::Proposal;
+use super::release_keys;
 use super::revocation::{self, Candidate, Fate, Revocation};
 use crate::error::At;
-use crate::keys::{Custody, Key, NewKeys, Role};
+use crate::keys::{Key, NewKeys, Role};
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
 use crate::replica::log::Record;
 use crate::replica::machine::Machine;
@@ -18,33 +19,8 @@ use crate::replica::state::signed_roots;
 use crate::replica::{authorship, suspicion, void};
 use crate::{Entropy, IssuerError, Result};
 
-const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.classes.is_empty())?.key);
+const RELEASE: Role = |root| Some(root.release_keys.iter().find(|listed| listed.holder == Holder::Issuer)?.key);
 const HEARTBEAT: Role = |root| Some(root.heartbeat_key);
-
-/// What a new root changes, besides replacing the issuer's own release and heartbeat keys.
-#[derive(Clone, Debug, Default)]
-pub struct Change {
-    /// Set if the old keys were stolen.
-    pub revocation: Option<Revocation>,
-    /// The operator knows that the fleet has no later root, although the issuer was restored.
-    pub unheard: bool,
-    /// The operator gives up the devices that hold a twin root, so the new root need not satisfy theirs.
-    pub abandon_twins: bool,
-    /// The notes of those root keys that are kept outside the issuer's directory.
-    pub notes: Vec<EpochNote>,
-    /// Root keys and delegated keys to drop.
-    pub remove: Vec<PublicKey>,
-    /// Keys that others hold, each limited to some classes.
-    pub delegate: Vec<ReleaseKey>,
-    /// Root keys to add.
-    pub add_root_keys: Vec<PublicKey>,
-    /// How many root keys must sign from now on.
-    pub threshold: Option<u8>,
-    /// The proof of work from now on.
-    pub stamp_bits: Option<u8>,
-    /// How the new online keys are protected. By default it is as for those that they replace.
-    pub custody: Option<Custody>,
-}
 
 /// What accepting a root did.
 #[derive(Clone, Debug)]
@@ -95,7 +71,9 @@ pub(crate) fn propose(
         };
     let (release, heartbeat) = (generate("release", RELEASE)?, generate("heartbeat", HEARTBEAT)?);
     let now = machine.store_time().map_or(now, |latest| now.min(latest));
-    let body = next_root(old, change, release.public(), heartbeat.public(), now)?;
+    let twins = if change.abandon_twins { Vec::new() } else { ledger.state.twin_roots.stranded(&ledger.trust) };
+    let release_keys = release_keys::next(&ledger, &twins, change, release.public())?;
+    let body = next_root(old, change, release_keys, heartbeat.public(), now)?;
     let mut proposal = Proposal::new(Some(&ledger.trust), body, machine.mtu)?;
     proposal.allow_for(&ledger.state.restores.found);
     if let Some(revocation) = &change.revocation {
@@ -106,9 +84,8 @@ pub(crate) fn propose(
     }
     if change.abandon_twins {
         proposal.abandon_twins();
-    } else {
-        ledger.state.twin_roots.stranded(&ledger.trust).iter().try_for_each(|branch| proposal.heal(branch))?;
     }
+    twins.iter().try_for_each(|branch| proposal.heal(branch))?;
     let mut signers = root_keys.to_vec();
     for (_, key) in keyring.0 {
         signers.extend(proposal.wants(&key)?.then_some(key));
@@ -188,7 +165,8 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
             Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
         let old_root = trust.root_at(trust.epoch() - 1).ok().filter(|_| revocation.is_some());
-        let delegated = old_root.iter().flat_map(|it| &it.release_keys).flat_map(|it| &it.classes).cloned();
+        let delegates = old_root.iter().flat_map(|it| &it.release_keys).filter(|it| it.is_delegated());
+        let delegated = delegates.flat_map(|it| &it.classes).cloned();
         let (kept, taken_back): (BTreeSet<_>, _) = delegated.partition(|class| is_delegated(trust.root(), class));
         // No delegate is left to publish these, and the operator must be able to retire one that was never heard here.
         taken_back.iter().for_each(|class| state.suspicions.note_leftover(class));
@@ -265,7 +243,7 @@ fn describe(
 fn silenced_classes(trust: &Trust) -> impl Iterator<Item = &ClassName> {
     let before = trust.epoch() - 1;
     let keys = trust.root_at(before).into_iter().flat_map(|root| &root.release_keys).zip(0..=u8::MAX);
-    keys.flat_map(move |(key, signer)| {
+    keys.filter(|(key, _)| key.is_delegated()).flat_map(move |(key, signer)| {
         key.classes.iter().filter(move |class| !trust.upholds_signer(before, signer, class.as_str()))
     })
 }
@@ -276,14 +254,14 @@ pub(crate) fn is_newly_taken_back(Ledger { state, trust, .. }: &Ledger, class: &
     let last = state.history(class).last_decided_in().unwrap_or(1);
     (last..trust.epoch()).any(|epoch| {
         let listed = trust.root_at(epoch).into_iter().flat_map(|root| &root.release_keys);
-        listed.filter(|it| it.classes.contains(class)).any(|it| !void::lists(trust, epoch + 1, it.key, class))
+        listed.filter(|it| it.delegates(class)).any(|it| !void::lists(trust, epoch + 1, it.key, class))
     })
 }
 
 /// Refuses a root whose own keys were made somewhere else, as accepting it would end publishing here.
 fn require_online_keys(machine: &Machine, root: &RootBody) -> Result<()> {
     let keyring = machine.keyring()?;
-    let own = root.release_keys.iter().filter(|listed| listed.classes.is_empty()).map(|listed| listed.key);
+    let own = root.release_keys.iter().filter(|listed| listed.holder == Holder::Issuer).map(|listed| listed.key);
     match own.chain([root.heartbeat_key]).all(|key| keyring.get(key).is_some()) {
         true => Ok(()),
         false => Err(IssuerError::NoKey { dir: machine.paths.keys(), what: "releases".into(), epoch: root.epoch }),
@@ -310,27 +288,20 @@ pub(crate) fn is_online(root: &RootBody, key: PublicKey) -> bool {
 fn next_root(
     old: &RootBody,
     change: &Change,
-    release_key: PublicKey,
+    release_keys: Vec<ReleaseKey>,
     heartbeat_key: PublicKey,
     issued: Timestamp,
 ) -> Result<RootBody> {
     if let Some(key) = change.remove.iter().find(|key| !old.root_keys.contains(key) && !is_online(old, **key)) {
         return Err(IssuerError::UnlistedKey(hex::encode(key.0)));
     }
-    if change.delegate.iter().any(|listed| listed.classes.is_empty()) {
-        return Err(IssuerError::NoClasses);
-    }
     let stays = |key: &PublicKey| !change.remove.contains(key);
-    let is_redefined = |key| change.delegate.iter().any(|listed| listed.key == key);
-    let delegated =
-        old.release_keys.iter().filter(|old| !old.classes.is_empty() && stays(&old.key) && !is_redefined(old.key));
-    let own = ReleaseKey::new(release_key, Vec::new());
     Ok(RootBody {
         epoch: old.epoch + 1,
         issued,
         threshold: change.threshold.unwrap_or(old.threshold),
         root_keys: old.root_keys.iter().copied().filter(stays).chain(change.add_root_keys.iter().copied()).collect(),
-        release_keys: [&own].into_iter().chain(delegated).chain(&change.delegate).cloned().collect(),
+        release_keys,
         heartbeat_key,
         stamp_bits: change.stamp_bits.unwrap_or(old.stamp_bits),
     })

@@ -1,6 +1,7 @@
 //! The issuer, on fake disks and a fake bucket.
 
 mod ancestry;
+mod approvers;
 mod capsules;
 mod conflicts;
 mod fixture;

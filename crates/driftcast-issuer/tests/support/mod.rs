@@ -2,6 +2,7 @@
 #![allow(dead_code, reason = "each test file uses a part")]
 
 pub mod bucket;
+pub mod panel;
 pub mod station;
 
 use std::cell::{Cell, RefCell};

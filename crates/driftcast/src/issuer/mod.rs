@@ -1,5 +1,6 @@
 //! The `driftcast issuer` commands.
 
+mod approvers;
 mod departure;
 mod export;
 mod init;
@@ -23,6 +24,8 @@ use driftcast_issuer::keys::{Custody, Key};
 use driftcast_issuer::{Issuer, IssuerError, keys};
 use driftcast_store::{Disk, RealDisk};
 
+pub use self::approvers::{ApproveArgs, PanelCommand};
+
 #[derive(Debug, Subcommand)]
 pub enum Command {
     /// Start a new fleet: make its keys, and the trust.json to hand to devices
@@ -33,6 +36,8 @@ pub enum Command {
     Rollback(publish::RollbackArgs),
     /// End a class: devices remove its bundle, and free its slot and storage
     Retire(publish::RetireArgs),
+    /// Publish a release that was proposed with --propose, once its approvers have signed it
+    Submit(publish::SubmitArgs),
     /// Accept the outcome of a conflict between decisions for a class, as `status` shows it
     Settle(publish::SettleArgs),
     /// Send what is published, and a heartbeat every minute, until stopped
@@ -47,7 +52,7 @@ pub enum Command {
     Rotate(roots::RotateArgs),
     /// Rotate after a theft, sign again only what is trusted, and name the classes that may hold a thief's release
     Revoke(roots::RevokeArgs),
-    /// Make a secret key for a root holder or a delegate, and print its public key
+    /// Make a secret key for a root holder, a delegate or an approver, and print its public key
     Keygen(init::KeygenArgs),
     /// Show a proposed root, and sign it with root keys; needs no issuer directory
     Sign(roots::SignArgs),
@@ -68,6 +73,7 @@ impl Command {
             Self::Publish(args) => args.run(),
             Self::Rollback(args) => args.run(),
             Self::Retire(args) => args.run(),
+            Self::Submit(args) => args.run(),
             Self::Settle(args) => args.run(),
             Self::Run(args) => args.run(),
             Self::Log(args) => args.run(),
@@ -204,6 +210,10 @@ fn entropy() -> [u8; 32] {
 
 fn public_key(text: &str) -> Result<PublicKey, String> {
     hex::FromHex::from_hex(text).map(PublicKey).map_err(|_| "a public key is 64 hexadecimal digits".into())
+}
+
+fn class_list(text: &str) -> Result<Vec<ClassName>, String> {
+    text.split(',').map(str::parse).collect::<Result<_, _>>().map_err(|error| format!("{error}"))
 }
 
 fn can_publish(root: &RootBody, keys: &[Key]) -> bool {

@@ -9,8 +9,11 @@ use anyhow::{Context, Result};
 use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
-use driftcast_issuer::{Content, Decision, DecisionName, Follows, Issuer, Memory, Record, Stage, Start, advice};
+use driftcast_issuer::{
+    Content, Decision, DecisionName, Follows, Issuer, Memory, Publication, Record, Stage, Start, advice,
+};
 
+use super::approvers::ProposalFile;
 use super::{Reach, departure, list, now, run, status};
 use crate::cli::BEGAN;
 use crate::files;
@@ -39,6 +42,10 @@ struct DecisionArgs {
     #[arg(long)]
     dry_run: bool,
 
+    /// For a class that needs approvers: write the release to this file for `driftcast approve`, and publish nothing yet
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["dry_run", "json"])]
+    propose: Option<PathBuf>,
+
     /// If this issuer was restored, make the release urgent, so that it also replaces an urgent one that was forgotten
     #[arg(long, conflicts_with = "dry_run")]
     unheard: bool,
@@ -54,7 +61,8 @@ struct DecisionArgs {
 
 impl DecisionArgs {
     /// Notes what the class holds before `content` is called, since reading and checking a bundle may take long.
-    fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Record> {
+    /// A proposal has no record yet.
+    fn decide(&self, issuer: &Issuer, content: impl FnOnce() -> Result<Content>) -> Result<Option<Record>> {
         // A release that was dated after a slow store's answer would look younger than it is.
         let now = Timestamp(now().0.saturating_sub(BEGAN.elapsed().as_millis() as u64 / 10));
         let start = (!self.dry_run).then(|| issuer.begin_at(&self.class, *BEGAN)).transpose()?;
@@ -76,36 +84,24 @@ impl DecisionArgs {
                 eprintln!("{}...", doing(stage));
             }
         };
-        let Some(start) = start else { return Ok(issuer.rehearse(&self.class, &decision, &progress)?) };
-        let publication = issuer.decide(start, &decision, &progress)?;
-        wait_for_clock(publication.record.version);
-        match publication.follows {
-            Follows::Own => {}
-            Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
-            Follows::Conflict(conflict) => {
-                eprintln!("note: this settles a conflict: {}", status::contenders(&conflict))
-            }
-            Follows::Unknown => eprintln!(
-                "note: this issuer was restored, so check that the bundle includes whatever it has forgotten of {}",
-                self.class
-            ),
+        if let Some(path) = &self.propose {
+            let proposal = issuer.propose_release(&self.class, &decision, &progress)?;
+            ProposalFile::at(path).create(&proposal)?;
+            let (release, file) = (proposal.release(), path.display());
+            let (version, threshold) = (release.version, release.panel().threshold);
+            writeln!(stdout(), "proposed {} version {version}\n  sha256  {}", self.class, hex::encode(release.sha256))?;
+            writeln!(
+                stdout(),
+                "have {threshold} approvers run `driftcast approve {file} --key KEY`, then run `driftcast issuer submit`"
+            )?;
+            return Ok(None);
         }
-        if let Some(trouble) = publication.trouble {
-            eprintln!("warning: the release stands, but the issuer's files could not be tidied: {trouble}");
-        }
-        run::warn_if_outdated(issuer);
-        Ok(publication.record)
+        let Some(start) = start else { return Ok(Some(issuer.rehearse(&self.class, &decision, &progress)?)) };
+        Ok(Some(announce(issuer, issuer.decide(start, &decision, &progress)?)))
     }
 
-    /// Prints the record even if the release then fails to leave this machine, since it is saved all the same.
-    fn report(&self, issuer: &Issuer, record: &Record) -> Result<()> {
-        let text = if self.json { serde_json::to_string(record)? } else { summary(record, self.dry_run) };
-        record.memory.and_then(memory_warning).inspect(|warning| eprintln!("warning: {warning}"));
-        writeln!(stdout(), "{text}")?;
-        if self.reach.without_store && !self.dry_run && issuer.shared_address().is_some() {
-            departure::wait_for_neighbour(issuer, record)?;
-        }
-        Ok(())
+    fn report(&self, issuer: &Issuer, record: &Option<Record>) -> Result<()> {
+        record.iter().try_for_each(|record| report(issuer, record, self.json, self.dry_run))
     }
 
     fn run(&self, content: Content) -> Result<()> {
@@ -148,6 +144,38 @@ impl RetireArgs {
         let Some(file) = &self.empty_bundle else { return self.decision.run(Content::Nothing) };
         let empty = files::read(file, MAX_BUNDLE_BYTES).with_context(|| format!("empty bundle {}", file.display()))?;
         self.decision.run(Content::EmptyForOpa(empty.into()))
+    }
+}
+
+#[derive(Debug, Args)]
+pub struct SubmitArgs {
+    #[command(flatten)]
+    reach: Reach,
+
+    /// The proposal, as its last approver left it
+    proposal: PathBuf,
+
+    /// Wait until the file has all of its approvals, as in a folder that the approvers share
+    #[arg(long)]
+    wait: bool,
+
+    /// Print JSON, for programs
+    #[arg(long)]
+    json: bool,
+}
+
+impl SubmitArgs {
+    pub fn run(self) -> Result<()> {
+        self.reach.with_issuer(|issuer| {
+            let mut file = ProposalFile::at(&self.proposal);
+            let mut proposal = file.read()?;
+            while self.wait && proposal.approved().is_err() {
+                proposal = file.next_copy_of(&proposal);
+            }
+            let record = announce(issuer, issuer.submit(file.named(proposal.approved())?)?);
+            eprintln!("approved by {}", proposal.approvers().join(", "));
+            report(issuer, &record, self.json, false)
+        })
     }
 }
 
@@ -239,7 +267,7 @@ impl PublishArgs {
         }
         // The release is out by now, so an earlier bundle that cannot be read is no failure.
         if self.decision.was_compared.get()
-            && advice::is_large(record.patch_bytes.unwrap_or(record.whole_bytes))
+            && record.iter().any(|record| advice::is_large(record.patch_bytes.unwrap_or(record.whole_bytes)))
             && let Some(Ok(old)) = previous.map(|version| issuer.bundle(class, Some(version)))
         {
             eprintln!("note: this change is large because {}", advice::why_large(&old, &bundle));
@@ -259,6 +287,38 @@ impl PublishArgs {
         anyhow::ensure!(fits, "its content has more than the limit of {MAX_BUNDLE_BYTES} bytes");
         Ok(content)
     }
+}
+
+/// Tells the operator what a publication has replaced.
+fn announce(issuer: &Issuer, publication: Publication) -> Record {
+    wait_for_clock(publication.record.version);
+    match publication.follows {
+        Follows::Own => {}
+        Follows::Heard(version) => eprintln!("note: this replaces version {version}, which was signed elsewhere"),
+        Follows::Conflict(conflict) => {
+            eprintln!("note: this settles a conflict: {}", status::contenders(&conflict))
+        }
+        Follows::Unknown => eprintln!(
+            "note: this issuer was restored, so check that the bundle includes whatever it has forgotten of {}",
+            publication.release.class
+        ),
+    }
+    if let Some(trouble) = publication.trouble {
+        eprintln!("warning: the release stands, but the issuer's files could not be tidied: {trouble}");
+    }
+    run::warn_if_outdated(issuer);
+    publication.record
+}
+
+/// Prints the record even if the release then fails to leave this machine, since it is saved all the same.
+fn report(issuer: &Issuer, record: &Record, is_json: bool, is_dry_run: bool) -> Result<()> {
+    let text = if is_json { serde_json::to_string(record)? } else { summary(record, is_dry_run) };
+    record.memory.and_then(memory_warning).inspect(|warning| eprintln!("warning: {warning}"));
+    writeln!(stdout(), "{text}")?;
+    if issuer.is_without_store() && !is_dry_run {
+        departure::wait_for_neighbour(issuer, record)?;
+    }
+    Ok(())
 }
 
 fn doing(stage: Stage) -> &'static str {

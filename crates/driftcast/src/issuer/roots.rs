@@ -5,14 +5,16 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use driftcast_core::ClassName;
 use driftcast_core::statement::{PublicKey, ReleaseKey, RootBody};
 use driftcast_issuer::{
     Candidate, Change, DecisionName, EpochNote, Fate, Issuer, IssuerError, Proposal, Revocation, Rotation, keys,
 };
 use driftcast_store::RealDisk;
 
+use super::approvers::panel_key;
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, Place, Reach, entropy, list, now, public_key, read_keys, run};
+use super::{CustodyArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys, run};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -31,7 +33,19 @@ pub struct RotateArgs {
     #[arg(long, value_name = "PUBLIC_KEY=CLASS,...", value_parser = delegation)]
     delegate: Vec<ReleaseKey>,
 
-    /// Drop a root key or a delegated key; may be repeated
+    /// Let only the approvers in a panel's file sign some classes; may be repeated
+    #[arg(long, value_name = "FILE=CLASS,...", value_parser = panel_key)]
+    panel: Vec<ReleaseKey>,
+
+    /// In a fleet that has had a panel, let the release key sign these classes too
+    #[arg(long, value_name = "CLASS,...", value_delimiter = ',')]
+    allow_class: Vec<ClassName>,
+
+    /// Let the release key sign every class again, once no panel is left
+    #[arg(long)]
+    allow_all_classes: bool,
+
+    /// Drop a root key, a delegated key or a panel's key; may be repeated
     #[arg(long, value_name = "PUBLIC_KEY", value_parser = public_key)]
     remove: Vec<PublicKey>,
 
@@ -77,7 +91,9 @@ impl RotateArgs {
             abandon_twins: self.abandon_twin,
             custody: self.custody.clone().chosen(),
             remove: remove.into(),
-            delegate: self.delegate.clone(),
+            delegate: [&self.delegate[..], &self.panel].concat(),
+            allow_classes: self.allow_class.clone(),
+            allow_all_classes: self.allow_all_classes,
             add_root_keys: self.add_root_key.clone(),
             threshold: self.new_threshold,
             stamp_bits: self.new_stamp_bits,
@@ -223,6 +239,8 @@ fn show(candidates: &[Candidate]) -> Result<()> {
             Fate::MadeHere => "trusted, since it was made here".into(),
             Fate::Named => "trusted, as you said".into(),
             Fate::Delegated => "a delegate's, which stands as long as its key does".into(),
+            Fate::Approved => "a panel's, which stands as long as its key does".into(),
+            Fate::NeedsApproval => "left disputed, since only approvers may sign it again".into(),
             Fate::Untrusted => format!("not trusted, since a thief could have put it in the log. {}", remedy()),
             Fate::Ambiguous => format!("not trusted, since your --trust fits another decision too. {}", remedy()),
             Fate::Overtaken => "left disputed without --overrule, since a release from elsewhere beats it".into(),
@@ -315,8 +333,17 @@ fn accept(issuer: &Issuer, proposal: &Proposal, unheard: bool) -> Result<()> {
     for record in &rotation.resigned {
         writeln!(out, "signed {} again, as version {}", record.class, record.version)?;
     }
-    if !rotation.left_behind.is_empty() {
-        let classes = list(&rotation.left_behind);
+    let has_panel = |class: &ClassName| rotation.trust.root().panel_of(class).is_some();
+    let (unapproved, left_behind): (Vec<_>, Vec<_>) = rotation.left_behind.iter().cloned().partition(has_panel);
+    if !unapproved.is_empty() {
+        let classes = list(&unapproved);
+        writeln!(
+            out,
+            "publish these again with --propose, as no device can get them until their panel signs: {classes}"
+        )?;
+    }
+    if !left_behind.is_empty() {
+        let classes = list(&left_behind);
         writeln!(out, "publish these again, as their newest releases may not be held here: {classes}")?;
     }
     writeln!(out, "give {} to new devices", issuer.paths().trust().display())?;
@@ -405,6 +432,5 @@ pub(super) fn ask_for_signatures(proposal: &Proposal, path: &Path) -> Result<()>
 
 fn delegation(text: &str) -> Result<ReleaseKey, String> {
     let (key, classes) = text.split_once('=').ok_or("give a public key, `=`, and classes separated by commas")?;
-    let classes = classes.split(',').map(str::parse).collect::<Result<_, _>>().map_err(|error| format!("{error}"))?;
-    Ok(ReleaseKey::new(public_key(key)?, classes))
+    Ok(ReleaseKey::new(public_key(key)?, class_list(classes)?))
 }

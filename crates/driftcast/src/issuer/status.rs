@@ -10,6 +10,7 @@ use driftcast_core::statement::RootBody;
 use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Losses, Proposal, Standing, Status};
 use driftcast_store::RealDisk;
 
+use super::approvers::describe_panel;
 use super::{Reach, can_publish, date, held_keys, list, run};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{IssuerReport, Report};
@@ -186,7 +187,19 @@ pub(super) fn alarms(status: &Status) -> Vec<String> {
     });
     let stranded = status.stranded_epochs.iter().map(|epoch| describe_stranded(*epoch));
     let apart = status.is_apart.then(|| IssuerError::Apart.to_string());
-    apart.into_iter().chain(twins).chain(stranded).chain(classes).chain(describe_theft(status)).collect()
+    let unguarded = status.trust.has_lost_panels().then(|| {
+        "an earlier program made the last root, so one key can sign the classes that need approvers. Run `driftcast \
+         issuer rotate` with this one"
+            .to_owned()
+    });
+    apart
+        .into_iter()
+        .chain(unguarded)
+        .chain(twins)
+        .chain(stranded)
+        .chain(classes)
+        .chain(describe_theft(status))
+        .collect()
 }
 
 fn describe_unrecorded(daemon: IssuerReport) -> String {
@@ -349,7 +362,10 @@ pub(super) fn describe_root(root: &RootBody) -> String {
     lines.extend(root.root_keys.iter().map(|key| format!("  root       {}", hex::encode(key.0))));
     lines.extend(root.release_keys.iter().map(|listed| {
         let classes = if listed.classes.is_empty() { "all classes".into() } else { list(&listed.classes) };
-        format!("  release    {}  {classes}", hex::encode(listed.key.0))
+        match listed.panel() {
+            Some(panel) => format!("  panel      {}  {classes}: {}", hex::encode(listed.key.0), describe_panel(panel)),
+            None => format!("  release    {}  {classes}", hex::encode(listed.key.0)),
+        }
     }));
     lines.push(format!("  heartbeat  {}", hex::encode(root.heartbeat_key.0)));
     lines.join("\n")

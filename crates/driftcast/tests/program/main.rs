@@ -1,5 +1,6 @@
 //! The program, run as its users run it.
 
+mod approvers;
 mod bucket;
 #[path = "../../../../fuzz/checks/mod.rs"]
 mod checks;

@@ -48,6 +48,11 @@ fn no_edited_statement_verifies_and_no_signed_one_blocks_the_next_root() {
 }
 
 #[test]
+fn no_edit_changes_a_panels_key_or_what_its_approvers_have_signed() {
+    holds("approvals", checks::approvals);
+}
+
+#[test]
 fn no_parcel_activates_unsigned_bytes_or_an_older_version() {
     holds("parcels", checks::parcels);
 }

@@ -1,0 +1,224 @@
+//! A release on its way round the approvers, as one file that each can check offline.
+//!
+//! The proposer is not trusted. The roots vouch for themselves, since the signature covers the fleet's id, which is a hash
+//! of the first. Both bundles are rebuilt from their payloads as on a device, and must match the signed hashes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftcast_format::payload::PayloadSpec;
+use driftcast_format::statement::{Approval, MAX_SEGMENTS, Release, Statement, Trust, Unapproved, Unstamped};
+use driftcast_format::{Bytes, Version, sha256};
+use frost_ed25519::round1::SigningCommitments;
+use frost_ed25519::round2::SignatureShare;
+use serde::{Deserialize, Serialize};
+
+use super::armour::{self, decode, encode};
+use super::{ApprovalError, Result};
+use crate::build;
+
+/// The limit on a proposal's file. It has room for two versions of the largest bundle, if neither can be compressed.
+pub const MAX_PROPOSAL_FILE_BYTES: u64 = 400_000_000;
+/// The limit on all of it but the payloads. It has room for thousands of roots.
+const MAX_TERMS_BYTES: usize = 8_000_000;
+const MAX_PAYLOADS: usize = 2 * (MAX_SEGMENTS + 1);
+const LABEL: &str = "DRIFTCAST PROPOSAL";
+
+/// A proposed release, whose claims have been checked as far as the file alone allows.
+#[derive(Clone, Debug)]
+pub struct ReleaseProposal {
+    pub(crate) terms: Terms,
+    pub(crate) payloads: Vec<Payload>,
+    pub(super) tally: Tally,
+    trust: Trust,
+    release: Unapproved,
+    bundle: Bytes,
+    present: Option<Present>,
+}
+
+/// The release that a proposal replaces.
+#[derive(Clone, Debug)]
+pub struct Present {
+    /// Its statement, which the fleet's keys have signed.
+    pub release: Release,
+    /// Its bundle, unless the issuer has lost that.
+    pub bundle: Option<Bytes>,
+}
+
+/// What the proposer says.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    pub roots: Vec<Statement>,
+    pub mtu: usize,
+    pub body: Vec<u8>,
+    pub note: String,
+    pub present: Option<Statement>,
+    /// The issuer's restores that the release allows for. Only the issuer reads this and what follows.
+    pub restores: BTreeSet<u64>,
+    pub is_rollback: bool,
+    pub patch_bytes: Option<u64>,
+    pub memory: build::Memory,
+}
+
+/// A payload of the present release or of the proposed one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Payload {
+    pub bytes: Bytes,
+    /// Only a payload that the issuer has yet to save has one.
+    pub merkle_cap: Option<Bytes>,
+}
+
+/// What the approvers have added.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Tally {
+    /// By the approvers' places. There are never more than the threshold.
+    pub parts: BTreeMap<u8, Part>,
+    pub signature: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Part {
+    pub approval: Approval,
+    pub commitments: SigningCommitments,
+    /// It can be made only once every signer has committed, and fits only those commitments.
+    pub signature: Option<SignatureShare>,
+}
+
+/// A proposal that its panel has signed.
+pub struct Approved<'a> {
+    pub(crate) proposal: &'a ReleaseProposal,
+    pub(crate) statement: Unstamped,
+    pub(crate) approvals: Vec<Approval>,
+}
+
+/// Payloads by their hashes.
+struct Carried(Vec<([u8; 32], Bytes)>);
+
+impl build::Shelf for Carried {
+    fn payload(&self, spec: &PayloadSpec) -> Option<Bytes> {
+        self.0.iter().find(|(hash, _)| spec.matches(hash)).map(|(_, bytes)| bytes.clone())
+    }
+
+    fn bundle(&self, _: &[u8; 32]) -> Option<Bytes> {
+        None
+    }
+
+    fn has_answered(&self) -> bool {
+        true
+    }
+}
+
+impl ReleaseProposal {
+    pub(crate) fn new(terms: Terms, payloads: Vec<Payload>) -> Result<Self> {
+        let trust = Trust::from_roots(terms.roots.clone())?;
+        let release = Unapproved::new(&terms.body, &trust, terms.mtu)?;
+        require(release.repeats.is_none() && release.lineage.restates.is_none(), "it passes for an earlier decision")?;
+        let carried = Carried(payloads.iter().map(|it| (sha256(&it.bytes), it.bytes.clone())).collect());
+        let bundle = build::bundle_of(&release, &carried);
+        let bundle = bundle.ok_or(ApprovalError::False("its payloads do not give the bundle that would be signed"))?;
+        let present = terms.present.as_ref().map(|statement| trust.verify_release(statement)).transpose()?;
+        if let Some(present) = &present {
+            let is_named = release.lineage.replaces.iter().flatten().any(|id| *id >= present.place().id());
+            let follows = present.class == release.class && release.may_follow(present);
+            require(
+                is_named && follows && release.urgent >= present.urgent,
+                "it does not follow the version that it shows",
+            )?;
+        }
+        let present = present.map(|release| Present { bundle: build::bundle_of(&release, &carried), release });
+        Ok(Self { terms, payloads, tally: Tally::default(), trust, release, bundle, present })
+    }
+
+    /// Reads and checks what [`Self::to_text`] wrote.
+    pub fn from_text(text: &str) -> Result<Self> {
+        let body = armour::unwrap(LABEL, text)?;
+        let (head, payloads): (&[u8], [Option<Payload>; MAX_PAYLOADS]) = decode(&body)?;
+        require(head.len() <= MAX_TERMS_BYTES, "it has over 8 MB besides its payloads")?;
+        let (terms, tally): (Terms, Tally) = decode(head)?;
+        let proposal = Self { tally, ..Self::new(terms, payloads.into_iter().flatten().collect())? };
+        let Self { release, tally, .. } = &proposal;
+        require(tally.parts.len() <= release.panel().threshold.into(), "it has more approvals than it needs")?;
+        for (place, Part { approval, .. }) in &tally.parts {
+            let is_right = approval.place == *place && release.check(proposal.note(), approval).is_ok();
+            require(is_right, "an approval in it is of another release, or of another note")?;
+        }
+        require(tally.signature.is_none() || proposal.approved().is_ok(), "the panel's signature on it is wrong")?;
+        Ok(proposal)
+    }
+
+    /// The file's text.
+    pub fn to_text(&self) -> String {
+        let payloads: [_; MAX_PAYLOADS] = std::array::from_fn(|place| self.payloads.get(place));
+        let body = encode(&(encode(&(&self.terms, &self.tally)), payloads));
+        armour::wrap(LABEL, "To see what this proposes, run: driftcast approve THIS_FILE", &body)
+    }
+
+    /// The fleet's roots.
+    pub fn trust(&self) -> &Trust {
+        &self.trust
+    }
+
+    /// What would be signed.
+    pub fn release(&self) -> &Unapproved {
+        &self.release
+    }
+
+    /// What devices would activate.
+    pub fn bundle(&self) -> &Bytes {
+        &self.bundle
+    }
+
+    /// The proposer's note for the log, which each approver signs too. It may be empty.
+    pub fn note(&self) -> &str {
+        &self.terms.note
+    }
+
+    /// `None` if the proposer knows of no release of the class.
+    pub fn present(&self) -> Option<&Present> {
+        self.present.as_ref()
+    }
+
+    /// Whether devices would treat it as a revocation, which may replace any other.
+    pub fn is_urgent(&self) -> bool {
+        self.release.urgent > self.present().map_or(Version::NONE, |present| present.release.urgent)
+    }
+
+    /// The decisions that it replaces besides the [present](Self::present) one, as after a conflict.
+    pub fn also_replaces(&self) -> Vec<Version> {
+        let shown = self.present().map(|present| present.release.place().id());
+        self.release.lineage.replaces.iter().flatten().filter(|id| Some(**id) != shown).map(|id| id.version).collect()
+    }
+
+    /// Whether the two differ at most in what approvers have added.
+    pub fn is_like(&self, other: &Self) -> bool {
+        self.terms == other.terms
+    }
+
+    /// The names of those who have approved it so far.
+    pub fn approvers(&self) -> Vec<String> {
+        self.release.panel().names(self.tally.parts.keys().copied())
+    }
+
+    /// Those of them to whom the file has yet to come back.
+    pub fn awaited(&self) -> Vec<String> {
+        let unsigned = self.tally.parts.iter().filter(|(_, part)| part.signature.is_none());
+        self.release.panel().names(unsigned.map(|(place, _)| *place))
+    }
+
+    /// Drops every approval, so that other approvers can sign.
+    pub fn restart(&mut self) {
+        self.tally = Tally::default();
+    }
+
+    /// It fails until enough approvers have signed.
+    pub fn approved(&self) -> Result<Approved<'_>> {
+        let (Tally { parts, signature }, need) = (&self.tally, self.release.panel().threshold);
+        let have = parts.len() - self.awaited().len();
+        let signature = signature.as_ref().and_then(|bytes| bytes.as_array()).filter(|_| have == usize::from(need));
+        let statement = self.release.signed(signature.ok_or(ApprovalError::NotApproved { have, need })?)?;
+        Ok(Approved { proposal: self, statement, approvals: parts.values().map(|it| it.approval.clone()).collect() })
+    }
+}
+
+fn require(holds: bool, otherwise: &'static str) -> Result<()> {
+    if holds { Ok(()) } else { Err(ApprovalError::False(otherwise)) }
+}

@@ -1,0 +1,126 @@
+//! Deciding a class that a panel must approve. Proposing writes nothing, so waiting holds nothing up. Submitting commits
+//! the release only if it still replaces all that the class has.
+
+use driftcast_format::statement::Release;
+use driftcast_format::{Bytes, ClassName, sha256};
+
+use super::{Content, Decision, Publication, routine};
+use crate::approval::{ApprovalError, Approved, Payload, ReleaseProposal, Terms};
+use crate::build::stage::Stage;
+use crate::build::{Added, Shelf as _};
+use crate::history::{History, Mark, Source};
+use crate::replica::ledger::Ledger;
+use crate::replica::log::Record;
+use crate::replica::machine::Machine;
+use crate::replica::shelf::{Shelf, payload_names};
+use crate::replica::state::Entry;
+use crate::replica::void;
+use crate::stamp::stamp;
+use crate::{IssuerError, Result};
+
+pub(crate) fn propose(
+    machine: &Machine,
+    class: &ClassName,
+    decision: &Decision,
+    note: &str,
+    progress: &dyn Fn(Stage),
+) -> std::result::Result<ReleaseProposal, ApprovalError> {
+    let (ledger, signer) = super::admit_now(machine, machine.read()?, class)?;
+    if ledger.trust.root().panel_of(class).is_none() {
+        return Err(IssuerError::NoPanel(class.clone()).into());
+    }
+    let now = machine.store_time().map_or(decision.now, |latest| decision.now.min(latest));
+    let plan = super::plan(machine, &ledger, class, signer, decision, now, machine.surely_past(now))?;
+    let shelf = Shelf::open(&machine.stores, &plan.trust, class, plan.entry.as_ref())?;
+    let (body, _, built) = super::build(machine, &plan, &shelf, &decision.content, progress)?;
+    let present = ledger.winner(class).or(ledger.own(class).map(|(_, own)| own));
+
+    let mut kept: Vec<_> = body.payloads().chain(present.iter().flat_map(|it| it.payloads())).collect();
+    kept.retain(|spec| built.added.iter().all(|(added, _)| added.id != spec.id));
+    kept.sort_by_key(|spec| spec.id);
+    kept.dedup();
+    let kept = kept.into_iter().filter_map(|spec| Some(Payload { bytes: shelf.payload(spec)?, merkle_cap: None }));
+    let added = built.added.into_iter().map(|(_, [bytes, cap])| Payload { bytes, merkle_cap: Some(cap) });
+    let payloads = kept.chain(added).collect();
+    shelf.check()?;
+    let terms = Terms {
+        roots: ledger.trust.roots().into(),
+        mtu: machine.mtu,
+        body: body.to_bytes(),
+        note: note.into(),
+        present: present.map(|present| present.statement().clone()),
+        restores: ledger.state.restores.found.clone(),
+        is_rollback: matches!(decision.content, Content::Earlier(_) | Content::Named(_)),
+        patch_bytes: built.patch_bytes,
+        memory: built.memory,
+    };
+    ReleaseProposal::new(terms, payloads)
+}
+
+pub(crate) fn submit(
+    machine: &Machine,
+    Approved { proposal, statement, approvals }: Approved<'_>,
+) -> Result<Publication> {
+    let (trust, terms) = (proposal.trust(), &proposal.terms);
+    let release = trust.verify_release(&stamp(statement, trust.root().stamp_bits)?)?;
+    trust.approvers(&release, proposal.note(), &approvals)?;
+    let (class, mark, mut made) = (&release.class, Mark::from(&*release), None::<Publication>);
+    let record = Record::new(&release, terms.patch_bytes, proposal.release().panel_key(), machine.name.as_deref());
+    let record = Record { memory: Some(terms.memory), ..record };
+    let publication = machine.transact_with_floor(|state| {
+        let ledger = machine.verify(state.clone())?;
+        let (release, record, follows) = (release.clone(), record.clone(), super::follows(&ledger, class));
+        let publication = made.get_or_insert(Publication { release, record, follows, trouble: None });
+        if state.history(class).marks.get(&mark) == Some(&Source::Log) {
+            return Ok(publication.clone());
+        }
+        let release = &publication.release;
+        check(machine, &ledger, proposal, release)?;
+        let own = ledger.own(class).map(|(entry, _)| entry);
+        let rivals: Vec<_> = state.stocked(class).filter(|entry| Some(*entry) != own).cloned().collect();
+        let shelf = Shelf::open(&machine.stores, &ledger.trust, class, own)?.with_all_of(&ledger.trust, &rivals)?;
+        let files = shelf.add(release, proposal.bundle(), &unsaved(proposal, &shelf))?;
+        state.classes.entry(class.clone()).or_default().add(Entry::new(release, files), Source::Log);
+        state.restores.note_publication(class);
+        state.log.add(publication.record.clone(), Some(release.statement()));
+        Ok(publication.clone())
+    })?;
+    Ok(super::tidied(machine, publication))
+}
+
+/// A rotation that keeps the panel does not make a proposal stale, and nor does whatever a revoked key goes on signing.
+fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release: &Release) -> Result<()> {
+    let (class, mark, restores) = (&release.class, Mark::from(&**release), &ledger.state.restores);
+    let stale = |cause| Err(IssuerError::StaleRelease { class: class.clone(), cause });
+    if !ledger.trust.continues(proposal.trust()) {
+        return stale("it is for another fleet, or for a root that this issuer lacks");
+    }
+    if !ledger.trust.upholds(release) {
+        return stale("a new root has changed its panel or raised the proof of work");
+    }
+    let is_replaced = |history: &History| {
+        history.is_replaced_by(&mark) && history.marks.keys().all(|earlier| mark.may_follow(earlier))
+    };
+    if !is_replaced(ledger.state.history(class)) && !is_replaced(&void::history_without(ledger, class)) {
+        return stale("the class has been decided again since it was proposed, and this would undo that");
+    }
+    if restores.may_lack_release(class) && !proposal.terms.restores.is_superset(&restores.found) {
+        return stale(
+            "this issuer was restored or rebuilt since it was proposed, and may have forgotten a later decision",
+        );
+    }
+    let signer = super::admit(machine, ledger, class)?;
+    let content = if release.retires { Content::Nothing } else { Content::Bundle(proposal.bundle().clone()) };
+    if mark.is_urgent() { Ok(()) } else { routine::check(machine, ledger, class, signer, &content) }
+}
+
+/// The proposed release's payloads that `shelf` lacks. A receiver can do without the Merkle cap of one.
+fn unsaved(proposal: &ReleaseProposal, shelf: &Shelf<'_>) -> Vec<Added> {
+    let added = |Payload { bytes, merkle_cap }: &Payload| {
+        let hash = sha256(bytes);
+        let spec = proposal.release().payloads().find(|spec| spec.matches(&hash))?;
+        let cap = merkle_cap.clone().or(shelf.locate(&payload_names(spec)[0]).is_none().then(Bytes::new))?;
+        Some((*spec, [bytes.clone(), cap]))
+    };
+    proposal.payloads.iter().filter_map(added).collect()
+}

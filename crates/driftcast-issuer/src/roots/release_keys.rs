@@ -1,0 +1,72 @@
+//! Which keys a new root lets sign which classes.
+//!
+//! No device lets a key sign "every class but one". So with a fleet's first panel the issuer's own key gets a list of
+//! classes. Each root hands that list on, and only the root holders' express word adds a panel's class to it.
+
+use std::collections::BTreeSet;
+
+use driftcast_format::statement::{Holder, PublicKey, ReleaseKey, RootBody, Trust};
+use driftcast_format::{ClassName, MAX_CLASSES};
+
+use super::change::Change;
+use crate::replica::ledger::Ledger;
+use crate::{IssuerError, Result};
+
+/// An empty list would allow every class, so a key that has no class is given this one.
+const PLACEHOLDER: &str = "unused";
+
+/// The issuer's `own` key comes first. A rebuilt issuer may have forgotten a panel, so those of `twins` count too.
+pub(super) fn next(ledger: &Ledger, twins: &[Trust], change: &Change, own: PublicKey) -> Result<Vec<ReleaseKey>> {
+    if change.delegate.iter().any(|listed| listed.classes.is_empty()) {
+        return Err(IssuerError::NoClasses);
+    }
+    let others = others(&ledger.trust, twins, change);
+    let approved: BTreeSet<_> = others.iter().filter(|it| it.panel().is_some()).flat_map(|it| &it.classes).collect();
+    let delegated = others.iter().filter(|it| it.is_delegated()).flat_map(|it| &it.classes);
+    let added: BTreeSet<_> = delegated.chain(&change.allow_classes).collect();
+    if let Some(class) = approved.iter().find(|class| change.allow_all_classes || added.contains(**class)) {
+        return Err(IssuerError::BesidePanel((*class).clone()));
+    }
+    let listed = [&ledger.trust].into_iter().chain(twins).find_map(|trust| own_classes(trust.root()));
+    if change.allow_all_classes || (listed.is_none() && approved.is_empty()) {
+        return Ok([vec![ReleaseKey::new(own, Vec::new())], others].concat());
+    }
+    let known = listed.unwrap_or_else(|| {
+        let delegated = ledger.trust.root().release_keys.iter().flat_map(|it| &it.classes);
+        ledger.classes.keys().chain(&ledger.state.suspicions.leftovers).chain(delegated).collect()
+    });
+    let mut classes: Vec<_> = (&(&known | &added) - &approved).into_iter().cloned().collect();
+    classes.extend(PLACEHOLDER.parse().ok().filter(|_| classes.is_empty()));
+    let entry = |classes: &[ClassName]| ReleaseKey { key: own, classes: classes.into(), holder: Holder::Issuer };
+    Ok(classes.chunks(MAX_CLASSES).map(entry).chain(others).collect())
+}
+
+/// `None` if the issuer's key may sign every class.
+fn own_classes(root: &RootBody) -> Option<BTreeSet<&ClassName>> {
+    let own = root.release_keys.iter().filter(|listed| listed.holder == Holder::Issuer);
+    Some(own.flat_map(|listed| &listed.classes).collect::<BTreeSet<_>>()).filter(|classes| !classes.is_empty())
+}
+
+/// The delegates and the panels. A panel that is named for a class takes it from any other panel.
+fn others(trust: &Trust, twins: &[Trust], change: &Change) -> Vec<ReleaseKey> {
+    let ever = || (1..=trust.epoch()).filter_map(|epoch| trust.root_at(epoch).ok()).flat_map(|it| &it.release_keys);
+    let is_forgotten = |listed: &&ReleaseKey| listed.panel().is_some() && ever().all(|own| own.key != listed.key);
+    let forgotten = twins.iter().flat_map(|twin| &twin.root().release_keys).filter(is_forgotten);
+    let stays = |old: &&ReleaseKey| {
+        let is_redefined = change.delegate.iter().any(|listed| listed.key == old.key);
+        old.holder != Holder::Issuer && !change.remove.contains(&old.key) && !is_redefined
+    };
+    let mut present = trust.root().release_keys.clone();
+    for listed in present.iter_mut().filter(|_| trust.has_lost_panels()) {
+        listed.holder = trust.first_holder(listed).clone();
+    }
+    let mut others = Vec::<ReleaseKey>::new();
+    for listed in forgotten.chain(&present).filter(stays).chain(&change.delegate) {
+        for earlier in others.iter_mut().filter(|earlier| earlier.panel().and(listed.panel()).is_some()) {
+            earlier.classes.retain(|class| !listed.allows(class));
+        }
+        others.push(listed.clone());
+    }
+    others.retain(|listed| !listed.classes.is_empty());
+    others
+}

@@ -1,0 +1,5 @@
+//! Classes that need several people.
+
+mod proposals;
+mod roots;
+mod signing;
