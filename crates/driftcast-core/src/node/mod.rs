@@ -242,6 +242,12 @@ impl Node {
         self.link(link)?.send_at()
     }
 
+    /// The mean gap between the link's beacons, while the device is alone there and no budget can hold them back.
+    #[cfg(feature = "lab")]
+    pub fn beacon_gap_us(&self, link: LinkId) -> Option<u64> {
+        self.link(link)?.beacon_gap_us()
+    }
+
     /// Replaces `out` with the next frame, if one is due, and says what it is for. Call it when the link can take a
     /// frame, since a frame goes stale while it waits. It may also queue jobs.
     pub fn poll_frame(&mut self, now: Now, link: LinkId, out: &mut Vec<u8>) -> Option<Traffic> {

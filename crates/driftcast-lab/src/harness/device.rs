@@ -7,6 +7,7 @@ use std::sync::Arc;
 use anyhow::Result;
 use driftcast_core::node::{self, LinkId, Node};
 use driftcast_core::parcel::Parcel;
+use driftcast_core::wire::{self, Part};
 use driftcast_core::{ClassName, Version, lab};
 use driftcast_issuer::Heard;
 use driftcast_store::Store;
@@ -24,6 +25,10 @@ use super::{Drive, Finished, NEVER, Setup, Task};
 use crate::record::{Digest, Event, EventKind, Totals};
 use crate::scenario::{DeviceId, seconds};
 use crate::schedule::{Itinerary, Port};
+
+/// A beacon that is made stands for one part in this many of those that are left until the next contact. So the last ones
+/// are all made, and the contact finds the node with a nonce of the usual age, and at any point between two beacons.
+const COUNTED_PARTS: u64 = 8;
 
 /// An honest device, or the issuer. Times are scenario microseconds, and ports are those of its itinerary.
 ///
@@ -160,8 +165,22 @@ impl Device {
     /// Notes that a frame went on the air, whether or not anybody could hear it.
     pub fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
         self.floods.overhear_victim(now_us, port, frame);
-        self.tally.sent(port, frame);
+        self.tally.sent(port, frame, 1);
         self.trace(now_us, || format!("{} -> {}", self.port_name(port), describe(frame)));
+    }
+
+    /// Follows [`Self::sent`] if nobody can hear the port before `heard_at_us`. If the frame was a beacon, it counts some
+    /// of the next ones as sent, and returns when the first after those is due.
+    pub fn count_beacons(&mut self, now_us: u64, port: usize, frame: &[u8], heard_at_us: u64) -> Option<u64> {
+        let program = self.program.as_ref()?;
+        let gap_us = program.node.beacon_gap_us(program.links[port])?;
+        let until_us = self.script.front().map_or(heard_at_us, |(at_us, _)| heard_at_us.min(*at_us));
+        let count = until_us.saturating_sub(now_us).checked_div(COUNTED_PARTS * gap_us)?;
+        (count > 0 && matches!(wire::parts(frame).next(), Some(Part::Advert(_)))).then(|| {
+            self.tally.sent(port, frame, count);
+            self.trace(now_us, || format!("{} -> {count} more beacons, which nobody can hear", self.port_name(port)));
+            self.send_at_us(port).saturating_add(count * gap_us).min(until_us)
+        })
     }
 
     pub fn poll_task(&mut self, now_us: u64) -> Option<Task> {

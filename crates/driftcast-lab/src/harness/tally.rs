@@ -44,9 +44,9 @@ impl Tally {
         self.traffic[port].received_bytes += frame.len() as u64;
     }
 
-    pub fn sent(&mut self, port: usize, mut frame: &[u8]) {
+    pub fn sent(&mut self, port: usize, mut frame: &[u8], times: u64) {
         let traffic = &mut self.traffic[port];
-        traffic.sent_frames += 1;
+        traffic.sent_frames += times;
         while !frame.is_empty() {
             let before = frame.len();
             let (purpose, symbol_bytes) = match Part::take(&mut frame) {
@@ -61,8 +61,8 @@ impl Tally {
                     (Use::Proofs, 0)
                 }
             };
-            traffic.sent_bytes[purpose as usize] += (before - frame.len() - symbol_bytes) as u64;
-            traffic.sent_bytes[Use::Symbols as usize] += symbol_bytes as u64;
+            traffic.sent_bytes[purpose as usize] += times * (before - frame.len() - symbol_bytes) as u64;
+            traffic.sent_bytes[Use::Symbols as usize] += times * symbol_bytes as u64;
         }
     }
 

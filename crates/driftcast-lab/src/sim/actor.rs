@@ -19,6 +19,8 @@ pub struct Actor<'a> {
     pub id: DeviceId,
     pub station: Box<dyn Station + 'a>,
     pub hostile: bool,
+    /// Whether beacons that nobody can hear may be counted without being made.
+    counts_beacons: bool,
     pub radios: Vec<Radio<'a>>,
     /// The stays that have not begun, in order of start.
     ahead: &'a [Stay],
@@ -42,12 +44,19 @@ pub struct Arrival {
 }
 
 impl<'a> Actor<'a> {
-    pub fn new(scenario: &'a Scenario, id: DeviceId, itinerary: &'a Itinerary, station: Box<dyn Station + 'a>) -> Self {
+    pub fn new(
+        scenario: &'a Scenario,
+        id: DeviceId,
+        itinerary: &'a Itinerary,
+        station: Box<dyn Station + 'a>,
+        counts_beacons: bool,
+    ) -> Self {
         let radios = itinerary.ports.iter().zip(0..);
         Self {
             id,
             station,
             hostile: !scenario.is_honest(id),
+            counts_beacons,
             radios: radios.map(|(port, number)| Radio::new(scenario, &scenario.links[port.link], id, number)).collect(),
             ahead: &itinerary.stays,
             inbox: VecDeque::new(),
@@ -122,6 +131,16 @@ impl<'a> Actor<'a> {
     pub fn stays_until(&self, until_us: u64) -> impl Iterator<Item = &Stay> {
         let seated = self.radios.iter().flat_map(|radio| &radio.seats).map(|seat| &seat.stay);
         seated.chain(self.ahead.iter().take_while(move |stay| stay.start_us < until_us))
+    }
+
+    /// After a frame that nobody could hear, lets the station count beacons without making them. The run ends at `end_us`.
+    pub fn count_beacons(&mut self, now_us: u64, port: usize, frame: &[u8], end_us: u64) {
+        if self.counts_beacons && self.radios[port].is_alone_and_unhindered() {
+            let next = self.ahead.iter().find(|stay| usize::from(stay.port) == port);
+            let heard_at_us = next.map_or(end_us, |stay| stay.start_us);
+            self.radios[port].counted_until_us =
+                self.station.count_beacons(now_us, port, frame, heard_at_us).unwrap_or(0);
+        }
     }
 
     /// Queues a frame. One that comes by two channels counts once, by the one that loses less.

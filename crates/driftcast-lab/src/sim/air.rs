@@ -25,7 +25,7 @@ pub fn carry<'a>(
     progress: &mut dyn FnMut(u64),
 ) -> Result<Vec<Event>> {
     let actors: Vec<_> = (scenario.roster.ids().zip(stations))
-        .map(|(id, station)| Mutex::new(Actor::new(scenario, id, schedule.of(id), station)))
+        .map(|(id, station)| Mutex::new(Actor::new(scenario, id, schedule.of(id), station, options.counts_beacons)))
         .collect();
     let windows = Planner::new(scenario, schedule, options.window_us.max(1));
     execute(scenario, &actors, windows, options.threads.max(1), is_over, progress)?;

@@ -37,6 +37,11 @@ pub struct Args {
     /// Share nothing between devices. This is far slower, and gives the same record.
     #[arg(long)]
     no_shortcuts: bool,
+    /// Also make the beacons that nobody can hear, which are otherwise counted. This is slower, and acts like another seed.
+    // It is off because it costs a third more time. Turn it on to check a change to what a lone device does. See
+    // `journal/the-whole-day.md`.
+    #[arg(long)]
+    every_beacon: bool,
     /// Group the devices afresh for each window of this many seconds. Only speed depends on it.
     #[arg(long, default_value_t = seconds(Options::default().window_us), hide_short_help = true)]
     window_s: f64,
@@ -50,6 +55,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let options = Options {
         threads,
         stops_early: args.stop_early,
+        counts_beacons: !args.every_beacon,
         shortcuts: !args.no_shortcuts,
         window_us: micros(args.window_s).context("--window-s")?,
         trace: args.trace.map(|name| scenario.roster.id(&name)).transpose().context("--trace")?,

@@ -92,6 +92,12 @@ impl<S: Station> Station for Fused<'_, S> {
         self.perform(now_us, |station| station.sent(now_us, port, frame));
     }
 
+    fn count_beacons(&mut self, now_us: u64, port: usize, frame: &[u8], heard_at_us: u64) -> Option<u64> {
+        let mut next_us = None;
+        self.perform(now_us, |station| next_us = station.count_beacons(now_us, port, frame, heard_at_us));
+        next_us
+    }
+
     /// A crashed device's part is only its crash, so no referee can pass the record.
     fn end(&mut self, now_us: u64) -> Vec<Event> {
         let mut events = Vec::new();

@@ -115,6 +115,10 @@ impl Station for Honest {
         self.device.sent(now_us, port, frame);
     }
 
+    fn count_beacons(&mut self, now_us: u64, port: usize, frame: &[u8], heard_at_us: u64) -> Option<u64> {
+        self.device.count_beacons(now_us, port, frame, heard_at_us)
+    }
+
     fn end(&mut self, now_us: u64) -> Vec<Event> {
         // A publication that is under way was asked for, and so belongs in the record.
         while let Some(task) = self.running.pop_front() {

@@ -42,7 +42,7 @@ use crate::schedule::Schedule;
 
 const MEMO_BUDGET_BYTES: usize = 2_000_000_000;
 
-/// How to run. Nothing here changes the scores, and only `stops_early` changes the record.
+/// How to run. Only `stops_early` and `counts_beacons` change the record.
 #[derive(Clone, Debug)]
 pub struct Options {
     pub threads: usize,
@@ -54,11 +54,20 @@ pub struct Options {
     pub trace: Option<DeviceId>,
     /// Whether to skip to the end once every device has all its bundles. The totals then mean nothing.
     pub stops_early: bool,
+    /// Whether most of the beacons that nobody can hear are only counted. Devices then draw other random numbers.
+    pub counts_beacons: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { threads: 1, shortcuts: true, window_us: 5 * SECOND_US, trace: None, stops_early: false }
+        Self {
+            threads: 1,
+            shortcuts: true,
+            window_us: 5 * SECOND_US,
+            trace: None,
+            stops_early: false,
+            counts_beacons: true,
+        }
     }
 }
 

@@ -254,6 +254,7 @@ impl<'p, 'a> Party<'p, 'a> {
         let (from_hostile, frame_id) = (actor.hostile, (actor.id, now_us));
         actor.sense(now_us, port as u16, frame_id, end_us);
         actor.station.sent(now_us, port, &frame);
+        actor.count_beacons(now_us, port, &frame, self.scenario.duration_us);
         for seat in 0..actor.radios[port].seats.len() {
             let Seat { stay: sender, channel } = self.actors[index].radios[port].seats[seat];
             let (latency_us, frame) = (link.latency_us, frame.clone());

@@ -25,6 +25,8 @@ pub struct Radio<'a> {
     pub sending_us: (u64, u64),
     /// When that frame, and the pause that a duty cycle puts after it, are over.
     gate_us: u64,
+    /// The beacons before this have been counted already.
+    pub counted_until_us: u64,
     /// `None` if the radio takes turns, or has the medium to itself.
     pub csma: Option<Csma>,
 }
@@ -50,6 +52,7 @@ impl<'a> Radio<'a> {
             waiting: None,
             sending_us: (0, 0),
             gate_us: 0,
+            counted_until_us: 0,
             csma: senses.then(|| Csma::new(scenario.seed_for(device, "backoff", port))),
         }
     }
@@ -60,9 +63,14 @@ impl<'a> Radio<'a> {
         match self.waiting {
             _ if !self.may_send => NEVER,
             _ if self.is_blind => 0,
-            None if self.queue.is_empty() => self.sending_us.1,
+            None if self.queue.is_empty() => self.sending_us.1.max(self.counted_until_us),
             _ => NEVER,
         }
+    }
+
+    /// Whether nobody can hear it, and each frame leaves when the device wants it to.
+    pub fn is_alone_and_unhindered(&self) -> bool {
+        self.seats.is_empty() && !self.is_blind && self.gate_us == self.sending_us.1
     }
 
     /// Takes a frame from the driver, or drops it if the queue is full.

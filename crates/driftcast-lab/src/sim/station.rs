@@ -28,6 +28,11 @@ pub trait Station: Send {
     /// Notes that a frame went on the air.
     fn sent(&mut self, _now_us: u64, _port: usize, _frame: &[u8]) {}
 
+    /// See [`Device::count_beacons`](crate::harness::Device::count_beacons).
+    fn count_beacons(&mut self, _now_us: u64, _port: usize, _frame: &[u8], _heard_at_us: u64) -> Option<u64> {
+        None
+    }
+
     /// The station's part of the record.
     fn end(&mut self, _now_us: u64) -> Vec<Event> {
         Vec::new()

@@ -109,6 +109,31 @@ fn turning_the_shortcuts_off_changes_nothing() {
 }
 
 #[test]
+fn counting_unheard_beacons_changes_neither_the_bytes_sent_nor_how_soon_trucks_notice_each_other() {
+    const PAIRS: u32 = 200;
+    let mut rig = Rig::seeded(3).trucks(2 * PAIRS);
+    rig.publish("revocations", 500);
+    rig.meet(&format!("issuer t0..t{}", PAIRS - 1), 10.0);
+    rig.wait(100.0);
+    rig.fault("t0..t9", Action::PowerLoss, 100.0);
+    rig.fault("t10..t19", Action::Pause, 100.0);
+    rig.wait(200.0);
+    (0..PAIRS).for_each(|pair| rig.meet(&format!("t{pair} t{}", PAIRS + pair), 3.0));
+    let [counted, made] =
+        [true, false].map(|counts_beacons| rig.run_with(&Options { counts_beacons, ..Options::default() }));
+    assert!(counted.events() != made.events(), "no beacon was only counted");
+    for truck in (0..2 * PAIRS).map(|number| format!("t{number}")) {
+        let [counted, made] = [&counted, &made].map(|story| story.totals(&truck).sent_bytes["v2v"]);
+        assert!(counted.abs_diff(made) < made / 30, "{truck} sent {counted} B, against {made}");
+    }
+    let [counted_s, made_s] = [counted, made].map(|story| {
+        let times = (PAIRS..2 * PAIRS).map(|number| story.activations_s(&format!("t{number}"), "revocations")[0]);
+        times.sum::<f64>() / f64::from(PAIRS)
+    });
+    assert!((counted_s - made_s).abs() < 0.02, "the mean activation is at {counted_s} s, against {made_s}");
+}
+
+#[test]
 fn revocation_relayed_through_junk_survives_power_loss() {
     let mut rig = Rig::seeded(7).trucks(3).hostile("t2", Behaviour::Junk, Some(50));
     let bundle = rig.publish("revocations", 50_000);

@@ -279,6 +279,12 @@ impl Link {
         self.send_at_within(self.allowance).into_iter().chain(poll_at).min()
     }
 
+    #[cfg(feature = "lab")]
+    pub fn beacon_gap_us(&self) -> Option<u64> {
+        let Driver::Shared(shared) = &self.driver else { return None };
+        shared.adverts.beacon_gap_us().filter(|_| self.allowance == Allowance::UNLIMITED)
+    }
+
     pub fn is_urgent_due(&self, now: Uptime) -> bool {
         self.send_at_within(self.allowance.urgent_only()).is_some_and(|at| at <= now)
     }

@@ -198,7 +198,7 @@ impl Daemon {
 
     pub fn sent(&mut self, now_us: u64, port: usize, frame: &[u8]) {
         self.floods.overhear(now_us, port, frame);
-        self.tally.sent(port, frame);
+        self.tally.sent(port, frame, 1);
     }
 
     pub fn take_events(&mut self) -> Vec<Event> {

@@ -18,6 +18,8 @@ pub struct Adverts {
     alone_at: Uptime,
     /// When the next beacon is due, while it is alone.
     beacon_at: Option<Uptime>,
+    /// The mean gap after the last beacon.
+    beacon_gap_us: u64,
     /// Prompted by a neighbour that knows something else. Its deadline is the regular advert.
     timer: Trickle,
     repeats: u8,
@@ -46,6 +48,7 @@ impl Adverts {
             nonce_until: now,
             alone_at: now,
             beacon_at: Some(now),
+            beacon_gap_us: 0,
             timer: Trickle::new(now, rng),
             repeats: 0,
             is_shown: false,
@@ -60,6 +63,11 @@ impl Adverts {
 
     pub fn is_beaconing(&self) -> bool {
         self.beacon_at.is_some()
+    }
+
+    #[cfg(feature = "lab")]
+    pub fn beacon_gap_us(&self) -> Option<u64> {
+        self.beacon_at.map(|_| self.beacon_gap_us)
     }
 
     pub fn start_beaconing(&mut self, now: Uptime) {
@@ -194,8 +202,8 @@ impl Adverts {
                 out.clear();
                 Advert { inventory: None, ..advert }.write(out);
             }
-            let gap_us = timing.lone_gap_us(out.len());
-            self.beacon_at = Some(now + timers.rng.u64(gap_us * 3 / 4..=gap_us * 5 / 4));
+            self.beacon_gap_us = timing.lone_gap_us(out.len());
+            self.beacon_at = Some(now + timers.rng.u64(self.beacon_gap_us * 3 / 4..=self.beacon_gap_us * 5 / 4));
         }
     }
 }

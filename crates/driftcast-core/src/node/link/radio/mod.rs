@@ -40,7 +40,7 @@ const LISTENED_ROUNDS: u64 = 2;
 pub struct Shared {
     pub outbox: Outbox,
     pub timers: Timers,
-    adverts: Adverts,
+    pub adverts: Adverts,
     answers: Answers,
     asker: Asker,
     radio: Radio,
