@@ -12,7 +12,7 @@ use bytes::Bytes;
 use driftcast_core::lab::{Memo, Remembered, share_journal};
 use driftcast_store::Paths;
 use driftcast_store::disk::Splitter;
-use rustc_hash::{FxBuildHasher, FxHashSet};
+use rustc_hash::{FxBuildHasher, FxHashMap, FxHashSet};
 
 use crate::locked;
 
@@ -21,13 +21,13 @@ const RESULT_BYTES: usize = 16 * 1024;
 const SAMPLES: usize = 16;
 const SAMPLE_BYTES: usize = 32;
 /// Every thread looks up every symbol that it keeps, so there are many locks.
-const SYMBOL_SHARDS: usize = 509;
+const SHARDS: usize = 509;
 
 /// A channel's members take in a round of turns one after another, and it draws about a thousand forgeries.
 const STAMPS_KEPT: usize = 1024;
 
 /// Several stocks of `forge-stamped`.
-const FORGERIES_KEPT: usize = 200_000;
+const VERDICTS_KEPT: usize = 200_000;
 
 thread_local! {
     static STAMPS: RefCell<Stamps> = RefCell::new(Stamps {
@@ -52,8 +52,8 @@ pub struct SharedMemo {
     budget_bytes: usize,
     tables: Mutex<Tables>,
     symbols: Vec<Mutex<FxHashSet<Bytes>>>,
-    /// The inputs of signature checks that failed.
-    forgeries: Mutex<FxHashSet<Vec<u8>>>,
+    /// The results of signature checks, by their inputs.
+    verdicts: Vec<Mutex<FxHashMap<Vec<u8>, bool>>>,
 }
 
 #[derive(Default)]
@@ -76,8 +76,9 @@ struct Call {
 impl SharedMemo {
     /// Each time that about `budget_bytes` have been used, the memo drops all else that it alone holds.
     pub fn new(budget_bytes: usize) -> Self {
-        let symbols = std::iter::repeat_with(Mutex::default).take(SYMBOL_SHARDS).collect();
-        Self { budget_bytes, tables: Mutex::default(), symbols, forgeries: Mutex::default() }
+        let symbols = std::iter::repeat_with(Mutex::default).take(SHARDS).collect();
+        let verdicts = std::iter::repeat_with(Mutex::default).take(SHARDS).collect();
+        Self { budget_bytes, tables: Mutex::default(), symbols, verdicts }
     }
 }
 
@@ -98,15 +99,16 @@ impl Memo for SharedMemo {
 
     fn passes(&self, inputs: &[&[u8]], check: &dyn Fn() -> bool) -> bool {
         let inputs = inputs.concat();
-        if locked(&self.forgeries).contains(&inputs) {
-            return false;
+        let shard = &self.verdicts[FxBuildHasher.hash_one(&inputs) as usize % SHARDS];
+        if let Some(passes) = locked(shard).get(&inputs) {
+            return *passes;
         }
         let passes = check();
-        let mut forgeries = locked(&self.forgeries);
-        if forgeries.len() == FORGERIES_KEPT {
-            forgeries.clear();
+        let mut verdicts = locked(shard);
+        if verdicts.len() >= VERDICTS_KEPT / SHARDS {
+            verdicts.clear();
         }
-        forgeries.extend((!passes).then_some(inputs));
+        verdicts.insert(inputs, passes);
         passes
     }
 
@@ -151,7 +153,7 @@ impl Memo for SharedMemo {
     }
 
     fn share_symbol(&self, symbol: &[u8]) -> Option<Bytes> {
-        let mut shard = locked(&self.symbols[FxBuildHasher.hash_one(symbol) as usize % SYMBOL_SHARDS]);
+        let mut shard = locked(&self.symbols[FxBuildHasher.hash_one(symbol) as usize % SHARDS]);
         if let Some(known) = shard.get(symbol) {
             return Some(known.clone());
         }

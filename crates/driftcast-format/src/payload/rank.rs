@@ -4,6 +4,8 @@
 //! symbols, so a receiver that tracks the rank of those sums keeps only useful ones, needs no return path to do
 //! so, and knows how many it still lacks.
 
+mod sparse;
+
 use std::sync::Arc;
 
 use raptorq::{BinaryMatrix, DenseBinaryMatrix, extended_source_block_symbols, generate_constraint_matrix};
@@ -57,6 +59,12 @@ impl Rows {
         self.row(self.free_rows + esi as usize)
     }
 
+    /// Whether a [`RankTracker`] would lack nothing after all of these symbols. Knowing them all makes it far cheaper.
+    pub fn suffice(&self, esis: impl Iterator<Item = u32>) -> bool {
+        let rows = Vec::from_iter((0..self.free_rows).map(|row| self.row(row)).chain(esis.map(|esi| self.of(esi))));
+        sparse::rank(&rows, self.columns) + self.dense_rows >= self.columns
+    }
+
     fn row(&self, row: usize) -> &[u16] {
         &self.entries[self.ends[row] as usize..self.ends[row + 1] as usize]
     }
@@ -77,7 +85,6 @@ pub struct RankTracker {
 impl RankTracker {
     /// Starts with no symbol kept.
     pub fn new(rows: Arc<Rows>) -> Self {
-        let unit = |column: usize| std::array::from_fn(|word| u64::from(word == column / 64) << (column % 64));
         let mut tracker = Self { residue: (0..rows.columns).map(unit).collect(), rank: 0, rows };
         for row in 0..tracker.rows.free_rows {
             tracker.close(tracker.reduce(tracker.rows.row(row)));
@@ -110,14 +117,22 @@ impl RankTracker {
     }
 
     fn close(&mut self, sum: Sum) -> bool {
-        let Some(word) = sum.iter().position(|word| *word != 0) else { return false };
-        let bit = 1 << sum[word].trailing_zeros();
+        let Some((word, bit)) = pivot(&sum) else { return false };
         for residue in self.residue.iter_mut().filter(|residue| residue[word] & bit != 0) {
             *residue = add(residue, &sum);
         }
         self.rank += 1;
         true
     }
+}
+
+fn unit(column: usize) -> Sum {
+    std::array::from_fn(|word| u64::from(word == column / 64) << (column % 64))
+}
+
+/// The word and the bit of the first column in the sum.
+fn pivot(sum: &Sum) -> Option<(usize, u64)> {
+    sum.iter().position(|word| *word != 0).map(|word| (word, 1 << sum[word].trailing_zeros()))
 }
 
 fn add(a: &Sum, b: &Sum) -> Sum {

@@ -77,6 +77,10 @@ impl<'a> Part<'a> {
     pub fn take(frame: &mut &'a [u8]) -> Option<Self> {
         match *frame.split_off_first()? {
             PADDING => {
+                // Junk may be padded to a full frame, so this goes by whole words first.
+                while let Some(rest) = frame.strip_prefix(&[PADDING; 32]) {
+                    *frame = rest;
+                }
                 frame.split_off(..frame.iter().take_while(|byte| **byte == PADDING).count()).map(|_| Self::Skipped)
             }
             kind @ NODES..LABEL => Self::take_branch(kind, frame),

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::node::link::leaves::LeafSet;
-use crate::payload::rank::{RankTracker, Rows};
+use crate::payload::rank::Rows;
 use crate::payload::{Branch, CODEC_LINEAR, PayloadSpec, SUBTREE_LEAVES, Tree};
 
 /// What has been verified of other senders' proofs is forgotten when it has this many nodes.
@@ -73,9 +73,8 @@ impl Newcomer {
             block.count = 0;
             // Any symbols of the linear codec are independent, with a high probability.
             if self.spec.codec != CODEC_LINEAR {
-                let mut tracker = RankTracker::new(self.rows.get_or_insert_with(|| Rows::shared(&geometry)).clone());
-                leaves.iter().for_each(|leaf| _ = tracker.keep(geometry.esi(leaf)));
-                block.is_spoilt = tracker.lacking() > 0;
+                let rows = self.rows.get_or_insert_with(|| Rows::shared(&geometry));
+                block.is_spoilt = !rows.suffice(leaves.iter().map(|leaf| geometry.esi(leaf)));
             }
         }
         Some(new as u32)
