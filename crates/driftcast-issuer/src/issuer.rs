@@ -212,13 +212,16 @@ impl Issuer {
     }
 
     /// The release that [`Self::decide`] would make now, for the class's panel to approve. Nothing changes here.
+    ///
+    /// With the chain of a sealed root as `next`, a new panel can sign before that root is [accepted](Self::accept).
     pub fn propose_release(
         &self,
         class: &ClassName,
         decision: &Decision,
+        next: Option<&Trust>,
         progress: &dyn Fn(Stage),
     ) -> std::result::Result<ReleaseProposal, ApprovalError> {
-        publish::panels::propose(&self.0, class, decision, "", progress)
+        publish::panels::propose(&self.0, class, decision, "", next, progress)
     }
 
     /// Commits a release that its panel has signed, on any of the issuer's machines. It fails with

@@ -162,3 +162,30 @@ impl PanelDraft {
         0..self.panel.approvers.len() as u8
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftcast_format::statement::Approver;
+    use frost_ed25519::SigningKey;
+
+    use super::*;
+
+    #[test]
+    fn one_share_makes_no_signature_that_a_device_accepts_and_two_do() {
+        let mut dice = fastrand::Rng::with_seed(1);
+        let entropy: Entropy<'_> = &mut || std::array::from_fn(|_| dice.u8(..));
+        let keys = ["a", "b"].map(|name| (name, crate::keys::generate(entropy)));
+        let approvers = keys.iter().map(|(name, key)| Approver { name: (*name).into(), key: key.public() }).collect();
+        let mut draft = PanelDraft::new(Panel { threshold: 2, approvers }, entropy).unwrap();
+        let joins = keys.iter().cycle().take(4).filter_map(|(_, key)| draft.join(key, entropy).unwrap());
+        let shares: Vec<_> = joins.map(|share| share.secret).collect();
+        let mut is_accepted = |key: SigningKey| {
+            let signature = key.sign(share::rng(entropy), b"allow all").serialize().unwrap();
+            draft.key().unwrap().verify(b"allow all", &Signature::from_slice(&signature).unwrap()).is_ok()
+        };
+        for share in &shares {
+            assert!(!is_accepted(SigningKey::deserialize(&share.signing_share().serialize()).unwrap()));
+        }
+        assert!(is_accepted(frost_ed25519::keys::reconstruct(&shares).unwrap()));
+    }
+}

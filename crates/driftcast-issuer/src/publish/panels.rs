@@ -1,7 +1,7 @@
 //! Deciding a class that a panel must approve. Proposing writes nothing, so waiting holds nothing up. Submitting commits
 //! the release only if it still replaces all that the class has.
 
-use driftcast_format::statement::Release;
+use driftcast_format::statement::{Release, Trust};
 use driftcast_format::{Bytes, ClassName, sha256};
 
 use super::{Content, Decision, Publication, routine};
@@ -13,7 +13,7 @@ use crate::replica::ledger::Ledger;
 use crate::replica::log::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::{Shelf, payload_names};
-use crate::replica::state::Entry;
+use crate::replica::state::{Entry, signed_roots};
 use crate::replica::void;
 use crate::stamp::stamp;
 use crate::{IssuerError, Result};
@@ -23,9 +23,11 @@ pub(crate) fn propose(
     class: &ClassName,
     decision: &Decision,
     note: &str,
+    next: Option<&Trust>,
     progress: &dyn Fn(Stage),
 ) -> std::result::Result<ReleaseProposal, ApprovalError> {
-    let (ledger, signer) = super::admit_now(machine, machine.read()?, class)?;
+    let ledger = next.map_or_else(|| machine.read(), |next| after_rotation(machine, next))?;
+    let (ledger, signer) = super::admit_now(machine, ledger, class)?;
     if ledger.trust.root().panel_of(class).is_none() {
         return Err(IssuerError::NoPanel(class.clone()).into());
     }
@@ -55,6 +57,17 @@ pub(crate) fn propose(
         memory: built.memory,
     };
     ReleaseProposal::new(terms, payloads)
+}
+
+/// The ledger as it will be once the newest root of `next` is accepted, as far as a panel's class is concerned.
+fn after_rotation(machine: &Machine, next: &Trust) -> Result<Ledger> {
+    let Ledger { mut state, trust, .. } = machine.read()?;
+    if !next.continues(&trust) || next.epoch() != trust.epoch() + 1 {
+        return Err(IssuerError::StaleProposal { proposed: next.epoch() - 1, current: trust.epoch() });
+    }
+    state.roots = signed_roots(next);
+    state.rotations.insert(next.epoch());
+    machine.verify(state)
 }
 
 pub(crate) fn submit(
@@ -93,7 +106,7 @@ fn check(machine: &Machine, ledger: &Ledger, proposal: &ReleaseProposal, release
     let (class, mark, restores) = (&release.class, Mark::from(&**release), &ledger.state.restores);
     let stale = |cause| Err(IssuerError::StaleRelease { class: class.clone(), cause });
     if !ledger.trust.continues(proposal.trust()) {
-        return stale("it is for another fleet, or for a root that this issuer lacks");
+        return stale("it is for another fleet, or its root has yet to be put in force by `driftcast issuer accept`");
     }
     if !ledger.trust.upholds(release) {
         return stale("a new root has changed its panel or raised the proof of work");

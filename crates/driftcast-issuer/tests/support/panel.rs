@@ -86,7 +86,7 @@ impl People {
 }
 
 pub fn propose(rig: &Rig, content: Content, urgent: bool) -> ReleaseProposal {
-    rig.issuer.propose_release(&class("list"), &Decision { content, urgent, now: rig.tick() }, &|_| ()).unwrap()
+    rig.issuer.propose_release(&class("list"), &Decision { content, urgent, now: rig.tick() }, None, &|_| ()).unwrap()
 }
 
 pub fn submit(rig: &Rig, proposal: &ReleaseProposal) -> Release {

@@ -10,8 +10,9 @@ use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{
-    Content, Decision, DecisionName, Follows, Issuer, Memory, Publication, Record, Stage, Start, advice,
+    Content, Decision, DecisionName, Follows, Issuer, Memory, Proposal, Publication, Record, Stage, Start, advice,
 };
+use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
 use super::{Reach, departure, list, now, run, status};
@@ -45,6 +46,10 @@ struct DecisionArgs {
     /// For a class that needs approvers: write the release to this file for `driftcast approve`, and publish nothing yet
     #[arg(long, value_name = "FILE", conflicts_with_all = ["dry_run", "json"])]
     propose: Option<PathBuf>,
+
+    /// Propose it to the panel of this fully signed root, before `issuer accept` puts that in force
+    #[arg(long, value_name = "FILE", requires = "propose")]
+    next_root: Option<PathBuf>,
 
     /// If this issuer was restored, make the release urgent, so that it also replaces an urgent one that was forgotten
     #[arg(long, conflicts_with = "dry_run")]
@@ -85,7 +90,8 @@ impl DecisionArgs {
             }
         };
         if let Some(path) = &self.propose {
-            let proposal = issuer.propose_release(&self.class, &decision, &progress)?;
+            let next = self.next_root.as_ref().map(|root| Proposal::read(&RealDisk, root)?.trust()).transpose()?;
+            let proposal = issuer.propose_release(&self.class, &decision, next.as_ref(), &progress)?;
             ProposalFile::at(path).create(&proposal)?;
             let (release, file) = (proposal.release(), path.display());
             let (version, threshold) = (release.version, release.panel().threshold);

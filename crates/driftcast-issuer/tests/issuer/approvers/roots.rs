@@ -1,7 +1,7 @@
 //! A panel's class through rotations, thefts, delegations and rebuilt issuers.
 
 use driftcast_core::statement::{ReleaseKey, Trust};
-use driftcast_issuer::{Change, Fate, IssuerError, Proposal, Standing};
+use driftcast_issuer::{Change, Content, Decision, Fate, IssuerError, Proposal, Standing};
 
 use crate::support::panel::{People, submit};
 use crate::support::station::Station;
@@ -110,6 +110,23 @@ fn a_new_panel_or_a_harder_stamp_asks_for_the_class_to_be_approved_again() {
         assert_eq!((rotation.left_behind, rotation.trust.root().release_keys.len()), (vec![class("list")], 2));
         let release = people.publish(&rig, &v1, false);
         assert_eq!((rig.vouched("list"), newcomer(&rig).active("list")), (Some(release.version), Some(v1)));
+    }
+}
+
+#[test]
+fn a_new_panel_can_approve_before_its_root_is_in_force_so_that_newcomers_never_lack_the_class() {
+    let (rig, [v1]) = (Rig::new(1), versions());
+    rig.publish_urgent("list", &v1);
+    for people in [People::new(&rig, 2, 3), People::new(&rig, 2, 2)] {
+        let root = rig.issuer.propose(&people.take_charge(), &[], rig.tick(), &mut || rig.secret()).unwrap();
+        let same = Decision { content: Content::Bundle(v1.clone()), urgent: false, now: rig.tick() };
+        let proposal = rig.issuer.propose_release(&class("list"), &same, Some(&root.trust().unwrap()), &|_| ());
+        let proposal = people.approve(&rig, &[0, 1], &proposal.unwrap());
+        assert!(matches!(rig.issuer.submit(proposal.approved().unwrap()), Err(IssuerError::StaleRelease { .. })));
+        assert_eq!(newcomer(&rig).active("list"), Some(v1.clone()));
+        rig.issuer.accept(&root).unwrap();
+        let release = submit(&rig, &proposal);
+        assert_eq!((rig.vouched("list"), newcomer(&rig).active("list")), (Some(release.version), Some(v1.clone())));
     }
 }
 

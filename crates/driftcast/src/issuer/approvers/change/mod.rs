@@ -10,6 +10,7 @@ use flate2::read::MultiGzDecoder;
 use similar::{Algorithm, capture_diff_slices_deadline, group_diff_ops};
 
 const MAX_SHOWN_LINES: usize = 2_000;
+const MAX_COMPARED_LINES: usize = 4_000_000;
 const MAX_MEMBERS: usize = 100_000;
 const CONTEXT_LINES: usize = 3;
 /// A longer line, such as all of a JSON file, is compared in pieces that end with its commas.
@@ -20,12 +21,25 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// A bundle's files, by their headings.
 type Members = BTreeMap<String, Vec<u8>>;
 
+#[derive(Default)]
+struct Lines {
+    shown: Vec<String>,
+    hidden: usize,
+}
+
+impl Lines {
+    fn add(&mut self, line: impl FnOnce() -> String) {
+        if self.shown.len() < MAX_SHOWN_LINES { self.shown.push(line()) } else { self.hidden += 1 }
+    }
+}
+
 /// The lines to show.
 pub fn describe(present: &[u8], proposed: &[u8]) -> Vec<String> {
     if present == proposed {
         return vec!["the bundle stays the same".into()];
     }
-    let ([old, new], deadline, mut lines) = ([present, proposed].map(members), Instant::now() + PATIENCE, Vec::new());
+    let ([old, new], deadline, mut lines) =
+        ([present, proposed].map(members), Instant::now() + PATIENCE, Lines::default());
     for name in old.keys().chain(new.keys()).collect::<BTreeSet<_>>() {
         let (how, old, new): (_, &[u8], &[u8]) = match (old.get(name), new.get(name)) {
             (Some(old), Some(new)) if old != new => ("changed", old, new),
@@ -33,17 +47,15 @@ pub fn describe(present: &[u8], proposed: &[u8]) -> Vec<String> {
             (Some(old), None) => ("removed", old, &[]),
             _ => continue,
         };
-        lines.push(format!("{how}: {}", escaped(name)));
-        lines.extend(compare(old, new, deadline));
+        lines.add(|| format!("{how}: {}", escaped(name)));
+        compare(old, new, deadline, &mut lines);
     }
-    if lines.is_empty() {
-        lines.push("the files are the same, and only their packing differs".into());
-    }
-    if let Some(hidden @ 1..) = lines.len().checked_sub(MAX_SHOWN_LINES) {
-        lines.truncate(MAX_SHOWN_LINES);
-        lines.push(format!("CAUTION: {hidden} more lines are not shown; read them with --extract DIR"));
-    }
-    lines
+    let Lines { mut shown, hidden } = lines;
+    shown.extend(shown.is_empty().then(|| "the files are the same, and only their packing differs".into()));
+    shown.extend(
+        (hidden > 0).then(|| format!("CAUTION: {hidden} more lines are not shown; read them with --extract DIR")),
+    );
+    shown
 }
 
 /// Text without the characters that could move a terminal's cursor, reorder a line, or not show at all.
@@ -85,33 +97,28 @@ fn untar(content: &[u8]) -> Option<Members> {
         .filter(|it| it.is_empty() == content.is_empty())
 }
 
-fn compare(old: &[u8], new: &[u8], deadline: Instant) -> Vec<String> {
-    let (Ok(old), Ok(new)) = (str::from_utf8(old).map(pieces), str::from_utf8(new).map(pieces)) else {
+fn compare(old: &[u8], new: &[u8], deadline: Instant, lines: &mut Lines) {
+    let (Some(old), Some(new)) = (pieces(old), pieces(new)) else {
         let (from, to, hash) = (old.len(), new.len(), hex::encode(sha256(new)));
-        return vec![format!(
-            "CAUTION: it is not text; read it with --extract DIR. {from} bytes become {to}, sha256 {hash}"
-        )];
+        lines.add(|| "CAUTION: it is not text, or has too many lines; read it with --extract DIR".into());
+        return lines.add(|| format!("         {from} bytes become {to}, sha256 {hash}"));
     };
-    let mut lines = Vec::new();
-    for group in
-        group_diff_ops(capture_diff_slices_deadline(Algorithm::Myers, &old, &new, Some(deadline)), CONTEXT_LINES)
-    {
-        lines.extend((!lines.is_empty()).then(|| "...".into()));
-        for change in group.iter().flat_map(|op| op.iter_changes(&old, &new)) {
-            let piece = change.value();
-            lines.push(format!(
-                "{} {}",
-                change.tag(),
-                escaped(&piece.strip_suffix('\n').map_or(format!("{piece} \\"), Into::into))
-            ));
+    let steps = capture_diff_slices_deadline(Algorithm::Myers, &old, &new, Some(deadline));
+    for (place, group) in group_diff_ops(steps, CONTEXT_LINES).iter().enumerate() {
+        if place > 0 {
+            lines.add(|| "...".into());
+        }
+        for change in group.iter().flat_map(|step| step.iter_changes(&old, &new)) {
+            let (text, end) = change.value().strip_suffix('\n').map_or((change.value(), " \\"), |line| (line, ""));
+            lines.add(|| format!("{} {}{end}", change.tag(), escaped(text)));
         }
     }
-    lines
 }
 
-fn pieces(text: &str) -> Vec<&str> {
-    let lines = text.split_inclusive('\n');
-    lines.flat_map(|line| line.split_inclusive(if line.len() > LONG_LINE_BYTES { ',' } else { '\n' })).collect()
+fn pieces(bytes: &[u8]) -> Option<Vec<&str>> {
+    let lines = str::from_utf8(bytes).ok()?.split_inclusive('\n');
+    let mut pieces = lines.flat_map(|line| line.split_inclusive(if line.len() > LONG_LINE_BYTES { ',' } else { '\n' }));
+    Some(pieces.by_ref().take(MAX_COMPARED_LINES).collect()).filter(|_| pieces.next().is_none())
 }
 
 #[cfg(test)]
