@@ -1,162 +1,205 @@
 #!/usr/bin/env python3
-"""Compares the roadside units' estimate of each class's coverage with the truth, over a simulated day.
+"""Compares what `driftcast fleet report` says of passers-by with the truth for all honest trucks, on `day-real`.
 
-The estimate is what the manual's Prometheus query gives for a window: the rise in `coverage_current_total` over the
-rise in `coverage_met_total`. It is compared with the share of honest trucks that had the newest version active as they
-passed, and with that of all honest trucks, averaged over the window.
-
-A record has only final counters, so the same day is run up to the end of each window.
+The simulator records each roadside unit's counts, and the real command joins them. Each point of a curve uses only
+what had been counted by then, so it is what a report made at that moment would have said.
 """
 
 import argparse
 import bisect
-import csv
 import json
-import re
 import subprocess
 import sys
 import tempfile
-from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
+from collections import defaultdict
+from collections.abc import Callable
 from pathlib import Path
 from statistics import fmean
 from typing import Any
 
+import numpy as np
+
 import cases
-from slice import cut_contacts
 
-MAX_ERROR_POINTS = 10
+MAX_ERROR_POINTS = 5
 SAMPLE_EVERY_S = 60
-Event = dict[str, Any]
+Json = dict[str, Any]
 
 
-def run_until(lab: str, day: Path, end_s: int) -> list[Event]:
-    """Relies on the layout that cases.py writes: one blank line between tables."""
-    text = re.sub(
-        r"duration_s = \S+",
-        f"duration_s = {end_s}",
-        (day / "scenario.toml").read_text(),
-    )
-    tables = [
-        table
-        for table in text.split("\n\n")
-        if all(int(at) < end_s for at in re.findall(r"at_s = (\d+)", table))
-    ]
-    scenario, out = day / f"until-{end_s}.toml", day / f"until-{end_s}"
-    scenario.write_text(
-        "\n\n".join(tables).replace("contacts.csv", f"until-{end_s}.csv")
-    )
-    cut_contacts(day / "contacts.csv", day / f"until-{end_s}.csv", 0, end_s)
-    subprocess.run(
-        [lab, "sim", scenario, "--out", out, "--no-score", "--threads", "2"], check=True
-    )
-    return [
-        json.loads(line) for line in (out / "events.jsonl").read_text().splitlines()
-    ]
-
-
-def counted(record: list[Event]) -> Counter[tuple[str, str]]:
-    """The roadside units' counters together, by class and name."""
-    sums: Counter[tuple[str, str]] = Counter()
-    for event in record:
-        if "counters" in event and event["device"].startswith("r"):
-            for policy, counts in event["counters"]["coverage"].items():
-                sums.update({(policy, name): count for name, count in counts.items()})
-    return sums
-
-
-def passes(day: Path) -> list[tuple[str, float]]:
-    """Each truck that meets a roadside unit, and when."""
-    with (day / "contacts.csv").open(newline="") as file:
-        met = [
-            (re.fullmatch(r"(t\d+) r\d+", row["devices"]), float(row["start_s"]))
-            for row in csv.DictReader(file)
+def report(program: str, units: list[Json], folder: Path, age_s: float) -> list[Json]:
+    """The releases of a report that is made when each is `age_s` old, or else at the end of the run."""
+    command = [program, "fleet", "report", "--json"]
+    for number, unit in enumerate(units):
+        releases = [
+            it
+            | {
+                "age_s": min(it["age_s"], age_s - 1),
+                "passers": [at for at in it["passers"] if at["age_s"] < age_s],
+            }
+            for it in unit["releases"]
         ]
-    return [(pair[1], at_s) for pair, at_s in met if pair]
-
-
-def true_shares(
-    record: list[Event], policy: str, window: range, passed: list[tuple[str, float]]
-) -> list[float]:
-    """The percentage that is current, of the trucks that passed and of all trucks."""
-    histories: dict[str, list[tuple[float, int]]] = defaultdict(list)
-    for event in record:
-        if event["event"] == "started" and policy in event["active"]:
-            histories[event["device"]].append(
-                (event["t"], event["active"][policy]["version"])
-            )
-        elif event["event"] in ("published", "activated") and event["class"] == policy:
-            histories[event["device"]].append((event["t"], event["version"]))
-    for history in histories.values():
-        history.sort()
-
-    def version(device: str, at_s: float) -> int:
-        place = bisect.bisect(histories[device], (at_s, 0))
-        return histories[device][place - 1][1] if place else 0
-
-    trucks = [device for device in histories if device.startswith("t")]
-    passers = [
-        (truck, at_s)
-        for truck, at_s in passed
-        if int(at_s) in window and truck in trucks
-    ]
-    fleet = [
-        (truck, float(at_s))
-        for at_s in window[SAMPLE_EVERY_S // 2 :: SAMPLE_EVERY_S]
-        for truck in trucks
-    ]
-    return [
-        100
-        * fmean(
-            version(truck, at_s) >= version("issuer", at_s) for truck, at_s in samples
+        (file := folder / f"unit-{number}.json").write_text(
+            json.dumps(unit | {"releases": releases})
         )
-        for samples in (passers, fleet)
-    ]
+        command += ["--from", str(file)]
+    return list(json.loads(subprocess.check_output(command))["releases"])
+
+
+def delays(record: list[Json]) -> dict[int, list[float]]:
+    """For each version that was published, how long each honest truck took to have it or a later one, in order."""
+    trucks = {
+        it["device"]
+        for it in record
+        if it["event"] == "started" and it["device"].startswith("t")
+    }
+    found = {}
+    for release in (it for it in record if it["event"] == "published"):
+        taken = dict.fromkeys(trucks, float("inf"))
+        for it in record:
+            is_of_class = (
+                it["event"] == "activated"
+                and it["class"] == release["class"]
+                and it["device"] in trucks
+            )
+            if is_of_class and it["version"] >= release["version"]:
+                taken[it["device"]] = min(taken[it["device"]], it["t"] - release["t"])
+        found[release["version"]] = sorted(taken.values())
+    return found
+
+
+def window(part: float, least_s: float) -> Callable[[Any, float], float]:
+    def estimate(seen: Any, age_s: float) -> float:
+        recent = seen[
+            seen[:, 0] >= min(seen[-1, 0], age_s - max(part * age_s, least_s))
+        ]
+        return float(recent[:, 1].sum() / recent[:, 2].sum())
+
+    return estimate
+
+
+def isotonic(seen: Any, _age_s: float) -> float:
+    return float((seen[::-1, 1].cumsum() / seen[::-1, 2].cumsum()).max())
+
+
+def logistic(seen: Any, age_s: float) -> float:
+    level, slope = np.meshgrid(np.linspace(-6, 8, 57), np.linspace(1, 4, 7))
+    logit = level[..., None] + slope[..., None] * np.log(
+        (seen[:, 0] * 1.04 + 1) / age_s
+    )
+    fit = (seen[:, 1] * logit - seen[:, 2] * np.logaddexp(0, logit)).sum(axis=-1)
+    return float(1 / (1 + np.exp(-level.flat[fit.argmax()])))
+
+
+RIVALS = {
+    "all since the release": window(1, 0),
+    "the last half, or 5 minutes": window(1 / 2, 300),
+    "the last 5 minutes": window(0, 300),
+    "the last 15 minutes": window(0, 900),
+    "isotonic regression": isotonic,
+    "logistic in log time": logistic,
+}
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--lab", default="target/release/driftcast-lab")
-    parser.add_argument(
-        "--scale", type=float, default=0.15, help="1 is a thousand trucks"
-    )
-    parser.add_argument("--windows", type=int, default=3)
+    parser.add_argument("--program", default="target/release/driftcast")
+    parser.add_argument("--scale", type=float, default=1, help="1 is a thousand trucks")
+    parser.add_argument("--hours", type=float, default=3)
     parser.add_argument("--seed", type=int, default=1)
-    args = parser.parse_args()
-    ends_s = [
-        24 * cases.HOUR * (window + 1) // args.windows for window in range(args.windows)
-    ]
-    with tempfile.TemporaryDirectory() as folder, ThreadPoolExecutor() as pool:
-        cases.make("day", Path(folder), args.seed, args.scale, hours=24)
-        passed = passes(Path(folder))
-        records = list(
-            pool.map(lambda end_s: run_until(args.lab, Path(folder), end_s), ends_s)
-        )
-    worst, start_s, before = [0.0, 0.0], 0, counted([])
-    print("hours  class        passes  estimate  passers  fleet")
-    for end_s, record in zip(ends_s, records, strict=True):
-        after, hours = counted(record), f"{start_s // cases.HOUR}-{end_s // cases.HOUR}"
-        for policy in sorted({policy for policy, _ in after}):
-            met, current = (
-                after[policy, name] - before[policy, name]
-                for name in ("met", "current")
-            )
-            estimate, truths = (
-                100 * current / met,
-                true_shares(record, policy, range(start_s, end_s), passed),
-            )
-            worst = [
-                max(error, abs(estimate - truth))
-                for error, truth in zip(worst, truths, strict=True)
-            ]
-            print(
-                f"{hours:6} {policy:12} {met:6} {estimate:8.1f}% {truths[0]:7.1f}% {truths[1]:5.1f}%"
-            )
-        start_s, before = end_s, after
-    print(
-        f"largest error: {worst[0]:.1f} points for passers, {worst[1]:.1f} for the fleet; target: {MAX_ERROR_POINTS}"
+    parser.add_argument("--threads", default="4")
+    parser.add_argument(
+        "--record",
+        type=Path,
+        nargs="+",
+        help="judge these events.jsonl, and simulate nothing",
     )
-    sys.exit(max(worst) > MAX_ERROR_POINTS)
+    args = parser.parse_args()
+    errors: dict[str, list[float]] = defaultdict(list)
+    held: dict[str, list[bool]] = defaultdict(list)
+    with tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        if not args.record:
+            scenario = cases.make("day-real", folder, args.seed, args.scale, args.hours)
+            subprocess.run(
+                [
+                    args.lab,
+                    "sim",
+                    scenario,
+                    "--out",
+                    folder,
+                    "--no-score",
+                    "--threads",
+                    args.threads,
+                ],
+                check=True,
+            )
+        for file in args.record or [folder / "events.jsonl"]:
+            record = [json.loads(line) for line in file.read_text().splitlines()]
+            units, truths = (
+                [it["coverage"] for it in record if "coverage" in it],
+                delays(record),
+            )
+            for age_s in (1024, 2048, 4096, 2**31):
+                releases = report(args.program, units, folder, age_s)
+                releases = [
+                    it for it in releases if it["version"] in truths and it["passers"]
+                ]
+                for release in releases:
+                    taken, said = (
+                        truths[release["version"]],
+                        release["passers"]["time_to_99"],
+                    )
+                    if (true_s := taken[len(taken) * 99 // 100]) < float("inf"):
+                        when = f"after {age_s} s" if age_s < 2**31 else "at the end"
+                        held[f"time to 99%, {when}"].append(
+                            said["from_s"] <= true_s <= (said["to_s"] or true_s)
+                        )
+            for release in releases:
+                taken, curve = truths[release["version"]], release["passers"]["curve"]
+                own = [
+                    it
+                    for unit in units
+                    for it in unit["releases"]
+                    if it["version"] == release["version"]
+                ]
+                seen = np.array(
+                    sorted(
+                        (at["age_s"], at["current"], at["current"] + at["behind"])
+                        for it in own
+                        for at in it["passers"]
+                    )
+                )
+                for age_s in range(curve[0]["age_s"], release["age_s"], SAMPLE_EVERY_S):
+                    said = curve[
+                        bisect.bisect(curve, age_s, key=lambda it: it["age_s"]) - 1
+                    ]
+                    truth = bisect.bisect(taken, said["age_s"]) / len(taken)
+                    held["share"].append(said["low"] <= truth <= said["high"])
+                    shares = {
+                        name: it(seen[seen[:, 0] < said["age_s"]], said["age_s"])
+                        for name, it in RIVALS.items()
+                    }
+                    for name, share in ({"the report": said["share"]} | shares).items():
+                        for phase in (
+                            "all moments",
+                            "under 99%" if truth < 0.99 else "99% and over",
+                        ):
+                            errors[f"{phase}: {name}"].append(100 * (share - truth))
+    print(
+        f"{'error in points':45} moments   bias   mean  worst  within {MAX_ERROR_POINTS}"
+    )
+    for name, signed in sorted(errors.items()):
+        sizes = np.abs(signed)
+        within = fmean(sizes <= MAX_ERROR_POINTS)
+        print(
+            f"{name:45} {len(sizes):7} {fmean(signed):6.1f} {fmean(sizes):6.1f} {max(sizes):6.1f} {within:9.0%}"
+        )
+    for name, outcomes in held.items():
+        print(
+            f"the range holds the truth in {sum(outcomes)} of {len(outcomes)}: {name}"
+        )
+    sys.exit(fmean(np.abs(errors["all moments: the report"])) > MAX_ERROR_POINTS)
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use arbitrary::Arbitrary;
-use driftcast::link::control::{Control, Terms};
+use driftcast::link::control::{self, Control, Terms};
 use driftcast::link::cookie::Cookies;
 use driftcast::link::gateway::{Bulletin, Desk, Editor, Pass, Shared, Target, saved};
 use driftcast_core::Uptime;
@@ -100,6 +100,8 @@ enum Step {
     Datagram(u8, Vec<u8>),
     Genuine(u8, u16, Vec<Edit>),
     Keepalive(u8, (u32, bool, [u8; 3], Option<u64>)),
+    /// Tells the gaps that the gateway itself has.
+    Gaps(u8, Vec<Edit>),
     /// Acknowledges the last push that went to one guest, perhaps as another.
     Ack {
         pushed: u8,
@@ -109,11 +111,13 @@ enum Step {
     Restart(Vec<Edit>),
 }
 
-/// No address that has not echoed a cookie becomes a row, or is sent more than it sent.
+/// No address that has not echoed a cookie becomes a row, or is sent more than it sent. Each row is counted once.
 pub fn gateway(data: &[u8]) {
     let (mut office, mut admitted) = (Office::open(SCENE.start_device(), data), BTreeSet::new());
     let (few, mut tokens) = (|number: u8| guest((number % 8).into()), BTreeMap::new());
     for step in input::<Vec<Step>>(data).into_iter().take(24) {
+        office.station.node.start_counting(office.station.now);
+        office.pass(0);
         let mut heard = None;
         match step {
             Step::Wait { micros, shift } => office.pass((micros >> (shift % 32)).into()),
@@ -133,6 +137,14 @@ pub fn gateway(data: &[u8]) {
                 let terms =
                     Terms { pause_us: pause_us.into(), is_quiet, is_metered: from > 127, digest, heartbeat_after };
                 heard = Some((from, Control::Keepalive { id: 1, terms }.to_frame()));
+            }
+            Step::Gaps(from, edits) => {
+                let mut frame = Vec::new();
+                control::write_gaps(&office.station.node.gaps(), &mut frame);
+                let digest = Terms::digest_of(office.station.node.digest());
+                let terms = Terms { pause_us: 1, is_quiet: false, is_metered: false, digest, heartbeat_after: None };
+                Control::Keepalive { id: 1, terms }.write(&mut frame);
+                heard = Some((from, edited(&frame, &edits)));
             }
             Step::Ack { pushed, from, edits } => {
                 let digest = Terms::digest_of(office.station.node.digest());
@@ -156,5 +168,9 @@ pub fn gateway(data: &[u8]) {
             }
         }
         assert!(office.guests().is_subset(&admitted));
+        let mut claims = BTreeMap::new();
+        office.shared.rows.add_claims(&mut claims);
+        let coverage = office.station.node.coverage(office.station.now, &claims).unwrap();
+        assert_eq!(coverage.guests as usize, office.guests().len());
     }
 }

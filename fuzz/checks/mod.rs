@@ -6,6 +6,7 @@
 mod approvals;
 mod capsules;
 mod cookies;
+mod coverage;
 mod files;
 mod formats;
 mod fountains;
@@ -21,6 +22,7 @@ pub use approvals::approvals;
 use arbitrary::{Arbitrary, Unstructured};
 pub use capsules::capsules;
 pub use cookies::cookies;
+pub use coverage::coverage;
 pub use files::{device_files, issuer_files};
 pub use formats::{links, parcels, patches, statements};
 pub use fountains::fountains;

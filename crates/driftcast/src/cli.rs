@@ -11,7 +11,7 @@ use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
-use crate::{config, device, issuer, manual, process};
+use crate::{config, device, fleet, issuer, manual, process};
 
 /// When the command began. A publication replaces only what was committed before that.
 pub(crate) static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
@@ -45,6 +45,9 @@ enum Command {
     Panel(issuer::PanelCommand),
     /// Show a proposed release with its change, and approve it; needs no issuer directory and no network
     Approve(issuer::ApproveArgs),
+    /// See how far releases have got
+    #[command(subcommand)]
+    Fleet(fleet::Command),
     /// Print a shell's completion script
     Completions {
         /// The shell that will read it
@@ -106,6 +109,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
         Command::Device(command) => command.run(),
         Command::Panel(command) => command.run(),
         Command::Approve(args) => args.run(),
+        Command::Fleet(command) => command.run(),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(&dir),
     }

@@ -53,6 +53,8 @@ mod config;
 pub mod daemon;
 mod device;
 pub mod files;
+#[doc(hidden)]
+pub mod fleet;
 mod issuer;
 pub mod link;
 mod manual;

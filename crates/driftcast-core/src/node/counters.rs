@@ -1,10 +1,6 @@
 //! What a node has done and refused. Refusals are counted, as logging them would let a flood fill the disk.
 
-use std::collections::BTreeMap;
-
 use serde::{Deserialize, Serialize};
-
-use crate::ClassName;
 
 macro_rules! counters {
     ($(#[$doc:meta])* $name:ident { $($field:ident: $help:literal,)* } $($(#[$help_of:meta])* $nested:ident: $kind:ty,)*) => {
@@ -39,7 +35,6 @@ counters! {
         damaged_files: "Stored bundles, payloads and journals found damaged",
         storage_errors: "Changes to the store that failed",
         neighbours_met: "Neighbours that came within range on shared links",
-        neighbours_current: "Neighbours that knew the newest releases and wanted nothing when they came within range",
         sent_control_bytes: "Bytes of adverts and requests sent",
         sent_statement_bytes: "Bytes of signed statements sent",
         sent_proof_bytes: "Bytes of proofs and symbol headers sent",
@@ -47,16 +42,6 @@ counters! {
     }
     /// What was dropped, by reason.
     refused: Refusals,
-    /// For each class that has a release, how many of the neighbours met had it.
-    coverage: BTreeMap<ClassName, Coverage>,
-}
-
-counters! {
-    /// A sample of the fleet for one class, from what neighbours say as they come within range. It names none of them.
-    Coverage {
-        met: "Neighbours that said which version of the class they had",
-        current: "Those of them that had the newest version known here",
-    }
 }
 
 counters! {

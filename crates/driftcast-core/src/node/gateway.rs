@@ -92,7 +92,8 @@ impl Node {
     pub fn template(&mut self) -> Template {
         // An issuer learns from its neighbours' reports that they exist, and that a release has left it.
         let is_curious = self.is_issuers() || self.receipts.is_some() || self.awaits_offer();
-        Template::new(self.state.for_links().0, is_curious)
+        let digests = self.digests().cloned();
+        Template::new(self.state.for_links().0, is_curious, digests)
     }
 
     /// Whether the node takes no class, as an issuer's does.

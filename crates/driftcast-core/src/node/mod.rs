@@ -14,6 +14,8 @@ mod class;
 mod clock;
 mod commons;
 mod counters;
+mod counting;
+mod coverage;
 mod dates;
 mod delegates;
 mod ending;
@@ -48,7 +50,8 @@ use std::collections::{BTreeMap, BTreeSet};
 pub use admission::ImportReport;
 pub use carry::Export;
 pub use clock::ClockTrust;
-pub use counters::{Counters, Coverage, Refusals};
+pub use counters::{Counters, Refusals};
+pub use coverage::{Claim, Counts, Coverage, Digests, Gaps, Point, ReleaseCoverage};
 pub use driftcast_format::relay::{Config, Event};
 pub use gateway::{Told, Untold};
 pub use job::{COMPUTE_WORKERS, Done, Job, JobKind, Lane};
@@ -420,6 +423,7 @@ impl Node {
         self.state.keep_up();
         if let Some(news) = self.state.agenda.news.take() {
             self.noted.note_news(&news);
+            self.follow_releases(now);
             for link in self.links.iter_mut().flatten() {
                 link.on_change(self.state.for_links(), now.uptime, &news);
                 self.stirred.insert(link.id());

@@ -1,37 +1,96 @@
 //! What a roadside unit counts of the devices that pass it.
 
+use driftcast_core::node::{Config, Counts, Coverage, Point};
 use driftcast_core::statement::SigningKey;
+use driftcast_core::{Timestamp, Version};
 
 use crate::rig::*;
 
-/// How many the unit has counted, and how many of those as having the revocation, once `truck` has passed.
-fn counted(signer: &Signer, held: &[&Published], mut truck: Device) -> (u64, u64) {
-    let mut unit = held.iter().fold(Device::new(signer, 1, radio(1400)), |unit, release| unit.holding(release));
+const NOBODY: Counts = Counts { current: 0, behind: 0, rejected: 0, unknown: 0 };
+const CURRENT: Counts = Counts { current: 1, ..NOBODY };
+const BEHIND: Counts = Counts { behind: 1, ..NOBODY };
+
+fn unit(signer: &Signer, held: &[&Published]) -> Device {
+    let mut unit = Device::new(signer, 1, radio(1400));
+    unit.node.start_counting(unit.now);
+    held.iter().fold(unit, |unit, release| unit.holding(release))
+}
+
+fn coverage(unit: &Device) -> Option<Coverage> {
+    unit.node.coverage(unit.now, &Default::default())
+}
+
+/// What the unit has counted of each release, once `truck` has passed.
+fn counted<const N: usize>(signer: &Signer, held: [&Published; N], mut truck: Device) -> [Counts; N] {
+    let mut unit = unit(signer, &held);
     meet(&mut [&mut unit, &mut truck], 0.0, 5.0, |_| false);
-    let coverage = unit.node.counters().coverage.get(&name("revocations")).cloned().unwrap_or_default();
-    (coverage.met, coverage.current)
+    let releases = coverage(&unit).unwrap().releases;
+    held.map(|held| {
+        let release = releases.iter().find(|it| it.version == held.release.version).unwrap();
+        Point::recent(&release.passers, release.age_s)
+    })
 }
 
 #[test]
 fn a_device_of_another_fleet_never_counts_as_having_a_release() {
-    for later_ms in [-50_000, 50_000] {
+    for (later_ms, counts) in [(-50_000, BEHIND), (50_000, NOBODY)] {
         let mut own = Signer::new(1400, 0);
         let mut other = Signer::with_key(SigningKey::from_bytes(&[8; 32]), 1400, 0);
-        other.time = driftcast_core::Timestamp::from_unix_ms(own.time.unix_ms() + later_ms);
+        other.time = Timestamp::from_unix_ms(own.time.unix_ms() + later_ms);
         let (ours, theirs) = (own.whole("revocations", b"ours", true), other.whole("revocations", b"theirs", true));
         let stranger = Device::new(&other, 2, radio(1400)).holding(&theirs);
-        assert_eq!(counted(&own, &[&ours], stranger), (u64::from(later_ms < 0), 0));
+        assert_eq!(counted(&own, [&ours], stranger), [counts]);
     }
 }
 
 #[test]
-fn a_device_of_the_fleet_counts_whether_it_is_behind_or_ahead() {
+fn a_device_of_the_fleet_counts_for_each_release_as_it_was_on_arrival() {
     let mut signer = Signer::new(1400, 0);
     let maps = signer.whole("maps", b"maps", false);
     let [first, second] = [b"one", b"two"].map(|bundle| signer.whole("revocations", bundle, true));
     let truck = |release| Device::new(&signer, 2, radio(1400)).holding(&maps).holding(release);
-    assert_eq!(counted(&signer, &[&maps, &second], Device::new(&signer, 2, radio(1400))), (1, 0));
-    assert_eq!(counted(&signer, &[&maps, &second], truck(&first)), (1, 0));
-    assert_eq!(counted(&signer, &[&maps, &second], truck(&second)), (1, 1));
-    assert_eq!(counted(&signer, &[&maps, &first], truck(&second)), (1, 1));
+    let all = [&maps, &first, &second];
+    assert_eq!(counted(&signer, all, Device::new(&signer, 2, radio(1400))), [BEHIND; 3]);
+    assert_eq!(counted(&signer, all, truck(&first)), [CURRENT, CURRENT, BEHIND]);
+    assert_eq!(counted(&signer, all, truck(&second)), [CURRENT; 3]);
+    assert_eq!(counted(&signer, [&maps, &first], truck(&second)), [CURRENT; 2]);
+
+    let (mut told, fussy) = (truck(&first), truck(&first));
+    let large = signer.whole("revocations", &noise(1, 20_000), true);
+    told.hear_statement(large.release.statement());
+    assert_eq!(counted(&signer, [&maps, &first, &large], told), [CURRENT, CURRENT, BEHIND]);
+    fussy.files().has_checks = true;
+    fussy.files().rejected = Some(second.release.version);
+    assert_eq!(counted(&signer, all, fussy.holding(&second)), [CURRENT, CURRENT, Counts { rejected: 1, ..NOBODY }]);
+}
+
+#[test]
+fn those_that_passed_before_a_release_say_nothing_of_it() {
+    let mut signer = Signer::new(1400, 0);
+    let [first, second] = [b"one", b"two"].map(|bundle| signer.whole("revocations", bundle, true));
+    let (mut unit, mut truck) = (unit(&signer, &[&first]), Device::new(&signer, 2, radio(1400)).holding(&first));
+    meet(&mut [&mut unit, &mut truck], 0.0, 5.0, |_| false);
+    let releases = coverage(&unit.holding(&second)).unwrap().releases;
+    assert_eq!(Vec::from_iter(releases.iter().map(|release| release.passers.len())), [1, 0]);
+}
+
+#[test]
+fn a_storm_of_releases_keeps_the_counts_bounded_and_pushes_out_no_revocation() {
+    let mut signer = Signer::new(1400, 0);
+    let (maps, revocation) = (signer.whole("maps", b"maps", false), signer.whole("list", b"revoked", true));
+    let routine = Vec::from_iter((0..100).map(|seed| signer.whole("list", &noise(seed, 20), false)));
+    let unit = unit(&signer, &Vec::from_iter([&maps, &revocation].into_iter().chain(&routine)));
+    let kept = [&maps, &revocation].into_iter().chain(&routine[67..]).map(|it| it.release.version);
+    let counted: Vec<Version> = coverage(&unit).unwrap().releases.iter().map(|it| it.version).collect();
+    assert_eq!(counted, Vec::from_iter(kept));
+    let steps = std::iter::successors(Some(0), |&age_s| Some(Point::step(age_s).end).filter(|end| *end < u32::MAX));
+    assert_eq!(steps.count(), 240);
+}
+
+#[test]
+fn an_issuer_counts_nothing() {
+    let config = Config { classes: Some(Default::default()), ..Config::default() };
+    let mut issuer = Device::with_config(&Signer::new(1400, 0), 1, radio(1400), config);
+    issuer.node.start_counting(issuer.now);
+    assert!(coverage(&issuer).is_none() && issuer.node.template().digests.is_none());
 }

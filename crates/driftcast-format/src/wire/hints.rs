@@ -31,6 +31,10 @@ pub struct Advert {
     /// Only a device without its floor has this. It follows `crowd`, which is then never left out.
     #[serde(skip)]
     pub awaited: Option<Awaited>,
+    /// Bit `i` is set if the release of the page's entry `i` has failed the sender's check. It follows `awaited`, or is
+    /// left out if it is 0.
+    #[serde(skip)]
+    pub rejected: u64,
 }
 
 /// The delegates' heartbeats without which the sender cannot activate some class.
@@ -178,12 +182,19 @@ impl ClassFilter {
 }
 
 impl Advert {
+    /// With this many classes named as lacking, an advert leaves room for a request in the smallest frame.
+    pub const MAX_LACKING: usize = 2;
     /// Set in a nonce that was drawn in company, so that those who count arrivals do not count its sender again.
     const STAYING: u16 = 1 << 15;
 
     /// A new nonce, from a random number.
     pub fn nonce_of(random: u16, is_in_company: bool) -> [u8; 2] {
         (random & !Self::STAYING | if is_in_company { Self::STAYING } else { 0 }).to_le_bytes()
+    }
+
+    /// Whether `lacking` has room left, so that the sender has the urgent version of every other class.
+    pub fn names_all_lacking(&self) -> bool {
+        self.lacking.len() + usize::from(self.awaited.is_some()) < Self::MAX_LACKING
     }
 
     /// Whether the sender was alone when it drew its nonce, so that it is new to whoever has not heard that nonce.

@@ -92,7 +92,13 @@ impl<'a> Part<'a> {
                 match kind {
                     ADVERT => encoding::take(&mut body).map(|advert| {
                         let crowd = encoding::take(&mut body).unwrap_or(0);
-                        Self::Advert(Advert { crowd, awaited: encoding::take(&mut body).flatten(), ..advert })
+                        let awaited = encoding::take(&mut body).flatten();
+                        Self::Advert(Advert {
+                            crowd,
+                            awaited,
+                            rejected: encoding::take(&mut body).unwrap_or(0),
+                            ..advert
+                        })
                     }),
                     REQUEST => encoding::take(&mut body).map(Self::Request),
                     PEER_STATE => encoding::take(&mut body).map(|state| {
@@ -142,6 +148,7 @@ impl Advert {
     /// Appends the part to a frame.
     pub fn write(&self, out: &mut Vec<u8>) {
         match (self.crowd, self.awaited) {
+            (crowd, awaited) if self.rejected != 0 => write_part(out, ADVERT, &(self, crowd, awaited, self.rejected)),
             (0, None) => write_part(out, ADVERT, self),
             (crowd, None) => write_part(out, ADVERT, &(self, crowd)),
             (crowd, awaited) => write_part(out, ADVERT, &(self, crowd, awaited)),

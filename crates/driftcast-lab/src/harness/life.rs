@@ -141,6 +141,9 @@ impl Device {
         let mut totals = self.tally.totals(&self.setup.scenario, &self.ports);
         totals.peak_stored_bytes = self.home.drive.peak_bytes();
         totals.add(&self.node_totals());
+        let end = self.clocks.now(self.setup.scenario.duration_us);
+        let coverage = self.program.as_ref().and_then(|program| program.node.coverage(end, &Default::default()));
+        totals.extra.extend(coverage.map(|coverage| ("coverage".to_owned(), serde_json::json!(coverage))));
         totals
     }
 
@@ -180,7 +183,11 @@ impl Device {
         let mut rng =
             fastrand::Rng::with_seed(setup.scenario.seed_for(self.id, "start", now_us) ^ u64::from(self.life));
         self.clocks.uptime_lead_us = rng.u64(..MAX_UPTIME_LEAD_US);
-        let node = lab::with(&setup.memo, || Node::restore(config, recovered, rng.u64(..), self.clocks.now(now_us)));
+        let mut node =
+            lab::with(&setup.memo, || Node::restore(config, recovered, rng.u64(..), self.clocks.now(now_us)));
+        if setup.scenario.group(self.id).is_some_and(|group| group.kind == crate::scenario::Kind::Roadside) {
+            node.start_counting(self.clocks.now(now_us));
+        }
         Ok(Box::new(Program { node, store: Arc::new(store), links: Vec::new() }))
     }
 

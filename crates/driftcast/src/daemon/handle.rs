@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, anyhow};
-use driftcast_core::node::{Event, ImportReport, Node};
+use driftcast_core::node::{Coverage, Event, ImportReport, Node};
 use driftcast_core::parcel::OpenParcel;
 use driftcast_core::{ClassName, Now};
 use driftcast_store::{Store, locked};
@@ -65,6 +65,16 @@ impl Handle {
         let opa_faults = locked(&self.opa_faults).clone();
         let (storage_used_bytes, floor_trouble) = (self.storage.usage().used_bytes, self.storage.floor_trouble());
         Ok(Report { storage_used_bytes, floor_trouble, issuer, hooks, opa_faults, ..report })
+    }
+
+    /// How many devices have each recent release. `None` unless [`Node::start_counting`] has been called.
+    pub fn coverage(&self) -> Result<Option<Coverage>> {
+        self.caller.ask(ANSWER_LIMIT, |relay, now| relay.coverage(now))
+    }
+
+    /// Has the node count, from before its first frame.
+    pub(crate) fn start_counting(&self) {
+        self.caller.tell(|relay, now| relay.node.start_counting(now));
     }
 
     /// Sets what reports say of these hooks from now on.

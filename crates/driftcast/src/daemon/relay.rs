@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{Receiver, Sender};
 
 use anyhow::Result;
-use driftcast_core::node::{Event, Node};
+use driftcast_core::node::{Coverage, Event, Node};
 use driftcast_core::{Now, Uptime};
 use tracing::{info, warn};
 
@@ -132,6 +132,7 @@ impl Relay {
         for link in &mut self.links {
             link.maintain(&mut self.node, now, network_changed);
         }
+        self.node.count_guests(now, &link::claims(&self.links));
         self.idle_ticks = if self.node.is_busy() { 0 } else { self.idle_ticks + 1 };
         match self.idle_ticks {
             1 => sys::release_free_memory(),
@@ -166,6 +167,10 @@ impl Relay {
     pub fn report(&self, now: Now) -> Report {
         let transports = self.links.iter().map(|link| link.report(now)).collect();
         Report { transports, ..Report::of(&self.node, now, DaemonState::Running) }
+    }
+
+    pub fn coverage(&self, now: Now) -> Option<Coverage> {
+        self.node.coverage(now, &link::claims(&self.links))
     }
 
     /// It takes as long as the disk does.

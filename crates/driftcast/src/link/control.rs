@@ -1,5 +1,7 @@
 //! The frames that two UDP links exchange beside the node's own, which never start with 0xF0 or more.
 
+use driftcast_core::node::Gaps;
+
 use super::cookie::Cookie;
 
 /// The length of a challenge, and of the shortest poll. So a stranger is sent no more than it sent.
@@ -20,6 +22,9 @@ const REPORT: u8 = 0xF3;
 const REPLY: u8 = 0xF4;
 const PUSH: u8 = 0xF5;
 const ACK: u8 = 0xF6;
+const GAPS: u8 = 0xF7;
+/// After a reply, this asks for gaps. A node takes it for padding.
+const ASKS: u8 = 0;
 
 /// The top bit of the byte that has a keepalive's pause.
 const IS_QUIET: u8 = 0x80;
@@ -98,6 +103,7 @@ impl Terms {
 impl Control {
     /// `None` if the frame is of another kind, or malformed.
     pub fn parse(frame: &[u8]) -> Option<Self> {
+        let frame = split_gaps(frame).map_or(frame, |(_, keepalive)| keepalive);
         let (&[kind, a, b, c, d, e, f, g, h], rest) = frame.split_first_chunk::<FRAME_BYTES>()?;
         let (cookie, id) = ([a, b, c, d, e, f, g, h], u32::from_be_bytes([a, b, c, d]));
         let received_bytes = u32::from_be_bytes([e, f, g, h]);
@@ -165,9 +171,11 @@ impl Control {
         }
     }
 
-    /// Its frame. If it is a reply, that ends with the first of `frames`, which is taken out, if both fit in `mtu`.
-    pub(super) fn with_first_of(self, frames: &mut Vec<Vec<u8>>, mtu: usize) -> Vec<u8> {
+    /// Its frame. If it is a reply, that ends with the first of `frames`, which is taken out, if both fit in `mtu`. A reply
+    /// also `asks` for gaps.
+    pub(super) fn with_first_of(self, frames: &mut Vec<Vec<u8>>, mtu: usize, asks: bool) -> Vec<u8> {
         let mut frame = self.to_frame();
+        frame.extend((asks && matches!(self, Self::Reply { .. })).then_some(ASKS));
         if matches!(self, Self::Reply { .. }) && frames.first().is_some_and(|first| frame.len() + first.len() <= mtu) {
             frame.extend(frames.remove(0));
         }
@@ -186,6 +194,24 @@ impl Control {
             other => other,
         }
     }
+}
+
+/// Whether a reply asks for gaps, and the frame of the node's that follows it.
+pub(super) fn after_reply(frame: &[u8]) -> (bool, &[u8]) {
+    let rest = &frame[REPLY_BYTES..];
+    rest.strip_prefix(&[ASKS]).map_or((false, rest), |rest| (true, rest))
+}
+
+/// Starts a frame with gaps. A keepalive must follow.
+pub fn write_gaps(gaps: &Gaps, out: &mut Vec<u8>) {
+    out.push(GAPS);
+    gaps.write(out);
+}
+
+/// The gaps that a frame starts with, and the keepalive after them.
+pub fn split_gaps(frame: &[u8]) -> Option<(Gaps, &[u8])> {
+    let mut rest = frame.strip_prefix(&[GAPS])?;
+    Gaps::take(&mut rest).filter(|_| rest.first() == Some(&POLL)).map(|gaps| (gaps, rest))
 }
 
 /// A counter may follow a keepalive's digest, and then a zero that says that a sender which is not quiet is metered.

@@ -6,6 +6,7 @@
 
 mod backlog;
 mod budget;
+mod cohorts;
 pub mod control;
 pub mod cookie;
 mod datagram;
@@ -35,7 +36,9 @@ use driftcast_core::{Now, Uptime};
 use serde::{Deserialize, Serialize};
 
 pub(crate) use budget::keep_spares;
+pub use cohorts::Claims;
 pub use datagram::Inbox;
+pub(crate) use https::Refusal;
 pub use https::Source;
 pub use spec::{Direction, Line, LinkArgs, LinkSpec, Medium};
 use wiring::{Accounts, Wiring};
@@ -115,6 +118,9 @@ trait Transport: Send {
     fn idle_peers(&self) -> usize {
         0
     }
+
+    /// Adds what its guests claim to have.
+    fn add_claims(&self, _claims: &mut Claims) {}
 
     /// Hands a batch of waiting frames to the node.
     fn receive(&mut self, wiring: &mut Wiring, inbox: &mut Inbox);
@@ -246,6 +252,13 @@ impl Link {
     pub fn close(self, now: Now) {
         self.accounts.close(now);
     }
+}
+
+/// What the guests of all the links claim to have.
+pub fn claims(links: &[Link]) -> Claims {
+    let mut claims = Claims::new();
+    links.iter().for_each(|link| link.transport.add_claims(&mut claims));
+    claims
 }
 
 /// Tells the links what has changed in the node. Call it before sending, and before sleeping.

@@ -72,6 +72,7 @@ impl Served {
         let daemon = Daemon::open_from(setup, newest)?;
         signals.forward_to(daemon.handle())?;
         hooks.announce(&paths.data, &daemon.handle());
+        listener.iter().for_each(|_| daemon.handle().start_counting());
         let mut threads = Vec::new();
         if listener.is_some() || !hooks.is_empty() || systemd::is_listening() {
             let used = hooks::recorded_classes(&paths.data).chain(api::opa::asked_classes(&paths.data));

@@ -14,6 +14,7 @@ use driftcast_core::node::{ClassState, ClassStatus};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
+pub use self::text::span;
 use crate::daemon::{HookRecord, HookState, OpaFault, Report};
 use crate::device::{self, Place};
 use crate::services::api::opa;

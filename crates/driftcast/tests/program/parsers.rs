@@ -96,3 +96,8 @@ fn only_the_cookie_that_an_address_was_just_sent_admits_it() {
 fn a_gateway_keeps_and_serves_only_addresses_that_have_echoed_a_cookie() {
     holds("gateway", checks::gateway);
 }
+
+#[test]
+fn no_source_panics_a_fleet_report_or_puts_markup_in_its_page() {
+    holds("coverage", checks::coverage);
+}

@@ -8,8 +8,6 @@ use crate::{ClassId, Version, encoding, hash};
 
 /// The most that a class takes in an inventory.
 const ENTRY_BYTES: usize = 12;
-/// With this many, an advert leaves room for a request in the smallest frame.
-const MAX_LACKING: usize = 2;
 /// An advert is answered with at most this many of the roots that come next.
 const MAX_ROOTS: usize = 4;
 /// A device that is behind on an urgent release is offered this many frames of its last steps.
@@ -30,11 +28,11 @@ pub fn compose(catalog: &Catalog, nonce: [u8; 2], draw: u64) -> Advert {
         lacking
     };
     // What is awaited takes the room of one.
-    let (awaited, most) = (catalog.awaited, MAX_LACKING - usize::from(catalog.awaited.is_some()));
+    let (awaited, most) = (catalog.awaited, Advert::MAX_LACKING - usize::from(catalog.awaited.is_some()));
     let lacking = [true, false].into_iter().flat_map(in_turn).take(most).collect();
     let is_current = catalog.classes.values().all(|class| class.targets().next().is_none());
     let (epoch, heartbeat) = (catalog.trust.epoch(), catalog.heartbeat_counter());
-    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, inventory: None, lacking, crowd: 0, awaited }
+    Advert { nonce, digest: catalog.digest, epoch, heartbeat, is_current, lacking, awaited, ..Advert::default() }
 }
 
 /// One number that is equal on devices that know the same root and the same newest releases.
@@ -166,7 +164,7 @@ pub fn lacked<'a>(view: View<'a>, advert: &Advert, mut answer: impl FnMut(&'a St
             newer.for_each(|newest| answer(newest.statement()));
         }
     }
-    for lacking in advert.lacking.iter().take(MAX_LACKING) {
+    for lacking in advert.lacking.iter().take(Advert::MAX_LACKING) {
         let Some(class) = catalog.classes.get(&lacking.class) else { continue };
         // The asker may reject a stand-in as this device has, so the active release is offered too.
         let stand_in = view.stand_in(class);

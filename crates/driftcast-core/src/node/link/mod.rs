@@ -34,7 +34,7 @@ use std::sync::Arc;
 
 use fastrand::Rng;
 
-pub use self::advert::{digest_with_epoch, is_pressing};
+pub use self::advert::{digest_with_epoch, is_pressing, standing};
 use self::beam::Carousel;
 pub use self::beam::{FountainShape, LONGEST_GAP_US, OnAir};
 use self::budget::shortcuts::Shortcuts;

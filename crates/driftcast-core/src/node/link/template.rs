@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use super::requests::needy;
 use super::{LinkConfig, Traffic, View, advert};
+use crate::node::coverage::Digests;
 use crate::statement::Statement;
 use crate::wire::{Advert, Part, PeerState, Priority, Request, Standing};
 use crate::{Bytes, Version};
@@ -22,6 +23,8 @@ pub struct Template {
     pub heartbeats: Vec<Statement>,
     /// Whether the node may learn something from a peer that knows the same releases, which only a link can ask for.
     pub is_curious: bool,
+    /// See [`Node::digests`](crate::node::Node::digests).
+    pub digests: Option<Digests>,
 }
 
 /// What a peer's frame turns out to be. Nothing in it has been checked.
@@ -55,7 +58,7 @@ pub struct PeerReport {
 }
 
 impl Template {
-    pub(in crate::node) fn new(view: View<'_>, is_curious: bool) -> Self {
+    pub(in crate::node) fn new(view: View<'_>, is_curious: bool, digests: Option<Digests>) -> Self {
         let catalog = view.catalog;
         let releases = catalog.classes.values().filter_map(|class| Some(class.newest.as_ref()?.statement()));
         let statements = releases.chain(catalog.trust.roots().last()).chain(catalog.heartbeats());
@@ -65,6 +68,7 @@ impl Template {
             pieces: statements.flat_map(Statement::pieces).cloned().collect(),
             heartbeats: catalog.heartbeats().cloned().collect(),
             is_curious: is_curious || needy(view).next().is_some() || catalog.twin_root.is_some(),
+            digests,
         }
     }
 

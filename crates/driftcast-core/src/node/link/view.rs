@@ -5,16 +5,17 @@ use std::collections::BTreeMap;
 use super::{Allowance, Cuts};
 use crate::node::Counters;
 use crate::node::catalog::{Catalog, Class};
+use crate::node::coverage::Ledger;
 use crate::node::ending::Reading;
 use crate::node::holding::{Holding, held_in, tagged};
 use crate::node::mints::Mints;
 use crate::node::partial::PartialPayload;
-use crate::node::plan::Wanted;
+use crate::node::plan::{Setbacks, Wanted};
 use crate::offers::is_deliverable;
 use crate::payload::PayloadId;
 use crate::statement::{Release, Statement};
 use crate::wire::{Advert, Inventory};
-use crate::{ClassId, Uptime, Version};
+use crate::{Uptime, Version};
 
 /// The node as a link sees it: read-only.
 #[derive(Clone, Copy)]
@@ -23,6 +24,7 @@ pub struct View<'a> {
     pub holdings: &'a BTreeMap<PayloadId, Holding>,
     /// The payloads to ask for, best first.
     pub wanted: &'a [Wanted],
+    pub setbacks: &'a Setbacks,
     /// The edition of the fountain that a beam may send.
     pub fountain: Option<&'a super::OnAir>,
 }
@@ -31,6 +33,7 @@ pub struct View<'a> {
 pub struct Effects<'a> {
     pub mints: &'a mut Mints,
     pub counters: &'a mut Counters,
+    pub ledger: Option<&'a mut Ledger>,
 }
 
 /// One call of a two-way link.
@@ -45,36 +48,18 @@ pub struct Context<'a> {
 
 impl Effects<'_> {
     /// A neighbour has come within range.
-    pub fn met(&mut self, view: View<'_>, advert: &Advert) {
-        if !advert.is_arrival() {
-            return;
-        }
-        let gives_all = advert.inventory.as_ref().is_some_and(|page| page.given().count() == page.newest.len());
-        self.counters.neighbours_met += 1;
-        self.counters.neighbours_current += u64::from(advert.digest == view.catalog.digest && gives_all);
-        let Some(page) = advert.inventory.as_ref().filter(|page| !view.may_be_of_other_fleet(page)) else { return };
-        for (id, class) in view.catalog.classes.iter().filter(|(id, _)| page.covers(**id)) {
-            if let Some(newest) = class.newest.as_ref().filter(|newest| !newest.retires) {
-                let coverage = self.counters.coverage.entry(class.name.clone()).or_default();
-                coverage.met += 1;
-                coverage.current += u64::from(page.given().any(|given| given.0 == *id && given.1 >= newest.version));
-            }
+    pub fn met(&mut self, now: Uptime, view: View<'_>, advert: &Advert) {
+        if advert.is_arrival() {
+            self.counters.neighbours_met += 1;
+            self.ledger.iter_mut().for_each(|ledger| ledger.count_passer(now, view.catalog, advert));
         }
     }
 }
 
 impl<'a> View<'a> {
-    /// An advert does not name its fleet. One that lists a release which is known here is of this fleet, and one that
-    /// lists only older versions counts as behind. One that lists an unheard-of newer version and nothing known is left out.
-    fn may_be_of_other_fleet(&self, page: &Inventory) -> bool {
-        let is_known = |(id, version): &(ClassId, Version)| {
-            self.catalog.classes.get(id).is_some_and(|it| it.known_releases().any(|it| it.version == *version))
-        };
-        let before_epoch = Version::new(self.catalog.trust.epoch(), 0);
-        let is_ahead = |(id, version): &(ClassId, Version)| {
-            *version > self.catalog.classes.get(id).map_or(before_epoch, Class::newest_version)
-        };
-        page.newest.iter().any(is_ahead) && !page.newest.iter().any(is_known)
+    /// One bit for each entry of the page whose release has failed this device's check.
+    pub fn rejected_on(&self, page: &Inventory) -> u64 {
+        page.newest.iter().rev().fold(0, |bits, entry| bits << 1 | u64::from(self.setbacks.is_rejected(entry)))
     }
 
     /// The payload that a request names.

@@ -108,6 +108,10 @@ impl Setbacks {
         self.rejections.get(&(release.class.id(), release.version))
     }
 
+    pub fn is_rejected(&self, release: &(ClassId, Version)) -> bool {
+        self.rejections.contains_key(release)
+    }
+
     pub fn note_need(&mut self, release: &Release, origin: Origin, need: Need) {
         self.needs.insert((release.class.id(), release.version, origin), need);
     }

@@ -22,6 +22,7 @@ use super::agenda::Agenda;
 use super::catalog::{Catalog, Class};
 use super::clock::{Clock, SavedClock};
 use super::commons::Commons;
+use super::coverage::Ledger;
 use super::files::Files;
 use super::fountain::{Collector, Spring};
 use super::holding::{Holding, PayloadState};
@@ -63,6 +64,8 @@ pub struct State {
     pub asked_room: BTreeMap<String, u64>,
     pub lent_room: BTreeMap<String, u64>,
     pub agenda: Agenda,
+    /// `None` unless the node counts who has each release.
+    pub ledger: Option<Box<Ledger>>,
     pub rng: Rng,
 }
 
@@ -126,6 +129,7 @@ impl State {
             asked_room: BTreeMap::new(),
             lent_room: BTreeMap::new(),
             agenda,
+            ledger: None,
             rng,
         };
         state.take_payloads(now.uptime, cached);
@@ -142,8 +146,17 @@ impl State {
 
     pub fn for_links(&mut self) -> (View<'_>, Effects<'_>) {
         let fountain = self.spring.on_air.as_ref();
-        let view = View { catalog: &self.catalog, holdings: &self.payloads.holdings, wanted: &self.wanted, fountain };
-        (view, Effects { mints: &mut self.mints, counters: &mut self.agenda.counters })
+        let view = View {
+            catalog: &self.catalog,
+            holdings: &self.payloads.holdings,
+            wanted: &self.wanted,
+            setbacks: &self.setbacks,
+            fountain,
+        };
+        (
+            view,
+            Effects { mints: &mut self.mints, counters: &mut self.agenda.counters, ledger: self.ledger.as_deref_mut() },
+        )
     }
 
     /// Runs one step of admission, with what it may see of the node.

@@ -51,7 +51,9 @@ pub fn gateway_at(number: usize) -> SocketAddr {
 fn run_gateway(cores: &Cores, number: usize, device: &Device) -> Process {
     let links = [format!("udp://[::]:{}", gateway_at(number).port()), format!("udp://[::]:0?peer={ISSUER_AT}")];
     let log = device.data.with_added_extension("log");
-    site::on(cores.of_server(number), || Process::spawn(&mut device.run_command(&links), log))
+    // With an API, the gateway counts its guests.
+    let api = format!("--api={}", gateway_at(number));
+    site::on(cores.of_server(number), || Process::spawn(device.run_command(&links).arg(api), log))
 }
 
 impl<'a> Scene<'a> {

@@ -64,7 +64,7 @@ impl Desk {
             return Some(Pass::Peer);
         };
         let (mut shard, limits) = (shared.rows.shard_of(key), Limits::of_rate(self.now, self.rate_bps));
-        let Some(row) = shard.get(key) else {
+        let Some((row, cohorts)) = shard.with_cohorts(key) else {
             let is_control = Control::parse(frame).is_some();
             // Whoever wants to be served also polls or reports.
             if bulletin.is_crowded && !is_control && matches!(bulletin.template.read(frame), PeerFrame::Other) {
@@ -81,12 +81,14 @@ impl Desk {
             }
             return (!is_control).then_some(Pass::Stranger);
         };
+        let digests = bulletin.template.digests.as_ref();
+        let asks = digests.is_some_and(|digests| cohorts.hear(&mut row.cohort, digests, frame));
         let is_poll = || matches!(Control::parse(frame), Some(Control::Poll { .. } | Control::Keepalive { .. }));
         if self.is_pressed && row.was_heard_this_second(self.now) && row.seat != Seat::Linked && is_poll() {
             return None;
         }
         let (habits, free_at) = (row.habits, self.free_at);
-        let pass = Visit { shared, bulletin, door, limits, free_at, outbox, target: from, row }.take(frame);
+        let pass = Visit { shared, bulletin, door, limits, free_at, outbox, target: from, row }.take(frame, asks);
         if row.habits != habits {
             (row.is_saved, shard.has_unsaved) = (false, true);
         }

@@ -45,7 +45,7 @@ pub use self::visit::{Guest, Parting, Pass};
 use super::cookie::Cookies;
 use super::datagram::DatagramSocket;
 pub use super::datagram::Target;
-use super::{Direction, LinkSpec, Wiring};
+use super::{Claims, Direction, LinkSpec, Wiring};
 
 /// Up to this many rows, the node's thread works the desk, and each heartbeat is sent at once and not with the next reply.
 const FEW_ROWS: usize = 2_048;
@@ -171,6 +171,10 @@ impl Gateway {
     /// How many guests it has, with those that have a link.
     pub fn rows(&self) -> usize {
         self.shared.rows.count()
+    }
+
+    pub fn add_claims(&self, claims: &mut Claims) {
+        self.shared.rows.add_claims(claims);
     }
 
     /// See [`driftcast_core::node::Template::is_curious`].

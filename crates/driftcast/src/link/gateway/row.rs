@@ -1,10 +1,11 @@
-//! All that a gateway keeps of one guest. It has no identity, and no record of which releases the guest has.
+//! All that a gateway keeps of one guest. It has no identity and no history.
 
 use driftcast_core::Uptime;
 use driftcast_core::node::Traffic;
 use serde::{Deserialize, Serialize};
 
 use super::places::Key;
+use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Terms};
 
 /// Whether a guest also has a link in the node.
@@ -37,6 +38,7 @@ pub struct Row {
     pub key: Key,
     pub habits: Habits,
     pub seat: Seat,
+    pub cohort: Cohort,
     heard_s: u32,
     /// The count that answers its polls.
     pub received_bytes: u32,
@@ -80,6 +82,7 @@ impl Row {
             key,
             habits,
             seat: Seat::Idle,
+            cohort: Cohort::default(),
             heard_s: seconds(now),
             received_bytes: 0,
             round_trip_ms: 0,

@@ -11,6 +11,7 @@ use hashbrown::HashTable;
 
 use super::places::{Key, Places};
 use super::row::Row;
+use crate::link::cohorts::{Claims, Cohorts};
 use crate::link::datagram::host_of;
 
 pub const SHARDS: usize = 64;
@@ -31,6 +32,7 @@ pub struct Shard {
     /// The place in `rows` of each key.
     index: HashTable<u16>,
     hasher: RandomState,
+    cohorts: Cohorts,
     /// Whether any of its rows may be unsaved.
     pub has_unsaved: bool,
 }
@@ -56,6 +58,10 @@ impl Rows {
         self.shards.iter().map(locked)
     }
 
+    pub fn add_claims(&self, claims: &mut Claims) {
+        self.shards().for_each(|shard| shard.cohorts.add_to(claims, shard.rows.len()));
+    }
+
     pub fn count(&self) -> usize {
         self.shards().map(|shard| shard.rows.len()).sum()
     }
@@ -69,6 +75,10 @@ impl Shard {
 
     pub fn get(&mut self, key: Key) -> Option<&mut Row> {
         self.place_of(key).map(|place| &mut self.rows[place])
+    }
+
+    pub fn with_cohorts(&mut self, key: Key) -> Option<(&mut Row, &mut Cohorts)> {
+        self.place_of(key).map(|place| (&mut self.rows[place], &mut self.cohorts))
     }
 
     fn place_of(&self, key: Key) -> Option<usize> {
@@ -104,6 +114,7 @@ impl Shard {
 
     fn remove_at(&mut self, place: usize) {
         let removed = self.rows.swap_remove(place);
+        self.cohorts.leave(removed.cohort);
         if let Ok(entry) = self.index.find_entry(self.hasher.hash_one(removed.key), |&it| usize::from(it) == place) {
             entry.remove();
         }

@@ -51,6 +51,8 @@ pub struct Guest {
     pub traffic: Traffic,
     /// Whether the row did not count as linked before.
     pub is_new: bool,
+    /// Whether the link should ask for its gaps.
+    pub is_asked: bool,
 }
 
 /// What a row needs to know of its link, when that closes.
@@ -69,7 +71,7 @@ impl Guest {
         let is_new = std::mem::replace(&mut row.seat, Seat::Linked) != Seat::Linked;
         row.misses = u8::MAX;
         let frame_bytes = if row.is_narrowed { row.habits.mtu } else { u16::MAX };
-        Self { habits: row.habits, round_trip_us: row.round_trip_us(), frame_bytes, traffic, is_new }
+        Self { habits: row.habits, round_trip_us: row.round_trip_us(), frame_bytes, traffic, is_new, is_asked: false }
     }
 }
 
@@ -87,7 +89,8 @@ pub struct Visit<'a> {
 }
 
 impl Visit<'_> {
-    pub fn take(&mut self, frame: &[u8]) -> Option<Pass> {
+    /// A reply `asks` the guest for its gaps.
+    pub fn take(&mut self, frame: &[u8], asks: bool) -> Option<Pass> {
         let control = Control::parse(frame);
         let follows_keepalive = std::mem::take(&mut self.row.has_just_kept_alive);
         self.row.note_heard(self.limits.now);
@@ -101,13 +104,15 @@ impl Visit<'_> {
             None => self.row.received_bytes = control::count_frame(self.row.received_bytes, frame.len()),
         }
         match control {
-            _ if self.row.seat == Seat::Linked => Some(Pass::ToLink(Guest::seat(self.row, Traffic::Ordinary))),
+            _ if self.row.seat == Seat::Linked => {
+                Some(Pass::ToLink(Guest { is_asked: asks, ..Guest::seat(self.row, Traffic::Ordinary) }))
+            }
             Some(Control::Poll { id, .. }) => {
-                self.answer_poll(id, None);
+                self.answer_poll(id, None, asks);
                 None
             }
             Some(Control::Keepalive { id, terms }) => {
-                self.answer_poll(id, Some(terms));
+                self.answer_poll(id, Some(terms), asks);
                 self.compare(terms.digest, Traffic::Ordinary).map(Pass::Open)
             }
             Some(_) => None,
@@ -143,7 +148,7 @@ impl Visit<'_> {
         }
     }
 
-    fn answer_poll(&mut self, id: u32, terms: Option<Terms>) {
+    fn answer_poll(&mut self, id: u32, terms: Option<Terms>, asks: bool) {
         let (bulletin, mut answer) = (self.bulletin, Control::Report { id, received_bytes: self.row.received_bytes });
         let asked = terms.and_then(|terms| terms.heartbeat_after);
         let lacks = asked.is_some_and(|after| bulletin.template.heartbeat_counter().0 > after);
@@ -151,7 +156,7 @@ impl Visit<'_> {
         if terms.is_some() {
             answer = answer.into_reply(self.limits.now.since(bulletin.heartbeat_at), bulletin.is_crowded);
         }
-        let first = answer.with_first_of(&mut frames, self.mtu());
+        let first = answer.with_first_of(&mut frames, self.mtu(), asks);
         frames.insert(0, first);
         self.answer(&frames);
     }

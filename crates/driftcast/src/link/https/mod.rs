@@ -6,6 +6,7 @@
 mod client;
 mod fetch;
 mod meter;
+mod once;
 mod poll;
 mod session;
 mod source;
@@ -23,6 +24,7 @@ use driftcast_store::locked;
 use tokio::sync::watch;
 
 use self::client::Client;
+pub(crate) use self::client::Refusal;
 use self::meter::Tally;
 use self::session::{Health, Question, Session};
 pub use self::source::Source;

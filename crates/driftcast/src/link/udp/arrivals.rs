@@ -56,7 +56,7 @@ impl Udp {
             Pass::Stranger => _ = self.take_from_stranger(wiring, frame),
             Pass::Open(guest) => _ = pool.peer_of(wiring, &mut self.table, port, (from, guest)),
             Pass::ToLink(guest) => match pool.peer_of(wiring, &mut self.table, port, (from, guest)) {
-                Some(id) => self.take_from_peer(wiring, port, id, frame),
+                Some(id) => self.take_from_peer(wiring, port, id, frame, guest.is_asked),
                 None => _ = self.take_from_stranger(wiring, frame),
             },
         }
@@ -82,7 +82,8 @@ impl Udp {
             self.named[place].move_to(wiring, &mut self.table, port, address);
         }
         if let Some(id) = self.table.at_address(address, reached_at).filter(|_| is_two_way) {
-            self.take_from_peer(wiring, port, id, frame);
+            let asks = self.pool.is_none() && self.table.hear_claim(wiring, id, frame);
+            self.take_from_peer(wiring, port, id, frame, asks);
             owner.inspect(|&place| self.named[place].judge_trial(wiring, &mut self.table, port));
             return;
         }
@@ -95,12 +96,13 @@ impl Udp {
         }
     }
 
-    fn take_from_peer(&mut self, wiring: &mut Wiring, port: &mut Port, id: PeerId, frame: &[u8]) {
+    /// A reply `asks` the peer for its gaps.
+    fn take_from_peer(&mut self, wiring: &mut Wiring, port: &mut Port, id: PeerId, frame: &[u8], asks: bool) {
         self.table.update(wiring, id, |peer, wiring| {
             let address = peer.address;
             let may_answer =
                 |wiring: &Wiring, bytes, traffic| self.door.may_answer(&Limits::of(wiring), address, bytes, traffic);
-            let traffic = peer.take(wiring, port, frame, may_answer);
+            let traffic = peer.take(wiring, port, frame, asks, may_answer);
             wiring.bill_received(frame.len() + datagram::overhead_bytes(address), traffic);
         });
     }

@@ -3,6 +3,7 @@
 use driftcast_core::Uptime;
 use driftcast_core::node::Quiet;
 
+use super::teller::Teller;
 use crate::link::Wiring;
 use crate::link::control::{self, Digest, Terms, USUAL_PAUSE_US};
 
@@ -39,6 +40,9 @@ pub struct Keepalive {
     stated: (Digest, Option<Uptime>),
     /// The peer's own terms, and whether it then knew what this node knew.
     theirs: Option<(Terms, bool)>,
+    pub teller: Teller,
+    /// When to tell the peer of gaps that it has not heard.
+    tell_at: Option<Uptime>,
 }
 
 impl Keepalive {
@@ -66,7 +70,12 @@ impl Keepalive {
         let kept_at = sent_at + (pause_us - (jitter * (pause_us / JITTER_DIVISOR) as f64) as u64);
         let again_at = self.asked_at + USUAL_PAUSE_US.max(affordable_us(wiring, overhead_bytes));
         let ask_at = wiring.confirm_at().filter(|_| self.heartbeat_age_us.is_some());
-        ask_at.map(|at| at.max(again_at)).into_iter().chain(self.stated.1).fold(kept_at, Uptime::min)
+        ask_at
+            .map(|at| at.max(again_at))
+            .into_iter()
+            .chain(self.stated.1)
+            .chain(self.tell_at)
+            .fold(kept_at, Uptime::min)
     }
 
     /// The node's digest, which the peer is about to be told.
@@ -75,8 +84,16 @@ impl Keepalive {
         self.stated.0
     }
 
-    /// Brings the next keepalive forward, if the node has news that it may have kept from a crowded gateway.
+    /// Brings the next keepalive forward, if the node has news that it may have kept from a crowded gateway, or gaps
+    /// that a gateway would count. Most gaps close within seconds, and are then never told.
     pub fn notice_news(&mut self, wiring: &Wiring) {
+        let news = self.teller.news(|| wiring.node().gaps()).filter(|_| !wiring.is_holding_back());
+        let pause_us = |is_of_rejection| match (self.is_crowded, is_of_rejection) {
+            (true, _) => fastrand::u64(TELLING_US.0..=TELLING_US.1),
+            (false, true) => 0,
+            (false, false) => SECOND_PAUSE_US,
+        };
+        self.tell_at = news.map(|it| self.tell_at.unwrap_or_else(|| wiring.now.uptime + pause_us(it)));
         if self.is_crowded && self.stated.0 != Terms::digest_of(wiring.node().digest()) {
             self.stated.1.get_or_insert_with(|| wiring.now.uptime + fastrand::u64(TELLING_US.0..=TELLING_US.1));
         }
@@ -100,6 +117,16 @@ impl Keepalive {
             is_metered: wiring.spec().confirm_us.or(wiring.spec().budget_bytes_per_day).is_some(),
             digest: self.state_digest(wiring),
             heartbeat_after: asks.then(|| wiring.heartbeat_counter().0),
+        }
+    }
+
+    /// Starts a keepalive's frame with the node's gaps, if they are owed.
+    pub fn tell_gaps(&mut self, wiring: &Wiring, is_probe: bool, out: &mut Vec<u8>) {
+        self.tell_at = None;
+        if is_probe {
+            self.teller.note_probe();
+        } else if let Some(gaps) = self.teller.send(|| wiring.node().gaps()) {
+            control::write_gaps(gaps, out);
         }
     }
 

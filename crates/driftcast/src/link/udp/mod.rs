@@ -18,6 +18,7 @@ mod pushes;
 mod spare;
 mod table;
 mod tally;
+mod teller;
 mod window;
 
 use std::collections::BTreeMap;
@@ -43,7 +44,7 @@ use super::door::Door;
 use super::gateway::Gateway;
 use super::options::MAX_MTU;
 use super::resolve::{Name, look_up};
-use super::{Direction, Inbox, Transport, Wiring, at_start, outcome_of};
+use super::{Claims, Direction, Inbox, Transport, Wiring, at_start, outcome_of};
 use crate::daemon::Waker;
 
 /// The routes to this many peers are looked at again each second, if they are narrow.
@@ -307,6 +308,13 @@ impl Transport for Udp {
 
     fn idle_peers(&self) -> usize {
         self.pool.as_ref().map_or(0, |pool| pool.gateway.rows().saturating_sub(self.table.guests()))
+    }
+
+    fn add_claims(&self, claims: &mut Claims) {
+        match &self.pool {
+            Some(pool) => pool.gateway.add_claims(claims),
+            None => self.table.cohorts.add_to(claims, self.table.guests()),
+        }
     }
 
     fn named_peer_answers(&self, now: Uptime) -> Option<bool> {

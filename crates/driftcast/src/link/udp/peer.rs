@@ -11,6 +11,7 @@ use super::flow::Flow;
 use super::keepalive::Keepalive;
 use super::port::Port;
 use super::pushes::Pushes;
+use crate::link::cohorts::Cohort;
 use crate::link::control::{self, Control, Terms};
 use crate::link::cookie::Cookie;
 use crate::link::datagram::{self, Route, Target};
@@ -52,6 +53,7 @@ pub struct Peer {
     flow: Option<Flow>,
     pub answers: Answers,
     pub keepalive: Keepalive,
+    pub cohort: Cohort,
     /// Whether it was silent at its last poll, and has not been heard since.
     is_muted: bool,
     /// Whether it has brought a heartbeat that was new and genuine.
@@ -79,6 +81,7 @@ impl Peer {
             flow: None,
             answers: Answers::new(past.awaited_since),
             keepalive: past.keepalive,
+            cohort: Cohort::default(),
             is_muted: false,
             has_brought_heartbeat: false,
             opened_at: now,
@@ -146,12 +149,13 @@ impl Peer {
     }
 
     /// Acts on one of its frames, and says what that was for. `may_answer` is asked before so many bytes answer a
-    /// poll, and is told whether urgent data waits for them.
+    /// poll, and is told whether urgent data waits for them. A reply `asks` for its gaps.
     pub fn take(
         &mut self,
         wiring: &mut Wiring,
         port: &mut Port,
         frame: &[u8],
+        asks: bool,
         mut may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
     ) -> Traffic {
         self.heard_at = wiring.now.uptime;
@@ -162,8 +166,8 @@ impl Peer {
                 self.last_received = self.deliver(wiring, frame);
                 self.last_received
             }
-            Some(Control::Poll { id, .. }) => self.answer(wiring, port, id, None, may_answer),
-            Some(Control::Keepalive { id, terms }) => self.answer(wiring, port, id, Some(terms), may_answer),
+            Some(Control::Poll { id, .. }) => self.answer(wiring, port, id, None, asks, may_answer),
+            Some(Control::Keepalive { id, terms }) => self.answer(wiring, port, id, Some(terms), asks, may_answer),
             Some(Control::Report { id, received_bytes }) => {
                 if self.take_report(wiring, id, received_bytes) {
                     self.last_sent
@@ -173,13 +177,15 @@ impl Peer {
             }
             Some(Control::Reply { id, received_bytes, heartbeat_age_us, is_crowded }) => {
                 let is_ours = self.take_report(wiring, id, received_bytes);
+                let (is_asked, rest) = control::after_reply(frame);
                 if is_ours {
+                    self.keepalive.teller.hear_reply(is_asked);
                     self.keepalive.heartbeat_age_us = Some(heartbeat_age_us);
                     self.keepalive.is_crowded = is_crowded;
                     self.quieten(wiring);
                 }
-                if frame.len() > control::REPLY_BYTES {
-                    return self.deliver(wiring, &frame[control::REPLY_BYTES..]);
+                if !rest.is_empty() {
+                    return self.deliver(wiring, rest);
                 }
                 if is_ours { self.last_sent } else { Traffic::Ordinary }
             }
@@ -252,6 +258,7 @@ impl Peer {
         port: &mut Port,
         id: u32,
         terms: Option<Terms>,
+        asks: bool,
         mut may_answer: impl FnMut(&Wiring, usize, Traffic) -> bool,
     ) -> Traffic {
         let Some(flow) = &mut self.flow else { return Traffic::Ordinary };
@@ -268,7 +275,7 @@ impl Peer {
         }
         let received = std::mem::replace(&mut self.last_received, Traffic::Ordinary);
         let traffic = if std::mem::take(&mut self.is_owed_report) { Traffic::Urgent } else { received };
-        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring));
+        let frame = answer.with_first_of(&mut heartbeat, self.largest_frame(wiring), asks);
         if may_answer(wiring, frame.len() + self.overhead_bytes(), traffic) {
             let _ = port.send(wiring, self.target(), &frame, traffic);
         }
@@ -300,7 +307,7 @@ impl Peer {
         // The peer has forgotten this end's terms, and may now be of another release.
         self.keepalive = Keepalive::default();
         let traffic = if is_first { Traffic::Ordinary } else { Traffic::Probe };
-        self.send_control(wiring, port, Control::Echo(cookie), traffic);
+        self.send_control(wiring, port, &Control::Echo(cookie).to_frame(), traffic);
         if let Some(poll) = self.flow.as_mut().map(|flow| flow.poll(now)) {
             self.send_poll(wiring, port, poll, traffic);
         }
@@ -382,11 +389,14 @@ impl Peer {
 
     /// A configured peer is sent it as a keepalive.
     fn send_poll(&mut self, wiring: &mut Wiring, port: &mut Port, mut poll: Control, traffic: Traffic) {
+        let (mut frame, is_probe) = (Vec::new(), traffic != Traffic::Ordinary);
         if self.role == Role::Configured {
-            poll = poll.with_terms(self.keepalive.send(wiring, self.overhead_bytes(), traffic != Traffic::Ordinary));
+            poll = poll.with_terms(self.keepalive.send(wiring, self.overhead_bytes(), is_probe));
+            self.keepalive.tell_gaps(wiring, is_probe, &mut frame);
         }
         self.answers.note_poll(wiring.now.uptime);
-        self.send_control(wiring, port, poll, traffic);
+        poll.write(&mut frame);
+        self.send_control(wiring, port, &frame, traffic);
     }
 
     fn poll_at(&self, wiring: &Wiring) -> Option<Uptime> {
@@ -433,8 +443,8 @@ impl Peer {
     }
 
     /// One that cannot be sent counts as lost.
-    fn send_control(&self, wiring: &mut Wiring, port: &mut Port, control: Control, traffic: Traffic) {
-        let _ = port.send(wiring, self.target(), &control.to_frame(), traffic);
+    fn send_control(&self, wiring: &mut Wiring, port: &mut Port, frame: &[u8], traffic: Traffic) {
+        let _ = port.send(wiring, self.target(), frame, traffic);
     }
 
     pub fn target(&self) -> Target {

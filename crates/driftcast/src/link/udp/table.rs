@@ -12,6 +12,7 @@ use super::guests::Guests;
 use super::peer::{Past, Peer, Role};
 use super::polls::Polls;
 use super::port::Port;
+use crate::link::cohorts::Cohorts;
 use crate::link::datagram::Target;
 use crate::link::gateway::{MAX_LINKS, Parting};
 use crate::link::{Wiring, control, datagram};
@@ -25,6 +26,8 @@ pub struct Table {
     /// When the next of those may go.
     polls_at: Option<Uptime>,
     guests: Guests,
+    /// Those of the guests, unless they are rows too.
+    pub cohorts: Cohorts,
     /// The guests that have been removed. Its owner empties it in each turn.
     pub departed: Vec<(Target, Parting)>,
     last_id: u64,
@@ -32,8 +35,8 @@ pub struct Table {
 
 impl Table {
     pub fn new() -> Self {
-        let (peers, by_address, by_link, alarms, polls, polls_at, guests, departed) = Default::default();
-        Self { peers, by_address, by_link, alarms, polls, polls_at, guests, departed, last_id: 0 }
+        let (peers, by_address, by_link, alarms, polls, polls_at, guests, cohorts, departed) = Default::default();
+        Self { peers, by_address, by_link, alarms, polls, polls_at, guests, cohorts, departed, last_id: 0 }
     }
 
     pub fn guests(&self) -> usize {
@@ -99,6 +102,7 @@ impl Table {
         let peer = self.peers.remove(&id)?;
         self.by_address.remove(&peer.target());
         self.guests.remove(peer.address, id);
+        self.cohorts.leave(peer.cohort);
         if peer.role != Role::Configured {
             let (path, is_idle, is_narrowed) = (peer.path(wiring), peer.is_idle(wiring), peer.is_narrowed(wiring));
             self.departed.push((peer.target(), Parting { path, is_idle, is_narrowed }));
@@ -109,6 +113,14 @@ impl Table {
         }
         peer.alarm.inspect(|&at| _ = self.alarms.remove(&(at, id)));
         Some(*peer)
+    }
+
+    /// See [`Cohorts::hear`].
+    pub fn hear_claim(&mut self, wiring: &Wiring, id: PeerId, frame: &[u8]) -> bool {
+        let guest = wiring.node().digests().and_then(|digests| Some((digests, self.peers.get_mut(&id)?)));
+        guest.is_some_and(|(digests, peer)| {
+            peer.role != Role::Configured && self.cohorts.hear(&mut peer.cohort, digests, frame)
+        })
     }
 
     pub fn retain(&mut self, wiring: &mut Wiring, stays: impl Fn(&Peer) -> bool) {

@@ -1,6 +1,8 @@
 //! `/metrics`: a device's status in Prometheus's text format, built afresh for each request.
 
-use driftcast_core::node::{ClassState, ClassStatus, Coverage};
+use std::collections::BTreeMap;
+
+use driftcast_core::node::{ClassState, ClassStatus, Counts, Coverage, Point};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
 use crate::link::TransportReport;
@@ -67,7 +69,13 @@ const LINK: &[Column<TransportReport>] = &[
     }),
 ];
 
-pub fn render(overview: &Overview) -> Result<String> {
+const COUNTS: &[Column<Counts>] = &[
+    ("coverage_current", "Devices that have the class's newest release", |counts| Some(counts.current.into())),
+    ("coverage_rejected", "Devices whose check has rejected it", |counts| Some(counts.rejected.into())),
+    ("coverage_sample", "All the devices that were counted", |counts| Some(counts.total() as f64)),
+];
+
+pub fn render(overview: &Overview, coverage: Option<&Coverage>) -> Result<String> {
     let (page, report) = (Page(Registry::new()), &overview.report);
     page.add(
         "build_info",
@@ -107,21 +115,18 @@ pub fn render(overview: &Overview) -> Result<String> {
     for (name, help, count) in report.counters.iter() {
         page.add(&format!("{name}_total"), help, [], [([], count as f64)])?;
     }
-    let coverage = |count: fn(&Coverage) -> u64| {
-        report.counters.coverage.iter().map(move |(class, coverage)| ([class.as_str()], count(coverage) as f64))
-    };
-    page.add(
-        "coverage_met_total",
-        "Neighbours that came within range and spoke of the class",
-        ["class"],
-        coverage(|all| all.met),
-    )?;
-    page.add(
-        "coverage_current_total",
-        "Those of them that had its newest version",
-        ["class"],
-        coverage(|all| all.current),
-    )?;
+    let releases = coverage.iter().flat_map(|coverage| &coverage.releases);
+    let newest = BTreeMap::from_iter(releases.map(|release| (release.class.as_str(), release)));
+    let versions = newest.iter().map(|(class, release)| ([*class], release.version.0 as f64));
+    page.add("coverage_version", "The release that the counts are of: the newest known here", ["class"], versions)?;
+    let groups = newest.iter().flat_map(|(class, release)| {
+        let guests = release.guests.last().map(|point| point.counts).unwrap_or_default();
+        [([*class, "guests"], guests), ([*class, "passers"], Point::recent(&release.passers, release.age_s))]
+    });
+    let groups = Vec::from_iter(groups.filter(|(_, counts)| counts.total() > 0));
+    for (name, help, value) in COUNTS {
+        page.add(name, help, ["class", "group"], groups.iter().filter_map(|(row, it)| Some((*row, value(it)?))))?;
+    }
     let refusals = report.counters.refused.iter().map(|(reason, _, count)| ([reason], count as f64));
     page.add("refused_total", "Frames, statements and symbols that were dropped, by reason", ["reason"], refusals)?;
     TextEncoder::new().encode_to_string(&page.0.gather())

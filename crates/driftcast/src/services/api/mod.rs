@@ -140,18 +140,21 @@ async fn route(request: Parts, api: &Api, client: &Client) -> Reply {
     }
     let (path, Device { handle, data, .. }) = (request.uri.path(), api.device.clone());
     let probe = handle.clone();
-    let overview = api.status.run(move || Ok(Overview::new(handle.report()?, &data)));
+    let overview = move || anyhow::Ok(Overview::new(handle.report()?, &data));
     let reply = match (path, path.strip_prefix("/bundles/")) {
         (_, Some(class)) => api.bundles.reply(class, &request.headers, client).await,
         ("/health", _) => api.health.run(move || probe.with_node(|_, _| text(StatusCode::OK, "ok"))).await,
         ("/ready", _) => api.health.run(move || Ok(readiness(&probe.report()?))).await,
-        ("/status", _) => overview.await.and_then(|overview| {
-            Ok(reply(StatusCode::OK, "application/json", Body::whole(serde_json::to_string(&overview)? + "\n")))
-        }),
-        ("/metrics", _) => overview.await.and_then(|overview| {
-            Ok(reply(StatusCode::OK, prometheus::TEXT_FORMAT, Body::whole(metrics::render(&overview)?)))
-        }),
-        _ => Ok(text(StatusCode::NOT_FOUND, "the paths are /status, /health, /ready, /metrics and /bundles/CLASS")),
+        ("/status", _) => api.status.run(move || json(&overview()?)).await,
+        ("/metrics", _) => {
+            let page = move || Ok(metrics::render(&overview()?, probe.coverage()?.as_ref())?);
+            api.status.run(page).await.map(|page| reply(StatusCode::OK, prometheus::TEXT_FORMAT, Body::whole(page)))
+        }
+        ("/coverage", _) => api.status.run(move || json(&probe.coverage()?)).await,
+        _ => Ok(text(
+            StatusCode::NOT_FOUND,
+            "the paths are /status, /health, /ready, /metrics, /coverage and /bundles/CLASS",
+        )),
     };
     reply.unwrap_or_else(|error| text(StatusCode::SERVICE_UNAVAILABLE, &format!("{error:#}")))
 }
@@ -166,6 +169,10 @@ fn readiness(report: &Report) -> Reply {
         Some(false) => unready("no peer that the links name is answering"),
         None => unready("no link names a peer; name the issuer with peer=HOST:PORT"),
     }
+}
+
+fn json(value: &impl serde::Serialize) -> anyhow::Result<Reply> {
+    Ok(reply(StatusCode::OK, "application/json", Body::whole(serde_json::to_string(value)? + "\n")))
 }
 
 fn text(status: StatusCode, message: &str) -> Reply {

@@ -225,7 +225,11 @@ fn a_roadside_unit_counts_the_passers_by_that_were_up_to_date() {
     let _unit = rig.start(&["--link", &air.link(0, 3_000_000)]);
     rig.deliver("policy", b"one");
     air.place(0, Some(0));
-    let counts = || ["met", "current"].map(|name| rig.metric(&format!("driftcast_neighbours_{name}_total")).unwrap());
+    let of_class = |class: &str| {
+        let series = |name| format!("driftcast_coverage_{name}{{class=\"{class}\",group=\"passers\"}}");
+        ["sample", "current"].map(|name| rig.metric(&series(name)).unwrap())
+    };
+    let counts = || of_class("policy");
 
     let (truck, radio) = (rig.fleet.device("truck"), [air.link(1, 3_000_000)]);
     let behind = truck.start(&radio);
@@ -242,11 +246,8 @@ fn a_roadside_unit_counts_the_passers_by_that_were_up_to_date() {
     rig.deliver("maps", b"newer than the truck knows");
     let _without_the_map = truck.start(&[air.link(3, 3_000_000)]);
     air.place(3, Some(0));
-    let of_class = |class: &str| {
-        ["met", "current"].map(|name| rig.metric(&format!("driftcast_coverage_{name}_total{{class=\"{class}\"}}")))
-    };
-    wait_until("the third pass is counted", || counts() == [3.0, 1.0]);
-    assert_eq!([of_class("policy"), of_class("maps")], [[Some(3.0), Some(2.0)], [Some(1.0), Some(0.0)]]);
+    wait_until("the third pass is counted", || counts() == [3.0, 2.0]);
+    assert_eq!((of_class("maps"), rig.metric("driftcast_neighbours_met_total")), ([1.0, 0.0], Some(3.0)));
     assert_eq!(rig.metric(&format!("driftcast_build_info{{version=\"{}\"}}", env!("CARGO_PKG_VERSION"))), Some(1.0));
 }
 

@@ -2,6 +2,7 @@
 
 mod api;
 mod checks;
+mod fleet;
 mod hooks;
 mod host;
 mod imports;

@@ -77,6 +77,8 @@ fn promtool_accepts_the_metrics_and_the_manuals_alert_rules() {
     let manual = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/monitoring.md")).unwrap();
     let rules = manual.split_once("```yaml\n").unwrap().1.split_once("```").unwrap().0;
     fs::write(rig.fleet.path("rules.yaml"), rules).unwrap();
+    fs::write(rig.fleet.path("test.yaml"), include_str!("coverage_rule.yaml")).unwrap();
+    succeeds(&mut command(&rig, "promtool test rules test.yaml"));
     succeeds(&mut command(&rig, "promtool check rules rules.yaml"));
     for line in rig.text("/metrics").lines().filter_map(|line| line.strip_prefix("# TYPE driftcast_")) {
         let name = line.split(' ').next().unwrap();

@@ -189,7 +189,8 @@ impl Adverts {
             }
             if detail == Detail::Page || (detail == Detail::Usual && is_worthwhile) {
                 let number = self.pages.take(advert::pages(view.catalog, timing.config.mtu));
-                advert.inventory = Some(advert::page(view, timing.config.mtu, number));
+                let page = advert::page(view, timing.config.mtu, number);
+                (advert.rejected, advert.inventory) = (view.rejected_on(&page), Some(page));
             }
             self.is_shown = false;
             self.timer.fire(now, limits(timers));
@@ -200,7 +201,7 @@ impl Adverts {
             // The inventory saves a round trip when somebody comes, but a slow link cannot spare the airtime.
             if timing.lone_gap_us(out.len()) > timing.beacon_us && detail != Detail::Page {
                 out.clear();
-                Advert { inventory: None, ..advert }.write(out);
+                Advert { inventory: None, rejected: 0, ..advert }.write(out);
             }
             self.beacon_gap_us = timing.lone_gap_us(out.len());
             self.beacon_at = Some(now + timers.rng.u64(self.beacon_gap_us * 3 / 4..=self.beacon_gap_us * 5 / 4));

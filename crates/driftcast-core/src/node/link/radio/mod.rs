@@ -181,7 +181,7 @@ impl Shared {
         let (now, timing) = (cx.now, self.timers.timing);
         let is_new = self.timers.hear_nonce(now, heard.nonce);
         if is_new {
-            cx.effects.met(cx.view, heard);
+            cx.effects.met(now, cx.view, heard);
         }
         self.timers.backoff.hear_crowd(now, heard.crowd.into(), &timing);
         if is_new && heard.is_arrival() {

@@ -1,0 +1,128 @@
+//! The counts that a node gives out. They are sums, and say nothing of any one device.
+
+use std::iter::Sum;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ClassName, Version};
+
+/// Passers-by are judged over the last third of a release's age, or this long if that is more.
+const LEAST_WINDOW_S: u32 = 300;
+
+/// All that one gateway or roadside unit has counted.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Coverage {
+    /// [`Self::FORMAT`].
+    pub format: u32,
+    /// The fleet's id.
+    pub fleet: String,
+    /// How long the node has been counting.
+    pub counted_s: u32,
+    /// How many guests it has now.
+    pub guests: u32,
+    /// The recent releases, in the order in which it heard of them.
+    pub releases: Vec<ReleaseCoverage>,
+}
+
+impl Coverage {
+    /// It is raised when a field changes its meaning.
+    pub const FORMAT: u32 = 1;
+}
+
+/// What one node has counted of one release.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleaseCoverage {
+    /// The release's class.
+    pub class: ClassName,
+    /// Its version.
+    pub version: Version,
+    /// Whether it was published as urgent.
+    pub is_urgent: bool,
+    /// Its signed time of issue.
+    pub issued_unix_s: u64,
+    /// The time since then. A release that only repeats another under new keys counts from when it was heard.
+    pub age_s: u32,
+    /// The guests in each step in which their counts changed. The last point is the present.
+    pub guests: Vec<Point>,
+    /// The devices that came within radio range during each step, as they were on arrival.
+    pub passers: Vec<Point>,
+}
+
+/// The counts of one *step* of a release's age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Point {
+    /// The age at which the step begins.
+    pub age_s: u32,
+    /// What was counted.
+    #[serde(flatten)]
+    pub counts: Counts,
+}
+
+impl Point {
+    /// The step that an age falls in. Steps last a second at first, and later there are eight for each doubling, so a
+    /// release has at most 240.
+    pub fn step(age_s: u32) -> Range<u32> {
+        let length_s = 1 << (age_s | 8).ilog2().saturating_sub(3);
+        let start_s = age_s - age_s % length_s;
+        start_s..start_s.saturating_add(length_s)
+    }
+
+    /// The sum of the passers-by that stand for the fleet at that age. The points must be in order.
+    pub fn recent(passers: &[Self], age_s: u32) -> Counts {
+        let first_s = Self::step(age_s.saturating_sub(LEAST_WINDOW_S.max(age_s / 3))).start;
+        let from_first = &passers[passers.partition_point(|point| point.age_s < first_s)..];
+        from_first.iter().take_while(|point| point.age_s <= age_s).map(|point| point.counts).sum()
+    }
+}
+
+/// How many devices stand each way towards a release.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    /// They have it, or a later release of its class.
+    pub current: u32,
+    /// They have not heard of it, or have yet to activate it.
+    pub behind: u32,
+    /// It has failed their check.
+    pub rejected: u32,
+    /// They have not said enough.
+    pub unknown: u32,
+}
+
+/// How one device stands towards a release. Each is a field of [`Counts`].
+#[derive(Clone, Copy)]
+pub enum Stance {
+    Current,
+    Behind,
+    Rejected,
+    Unknown,
+}
+
+impl Counts {
+    /// All four together.
+    pub fn total(self) -> u64 {
+        [self.current, self.behind, self.rejected, self.unknown].into_iter().map(u64::from).sum()
+    }
+
+    pub(super) fn with(mut self, stance: Stance, devices: u32) -> Self {
+        let count = match stance {
+            Stance::Current => &mut self.current,
+            Stance::Behind => &mut self.behind,
+            Stance::Rejected => &mut self.rejected,
+            Stance::Unknown => &mut self.unknown,
+        };
+        *count = count.saturating_add(devices);
+        self
+    }
+}
+
+impl Sum for Counts {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, more| {
+            sum.with(Stance::Current, more.current)
+                .with(Stance::Behind, more.behind)
+                .with(Stance::Rejected, more.rejected)
+                .with(Stance::Unknown, more.unknown)
+        })
+    }
+}

@@ -1,0 +1,170 @@
+//! The recent releases, and what has been counted of each.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::claim::{Claim, Digests, Gap};
+use super::counts::{Counts, Coverage, Point, ReleaseCoverage, Stance};
+use crate::node::catalog::{Catalog, Class};
+use crate::statement::Release;
+use crate::wire::{Advert, Inventory};
+use crate::{ClassId, Uptime, Version};
+
+/// This many releases are kept beside each class's newest, and its newest urgent one.
+const MAX_SUPERSEDED: usize = 32;
+
+pub struct Ledger {
+    began: Uptime,
+    pub digests: Digests,
+    /// Each class's are in the order of their versions.
+    entries: Vec<Entry>,
+}
+
+struct Entry {
+    /// Its age is the step in which the guests were last counted.
+    counted: ReleaseCoverage,
+    class: ClassId,
+    /// The serials of the first digest that had it, and of the first that had a later release.
+    serials: (u32, u32),
+    /// When the node heard of it, and its age then.
+    heard_at: Uptime,
+    heard_us: u64,
+}
+
+impl Entry {
+    fn new(release: &Release, serial: u32, heard_at: Uptime, time_ms: Option<i64>) -> Self {
+        let issued_ms = release.issued.unix_ms();
+        let age_ms = time_ms.filter(|_| release.repeats.is_none()).map_or(0, |time_ms| (time_ms - issued_ms).max(0));
+        let counted = ReleaseCoverage {
+            class: release.class.clone(),
+            version: release.version,
+            is_urgent: release.urgent == release.version,
+            issued_unix_s: issued_ms as u64 / 1_000,
+            age_s: 0,
+            guests: Vec::new(),
+            passers: Vec::new(),
+        };
+        let heard_us = (age_ms as u64).saturating_mul(1_000);
+        Self { counted, class: release.class.id(), serials: (serial, u32::MAX), heard_at, heard_us }
+    }
+
+    fn age_s(&self, now: Uptime) -> u32 {
+        (self.heard_us.saturating_add(now.since(self.heard_at)) / 1_000_000).try_into().unwrap_or(u32::MAX)
+    }
+
+    fn step_s(&self, now: Uptime) -> u32 {
+        Point::step(self.age_s(now)).start
+    }
+
+    fn stance_of(&self, claim: &Claim) -> Stance {
+        claim.stance(&self.counted, self.class, self.serials)
+    }
+
+    fn stance_on(&self, advert: &Advert, page: &Inventory) -> Stance {
+        let (known, gap) = (page.version_of(self.class), Gap::on_page(advert, page).find(|it| it.is_of(self.class)));
+        match gap {
+            _ if known < self.counted.version => Stance::Behind,
+            Some(gap) => gap.stance(&self.counted, known == self.counted.version),
+            None => Stance::Current,
+        }
+    }
+
+    /// The guests' point just now, unless their counts are what they last were.
+    fn guests(&self, now: Uptime, claims: &BTreeMap<Claim, u32>) -> Option<Point> {
+        let add = |counts: Counts, (claim, guests): (_, &u32)| counts.with(self.stance_of(claim), *guests);
+        let counts = claims.iter().fold(Counts::default(), add);
+        let has_changed = self.counted.guests.last().is_none_or(|last| last.counts != counts);
+        has_changed.then(|| Point { age_s: self.step_s(now), counts })
+    }
+}
+
+impl Ledger {
+    pub fn new(began: Uptime) -> Self {
+        Self { began, digests: Digests::default(), entries: Vec::new() }
+    }
+
+    /// Takes in the releases that are new. `time_ms` is the time, if the node knows it.
+    pub fn follow(&mut self, catalog: &Catalog, digests: (u32, [u8; 4]), now: Uptime, time_ms: Option<i64>) {
+        let Some(serial) = self.digests.add(digests.0, digests.1) else { return };
+        for (id, class) in &catalog.classes {
+            let Some(newest) = class.newest.as_ref().filter(|_| class.is_live()) else { continue };
+            for release in class.known_releases().find(|it| it.version == newest.urgent).into_iter().chain([newest]) {
+                let last = self.entries.iter_mut().rfind(|entry| entry.class == *id);
+                if last.as_ref().is_none_or(|last| last.counted.version < release.version) {
+                    last.into_iter().for_each(|last| last.serials.1 = serial);
+                    self.entries.push(Entry::new(release, serial, now, time_ms));
+                }
+            }
+        }
+        let (mut with_urgent, mut superseded) = (BTreeSet::new(), 0);
+        self.entries.reverse();
+        self.entries.retain(|entry| {
+            let is_newest = (entry.counted.is_urgent && with_urgent.insert(entry.class)) || entry.serials.1 == u32::MAX;
+            let is_kept = is_newest && is_live(catalog, entry.class);
+            superseded += usize::from(!is_kept);
+            is_kept || superseded <= MAX_SUPERSEDED
+        });
+        self.entries.reverse();
+    }
+
+    /// Counts the first advert of a device that has come within range.
+    pub fn count_passer(&mut self, now: Uptime, catalog: &Catalog, advert: &Advert) {
+        if advert.inventory.as_ref().is_some_and(|page| may_be_of_other_fleet(catalog, page)) {
+            return;
+        }
+        let mut claim = Claim::default();
+        claim.hear_advert(&self.digests, advert);
+        for entry in &mut self.entries {
+            let stance = match &advert.inventory {
+                Some(page) if page.covers(entry.class) => entry.stance_on(advert, page),
+                Some(_) => continue,
+                None => entry.stance_of(&claim),
+            };
+            let (age_s, passers) = (entry.step_s(now), &mut entry.counted.passers);
+            let before = passers.pop_if(|last| last.age_s == age_s).map(|last| last.counts);
+            passers.push(Point { age_s, counts: before.unwrap_or_default().with(stance, 1) });
+        }
+    }
+
+    /// Counts the guests for each release whose age has reached a new step.
+    pub fn count_guests(&mut self, now: Uptime, claims: &BTreeMap<Claim, u32>) {
+        for entry in &mut self.entries {
+            let step_s = entry.step_s(now);
+            if std::mem::replace(&mut entry.counted.age_s, step_s) != step_s || entry.counted.guests.is_empty() {
+                let point = entry.guests(now, claims);
+                entry.counted.guests.extend(point);
+            }
+        }
+    }
+
+    pub fn coverage(&self, now: Uptime, catalog: &Catalog, claims: &BTreeMap<Claim, u32>) -> Coverage {
+        let release = |entry: &Entry| {
+            let mut release = ReleaseCoverage { age_s: entry.age_s(now), ..entry.counted.clone() };
+            release.guests.extend(entry.guests(now, claims));
+            release
+        };
+        Coverage {
+            format: Coverage::FORMAT,
+            fleet: catalog.trust.fleet().to_string(),
+            counted_s: (now.since(self.began) / 1_000_000) as u32,
+            guests: claims.values().sum(),
+            releases: self.entries.iter().filter(|entry| is_live(catalog, entry.class)).map(release).collect(),
+        }
+    }
+}
+
+fn is_live(catalog: &Catalog, class: ClassId) -> bool {
+    catalog.classes.get(&class).is_some_and(Class::is_live)
+}
+
+/// An advert does not name its fleet. One that lists a release which is known here is of this fleet, and one that
+/// lists only older versions counts as behind. One that lists an unheard-of newer version and nothing known is left out.
+fn may_be_of_other_fleet(catalog: &Catalog, page: &Inventory) -> bool {
+    let is_known = |(id, version): &(ClassId, Version)| {
+        catalog.classes.get(id).is_some_and(|it| it.known_releases().any(|it| it.version == *version))
+    };
+    let before_epoch = Version::new(catalog.trust.epoch(), 0);
+    let is_ahead = |(id, version): &(ClassId, Version)| {
+        *version > catalog.classes.get(id).map_or(before_epoch, Class::newest_version)
+    };
+    page.newest.iter().any(is_ahead) && !page.newest.iter().any(is_known)
+}

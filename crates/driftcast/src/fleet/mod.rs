@@ -1,0 +1,63 @@
+//! `fleet report`: joins the counts of gateways and roadside units into one page. See `journal/coverage.md`.
+
+mod chart;
+mod estimate;
+mod forecast;
+mod moment;
+mod page;
+mod report;
+mod sources;
+mod words;
+
+use std::io::Write;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Result, ensure};
+use clap::{Args, Subcommand};
+
+pub use self::page::page;
+pub use self::report::Report;
+pub use self::sources::parse;
+use crate::files;
+
+#[derive(Debug, Subcommand)]
+pub(crate) enum Command {
+    /// Show how much of the fleet has each recent release
+    Report(ReportArgs),
+}
+
+#[derive(Debug, Args)]
+pub(crate) struct ReportArgs {
+    /// The API of a gateway or roadside unit, or a file saved from its /coverage; repeat for more
+    #[arg(long, value_name = "URL", required = true)]
+    from: Vec<String>,
+
+    /// Write the report as one HTML page
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+
+    /// Print JSON, for programs
+    #[arg(long)]
+    json: bool,
+
+    /// Count only this fleet's sources [default: the fleet that most of them are of]
+    #[arg(long, value_name = "FILE")]
+    trust: Option<PathBuf>,
+}
+
+impl Command {
+    pub fn run(self) -> Result<ExitCode> {
+        let Self::Report(args) = self;
+        let fleet = args.trust.as_deref().map(files::read_trust).transpose()?.map(|trust| trust.fleet().to_string());
+        let report = Report::join(sources::ask_all(&args.from)?, fleet);
+        report.warnings().for_each(|(from, warning)| eprintln!("! {from} {warning}"));
+        ensure!(report.counted_sources() > 0, "no source could be counted, so there is no report");
+        if let Some(out) = &args.out {
+            files::write(out, page(&report).into_bytes())?;
+        }
+        let shown = if args.json { serde_json::to_string_pretty(&report)? + "\n" } else { words::summary(&report) };
+        std::io::stdout().write_all(shown.as_bytes())?;
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,158 @@
+//! Joins the sources' counts, release by release. This is what `--json` prints, and what the page shows.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
+use driftcast_core::node::{Coverage, ReleaseCoverage};
+use driftcast_core::{ClassName, Version};
+use serde::Serialize;
+
+use super::estimate::Estimate;
+use super::sources::{Answer, MAX_RELEASES};
+use crate::status::span;
+
+const CAVEATS: [&str; 5] = [
+    "Trucks that no source has heard are unknown. They are in no figure here, and are the likeliest to be behind.",
+    "The counts are what devices say, unsigned. A liar can skew them either way.",
+    "Connected trucks are counted once at each gateway that they use. One that has gone is counted for about five more minutes.",
+    "A connected truck counts as having a release once it has received it. If it cannot activate it, that shows within 20 s.",
+    "Passers-by are a sample, in which trucks that drive more weigh more. Their ranges allow only for chance.",
+];
+
+/// How much of the fleet has each recent release.
+#[derive(Serialize)]
+pub struct Report {
+    pub(super) fleet: String,
+    pub(super) made: String,
+    pub(super) sources: Vec<SourceReport>,
+    /// The latest first.
+    pub(super) releases: Vec<ReleaseReport>,
+    pub(super) caveats: [&'static str; CAVEATS.len()],
+}
+
+#[derive(Default, Serialize)]
+pub struct SourceReport {
+    pub from: String,
+    /// Why it is left out.
+    pub problem: Option<String>,
+    pub counted_s: Option<u32>,
+    pub guests: Option<u32>,
+    /// The classes of which another source knows a newer release.
+    pub behind_in: Vec<ClassName>,
+}
+
+#[derive(Serialize)]
+pub struct ReleaseReport {
+    pub class: ClassName,
+    pub version: Version,
+    pub is_urgent: bool,
+    pub is_newest: bool,
+    pub issued_unix_s: u64,
+    pub age_s: u32,
+    pub guests: Option<Estimate>,
+    pub passers: Option<Estimate>,
+}
+
+/// A source that is counted, with the newest version that it knows of each class.
+type Counted<'a> = (&'a Coverage, BTreeMap<&'a ClassName, Version>);
+
+impl Report {
+    /// Counts the sources of `fleet`, or else of the fleet that has the most. In a tie, the first to be named decides.
+    pub fn join(answers: Vec<Answer>, fleet: Option<String>) -> Self {
+        let all = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
+        let commonest = || all().rev().max_by_key(|it| all().filter(|other| other.fleet == it.fleet).count());
+        let fleet = fleet.or_else(|| Some(commonest()?.fleet.clone())).unwrap_or_default();
+        let counted = Vec::from_iter(all().filter(|it| it.fleet == fleet).map(|it| (it, newest_of(&it.releases))));
+        let newest = newest_of(counted.iter().flat_map(|(source, _)| &source.releases));
+        let mut by_release = BTreeMap::<_, Vec<_>>::new();
+        for (source, release) in
+            counted.iter().flat_map(|(it, _)| it.releases.iter().map(move |release| (*it, release)))
+        {
+            by_release.entry((release.version, &release.class)).or_default().push((source, release));
+        }
+        let is_newest = |release: &ReleaseCoverage| newest[&release.class] == release.version;
+        let mut kept = Vec::from_iter(by_release.into_values().rev());
+        kept.sort_by_key(|parts| (!is_newest(parts[0].1), !parts[0].1.is_urgent));
+        let join = |parts: &Vec<(_, _)>| ReleaseReport::join(parts, is_newest(parts[0].1), &counted);
+        let mut releases = Vec::from_iter(kept.iter().take(MAX_RELEASES).map(join));
+        releases.sort_by_key(|release| Reverse((release.issued_unix_s, release.version)));
+        let sources = answers.iter().map(|answer| SourceReport::of(answer, &fleet, &newest)).collect();
+        let made = humantime::format_rfc3339_seconds(SystemTime::now()).to_string();
+        Self { fleet, made, sources, releases, caveats: CAVEATS }
+    }
+
+    pub(super) fn counted_sources(&self) -> usize {
+        self.sources.iter().filter(|source| source.problem.is_none()).count()
+    }
+
+    /// Each source that is left out or behind, with the rest of a sentence that says so.
+    pub(super) fn warnings(&self) -> impl Iterator<Item = (&str, String)> {
+        self.sources.iter().filter_map(|source| Some((&*source.from, source.warning()?)))
+    }
+
+    /// The latest urgent release, or else the latest of all.
+    pub(super) fn headline(&self) -> Option<&ReleaseReport> {
+        self.releases.iter().find(|release| release.is_urgent).or(self.releases.first())
+    }
+}
+
+impl SourceReport {
+    fn of((from, answer): &Answer, fleet: &str, newest: &BTreeMap<&ClassName, Version>) -> Self {
+        let left_out = |problem| Self { from: from.clone(), problem: Some(problem), ..Self::default() };
+        match answer {
+            Err(error) => left_out(format!("{error:#}")),
+            Ok(coverage) if coverage.fleet != fleet => left_out(format!("it is of another fleet, {}", coverage.fleet)),
+            Ok(Coverage { counted_s, guests, releases, .. }) => {
+                let own = newest_of(releases);
+                let lacked = newest.iter().filter(|(class, version)| own.get(*class) < Some(*version));
+                let behind_in = lacked.map(|(&class, _)| class.clone()).collect();
+                Self {
+                    from: from.clone(),
+                    problem: None,
+                    counted_s: Some(*counted_s),
+                    guests: Some(*guests),
+                    behind_in,
+                }
+            }
+        }
+    }
+
+    pub fn warning(&self) -> Option<String> {
+        match (&self.problem, &self.behind_in[..]) {
+            (Some(problem), _) => Some(format!("is left out: {problem}")),
+            (None, []) => None,
+            (None, [class]) => Some(format!("has not heard of the newest release of {class}")),
+            (None, [class, more @ ..]) => {
+                Some(format!("has not heard of the newest releases of {class} and {} more", more.len()))
+            }
+        }
+    }
+
+    pub fn counted_for(&self) -> Option<String> {
+        self.counted_s.map(|seconds| span(seconds.into()))
+    }
+}
+
+impl ReleaseReport {
+    fn join(parts: &[(&Coverage, &ReleaseCoverage)], is_newest: bool, counted: &[Counted<'_>]) -> Self {
+        // The median keeps one wrong clock from moving the present.
+        let mut by_age = Vec::from_iter(parts.iter().map(|(_, release)| *release));
+        by_age.sort_by_key(|release| release.age_s);
+        let &ReleaseCoverage { ref class, version, is_urgent, issued_unix_s, age_s, .. } = by_age[by_age.len() / 2];
+        // A gateway that has been cut off must not drop out of the share. A guest with the release would have brought it.
+        let unaware = counted.iter().filter(|(_, newest)| newest.get(class) < Some(&version));
+        let behind = unaware.fold(0, |sum: u32, (source, _)| sum.saturating_add(source.guests));
+        let (guests, passers) = (Estimate::of_guests(parts, behind, age_s), Estimate::of_passers(&by_age, age_s));
+        Self { class: class.clone(), version, is_urgent, is_newest, issued_unix_s, age_s, guests, passers }
+    }
+}
+
+fn newest_of<'a>(releases: impl IntoIterator<Item = &'a ReleaseCoverage>) -> BTreeMap<&'a ClassName, Version> {
+    let mut newest = BTreeMap::new();
+    for release in releases {
+        let version = newest.entry(&release.class).or_default();
+        *version = release.version.max(*version);
+    }
+    newest
+}

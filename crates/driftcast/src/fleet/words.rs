@@ -1,0 +1,63 @@
+//! A report's figures in words, for the page and the terminal.
+
+use super::estimate::Estimate;
+use super::forecast::TimeTo99;
+use super::moment::Moment;
+use super::report::{ReleaseReport, Report};
+use crate::status::span;
+
+/// It rounds down, so that 99% and 100% are shown only when they are true.
+pub fn percent(share: f64) -> String {
+    let tenths = (share * 1_000.0 + 1e-9).floor();
+    format!("{}%", if tenths > 900.0 { tenths / 10.0 } else { (tenths / 10.0).floor() })
+}
+
+pub fn number(count: impl Into<u64>) -> String {
+    match count.into() {
+        small @ ..1_000 => small.to_string(),
+        large => format!("{},{:03}", number(large / 1_000), large % 1_000),
+    }
+}
+
+/// `None` if there is no doubt.
+pub fn range(moment: Moment) -> Option<String> {
+    let [low, high] = [moment.low, moment.high].map(percent);
+    (low != high).then(|| format!("{low} to {high}"))
+}
+
+pub fn time_to_99(estimate: &Estimate) -> String {
+    let TimeTo99 { from_s, to_s, is_measured } = estimate.time_to_99;
+    let unit_s = |seconds| if seconds < 300 { 1.0 } else { 60.0 };
+    let from = span((f64::from(from_s) / unit_s(from_s)).floor() * unit_s(from_s));
+    let to = to_s.map(|to_s| span((f64::from(to_s) / unit_s(to_s)).ceil() * unit_s(to_s)));
+    let how = if is_measured { "measured" } else { "projected" };
+    match (from_s, to) {
+        (_, None) if estimate.latest.is_barred() => "not while so many reject it".into(),
+        (0, None) => "too little is known".into(),
+        (_, None) => format!("over {from}, with no end in sight yet"),
+        (0, Some(to)) => format!("at most {to}, {how}"),
+        (_, Some(to)) => format!("{from} to {to}, {how}"),
+    }
+}
+
+/// The newest release of each class, and the latest urgent one.
+pub fn summary(report: &Report) -> String {
+    let is_shown =
+        |it: &&ReleaseReport| it.is_newest || report.headline().is_some_and(|first| std::ptr::eq(first, *it));
+    let mut text = String::new();
+    for release in report.releases.iter().filter(is_shown) {
+        let (urgent, age) = (if release.is_urgent { ", urgent" } else { "" }, span(release.age_s.into()));
+        text += &format!("{} {}{urgent}, {age} old\n", release.class, release.version);
+        for (name, estimate) in [("connected: ", &release.guests), ("passers-by:", &release.passers)] {
+            text += &format!("  {name} {}\n", estimate.as_ref().map_or("none counted".into(), line));
+        }
+    }
+    text + &report.caveats[..2].join("\n") + "\n"
+}
+
+fn line(estimate: &Estimate) -> String {
+    let Moment { share, sample, counts, .. } = estimate.latest;
+    let range = range(estimate.latest).map(|range| format!(" ({range})")).unwrap_or_default();
+    let (share, sample, rejected) = (percent(share), number(sample), number(counts.rejected));
+    format!("{share}{range} of {sample} have it, {rejected} rejected it; time to 99%: {}", time_to_99(estimate))
+}

@@ -1,0 +1,41 @@
+//! When a truck tells a gateway of its gaps: only once it has been asked, and then whenever they change. It has no I/O.
+
+use driftcast_core::node::Gaps;
+
+#[derive(Default)]
+pub struct Teller {
+    /// Whether the gateway has ever asked, and whether its last reply did.
+    is_counted: bool,
+    is_asked: bool,
+    /// What the gateway is known to have heard.
+    heard: Option<Gaps>,
+    /// What the last keepalive told, until that is answered.
+    sent: Option<Gaps>,
+}
+
+impl Teller {
+    /// A question that follows an answer waits for the next keepalive, so no gateway can draw them without end.
+    pub fn hear_reply(&mut self, asks: bool) {
+        self.heard = self.sent.take().or(self.heard.take().filter(|_| !asks));
+        (self.is_counted, self.is_asked) = (self.is_counted || asks, asks);
+    }
+
+    /// `Some` if the gateway should soon be told, with whether a rejection has begun or ended.
+    pub fn news(&self, gaps: impl FnOnce() -> Gaps) -> Option<bool> {
+        let told = self.sent.as_ref().or(self.heard.as_ref());
+        let gaps = self.is_counted.then(gaps).filter(|gaps| told != Some(gaps))?;
+        Some(gaps.has_rejection() || told.is_some_and(Gaps::has_rejection))
+    }
+
+    /// What to tell with the keepalive that is being sent.
+    pub fn send(&mut self, gaps: impl FnOnce() -> Gaps) -> Option<&Gaps> {
+        self.sent = self.is_counted.then(gaps).filter(|gaps| self.is_asked || self.heard.as_ref() != Some(gaps));
+        self.heard.take_if(|_| self.sent.is_some());
+        self.sent.as_ref()
+    }
+
+    /// A probe tells nothing, so its reply does not show that the last keepalive came.
+    pub fn note_probe(&mut self) {
+        self.sent = None;
+    }
+}
