@@ -17,9 +17,8 @@ from pathlib import Path
 from statistics import fmean
 from typing import Any
 
-import numpy as np
-
 import cases
+import numpy as np
 
 MAX_ERROR_POINTS = 5
 SAMPLE_EVERY_S = 60

@@ -2,6 +2,7 @@
 
 use driftcast_core::node::{Config, Counts, Coverage, Point};
 use driftcast_core::statement::SigningKey;
+use driftcast_core::wire::Advert;
 use driftcast_core::{Timestamp, Version};
 
 use crate::rig::*;
@@ -72,6 +73,24 @@ fn those_that_passed_before_a_release_say_nothing_of_it() {
     meet(&mut [&mut unit, &mut truck], 0.0, 5.0, |_| false);
     let releases = coverage(&unit.holding(&second)).unwrap().releases;
     assert_eq!(Vec::from_iter(releases.iter().map(|release| release.passers.len())), [1, 0]);
+}
+
+#[test]
+fn a_convoy_counts_in_full_and_a_radio_that_poses_as_hundreds_counts_once_a_minute() {
+    let mut signer = Signer::new(1400, 0);
+    let list = signer.whole("list", b"one", true);
+    let mut unit = unit(&signer, &[&list]);
+    for (nonces, counted) in [(0..12, 12), (12..712, 14), (712..715, 17)] {
+        unit.pass(6_000_000);
+        for random in nonces {
+            let (nonce, mut frame) = (Advert::nonce_of(random, false), Vec::new());
+            Advert { nonce, inventory: Some(Default::default()), ..Advert::default() }.write(&mut frame);
+            unit.hear(&frame);
+            unit.pass(100_000);
+        }
+        let release = &coverage(&unit).unwrap().releases[0];
+        assert_eq!(Point::recent(&release.passers, release.age_s).behind, counted);
+    }
 }
 
 #[test]

@@ -11,12 +11,26 @@ use crate::{ClassId, Uptime, Version};
 
 /// This many releases are kept beside each class's newest, and its newest urgent one.
 const MAX_SUPERSEDED: usize = 32;
+/// A *run* of arrivals ends with a pause this long. One radio can pose as hundreds, so a run of more than [`MAX_RUN`]
+/// counts only as its first, and one more each minute.
+const RUN_PAUSE_US: u64 = 5_000_000;
+const MAX_RUN: u32 = 12;
+const THINNED_US: u64 = 60_000_000;
 
 pub struct Ledger {
+    run: Run,
     began: Uptime,
     pub digests: Digests,
     /// Each class's are in the order of their versions.
     entries: Vec<Entry>,
+}
+
+#[derive(Default)]
+struct Run {
+    arrivals: u32,
+    heard_at: Uptime,
+    /// When it last had an arrival that stays counted however long it gets.
+    sampled_at: Uptime,
 }
 
 struct Entry {
@@ -28,6 +42,8 @@ struct Entry {
     /// When the node heard of it, and its age then.
     heard_at: Uptime,
     heard_us: u64,
+    /// How many points the passers-by had after the first arrival of the run, and the last of them.
+    at_run_start: (usize, Option<Point>),
 }
 
 impl Entry {
@@ -44,7 +60,14 @@ impl Entry {
             passers: Vec::new(),
         };
         let heard_us = (age_ms as u64).saturating_mul(1_000);
-        Self { counted, class: release.class.id(), serials: (serial, u32::MAX), heard_at, heard_us }
+        Self {
+            counted,
+            class: release.class.id(),
+            serials: (serial, u32::MAX),
+            heard_at,
+            heard_us,
+            at_run_start: (0, None),
+        }
     }
 
     fn age_s(&self, now: Uptime) -> u32 {
@@ -79,7 +102,7 @@ impl Entry {
 
 impl Ledger {
     pub fn new(began: Uptime) -> Self {
-        Self { began, digests: Digests::default(), entries: Vec::new() }
+        Self { run: Run::default(), began, digests: Digests::default(), entries: Vec::new() }
     }
 
     /// Takes in the releases that are new. `time_ms` is the time, if the node knows it.
@@ -108,6 +131,26 @@ impl Ledger {
 
     /// Counts the first advert of a device that has come within range.
     pub fn count_passer(&mut self, now: Uptime, catalog: &Catalog, advert: &Advert) {
+        if now.since(self.run.heard_at) >= RUN_PAUSE_US {
+            self.run = Run { sampled_at: now, ..Run::default() };
+        }
+        (self.run.arrivals, self.run.heard_at) = (self.run.arrivals.saturating_add(1), now);
+        if self.run.arrivals <= MAX_RUN {
+            self.add_passer(now, catalog, advert);
+        } else if self.run.arrivals == MAX_RUN + 1 {
+            for Entry { counted, at_run_start: (points, last), .. } in &mut self.entries {
+                counted.passers.splice(points.saturating_sub(1).., *last);
+            }
+        } else if now.since(self.run.sampled_at) >= THINNED_US {
+            self.run.sampled_at = now;
+            self.add_passer(now, catalog, advert);
+        }
+        for Entry { counted, at_run_start, .. } in self.entries.iter_mut().take_while(|_| self.run.arrivals == 1) {
+            *at_run_start = (counted.passers.len(), counted.passers.last().copied());
+        }
+    }
+
+    fn add_passer(&mut self, now: Uptime, catalog: &Catalog, advert: &Advert) {
         if advert.inventory.as_ref().is_some_and(|page| may_be_of_other_fleet(catalog, page)) {
             return;
         }
