@@ -1,5 +1,7 @@
 //! Takes a frame apart. Statements and symbols go to the node's state, which checks them; the link hears of the outcome.
 
+use std::ops::ControlFlow;
+
 use super::capsules::Base;
 use super::catalog::Class;
 use super::chains::Chains;
@@ -27,7 +29,10 @@ pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: 
             Part::Branch { tag, ref branch } => traffic = traffic.max(take_branch(state, link, clocks, tag, branch)),
             Part::Fountain { tag, ref branch } => state.hear_fountain(now, tag, branch),
             Part::Head(_) | Part::Piece(_) => {
-                let Ok(()) = take_piece(state, link, now, &part) else { break };
+                let Ok(flow) = take_piece(state, link, now, &part) else { break };
+                if flow.is_break() {
+                    frame = &[];
+                }
             }
             Part::Shard(shard) => {
                 if let Some(chains) = first_shard.take() {
@@ -48,14 +53,14 @@ pub fn take_in(state: &mut State, link: &mut Link, chains: &mut Chains, clocks: 
 }
 
 #[inline]
-fn take_piece(state: &mut State, link: &Link, now: Uptime, part: &Part<'_>) -> Result<(), StatementError> {
+fn take_piece(state: &mut State, link: &Link, now: Uptime, part: &Part<'_>) -> Result<ControlFlow<()>, StatementError> {
     if let Part::Head(bytes) = part {
         let head = Head::parse(bytes)?;
-        state.admit(|admission, cx| admission.hear_head(cx, now, link.id(), &head));
+        return Ok(state.admit(|admission, cx| admission.hear_head(cx, now, link.id(), &head)));
     } else if let Part::Piece(piece) = part {
         state.admit(|admission, cx| admission.hear_piece(cx, now, link.id(), piece));
     }
-    Ok(())
+    Ok(ControlFlow::Continue(()))
 }
 
 /// Takes the statement that `shards` give as if it had come by itself, and then their claim to its payload's last bytes.

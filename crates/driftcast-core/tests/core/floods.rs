@@ -254,6 +254,40 @@ fn a_stamped_forgery_is_refused_and_buys_one_check_however_often_it_comes() {
 }
 
 #[test]
+fn a_frame_of_forgeries_buys_one_hash_and_one_check_or_entry_in_the_draw() {
+    for (needed_bits, forged_bits) in [(18, 0), (4, 4)] {
+        let mut signer = Signer::new(1400, needed_bits);
+        let published = signer.whole("policy", b"x", false);
+        let mut device = Device::new(&signer, 1, radio(1400));
+        for heads in forgeries(&signer, &published, 500, forged_bits).chunks(5) {
+            (0..2).for_each(|_| device.hear(&heads.concat()));
+        }
+        let refused = &device.node.counters().refused;
+        let hashed = refused.bad_stamp + refused.known_bad + refused.bad_signature + refused.over_check_budget;
+        // The head that leads the draw has not been refused yet.
+        assert!((199..=200).contains(&hashed) && refused.malformed == 0, "{refused:?}");
+    }
+}
+
+#[test]
+fn a_genuine_release_that_a_device_must_refuse_does_not_hide_the_rest_of_its_frame() {
+    let mut signer = Signer::new(1400, 2);
+    let mut device = Device::new(&signer, 1, radio(1400));
+    for number in 0..64 {
+        device.hear_statement(signer.whole(&format!("class-{number}"), b"x", false).release.statement());
+        device.pass(SECOND);
+    }
+    let frame_of = |it: &Published| wire::statement_frames(it.release.statement(), 1400).unwrap().concat();
+    let one_too_many = frame_of(&signer.whole("class-64", b"x", false));
+    for bundle in [b"y", b"z"] {
+        let news = signer.whole("class-0", bundle, false);
+        device.hear(&[one_too_many.clone(), frame_of(&news)].concat());
+        assert!(device.node.newest_releases().any(|known| *known == news.release));
+    }
+    assert_eq!(device.node.counters().refused.known_bad, 1);
+}
+
+#[test]
 fn junk_that_takes_no_airtime_hardly_slows_a_transfer() {
     let mut signer = Signer::new(1400, 18);
     let (old, new) =

@@ -95,7 +95,8 @@ fn templates(all: &Catalogue, mtu: usize) -> Frames {
     frames
 }
 
-/// Their versions are so high that no genuine release makes them stale. A frame repeats one as often as fits.
+/// Their versions are so high that no genuine release makes them stale. A node reads no further than the first in a frame,
+/// so each has a short frame of its own, and the forger gets the most of them into its airtime.
 fn stamped_stock(all: &Catalogue, count: u32, mtu: usize) -> Arc<Frames> {
     // Each class's first release, so that the stock does not depend on which catalogue asks for it first.
     let (releases, epoch): (Vec<_>, _) = (all.classes.values().map(|history| &history[0]).collect(), all.trust.epoch());
@@ -107,8 +108,7 @@ fn stamped_stock(all: &Catalogue, count: u32, mtu: usize) -> Arc<Frames> {
             let version = Version::new(epoch, Version::MAX_COUNTER - u64::from(n));
             let forgery = forged_release(all, releases[n as usize % releases.len()], version, mtu);
             let nonce = forgery.search(all.trust.root().stamp_bits, 0..=u32::MAX)?;
-            let head = head_frame(forgery, nonce);
-            Some(head.repeat((mtu / head.len()).max(1)))
+            Some(head_frame(forgery, nonce))
         };
         apart(count as usize, || (0..count).into_par_iter().filter_map(stamp).collect())
     })

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use fastrand::Rng;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 use crate::Uptime;
 use crate::node::{LinkId, Refusals};
@@ -23,6 +23,14 @@ const BENCH_TURNS: u64 = 8;
 /// The unpredictable end of a head's stamp.
 pub type Mark = [u8; 8];
 
+/// What is wrong with a statement that has been checked.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Flaw {
+    Signature,
+    /// It is signed, but this device cannot take it.
+    Body,
+}
+
 #[derive(Default)]
 pub struct VerifyLimiter {
     /// When the checks made so far will have been paid for.
@@ -34,7 +42,7 @@ pub struct VerifyLimiter {
     counts: [FxHashMap<Mark, u16>; 2],
     last_turn: LinkId,
     turns: u64,
-    bad: FxHashSet<Mark>,
+    bad: FxHashMap<Mark, Flaw>,
     bad_in_order: VecDeque<Mark>,
 }
 
@@ -74,13 +82,13 @@ impl Bench {
 }
 
 impl VerifyLimiter {
-    pub fn is_known_bad(&self, mark: &Mark) -> bool {
-        self.bad.contains(mark)
+    pub fn known_flaw(&self, mark: &Mark) -> Option<Flaw> {
+        self.bad.get(mark).copied()
     }
 
-    pub fn remember_bad(&mut self, mark: Mark, refused: &mut Refusals) {
+    pub fn remember_bad(&mut self, mark: Mark, flaw: Flaw, refused: &mut Refusals) {
         self.counts.iter_mut().for_each(|counts| _ = counts.remove(&mark));
-        if self.bad.insert(mark) {
+        if self.bad.insert(mark, flaw).is_none() {
             self.bad_in_order.push_back(mark);
         }
         if self.bad_in_order.len() > MAX_KNOWN_BAD

@@ -5,12 +5,13 @@ mod limiter;
 mod objections;
 
 use std::collections::VecDeque;
+use std::ops::ControlFlow::{self, Break, Continue};
 
 use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 
 use self::assemblies::{Assemblies, Placed};
-use self::limiter::{Mark, VerifyLimiter};
+use self::limiter::{Flaw, Mark, VerifyLimiter};
 use self::objections::Objections;
 use super::agenda::Agenda;
 use super::catalog::{Catalog, NO_RIVAL};
@@ -59,6 +60,8 @@ pub struct ImportReport {
 
 enum Dropped {
     NotNewer,
+    /// Its stamp or its signature is false.
+    Forged(StatementError),
     Refused(StatementError),
 }
 
@@ -69,16 +72,24 @@ impl From<StatementError> for Dropped {
 }
 
 impl Admission {
-    pub fn hear_head(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, head: &Head<'_>) {
+    /// Breaks if the head is forged, or waits for its check and so may be. That ends its frame, so that a frame buys one
+    /// hash and one entry in the draw. A head that may be refused for ever although it is genuine does not.
+    pub fn hear_head(&mut self, cx: &mut Context<'_>, now: Uptime, link: LinkId, head: &Head<'_>) -> ControlFlow<()> {
         self.objections.source = Some(link);
-        let Some(mark) = self.screen_head(cx, now, head) else { return };
+        let mark = match self.screen_head(cx, now, head) {
+            Ok(mark) => mark,
+            Err(Dropped::Forged(_)) => return Break(()),
+            Err(Dropped::NotNewer | Dropped::Refused(_)) => return Continue(()),
+        };
         if self.limiter.is_open(now) {
-            self.check(cx, now, head, mark);
+            return self.check(cx, now, head, mark);
         } else if meets(&crate::memo::work(head.bytes, || head.work()), cx.catalog.trust.root().stamp_bits) {
             // One with an earlier root's easier stamp gets only the checks that are to spare.
             self.limiter.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
             cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
+            return Break(());
         }
+        Continue(())
     }
 
     pub fn check_waiting_heads(&mut self, cx: &mut Context<'_>, now: Uptime) {
@@ -86,9 +97,9 @@ impl Admission {
         while let Some((link, bytes)) = self.limiter.next_turn(now) {
             self.objections.source = Some(link);
             if let Ok(head) = Head::parse(&bytes)
-                && let Some(mark) = self.screen_head(cx, now, &head)
+                && let Ok(mark) = self.screen_head(cx, now, &head)
             {
-                self.check(cx, now, &head, mark);
+                _ = self.check(cx, now, &head, mark);
             }
         }
         cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
@@ -103,11 +114,11 @@ impl Admission {
         }
     }
 
-    fn screen_head(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Option<Mark> {
-        let mark = self.screen(cx, now, head).ok()?;
+    fn screen_head(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>) -> Result<Mark, Dropped> {
+        let mark = self.screen(cx, now, head)?;
         let is_wanted = self.assemblies.would_take(head);
         cx.agenda.counters.refused.not_newer += u64::from(!is_wanted);
-        is_wanted.then_some(mark)
+        is_wanted.then_some(mark).ok_or(Dropped::NotNewer)
     }
 
     /// Steps 1 to 3, which cost a few hashes at most.
@@ -119,13 +130,14 @@ impl Admission {
         if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
             cx.agenda.counters.refused.bad_stamp += 1;
             self.objections.show_roots(now, cx.agenda);
-            return Err(StatementError::BadStamp.into());
+            return Err(Dropped::Forged(StatementError::BadStamp));
         }
         let mark: Mark = std::array::from_fn(|i| stamp[24 + i]);
-        if self.limiter.is_known_bad(&mark) {
+        if let Some(flaw) = self.limiter.known_flaw(&mark) {
             cx.agenda.counters.refused.known_bad += 1;
             self.objections.show_roots(now, cx.agenda);
-            return Err(StatementError::BadSignature.into());
+            let dropped = if flaw == Flaw::Signature { Dropped::Forged } else { Dropped::Refused };
+            return Err(dropped(StatementError::BadSignature));
         }
         Ok(mark)
     }
@@ -146,16 +158,18 @@ impl Admission {
             && classes.any(|class| ReleaseLead::peek(head).is_some_and(|lead| takes(class, lead)))
     }
 
-    fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) {
+    fn check(&mut self, cx: &mut Context<'_>, now: Uptime, head: &Head<'_>, mark: Mark) -> ControlFlow<()> {
         self.limiter.charge(now, 1);
         match cx.check_signature(head) {
             Ok(()) if head.has_more() => self.assemblies.insert(head, &mut cx.agenda.counters.refused),
             Ok(()) => self.finish_assembly(cx, now, Assembly::new(head)),
             Err(_) => {
-                self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused);
+                self.limiter.remember_bad(mark, Flaw::Signature, &mut cx.agenda.counters.refused);
                 self.objections.show_roots(now, cx.agenda);
+                return Break(());
             }
         }
+        Continue(())
     }
 
     /// The end of step 5. Others may have been accepted while its pieces came in, so it is screened again.
@@ -164,7 +178,7 @@ impl Admission {
             && let Ok(mark) = self.screen(cx, now, &statement.head())
             && self.accept(cx, now, statement).is_err()
         {
-            self.limiter.remember_bad(mark, &mut cx.agenda.counters.refused);
+            self.limiter.remember_bad(mark, Flaw::Body, &mut cx.agenda.counters.refused);
         }
     }
 
@@ -322,7 +336,7 @@ impl Admission {
                 }
                 Ok(()) => report.accepted += 1,
                 Err(Dropped::NotNewer) => report.not_newer += 1,
-                Err(Dropped::Refused(error)) => report.refused.push(error.to_string()),
+                Err(Dropped::Forged(error) | Dropped::Refused(error)) => report.refused.push(error.to_string()),
             }
             cx.catalog.note_imported(statement);
         }
@@ -347,7 +361,7 @@ impl Admission {
         match self.screen(cx, now, &fetched.head()).and_then(|_| self.import_screened(cx, now, fetched)) {
             Ok(()) => Ok(true),
             Err(Dropped::NotNewer) => Ok(false),
-            Err(Dropped::Refused(error)) => Err(error),
+            Err(Dropped::Forged(error) | Dropped::Refused(error)) => Err(error),
         }
     }
 
