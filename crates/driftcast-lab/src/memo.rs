@@ -23,26 +23,34 @@ const SAMPLE_BYTES: usize = 32;
 /// Every thread looks up every symbol that it keeps, so there are many locks.
 const SHARDS: usize = 509;
 
-/// A channel's members take in a round of turns one after another, and it draws about a thousand forgeries.
-const STAMPS_KEPT: usize = 1024;
+/// A channel's members take in a frame one after another, each with a hundred forgeries or so.
+const HEARD_KEPT: usize = 256;
+const HEARD_INDEXED: usize = 8 * HEARD_KEPT;
 
 /// Several stocks of `forge-stamped`.
 const VERDICTS_KEPT: usize = 200_000;
 
 thread_local! {
-    static STAMPS: RefCell<Stamps> = RefCell::new(Stamps {
-        index: vec![(0, 0); 4 * STAMPS_KEPT],
-        ring: vec![Default::default(); STAMPS_KEPT],
+    static HEARD: RefCell<Heard> = RefCell::new(Heard {
+        index: vec![(0, 0); HEARD_INDEXED],
+        ring: vec![Default::default(); HEARD_KEPT],
         next: 0,
     });
 }
 
-/// Heads that this thread has hashed lately. A new one touches only the small index and the next place in the ring.
-struct Stamps {
+/// Heads and symbols that this thread has hashed lately. A new one touches only the small index and the next place in the ring.
+struct Heard {
     /// A fingerprint, and a place in the ring that may since have been given to another head.
     index: Vec<(u16, u16)>,
-    ring: Vec<(Vec<u8>, [u8; 32])>,
+    ring: Vec<Hashed>,
     next: usize,
+}
+
+#[derive(Clone, Default)]
+struct Hashed {
+    name: Vec<u8>,
+    part: Vec<u8>,
+    hash: [u8; 32],
 }
 
 /// A buffer's address and length. While a clone of it lives, this names its contents.
@@ -83,17 +91,19 @@ impl SharedMemo {
 }
 
 impl Memo for SharedMemo {
-    fn work(&self, head: &[u8], compute: &dyn Fn() -> [u8; 32]) -> [u8; 32] {
-        STAMPS.with_borrow_mut(|Stamps { index, ring, next }| {
-            let hash = FxBuildHasher.hash_one(head.first_chunk::<32>());
-            let (print, entry) = ((hash >> 48) as u16, &mut index[hash as usize % (4 * STAMPS_KEPT)]);
-            if entry.0 != print || ring[usize::from(entry.1)].0 != head {
-                *next = (*next + 1) % STAMPS_KEPT;
+    fn hash_heard(&self, name: &[u8], part: &[u8], compute: &dyn Fn() -> [u8; 32]) -> [u8; 32] {
+        HEARD.with_borrow_mut(|Heard { index, ring, next }| {
+            let hash = FxBuildHasher.hash_one((part.first_chunk::<32>(), part.last()));
+            let (print, entry) = ((hash >> 48) as u16, &mut index[hash as usize % HEARD_INDEXED]);
+            let known = &ring[usize::from(entry.1)];
+            if entry.0 != print || known.name != name || known.part != part {
+                *next = (*next + 1) % HEARD_KEPT;
                 *entry = (print, *next as u16);
-                ring[*next].1 = compute();
-                head.clone_into(&mut ring[*next].0);
+                ring[*next].hash = compute();
+                name.clone_into(&mut ring[*next].name);
+                part.clone_into(&mut ring[*next].part);
             }
-            ring[usize::from(entry.1)].1
+            ring[usize::from(entry.1)].hash
         })
     }
 

@@ -57,9 +57,9 @@ pub trait Memo: Send + Sync {
         None
     }
 
-    /// The hash that judges the stamp of a statement's `head`, which `compute` works out. It is asked for each head that
-    /// might be news, forged or not.
-    fn work(&self, _head: &[u8], compute: &dyn Fn() -> [u8; 32]) -> [u8; 32] {
+    /// A hash of a frame's `part`, which `compute` works out from that and `name` alone. It is asked for each head and
+    /// each symbol that is checked, forged or not.
+    fn hash_heard(&self, _name: &[u8], _part: &[u8], compute: &dyn Fn() -> [u8; 32]) -> [u8; 32] {
         compute()
     }
 

@@ -68,12 +68,12 @@ pub fn share_symbol(symbol: &[u8]) -> Option<Bytes> {
     None
 }
 
-/// The hash that judges a stamp. `compute` must depend only on the statement's `head`.
+/// A hash of part of a frame, which all who hear that frame need. `compute` must depend only on `name` and `part`.
 #[cfg_attr(not(feature = "lab"), expect(unused_variables))]
-pub fn work(head: &[u8], compute: impl Fn() -> [u8; 32]) -> [u8; 32] {
+pub fn hash_heard(name: &[u8], part: &[u8], compute: impl Fn() -> [u8; 32]) -> [u8; 32] {
     #[cfg(feature = "lab")]
-    if let Some(work) = lab::ask(|memo| memo.work(head, &compute)) {
-        return work;
+    if let Some(hash) = lab::ask(|memo| memo.hash_heard(name, part, &compute)) {
+        return hash;
     }
     compute()
 }

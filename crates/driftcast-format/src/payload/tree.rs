@@ -5,7 +5,7 @@ use std::ops::Range;
 use rustc_hash::FxHashMap;
 
 use super::{Digest, PayloadSpec, SUBTREE_HEIGHT};
-use crate::hash;
+use crate::{hash, memo};
 
 /// 96 bits against second preimages, with the payload and the place hashed in so that targets do not add up.
 /// The tree guards availability; the bundle's whole SHA-256 guards what becomes active.
@@ -34,6 +34,16 @@ impl Salt {
     /// `content` is a symbol at height 0, and two nodes above that.
     pub fn hash(&self, height: u8, index: u32, content: &[u8]) -> Node {
         hash::cut(&[&self.digest, &self.place(height, index).to_le_bytes(), content])
+    }
+
+    /// [`Self::hash`] of a symbol that has come in a frame, which a simulator works out once for all who hear it.
+    fn hash_heard(&self, index: u32, symbol: &[u8]) -> Node {
+        let mut prefix = [0; size_of::<Digest>() + size_of::<u32>()];
+        let (digest, place) = prefix.split_at_mut(size_of::<Digest>());
+        digest.copy_from_slice(&self.digest);
+        place.copy_from_slice(&self.place(0, index).to_le_bytes());
+        let hash = memo::hash_heard(&prefix, symbol, || hash::cut(&[&prefix, symbol]));
+        std::array::from_fn(|i| hash[i])
     }
 
     /// All nodes over `row`, which is one whole subtree's nodes at `height` from index `first`. The subtree's
@@ -186,7 +196,7 @@ impl Tree {
             }
             for index in start..end {
                 let node = match units.next() {
-                    Some(symbol) if branch.has_symbols => salt.hash(0, index, symbol),
+                    Some(symbol) if branch.has_symbols => salt.hash_heard(index, symbol),
                     Some(node) => std::array::from_fn(|i| node[i]),
                     None => {
                         let left = children + 2 * (index - start) as usize;

@@ -83,7 +83,7 @@ impl Admission {
         };
         if self.limiter.is_open(now) {
             return self.check(cx, now, head, mark);
-        } else if meets(&crate::memo::work(head.bytes, || head.work()), cx.catalog.trust.root().stamp_bits) {
+        } else if meets(&work(head), cx.catalog.trust.root().stamp_bits) {
             // One with an earlier root's easier stamp gets only the checks that are to spare.
             self.limiter.enter_draw(link, head.bytes, mark, cx.rng, &mut cx.agenda.counters.refused);
             cx.agenda.timers.set_by(Timer::Verify, self.limiter.next_turn_at());
@@ -126,7 +126,7 @@ impl Admission {
         if !self.is_donor(cx, now, head) {
             cx.is_news(now, head)?;
         }
-        let (trust, stamp) = (&cx.catalog.trust, crate::memo::work(head.bytes, || head.work()));
+        let (trust, stamp) = (&cx.catalog.trust, work(head));
         if !meets(&stamp, trust.root().stamp_bits) && !trust.stamp_bits_of(head).is_ok_and(|bits| meets(&stamp, bits)) {
             cx.agenda.counters.refused.bad_stamp += 1;
             self.objections.show_roots(now, cx.agenda);
@@ -370,6 +370,10 @@ impl Admission {
         self.accept(cx, now, statement)
             .map_err(|error| if error == NO_RIVAL { Dropped::NotNewer } else { error.into() })
     }
+}
+
+fn work(head: &Head<'_>) -> [u8; 32] {
+    crate::memo::hash_heard(b"stamp", head.bytes, || head.work())
 }
 
 /// Each endorsement of a root is a key and a signature.

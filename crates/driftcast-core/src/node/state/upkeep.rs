@@ -43,6 +43,16 @@ impl State {
         if std::mem::take(&mut self.upkeep.is_untidy) {
             self.agenda.queue(Task::Tidy(Vec::new()));
         }
+        // This runs after every frame, and even an empty set takes time to go through.
+        if !self.upkeep.unchecked.is_empty() {
+            self.queue_checks();
+        }
+        if !self.agenda.plan_is_stale {
+            self.files.clear_trouble_if_idle(&self.agenda);
+        }
+    }
+
+    fn queue_checks(&mut self) {
         for id in std::mem::take(&mut self.upkeep.unchecked) {
             let Some(release) = self.catalog.classes.get(&id).and_then(|class| class.shown().cloned()) else {
                 continue;
@@ -52,9 +62,6 @@ impl State {
             } else {
                 self.agenda.queue(Task::CheckActive(release));
             }
-        }
-        if !self.agenda.plan_is_stale {
-            self.files.clear_trouble_if_idle(&self.agenda);
         }
     }
 
