@@ -2,6 +2,7 @@
 //! so devices can be grouped afresh for each window.
 
 use std::collections::VecDeque;
+use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +33,37 @@ pub struct Actor<'a> {
     stepped: (u64, u32),
     /// Whether it has already acted for its next step, which then only deals with the medium.
     has_acted: bool,
+}
+
+/// An actor in a party, which can lend it to another thread.
+pub struct Member<'p, 'a>(Option<&'p mut Actor<'a>>);
+
+impl<'p, 'a> Member<'p, 'a> {
+    const LENT: &'static str = "a party touches no actor that it has lent";
+
+    pub fn lend(&mut self) -> &'p mut Actor<'a> {
+        self.0.take().expect(Self::LENT)
+    }
+}
+
+impl<'p, 'a> From<&'p mut Actor<'a>> for Member<'p, 'a> {
+    fn from(actor: &'p mut Actor<'a>) -> Self {
+        Self(Some(actor))
+    }
+}
+
+impl<'a> Deref for Member<'_, 'a> {
+    type Target = Actor<'a>;
+
+    fn deref(&self) -> &Actor<'a> {
+        self.0.as_ref().expect(Self::LENT)
+    }
+}
+
+impl DerefMut for Member<'_, '_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        self.0.as_mut().expect(Self::LENT)
+    }
 }
 
 pub struct Arrival {
@@ -83,16 +115,17 @@ impl<'a> Actor<'a> {
     }
 
     pub fn has_arrival(&self, now_us: u64) -> bool {
-        self.inbox.front().is_some_and(|arrival| arrival.at_us <= now_us)
+        !self.has_acted && self.inbox.front().is_some_and(|arrival| arrival.at_us <= now_us)
     }
 
-    /// Takes its steps from `due_us` up to `last_us`, while the rest of its party is at `now_us`, and returns when it is
+    /// Takes its steps from `now_us` up to `last_us`, while the rest of its party is at `now_us`, and returns when it is
     /// next due. It stops where it would touch the medium. Nothing can reach it sooner than its links' latency, which is
     /// the lookahead of conservative parallel simulation.
-    pub fn run_ahead(&mut self, now_us: u64, mut due_us: u64, last_us: u64) -> Result<u64> {
+    pub fn run_ahead(&mut self, (now_us, last_us): (u64, u64)) -> Result<u64> {
         let waits_for_turn = self.radios.iter().any(|radio| radio.waiting.is_some() && radio.csma.is_none());
         let latency_us = self.radios.iter().map(|radio| radio.link.latency_us).min().filter(|_| !waits_for_turn);
         let last_us = last_us.min(now_us + latency_us.unwrap_or(0)).min(self.goes_at_us());
+        let mut due_us = now_us;
         while !self.has_acted && due_us <= last_us {
             self.act(due_us)?;
             self.has_acted = waits_for_turn || self.medium_due_us() <= due_us;

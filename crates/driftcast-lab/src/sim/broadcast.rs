@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::actor::{Actor, Arrival};
+use super::actor::{Arrival, Member};
 use crate::link::{Link, Passage};
 use crate::scenario::DeviceId;
 use crate::schedule::Stay;
@@ -48,7 +48,7 @@ impl Broadcast {
 pub struct Listeners(Vec<(usize, Stay)>);
 
 impl Listeners {
-    pub fn among(actors: &[&mut Actor], until_us: u64) -> Self {
+    pub fn among(actors: &[Member], until_us: u64) -> Self {
         let mut stays = Vec::new();
         for (index, actor) in actors.iter().enumerate() {
             let is_direct = |stay: &&Stay| !is_contended(actor.link(stay));
@@ -59,7 +59,7 @@ impl Listeners {
     }
 
     /// Queues the frame for all who hear it, and tells `woken` of each actor and time of arrival.
-    pub fn reach(&self, broadcast: &Broadcast, actors: &mut [&mut Actor], mut woken: impl FnMut(usize, u64)) {
+    pub fn reach(&self, broadcast: &Broadcast, actors: &mut [Member], mut woken: impl FnMut(usize, u64)) {
         let channel = broadcast.sender.channel;
         let first = self.0.partition_point(|(_, stay)| stay.channel < channel);
         for (index, stay) in self.0[first..].iter().take_while(|(_, stay)| stay.channel == channel) {

@@ -7,10 +7,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::{Arc, Condvar, Mutex, PoisonError};
 
 use anyhow::{Error, Result, anyhow};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use super::actor::Actor;
 use super::broadcast::Broadcast;
-use super::party::Party;
+use super::crew::with_crew;
+use super::party::{Hearer, Party};
 use super::planner::{Group, Window};
 use crate::locked;
 use crate::scenario::{DeviceId, Scenario};
@@ -19,6 +21,8 @@ use crate::scenario::{DeviceId, Scenario};
 const MAX_OPEN_WINDOWS: usize = 256;
 /// A party of this weight has enough work for each frame to be worth spreading over threads.
 const HEAVY_WEIGHT: u32 = 200;
+/// With more helpers than this, handing out a frame would take longer than taking it in.
+const MOST_HELPERS: usize = 7;
 
 /// A party's window, counted from the start of the run, and its place in that window.
 type TaskId = (usize, usize);
@@ -50,8 +54,8 @@ struct Board {
     ready: BinaryHeap<(bool, Reverse<usize>, usize, usize)>,
     /// Each device's latest task.
     latest: Vec<Option<TaskId>>,
-    /// How many threads have no party.
-    idle: usize,
+    /// How many threads are running a party, or helping one.
+    busy: usize,
     all_planned: bool,
     /// The earliest failure. Later windows are abandoned, so it is the same for any number of threads.
     failure: Option<(TaskId, Error)>,
@@ -61,6 +65,8 @@ struct Executor<'e, 'a> {
     scenario: &'a Scenario,
     actors: &'e [Mutex<Actor<'a>>],
     threads: usize,
+    /// Not the global pool, which the issuer needs while its party has a crew.
+    helpers: ThreadPool,
     is_over: &'e (dyn Fn(u64) -> bool + Sync),
     board: Mutex<Board>,
     work_ready: Condvar,
@@ -81,6 +87,7 @@ pub fn execute<'a>(
         scenario,
         actors,
         threads,
+        helpers: ThreadPoolBuilder::new().num_threads(threads).build()?,
         is_over,
         board,
         work_ready: Condvar::new(),
@@ -122,19 +129,24 @@ impl Executor<'_, '_> {
     fn work(&self) {
         let mut board = locked(&self.board);
         while !board.all_planned {
-            let Some((_, Reverse(number), _, place)) = board.ready.pop() else {
-                board.idle += 1;
+            let next = if board.busy < self.threads { board.ready.pop() } else { None };
+            let Some((_, Reverse(number), _, place)) = next else {
                 board = self.work_ready.wait(board).unwrap_or_else(PoisonError::into_inner);
-                board.idle -= 1;
                 continue;
             };
             let id = (number, place);
             let abandoned = board.failure.as_ref().is_some_and(|(failed, _)| *failed < id);
-            let has_spare_threads = 2 * board.idle.saturating_sub(board.ready.len()) >= self.threads;
+            let spare_threads = (self.threads - board.busy - 1).saturating_sub(board.ready.len());
             let window = board.window(number);
             let (party, beamed) = (&mut window.tasks[place].party, window.beamed.clone());
             let (span_us, members) = ((window.from_us, party.until_us), std::mem::take(&mut party.members));
-            let fans_out = has_spare_threads && party.weight >= HEAVY_WEIGHT;
+            // Some are left for the next heavy party.
+            let helpers = if party.weight >= HEAVY_WEIGHT {
+                (2 * spare_threads).div_ceil(3).min(members.len() / 2).min(MOST_HELPERS)
+            } else {
+                0
+            };
+            board.busy += 1 + helpers;
             if !board.ready.is_empty() {
                 self.work_ready.notify_one();
             }
@@ -142,9 +154,10 @@ impl Executor<'_, '_> {
             let outcome = if abandoned || (self.is_over)(span_us.0) {
                 Ok(Vec::new())
             } else {
-                self.run(&members, span_us, &beamed, fans_out)
+                self.run(&members, span_us, &beamed, helpers)
             };
             board = locked(&self.board);
+            board.busy -= 1 + helpers;
             if board.finish(id, outcome) {
                 self.window_closed.notify_one();
             }
@@ -156,13 +169,14 @@ impl Executor<'_, '_> {
         members: &[DeviceId],
         span_us: (u64, u64),
         beamed: &[Broadcast],
-        fans_out: bool,
+        helpers: usize,
     ) -> Result<Vec<Broadcast>> {
         let mut guards: Vec<_> = members.iter().map(|member| locked(&self.actors[member.index()])).collect();
-        let actors = guards.iter_mut().map(|guard| &mut **guard).collect();
-        let run = || Party::new(self.scenario, actors, span_us, beamed).run(fans_out);
-        // Work is handed to rayon's threads far sooner from one of them than from outside.
-        let run = AssertUnwindSafe(|| if fans_out { rayon::scope(|_| run()) } else { run() });
+        let actors = guards.iter_mut().map(|guard| (&mut **guard).into()).collect();
+        let run = AssertUnwindSafe(|| match Party::new(self.scenario, actors, span_us, beamed) {
+            party if helpers == 0 => party.run(None),
+            party => with_crew(&self.helpers, helpers, &Hearer::run, |crew| party.run(Some(crew))),
+        });
         // Otherwise the other threads would wait for this task for ever.
         catch_unwind(run).unwrap_or_else(|_| {
             let name = self.scenario.roster.name(members[0]);

@@ -11,6 +11,7 @@ mod air_tests;
 mod broadcast;
 pub mod command;
 mod costs;
+mod crew;
 mod csma;
 mod executor;
 mod fuse;

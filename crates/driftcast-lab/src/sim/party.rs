@@ -7,11 +7,11 @@
 use std::collections::VecDeque;
 
 use anyhow::{Context, Result};
-use rayon::prelude::*;
 
-use super::actor::Actor;
+use super::actor::{Actor, Member};
 use super::agenda::Agenda;
 use super::broadcast::{Broadcast, Listeners, is_beam, is_contended};
+use super::crew::Crew;
 use super::radio::Seat;
 use super::station::NEVER;
 use crate::scenario::{ChannelId, DeviceId, Scenario};
@@ -33,10 +33,26 @@ struct Turn {
     port: usize,
 }
 
+/// An actor that takes in a frame on another thread, and runs on for as far as it can by itself.
+pub struct Hearer<'p, 'a> {
+    slot: usize,
+    actor: &'p mut Actor<'a>,
+    /// When the frame arrives, and the last time that the actor may reach.
+    span_us: (u64, u64),
+    due_us: Result<u64>,
+}
+
+impl Hearer<'_, '_> {
+    pub fn run(&mut self) {
+        self.due_us = self.actor.run_ahead(self.span_us);
+    }
+}
+
 pub struct Party<'p, 'a> {
     scenario: &'a Scenario,
     /// In order of number.
-    actors: Vec<&'p mut Actor<'a>>,
+    actors: Vec<Member<'p, 'a>>,
+    has_issuer: bool,
     /// In order of id.
     channels: Vec<Channel>,
     listeners: Listeners,
@@ -51,7 +67,7 @@ impl<'p, 'a> Party<'p, 'a> {
     /// `beamed` is what the issuer sends on its beams in this window, unless it is among the actors.
     pub fn new(
         scenario: &'a Scenario,
-        mut actors: Vec<&'p mut Actor<'a>>,
+        mut actors: Vec<Member<'p, 'a>>,
         (from_us, until_us): (u64, u64),
         beamed: &[Broadcast],
     ) -> Self {
@@ -68,7 +84,8 @@ impl<'p, 'a> Party<'p, 'a> {
         let channels: Vec<_> = ids.into_iter().map(channel).collect();
         let agenda = Agenda::new(2 * actors.len() + channels.len());
         let (beamed, frame) = Default::default();
-        let mut party = Self { scenario, actors, channels, listeners, agenda, until_us, beamed, frame };
+        let has_issuer = actors[0].id == DeviceId::ISSUER;
+        let mut party = Self { scenario, actors, has_issuer, channels, listeners, agenda, until_us, beamed, frame };
         for index in 0..party.actors.len() {
             for port in 0..party.actors[index].radios.len() {
                 for seat in 0..party.actors[index].radios[port].seats.len() {
@@ -81,16 +98,15 @@ impl<'p, 'a> Party<'p, 'a> {
         party
     }
 
-    /// Runs all that happens before the end of the window, and returns what the issuer sent on its beams. If it
-    /// `fans_out`, those who hear a frame take it in on many threads.
-    pub fn run(mut self, fans_out: bool) -> Result<Vec<Broadcast>> {
-        let (count, mut fanned_at_us) = (self.actors.len(), NEVER);
+    /// Runs all that happens before the end of the window, and returns what the issuer sent on its beams. With a
+    /// crew, those who hear a frame take it in on many threads.
+    pub fn run(mut self, crew: Option<&Crew<'_, Hearer<'p, 'a>>>) -> Result<Vec<Broadcast>> {
+        let (count, mut hearers) = (self.actors.len(), Vec::new());
         while let (now_us, slot) = self.agenda.first()
             && now_us < self.until_us
         {
-            if fans_out && slot < count && fanned_at_us != now_us && self.actors[slot].has_arrival(now_us) {
-                fanned_at_us = now_us;
-                self.fan_out(now_us)?;
+            if let Some(crew) = crew.filter(|_| self.is_arrival(now_us, (now_us, slot))) {
+                self.fan_out(now_us, crew, &mut hearers)?;
             } else if slot < count {
                 let (roster, id) = (&self.scenario.roster, self.actors[slot].id);
                 self.step(now_us, slot).with_context(|| format!("{} failed", roster.name(id)))?;
@@ -106,18 +122,42 @@ impl<'p, 'a> Party<'p, 'a> {
         Ok(self.beamed)
     }
 
-    fn fan_out(&mut self, now_us: u64) -> Result<()> {
+    /// Lets the crew run the actors that are first on the agenda and have a frame to take in.
+    fn fan_out(
+        &mut self,
+        now_us: u64,
+        crew: &Crew<'_, Hearer<'p, 'a>>,
+        hearers: &mut Vec<Hearer<'p, 'a>>,
+    ) -> Result<()> {
         // Hostile devices know at once what the issuer publishes, so nobody may get ahead of it.
-        let last_us = if self.actors[0].id == DeviceId::ISSUER { now_us } else { self.until_us - 1 };
-        let hearers = self.actors.iter_mut().enumerate().filter(|(_, actor)| actor.has_arrival(now_us));
-        let mut hearers: Vec<_> = hearers.map(|(slot, actor)| (slot, actor, self.agenda.get(slot))).collect();
-        hearers.par_iter_mut().try_for_each(|(_, actor, due_us)| {
-            let next_us = actor.run_ahead(now_us, *due_us, last_us);
-            *due_us = next_us.with_context(|| format!("{} failed", self.scenario.roster.name(actor.id)))?;
-            anyhow::Ok(())
-        })?;
-        hearers.into_iter().for_each(|(slot, _, due_us)| self.agenda.set(slot, due_us));
+        let last_us = if self.has_issuer { now_us } else { self.until_us - 1 };
+        while let (at_us, slot) = self.agenda.first()
+            && self.is_arrival(now_us, (at_us, slot))
+        {
+            self.agenda.set(slot, NEVER);
+            hearers.push(Hearer {
+                slot,
+                actor: self.actors[slot].lend(),
+                span_us: (now_us, last_us),
+                due_us: Ok(now_us),
+            });
+        }
+        match &mut hearers[..] {
+            [only] => only.run(),
+            _ => crew.run(hearers, |hearer| hearer.slot),
+        }
+        // The first failure must be the same for any number of threads.
+        hearers.sort_unstable_by_key(|hearer| hearer.slot);
+        for Hearer { slot, actor, due_us, .. } in hearers.drain(..) {
+            self.agenda.set(slot, due_us.with_context(|| format!("{} failed", self.scenario.roster.name(actor.id)))?);
+            self.actors[slot] = actor.into();
+        }
         Ok(())
+    }
+
+    /// Whether an alarm is for a frame that reaches an actor at `now_us`, and that it has yet to take in.
+    fn is_arrival(&self, now_us: u64, (at_us, slot): (u64, usize)) -> bool {
+        at_us == now_us && self.actors.get(slot).is_some_and(|actor| actor.has_arrival(now_us))
     }
 
     fn step(&mut self, now_us: u64, index: usize) -> Result<()> {
