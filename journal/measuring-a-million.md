@@ -71,7 +71,17 @@ Each of these changes of a line or two was tried by itself, in turn with the shi
 | 256 datagrams between two looks at the socket, in place of 32 | 13.4, 14.2, 12.5 | the same runs |
 | 12 in place of 32 | 11.0, 9.9, 10.8 | 11.3, 10.6 |
 
-I had expected larger batches to gain. No gain is larger than the noise, so none was kept. A real gain probably needs a way round the socket layer, such as AF_XDP, which was not tried.
+I had expected larger batches to gain. No gain is larger than the noise, so none was kept.
+
+Two other ways to send were then timed bare, in a throwaway C loop: 320,000 datagrams of 700 bytes, each to another address, in batches of 32. The runs were alternate, on a busy machine.
+
+| | µs for each datagram | |
+|---|---|---|
+| `sendmmsg`, as shipped | 5.9, 6.2, 6.4, 6.0, 6.0 | |
+| `io_uring`, with a registered socket and no completions | 6.7, 6.5, 5.8, 6.3, 5.2 | No gain. The batches had already made the call's own cost small. |
+| A packet socket, with headers made by the program | 4.8, 3.9, 4.0, 3.4, 3.7 | It would bring 13.3 µs to a computed 10.8, which still misses. The gateway would need `CAP_NET_RAW`, and its own routes and neighbours, and would pass by the firewall. |
+
+Neither was built into the gateway. AF_XDP has the packet socket's drawbacks, and was not tried.
 
 ## Left out
 
