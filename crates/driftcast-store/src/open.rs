@@ -17,6 +17,7 @@ use crate::paths::Paths;
 use crate::patience::Patience;
 use crate::sealed::{self, Sealed};
 use crate::store::{State, Store, is_out_of_room};
+use crate::upgrades;
 
 /// What [`Store::enrol`] found.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +86,8 @@ impl Store {
         let (_, mut floor) = read()?;
         floor.enrolled = true;
         let making = if adoption == Adoption::Image { Making::Image } else { Making::Bound };
-        floor.save(disk, paths, making).map_err(cannot("write the floor in", &paths.floor))
+        let saved = floor.save(disk, paths, making).and_then(|()| upgrades::unshare(disk, paths));
+        saved.map_err(cannot("write the floor in", &paths.floor))
     }
 
     /// Locks and recovers a store, making it if there is none. When this returns, `active/` holds

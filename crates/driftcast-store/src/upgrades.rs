@@ -35,6 +35,13 @@ pub(crate) fn note(disk: &dyn Disk, paths: &Paths, is_of_earlier_release: impl F
     }
 }
 
+/// Gives an adopted device a count of its own, since it may have been linked from another that goes on running.
+pub(crate) fn unshare(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
+    let path = paths.floor.join(FILE);
+    let is_shared = if_present(disk.link_count(&path))?.flatten() > Some(1);
+    if is_shared { disk.replace(&path, disk.read(&path)?, Access::Public) } else { Ok(()) }
+}
+
 /// Ends the count, since the devices that are linked to one image must not share it.
 pub(crate) fn forget(disk: &dyn Disk, paths: &Paths) -> io::Result<()> {
     if_present(disk.remove(&paths.floor.join(FILE))).map(drop)

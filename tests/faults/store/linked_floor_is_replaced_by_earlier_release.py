@@ -44,8 +44,14 @@ for number, restore in enumerate(RESTORES):
 must("device adopt lib/t --image")
 sh("cp -al lib one && cp -al lib other")
 release("last")
-must("device import one/t last")
-sh(f"{EARLIER} device import other/t last")
-must("device import other/t last")
-keeps("one/t", b"last", "an upgrade of another truck from the same image")
+for name in "one", "other":
+    must(f"device import {name}/t last")
+for name in "other", "clone":
+    if name == "clone":
+        sh("cp -al one clone")
+        must("device adopt one/t"), must("device adopt clone/t")
+    release(name + "s")
+    sh(f"{EARLIER} device import {name}/t {name}s")
+    must(f"device import {name}/t {name}s")
+    keeps("one/t", b"last", f"an upgrade of the linked truck `{name}`")
 done(not faults, "; ".join(faults) or "a backup of hard links is noticed, although an earlier release replaced its floor")
