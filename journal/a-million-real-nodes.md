@@ -12,3 +12,25 @@ The smallest set that answers it has 24 machines of eight cores for the nodes, s
 each, of which four are for the tunnelled network. A first stage with two of the 24 measures how many packets that network carries.
 
 My guess is that the tunnels carry some 40,000 packets a second for each machine, so that a push to 500,000 rows takes 15 s and not 2.
+
+## The answer
+
+They do, at 82f9ab11. [scale.md](../docs/scale.md#a-million-real-nodes) has the figures. The run took 15 minutes and 52 core-hours.
+
+Both of my guesses were wrong. The tunnels carried three times as much. The nodes took 4 ms for a patch and not 1, so their work added 20 s or more, and it
+hides most of what the gateways do. The whole bundle was quicker than the patch for that reason. Four times the machines would have shown the gateways' own time, but the
+gateways' counts of datagrams show it too, so I did not take them.
+
+## What it found
+
+- **A power cut lost a gateway's rows,** since their file was never synced. Killing the process, as the benchmark does, had kept them. The independent check found the same that hour, and
+  f5fcb352 syncs the file. The run's last row stood in for that fix with a `sync` by hand, so the fix itself has not run with a million.
+- **Real trucks that are behind are far costlier to admit than light ones.** When 680,000 new nodes arrived within 30 s, each sent about 80 frames and received about 42, where the benchmark has 17 and 7.
+  Each gateway's network stayed full for about 75 s. The gateway without rows likewise received 150,000 to 220,000 datagrams a second for 100 s. Loopback has no such limit,
+  so retries there cost only processor time. This is not traced further, and is a known issue.
+- **The last few nodes wait for a keepalive,** which is 50 s. After the loss of the rows, two needed 249 s. I did not trace them; a silent peer is probed ever more rarely, and the network was dropping probes.
+
+## My mistakes
+
+- One of three crowds on each machine had ports that were in use, and did not start. Those 320,000 nodes arrived 90 s later, so the run has no figure for a million that arrive at once.
+- The issuers had one key and no bucket, so the first rightly reported the second's releases as a suspected theft.
