@@ -85,7 +85,7 @@ pub fn issuer_files(data: &[u8]) {
     let lies = damage(&disk, data);
     let Ok(issuer) = Issuer::open(Arc::new(disk.clone()), &paths.dir) else { return };
     let (now, bundle) = (Timestamp(START.0 + 100_000), list(2));
-    let _ = (issuer.history(), issuer.classes(), issuer.export(), issuer.heartbeat(now));
+    let _ = (issuer.history(), issuer.log(), issuer.classes(), issuer.export(), issuer.heartbeat(now));
     if let Ok(publication) = issuer.publish(&class("list"), bundle.clone(), false, now) {
         assert!(lies || SCENE.releases.iter().all(|release| release.version < publication.release.version));
         if !lies && issuer.export().is_ok() {

@@ -16,6 +16,7 @@ mod mirrors;
 mod scene;
 #[path = "../../crates/driftcast-issuer/tests/support/mod.rs"]
 pub mod support;
+mod trails;
 mod wrappers;
 
 pub use approvals::approvals;
@@ -29,6 +30,7 @@ pub use fountains::fountains;
 pub use frames::frames;
 pub use gateway::gateway;
 pub use mirrors::mirrors;
+pub use trails::trails;
 pub use wrappers::wrappers;
 
 #[derive(Arbitrary, Debug)]

@@ -191,6 +191,8 @@ pub enum IssuerError {
     DoesNotRebuild(ClassName),
     #[error("no proof of work exists for this statement; try again")]
     NoStamp,
+    #[error("a note has at most {limit} bytes, and this one has {bytes}")]
+    LongNote { bytes: usize, limit: usize },
     #[error("{0}; the change may have been saved all the same, and `driftcast issuer log` will show whether")]
     Unfinished(Box<IssuerError>),
     #[error(

@@ -9,14 +9,16 @@ use driftcast_format::{Bytes, ClassName, Timestamp, Version};
 use driftcast_store::Disk;
 
 use crate::approval::{ApprovalError, Approved, ReleaseProposal};
+use crate::audit::own_log::{self, OwnLog};
 use crate::build::stage::Stage;
 use crate::history::{Mark, Outcome};
 use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::outbox::{self, Cursor, Export};
 use crate::publish::{self, Content, Decision, Publication, Start};
+use crate::replica::attestation::Note;
 use crate::replica::ledger::Ledger;
-use crate::replica::log::Record;
+use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::state::State;
 use crate::replica::status::{self, ClassReport, Contender, Status};
@@ -89,6 +91,11 @@ impl Issuer {
         Self(Machine { name: Some(name.into()), ..self.0 })
     }
 
+    /// Gives the reason that the log keeps, under a signature, for each decision or root. It is never sent.
+    pub fn with_note(self, note: Option<Note>) -> Self {
+        Self(Machine { log_note: note, ..self.0 })
+    }
+
     /// The address of the shared store, or `None` if the state is in the directory.
     pub fn shared_address(&self) -> Option<String> {
         self.0.shared_address()
@@ -135,6 +142,17 @@ impl Issuer {
     /// Everything that this issuer has published, oldest first. A page that is lost or damaged is left out.
     pub fn history(&self) -> Result<Vec<Record>> {
         self.0.read()?.state.log.read(&self.0.stores)
+    }
+
+    /// The whole log, with every signature checked.
+    pub fn log(&self) -> Result<OwnLog> {
+        own_log::read(&self.0)
+    }
+
+    /// Signs that the operator has looked at the log's [alarms](OwnLog::alarms), which ends them, and returns how many
+    /// there were. An audit goes on failing for them.
+    pub fn acknowledge(&self, now: Timestamp) -> Result<usize> {
+        own_log::acknowledge(&self.0, now)
     }
 
     /// How many pages [`Self::history`] leaves out, each of at least 64 records.
@@ -221,7 +239,14 @@ impl Issuer {
         next: Option<&Trust>,
         progress: &dyn Fn(Stage),
     ) -> std::result::Result<ReleaseProposal, ApprovalError> {
-        publish::panels::propose(&self.0, class, decision, "", next, progress)
+        publish::panels::propose(
+            &self.0,
+            class,
+            decision,
+            self.0.log_note.as_ref().map_or("", Note::as_str),
+            next,
+            progress,
+        )
     }
 
     /// Commits a release that its panel has signed, on any of the issuer's machines. It fails with

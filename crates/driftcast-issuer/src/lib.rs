@@ -41,12 +41,14 @@
 //! | change the keys | [`Issuer::propose`], [`Proposal::sign`], [`Issuer::accept`] |
 //! | drive a relay node | [`Feed`] |
 //! | see how things stand | [`Issuer::status`], [`Issuer::history`] |
+//! | prove who published what | [`Issuer::with_note`], [`Issuer::log`], [`Trail::audit`] |
 //!
 //! The `s3` feature adds `store::Bucket`.
 
 #![deny(missing_docs)]
 
 pub mod approval;
+mod audit;
 mod build;
 mod clock;
 mod error;
@@ -65,6 +67,8 @@ mod setup;
 mod stamp;
 pub mod store;
 
+pub use audit::own_log::OwnLog;
+pub use audit::{Audit, AuditedLine, Fault, MAX_TRAIL_BYTES, Proof, Trail, TrailError};
 pub use build::stage::Stage;
 pub use build::{Memory, layout};
 pub use clock::Moment;
@@ -75,8 +79,9 @@ pub use issuer::Issuer;
 pub use naming::DecisionName;
 pub use outbox::{Cursor, Export};
 pub use publish::{Content, Decision, Follows, Publication, Start, advice, guard};
+pub use replica::attestation::{LineKind, Note};
 pub use replica::ledger::Standing;
-pub use replica::log::Record;
+pub use replica::line::Record;
 pub use replica::shelf::KEPT_VERSIONS;
 pub use replica::status::{ClassReport, Conflict, Contender, Status};
 pub use replica::upkeep::Losses;

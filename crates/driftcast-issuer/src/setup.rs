@@ -295,7 +295,7 @@ pub(crate) fn move_to(machine: &Machine, store: Arc<dyn Store>) -> Result<Machin
     // A backup from before the move comes back as a machine does after an outage.
     let is_restored = machine.stores.remote.is_none() && known.restores.may_lack_anything();
     let moved = new_machine(machine.disk.clone(), &machine.paths, machine.mtu, Some(store.clone()))?;
-    let moved = Machine { name: machine.name.clone(), ..moved };
+    let moved = Machine { name: machine.name.clone(), log_note: machine.log_note.clone(), ..moved };
     if is_restored && stored.roots.first() == known.roots.first() {
         store.check()?;
         note_authorship(machine, &ledger)?;
@@ -350,7 +350,16 @@ fn new_machine(disk: Arc<dyn Disk>, paths: &Paths, mtu: usize, remote: Option<Ar
     let [floor_file, _] = paths.floor_copies();
     let [local, floor] = [paths.catalog(), floor_file].map(|head| Directory::new(disk.clone(), head));
     let stores = Stores { local, floor, remote, is_cut_off: false, failed_swap: Default::default() };
-    Ok(Machine { disk, paths: paths.clone(), mtu, stores, name: None, only_looks: false, run: new_id() })
+    Ok(Machine {
+        disk,
+        paths: paths.clone(),
+        mtu,
+        stores,
+        name: None,
+        log_note: None,
+        only_looks: false,
+        run: new_id(),
+    })
 }
 
 /// Makes and locks the directory.

@@ -48,6 +48,8 @@ enum Command {
     /// See how far releases have got
     #[command(subcommand)]
     Fleet(fleet::Command),
+    /// Check an exported log offline; fails on a line that is missing, altered or out of order
+    Audit(issuer::AuditArgs),
     /// Print a shell's completion script
     Completions {
         /// The shell that will read it
@@ -110,6 +112,7 @@ pub fn main() -> anyhow::Result<ExitCode> {
         Command::Panel(command) => command.run(),
         Command::Approve(args) => args.run(),
         Command::Fleet(command) => command.run(),
+        Command::Audit(args) => args.run().map(|()| ExitCode::SUCCESS),
         Command::Completions { shell } => manual::print_completions(shell),
         Command::Manual { dir } => manual::write_pages(&dir),
     }

@@ -83,11 +83,16 @@ pub fn write_parcel(path: &Path, bytes: Vec<u8>) -> Result<()> {
 
 /// As [`write_parcel`], for whatever `fill` writes. Returns the file's length.
 pub fn write_parcel_with(path: &Path, fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
+    write_export(path, parcel::MAGIC, fill)
+}
+
+/// As [`write_parcel_with`], for any kind of export that starts with `magic`.
+pub(crate) fn write_export(path: &Path, magic: &[u8], fill: impl FnOnce(&mut File) -> io::Result<()>) -> Result<u64> {
     if path.is_file() {
         let mut start = Vec::new();
-        let read = File::open(path).and_then(|file| file.take(parcel::MAGIC.len() as u64).read_to_end(&mut start));
+        let read = File::open(path).and_then(|file| file.take(magic.len() as u64).read_to_end(&mut start));
         read.with_context(|| format!("cannot tell whether {} is an earlier export", path.display()))?;
-        let is_export = parcel::MAGIC.starts_with(&start);
+        let is_export = magic.starts_with(&start);
         ensure!(is_export, "{} exists and is not an earlier export; give another name, or remove it", path.display());
     }
     write_with(path, fill)

@@ -15,6 +15,7 @@ const BLIND_SPOTS: u32 = 6;
 const POSTDATED: u32 = 10;
 const URGENT_ISSUED: u32 = 12;
 const AWARENESS: u32 = 14;
+const ATTESTED: u32 = 64;
 
 /// All that a device compares when it chooses between two releases. `C` tells one bundle from another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -154,6 +155,10 @@ pub struct Lineage {
     /// this one's date. Only the statement keeps this.
     #[serde(skip)]
     pub urgent_issued: Option<Timestamp>,
+    /// Its line of the issuer's log has a signature, so that line cannot be made to pass for an earlier program's. Only
+    /// the statement keeps this.
+    #[serde(skip)]
+    pub is_attested: bool,
 }
 
 impl Lineage {
@@ -181,6 +186,7 @@ impl Lineage {
         let vector = |it: &Awareness| (it.through, it.signers.iter().map(entry).collect::<Vec<_>>());
         fields.put(AWARENESS, self.awareness.as_ref().map(vector));
         fields.put(URGENT_ISSUED, self.urgent_issued.map(|issued| decision.counter().wrapping_sub(issued.0)));
+        fields.put(ATTESTED, self.is_attested.then_some(()));
     }
 
     pub(super) fn read(decision: Version, fields: &mut Fields) -> Result<Self, StatementError> {
@@ -198,6 +204,7 @@ impl Lineage {
             |(through, signers): (_, Vec<_>)| Awareness { through, signers: signers.into_iter().map(entry).collect() };
         let (restates, awareness) = (fields.take(RESTATES)?, fields.take(AWARENESS)?.map(vector));
         let urgent_issued = fields.take(URGENT_ISSUED)?.map(|back| Timestamp(decision.counter().wrapping_sub(back)));
-        Ok(Self { replaces, restates, blind_spots, revoked_before, postdated, awareness, urgent_issued })
+        let is_attested = fields.take::<()>(ATTESTED)?.is_some();
+        Ok(Self { replaces, restates, blind_spots, revoked_before, postdated, awareness, urgent_issued, is_attested })
     }
 }

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::armour::{self, decode, encode};
 use super::{ApprovalError, Result};
 use crate::build;
+use crate::replica::attestation::LineKind;
 
 /// The limit on a proposal's file. It has room for two versions of the largest bundle, if neither can be compressed.
 pub const MAX_PROPOSAL_FILE_BYTES: u64 = 400_000_000;
@@ -165,6 +166,11 @@ impl ReleaseProposal {
     /// What devices would activate.
     pub fn bundle(&self) -> &Bytes {
         &self.bundle
+    }
+
+    /// What the log will call it.
+    pub fn kind(&self) -> LineKind {
+        if self.terms.is_rollback { LineKind::Rollback } else { LineKind::Publication }
     }
 
     /// The proposer's note for the log, which each approver signs too. It may be empty.

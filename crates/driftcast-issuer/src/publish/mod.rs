@@ -15,8 +15,10 @@ use crate::history::{Digest, Mark, Sight, Source};
 use crate::keys::Key;
 use crate::naming::DecisionName;
 use crate::replica::arrivals::{self, Evidence};
+use crate::replica::attestation::LineKind;
+use crate::replica::attester::Attester;
 use crate::replica::ledger::{self, Ledger};
-use crate::replica::log::Record;
+use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
 use crate::replica::state::{Entry, Files};
@@ -62,6 +64,13 @@ pub enum Content {
     Nothing,
     /// As [`Self::Nothing`], and devices give Open Policy Agent this empty bundle, which is signed for it.
     EmptyForOpa(Bytes),
+}
+
+impl Content {
+    /// What the log calls a decision for it.
+    pub fn kind(&self) -> LineKind {
+        if matches!(self, Self::Earlier(_) | Self::Named(_)) { LineKind::Rollback } else { LineKind::Publication }
+    }
 }
 
 /// An operator's decision.
@@ -163,6 +172,7 @@ pub(crate) fn decide(
     // A slow clock would give the next version again after the store was restored.
     let past = machine.surely_past(now);
     let seen = start.evidence.seen(machine, decision.urgent)?;
+    let mut attester = Attester::new(machine, decision.urgent);
     let publication = machine.transact_with_floor(|state| {
         if let Some(Draft { publication, .. }) = &draft
             && state.history(class).marks.contains_key(&Mark::from(&*publication.release))
@@ -192,10 +202,17 @@ pub(crate) fn decide(
             Some(same) => draft.insert(same),
             None => draft.insert(sign_draft(machine, class, plan, &decision.content, &key, progress)?),
         };
+        attester.add_release(
+            state,
+            &ledger.trust,
+            decision.content.kind(),
+            publication.record.clone(),
+            &publication.release,
+        );
+        attester.sign(state, &ledger.trust, &key, 1)?;
         let entry = Entry::new(&publication.release, files.clone());
         state.classes.entry(class.clone()).or_default().add(entry, Source::Log);
         state.restores.note_publication(class);
-        state.log.add(publication.record.clone(), Some(publication.release.statement()));
         Ok(publication.clone())
     });
     if let Err(IssuerError::Superseded { .. }) = publication {
@@ -368,6 +385,7 @@ fn plan(
     };
     lineage.blind_spots = history.blind_spots(|head| ledger.blind_spots(class, head), version, is_urgent, sight);
     lineage.postdated = history.postdated(now);
+    lineage.is_attested = true;
     lineage.awareness =
         ledger::is_delegated(ledger.trust.root(), class).then(|| awareness::of_next(ledger, class, key));
     let urgent = if is_urgent { version } else { included.min(version) };

@@ -9,12 +9,14 @@ use crate::approval::{ApprovalError, Approved, Payload, ReleaseProposal, Terms};
 use crate::build::stage::Stage;
 use crate::build::{Added, Shelf as _};
 use crate::history::{History, Mark, Source};
+use crate::replica::attestation::LineKind;
+use crate::replica::attester::Attester;
 use crate::replica::ledger::Ledger;
-use crate::replica::log::Record;
+use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::{Shelf, payload_names};
 use crate::replica::state::{Entry, signed_roots};
-use crate::replica::void;
+use crate::replica::{signing, void};
 use crate::stamp::stamp;
 use crate::{IssuerError, Result};
 
@@ -52,7 +54,7 @@ pub(crate) fn propose(
         note: note.into(),
         present: present.map(|present| present.statement().clone()),
         restores: ledger.state.restores.found.clone(),
-        is_rollback: matches!(decision.content, Content::Earlier(_) | Content::Named(_)),
+        is_rollback: decision.content.kind() == LineKind::Rollback,
         patch_bytes: built.patch_bytes,
         memory: built.memory,
     };
@@ -80,6 +82,9 @@ pub(crate) fn submit(
     let (class, mark, mut made) = (&release.class, Mark::from(&*release), None::<Publication>);
     let record = Record::new(&release, terms.patch_bytes, proposal.release().panel_key(), machine.name.as_deref());
     let record = Record { memory: Some(terms.memory), ..record };
+    let log_note = Some(proposal.note()).filter(|note| !note.is_empty()).map(str::parse).transpose()?;
+    let machine = &Machine { log_note, ..machine.clone() };
+    let mut attester = Attester::new(machine, mark.is_urgent()).with_approvals(approvals);
     let publication = machine.transact_with_floor(|state| {
         let ledger = machine.verify(state.clone())?;
         let (release, record, follows) = (release.clone(), record.clone(), super::follows(&ledger, class));
@@ -93,9 +98,10 @@ pub(crate) fn submit(
         let rivals: Vec<_> = state.stocked(class).filter(|entry| Some(*entry) != own).cloned().collect();
         let shelf = Shelf::open(&machine.stores, &ledger.trust, class, own)?.with_all_of(&ledger.trust, &rivals)?;
         let files = shelf.add(release, proposal.bundle(), &unsaved(proposal, &shelf))?;
+        attester.add_release(state, &ledger.trust, proposal.kind(), publication.record.clone(), release);
+        attester.sign(state, &ledger.trust, &signing::attesting_key(machine, ledger.trust.root())?, 1)?;
         state.classes.entry(class.clone()).or_default().add(Entry::new(release, files), Source::Log);
         state.restores.note_publication(class);
-        state.log.add(publication.record.clone(), Some(release.statement()));
         Ok(publication.clone())
     })?;
     Ok(super::tidied(machine, publication))

@@ -8,7 +8,7 @@ use driftcast_store::{Disk, Summed, sealed};
 use serde::{Deserialize, Serialize};
 
 use super::format2::{self, Entry, Heard, Mark};
-use super::log::Record;
+use super::line::Record;
 use super::shelf::{self, FORMAT_1_NUMBER};
 use super::state::{Signed, State, statements};
 use crate::error::At;
@@ -96,7 +96,7 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
     let path = paths.dir.join("log.jsonl");
     for line in disk.read_if_present(&path).at(&path)?.unwrap_or_default().split(|byte| *byte == b'\n') {
         if let Some(line) = Summed::<Line>::parse(line, &path)?.and_then(Summed::intact) {
-            state.log.add(line.into(), None);
+            state.log.add(super::line::Line::unattested(line.into(), None));
         }
     }
     if state.roots.is_empty() {
@@ -116,7 +116,7 @@ pub(crate) fn migrate(disk: &dyn Disk, paths: &Paths, catalog: Option<&Bytes>, f
         let era = (is_unmarked || marks.published.is_some()).then_some(era);
         let files = shelf::names_of(&release).map(|name| (name, FORMAT_1_NUMBER)).collect();
         newest.insert(release.class.clone(), version);
-        state.log.add(line.into(), Some(&statement));
+        state.log.add(super::line::Line::unattested(line.into(), Some(&statement)));
         state.entries.insert(release.class.clone(), Entry { release: Signed(statement), era, files });
     }
     let mut held = trust.root().release_keys.iter().filter(|listed| keyring.get(listed.key).is_some()).peekable();

@@ -1,20 +1,19 @@
-//! The publication log: a line for each release ever signed, with its statement.
+//! The publication log: a line for each release and each later root, with its statement.
 //!
 //! The latest lines are in the state, so they are committed with their releases. Older ones move to pages.
 
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use driftcast_format::statement::{PublicKey, Release, ReleaseBody, Statement, Trust};
+use driftcast_format::statement::{Release, Trust};
 use driftcast_format::{Bytes, ClassName, Version, sha256};
 use driftcast_store::sealed;
 use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
 
-use super::packed;
+use super::line::{Line, Record};
 use super::stores::{Stores, WANTED};
-use crate::build::Memory;
-use crate::history::{Digest, Mark};
 use crate::store::Store;
 use crate::{Result, files};
 
@@ -24,113 +23,61 @@ const PAGE_RECORDS: usize = 64;
 /// The folder of the pages, in every replica.
 const PAGES: &str = "log";
 
-/// What a line of the log says of its release.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    /// The class that was published.
-    pub class: ClassName,
-    /// The release's version.
-    pub version: Version,
-    /// The hash of its bundle.
-    #[serde(with = "hex")]
-    pub sha256: [u8; 32],
-    /// When it was asked for, by the clock of the machine that signed it.
-    pub issued_unix_ms: i64,
-    /// Whether it goes ahead of other traffic.
-    pub urgent: bool,
-    /// Signed again, with the same bundle and issue time: under a new root, or above a rival that it beats.
-    pub resigned: bool,
-    /// Whether it ends the class.
-    pub retires: bool,
-    /// The bundle's size.
-    pub bundle_bytes: u64,
-    /// What a device with no earlier version fetches.
-    pub whole_bytes: u64,
-    /// What a device with the previous version fetches, if it can patch.
-    pub patch_bytes: Option<u64>,
-    /// The memory that devices need, if the issuer worked that out when it signed.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub memory: Option<Memory>,
-    /// The public key that signed it, in hexadecimal. Format 1 recorded none.
-    pub key: Option<String>,
-    /// The machine that signed it, as given to [`crate::Issuer::on_machine`]. Nothing proves it.
-    pub machine: Option<String>,
-}
-
-impl Record {
-    pub(crate) fn digest(&self) -> Digest {
-        (std::array::from_fn(|place| self.sha256[place]), self.retires)
-    }
-
-    /// Whether it is of the release that first made the decision of `mark`.
-    pub(crate) fn made(&self, class: &ClassName, mark: &Mark) -> bool {
-        self.class == *class && self.version == mark.id().version && self.sha256.starts_with(&mark.rank.content.0)
-    }
-
-    pub(crate) fn new(body: &ReleaseBody, patch_bytes: Option<u64>, key: PublicKey, machine: Option<&str>) -> Self {
-        Self {
-            class: body.class.clone(),
-            version: body.version,
-            sha256: body.sha256,
-            issued_unix_ms: body.issued.unix_ms(),
-            urgent: body.urgent == body.version,
-            resigned: false,
-            retires: body.retires,
-            bundle_bytes: body.len,
-            whole_bytes: body.whole().map(|spec| spec.len).sum(),
-            patch_bytes,
-            memory: None,
-            key: Some(hex::encode(key.0)),
-            machine: machine.map(Into::into),
-        }
-    }
-}
-
-/// Only the statement is signed, so nothing else may be taken for proof.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Line {
-    #[serde(flatten)]
-    record: Record,
-    /// Earlier programs kept none, and drop it from a line that they write again.
-    #[serde(default, with = "packed", skip_serializing_if = "Option::is_none")]
-    statement: Option<Statement>,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Log {
     /// The start of each page's hash, oldest first.
     pages: Vec<String>,
+    #[serde(deserialize_with = "legible_recent")]
     recent: Vec<Line>,
 }
 
 impl Log {
+    /// The records of the latest releases.
     pub fn recent(&self) -> impl Iterator<Item = &Record> {
-        self.recent.iter().map(|line| &line.record)
+        self.recent.iter().filter_map(Line::release_record)
     }
 
-    pub fn add(&mut self, record: Record, statement: Option<&Statement>) {
-        match self.recent.iter_mut().find(|line| line.record == record) {
-            Some(line) => line.statement = line.statement.take().or_else(|| statement.cloned()),
-            None => self.recent.push(Line { record, statement: statement.cloned() }),
+    pub fn recent_lines(&self) -> &[Line] {
+        &self.recent
+    }
+
+    pub fn last_mut(&mut self) -> Option<&mut Line> {
+        self.recent.last_mut()
+    }
+
+    /// Takes back a line that has not been committed.
+    pub fn remove_last(&mut self) {
+        self.recent.pop();
+    }
+
+    pub fn pages(&self) -> &[String] {
+        &self.pages
+    }
+
+    pub fn add(&mut self, line: Line) {
+        match self.recent.iter_mut().find(|known| known.includes(&line) || line.includes(known)) {
+            Some(known) if known.attestation.is_none() && line.statement.is_some() => *known = line,
+            Some(_) => {}
+            None => self.recent.push(line),
         }
     }
 
     /// The union. What one replica has moved to a page, the other may still have among its recent records. Those are
     /// dropped only once they have been seen in that page. Returns the pages that could not be searched for them.
     pub fn merge(&mut self, other: Self, stores: &Stores) -> BTreeSet<String> {
-        let is_same = self.recent().eq(other.recent());
+        let is_same = self.recent == other.recent;
         let (own, others): (BTreeSet<_>, BTreeSet<_>) = (self.pages.iter().collect(), other.pages.iter().collect());
         let (mut paged, mut unread) = (Vec::new(), BTreeSet::new());
         for hash in own.symmetric_difference(&others).filter(|_| !is_same && !other.recent.is_empty()) {
-            match records_in(stores, hash) {
-                Some(records) => paged.extend(records),
+            match read_page(stores, hash).ok().flatten() {
+                Some(lines) => paged.extend(lines),
                 None => drop(unread.insert((*hash).clone())),
             }
         }
         let added: Vec<_> = other.pages.iter().filter(|hash| !own.contains(hash)).cloned().collect();
         self.pages.extend(added);
-        other.recent.into_iter().for_each(|line| self.add(line.record, line.statement.as_ref()));
-        self.recent.retain(|line| !paged.contains(&line.record));
+        other.recent.into_iter().for_each(|line| self.add(line));
+        self.recent.retain(|line| !paged.iter().any(|paged| paged.includes(line)));
         unread
     }
 
@@ -154,7 +101,7 @@ impl Log {
     pub fn turn_page(&mut self) -> Option<(String, Bytes)> {
         let older = self.recent.len().checked_sub(KEPT_RECORDS).filter(|older| *older >= PAGE_RECORDS)?;
         let page = files::encode(&self.recent.drain(..older).collect::<Vec<_>>());
-        self.pages.push(hex::encode(&sha256(&page)[..8]));
+        self.pages.push(name_hash(&page));
         Some((self.page_names().last()?, page))
     }
 
@@ -172,8 +119,8 @@ impl Log {
 
     /// The records of `pages` and then the recent ones, each once.
     fn after(&self, pages: Vec<Option<Vec<Line>>>) -> Vec<Record> {
-        let paged = pages.into_iter().flatten().flatten().map(|line| line.record);
-        let (mut records, mut seen) = (Vec::from_iter(paged.chain(self.recent().cloned())), BTreeSet::new());
+        let paged = pages.iter().flatten().flatten().filter_map(Line::release_record);
+        let (mut records, mut seen) = (Vec::from_iter(paged.chain(self.recent()).cloned()), BTreeSet::new());
         records.retain(|record| seen.insert((record.class.clone(), record.version, record.sha256)));
         records
     }
@@ -183,7 +130,8 @@ impl Log {
         self.read_pages(stores).into_iter().map(|page| Ok(usize::from(page?.is_none()))).sum()
     }
 
-    fn read_pages(&self, stores: &Stores) -> Vec<Result<Option<Vec<Line>>>> {
+    /// The lines of each of [`Self::pages`], or `None` for one that is lost.
+    pub fn read_pages(&self, stores: &Stores) -> Vec<Result<Option<Vec<Line>>>> {
         self.pages.par_iter().map(|hash| read_page(stores, hash)).collect()
     }
 
@@ -218,7 +166,7 @@ fn releases(lines: &[Line], trust: &Trust, class: &ClassName, from: Version) -> 
 
 /// The records of one page, or `None` if it cannot be had now.
 pub(crate) fn records_in(stores: &Stores, hash: &str) -> Option<Vec<Record>> {
-    Some(read_page(stores, hash).ok()??.into_iter().map(|line| line.record).collect())
+    Some(read_page(stores, hash).ok()??.iter().filter_map(Line::release_record).cloned().collect())
 }
 
 fn page_name(hash: &str) -> String {
@@ -233,9 +181,35 @@ fn copy_in(store: &dyn Store, name: &str) -> Option<Bytes> {
     store.get(name).ok()?.filter(is_intact)
 }
 
+/// The lines of one page, if a copy can be had now that still has the hash which it is named after.
+pub(crate) fn unedited_lines_in(stores: &Stores, hash: &str) -> Option<Vec<Line>> {
+    let page = fetch_page(stores, hash).ok()??;
+    lines_of(&page).filter(|_| name_hash(&page) == hash)
+}
+
+fn name_hash(page: &Bytes) -> String {
+    hex::encode(&sha256(page)[..8])
+}
+
 /// `None` if no replica that this machine reaches has it intact.
 fn read_page(stores: &Stores, hash: &str) -> Result<Option<Vec<Line>>> {
+    Ok(fetch_page(stores, hash)?.as_ref().and_then(lines_of))
+}
+
+fn fetch_page(stores: &Stores, hash: &str) -> Result<Option<Bytes>> {
     let name = page_name(hash);
-    let page = copy_in(&stores.floor, &name).map_or_else(|| stores.fetch(&name, is_intact), |page| Ok(Some(page)))?;
-    Ok(files::decode::<_, Vec<Line>>(page.as_ref(), Path::new(&name))?.intact())
+    copy_in(&stores.floor, &name).map_or_else(|| stores.fetch(&name, is_intact), |page| Ok(Some(page)))
+}
+
+fn lines_of(page: &Bytes) -> Option<Vec<Line>> {
+    files::decode::<_, Vec<Value>>(Some(page), Path::new(PAGES)).ok()?.intact().map(legible)
+}
+
+fn legible_recent<'a, D: Deserializer<'a>>(from: D) -> std::result::Result<Vec<Line>, D::Error> {
+    Vec::deserialize(from).map(legible)
+}
+
+/// A line that makes no sense must not stop a revocation, so it is left out, and the audit then misses it.
+fn legible(lines: Vec<Value>) -> Vec<Line> {
+    lines.into_iter().filter_map(|line| serde_json::from_value(line).ok()).collect()
 }

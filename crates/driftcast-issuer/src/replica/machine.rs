@@ -13,6 +13,7 @@ use driftcast_format::statement::Trust;
 use driftcast_format::{Timestamp, sha256};
 use driftcast_store::{Disk, Lock};
 
+use super::attestation::Note;
 use super::ledger::Ledger;
 use super::shelf::Shelf;
 use super::state::{State, statements};
@@ -43,6 +44,8 @@ pub(crate) struct Machine {
     pub stores: Stores,
     /// What the log calls it.
     pub name: Option<String>,
+    /// The operator's reason for whatever it logs.
+    pub log_note: Option<Note>,
     /// Whether a read leaves every file as it is, even one of an earlier format.
     pub only_looks: bool,
     /// Tells the restores that this run of the program finds from those that others do.

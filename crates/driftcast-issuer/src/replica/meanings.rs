@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use driftcast_format::ClassName;
 
-use super::log::Record;
+use super::line::Record;
 use super::state::State;
 use crate::IssuerError;
 use crate::history::Mark;

@@ -2,6 +2,8 @@
 //! changed.
 
 pub(crate) mod arrivals;
+pub(crate) mod attestation;
+pub(crate) mod attester;
 pub(crate) mod authorship;
 pub(crate) mod awareness;
 pub(crate) mod downloads;
@@ -10,6 +12,7 @@ pub(crate) mod format1;
 pub(crate) mod format2;
 pub(crate) mod hearing;
 pub(crate) mod ledger;
+pub(crate) mod line;
 pub(crate) mod log;
 pub(crate) mod machine;
 mod meanings;

@@ -5,8 +5,10 @@ use driftcast_format::statement::{
 };
 use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 
+use super::attestation::LineKind;
+use super::attester::Attester;
 use super::ledger::Ledger;
-use super::log::Record;
+use super::line::Record;
 use super::machine::Machine;
 use super::state::{Entry, Files, State};
 use super::{authorship, proof};
@@ -31,6 +33,13 @@ pub(crate) fn release_key(machine: &Machine, root: &RootBody, class: &ClassName)
     })
 }
 
+/// The key for a line of the log that has no release: the issuer's own, or else a delegate's.
+pub(crate) fn attesting_key(machine: &Machine, root: &RootBody) -> Result<Key> {
+    let keyring = machine.keyring()?;
+    let no_key = || IssuerError::NoKey { dir: machine.paths.keys(), what: "releases".into(), epoch: root.epoch };
+    root.release_keys.iter().find_map(|listed| keyring.get(listed.key).cloned()).ok_or_else(no_key)
+}
+
 pub(crate) fn sign(machine: &Machine, body: &ReleaseBody, trust: &Trust, key: &Key) -> Result<Release> {
     let statement = stamp(Unstamped::release(body, trust, key, machine.mtu)?, trust.root().stamp_bits)?;
     Ok(trust.verify_release(&statement)?)
@@ -40,24 +49,53 @@ pub(crate) fn sign(machine: &Machine, body: &ReleaseBody, trust: &Trust, key: &K
 pub(crate) struct Repeater<'a> {
     machine: &'a Machine,
     signed: Vec<Release>,
+    attester: Attester<'a>,
+    /// During a rotation, how many lines wait for its one signature.
+    unsigned_lines: Option<usize>,
 }
 
 impl<'a> Repeater<'a> {
     pub fn new(machine: &'a Machine) -> Self {
-        Self { machine, signed: Vec::new() }
+        Self { machine, signed: Vec::new(), attester: Attester::new(machine, true), unsigned_lines: None }
+    }
+
+    /// Logs the newest root of `trust`. [`Self::end_rotation`] must follow its repeats.
+    pub fn begin_rotation(&mut self, state: &mut State, trust: &Trust, kind: LineKind) {
+        self.attester.add_root(state, trust, kind);
+        self.unsigned_lines = Some(1);
+    }
+
+    /// A root needs no online key by itself, so one that cannot sign now costs the root only its line.
+    pub fn end_rotation(&mut self, state: &mut State, trust: &Trust) -> Result<()> {
+        let Some(count) = self.unsigned_lines.take() else { return Ok(()) };
+        let key = attesting_key(self.machine, trust.root());
+        match key.and_then(|key| self.attester.sign(state, trust, &key, count)) {
+            Err(error) if count == 1 => {
+                tracing::warn!("the log gets no line for the new root: {error}");
+                state.log.remove_last();
+                Ok(())
+            }
+            signed => signed,
+        }
     }
 
     /// Signs `body`, and enters it in `state` with the files of the release that it was made from.
     pub fn repeat(&mut self, state: &mut State, trust: &Trust, body: &ReleaseBody, files: &Files) -> Result<Record> {
         let key = release_key(self.machine, trust.root(), &body.class)?;
+        let lineage = Lineage { is_attested: true, ..body.lineage.clone() };
+        let body = &ReleaseBody { lineage, ..body.clone() };
         let release = match self.signed.iter().find(|release| ***release == *body) {
             Some(release) => release.clone(),
             None => sign(self.machine, body, trust, &key).inspect(|release| self.signed.push(release.clone()))?,
         };
-        state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
         let record =
             Record { resigned: true, ..Record::new(body, Some(0), key.public(), self.machine.name.as_deref()) };
-        state.log.add(record.clone(), Some(release.statement()));
+        self.attester.add_release(state, trust, LineKind::Repeat, record.clone(), &release);
+        match &mut self.unsigned_lines {
+            Some(count) => *count += 1,
+            None => self.attester.sign(state, trust, &key, 1)?,
+        }
+        state.classes.entry(body.class.clone()).or_default().add(Entry::new(&release, files.clone()), Source::Log);
         Ok(record)
     }
 

@@ -8,7 +8,7 @@ use driftcast_format::{ClassName, MAX_CLASSES, Timestamp, Version};
 use serde::{Deserialize, Serialize};
 
 use super::ledger::Ledger;
-use super::log::Record;
+use super::line::Record;
 use super::state::State;
 use super::stores::Stores;
 use crate::history::{Digest, Mark, Source};

@@ -7,7 +7,7 @@ use crate::history::{Mark, Sight};
 use crate::naming::DecisionName;
 use crate::replica::authorship;
 use crate::replica::ledger::{self, Ledger};
-use crate::replica::log::Record;
+use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::shelf::Shelf;
 use crate::replica::signing::Repeater;

@@ -11,8 +11,9 @@ use super::release_keys;
 use super::revocation::{self, Candidate, Fate, Revocation};
 use crate::error::At;
 use crate::keys::{Key, NewKeys, Role};
+use crate::replica::attestation::LineKind;
 use crate::replica::ledger::{Ledger, Standing, is_delegated};
-use crate::replica::log::Record;
+use crate::replica::line::Record;
 use crate::replica::machine::Machine;
 use crate::replica::signing::Repeater;
 use crate::replica::state::signed_roots;
@@ -160,10 +161,15 @@ pub(crate) fn accept(machine: &Machine, proposal: &Proposal, unheard: bool) -> R
             state.twin_roots.abandon(trust.epoch() - 1);
         }
         suspicion::review(state, &trust, &machine.stores);
+        if trust.epoch() > 1 {
+            let kind = if revocation.is_some() { LineKind::Revocation } else { LineKind::Rotation };
+            repeater.begin_rotation(state, &trust, kind);
+        }
         let (candidates, resigned) = match &revocation {
             None => (Vec::new(), repeater.renew(state)?),
             Some(it) => revocation::carry_over(machine, &machine.verify(before)?, state, it, &mut repeater)?,
         };
+        repeater.end_rotation(state, &trust)?;
         let old_root = trust.root_at(trust.epoch() - 1).ok().filter(|_| revocation.is_some());
         let delegates = old_root.iter().flat_map(|it| &it.release_keys).filter(|it| it.is_delegated());
         let delegated = delegates.flat_map(|it| &it.classes).cloned();

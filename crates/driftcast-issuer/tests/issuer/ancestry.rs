@@ -135,12 +135,12 @@ fn a_revocation_that_its_rival_plainly_lacks_is_signed_again_without_the_pages()
     assert_eq!(first.exported("list").unwrap().1, deny);
 }
 
-/// Rewrites the catalog as an earlier program does, which keeps no statement in a line.
+/// Leaves the catalog's lines as an earlier program makes them, with no statement behind the machine's name.
 fn drop_statements(bucket: &FakeDisk) {
     let (format, body) = sealed::unseal(&bucket.peek("/bucket/catalog".as_ref()).unwrap()).unwrap();
     let mut state: serde_json::Value = serde_json::from_slice(&body).unwrap();
     for line in state["log"]["recent"].as_array_mut().unwrap() {
-        line.as_object_mut().unwrap().remove("statement").unwrap();
+        assert!(line["machine"].take().is_string());
     }
     let catalog = sealed::seal_as(format, &serde_json::to_vec(&state).unwrap());
     bucket.replace("/bucket/catalog".as_ref(), catalog, Access::Public).unwrap();

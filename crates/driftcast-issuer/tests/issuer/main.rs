@@ -2,6 +2,7 @@
 
 mod ancestry;
 mod approvers;
+mod audit;
 mod capsules;
 mod conflicts;
 mod fixture;

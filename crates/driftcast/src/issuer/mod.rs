@@ -1,6 +1,7 @@
 //! The `driftcast issuer` commands.
 
 mod approvers;
+mod audit;
 mod departure;
 mod export;
 mod init;
@@ -21,10 +22,11 @@ use clap::{Args, Subcommand};
 use driftcast_core::statement::{PublicKey, RootBody};
 use driftcast_core::{ClassName, Timestamp};
 use driftcast_issuer::keys::{Custody, Key};
-use driftcast_issuer::{Issuer, IssuerError, keys};
+use driftcast_issuer::{Issuer, IssuerError, Note, keys};
 use driftcast_store::{Disk, RealDisk};
 
 pub use self::approvers::{ApproveArgs, PanelCommand};
+pub use self::audit::AuditArgs;
 
 #[derive(Debug, Subcommand)]
 pub enum Command {
@@ -42,9 +44,9 @@ pub enum Command {
     Settle(publish::SettleArgs),
     /// Send what is published, and a heartbeat every minute, until stopped
     Run(run::RunArgs),
-    /// List what was published
+    /// List what was published, or export that for an audit; fails if the log was tampered with
     Log(log::LogArgs),
-    /// Show the keys in force, and whether each class is current; fails on a conflict or a suspected theft
+    /// Show the keys in force, and whether each class is current; fails on a conflict, a theft or a tampered log
     Status(status::StatusArgs),
     /// Write every class's newest release to a file, for `driftcast device import`
     Export(export::ExportArgs),
@@ -155,6 +157,19 @@ impl Reach {
                 _ => error,
             }
         })
+    }
+}
+
+#[derive(Debug, Args)]
+struct NoteArgs {
+    /// A reason or a ticket, of up to 500 bytes; the log keeps it under a signature, and no device gets it
+    #[arg(long, value_name = "TEXT")]
+    note: Option<Note>,
+}
+
+impl NoteArgs {
+    fn on(&self, issuer: &Issuer) -> Issuer {
+        issuer.clone().with_note(self.note.clone())
     }
 }
 

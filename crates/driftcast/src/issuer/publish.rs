@@ -10,12 +10,13 @@ use clap::Args;
 use driftcast_core::{Bytes, ClassName, MAX_BUNDLE_BYTES, Timestamp, Version};
 use driftcast_issuer::guard::{self, Allow, Candidate};
 use driftcast_issuer::{
-    Content, Decision, DecisionName, Follows, Issuer, Memory, Proposal, Publication, Record, Stage, Start, advice,
+    AuditedLine, Content, Decision, DecisionName, Follows, Issuer, LineKind, Memory, Proof, Proposal, Publication,
+    Record, Stage, Start, advice,
 };
 use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
-use super::{Reach, departure, list, now, run, status};
+use super::{NoteArgs, Reach, departure, list, now, run, status};
 use crate::cli::BEGAN;
 use crate::files;
 
@@ -38,6 +39,9 @@ struct DecisionArgs {
     /// Send it ahead of everything that is not urgent
     #[arg(long)]
     urgent: bool,
+
+    #[command(flatten)]
+    note: NoteArgs,
 
     /// Show what it would cost devices, and sign nothing
     #[arg(long)]
@@ -106,16 +110,24 @@ impl DecisionArgs {
         Ok(Some(announce(issuer, issuer.decide(start, &decision, &progress)?)))
     }
 
-    fn report(&self, issuer: &Issuer, record: &Option<Record>) -> Result<()> {
-        record.iter().try_for_each(|record| report(issuer, record, self.json, self.dry_run))
+    fn report(&self, issuer: &Issuer, record: Option<Record>, kind: LineKind) -> Result<()> {
+        let (Some(record), note) = (record, self.note.note.clone()) else { return Ok(()) };
+        report(
+            issuer,
+            &AuditedLine { record, kind, note, approvers: Vec::new(), proof: Proof::Proven },
+            self.json,
+            self.dry_run,
+        )
     }
 
     fn run(&self, content: Content) -> Result<()> {
-        self.with_issuer(|issuer| self.report(issuer, &self.decide(issuer, || Ok(content))?))
+        let kind = content.kind();
+        self.with_issuer(|issuer| self.report(issuer, self.decide(issuer, || Ok(content))?, kind))
     }
 
     fn with_issuer(&self, command: impl FnOnce(&Issuer) -> Result<()>) -> Result<()> {
-        self.reach.with_issuer(|issuer| command(&if self.dry_run { issuer.only_looking() } else { issuer.clone() }))
+        self.reach
+            .with_issuer(|issuer| command(&if self.dry_run { issuer.only_looking() } else { self.note.on(issuer) }))
     }
 }
 
@@ -180,7 +192,9 @@ impl SubmitArgs {
             }
             let record = announce(issuer, issuer.submit(file.named(proposal.approved())?)?);
             eprintln!("approved by {}", proposal.approvers().join(", "));
-            report(issuer, &record, self.json, false)
+            let note = Some(proposal.note()).filter(|note| !note.is_empty()).map(str::parse).transpose()?;
+            let (kind, approvers) = (proposal.kind(), proposal.approvers());
+            report(issuer, &AuditedLine { record, kind, note, approvers, proof: Proof::Proven }, self.json, false)
         })
     }
 }
@@ -278,7 +292,7 @@ impl PublishArgs {
         {
             eprintln!("note: this change is large because {}", advice::why_large(&old, &bundle));
         }
-        self.decision.report(issuer, &record)
+        self.decision.report(issuer, record, LineKind::Publication)
     }
 
     fn read(&self) -> Result<Vec<u8>> {
@@ -317,8 +331,17 @@ fn announce(issuer: &Issuer, publication: Publication) -> Record {
 }
 
 /// Prints the record even if the release then fails to leave this machine, since it is saved all the same.
-fn report(issuer: &Issuer, record: &Record, is_json: bool, is_dry_run: bool) -> Result<()> {
-    let text = if is_json { serde_json::to_string(record)? } else { summary(record, is_dry_run) };
+fn report(
+    issuer: &Issuer,
+    line @ AuditedLine { record, .. }: &AuditedLine,
+    is_json: bool,
+    is_dry_run: bool,
+) -> Result<()> {
+    let text = match (is_json, is_dry_run) {
+        (true, false) => serde_json::to_string(line)?,
+        (true, true) => serde_json::to_string(record)?,
+        (false, _) => summary(record, is_dry_run),
+    };
     record.memory.and_then(memory_warning).inspect(|warning| eprintln!("warning: {warning}"));
     writeln!(stdout(), "{text}")?;
     if issuer.is_without_store() && !is_dry_run {

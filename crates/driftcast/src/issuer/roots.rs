@@ -14,7 +14,7 @@ use driftcast_store::RealDisk;
 
 use super::approvers::panel_key;
 use super::status::{describe_decision, describe_root, describe_stranded};
-use super::{CustodyArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys, run};
+use super::{CustodyArgs, NoteArgs, Place, Reach, class_list, entropy, list, now, public_key, read_keys, run};
 
 #[derive(Debug, Args)]
 pub struct RotateArgs {
@@ -67,11 +67,14 @@ pub struct RotateArgs {
 
     #[command(flatten)]
     custody: CustodyArgs,
+
+    #[command(flatten)]
+    note: NoteArgs,
 }
 
 impl RotateArgs {
     pub fn run(self) -> Result<()> {
-        let issuer = self.place.open()?;
+        let issuer = self.note.on(&self.place.open()?);
         self.conclude(&issuer, &self.propose(&issuer, None, &self.remove)?, "the keys have not changed")
     }
 
@@ -122,6 +125,9 @@ impl RotateArgs {
         if self.key.is_empty() && proposal.old()?.is_some_and(|old| old.root().threshold == 1) {
             eprintln!("note: if the root key is at hand, run this again with --key FILE instead");
         }
+        if self.note.note.is_some() {
+            eprintln!("note: the log gets its line when the root is accepted, so give --note to `issuer accept` too");
+        }
         bail!("signatures are missing, so {otherwise}")
     }
 
@@ -159,7 +165,7 @@ impl RevokeArgs {
     pub fn run(self) -> Result<()> {
         let reach =
             Reach { place: Place { issuer: self.rotation.place.issuer.clone() }, without_store: self.without_store };
-        reach.with_issuer(|issuer| self.revoke(despite_store(issuer)))
+        reach.with_issuer(|issuer| self.revoke(despite_store(&self.rotation.note.on(issuer))))
     }
 
     fn revoke(&self, mut issuer: Issuer) -> Result<()> {
@@ -304,12 +310,15 @@ pub struct AcceptArgs {
     /// Go on although this issuer was restored since it proposed the root; no device may show that epoch yet
     #[arg(long)]
     unheard: bool,
+
+    #[command(flatten)]
+    note: NoteArgs,
 }
 
 impl AcceptArgs {
     pub fn run(self) -> Result<()> {
         self.reach.with_issuer(|issuer| {
-            let proposal = Proposal::read(&RealDisk, &self.proposal)?;
+            let (issuer, proposal) = (&self.note.on(issuer), Proposal::read(&RealDisk, &self.proposal)?);
             ensure!(proposal.revokes() || !self.reach.without_store, "only a revocation can do without the store");
             accept(&if proposal.revokes() { despite_store(issuer) } else { issuer.clone() }, &proposal, self.unheard)
         })

@@ -11,7 +11,7 @@ use driftcast_issuer::{ClassReport, Conflict, Contender, Issuer, IssuerError, Lo
 use driftcast_store::RealDisk;
 
 use super::approvers::describe_panel;
-use super::{Reach, can_publish, date, held_keys, list, run};
+use super::{Reach, can_publish, date, held_keys, list, log, run};
 use crate::daemon::control::{self, Request};
 use crate::daemon::{IssuerReport, Report};
 
@@ -44,6 +44,9 @@ impl StatusArgs {
             }
             status => (status?, None),
         };
+        // A store that fails is reported below.
+        let own_log = outage.is_none().then(|| issuer.log().ok()).flatten();
+        let tampering = log::describe_tampering(&own_log.map_or_else(|| issuer.without_store().log(), Ok)?);
         let relay = relay_report(issuer);
         let down_mirrors: Vec<_> = relay.iter().flat_map(describe_down_mirrors).collect();
         if let Some(trouble) = relay.and_then(|report| report.status.storage_trouble) {
@@ -66,6 +69,7 @@ impl StatusArgs {
                 "restored": status.is_restored,
                 "twin_roots": status.has_twin_roots,
                 "suspected_theft": classes.iter().any(is_suspect) || unrecorded.is_some_and(|it| it.suspected_theft),
+                "tampered_log": tampering.is_some(),
                 "classes": classes,
                 "leftover_classes": status.leftovers,
                 "mirror_failures": down_mirrors,
@@ -78,7 +82,7 @@ impl StatusArgs {
         }
         let mut alarms = alarms(&status);
         alarms.extend(unrecorded.map(describe_unrecorded).into_iter().chain(daemon.and_then(run::outdated)));
-        alarms.extend(down_mirrors);
+        alarms.extend(down_mirrors.into_iter().chain(tampering));
         if let Some(failure) = failure {
             alarms.iter().for_each(|alarm| eprintln!("warning: {alarm}"));
             return Err(failure.into());

@@ -83,6 +83,11 @@ fn a_damaged_issuer_refuses_or_publishes_a_higher_version() {
 }
 
 #[test]
+fn no_edit_of_an_exported_log_changes_a_line_and_passes_the_audit() {
+    holds("trails", checks::trails);
+}
+
+#[test]
 fn link_parsers_survive_any_bytes() {
     holds("links", checks::links);
 }
