@@ -5,7 +5,6 @@ pub mod fleet;
 pub mod harness;
 pub mod hostile;
 pub mod liar;
-pub mod link;
 pub mod memo;
 pub mod record;
 pub mod report;
@@ -18,3 +17,4 @@ pub mod starter;
 pub mod survey;
 
 use driftcast_store::locked;
+pub use scenario::link;

@@ -5,16 +5,12 @@ use std::process::ExitCode;
 use std::sync::LazyLock;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
-use driftcast_issuer::Moment;
 use tracing::level_filters::LevelFilter;
 use tracing_subscriber::filter::filter_fn;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
 use crate::{config, device, fleet, issuer, manual, process};
-
-/// When the command began. A publication replaces only what was committed before that.
-pub(crate) static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
 
 /// Delivers signed policy bundles to rarely connected devices over any link.
 #[derive(Debug, Parser)]
@@ -81,7 +77,7 @@ pub fn without_secrets(message: &str) -> String {
 
 /// Runs the command that the process's arguments name.
 pub fn main() -> anyhow::Result<ExitCode> {
-    LazyLock::force(&BEGAN);
+    LazyLock::force(&process::BEGAN);
     let args: Vec<_> = std::env::args_os().collect();
     let matches = config::apply(Cli::command(), &args)?.try_get_matches_from(args).unwrap_or_else(|error| {
         let shown = without_secrets(&error.to_string());

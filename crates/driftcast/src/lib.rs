@@ -55,13 +55,14 @@ mod device;
 pub mod files;
 #[doc(hidden)]
 pub mod fleet;
+mod host;
 mod issuer;
 pub mod link;
 mod manual;
 mod mirror;
 mod process;
 mod services;
-mod status;
+mod words;
 
 #[doc(hidden)]
 pub use services::keeper::keep_if_asked;

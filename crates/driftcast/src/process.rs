@@ -6,17 +6,21 @@ use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use driftcast_issuer::Moment;
 use rustix::process::{Pid, Signal, WaitOptions, kill_process, wait};
 use signal_hook::consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM, SIGXFSZ};
 use signal_hook::iterator::Signals;
 use tracing_appender::non_blocking::{NonBlocking, NonBlockingBuilder, WorkerGuard};
 
 use crate::daemon::{Handle, tune_allocator};
+
+/// When the command began. A publication replaces only what was committed before that.
+pub static BEGAN: LazyLock<Moment> = LazyLock::new(Moment::now);
 
 /// Nothing that was reported depends on a stop being finished. But a disk that is only slow should get to save the
 /// symbols, so this is most of the 90 s that systemd allows.

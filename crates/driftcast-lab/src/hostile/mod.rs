@@ -25,10 +25,7 @@ pub use self::liars::known_scripts;
 pub use self::lies::{Edit, Source};
 pub use self::script::{Cue, Lie, Rule};
 use self::shards::ShardForger;
-use crate::scenario::{Behaviour, HostileSpec};
-
-/// The least that `forge-stamped` has in stock, which is far more than a node can remember having refused.
-pub const STAMPED_STOCK: u32 = 20_000;
+use crate::scenario::{Behaviour, HostileSpec, STAMPED_STOCK};
 
 pub trait Hostile: Send {
     /// A genuine frame that the device could hear.

@@ -6,12 +6,12 @@ use anyhow::{Context, Result, ensure};
 use driftcast_core::ClassName;
 use toml::de::{DeTable, DeValue};
 
+use super::STAMPED_STOCK;
+use super::link::{Access, Link};
 use super::{
     Action, Behaviour, Bundle, BundleSpec, DEFAULT_STAMP_BITS, DEFAULT_SYNC_US, DeviceId, Fault, FaultSpec, Files,
     Group, GroupSpec, HostileSpec, LinkSpec, MAX_DEVICES, Roster, Scenario, Spec, micros, share,
 };
-use crate::hostile::STAMPED_STOCK;
-use crate::link::{Access, Link};
 
 const MTU_RANGE: std::ops::RangeInclusive<usize> = 200..=65_000;
 /// Each further bit doubles the time that the run spends on minting stamps.

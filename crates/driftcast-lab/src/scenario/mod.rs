@@ -5,6 +5,7 @@
 
 mod check;
 mod contacts;
+pub mod link;
 mod roster;
 mod spec;
 #[cfg(test)]
@@ -21,13 +22,15 @@ use bytes::Bytes;
 
 use self::check::{Place, check};
 pub use self::contacts::{CONTACTS_HEADER, ChannelId, Contact, Contacts, Row};
+use self::link::Link;
 pub use self::roster::{DeviceId, Roster};
 pub use self::spec::{
     Action, Behaviour, BundleSpec, FaultSpec, FleetSpec, GroupSpec, HostileSpec, Kind, LinkSpec, RotationSpec, Spec,
 };
-use crate::link::Link;
 
 pub const SECOND_US: u64 = 1_000_000;
+/// The least that `forge-stamped` has in stock, which is far more than a node can remember having refused.
+pub const STAMPED_STOCK: u32 = 20_000;
 pub const MAX_DEVICES: usize = 10_000_000;
 /// Fewer than the product's 23, so stamps are cheap to mint and more forgeries get past them.
 pub const DEFAULT_STAMP_BITS: u8 = 20;

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::link::Access;
 use crate::hostile::Rule;
-use crate::link::Access;
 
 /// The whole file. Times are seconds from the start of the run, and paths are relative to the file.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

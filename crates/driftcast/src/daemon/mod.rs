@@ -1,19 +1,15 @@
 //! The daemon: one thread drives the core's node and the links, and never waits for the store or a
 //! solve. Those run as jobs on other threads, and everyone else reaches the node by a [`Handle`].
 
-mod clock;
 pub mod control;
 mod handle;
 mod lanes;
-mod memory;
 mod relay;
 mod report;
 pub(crate) mod retry;
 mod risk;
 mod sentry;
 pub(crate) mod settings;
-pub(crate) mod sys;
-mod wait;
 
 use std::sync::Arc;
 use std::sync::mpsc::channel;
@@ -25,22 +21,15 @@ use driftcast_core::storage::Recovered;
 use driftcast_store::{BundleCheck, Paths, RealDisk, Store};
 use tracing::warn;
 
-pub use clock::Clock;
+pub use crate::host::memory::memory_limit_bytes;
 pub use handle::Handle;
 pub(crate) use memory::enforced_limit_bytes;
-pub use memory::memory_limit_bytes;
 pub use report::{DaemonState, HookRecord, HookState, IssuerReport, OpaFault, Report};
 pub(crate) use sys::{release_free_memory, tune_allocator};
-pub use wait::Waker;
 
+pub use crate::host::{Clock, Waker};
+pub(crate) use crate::host::{memory, sys, thread, wait};
 use crate::link::{Link, LinkSpec};
-
-/// A limit on the process's data counts every thread's whole stack, and no thread of the daemon goes deep.
-const STACK_BYTES: usize = 512 * 1024;
-
-pub(crate) fn thread(name: &str) -> std::thread::Builder {
-    std::thread::Builder::new().name(name.into()).stack_size(STACK_BYTES)
-}
 
 /// What a daemon starts with.
 pub struct Setup {

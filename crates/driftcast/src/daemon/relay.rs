@@ -85,7 +85,8 @@ impl Relay {
                 woken = self.waiter.wait(&[], (now.uptime + NAP_US).since(self.clock.now().uptime))?;
                 woken.readable = vec![true; self.links.len()];
             } else {
-                woken = self.waiter.wait(&self.links, wake_at.since(self.clock.now().uptime))?;
+                let descriptors = Vec::from_iter(self.links.iter().map(|link| (link.descriptor(), link.blocker())));
+                woken = self.waiter.wait(&descriptors, wake_at.since(self.clock.now().uptime))?;
             }
         }
         self.flush()

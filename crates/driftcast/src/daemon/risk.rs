@@ -23,7 +23,7 @@ pub struct Risks {
 
 impl Risks {
     pub fn new(data: &Path, limit_bytes: u64) -> Self {
-        let boot = super::clock::this_boot().id.unwrap_or_default();
+        let boot = crate::host::clock::this_boot().id.unwrap_or_default();
         Self { folder: data.join("risks"), setting: format!("{boot} {limit_bytes}"), running: Arc::default() }
     }
 

@@ -9,6 +9,8 @@ mod owner;
 mod place;
 mod ports;
 mod run;
+mod status;
+mod status_text;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -22,11 +24,11 @@ pub use inspect::report;
 pub use place::{Place, has_entries, has_marker};
 
 use self::owner::{MakesFloor, as_owner};
+use self::status::StatusArgs;
 use crate::daemon::{control, settings};
 use crate::files;
 use crate::link::LinkArgs;
 use crate::services::{ApiArgs, checks::CheckArgs, hooks::HookArgs};
-use crate::status::{self, StatusArgs};
 
 const DEFAULT_STORAGE_CAP_MB: u64 = 256;
 

@@ -3,7 +3,7 @@
 use maud::{Markup, html};
 
 use super::moment::Moment;
-use crate::status::span;
+use crate::words::span;
 
 const WIDTH: f64 = 420.0;
 const HEIGHT: f64 = 120.0;

@@ -8,7 +8,7 @@ use super::estimate::Estimate;
 use super::moment::{GOAL, Moment};
 use super::report::{ReleaseReport, Report};
 use super::words::{self, number, percent};
-use crate::status::span;
+use crate::words::span;
 
 /// Further warnings are only in the table of sources, so that the figures stay on the first screen.
 const TOP_WARNINGS: usize = 4;

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use super::estimate::Estimate;
 use super::sources::{Answer, MAX_RELEASES};
-use crate::status::span;
+use crate::words::span;
 
 const CAVEATS: [&str; 5] = [
     "Trucks that no source has heard are unknown. They are in no figure here, and are the likeliest to be behind.",

@@ -4,7 +4,7 @@ use super::estimate::Estimate;
 use super::forecast::TimeTo99;
 use super::moment::Moment;
 use super::report::{ReleaseReport, Report};
-use crate::status::span;
+use crate::words::span;
 
 /// It rounds down, so that 99% and 100% are shown only when they are true.
 pub fn percent(share: f64) -> String {

@@ -17,8 +17,8 @@ use driftcast_store::RealDisk;
 
 use super::approvers::ProposalFile;
 use super::{NoteArgs, Reach, departure, list, now, run, status};
-use crate::cli::BEGAN;
 use crate::files;
+use crate::process::BEGAN;
 
 /// The slowest link that Driftcast is built for.
 const SLOW_LINK_BPS: u64 = 4000;

@@ -15,7 +15,7 @@ use socket2::{Domain, Socket, TcpKeepalive, Type};
 
 use super::Line;
 use super::resolve::Name;
-use crate::daemon::Waker;
+use crate::host::Waker;
 
 /// A modem's host that is silent for this long is probed, and one that does not answer for this long is given up.
 const TCP_PATIENCE: Duration = Duration::from_secs(20);

@@ -43,7 +43,7 @@ pub use https::Source;
 pub use spec::{Direction, Line, LinkArgs, LinkSpec, Medium};
 use wiring::{Accounts, Wiring};
 
-use crate::daemon::Waker;
+use crate::host::Waker;
 
 /// The most frames sent in one turn, so that a fast link cannot hold up receiving.
 const SEND_BATCH_FRAMES: usize = 64;

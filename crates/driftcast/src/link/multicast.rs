@@ -15,7 +15,7 @@ use socket2::{InterfaceIndexOrAddress, Socket};
 use super::datagram::{self, DatagramSocket, Route};
 use super::options::MAX_MTU;
 use super::{Direction, Inbox, Transport, Wiring, at_start};
-use crate::daemon::sys;
+use crate::host::sys;
 
 /// Lets the routing table choose.
 const ANY_INTERFACE: u32 = 0;

@@ -5,7 +5,7 @@ use std::sync::mpsc::{Receiver, TryRecvError, channel};
 
 use driftcast_core::Uptime;
 
-use crate::daemon::Waker;
+use crate::host::Waker;
 
 pub const REFRESH_US: u64 = 300_000_000;
 pub const FIRST_RETRY_US: u64 = 1_000_000;

@@ -14,7 +14,7 @@ use super::kiss::{self, Decoded, Decoder};
 use super::line::Dialler;
 use super::options::MAX_MTU;
 use super::{Direction, Inbox, Line, Transport, Wiring, at_start};
-use crate::daemon::Waker;
+use crate::host::Waker;
 
 /// The shortest AX.25 frame. A modem that is built for AX.25, such as Dire Wolf, drops anything shorter.
 const MIN_FRAME_BYTES: usize = 15;

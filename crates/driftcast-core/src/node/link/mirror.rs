@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::budget::admission::{Admission, Verdict};
 use super::budget::shortcuts;
 use super::config::Need;
-use super::requests::needy;
+use super::view::needy;
 use super::{Allowance, Traffic, View};
 use crate::Uptime;
 use crate::mirror::{BlockFile, BlockReader, RESTART_RECORDS};

@@ -12,9 +12,10 @@ use super::tuning::{
     MAX_REQUESTS, PARTIAL_LABEL, PRUNE_FRAMES, REQUEST_BYTES, SHARED_REQUEST_BYTES, SHORT_FRAMES, Timing, WINDOW_GAIN,
     WINDOW_SLOTS,
 };
+use super::view::{Needy, needy};
 use super::{Allowance, Context, Traffic, View, advert};
 use crate::Uptime;
-use crate::node::partial::{PartialPayload, Stage};
+use crate::node::partial::PartialPayload;
 use crate::node::plan::Wanted;
 use crate::payload::{Branch, PayloadId};
 use crate::wire::{Advert, LeafMap, Priority, Request};
@@ -125,17 +126,7 @@ pub fn traffic(priority: Priority) -> Traffic {
     Traffic::of(priority == Priority::Urgent)
 }
 
-pub type Needy<'a> = (&'a Wanted, &'a PartialPayload);
-
-/// The payloads that still need symbols, best first.
-pub fn needy(view: View<'_>) -> impl Iterator<Item = Needy<'_>> {
-    view.wanted.iter().filter_map(move |wanted| {
-        let partial = view.partial(wanted.id).filter(|partial| partial.stage == Stage::Collecting)?;
-        (0..partial.geometry.blocks).any(|block| partial.need(block) > 0).then_some((wanted, partial))
-    })
-}
-
-/// The same for a shared link. A short way to the newest release goes before the way to a superseded one, so that a crowd
+/// [`needy`] for a shared link. A short way to the newest release goes before the way to a superseded one, so that a crowd
 /// which knows of different releases asks for the same symbols.
 pub fn needy_on_air<'a>(view: View<'a>, timing: &Timing) -> Vec<Needy<'a>> {
     let mut payloads: Vec<_> = needy(view).collect();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::requests::needy;
+use super::view::needy;
 use super::{LinkConfig, Traffic, View, advert};
 use crate::node::coverage::Digests;
 use crate::statement::Statement;

@@ -9,7 +9,7 @@ use crate::node::coverage::Ledger;
 use crate::node::ending::Reading;
 use crate::node::holding::{Holding, held_in, tagged};
 use crate::node::mints::Mints;
-use crate::node::partial::PartialPayload;
+use crate::node::partial::{PartialPayload, Stage};
 use crate::node::plan::{Setbacks, Wanted};
 use crate::offers::is_deliverable;
 use crate::payload::PayloadId;
@@ -116,4 +116,14 @@ impl<'a> View<'a> {
         let naming = self.releases().filter(|it| it.urgent != Version::NONE && it.payloads().any(|spec| spec.id == id));
         naming.map(|release| release.urgent).max().unwrap_or_default()
     }
+}
+
+pub type Needy<'a> = (&'a Wanted, &'a PartialPayload);
+
+/// The payloads that still need symbols, best first.
+pub fn needy(view: View<'_>) -> impl Iterator<Item = Needy<'_>> {
+    view.wanted.iter().filter_map(move |wanted| {
+        let partial = view.partial(wanted.id).filter(|partial| partial.stage == Stage::Collecting)?;
+        (0..partial.geometry.blocks).any(|block| partial.need(block) > 0).then_some((wanted, partial))
+    })
 }

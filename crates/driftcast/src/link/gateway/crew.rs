@@ -17,7 +17,7 @@ use super::desk::Desk;
 use super::seats;
 use super::shared::Shared;
 use super::visit::Pass;
-use crate::daemon::{self, Clock};
+use crate::host::{self, Clock};
 use crate::link::datagram::{BATCH_DATAGRAMS, DatagramSocket, Inbox, Target};
 
 /// More threads than this would send faster than a 25 Gbit/s interface.
@@ -78,7 +78,7 @@ impl Crew {
                 socket,
                 has_passed: false,
             };
-            crew.threads.push((bell, daemon::thread("gateway").spawn(move || worker.run())?));
+            crew.threads.push((bell, host::thread("gateway").spawn(move || worker.run())?));
         }
         Ok(crew)
     }

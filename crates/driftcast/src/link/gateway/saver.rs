@@ -17,7 +17,7 @@ use tracing::warn;
 
 use super::saved::{self, MAX_FILE_BYTES, ROW_BYTES, TOLD_BYTES};
 use super::shared::Shared;
-use crate::daemon;
+use crate::host;
 
 /// The file is written afresh this often, which drops the rows that have lapsed.
 const REWRITE_PERIOD: Duration = Duration::from_secs(300);
@@ -66,7 +66,7 @@ impl Saver {
             Some((orders, _)) => _ = orders.try_send(self.room_bytes),
             None if rows > 0 => {
                 let ((orders, ordered), path, shared) = (sync_channel(1), self.path.clone(), shared.clone());
-                self.thread = Some((orders, daemon::thread("guests").spawn(move || run(&path, &shared, ordered))?));
+                self.thread = Some((orders, host::thread("guests").spawn(move || run(&path, &shared, ordered))?));
             }
             None => {}
         }

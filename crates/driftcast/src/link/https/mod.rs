@@ -29,7 +29,7 @@ use self::meter::Tally;
 use self::session::{Health, Question, Session};
 pub use self::source::Source;
 use super::{Inbox, Transport, Wiring, outcome_of};
-use crate::daemon::Waker;
+use crate::host::Waker;
 
 /// Links are maintained every second, so a gap this long means that the device was suspended.
 const SLEEP_US: u64 = 20_000_000;

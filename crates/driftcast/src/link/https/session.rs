@@ -13,7 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::Source;
 use super::client::Client;
-use crate::daemon::Waker;
+use crate::host::Waker;
 use crate::link::{PROBLEM_SEPARATOR, Wiring};
 
 pub type Question = Box<dyn FnOnce(&mut Wiring) + Send>;

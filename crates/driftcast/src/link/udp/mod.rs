@@ -45,7 +45,7 @@ use super::gateway::Gateway;
 use super::options::MAX_MTU;
 use super::resolve::{Name, look_up};
 use super::{Claims, Direction, Inbox, Transport, Wiring, at_start, outcome_of};
-use crate::daemon::Waker;
+use crate::host::Waker;
 
 /// The routes to this many peers are looked at again each second, if they are narrow.
 const ROUTES_A_SECOND: usize = 128;

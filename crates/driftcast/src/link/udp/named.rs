@@ -14,7 +14,7 @@ use super::answers::probe_gap_us;
 use super::peer::{Past, Peer, Role};
 use super::port::Port;
 use super::table::Table;
-use crate::daemon::Waker;
+use crate::host::Waker;
 use crate::link::resolve::{self, Name};
 use crate::link::{Direction, Wiring, control, datagram};
 

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use driftcast_core::node::{ClassState, ClassStatus, Counts, Coverage, Point};
 use prometheus::{CounterVec, GaugeVec, Opts, Registry, Result, TextEncoder};
 
+use super::overview::Overview;
 use crate::link::TransportReport;
-use crate::status::Overview;
 
 /// A name, its help, and its value if that is known. An unknown value is left out rather than shown as zero.
 type Column<T> = (&'static str, &'static str, fn(&T) -> Option<f64>);

@@ -5,6 +5,7 @@ mod bundles;
 mod checked;
 mod metrics;
 pub mod opa;
+mod overview;
 mod places;
 mod workers;
 
@@ -24,10 +25,10 @@ use tokio_io_timeout::TimeoutStream;
 
 use self::body::Body;
 use self::bundles::Bundles;
+pub use self::overview::Overview;
 use self::workers::Workers;
 use super::Device;
 use crate::daemon::Report;
-use crate::status::Overview;
 
 /// Long polls count too. A further connection is closed at once, so that clients cannot use up the
 /// file descriptors that the store needs.

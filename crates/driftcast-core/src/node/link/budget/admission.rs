@@ -1,7 +1,7 @@
 //! Which payloads a wire with a budget asks for at all. It goes by their urgency, their signed size and whom they are for.
 
 use super::shortcuts;
-use crate::node::link::requests::{Needy, needy};
+use crate::node::link::view::{Needy, needy};
 use crate::node::link::{Allowance, View};
 
 /// What may be asked for of a payload.

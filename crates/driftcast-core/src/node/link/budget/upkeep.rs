@@ -9,8 +9,8 @@ use super::pursuit::{self, Pursuit};
 use super::ration::Ration;
 use crate::Uptime;
 use crate::node::catalog::{Catalog, Class};
-use crate::node::link::requests::needy;
 use crate::node::link::tuning::{LONGEST_NOTICE_US, SPENT_BEACON_US, Timing};
+use crate::node::link::view::needy;
 use crate::node::link::{Allowance, Traffic, View, advert};
 use crate::wire::{Advert, Inventory};
 

@@ -23,13 +23,14 @@ use super::budget::admission::{Admission, Verdict};
 use super::budget::ration::{Ration, pause_us};
 use super::budget::window::Window;
 use super::outbox::{Next, Outbox, ungoverned};
-use super::requests::{Arrival, Requests, needy, priority};
+use super::requests::{Arrival, Requests, priority};
 use super::timers::Timers;
 use super::trickle::{Limits, Trickle, doubled};
 use super::tuning::{
     LONGEST_NOTICE_US, LONGEST_SILENCE_US, MAX_REQUESTS, QUICK_ANSWERS, REQUEST_BYTES, ROUNDS_PER_DOUBLING,
     SLOWEST_FRAME_S, Timing,
 };
+use super::view::needy;
 use super::{Allowance, Context, LinkConfig, LinkId, Path, Quiet, Traffic, View, advert};
 use crate::node::agenda::News;
 use crate::node::holding::Holding;

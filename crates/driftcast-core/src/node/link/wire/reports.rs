@@ -6,9 +6,10 @@
 use super::pace::Prospect;
 use super::{FULL_RETRIES, Peer};
 use crate::Uptime;
-use crate::node::link::requests::{Occasion, needy};
+use crate::node::link::requests::Occasion;
 use crate::node::link::trickle::Limits;
 use crate::node::link::tuning::{HELD_REPORT_US, LONGEST_NOTICE_US, LONGEST_SILENCE_US, QUICK_RETRIES};
+use crate::node::link::view::needy;
 use crate::node::link::{Allowance, Context, Traffic, advert};
 use crate::payload::PayloadId;
 use crate::wire::{Advert, PeerState, Priority, Request};

@@ -30,7 +30,7 @@ pub struct Clock {
 
 /// A hardware clock counts only if it has about the time, in UTC or any zone. One with no battery starts again from a
 /// fixed date, and the system then resumes from the last time that it saved.
-pub(super) fn this_boot() -> Boot {
+pub(crate) fn this_boot() -> Boot {
     let id = fs::read("/proc/sys/kernel/random/boot_id").ok().map(|text| driftcast_core::sha256(&text));
     Boot {
         id: id.and_then(|hash| hash.first_chunk().copied()).map(u64::from_le_bytes),

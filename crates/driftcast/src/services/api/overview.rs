@@ -1,41 +1,17 @@
-//! `device status`: the daemon's report with the hooks' results, and the verdict of `--max-age`.
-
-mod text;
+//! The daemon's report with the hooks' results, and the verdict of `--max-age`.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::Write;
 use std::path::Path;
-use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::Result;
-use clap::Args;
 use driftcast_core::node::{ClassState, ClassStatus};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
-pub use self::text::span;
 use crate::daemon::{HookRecord, HookState, OpaFault, Report};
-use crate::device::{self, Place};
 use crate::services::api::opa;
 use crate::services::{checks, hooks};
-
-/// What Nagios and its kin call critical. Other errors exit with 1.
-const TOO_OLD: u8 = 2;
-
-#[derive(Debug, Args)]
-pub struct StatusArgs {
-    #[command(flatten)]
-    place: Place,
-
-    /// Print JSON, for programs
-    #[arg(long)]
-    json: bool,
-
-    /// Exit with 2 unless every class is active, was issued or confirmed within TIME, and is not known to be out of force
-    #[arg(long, value_name = "TIME", value_parser = crate::services::duration)]
-    max_age: Option<Duration>,
-}
+use crate::words::span;
 
 /// What `device status --json` prints and the API's `/status` serves.
 #[derive(Serialize)]
@@ -46,15 +22,6 @@ pub struct Overview {
     pub opa_faults: BTreeMap<ClassName, OpaFault>,
     /// Those of them that are retired or no longer taken.
     pub retired_in_opa: BTreeSet<ClassName>,
-}
-
-pub fn run(args: &StatusArgs) -> Result<ExitCode> {
-    let overview = Overview::new(device::report(&args.place)?, &args.place.data);
-    let shown = if args.json { serde_json::to_string_pretty(&overview)? + "\n" } else { overview.to_string() };
-    std::io::stdout().write_all(shown.as_bytes())?;
-    let faults = args.max_age.map(|limit| overview.faults(limit)).unwrap_or_default();
-    faults.iter().for_each(|fault| eprintln!("{fault}"));
-    Ok(if faults.is_empty() { ExitCode::SUCCESS } else { TOO_OLD.into() })
 }
 
 impl Overview {
@@ -112,7 +79,7 @@ impl Overview {
         }
     }
 
-    fn opa_problems(&self) -> impl Iterator<Item = String> {
+    pub fn opa_problems(&self) -> impl Iterator<Item = String> {
         self.opa_faults.iter().map(|(name, fault)| match fault {
             OpaFault::Behind if self.retired_in_opa.contains(name) => format!(
                 "{name}: OPA has not unloaded the bundle that was removed; if it verifies signatures, restart it \
@@ -134,7 +101,7 @@ impl Overview {
     }
 
     /// Why the policy in force may be more than `limit` behind the issuer's.
-    fn faults(&self, limit: Duration) -> Vec<String> {
+    pub fn faults(&self, limit: Duration) -> Vec<String> {
         if self.taken_classes().next().is_none() {
             return vec!["no bundle is active".into()];
         }
@@ -150,7 +117,7 @@ impl Overview {
                 _ if self.why_outdated(class).is_some() => format!("{name}: {}", self.why_outdated(class)?),
                 (_, None) => format!("{name}: its age is unknown, since a clock is wrong"),
                 (_, Some(age_s)) if age_s > limit.as_secs_f64() => {
-                    format!("{name}: last known to be the newest {} ago", text::span(age_s))
+                    format!("{name}: last known to be the newest {} ago", span(age_s))
                 }
                 _ => return None,
             })

@@ -26,12 +26,12 @@ pub(crate) fn enforced_limit_bytes() -> u64 {
 }
 
 /// Whether memory is worth more than the speed of fetching.
-pub(super) fn is_tight(limit_bytes: u64) -> bool {
+pub(crate) fn is_tight(limit_bytes: u64) -> bool {
     limit_bytes <= TIGHT_BYTES || is_charged_unused()
 }
 
 /// Whether memory that is set aside and never touched counts against a limit.
-pub(super) fn is_charged_unused() -> bool {
+pub(crate) fn is_charged_unused() -> bool {
     mapping_limit_bytes().is_some()
 }
 

@@ -5,9 +5,10 @@ use std::fmt::{self, Display, Formatter};
 use bytesize::ByteSize;
 use driftcast_core::node::{ClassState, ClassStatus, ClockTrust};
 
-use super::Overview;
 use crate::daemon::{DaemonState, HookState};
 use crate::link::TransportReport;
+use crate::services::api::Overview;
+use crate::words::span;
 
 impl Display for Overview {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -140,10 +141,4 @@ fn size(bytes: u64) -> String {
 
 fn ago(seconds: f64) -> String {
     span(seconds) + " ago"
-}
-
-/// The two largest units.
-pub fn span(seconds: f64) -> String {
-    let whole = humantime::format_duration(std::time::Duration::from_secs(seconds as u64)).to_string();
-    whole.split(' ').take(2).collect::<Vec<_>>().join(" ")
 }

@@ -1,7 +1,7 @@
 //! Sleeping until a frame, a message from another thread, a network change or a deadline.
 
 use std::io::{self, Read, Write};
-use std::os::fd::OwnedFd;
+use std::os::fd::{BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,8 +10,6 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::netlink::SocketAddrNetlink;
 use rustix::net::{AddressFamily, SocketFlags, SocketType};
-
-use crate::link::Link;
 
 /// Wakes the node's thread from any other.
 #[derive(Clone)]
@@ -41,11 +39,14 @@ impl Waker {
         self.wake();
     }
 
-    pub(super) fn ask_to_stop(&self) {
+    pub(crate) fn ask_to_stop(&self) {
         self.0.stop.store(true, Ordering::SeqCst);
         self.wake();
     }
 }
+
+/// A link's descriptors: one that is readable when it has frames, and one that is writable when it can send again.
+pub type Watch<'a> = (Option<BorrowedFd<'a>>, Option<BorrowedFd<'a>>);
 
 pub struct Waiter {
     waker: Waker,
@@ -86,12 +87,12 @@ impl Waiter {
         self.waker.0.maintenance.swap(false, Ordering::SeqCst)
     }
 
-    pub fn wait(&self, links: &[Link], timeout_us: u64) -> io::Result<Woken> {
-        let interests: Vec<_> = links.iter().map(Link::descriptor).collect();
+    pub fn wait(&self, links: &[Watch], timeout_us: u64) -> io::Result<Woken> {
+        let interests: Vec<_> = links.iter().map(|link| link.0).collect();
         let mut watched = vec![PollFd::new(&self.bell, PollFlags::IN)];
         watched.extend(self.network.iter().map(|network| PollFd::new(network, PollFlags::IN)));
         watched.extend(interests.iter().flatten().map(|&fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)));
-        watched.extend(links.iter().filter_map(Link::blocker).map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::OUT)));
+        watched.extend(links.iter().filter_map(|link| link.1).map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::OUT)));
         let timeout =
             Timespec { tv_sec: (timeout_us / 1_000_000) as i64, tv_nsec: (timeout_us % 1_000_000 * 1_000) as _ };
         match poll(&mut watched, Some(&timeout)) {
