@@ -76,6 +76,19 @@ fn those_that_passed_before_a_release_say_nothing_of_it() {
 }
 
 #[test]
+fn a_truck_that_fades_out_and_back_is_not_counted_again_as_current() {
+    let mut signer = Signer::new(1400, 0);
+    let list = signer.whole("list", b"one", true);
+    let (mut unit, mut truck) = (unit(&signer, &[&list]), Device::new(&signer, 2, radio(1400)));
+    for loss in [0.0, 1.0, 0.0] {
+        meet(&mut [&mut unit, &mut truck], loss, 15.0, |_| false);
+    }
+    let release = &coverage(&unit).unwrap().releases[0];
+    assert!(truck.has(&list));
+    assert_eq!(Point::recent(&release.passers, release.age_s), BEHIND);
+}
+
+#[test]
 fn a_convoy_counts_in_full_and_a_radio_that_poses_as_hundreds_counts_once_a_minute() {
     let mut signer = Signer::new(1400, 0);
     let list = signer.whole("list", b"one", true);

@@ -18,14 +18,15 @@ pub struct Estimate {
 }
 
 impl Estimate {
-    /// `behind` more guests are at gateways that have not heard of the release.
-    pub fn of_guests(parts: &[(&Coverage, &ReleaseCoverage)], behind: u32, age_s: u32) -> Option<Self> {
-        let moment = |at_s: u32| {
+    /// The `others` are the present guests of the gateways that have no counts of the release.
+    pub fn of_guests(parts: &[(&Coverage, &ReleaseCoverage)], others: Counts, age_s: u32) -> Option<Self> {
+        let earlier = Counts { current: 0, unknown: others.unknown.saturating_add(others.current), ..others };
+        let moment = |at_s: u32, others| {
             let counts = parts.iter().map(|(source, release)| guests_at(source, release, at_s));
-            Moment::of_all(at_s.min(age_s), counts.chain([Counts { behind, ..Counts::default() }]).sum())
+            Moment::of_all(at_s.min(age_s), counts.chain([others]).sum())
         };
-        let latest = moment(u32::MAX)?;
-        let curve = Vec::from_iter(steps_before(age_s).filter_map(moment).chain([latest]));
+        let latest = moment(u32::MAX, others)?;
+        let curve = Vec::from_iter(steps_before(age_s).filter_map(|at_s| moment(at_s, earlier)).chain([latest]));
         Some(Self { latest, time_to_99: TimeTo99::of_count(&curve, latest), curve })
     }
 

@@ -14,6 +14,8 @@ use crate::words::span;
 const TOP_WARNINGS: usize = 4;
 /// The passers-by of a release's first moments are too few to draw, so their curve starts at this part of its age.
 const FIRST_PART: u32 = 100;
+/// A share whose range reaches below this is not shown as good, however high it is.
+const SURE: f64 = 0.9;
 
 /// The whole page.
 pub fn page(report: &Report) -> String {
@@ -107,6 +109,7 @@ fn panel(title: &str, sample: &str, estimate: Option<&Estimate>, from_s: u32, ag
 
 fn tone(moment: Moment) -> &'static str {
     match moment.share >= GOAL {
+        true if moment.low < SURE => "muted",
         true => "good",
         false if moment.is_barred() => "bad",
         false => "short",
@@ -152,7 +155,7 @@ fn cell(estimate: Option<&Estimate>) -> Markup {
     html! {
         span {
             b class=(tone(latest)) { (percent(latest.share)) } " of " (number(latest.sample))
-            @if latest.counts.rejected > 0 { b.bad { " · " (number(latest.counts.rejected)) " rejected it" } }
+            @if latest.counts.rejected > 0 { b.bad { " · " (number(latest.counts.rejected)) " rejected" } }
             (bar(latest.counts))
         }
     }

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use driftcast_core::node::{Coverage, ReleaseCoverage};
+use driftcast_core::node::{Counts, Coverage, ReleaseCoverage};
 use driftcast_core::{ClassName, Version};
 use serde::Serialize;
 
@@ -54,21 +54,16 @@ pub struct ReleaseReport {
     pub passers: Option<Estimate>,
 }
 
-/// A source that is counted, with the newest version that it knows of each class.
-type Counted<'a> = (&'a Coverage, BTreeMap<&'a ClassName, Version>);
-
 impl Report {
     /// Counts the sources of `fleet`, or else of the fleet that has the most. In a tie, the first to be named decides.
     pub fn join(answers: Vec<Answer>, fleet: Option<String>) -> Self {
         let all = || answers.iter().filter_map(|(_, answer)| answer.as_ref().ok());
         let commonest = || all().rev().max_by_key(|it| all().filter(|other| other.fleet == it.fleet).count());
         let fleet = fleet.or_else(|| Some(commonest()?.fleet.clone())).unwrap_or_default();
-        let counted = Vec::from_iter(all().filter(|it| it.fleet == fleet).map(|it| (it, newest_of(&it.releases))));
-        let newest = newest_of(counted.iter().flat_map(|(source, _)| &source.releases));
+        let counted = Vec::from_iter(all().filter(|it| it.fleet == fleet));
+        let newest = newest_of(counted.iter().flat_map(|source| &source.releases));
         let mut by_release = BTreeMap::<_, Vec<_>>::new();
-        for (source, release) in
-            counted.iter().flat_map(|(it, _)| it.releases.iter().map(move |release| (*it, release)))
-        {
+        for (source, release) in counted.iter().flat_map(|it| it.releases.iter().map(move |release| (*it, release))) {
             by_release.entry((release.version, &release.class)).or_default().push((source, release));
         }
         let is_newest = |release: &ReleaseCoverage| newest[&release.class] == release.version;
@@ -135,17 +130,29 @@ impl SourceReport {
 }
 
 impl ReleaseReport {
-    fn join(parts: &[(&Coverage, &ReleaseCoverage)], is_newest: bool, counted: &[Counted<'_>]) -> Self {
+    fn join(parts: &[(&Coverage, &ReleaseCoverage)], is_newest: bool, counted: &[&Coverage]) -> Self {
         // The median keeps one wrong clock from moving the present.
         let mut by_age = Vec::from_iter(parts.iter().map(|(_, release)| *release));
         by_age.sort_by_key(|release| release.age_s);
         let &ReleaseCoverage { ref class, version, is_urgent, issued_unix_s, age_s, .. } = by_age[by_age.len() / 2];
-        // A gateway that has been cut off must not drop out of the share. A guest with the release would have brought it.
-        let unaware = counted.iter().filter(|(_, newest)| newest.get(class) < Some(&version));
-        let behind = unaware.fold(0, |sum: u32, (source, _)| sum.saturating_add(source.guests));
-        let (guests, passers) = (Estimate::of_guests(parts, behind, age_s), Estimate::of_passers(&by_age, age_s));
+        let others = counted.iter().filter_map(|source| inferred_guests(source, class, version)).sum();
+        let (guests, passers) = (Estimate::of_guests(parts, others, age_s), Estimate::of_passers(&by_age, age_s));
         Self { class: class.clone(), version, is_urgent, is_newest, issued_unix_s, age_s, guests, passers }
     }
+}
+
+/// The guests of a source that has no counts of a release, which must not drop out of its share. If the source has not
+/// heard of it they are behind, since one that had it would have brought it.
+fn inferred_guests(source: &Coverage, class: &ClassName, version: Version) -> Option<Counts> {
+    let Some(next) = source.releases.iter().find(|it| it.version >= version && it.class == *class) else {
+        return Some(Counts { behind: source.guests, ..Counts::default() });
+    };
+    let current = next.guests.last().map_or(0, |point| point.counts.current);
+    (next.version > version).then(|| Counts {
+        current,
+        unknown: source.guests.saturating_sub(current),
+        ..Counts::default()
+    })
 }
 
 fn newest_of<'a>(releases: impl IntoIterator<Item = &'a ReleaseCoverage>) -> BTreeMap<&'a ClassName, Version> {

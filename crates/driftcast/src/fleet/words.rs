@@ -27,7 +27,11 @@ pub fn range(moment: Moment) -> Option<String> {
 
 pub fn time_to_99(estimate: &Estimate) -> String {
     let TimeTo99 { from_s, to_s, is_measured } = estimate.time_to_99;
-    let unit_s = |seconds| if seconds < 300 { 1.0 } else { 60.0 };
+    let unit_s = |seconds| match seconds {
+        ..300 => 1.0,
+        300..18_000 => 60.0,
+        _ => 3_600.0,
+    };
     let from = span((f64::from(from_s) / unit_s(from_s)).floor() * unit_s(from_s));
     let to = to_s.map(|to_s| span((f64::from(to_s) / unit_s(to_s)).ceil() * unit_s(to_s)));
     let how = if is_measured { "measured" } else { "projected" };

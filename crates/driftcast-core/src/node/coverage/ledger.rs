@@ -1,6 +1,6 @@
 //! The recent releases, and what has been counted of each.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::claim::{Claim, Digests, Gap};
 use super::counts::{Counts, Coverage, Point, ReleaseCoverage, Stance};
@@ -19,6 +19,9 @@ const THINNED_US: u64 = 60_000_000;
 
 pub struct Ledger {
     run: Run,
+    /// The nonces of the last few arrivals, which are random and last a minute. A radio forgets its neighbours in a fade,
+    /// and by then it has brought them up to date.
+    nonces: VecDeque<[u8; 2]>,
     began: Uptime,
     pub digests: Digests,
     /// Each class's are in the order of their versions.
@@ -102,7 +105,7 @@ impl Entry {
 
 impl Ledger {
     pub fn new(began: Uptime) -> Self {
-        Self { run: Run::default(), began, digests: Digests::default(), entries: Vec::new() }
+        Self { run: Run::default(), nonces: VecDeque::new(), began, digests: Digests::default(), entries: Vec::new() }
     }
 
     /// Takes in the releases that are new. `time_ms` is the time, if the node knows it.
@@ -131,6 +134,11 @@ impl Ledger {
 
     /// Counts the first advert of a device that has come within range.
     pub fn count_passer(&mut self, now: Uptime, catalog: &Catalog, advert: &Advert) {
+        if self.nonces.contains(&advert.nonce) {
+            return;
+        }
+        self.nonces.truncate(MAX_RUN as usize);
+        self.nonces.push_front(advert.nonce);
         if now.since(self.run.heard_at) >= RUN_PAUSE_US {
             self.run = Run { sampled_at: now, ..Run::default() };
         }

@@ -39,3 +39,24 @@ impl Teller {
         self.sent = None;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gaps_go_until_they_are_heard_and_endless_questions_hurry_one_keepalive() {
+        let (mut teller, gaps) = (Teller::default(), Gaps::default);
+        teller.hear_reply(false);
+        assert!(teller.news(gaps).is_none() && teller.send(gaps).is_none());
+        teller.hear_reply(true);
+        assert!(teller.news(gaps).is_some() && teller.send(gaps).is_some());
+        teller.note_probe();
+        teller.hear_reply(false);
+        assert!(teller.news(gaps).is_some() && teller.send(gaps).is_some());
+        for asks in [true, true, false] {
+            teller.hear_reply(asks);
+            assert_eq!((teller.news(gaps), teller.send(gaps).is_some()), (None, asks));
+        }
+    }
+}

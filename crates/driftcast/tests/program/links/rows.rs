@@ -4,13 +4,13 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use driftcast::link::control::{Control, Terms};
+use driftcast::link::control::{Control, Terms, split_gaps};
 use driftcast_core::statement::{Head, Kind};
 use driftcast_core::wire::{Part, parts};
 
 use super::earn_cookie;
 use super::rigs::Balancer;
-use crate::support::{Device, Fleet, Process, address, fails, noise, udp, wait_until};
+use crate::support::{Device, Fleet, Process, address, driftcast, fails, noise, succeeds, udp, wait_until};
 
 struct Site {
     fleet: Fleet,
@@ -109,6 +109,37 @@ fn guests_that_hold_every_link_keep_nothing_from_an_idle_truck_or_a_new_one() {
     fails(&mut new.run_command(&site.links[..1]), "in use");
     let _new = new.start(&[format!("udp://127.0.0.1:0?peer={}", site.at)]);
     new.wait_for("list", &list(1));
+}
+
+#[test]
+fn trucks_are_counted_while_guests_that_say_nothing_true_hold_every_link() {
+    let ((site, daemon), api) = (Site::open(), address());
+    daemon.stop();
+    let _daemon = site.gateway.start_as(site.gateway.run_command(&site.links).arg(format!("--api={api}")));
+    let _truck = site.idle_truck("truck");
+    admit_idlers(site.at, 17_000);
+    site.revoke(1);
+    wait_until("the truck alone has the revocation", || {
+        let mut report = driftcast();
+        report.args(["fleet", "report", "--json", &format!("--from=http://{api}")]).env("NO_PROXY", "127.0.0.0/8");
+        let release = succeeds(&mut report).parse::<serde_json::Value>().unwrap()["releases"][0].take();
+        let [current, unknown] = ["current", "unknown"].map(|name| release["guests"][name].as_u64().unwrap());
+        release["is_urgent"] == true && current == 1 && unknown >= 16_384
+    });
+}
+
+#[test]
+fn a_gateway_without_an_api_asks_nothing_and_is_told_of_no_rejection() {
+    let ((site, _daemon), nat_at) = (Site::open(), address());
+    let (truck, nat) = (site.fleet.device("truck"), Balancer::new(nat_at, site.at));
+    let link = format!("udp://127.0.0.1:0?peer={nat_at}&nat=6s");
+    let _truck = truck.start_as(truck.run_command(&[link]).arg("--check=list=false"));
+    wait_until("it rejects the list", || truck.status()["classes"]["list"]["state"] == "rejected");
+    let is_keepalive = |frame: &[u8]| matches!(Control::parse(frame), Some(Control::Keepalive { .. }));
+    let keepalives = || nat.state().up.iter().filter(|(_, frame)| is_keepalive(frame)).count();
+    let before = keepalives();
+    wait_until("it has sent two more keepalives", || keepalives() >= before + 2);
+    assert!(nat.state().up.iter().all(|(_, frame)| split_gaps(frame).is_none()));
 }
 
 #[test]

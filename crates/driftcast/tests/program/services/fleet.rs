@@ -162,7 +162,9 @@ fn the_time_to_99_percent_is_claimed_only_as_far_as_every_gateway_shows_it() {
     for sources in [&[&fast, &cut_off][..], &[&rejected_later]] {
         assert_eq!(time(sources), json!({"from_s": 1_023, "to_s": null, "is_measured": false}));
     }
-    assert_eq!(report(&[serve(200, &fast), serve(200, &cut_off)])["sources"][1]["behind_in"], json!(["list"]));
+    let both = report(&[serve(200, &fast), serve(200, &cut_off)]);
+    assert_eq!(both["sources"][1]["behind_in"], json!(["list"]));
+    assert_eq!(["current", "unknown"].map(|name| &both["releases"][1]["guests"][name]), [199, 1]);
 }
 
 #[test]
