@@ -31,6 +31,12 @@ def main() -> None:
     parser.add_argument("program", type=os.path.abspath)
     parser.add_argument("crowd", type=os.path.abspath, help="the example of that name")
     parser.add_argument("--trucks", type=int, default=3_000)
+    parser.add_argument(
+        "--threads",
+        type=int,
+        default=24,
+        help="for the crowd; too few hold up its activations",
+    )
     parser.add_argument("--seconds", type=int, default=40, help="for each release")
     args = parser.parse_args()
     with ExitStack() as stack:
@@ -69,7 +75,7 @@ def main() -> None:
         record = stack.enter_context(open("record", "a+"))
         start(
             args.crowd,
-            f"{trust} --gateway {GATEWAY} --bind 127.74.0.2:1024 --trucks {args.trucks} --threads 3",
+            f"{trust} --gateway {GATEWAY} --bind 127.74.0.2:1024 --trucks {args.trucks} --threads {args.threads}",
             record,
         )
         time.sleep(args.seconds)

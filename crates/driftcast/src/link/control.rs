@@ -197,8 +197,8 @@ impl Control {
 }
 
 /// Whether a reply asks for gaps, and the frame of the node's that follows it.
-pub(super) fn after_reply(frame: &[u8]) -> (bool, &[u8]) {
-    let rest = &frame[REPLY_BYTES..];
+pub fn after_reply(frame: &[u8]) -> (bool, &[u8]) {
+    let rest = frame.get(REPLY_BYTES..).unwrap_or_default();
     rest.strip_prefix(&[ASKS]).map_or((false, rest), |rest| (true, rest))
 }
 

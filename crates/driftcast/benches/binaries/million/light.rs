@@ -113,7 +113,7 @@ impl Truck {
             Some(Control::Reply { id, is_crowded, .. }) => {
                 wire.is_crowded = is_crowded;
                 self.take_answer(turn, gateway, id);
-                self.take_parts(turn, gateway, &frame[control::REPLY_BYTES..], false);
+                self.take_parts(turn, gateway, control::after_reply(frame).1, false);
             }
             Some(Control::Push { token, index, count }) => {
                 let was_level = wire.changed_at.is_none();

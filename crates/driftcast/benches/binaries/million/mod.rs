@@ -22,6 +22,7 @@ use self::flood::Flood;
 use self::scene::{Round, Scene, gateway_at};
 use self::site::Cores;
 use crate::support::crowd::most_open_files;
+use crate::support::{driftcast, succeeds};
 use crate::{Sheet, Target, usage};
 
 const SCENES: [&str; 8] = ["brokers", "kernel", "revocations", "routine", "idle", "junk", "restart", "pair"];
@@ -52,6 +53,13 @@ pub fn measure(sheet: &mut Sheet) {
     if chosen.contains(&"pair") {
         site::apart(|| measure_pair(sheet, &cores, trucks));
     }
+}
+
+/// How many guests the first gateway counts as having the latest release.
+fn counted_current() -> f64 {
+    let from = format!("--from=http://{}", gateway_at(0));
+    let report = succeeds(driftcast().args(["fleet", "report", "--json", &from]).env("NO_PROXY", "127.0.0.1"));
+    report.parse::<serde_json::Value>().unwrap()["releases"][0]["guests"]["current"].as_f64().unwrap()
 }
 
 fn most_of(trucks: usize) -> usize {
@@ -87,6 +95,12 @@ fn measure_one(sheet: &mut Sheet, cores: &Cores, trucks: usize, chosen: &[&str],
         let rounds = [(); REVOCATIONS].map(|()| scene.publish(URGENT, |_| ()));
         let targets = [Target::AtMost(5.0), Target::AtMost(8.0)];
         let own_us = record(sheet, &scene, "a revocation: 99%, from the start of publish", &rounds, targets);
+        sheet.record(
+            "  the gateway then counts as having it",
+            &[100.0 * counted_current() / trucks as f64],
+            "%",
+            Target::AtLeast(99.0),
+        );
         nats_us
             .map(|nats_us| sheet.record("  its CPU against NATS's", &[own_us / nats_us], "times", Target::AtMost(0.5)));
     }
